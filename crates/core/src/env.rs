@@ -1,0 +1,77 @@
+//! Chance and the time of day, passed in so that a simulation can replay them.
+//!
+//! Elapsed time comes from `tokio::time`, which a simulation controls through its runtime.
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::{Handle, RuntimeFlavor};
+
+/// A time of day as files carry it. It never takes part in safety.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
+pub struct Timestamp {
+    /// Since the Unix epoch.
+    pub seconds: i64,
+    pub nanos: u32,
+}
+
+pub type Clock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Env {
+    clock: Clock,
+    rng: Arc<Mutex<StdRng>>,
+}
+
+impl Env {
+    pub fn real() -> Self {
+        let clock = Arc::new(|| {
+            let elapsed = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+            Timestamp { seconds: elapsed.as_secs() as i64, nanos: elapsed.subsec_nanos() }
+        });
+        Self { clock, rng: Arc::new(Mutex::new(StdRng::from_rng(&mut rand::rng()))) }
+    }
+
+    pub fn seeded(seed: u64, clock: Clock) -> Self {
+        Self { clock, rng: Arc::new(Mutex::new(StdRng::seed_from_u64(seed))) }
+    }
+
+    pub fn now(&self) -> Timestamp {
+        (self.clock)()
+    }
+
+    pub fn random(&self) -> u64 {
+        self.rng.lock().random()
+    }
+}
+
+/// Runs CPU-heavy work off the async threads. A single-threaded runtime, such as a simulation's,
+/// runs it in place, since another thread would make the order of events a matter of chance.
+pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+        return work();
+    }
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,18 @@
+//! The vocabulary that every part of forklog shares: ids, errors, saved state, and the few
+//! interfaces behind which a simulation can replace the outside world.
+
+mod env;
+mod error;
+mod ids;
+pub mod limits;
+mod packs;
+pub mod retry;
+mod state;
+mod store;
+
+pub use env::{Clock, Env, Timestamp, compute};
+pub use error::{Error, ErrorKind, Result};
+pub use ids::{BaseId, Epoch, FamilyId, LeaseId, PackId, Position, SessionId, ShardId, UploadId};
+pub use packs::{ChunkHash, ChunkRef, Freshness, Packs};
+pub use state::{Change, Edits, Snapshot};
+pub use store::{Condition, Listed, Object, PutOutcome, Store, Version};

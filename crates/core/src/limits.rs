@@ -1,0 +1,28 @@
+//! Limits that more than one crate depends on.
+
+use std::time::Duration;
+
+/// Inode numbers give the shard 10 bits.
+pub const SHARDS_MAX: u16 = 1 << 10;
+
+/// Caps what one record adds to a slot, which every session of the shard waits for.
+pub const RECORD_BYTES_MAX: usize = 64 << 10;
+/// Caps what a resume applies on top of a root, records inherited from ancestors included.
+pub const TAIL_BYTES_MAX: usize = 256 << 10;
+/// Caps the records that a server gathers to answer one resume.
+pub const TAIL_RECORDS_MAX: usize = 64;
+const _: () = assert!(RECORD_BYTES_MAX <= TAIL_BYTES_MAX);
+
+/// Caps the bytes resent after one failed upload.
+pub const PACK_BYTES_MAX: usize = 16 << 20;
+/// Caps what a peer can make a node buffer for one call. The largest call carries a pack.
+pub const MESSAGE_BYTES_MAX: usize = 2 * PACK_BYTES_MAX;
+
+/// Keeps one fork call's record within what a slot can take without delaying its neighbours.
+pub const FORK_COUNT_MAX: u32 = 10_000;
+
+/// How often a host tells each server which leases it holds.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a lease stays live unmentioned. Expiry revokes nothing; it lets another host acquire.
+pub const LEASE_TERM: Duration = Duration::from_secs(7);
+const _: () = assert!(LEASE_TERM.as_secs() > 3 * HEARTBEAT_INTERVAL.as_secs());

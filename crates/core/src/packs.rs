@@ -1,0 +1,44 @@
+//! Where chunks are, and how to reach them.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{PackId, Result};
+
+/// The BLAKE3 hash of a chunk's plain bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ChunkHash(pub [u8; 32]);
+
+/// A piece of a file or a node of a map. It names its own place, so reading needs no index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ChunkRef {
+    pub pack: PackId,
+    pub offset: u32,
+    /// Its size in the pack.
+    pub stored_len: u32,
+    /// Its size once decompressed.
+    pub len: u32,
+    pub hash: ChunkHash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Freshness {
+    /// Any copy will do.
+    Cached,
+    /// The last copy failed its hash: forget cached ones and ask the store.
+    FromStore,
+}
+
+/// Moves stored bytes, retrying passing faults for a bounded time. Callers check the hashes.
+#[async_trait]
+pub trait Packs: Send + Sync + 'static {
+    /// The `stored_len` bytes of `chunk`. `Corrupt` if the store has no such pack.
+    async fn read(&self, chunk: &ChunkRef, freshness: Freshness) -> Result<Bytes>;
+
+    /// Returns once the pack is durable. Safe to repeat with the same bytes.
+    async fn write(&self, pack: PackId, bytes: Bytes) -> Result<()>;
+
+    /// Says that these chunks will probably be read soon.
+    fn prefetch(&self, _chunks: &[ChunkRef]) {}
+}

@@ -1,0 +1,56 @@
+//! What forklog needs of an object store.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::Result;
+
+/// An object's entity tag.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version(pub String);
+
+#[derive(Clone, Debug)]
+pub struct Object {
+    pub bytes: Bytes,
+    pub version: Version,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    pub key: String,
+    pub size: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Always,
+    Absent,
+    Matches(Version),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PutOutcome {
+    Stored(Version),
+    /// The condition failed or lost a race. Only a read tells what is there, if anything is.
+    Refused,
+}
+
+/// Each method makes one attempt of bounded length. After an error, a write or a delete may have
+/// happened, or may yet happen at any later time.
+#[async_trait]
+pub trait Store: Send + Sync + 'static {
+    async fn get(&self, key: &str) -> Result<Option<Object>>;
+
+    /// A range that passes the end of the object is cut short, to nothing if need be.
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>>;
+
+    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<PutOutcome>;
+
+    /// Every object under `prefix`, which ends in `/`, in key order. Never a partial answer.
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>>;
+
+    /// Deleting what is not there succeeds.
+    async fn delete(&self, keys: &[String]) -> Result<()>;
+}

@@ -1,0 +1,69 @@
+//! Naming a session at a position.
+
+use std::fmt;
+use std::str::FromStr;
+
+use forklog_core::{Error, Position, SessionId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum When {
+    /// After the holder, if there is one, has saved every finished write.
+    Latest,
+    /// The saved head, without waiting for a holder.
+    Saved,
+    Exactly(Position),
+}
+
+/// `S`, `S@saved` or `S@POSITION`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct At {
+    pub session: SessionId,
+    pub when: When,
+}
+
+forklog_core::schema_of_string!(At);
+
+impl FromStr for At {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let (session, when) = match text.split_once('@') {
+            None => (text, When::Latest),
+            Some((session, "saved")) => (session, When::Saved),
+            Some((session, position)) => {
+                let position = position.parse().map_err(|_| {
+                    Error::invalid(format!("{position:?} is not a position"))
+                        .with_hint("write SESSION@12, or SESSION@saved")
+                })?;
+                (session, When::Exactly(Position(position)))
+            }
+        };
+        Ok(Self { session: session.parse()?, when })
+    }
+}
+
+impl fmt::Display for At {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.when {
+            When::Latest => write!(f, "{}", self.session),
+            When::Saved => write!(f, "{}@saved", self.session),
+            When::Exactly(position) => write!(f, "{}@{position}", self.session),
+        }
+    }
+}
+
+impl TryFrom<String> for At {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self, Error> {
+        text.parse()
+    }
+}
+
+impl From<At> for String {
+    fn from(at: At) -> Self {
+        at.to_string()
+    }
+}

@@ -1,0 +1,65 @@
+//! Bases. An import begins, writes its packs through a server, and finishes.
+
+use bytes::Bytes;
+use forklog_core::{BaseId, ChunkRef, PackId, UploadId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Deleted;
+use crate::call;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BeginImport {
+    /// What the caller is importing, as typed. It only tells one request from another.
+    pub source: String,
+    pub name: Option<String>,
+    /// The id or name of a base to share unchanged data with.
+    pub from: Option<String>,
+    pub key: String,
+}
+call!(BeginImport => ImportBegun, "import/begin", Binary, Write);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ImportBegun {
+    /// This key has already finished an import.
+    Done(Imported),
+    /// Every copy of the call gets an upload of its own, so no pack name is written twice.
+    Open { upload: UploadId, from: Option<ChunkRef> },
+}
+
+/// Stores a pack, and shows that its upload is still at work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WritePack {
+    pub pack: PackId,
+    pub bytes: Bytes,
+}
+call!(WritePack => (), "import/write", Binary, Write, |c| [c.pack.upload.family]);
+
+/// Reads stored bytes, for a client that has no keys to the store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadPack {
+    pub chunks: Vec<ChunkRef>,
+    pub from_store: bool,
+}
+call!(ReadPack => Vec<Bytes>, "pack/read", Binary, Read);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishImport {
+    pub upload: UploadId,
+    pub root: ChunkRef,
+}
+call!(FinishImport => Imported, "import/finish", Binary, Write, |c| [c.upload.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Imported {
+    pub base: BaseId,
+}
+
+/// Deletes a base that no session uses.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DeleteBase {
+    /// Its id or name.
+    pub base: String,
+}
+call!(DeleteBase => Deleted, "delete-base", Json, Write);

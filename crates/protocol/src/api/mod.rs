@@ -1,0 +1,11 @@
+//! The public calls. Their JSON is the HTTP API and the command line's `--json` output.
+
+mod at;
+mod bases;
+mod merges;
+mod sessions;
+
+pub use at::*;
+pub use bases::*;
+pub use merges::*;
+pub use sessions::*;

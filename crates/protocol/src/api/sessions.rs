@@ -1,0 +1,155 @@
+//! The life of a session. `key` makes a call happen once, however often it is sent.
+
+use std::collections::BTreeMap;
+
+use forklog_core::{Epoch, LeaseId, Position, SessionId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::At;
+use crate::call;
+
+/// Makes a session that nobody holds.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Create {
+    /// A base's id or name.
+    pub base: String,
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
+    pub key: String,
+}
+call!(Create => Created, "create", Json, Write);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Created {
+    pub session: SessionId,
+}
+
+/// The user and group that a mount shows as owning the files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Owner {
+    pub uid: u32,
+    pub gid: u32,
+}
+
+/// Takes the lease and mounts the session.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Resume {
+    pub session: SessionId,
+    /// The host to mount on. By default, the least busy one on `machine`.
+    pub host: Option<String>,
+    /// The caller's machine name. Without it or `host`, the least busy host anywhere.
+    pub machine: Option<String>,
+    /// Fences a live holder instead of answering `held`.
+    #[serde(default)]
+    pub takeover: bool,
+    pub owner: Option<Owner>,
+    pub key: String,
+}
+call!(Resume => Resumed, "resume", Json, Write, |c| [c.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Resumed {
+    pub session: SessionId,
+    pub host: String,
+    /// On that host. One of its components is the lease id.
+    pub path: String,
+    pub lease: LeaseId,
+    pub epoch: Epoch,
+    pub position: Position,
+}
+
+/// Saves every finished write of a mount.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Save {
+    pub lease: LeaseId,
+}
+call!(Save => Saved, "sync", Json, Write, |c| [c.lease.session.family]);
+
+/// Saves, releases the lease and unmounts.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Pause {
+    pub lease: LeaseId,
+}
+call!(Pause => Saved, "pause", Json, Write, |c| [c.lease.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Saved {
+    pub session: SessionId,
+    pub position: Position,
+}
+
+/// Makes children that nobody holds.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Fork {
+    pub from: At,
+    pub count: u32,
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
+    pub key: String,
+}
+call!(Fork => Forked, "fork", Json, Write, |c| [c.from.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Forked {
+    pub parent: SessionId,
+    pub position: Position,
+    pub children: Vec<SessionId>,
+}
+
+/// Forks and acquires every child in one commit, then mounts them across hosts.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Spawn {
+    pub from: At,
+    pub count: u32,
+    /// Children go to these hosts in turn, or to the least busy hosts if it is empty. A child
+    /// whose host is dead goes to another on the list.
+    #[serde(default)]
+    pub hosts: Vec<String>,
+    pub owner: Option<Owner>,
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
+    pub key: String,
+}
+call!(Spawn => Spawned, "spawn", Json, Write, |c| [c.from.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Spawned {
+    pub parent: SessionId,
+    pub position: Position,
+    pub children: Vec<Resumed>,
+}
+
+/// Deletes a session that nobody holds. Its forks live on.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Delete {
+    pub session: SessionId,
+}
+call!(Delete => Deleted, "delete", Json, Write, |c| [c.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Deleted {
+    pub deleted: Vec<String>,
+}
+
+/// Gives up the positions before `before`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Trim {
+    pub session: SessionId,
+    pub before: Position,
+}
+call!(Trim => Trimmed, "trim", Json, Write, |c| [c.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Trimmed {
+    pub session: SessionId,
+    pub oldest: Position,
+}

@@ -1,0 +1,140 @@
+//! What a call is, who may make it, and how it travels.
+
+use std::fmt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::{Error, FamilyId, Result, ShardId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// A request. Every call must be safe to repeat, even while an earlier copy is still running.
+pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+    /// It is served at `POST /v1/{NAME}`.
+    const NAME: &'static str;
+    const WIRE: Wire;
+    const ACCESS: Access;
+
+    /// Every family that it touches, first the one whose shard must answer. Empty if it is not
+    /// confined to families, which a token for one family then cannot ask.
+    fn families(&self) -> Vec<FamilyId> {
+        Vec::new()
+    }
+
+    /// The shard whose leader must answer, or `None` if any server can.
+    fn shard(&self) -> Option<ShardId> {
+        self.families().first().map(|family| family.shard)
+    }
+}
+
+/// Declares a [`Call`]: `call!(Trim => Trimmed, "trim", Json, Write, |c| [c.session.family]);`
+#[macro_export]
+macro_rules! call {
+    ($call:ty => $reply:ty, $name:literal, $wire:ident, $access:ident
+        $(, |$this:ident| $families:expr)?) => {
+        impl $crate::Call for $call {
+            type Reply = $reply;
+            const NAME: &'static str = $name;
+            const WIRE: $crate::Wire = $crate::Wire::$wire;
+            const ACCESS: $crate::Access = $crate::Access::$access;
+            $(fn families(&self) -> Vec<forklog_core::FamilyId> {
+                let $this = self;
+                $families.into_iter().collect()
+            })?
+        }
+    };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wire {
+    Json,
+    Binary,
+}
+
+impl Wire {
+    pub fn encode<T: Serialize>(self, value: &T) -> Bytes {
+        match self {
+            Self::Json => serde_json::to_vec(value).expect("calls have string keys").into(),
+            Self::Binary => postcard::to_stdvec(value).expect("calls have known lengths").into(),
+        }
+    }
+
+    pub fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T> {
+        match self {
+            Self::Json => serde_json::from_slice(bytes).map_err(|error| error.to_string()),
+            Self::Binary => postcard::from_bytes(bytes).map_err(|error| error.to_string()),
+        }
+        .map_err(|cause| Error::invalid(format!("malformed message: {cause}")))
+    }
+}
+
+/// What a call needs of its caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Look at sessions and files.
+    Read,
+    /// Create, resume, fork, merge and delete.
+    Write,
+    /// Act as a host: heartbeat, append, and fetch from peers.
+    Host,
+    /// Operate the cluster, or act as a server.
+    Admin,
+}
+
+/// What a verified token allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Caller {
+    Admin,
+    Host,
+    Client,
+    ReadOnly,
+    Family(FamilyId),
+}
+
+impl Caller {
+    pub fn may(self, access: Access, families: &[FamilyId]) -> bool {
+        let as_client = matches!(access, Access::Read | Access::Write);
+        match self {
+            Self::Admin => true,
+            Self::Host => access == Access::Host,
+            Self::Client => as_client,
+            Self::ReadOnly => access == Access::Read,
+            Self::Family(own) => {
+                as_client && !families.is_empty() && families.iter().all(|family| *family == own)
+            }
+        }
+    }
+}
+
+/// Where a node listens, as a URL such as `https://server-0:7400`.
+#[derive(
+    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, utoipa::ToSchema,
+)]
+#[schema(value_type = String)]
+pub struct Address(pub Arc<str>);
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Carries one attempt at a call. It fails with `Unavailable` within a few seconds of the other
+/// node going silent, but waits for as long as a live node takes to answer.
+#[async_trait]
+pub trait Transport: Send + Sync + 'static {
+    async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes>;
+}
+
+/// A [`Transport`] for typed calls.
+#[derive(Clone)]
+pub struct Net(pub Arc<dyn Transport>);
+
+impl Net {
+    pub async fn call<C: Call>(&self, to: &Address, call: &C) -> Result<C::Reply> {
+        C::WIRE.decode(&self.0.send(to, C::NAME, C::WIRE.encode(call)).await?)
+    }
+}

@@ -1,0 +1,14 @@
+//! The calls that clients, servers and hosts make, apart from any network.
+//!
+//! A call is a type. [`Router`] answers calls, [`Transport`] carries them, and [`Servers`] finds a
+//! server that can answer. Calls in [`api`] travel as JSON and are the public HTTP API.
+
+pub mod api;
+mod call;
+pub mod node;
+mod router;
+mod servers;
+
+pub use call::{Access, Address, Call, Caller, Net, Transport, Wire};
+pub use router::{Incoming, Router};
+pub use servers::Servers;

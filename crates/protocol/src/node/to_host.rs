@@ -1,0 +1,70 @@
+//! What a server asks of hosts.
+
+use forklog_core::{ChunkRef, LeaseId, Position, Snapshot, UploadId};
+use serde::{Deserialize, Serialize};
+
+use super::HostRun;
+use crate::api::Owner;
+use crate::{Address, call};
+
+/// What a committed acquire gives its holder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    pub lease: LeaseId,
+    /// Names the lease's packs and numbers its new inodes.
+    pub upload: UploadId,
+    pub position: Position,
+    pub files: Files,
+}
+
+/// The files of a mount, with hints for getting them quickly.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Files {
+    pub snapshot: Snapshot,
+    pub owner: Option<Owner>,
+    /// The root of the family's base, which other sessions on the host may share.
+    pub base: ChunkRef,
+    /// The host that wrote this state, and probably still has it cached.
+    pub written_on: Option<Address>,
+}
+
+/// Sent while an acquire commits, so that the host can fetch ahead. It grants nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prepare {
+    pub files: Files,
+}
+call!(Prepare => (), "mount/prepare", Binary, Admin);
+
+/// Mounts each grant, or finds the mount that it already has, and answers with the paths.
+/// `Fenced` if the host is not this run, or has already ended one of the leases.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mount {
+    pub host: HostRun,
+    pub grants: Vec<Grant>,
+}
+call!(Mount => Vec<String>, "mount/open", Binary, Admin);
+
+/// Saves a mount's finished writes. `Fenced` if the host lost the lease or never had it, and
+/// then it will never mount that lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Flush {
+    pub lease: LeaseId,
+    pub then: AfterFlush,
+}
+call!(Flush => Position, "mount/flush", Binary, Admin);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AfterFlush {
+    CarryOn,
+    /// Many hosts are about to need this state, so a long tail is folded into a root first.
+    Fork,
+    /// Release the lease and unmount.
+    Pause,
+}
+
+/// Tells a host that another has taken over, sooner than its next heartbeat would.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Revoke {
+    pub lease: LeaseId,
+}
+call!(Revoke => (), "mount/revoke", Binary, Admin);

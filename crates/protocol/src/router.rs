@@ -1,0 +1,58 @@
+//! Answers calls by name, after checking that the caller may make them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use forklog_core::{Error, Result};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::{Call, Caller, Wire};
+
+pub struct Incoming<'a> {
+    pub caller: Caller,
+    pub name: &'a str,
+    pub body: &'a [u8],
+}
+
+type Answer = BoxFuture<'static, Result<Bytes>>;
+type Handler = Box<dyn Fn(Caller, &[u8]) -> Result<Answer> + Send + Sync>;
+
+#[derive(Default)]
+pub struct Router {
+    handlers: BTreeMap<&'static str, (Wire, Handler)>,
+}
+
+impl Router {
+    pub fn on<C, F>(&mut self, handler: impl Fn(C) -> F + Send + Sync + 'static) -> &mut Self
+    where
+        C: Call,
+        F: Future<Output = Result<C::Reply>> + Send + 'static,
+    {
+        let checked: Handler = Box::new(move |caller, body| {
+            let call: C = C::WIRE.decode(body)?;
+            if !caller.may(C::ACCESS, &call.families()) {
+                return Err(Error::denied(format!("this token does not allow `{}`", C::NAME)));
+            }
+            Ok(handler(call).map(|reply| Ok(C::WIRE.encode(&reply?))).boxed())
+        });
+        let earlier = self.handlers.insert(C::NAME, (C::WIRE, checked));
+        assert!(earlier.is_none(), "two handlers for {}", C::NAME);
+        self
+    }
+
+    /// Every call that it answers.
+    pub fn calls(&self) -> impl Iterator<Item = (&'static str, Wire)> {
+        self.handlers.iter().map(|(name, (wire, _))| (*name, *wire))
+    }
+
+    /// The handler runs to its end even if the caller goes away, so none is cut off halfway.
+    pub async fn answer(&self, Incoming { caller, name, body }: Incoming<'_>) -> Result<Bytes> {
+        let unknown = || Error::invalid(format!("this node has no call named {name:?}"));
+        let (_, handler) = self.handlers.get(name).ok_or_else(unknown)?;
+        tokio::spawn(handler(caller, body)?).await.map_err(|error| match error.is_panic() {
+            true => Error::internal(format!("`{name}` failed: {error}")),
+            false => Error::unavailable("the node is shutting down"),
+        })?
+    }
+}
