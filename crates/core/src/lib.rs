@@ -5,10 +5,12 @@ mod env;
 mod error;
 mod ids;
 pub mod limits;
+pub mod memory;
 mod packs;
 pub mod retry;
 mod state;
 mod store;
+mod store_packs;
 
 pub use env::{Clock, Env, Timestamp, compute};
 pub use error::{Error, ErrorKind, Result};
@@ -16,3 +18,4 @@ pub use ids::{BaseId, Epoch, FamilyId, LeaseId, PackId, Position, SessionId, Sha
 pub use packs::{ChunkHash, ChunkRef, Freshness, Packs};
 pub use state::{Change, Edits, Snapshot};
 pub use store::{Condition, Listed, Object, PutOutcome, Store, Version};
+pub use store_packs::{StorePacks, overdue_after};
