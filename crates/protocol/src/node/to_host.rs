@@ -33,7 +33,7 @@ pub struct Files {
 pub struct Prepare {
     pub files: Files,
 }
-call!(Prepare => (), "mount/prepare", Binary, Admin);
+call!(Prepare => (), "mount/prepare", Binary, Host);
 
 /// Mounts each grant, or finds the mount that it already has, and answers with the paths.
 /// `Fenced` if the host is not this run, or has already ended one of the leases.
@@ -42,7 +42,7 @@ pub struct Mount {
     pub host: HostRun,
     pub grants: Vec<Grant>,
 }
-call!(Mount => Vec<String>, "mount/open", Binary, Admin);
+call!(Mount => Vec<String>, "mount/open", Binary, Host);
 
 /// Saves a mount's finished writes. `Fenced` if the host lost the lease or never had it, and
 /// then it will never mount that lease.
@@ -51,7 +51,7 @@ pub struct Flush {
     pub lease: LeaseId,
     pub then: AfterFlush,
 }
-call!(Flush => Position, "mount/flush", Binary, Admin);
+call!(Flush => Position, "mount/flush", Binary, Host);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AfterFlush {
@@ -67,4 +67,4 @@ pub enum AfterFlush {
 pub struct Revoke {
     pub lease: LeaseId,
 }
-call!(Revoke => (), "mount/revoke", Binary, Admin);
+call!(Revoke => (), "mount/revoke", Binary, Host);

@@ -1,0 +1,147 @@
+//! The private keys that make tokens and certificates. No running node needs them.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use forklog_core::{Error, Result};
+use forklog_protocol::Caller;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, PKCS_ED25519,
+};
+
+use crate::credentials::{CA, HOST_TOKEN, TLS, TOKEN, TOKEN_KEYS};
+use crate::tokens;
+
+const CA_KEY: &str = "ca.key";
+const SIGNING_KEY: &str = "token.key";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Role {
+    Server,
+    Host,
+    /// The stand-in store, which needs only a certificate.
+    Store,
+}
+
+pub struct Authority {
+    dir: PathBuf,
+}
+
+impl Authority {
+    pub fn open(dir: &Path) -> Result<Self> {
+        let authority = Self { dir: dir.to_owned() };
+        authority.key(SIGNING_KEY)?;
+        Ok(authority)
+    }
+
+    pub fn open_or_create(dir: &Path) -> Result<Self> {
+        let authority = Self { dir: dir.to_owned() };
+        if !dir.join(CA).exists() {
+            let key = KeyPair::generate().map_err(key_error)?;
+            write_private(dir, CA_KEY, &key.serialize_pem())?;
+            write_private(dir, CA, &ca_params().self_signed(&key).map_err(key_error)?.pem())?;
+        }
+        if !dir.join(SIGNING_KEY).exists() {
+            authority.rotate_token_key()?;
+        }
+        Ok(authority)
+    }
+
+    /// The certificate that clients trust.
+    pub fn ca_file(&self) -> PathBuf {
+        self.dir.join(CA)
+    }
+
+    pub fn token(&self, scope: Caller, lifetime: Option<Duration>) -> Result<String> {
+        tokens::sign(&self.key(SIGNING_KEY)?.serialize_der(), scope, lifetime)
+    }
+
+    /// Signs with a new key from now on. Older tokens work until [`Self::retire_token_keys`].
+    pub fn rotate_token_key(&self) -> Result<()> {
+        let key = KeyPair::generate_for(&PKCS_ED25519).map_err(key_error)?;
+        let is_first = !self.dir.join(TOKEN_KEYS).exists();
+        let older = if is_first { String::new() } else { self.read(TOKEN_KEYS)? };
+        write_private(&self.dir, TOKEN_KEYS, &(older + &public_line(&key)))?;
+        write_private(&self.dir, SIGNING_KEY, &key.serialize_pem())
+    }
+
+    /// Stops accepting tokens of earlier keys, on each node once it is issued credentials again.
+    pub fn retire_token_keys(&self) -> Result<()> {
+        write_private(&self.dir, TOKEN_KEYS, &public_line(&self.key(SIGNING_KEY)?))
+    }
+
+    /// Writes a node's credentials to `out`, where a running node picks them up. `names` are the
+    /// host names and addresses that it is reached by; with none it can only listen on loopback.
+    pub fn issue(&self, role: Role, names: &[String], out: &Path) -> Result<()> {
+        if !names.is_empty() {
+            write_private(out, TLS, &self.certificate(names)?)?;
+        }
+        write_private(out, CA, &self.read(CA)?)?;
+        write_private(out, TOKEN_KEYS, &self.read(TOKEN_KEYS)?)?;
+        let tokens: &[_] = match role {
+            Role::Server => &[(TOKEN, Caller::Admin), (HOST_TOKEN, Caller::Host)],
+            Role::Host => &[(TOKEN, Caller::Host)],
+            Role::Store => &[],
+        };
+        tokens
+            .iter()
+            .try_for_each(|(file, scope)| write_private(out, file, &self.token(*scope, None)?))
+    }
+
+    /// The certificate and its key share a file, so that both are replaced in one step.
+    fn certificate(&self, names: &[String]) -> Result<String> {
+        let issuer = Issuer::new(ca_params(), self.key(CA_KEY)?);
+        let mut params = CertificateParams::new(names).map_err(key_error)?;
+        params.distinguished_name.push(DnType::CommonName, "forklog node");
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate().map_err(key_error)?;
+        Ok(params.signed_by(&key, &issuer).map_err(key_error)?.pem() + &key.serialize_pem())
+    }
+
+    fn key(&self, file: &str) -> Result<KeyPair> {
+        KeyPair::from_pem(&self.read(file)?).map_err(key_error)
+    }
+
+    fn read(&self, file: &str) -> Result<String> {
+        let path = self.dir.join(file);
+        fs::read_to_string(&path)
+            .map_err(|error| Error::invalid(format!("cannot read {}: {error}", path.display())))
+    }
+}
+
+fn ca_params() -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "forklog cluster authority");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+fn public_line(key: &KeyPair) -> String {
+    BASE64_URL_SAFE_NO_PAD.encode(key.public_key_raw()) + "\n"
+}
+
+fn key_error(error: rcgen::Error) -> Error {
+    Error::invalid(format!("bad key or certificate name: {error}"))
+}
+
+/// Replaces the file in one step. Temporary files are made with mode 0600.
+fn write_private(dir: &Path, file: &str, text: &str) -> Result<()> {
+    let path = dir.join(file);
+    let write = || {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        let mut temporary = tempfile::NamedTempFile::new_in(dir)?;
+        temporary.write_all(text.as_bytes())?;
+        temporary.as_file().sync_all()?;
+        temporary.persist(&path)?;
+        std::io::Result::Ok(())
+    };
+    write().map_err(|error| Error::invalid(format!("cannot write {}: {error}", path.display())))
+}

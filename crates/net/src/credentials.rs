@@ -1,0 +1,166 @@
+//! What a node or a client shows, and what it trusts.
+
+use std::io::ErrorKind::NotFound;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use forklog_core::{Error, Result};
+use forklog_protocol::Caller;
+use hyper::header::HeaderValue;
+use parking_lot::RwLock;
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::tokens::Verifier;
+
+pub const TOKEN: &str = "token";
+/// What a server shows to hosts, so that no host ever sees an admin token.
+pub const HOST_TOKEN: &str = "host-token";
+pub const TOKEN_KEYS: &str = "token-keys";
+pub const CA: &str = "ca.pem";
+pub const TLS: &str = "tls.pem";
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct Credentials(Arc<RwLock<Arc<Loaded>>>);
+
+#[derive(Default, PartialEq)]
+struct Texts {
+    token: Option<String>,
+    host_token: Option<String>,
+    token_keys: Option<String>,
+    ca: Option<String>,
+    tls: Option<String>,
+}
+
+pub(crate) struct Loaded {
+    texts: Texts,
+    verifier: Verifier,
+    pub token: Option<HeaderValue>,
+    pub host_token: Option<HeaderValue>,
+    pub client_tls: Option<Arc<ClientConfig>>,
+    pub server_tls: Option<Arc<ServerConfig>>,
+}
+
+impl Credentials {
+    /// A client's: its token, and for `https` the cluster's `ca.pem`.
+    pub fn of_client(token: &str, ca_file: Option<&Path>) -> Result<Self> {
+        let missing = |file: &Path| Error::invalid(format!("there is no {}", file.display()));
+        let ca = ca_file.map(|file| read(file)?.ok_or_else(|| missing(file))).transpose()?;
+        Self::new(Texts { token: Some(token.to_owned()), ca, ..Texts::default() })
+    }
+
+    /// A node's, from a directory that [`crate::Authority::issue`] wrote. Changes to the directory
+    /// take effect within a second.
+    pub fn of_node(dir: &Path) -> Result<Self> {
+        let credentials = Self::new(Texts::read(dir)?)?;
+        tokio::spawn(keep_fresh(Arc::downgrade(&credentials.0), dir.to_owned()));
+        Ok(credentials)
+    }
+
+    pub fn verify(&self, token: &str) -> Result<Caller> {
+        self.current().verifier.verify(token)
+    }
+
+    pub(crate) fn current(&self) -> Arc<Loaded> {
+        self.0.read().clone()
+    }
+
+    fn new(texts: Texts) -> Result<Self> {
+        Ok(Self(Arc::new(RwLock::new(Arc::new(Loaded::parse(texts)?)))))
+    }
+}
+
+async fn keep_fresh(credentials: Weak<RwLock<Arc<Loaded>>>, dir: PathBuf) {
+    while let Some(current) = credentials.upgrade() {
+        let reloaded = Texts::read(&dir).and_then(|texts| {
+            if texts != current.read().texts {
+                *current.write() = Arc::new(Loaded::parse(texts)?);
+                tracing::info!("reloaded credentials");
+            }
+            Ok(())
+        });
+        if let Err(error) = reloaded {
+            tracing::warn!(%error, "keeping the old credentials");
+        }
+        tokio::time::sleep(RELOAD_INTERVAL).await;
+    }
+}
+
+impl Texts {
+    fn read(dir: &Path) -> Result<Self> {
+        let file = |name| read(&dir.join(name));
+        let token_keys = file(TOKEN_KEYS)?.ok_or_else(|| {
+            Error::invalid(format!("{} holds no credentials", dir.display()))
+                .with_hint("make them with `forklog certs`")
+        })?;
+        Ok(Self {
+            token: file(TOKEN)?,
+            host_token: file(HOST_TOKEN)?,
+            token_keys: Some(token_keys),
+            ca: file(CA)?,
+            tls: file(TLS)?,
+        })
+    }
+}
+
+fn read(path: &Path) -> Result<Option<String>> {
+    match std::fs::read_to_string(path) {
+        Ok(text) => Ok(Some(text)),
+        Err(error) if error.kind() == NotFound => Ok(None),
+        Err(error) => Err(Error::invalid(format!("cannot read {}: {error}", path.display()))),
+    }
+}
+
+impl Loaded {
+    fn parse(texts: Texts) -> Result<Self> {
+        let bad = |file| move |error| Error::invalid(format!("malformed {file}: {error}"));
+        Ok(Self {
+            verifier: Verifier::new(texts.token_keys.as_deref().unwrap_or_default())?,
+            token: texts.token.as_deref().map(bearer).transpose()?,
+            host_token: texts.host_token.as_deref().map(bearer).transpose()?,
+            client_tls: texts.ca.as_deref().map(client_tls).transpose().map_err(bad(CA))?,
+            server_tls: texts.tls.as_deref().map(server_tls).transpose().map_err(bad(TLS))?,
+            texts,
+        })
+    }
+}
+
+fn bearer(token: &str) -> Result<HeaderValue> {
+    let mut header = HeaderValue::try_from(format!("Bearer {}", token.trim()))
+        .map_err(|_| Error::invalid("the token has a line break or a control character in it"))?;
+    header.set_sensitive(true);
+    Ok(header)
+}
+
+type TlsResult<T> = Result<Arc<T>, Box<dyn std::error::Error>>;
+
+fn client_tls(ca: &str) -> TlsResult<ClientConfig> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(ca.as_bytes()) {
+        roots.add(certificate?)?;
+    }
+    if roots.is_empty() {
+        return Err("it holds no certificate".into());
+    }
+    let mut config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".into()];
+    Ok(config.into())
+}
+
+fn server_tls(pem: &str) -> TlsResult<ServerConfig> {
+    let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
+    let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, PrivateKeyDer::from_pem_slice(pem.as_bytes())?)?;
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    Ok(config.into())
+}

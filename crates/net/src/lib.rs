@@ -1,0 +1,25 @@
+//! Calls over HTTP, with tokens and TLS.
+//!
+//! An [`Authority`] issues each node a directory of [`Credentials`]. A node binds a [`Listener`],
+//! serves its [`routes`] on it, and reaches other nodes through [`connect`].
+
+mod authority;
+mod credentials;
+mod listener;
+mod routes;
+mod throttle;
+mod tokens;
+mod transport;
+
+pub use authority::{Authority, Role};
+pub use credentials::Credentials;
+pub use listener::{ListenArgs, Listener};
+pub use routes::{authenticate, error_response, routes};
+pub use throttle::Throttle;
+pub use transport::connect;
+
+/// Room for a few packs in flight, so that one large call does not hold up the small ones.
+const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
+/// HTTP/2's default of 16 KiB would cost a system call for every 16 KiB of a pack.
+const FRAME_BYTES: u32 = 256 << 10;

@@ -1,0 +1,136 @@
+//! Accepts HTTP/1 and HTTP/2 connections, in the clear only on loopback.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use forklog_core::{Error, Result};
+use forklog_protocol::Address;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{CONNECTION_WINDOW_BYTES, Credentials, FRAME_BYTES, STREAM_WINDOW_BYTES};
+
+/// Every host connects at once when a server starts.
+const BACKLOG: u32 = 8192;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Frees the connections of machines that vanished without closing them.
+const IDLE_PING_INTERVAL: Duration = Duration::from_secs(60);
+const CALLS_PER_CONNECTION_MAX: u32 = 16_384;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ListenArgs {
+    /// The address to listen on. Anything but loopback needs a certificate
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: SocketAddr,
+    /// The URL that other nodes reach this one by [default: from --listen]
+    #[arg(long, value_name = "URL")]
+    pub advertise: Option<String>,
+    /// The node's tokens and certificate, from `forklog certs`
+    #[arg(long, value_name = "DIR")]
+    pub credentials: PathBuf,
+}
+
+pub struct Listener {
+    socket: TcpListener,
+    credentials: Credentials,
+    uses_tls: bool,
+    address: Address,
+}
+
+impl Listener {
+    /// Uses TLS if the credentials include a certificate.
+    pub fn bind(args: &ListenArgs) -> Result<Self> {
+        let ListenArgs { listen, advertise, credentials } = args;
+        let credentials = Credentials::of_node(credentials)?;
+        let uses_tls = credentials.current().server_tls.is_some();
+        if !uses_tls && !listen.ip().is_loopback() {
+            return Err(Error::invalid(format!("listening on {listen} needs a certificate"))
+                .with_hint("give `forklog certs` the names that this node is reached by"));
+        }
+        if advertise.is_none() && listen.ip().is_unspecified() {
+            return Err(Error::invalid(format!("other nodes cannot connect to {listen}"))
+                .with_hint("add --advertise https://NAME:PORT"));
+        }
+        let cannot = |error| Error::invalid(format!("cannot listen on {listen}: {error}"));
+        let socket = listen_on(*listen).map_err(cannot)?;
+        let bound = socket.local_addr().map_err(cannot)?;
+        let scheme = if uses_tls { "https://" } else { "http://" };
+        let url = advertise.clone().unwrap_or_else(|| format!("{scheme}{bound}"));
+        if !url.starts_with(scheme) {
+            return Err(Error::invalid(format!("--advertise {url} must start with {scheme}")));
+        }
+        let address = Address(url.trim_end_matches('/').into());
+        Ok(Self { socket, credentials, uses_tls, address })
+    }
+
+    pub fn address(&self) -> &Address {
+        &self.address
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
+    /// Accepts connections until it is dropped.
+    pub async fn serve(self, routes: axum::Router) -> Infallible {
+        loop {
+            match self.socket.accept().await {
+                Ok((stream, _)) => {
+                    let tls = self.uses_tls.then(|| self.credentials.clone());
+                    tokio::spawn(greet(stream, tls, routes.clone()));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+}
+
+fn listen_on(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    // Accepted connections inherit this.
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+async fn greet(stream: TcpStream, tls: Option<Credentials>, routes: axum::Router) {
+    let Some(credentials) = tls else { return converse(stream, routes).await };
+    let Some(config) = credentials.current().server_tls.clone() else {
+        return tracing::warn!("refused a connection: this node's certificate is gone");
+    };
+    match tokio::time::timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(config).accept(stream)).await {
+        Ok(Ok(stream)) => converse(stream, routes).await,
+        Ok(Err(error)) => tracing::debug!(%error, "TLS handshake failed"),
+        Err(_) => tracing::debug!("TLS handshake timed out"),
+    }
+}
+
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    routes: axum::Router,
+) {
+    let mut http = auto::Builder::new(TokioExecutor::new());
+    http.http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(IDLE_PING_INTERVAL)
+        .max_concurrent_streams(CALLS_PER_CONNECTION_MAX)
+        // A hedged call cancels its slower copies, which must not look like a flood of resets.
+        .max_pending_accept_reset_streams(CALLS_PER_CONNECTION_MAX as usize)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(FRAME_BYTES);
+    let service = TowerToHyperService::new(routes);
+    if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
+        tracing::debug!(%error, "connection failed");
+    }
+}

@@ -1,0 +1,114 @@
+//! Serves each call at `POST /v1/NAME`.
+
+use std::sync::Arc;
+
+use axum::extract::Request;
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use bytes::Bytes;
+use forklog_core::limits::MESSAGE_BYTES_MAX;
+use forklog_core::{Error, ErrorKind, Result};
+use forklog_protocol::{Caller, Incoming, Router, Wire};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::{Credentials, Throttle};
+
+/// For each kind of call, so that a flood of one kind cannot shut out heartbeats and appends.
+const CALLS_IN_FLIGHT_MAX: usize = 20_000;
+const JSON_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Failure {
+    pub error: Error,
+}
+
+struct Endpoint {
+    name: &'static str,
+    wire: Wire,
+    router: Arc<Router>,
+    credentials: Credentials,
+    throttle: Throttle,
+    in_flight: Semaphore,
+}
+
+pub fn routes(router: Arc<Router>, credentials: &Credentials, throttle: &Throttle) -> axum::Router {
+    let mut routes = axum::Router::new();
+    for (name, wire) in router.calls() {
+        let endpoint = Arc::new(Endpoint {
+            name,
+            wire,
+            router: router.clone(),
+            credentials: credentials.clone(),
+            throttle: throttle.clone(),
+            in_flight: Semaphore::new(CALLS_IN_FLIGHT_MAX),
+        });
+        let content_type = match wire {
+            Wire::Json => "application/json",
+            Wire::Binary => "application/octet-stream",
+        };
+        let handler = move |request| async move {
+            match endpoint.answer(request).await {
+                Ok(reply) => ([(CONTENT_TYPE, content_type)], reply).into_response(),
+                Err(error) => error_response(error),
+            }
+        };
+        routes = routes.route(&format!("/v1/{name}"), post(handler));
+    }
+    routes.fallback(async || error_response(Error::invalid("this node has no such call")))
+}
+
+impl Endpoint {
+    async fn answer(&self, request: Request) -> Result<Bytes> {
+        let caller = authenticate(&self.credentials, request.headers())?;
+        let _admitted = self.in_flight.try_acquire().map_err(|_| {
+            Error::unavailable(format!("too many `{}` calls at once", self.name))
+                .with_hint("retry later with the same key")
+        })?;
+        let body = self.read_body(request).await?;
+        self.throttle.received(body.len()).await;
+        let reply = self.router.answer(Incoming { caller, name: self.name, body: &body }).await?;
+        self.throttle.sent(reply.len()).await;
+        Ok(reply)
+    }
+
+    async fn read_body(&self, request: Request) -> Result<Bytes> {
+        let limit = match self.wire {
+            Wire::Json => JSON_BYTES_MAX,
+            Wire::Binary => MESSAGE_BYTES_MAX,
+        };
+        match Limited::new(request.into_body(), limit).collect().await {
+            Ok(body) => Ok(body.to_bytes()),
+            Err(error) if error.is::<LengthLimitError>() => {
+                Err(Error::invalid(format!("the request is larger than {limit} bytes")))
+            }
+            Err(error) => Err(Error::unavailable(format!("the request was cut short: {error}"))),
+        }
+    }
+}
+
+/// Who the bearer token says is calling.
+pub fn authenticate(credentials: &Credentials, headers: &HeaderMap) -> Result<Caller> {
+    match headers.get(AUTHORIZATION).and_then(|header| header.to_str().ok()?.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => credentials.verify(token),
+        _ => Err(Error::denied("this call needs a token")
+            .with_hint("set FORKLOG_TOKEN, or send `Authorization: Bearer TOKEN`")),
+    }
+}
+
+/// `{"error": {"kind", "message", "hint"}}`. The kind is also left as an extension, for metrics.
+pub fn error_response(error: Error) -> Response {
+    let status = match error.kind {
+        ErrorKind::Internal | ErrorKind::Corrupt => StatusCode::INTERNAL_SERVER_ERROR,
+        ErrorKind::Invalid => StatusCode::BAD_REQUEST,
+        ErrorKind::Held | ErrorKind::Fenced | ErrorKind::KeyReused => StatusCode::CONFLICT,
+        ErrorKind::NotFound => StatusCode::NOT_FOUND,
+        ErrorKind::Trimmed => StatusCode::GONE,
+        ErrorKind::Denied => StatusCode::FORBIDDEN,
+        ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    (status, axum::Extension(error.kind), axum::Json(Failure { error })).into_response()
+}

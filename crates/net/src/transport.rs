@@ -1,0 +1,149 @@
+//! Carries calls over one HTTP/2 connection to each node.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::{Error, Result};
+use forklog_protocol::{Address, Net, Transport, node};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use http_body_util::{BodyExt, Full};
+use hyper::client::conn::http2::{self, SendRequest};
+use hyper::header::AUTHORIZATION;
+use hyper::{Request, Uri};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use crate::routes::Failure;
+use crate::{CONNECTION_WINDOW_BYTES, Credentials, FRAME_BYTES, STREAM_WINDOW_BYTES, Throttle};
+
+/// A frozen process still has open sockets. Pings, sent only while calls wait, give it away.
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+
+type Sender = SendRequest<Full<Bytes>>;
+/// Shared, so that all the calls waiting for a node make one attempt to connect.
+type Connection = Shared<BoxFuture<'static, Result<Sender>>>;
+
+struct Http {
+    credentials: Credentials,
+    throttle: Throttle,
+    connections: Mutex<HashMap<Address, Connection>>,
+}
+
+pub fn connect(credentials: &Credentials, throttle: &Throttle) -> Net {
+    Net(Arc::new(Http {
+        credentials: credentials.clone(),
+        throttle: throttle.clone(),
+        connections: Mutex::default(),
+    }))
+}
+
+#[async_trait]
+impl Transport for Http {
+    async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes> {
+        let mut sender = self.connection(to).await?;
+        self.throttle.sent(body.len()).await;
+
+        let mut request = Request::post(format!("{to}/v1/{name}"));
+        let credentials = self.credentials.current();
+        let host_token = credentials.host_token.as_ref().filter(|_| node::goes_to_host(name));
+        if let Some(token) = host_token.or(credentials.token.as_ref()) {
+            request = request.header(AUTHORIZATION, token);
+        }
+        let request = request.body(Full::new(body)).map_err(|error| bad_url(to, error))?;
+
+        let response = sender.send_request(request).await.map_err(|e| out_of_reach(to, e))?;
+        let status = response.status();
+        let reply = response.collect().await.map_err(|e| out_of_reach(to, e))?.to_bytes();
+        self.throttle.received(reply.len()).await;
+        if status.is_success() {
+            return Ok(reply);
+        }
+        // Anything else came from a proxy, which cannot know the outcome.
+        let failure = serde_json::from_slice::<Failure>(&reply);
+        Err(failure.map_or_else(|_| out_of_reach(to, status), |failure| failure.error))
+    }
+}
+
+impl Http {
+    fn connection(&self, to: &Address) -> Connection {
+        let is_usable = |connection: &Connection| match connection.peek() {
+            Some(opened) => opened.as_ref().is_ok_and(|sender| !sender.is_closed()),
+            None => true,
+        };
+        let mut connections = self.connections.lock();
+        if let Some(connection) = connections.get(to).filter(|known| is_usable(known)) {
+            return connection.clone();
+        }
+        // Forgets departed nodes before the table would grow.
+        if connections.len() == connections.capacity() {
+            connections.retain(|_, connection| is_usable(connection));
+        }
+        let connection = open(to.clone(), self.credentials.clone()).boxed().shared();
+        // It finishes even if every caller gives up, so that no later call inherits its timeout.
+        tokio::spawn(connection.clone());
+        connections.insert(to.clone(), connection.clone());
+        connection
+    }
+}
+
+async fn open(to: Address, credentials: Credentials) -> Result<Sender> {
+    let opened = tokio::time::timeout(SILENCE_MAX, dial(&to, &credentials)).await;
+    opened.map_err(|_| out_of_reach(&to, "it does not answer"))?
+}
+
+async fn dial(to: &Address, credentials: &Credentials) -> Result<Sender> {
+    let url: Uri = to.0.parse().map_err(|error| bad_url(to, error))?;
+    let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
+    let is_loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    let tls = match url.scheme_str() {
+        Some("http") if is_loopback => None,
+        Some("https") => Some(credentials.current().client_tls.clone().ok_or_else(|| {
+            Error::invalid(format!("there is no certificate to check {to} against"))
+                .with_hint("set FORKLOG_CA to the cluster's ca.pem")
+        })?),
+        _ => return Err(bad_url(to, "it must start with https://, or http:// on loopback")),
+    };
+    let port = url.port_u16().unwrap_or(if tls.is_some() { 443 } else { 80 });
+    let stream = TcpStream::connect((host, port)).await.map_err(|e| out_of_reach(to, e))?;
+    stream.set_nodelay(true).map_err(|error| out_of_reach(to, error))?;
+    let Some(tls) = tls else { return handshake(to, stream).await };
+    let name = ServerName::try_from(host.to_owned()).map_err(|error| bad_url(to, error))?;
+    let stream = TlsConnector::from(tls).connect(name, stream).await;
+    handshake(to, stream.map_err(|error| out_of_reach(to, error))?).await
+}
+
+async fn handshake(
+    to: &Address,
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+) -> Result<Sender> {
+    let (sender, connection) = http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(SILENCE_MAX)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(FRAME_BYTES)
+        .handshake(TokioIo::new(stream))
+        .await
+        .map_err(|error| out_of_reach(to, error))?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+fn out_of_reach(to: &Address, cause: impl std::fmt::Display) -> Error {
+    Error::unavailable(format!("cannot reach {to}: {cause}"))
+}
+
+fn bad_url(to: &Address, cause: impl std::fmt::Display) -> Error {
+    Error::invalid(format!("{to} is not a usable URL: {cause}"))
+}
