@@ -68,3 +68,35 @@ pub struct Revoke {
     pub lease: LeaseId,
 }
 call!(Revoke => (), "mount/revoke", Binary, Host);
+
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostStatus {}
+call!(HostStatus => HostReport, "mount/status", Binary, Admin);
+
+/// Starts or stops draining. A draining host is given no new sessions, and keeps those it has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Drain {
+    pub draining: bool,
+}
+call!(Drain => HostReport, "mount/drain", Binary, Admin);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostReport {
+    pub name: String,
+    /// Whether a server has answered a heartbeat yet.
+    pub ready: bool,
+    pub draining: bool,
+    /// The memory taken by changes that are not yet saved.
+    pub unsaved_bytes: u64,
+    pub mounts: Vec<MountReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MountReport {
+    pub lease: LeaseId,
+    pub path: String,
+    /// The last one saved.
+    pub position: Position,
+    pub unsaved_bytes: u64,
+}
