@@ -4,7 +4,7 @@ use forklog_core::{Position, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::At;
+use super::{At, FilePath};
 use crate::call;
 
 /// A three-way merge. One conflict refuses all of it.
@@ -48,11 +48,77 @@ pub struct Merged {
     pub applied: bool,
     /// The target's, afterwards.
     pub position: Position,
+    /// Every conflicting path, in order.
     pub conflicts: Vec<Conflict>,
+    /// Every path that the policy decided, in order.
+    pub decided: Vec<Decision>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Conflict {
-    pub path: String,
-    pub kind: String,
+    /// For a renamed file, its name in the ancestor.
+    #[serde(flatten)]
+    pub path: FilePath,
+    pub kind: ConflictKind,
+    /// The new names, if the source renamed it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub renamed_in_source: Vec<FilePath>,
+    /// The new names, if the target renamed it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub renamed_in_target: Vec<FilePath>,
 }
+
+/// What the two sides did, in either order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub enum ConflictKind {
+    #[serde(rename = "edit/edit")]
+    EditEdit,
+    #[serde(rename = "edit/delete")]
+    EditDelete,
+    #[serde(rename = "add/add")]
+    AddAdd,
+    #[serde(rename = "file/directory")]
+    FileDirectory,
+    /// One side added a path under a directory that the other deleted or renamed.
+    #[serde(rename = "add/delete-directory")]
+    AddDeleteDirectory,
+    #[serde(rename = "rename/edit")]
+    RenameEdit,
+    #[serde(rename = "rename/rename")]
+    RenameRename,
+    #[serde(rename = "rename/delete")]
+    RenameDelete,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Decision {
+    #[serde(flatten)]
+    pub path: FilePath,
+    pub rule: Rule,
+}
+
+/// How a policy decided a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Rule {
+    /// The source's change was left out.
+    Exclude,
+    KeepTarget,
+    TakeSource,
+    /// Both sides' lines were merged.
+    Lines,
+    /// A new git ref, which holds a commit that would otherwise have lost its name.
+    SaveRef,
+}
+
+/// Shows each value as its JSON does.
+macro_rules! display_as_json {
+    ($($name:ty),*) => {$(
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.serialize(f)
+            }
+        }
+    )*};
+}
+display_as_json!(ConflictKind, Rule);

@@ -3,9 +3,11 @@
 mod at;
 mod bases;
 mod merges;
+mod path;
 mod sessions;
 
 pub use at::*;
 pub use bases::*;
 pub use merges::*;
+pub use path::*;
 pub use sessions::*;
