@@ -1,0 +1,129 @@
+//! Which cluster to call.
+
+use std::io::ErrorKind::NotFound;
+use std::path::{Path, PathBuf};
+
+use forklog_core::{Error, Result};
+use forklog_net::{Credentials, Throttle};
+use forklog_protocol::{Address, Servers};
+
+use crate::Client;
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Endpoint {
+    /// The directory of a cluster on this machine [default: ~/.local/state/forklog]
+    #[arg(long, global = true, env = "FORKLOG_CLUSTER", value_name = "DIR")]
+    pub cluster: Option<PathBuf>,
+    /// A cluster's servers, separated by commas. It takes the place of --cluster
+    #[arg(long, global = true, env = "FORKLOG_URL", value_name = "URL")]
+    pub url: Option<String>,
+    /// A file with the token to show. FORKLOG_TOKEN, the token itself, takes its place
+    #[arg(long, global = true, env = "FORKLOG_TOKEN_FILE", value_name = "FILE")]
+    pub token_file: Option<PathBuf>,
+    /// The cluster's ca.pem, for https
+    #[arg(long, global = true, env = "FORKLOG_CA", value_name = "FILE")]
+    pub ca: Option<PathBuf>,
+}
+
+impl Endpoint {
+    pub fn from_env() -> Self {
+        Self {
+            cluster: variable("FORKLOG_CLUSTER").map(Into::into),
+            url: variable("FORKLOG_URL"),
+            token_file: variable("FORKLOG_TOKEN_FILE").map(Into::into),
+            ca: variable("FORKLOG_CA").map(Into::into),
+        }
+    }
+
+    pub fn cluster_dir(&self) -> Result<ClusterDir> {
+        let default = || Some(dirs::state_dir()?.join("forklog"));
+        let homeless = || Error::invalid("this user has no home").with_hint("set FORKLOG_CLUSTER");
+        ClusterDir::new(&self.cluster.clone().or_else(default).ok_or_else(homeless)?)
+    }
+
+    /// The URLs, if the cluster is named by them and not by a directory.
+    pub fn urls(&self) -> Option<&str> {
+        self.url.as_deref().filter(|urls| !urls.is_empty())
+    }
+
+    pub fn connect(&self) -> Result<Client> {
+        let token = match (variable("FORKLOG_TOKEN"), &self.token_file) {
+            (None, Some(file)) => Some(read(file)?),
+            (token, _) => token,
+        };
+        let Some(urls) = self.urls() else {
+            return self.cluster_dir()?.connect(token.as_deref());
+        };
+        let token = token.ok_or_else(|| {
+            Error::denied(format!("there is no token for {urls}"))
+                .with_hint("set FORKLOG_TOKEN; `forklog token` makes one")
+        })?;
+        Client::connect(urls, &token, self.ca.as_deref())
+    }
+}
+
+/// The directory of a cluster on this machine, as far as a client reads it.
+#[derive(Clone, Debug)]
+pub struct ClusterDir(PathBuf);
+
+impl ClusterDir {
+    pub fn new(path: &Path) -> Result<Self> {
+        let bad = |cause| Error::invalid(format!("bad cluster directory {path:?}: {cause}"));
+        std::path::absolute(path).map(Self).map_err(bad)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// Holds the value for `FORKLOG_URL`.
+    pub fn url_file(&self) -> PathBuf {
+        self.0.join("url")
+    }
+
+    /// Holds an admin token.
+    pub fn token_file(&self) -> PathBuf {
+        self.0.join("token")
+    }
+
+    pub fn missing(&self) -> Error {
+        Error::unavailable(format!("there is no cluster in {}", self.0.display()))
+            .with_hint("start one with `forklog cluster up`, or set FORKLOG_URL and FORKLOG_TOKEN")
+    }
+
+    /// Shows `token`, or else the directory's own.
+    pub fn connect(&self, token: Option<&str>) -> Result<Client> {
+        if self.url_file().metadata().is_err_and(|cause| cause.kind() == NotFound) {
+            return Err(self.missing());
+        }
+        let token = token.map_or_else(|| read(&self.token_file()), |token| Ok(token.to_owned()))?;
+        Client::connect(&read(&self.url_file())?, &token, None)
+    }
+}
+
+impl Client {
+    /// `urls` are separated by commas. Nothing is sent before the first call.
+    pub fn connect(urls: &str, token: &str, ca_file: Option<&Path>) -> Result<Self> {
+        let net = forklog_net::connect(&Credentials::of_client(token, ca_file)?, &Throttle::default());
+        Ok(Self::new(Servers::new(net, addresses(urls)?)))
+    }
+}
+
+/// Splits a list of URLs at its commas.
+pub fn addresses(urls: &str) -> Result<Vec<Address>> {
+    let urls = urls.split(',').map(|url| url.trim().trim_end_matches('/'));
+    let found: Vec<_> = urls.filter(|url| !url.is_empty()).map(|url| Address(url.into())).collect();
+    if found.is_empty() {
+        return Err(Error::invalid("the list of servers is empty"));
+    }
+    Ok(found)
+}
+
+fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+fn read(path: &Path) -> Result<String> {
+    std::fs::read_to_string(path)
+        .map_err(|cause| Error::invalid(format!("cannot read {}: {cause}", path.display())))
+}

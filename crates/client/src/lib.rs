@@ -1,0 +1,143 @@
+//! Calls a forklog cluster.
+//!
+//! [`Client::call`] makes any call of [`forklog_protocol::api`], and retries it with the same key.
+//! The other methods are the common calls with their defaults and a fresh key.
+
+mod config;
+mod mount;
+
+use std::time::Duration;
+
+use forklog_core::{ErrorKind, LeaseId, Result, SessionId};
+use forklog_protocol::api::{
+    At, Create, Delete, Fork, Forked, Merge, Merged, Pause, Resume, Resumed, Save, Saved, When,
+};
+use forklog_protocol::{Call, Servers};
+use tokio::time::Instant;
+
+pub use config::{ClusterDir, Endpoint, addresses};
+pub use mount::lease_of;
+
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Every refusal costs a commit, so a waiter does not ask much more often than one finishes.
+const HELD_POLL: Duration = Duration::from_millis(100);
+
+/// A key that no other call has had.
+pub fn fresh_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+/// The name by which hosts and clients recognise that they share a machine.
+pub fn machine_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// `session` with every write that has finished in its mount.
+pub fn latest(session: SessionId) -> At {
+    At { session, when: When::Latest }
+}
+
+/// Cheap to clone. Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    servers: Servers,
+    timeout: Duration,
+}
+
+impl Client {
+    pub fn new(servers: Servers) -> Self {
+        Self { servers, timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// Uses `FORKLOG_URL` with `FORKLOG_TOKEN`, or else the cluster in `FORKLOG_CLUSTER`.
+    pub fn from_env() -> Result<Self> {
+        Endpoint::from_env().connect()
+    }
+
+    /// Bounds how long each call waits and retries.
+    #[must_use]
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    pub fn servers(&self) -> &Servers {
+        &self.servers
+    }
+
+    pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        self.servers.call(call, self.timeout).await
+    }
+
+    /// As [`Self::call`], but waits for a live holder to leave. `Held` if it stays too long.
+    pub async fn call_when_free<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        let started = Instant::now();
+        loop {
+            match self.call(call).await {
+                Err(error) if error.kind == ErrorKind::Held && started.elapsed() < self.timeout => {
+                    tokio::time::sleep(HELD_POLL).await;
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    /// `base` is an id or a name.
+    pub async fn create(&self, base: impl ToString) -> Result<SessionId> {
+        let call = Create { base: base.to_string(), labels: Default::default(), key: fresh_key() };
+        Ok(self.call(&call).await?.session)
+    }
+
+    /// A resume on `host`, or else on this machine, to adjust and then send.
+    pub fn resume_call(session: SessionId, host: Option<&str>) -> Resume {
+        Resume {
+            session,
+            host: host.map(str::to_owned),
+            machine: host.is_none().then(machine_name),
+            takeover: false,
+            owner: None,
+            key: fresh_key(),
+        }
+    }
+
+    pub async fn resume(&self, session: SessionId, host: Option<&str>) -> Result<Resumed> {
+        self.call(&Self::resume_call(session, host)).await
+    }
+
+    pub async fn resume_when_free(
+        &self,
+        session: SessionId,
+        host: Option<&str>,
+    ) -> Result<Resumed> {
+        self.call_when_free(&Self::resume_call(session, host)).await
+    }
+
+    pub async fn take_over(&self, session: SessionId, host: Option<&str>) -> Result<Resumed> {
+        self.call(&Resume { takeover: true, ..Self::resume_call(session, host) }).await
+    }
+
+    pub async fn sync(&self, lease: LeaseId) -> Result<Saved> {
+        self.call(&Save { lease }).await
+    }
+
+    pub async fn pause(&self, lease: LeaseId) -> Result<Saved> {
+        self.call(&Pause { lease }).await
+    }
+
+    pub async fn fork(&self, from: At, count: u32) -> Result<Forked> {
+        self.call(&Fork { from, count, labels: Default::default(), key: fresh_key() }).await
+    }
+
+    /// A strict merge. Conflicts are in the answer, not an error.
+    pub async fn merge(&self, from: At, into: SessionId) -> Result<Merged> {
+        let policy = Default::default();
+        self.call(&Merge { from, into, policy, dry_run: false, key: fresh_key() }).await
+    }
+
+    pub async fn delete(&self, session: SessionId) -> Result<()> {
+        self.call(&Delete { session }).await.map(drop)
+    }
+}

@@ -1,0 +1,105 @@
+//! Finds the lease that a mount stands for.
+
+use std::ffi::OsStr;
+use std::path::{Component, Path, PathBuf};
+use std::time::Duration;
+
+use forklog_core::{Error, LeaseId, Result, SessionId};
+use tokio::sync::oneshot;
+
+const LEASE_XATTR: &str = "user.forklog.lease";
+/// How long a mount may stay silent before its path speaks for it. Its host may be frozen.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+
+/// The lease that `mount` names: a lease id, or a path in a mount, even one that is gone.
+pub async fn lease_of(mount: &Path, patience: Duration) -> Result<LeaseId> {
+    if let Some(lease) = parse(mount.as_os_str()) {
+        return Ok(lease);
+    }
+    if let Some(session) = parse::<SessionId>(mount.as_os_str()) {
+        return Err(Error::invalid(format!("{session} is a session, not a mount"))
+            .with_hint("give the lease id or the path that `forklog resume` printed"));
+    }
+    let spelled = lease_in_name(&absolute(mount));
+    let patience = if spelled.is_some() { patience.min(SILENCE_MAX) } else { patience };
+
+    // Not the runtime's blocking pool, which would wait for a frozen mount at exit.
+    let (tell, told) = oneshot::channel();
+    let path = mount.to_owned();
+    std::thread::spawn(move || tell.send(ask_file_system(&path)));
+
+    let shown = mount.display();
+    match tokio::time::timeout(patience, told).await {
+        Ok(Ok(Ok(Some(lease)))) => Ok(lease),
+        Ok(Ok(Ok(None))) => Err(Error::not_found(format!("{shown} is not in a forklog mount"))
+            .with_hint("give a lease id, or a path in a mount")),
+        Ok(Ok(Err(cause))) => {
+            spelled.ok_or_else(|| Error::not_found(format!("no lease or mount {shown}: {cause}")))
+        }
+        Ok(Err(_)) | Err(_) => {
+            spelled.ok_or_else(|| Error::unavailable(format!("{shown} does not answer")))
+        }
+    }
+}
+
+/// A live mount knows its lease, wherever it is bound and however it is reached.
+fn ask_file_system(path: &Path) -> std::io::Result<Option<LeaseId>> {
+    let path = path.canonicalize()?;
+    // Special and unreadable files give no attributes, but a directory above them does.
+    let told = path.ancestors().find_map(|path| {
+        let mut value = [0; 128];
+        let len = rustix::fs::getxattr(path, LEASE_XATTR, &mut value).ok()?;
+        str::from_utf8(&value[..len]).ok()?.parse().ok()
+    });
+    Ok(told.or_else(|| lease_in_name(&path)))
+}
+
+/// The outermost match, since a workspace may name its own directories as it likes.
+fn lease_in_name(path: &Path) -> Option<LeaseId> {
+    let mut names = Vec::new();
+    for component in path.components() {
+        match component {
+            Component::Normal(name) => names.push(name),
+            Component::ParentDir => drop(names.pop()),
+            _ => {}
+        }
+    }
+    names.into_iter().find_map(parse)
+}
+
+/// Once the working directory is unmounted, only the shell remembers where it was.
+fn absolute(path: &Path) -> PathBuf {
+    let remembered = |_| PathBuf::from(std::env::var_os("PWD").unwrap_or_default());
+    std::env::current_dir().unwrap_or_else(remembered).join(path)
+}
+
+fn parse<T: std::str::FromStr>(name: &OsStr) -> Option<T> {
+    name.to_str()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use forklog_core::ErrorKind;
+
+    use super::*;
+
+    async fn lease(path: impl AsRef<Path>) -> Result<String, ErrorKind> {
+        let found = lease_of(path.as_ref(), Duration::from_secs(60)).await;
+        found.map(|lease| lease.to_string()).map_err(|error| error.kind)
+    }
+
+    #[tokio::test]
+    async fn a_mount_that_is_gone_is_known_by_its_path() {
+        assert_eq!(lease("l-1-2-3-4").await.unwrap(), "l-1-2-3-4");
+        assert_eq!(lease("/gone/l-1-2-3-4/src/l-5-5-5-5").await.unwrap(), "l-1-2-3-4");
+        assert_eq!(lease("/gone/l-1-2-3-4/../l-5-5-5-5").await.unwrap(), "l-5-5-5-5");
+    }
+
+    #[tokio::test]
+    async fn sessions_and_other_directories_are_not_mounts() {
+        let dir = tempfile::tempdir().unwrap();
+        assert_eq!(lease("s-1-2-3").await, Err(ErrorKind::Invalid));
+        assert_eq!(lease(dir.path()).await, Err(ErrorKind::NotFound));
+        assert_eq!(lease(dir.path().join("missing")).await, Err(ErrorKind::NotFound));
+    }
+}
