@@ -1,0 +1,164 @@
+//! Reads chunks: verified, decoded once, and fetched once however many ask at a time.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasherDefault, Hasher};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use forklog_core::{ChunkHash, ChunkRef, Error, Freshness, Packs, Result, UploadId, compute};
+use parking_lot::Mutex;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+
+use crate::chunk;
+use crate::map::Node;
+use crate::writer::Unstored;
+
+/// Below this size, decoding a chunk takes less time than handing it to another thread.
+const DECODE_IN_PLACE_BYTES_MAX: u32 = 64 << 10;
+/// What the cache spends on an item besides its bytes.
+const ITEM_OVERHEAD_BYTES: usize = 160;
+
+pub(crate) fn unknown_version(what: &str, version: u8) -> Error {
+    Error::corrupt(format!("{what} has format version {version}, which this release cannot read"))
+        .with_hint("upgrade forklog")
+}
+
+/// A cheap handle. One cache serves every mount of a host.
+#[derive(Clone)]
+pub struct Chunks(Arc<Shared>);
+
+struct Shared {
+    packs: Arc<dyn Packs>,
+    /// Apart from file data, so that reading large files never evicts the tree.
+    nodes: ByHash<Arc<Node>>,
+    data: ByHash<Bytes>,
+    writers: Mutex<BTreeMap<UploadId, Weak<Unstored>>>,
+}
+
+impl Chunks {
+    /// Half of `cache_bytes` is for the nodes of maps, and half for file data.
+    pub fn new(packs: Arc<dyn Packs>, cache_bytes: u64) -> Self {
+        let (nodes, data) = (cache(cache_bytes / 2), cache(cache_bytes / 2));
+        Self(Arc::new(Shared { packs, nodes, data, writers: Mutex::default() }))
+    }
+
+    pub fn packs(&self) -> &Arc<dyn Packs> {
+        &self.0.packs
+    }
+
+    /// The plain bytes of a chunk, even one that a live `PackWriter` has yet to store.
+    pub async fn read(&self, chunk: &ChunkRef) -> Result<Bytes> {
+        match self.0.data.get(&chunk.hash) {
+            Some(plain) => Ok(plain),
+            None => Box::pin(self.0.data.get_or_insert_async(&chunk.hash, self.load(chunk))).await,
+        }
+    }
+
+    /// Checks the store's own copy of a chunk, whatever any cache holds.
+    pub async fn verify(&self, chunk: &ChunkRef) -> Result<()> {
+        decode(chunk, self.0.packs.read(chunk, Freshness::FromStore).await?).await.map(drop)
+    }
+
+    /// Says that these chunks will probably be read soon.
+    pub fn prefetch(&self, chunks: impl IntoIterator<Item = ChunkRef>) {
+        let is_needed = |chunk: &ChunkRef| {
+            !self.0.nodes.contains_key(&chunk.hash)
+                && !self.0.data.contains_key(&chunk.hash)
+                && !self.writer_of(chunk).is_some_and(|writer| writer.holds(chunk))
+        };
+        let needed: Vec<_> = chunks.into_iter().filter(is_needed).collect();
+        if !needed.is_empty() {
+            self.0.packs.prefetch(&needed);
+        }
+    }
+
+    pub(crate) async fn node(&self, chunk: &ChunkRef) -> Result<Arc<Node>> {
+        if let Some(node) = self.0.nodes.get(&chunk.hash) {
+            return Ok(node);
+        }
+        // Boxed, to keep the futures of cached reads small.
+        let load = async { Node::decode(self.load(chunk).await?).map(Arc::new) };
+        Box::pin(self.0.nodes.get_or_insert_async(&chunk.hash, load)).await
+    }
+
+    pub(crate) fn remember_node(&self, chunk: &ChunkRef, node: Node) {
+        self.0.nodes.insert(chunk.hash, Arc::new(node));
+    }
+
+    pub(crate) fn add_writer(&self, upload: UploadId, writer: &Arc<Unstored>) {
+        let mut writers = self.0.writers.lock();
+        writers.retain(|_, writer| writer.strong_count() > 0);
+        writers.insert(upload, Arc::downgrade(writer));
+    }
+
+    fn writer_of(&self, chunk: &ChunkRef) -> Option<Arc<Unstored>> {
+        self.0.writers.lock().get(&chunk.pack.upload)?.upgrade()
+    }
+
+    async fn load(&self, chunk: &ChunkRef) -> Result<Bytes> {
+        let stored = match self.writer_of(chunk).and_then(|writer| writer.read(chunk)) {
+            Some(stored) => stored,
+            None => self.0.packs.read(chunk, Freshness::Cached).await?,
+        };
+        match decode(chunk, stored).await {
+            Ok(plain) => Ok(plain),
+            Err(error) => {
+                tracing::warn!(%error, "fetching a chunk again from the store");
+                decode(chunk, self.0.packs.read(chunk, Freshness::FromStore).await?).await
+            }
+        }
+    }
+}
+
+async fn decode(&chunk: &ChunkRef, stored: Bytes) -> Result<Bytes> {
+    match chunk.len <= DECODE_IN_PLACE_BYTES_MAX {
+        true => chunk::decode(&chunk, &stored),
+        false => compute(move || chunk::decode(&chunk, &stored)).await,
+    }
+}
+
+type ByHash<V> = Cache<ChunkHash, V, BySize, BuildHasherDefault<LeadingBytes>>;
+
+/// Nothing about it depends on the machine or on chance, so a simulation can replay evictions.
+fn cache<V: Clone>(bytes: u64) -> ByHash<V>
+where
+    BySize: Weighter<ChunkHash, V>,
+{
+    let options = OptionsBuilder::new()
+        .weight_capacity(bytes)
+        .estimated_items_capacity((bytes >> 14) as usize)
+        .shards((bytes >> 23).clamp(1, 64) as usize)
+        .build()
+        .expect("both capacities are set");
+    Cache::with_options(options, BySize, BuildHasherDefault::new(), DefaultLifecycle::default())
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<ChunkHash, Bytes> for BySize {
+    fn weight(&self, _: &ChunkHash, plain: &Bytes) -> u64 {
+        (ITEM_OVERHEAD_BYTES + plain.len()) as u64
+    }
+}
+
+impl Weighter<ChunkHash, Arc<Node>> for BySize {
+    fn weight(&self, _: &ChunkHash, node: &Arc<Node>) -> u64 {
+        (ITEM_OVERHEAD_BYTES + node.memory_bytes()) as u64
+    }
+}
+
+/// A BLAKE3 hash needs no further hashing.
+#[derive(Default)]
+struct LeadingBytes(u64);
+
+impl Hasher for LeadingBytes {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0 ^= bytes.first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
+}

@@ -1,0 +1,9 @@
+//! A file system kept in one ordered map.
+
+mod key;
+mod tree;
+mod values;
+
+pub use key::{Ino, Key, cookie};
+pub use tree::{DirEntry, Link, Reached, Tree};
+pub use values::{EXTENT_BYTES_MAX, Entry, Extent, INLINE_BYTES_MAX, Inode, Kind};

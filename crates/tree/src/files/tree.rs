@@ -1,0 +1,309 @@
+//! Reads the files of one snapshot.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use bytes::Bytes;
+use forklog_core::{ChunkRef, Edits, Error, Result, Snapshot};
+use futures::future::try_join_all;
+
+use super::key::Prefix;
+use super::{EXTENT_BYTES_MAX, Entry, Extent, Ino, Inode, Key, cookie};
+use crate::map::Finger;
+use crate::{Chunks, Difference, KeyRange, Layered, Map, PackWriter};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DirEntry {
+    pub name: Bytes,
+    pub entry: Entry,
+}
+
+/// One name of an inode.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Link {
+    pub parent: Ino,
+    pub name: Bytes,
+}
+
+/// The chunks that some trees reach.
+#[derive(Debug, Default)]
+pub struct Reached {
+    pub nodes: BTreeSet<ChunkRef>,
+    pub data: BTreeSet<ChunkRef>,
+}
+
+impl Reached {
+    pub fn chunks(&self) -> impl Iterator<Item = &ChunkRef> {
+        self.nodes.union(&self.data)
+    }
+}
+
+/// The files of one snapshot. It never changes, and cloning is cheap.
+#[derive(Clone)]
+pub struct Tree(Layered);
+
+impl Tree {
+    /// Reads nothing yet.
+    pub fn open(chunks: Chunks, snapshot: &Snapshot) -> Self {
+        let stored = Self(Layered::new(Map::open(chunks, snapshot.root)));
+        snapshot.tail.iter().fold(stored, |tree, edits| tree.with(edits))
+    }
+
+    /// Holds only a root directory, and is stored nowhere until it is folded.
+    pub fn empty(chunks: Chunks, root: &Inode) -> Self {
+        let mut map = Layered::new(Map::empty(chunks));
+        map.set(Key::Inode(Ino::ROOT).encode(), Some(root.encode()));
+        Self(map)
+    }
+
+    #[must_use]
+    pub fn with(&self, edits: &Edits) -> Self {
+        let mut map = self.0.clone();
+        map.extend(edits.0.iter().cloned());
+        Self(map)
+    }
+
+    /// Its encoded keys and values.
+    pub fn raw(&self) -> &Layered {
+        &self.0
+    }
+
+    pub fn chunks(&self) -> &Chunks {
+        self.0.map().chunks()
+    }
+
+    pub async fn inode(&self, ino: Ino) -> Result<Option<Inode>> {
+        self.inode_near(&mut Finger::default(), ino).await
+    }
+
+    /// An inode that something in this tree names, so that its absence is damage.
+    pub async fn named_inode(&self, ino: Ino) -> Result<Inode> {
+        self.inode(ino).await?.ok_or_else(|| missing("inode", ino))
+    }
+
+    pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Option<Entry>> {
+        let key = [&Prefix::entry(dir, cookie(name)), name].concat();
+        self.0.get_near(&mut Finger::default(), &key).await?.map(Entry::decode).transpose()
+    }
+
+    /// The first `limit` entries whose [`cookie`] is greater than `after`, which starts at 0.
+    pub async fn entries(&self, dir: Ino, after: u64, limit: usize) -> Result<Vec<DirEntry>> {
+        let range = Key::entries_after(dir, after);
+        let entry = |key, value: Bytes| match key {
+            Key::Entry { name, .. } => Entry::decode(&value).map(|entry| DirEntry { name, entry }),
+            _ => unreachable!("the range holds only entries"),
+        };
+        self.scan(&range, limit, entry).await
+    }
+
+    /// As [`entries`](Self::entries), with the inode of each.
+    pub async fn entries_plus(
+        &self,
+        dir: Ino,
+        after: u64,
+        limit: usize,
+    ) -> Result<Vec<(DirEntry, Inode)>> {
+        let entries = self.entries(dir, after, limit).await?;
+        let mut listed = Vec::with_capacity(entries.len());
+        let mut finger = Finger::default();
+        for named in entries {
+            let ino = named.entry.ino;
+            let inode = self.inode_near(&mut finger, ino).await?;
+            listed.push((named, inode.ok_or_else(|| missing("inode", ino))?));
+        }
+        Ok(listed)
+    }
+
+    /// Every name of an inode. The root has none, and any other directory has one.
+    pub async fn links(&self, ino: Ino) -> Result<Vec<Link>> {
+        let link = |key, _| match key {
+            Key::Link { parent, name, .. } => Ok(Link { parent, name }),
+            _ => unreachable!("the range holds only links"),
+        };
+        self.scan(&Key::links_of(ino), usize::MAX, link).await
+    }
+
+    /// Names and values.
+    pub async fn xattrs(&self, ino: Ino) -> Result<Vec<(Bytes, Bytes)>> {
+        let xattr = |key, value| match key {
+            Key::Xattr { name, .. } => Ok((name, value)),
+            _ => unreachable!("the range holds only xattrs"),
+        };
+        self.scan(&Key::xattrs_of(ino), usize::MAX, xattr).await
+    }
+
+    pub async fn xattr(&self, ino: Ino, name: &[u8]) -> Result<Option<Bytes>> {
+        self.0.get(&Key::Xattr { ino, name: Bytes::copy_from_slice(name) }.encode()).await
+    }
+
+    /// Where a symlink points.
+    pub async fn target(&self, ino: Ino) -> Result<Bytes> {
+        let target = self.0.get(&Key::Target(ino).encode()).await?;
+        target.ok_or_else(|| missing("the target of symlink", ino))
+    }
+
+    /// The extents that overlap `range`, whole and in order, each with its offset.
+    pub async fn extents(&self, ino: Ino, range: Range<u64>) -> Result<Vec<(u64, Extent)>> {
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let key = |offset| Key::Extent { ino, offset }.encode();
+        let start = key(range.start.saturating_sub(EXTENT_BYTES_MAX as u64 - 1));
+        let extent = |key, value| match key {
+            Key::Extent { offset, .. } => Extent::decode(&value).map(|extent| (offset, extent)),
+            _ => unreachable!("the range holds only extents"),
+        };
+        let keys = KeyRange { start, end: Some(key(range.end)) };
+        let mut extents = self.scan(&keys, usize::MAX, extent).await?;
+        extents.retain(|(offset, extent)| offset.saturating_add(extent.len()) > range.start);
+        Ok(extents)
+    }
+
+    /// Up to `len` bytes of a file, and fewer only at its end.
+    pub async fn read(&self, ino: Ino, offset: u64, len: usize) -> Result<Bytes> {
+        let end = offset.saturating_add(len as u64).min(self.named_inode(ino).await?.size);
+        let range = offset.min(end)..end;
+        self.chunks().read_extents(&self.extents(ino, range.clone()).await?, range).await
+    }
+
+    /// What a `/`-separated path from the root names. It follows no symlink and knows no `..`.
+    pub async fn resolve(&self, path: &[u8]) -> Result<Option<Entry>> {
+        let mut entry = Entry::ROOT;
+        for name in path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b".")) {
+            match self.lookup(entry.ino, name).await? {
+                Some(found) => entry = found,
+                None => return Ok(None),
+            }
+        }
+        Ok(Some(entry))
+    }
+
+    /// The path of a name, with no leading `/`.
+    pub async fn path_of(&self, link: &Link) -> Result<Vec<u8>> {
+        let mut names = vec![link.name.clone()];
+        let mut seen = BTreeSet::new();
+        let mut dir = link.parent;
+        while dir != Ino::ROOT {
+            let above = self.links(dir).await?.pop().filter(|_| seen.insert(dir));
+            let above = above.ok_or_else(|| missing("the way to directory", dir))?;
+            names.push(above.name);
+            dir = above.parent;
+        }
+        names.reverse();
+        Ok(names.join(&b'/'))
+    }
+
+    /// The keys whose values differ in `new`, in order, and so grouped by inode.
+    pub async fn diff(&self, new: &Self) -> Result<Vec<Difference>> {
+        self.0.diff(&new.0).await
+    }
+
+    /// The root of a stored tree with the same files. It is durable after `writer.flush()`.
+    pub async fn fold(&self, writer: &PackWriter) -> Result<ChunkRef> {
+        // Inline extents that follow one another become one run, so that appends make few chunks.
+        let mut runs: Vec<(Ino, u64, Vec<u8>)> = Vec::new();
+        let mut folded = self.0.clone();
+        for (key, value) in self.0.edits() {
+            let (Key::Extent { ino, offset }, Some(value)) = (Key::decode(key)?, value) else {
+                continue;
+            };
+            let Extent::Inline(data) = Extent::decode(value)? else { continue };
+            folded.set(key.clone(), None);
+            match runs.last_mut() {
+                Some((last, start, run)) if *last == ino && *start + run.len() as u64 == offset => {
+                    run.extend_from_slice(&data);
+                }
+                _ => runs.push((ino, offset, data.into())),
+            }
+        }
+        let (places, runs): (Vec<_>, _) =
+            runs.into_iter().map(|(ino, offset, run)| ((ino, offset), Bytes::from(run))).unzip();
+        for ((ino, mut offset), extents) in places.into_iter().zip(writer.put_data(runs).await?) {
+            for extent in extents {
+                folded.set(Key::Extent { ino, offset }.encode(), Some(extent.encode()));
+                offset += extent.len();
+            }
+        }
+        folded.fold(writer).await
+    }
+
+    /// Adds every chunk that this snapshot needs, reading no node that `reached` already has and
+    /// none that `enter` turns down. After an error, `reached` is of no use.
+    pub async fn reach(
+        &self,
+        reached: &mut Reached,
+        enter: impl Fn(&ChunkRef) -> bool,
+    ) -> Result<()> {
+        for (key, value) in self.0.edits() {
+            reached.data.extend(Key::chunk_named(key, value.as_ref())?);
+        }
+        let Reached { nodes, data } = reached;
+        let visit = |key, value| Key::chunk_named(&key, Some(&value)).map(|it| data.extend(it));
+        self.0.map().walk(nodes, enter, visit).await
+    }
+
+    /// Loads all metadata into the cache.
+    pub async fn prefetch(&self) -> Result<()> {
+        self.0.map().prefetch().await
+    }
+
+    async fn inode_near(&self, finger: &mut Finger, ino: Ino) -> Result<Option<Inode>> {
+        self.0.get_near(finger, &Prefix::inode(ino)).await?.map(Inode::decode).transpose()
+    }
+
+    async fn scan<T>(
+        &self,
+        range: &KeyRange,
+        limit: usize,
+        typed: impl Fn(Key, Bytes) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let items = self.0.scan(range, limit).await?;
+        items.into_iter().map(|(key, value)| typed(Key::decode(&key)?, value)).collect()
+    }
+}
+
+impl Key {
+    /// The chunk that an encoded edit or item points to, if it is an extent that points to one.
+    pub fn chunk_named(key: &Bytes, value: Option<&Bytes>) -> Result<Option<ChunkRef>> {
+        match (Self::decode(key)?, value) {
+            (Self::Extent { .. }, Some(value)) => Ok(Extent::decode(value)?.chunk()),
+            _ => Ok(None),
+        }
+    }
+}
+
+impl Chunks {
+    /// The bytes in `range` of a file with these extents, with zeros where it has none.
+    pub async fn read_extents(
+        &self,
+        extents: &[(u64, Extent)],
+        range: Range<u64>,
+    ) -> Result<Bytes> {
+        let (mut starts, mut parts) = (Vec::new(), Vec::new());
+        for (offset, extent) in extents {
+            let start = range.start.max(*offset);
+            let end = range.end.min(offset.saturating_add(extent.len()));
+            if start < end {
+                starts.push((start - range.start) as usize);
+                parts.push(extent.slice(start - offset..end - offset));
+            }
+        }
+        let len = range.end.saturating_sub(range.start);
+        if let [only] = &parts[..]
+            && only.len() == len
+        {
+            return only.read(self).await;
+        }
+        self.prefetch(parts.iter().filter_map(Extent::chunk));
+        let parts = try_join_all(parts.iter().map(|part| part.read(self))).await?;
+        let mut bytes = vec![0; len as usize];
+        for (start, part) in starts.into_iter().zip(parts) {
+            bytes[start..][..part.len()].copy_from_slice(&part);
+        }
+        Ok(bytes.into())
+    }
+}
+
+fn missing(what: &str, ino: Ino) -> Error {
+    Error::corrupt(format!("{what} {ino} is missing from its tree"))
+}

@@ -1,0 +1,21 @@
+//! The stored form of files, in three layers. `docs/format.md` describes the bytes.
+//!
+//! - [`Chunks`] reads, and [`PackWriter`] writes, verified chunks in immutable packs.
+//! - [`Map`] is an ordered copy-on-write Merkle map whose nodes are chunks. [`Layered`] adds edits
+//!   that are not yet folded into it.
+//! - [`Tree`] is a file system kept in such a map, under the keys of [`Key`].
+//!
+//! Every read completes on its first poll when what it needs is cached.
+
+mod chunk;
+mod chunks;
+mod files;
+mod map;
+pub mod pack;
+pub mod testing;
+mod writer;
+
+pub use chunks::Chunks;
+pub use files::*;
+pub use map::{Difference, KEY_BYTES_MAX, KeyRange, Layered, Map, VALUE_BYTES_MAX};
+pub use writer::PackWriter;

@@ -1,0 +1,121 @@
+//! A stored map seen through edits that are not yet folded into it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_core::{ChunkRef, Result};
+use futures::future::{try_join, try_join_all};
+use imbl::OrdMap;
+
+use super::{Difference, KeyRange, Map, Node, push_up_to};
+use crate::PackWriter;
+
+/// Cloning is cheap, and so is editing a clone.
+#[derive(Clone)]
+pub struct Layered {
+    map: Map,
+    edits: OrdMap<Bytes, Option<Bytes>>,
+}
+
+/// The leaf of the last lookup, where the next one in a run of nearby keys is likely to end.
+#[derive(Default)]
+pub(crate) struct Finger(Option<Arc<Node>>);
+
+impl Layered {
+    pub fn new(map: Map) -> Self {
+        Self { map, edits: OrdMap::new() }
+    }
+
+    /// The stored map under the edits.
+    pub fn map(&self) -> &Map {
+        &self.map
+    }
+
+    /// The net effect of every edit so far, in key order.
+    pub fn edits(&self) -> impl Iterator<Item = (&Bytes, &Option<Bytes>)> {
+        self.edits.iter()
+    }
+
+    /// `None` removes the key.
+    pub fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+        self.edits.insert(key, value);
+    }
+
+    pub async fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        match self.edits.get(key) {
+            Some(edited) => Ok(edited.clone()),
+            None => self.map.get(key).await,
+        }
+    }
+
+    /// As [`get`](Self::get), but borrowing the value, and with no descent if `finger` is near.
+    pub(crate) async fn get_near<'a>(
+        &'a self,
+        finger: &'a mut Finger,
+        key: &[u8],
+    ) -> Result<Option<&'a [u8]>> {
+        if let Some(edited) = self.edits.get(key) {
+            return Ok(edited.as_deref());
+        }
+        let leaf = match finger.0.take() {
+            Some(leaf) if leaf.spans(key) => leaf,
+            _ => self.map.leaf_for(key).await?,
+        };
+        Ok(finger.0.insert(leaf).get(key))
+    }
+
+    /// The first `limit` keys in `range`, in order, with their values.
+    pub async fn scan(&self, range: &KeyRange, limit: usize) -> Result<Vec<(Bytes, Bytes)>> {
+        let mut items = Vec::new();
+        if limit == 0 {
+            return Ok(items);
+        }
+        let from = (Bound::Included(&*range.start), Bound::Unbounded);
+        let edits = self.edits.range::<_, [u8]>(from);
+        let mut edits = edits.take_while(|(key, _)| !range.ends_before(key)).peekable();
+        let merge = |key: Bytes, value: Bytes| {
+            while let Some((edited_key, edited)) = edits.next_if(|(edited, _)| **edited <= key) {
+                if let Some(edited) = edited {
+                    push_up_to(limit, &mut items, (edited_key.clone(), edited.clone()))?;
+                }
+                if *edited_key == key {
+                    return ControlFlow::Continue(());
+                }
+            }
+            push_up_to(limit, &mut items, (key, value))
+        };
+        self.map.visit(range, merge).await?;
+        let rest = edits.filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
+        items.extend(rest.take(limit - items.len()));
+        Ok(items)
+    }
+
+    /// What turns this map into `new`, in key order.
+    pub async fn diff(&self, new: &Self) -> Result<Vec<Difference>> {
+        let edited: BTreeSet<&Bytes> = self.edits.keys().chain(new.edits.keys()).collect();
+        let mut lookups = Vec::with_capacity(edited.len());
+        for key in edited {
+            lookups.push(async move {
+                let (old, new) = try_join(self.get(key), new.get(key)).await?;
+                Ok(Difference { key: key.clone(), old, new })
+            });
+        }
+        let (stored, edited) = try_join(self.map.diff(&new.map), try_join_all(lookups)).await?;
+        let by_key = stored.into_iter().chain(edited).map(|change| (change.key.clone(), change));
+        let changes = BTreeMap::from_iter(by_key).into_values();
+        Ok(changes.filter(|change| change.old != change.new).collect())
+    }
+
+    /// The root of a stored map with the same contents. It is durable after `writer.flush()`.
+    pub async fn fold(&self, writer: &PackWriter) -> Result<ChunkRef> {
+        self.map.apply(self.edits.clone(), writer).await
+    }
+}
+
+impl Extend<(Bytes, Option<Bytes>)> for Layered {
+    fn extend<I: IntoIterator<Item = (Bytes, Option<Bytes>)>>(&mut self, edits: I) {
+        self.edits.extend(edits);
+    }
+}

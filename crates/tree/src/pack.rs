@@ -1,0 +1,89 @@
+//! The layout of a pack: a header, chunks back to back, and an index that describes them.
+//!
+//! A [`ChunkRef`] names its own offset, so reads never look at the index. It lets a pack be checked,
+//! or salvaged, with nothing else at hand.
+
+use bytes::{Buf, BufMut, Bytes};
+use forklog_core::{ChunkHash, ChunkRef, Error, PackId, Result};
+
+use crate::chunk::Encoded;
+
+const MAGIC: &[u8; 7] = b"FLGPACK";
+const VERSION: u8 = 1;
+const HEADER_BYTES: usize = MAGIC.len() + 1;
+/// What each chunk adds to its pack besides its stored bytes.
+pub const INDEX_ROW_BYTES: usize = 3 * 4 + 32;
+const COUNT_BYTES: usize = 4;
+
+/// A pack that is being filled.
+pub(crate) struct Builder {
+    body: Vec<u8>,
+    index: Vec<ChunkRef>,
+}
+
+impl Default for Builder {
+    fn default() -> Self {
+        Self { body: [MAGIC.as_slice(), &[VERSION]].concat(), index: Vec::new() }
+    }
+}
+
+impl Builder {
+    pub fn is_empty(&self) -> bool {
+        self.index.is_empty()
+    }
+
+    pub fn size(&self) -> usize {
+        self.body.len() + self.index.len() * INDEX_ROW_BYTES + COUNT_BYTES
+    }
+
+    pub fn body(&self) -> &[u8] {
+        &self.body
+    }
+
+    pub fn push(&mut self, pack: PackId, Encoded { hash, len, stored }: &Encoded) -> ChunkRef {
+        let (offset, stored_len) = (self.body.len() as u32, stored.len() as u32);
+        let chunk = ChunkRef { pack, offset, stored_len, len: *len, hash: *hash };
+        self.body.extend_from_slice(stored);
+        self.index.push(chunk);
+        chunk
+    }
+
+    pub fn finish(mut self) -> Bytes {
+        self.body.reserve_exact(self.size() - self.body.len());
+        for chunk in &self.index {
+            self.body.put_u32_le(chunk.offset);
+            self.body.put_u32_le(chunk.stored_len);
+            self.body.put_u32_le(chunk.len);
+            self.body.put_slice(&chunk.hash.0);
+        }
+        self.body.put_u32_le(self.index.len() as u32);
+        self.body.into()
+    }
+}
+
+/// Each chunk of a whole pack, with its stored bytes. No hash is checked.
+pub fn contents(pack: PackId, bytes: &[u8]) -> Result<Vec<(ChunkRef, &[u8])>> {
+    let damaged = || Error::corrupt(format!("pack {pack} is damaged"));
+    let (&version, rest) =
+        bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).ok_or_else(damaged)?;
+    if version != VERSION {
+        return Err(crate::chunks::unknown_version(&format!("pack {pack}"), version));
+    }
+    let (rest, count) = rest.split_last_chunk::<COUNT_BYTES>().ok_or_else(damaged)?;
+    let index_bytes = u32::from_le_bytes(*count) as usize * INDEX_ROW_BYTES;
+    let (mut body, index) = rest.split_at(rest.len().checked_sub(index_bytes).ok_or_else(damaged)?);
+
+    let mut chunks = Vec::new();
+    let mut end = HEADER_BYTES;
+    for mut row in index.chunks_exact(INDEX_ROW_BYTES) {
+        let (offset, stored_len, len) = (row.get_u32_le(), row.get_u32_le(), row.get_u32_le());
+        let hash = ChunkHash(row.try_into().expect("a row ends with its hash"));
+        if offset as usize != end {
+            return Err(damaged());
+        }
+        end += stored_len as usize;
+        let stored = body.split_off(..stored_len as usize).ok_or_else(damaged)?;
+        chunks.push((ChunkRef { pack, offset, stored_len, len, hash }, stored));
+    }
+    if body.is_empty() { Ok(chunks) } else { Err(damaged()) }
+}

@@ -1,0 +1,190 @@
+//! Gathers chunks into packs and uploads them in the background.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_core::limits::PACK_BYTES_MAX;
+use forklog_core::{ChunkRef, Error, PackId, Result, UploadId, compute};
+use futures::future::{BoxFuture, Shared, select_all, try_join_all};
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+
+use crate::chunk::{self, CHUNK_BYTES_MAX, Encoded};
+use crate::pack::{Builder, INDEX_ROW_BYTES};
+use crate::{Chunks, Extent, INLINE_BYTES_MAX};
+
+/// Sending this much takes about as long as a round trip, so large saves go out in parallel.
+const PACK_BYTES_TARGET: usize = 4 << 20;
+const _: () = assert!(PACK_BYTES_TARGET + CHUNK_BYTES_MAX + INDEX_ROW_BYTES <= PACK_BYTES_MAX);
+/// Bounds a writer's memory. One that outruns the store waits.
+const UNSTORED_PACKS_MAX: usize = 16;
+/// Enough work to be worth another thread.
+const BATCH_BYTES: usize = 1 << 20;
+const BATCHES_AT_ONCE: usize = 8;
+
+/// The only writer of an upload's packs. Clones share it.
+///
+/// A chunk can be read through [`Chunks`] as soon as it is put, and is durable after the next
+/// [`flush`](Self::flush). A failed or cancelled call loses nothing: the next one sends again.
+#[derive(Clone)]
+pub struct PackWriter {
+    chunks: Chunks,
+    unstored: Arc<Unstored>,
+}
+
+pub(crate) struct Unstored(Mutex<State>);
+
+struct State {
+    open_id: PackId,
+    open: Builder,
+    sealed: BTreeMap<PackId, Sealed>,
+}
+
+struct Sealed {
+    bytes: Bytes,
+    /// `None` until it starts, and after it fails.
+    attempt: Option<Attempt>,
+}
+
+type Attempt = Shared<BoxFuture<'static, Result<()>>>;
+
+impl PackWriter {
+    /// Make at most one for an upload, ever: a second would reuse the names of its packs.
+    pub fn new(chunks: Chunks, upload: UploadId) -> Self {
+        let open_id = PackId { upload, index: 0 };
+        let state = State { open_id, open: Builder::default(), sealed: BTreeMap::new() };
+        let unstored = Arc::new(Unstored(Mutex::new(state)));
+        chunks.add_writer(upload, &unstored);
+        Self { chunks, unstored }
+    }
+
+    pub fn upload(&self) -> UploadId {
+        self.unstored.0.lock().open_id.upload
+    }
+
+    pub fn chunks(&self) -> &Chunks {
+        &self.chunks
+    }
+
+    /// Makes one chunk of each piece, which is at most 2 MiB, keeping their order in the packs.
+    pub async fn put(&self, pieces: Vec<Bytes>) -> Result<Vec<ChunkRef>> {
+        let mut chunks = Vec::with_capacity(pieces.len());
+        let encode =
+            |batch: Vec<Bytes>| compute(move || batch.iter().map(Encoded::new).collect::<Vec<_>>());
+        let mut batches = stream::iter(batches(pieces)).map(encode).buffered(BATCHES_AT_ONCE);
+        while let Some(batch) = batches.next().await {
+            for encoded in &batch {
+                chunks.push(self.append(encoded).await?);
+            }
+        }
+        Ok(chunks)
+    }
+
+    /// Turns each run of file data, of any size, into extents that follow one another.
+    pub async fn put_data(&self, runs: Vec<Bytes>) -> Result<Vec<Vec<Extent>>> {
+        let is_inline = |piece: &Bytes| piece.len() <= INLINE_BYTES_MAX;
+        let cut = |run: &Bytes| chunk::cut(run).collect::<Vec<_>>();
+        let runs = compute(move || runs.iter().map(cut).collect::<Vec<_>>()).await;
+        let large = runs.iter().flatten().filter(|piece| !is_inline(piece)).cloned().collect();
+        let mut chunks = self.put(large).await?.into_iter();
+        let mut extent = |piece: &Bytes| match is_inline(piece) {
+            true => Extent::Inline(Bytes::copy_from_slice(piece)),
+            false => Extent::whole(chunks.next().expect("one chunk for each large piece")),
+        };
+        Ok(runs.iter().map(|run| run.iter().map(&mut extent).collect()).collect())
+    }
+
+    /// Starts uploading the open pack, so that the next chunk begins a new one.
+    pub fn seal(&self) {
+        self.seal_locked(&mut self.unstored.0.lock());
+    }
+
+    /// Returns once every chunk put before the call is durable.
+    pub async fn flush(&self) -> Result<()> {
+        self.seal();
+        let attempts = self.attempts(&mut self.unstored.0.lock());
+        try_join_all(attempts).await.map(drop)
+    }
+
+    pub(crate) async fn append(&self, encoded: &Encoded) -> Result<ChunkRef> {
+        loop {
+            let attempts = {
+                let state = &mut *self.unstored.0.lock();
+                if state.sealed.len() < UNSTORED_PACKS_MAX {
+                    let chunk = state.open.push(state.open_id, encoded);
+                    if state.open.size() >= PACK_BYTES_TARGET {
+                        self.seal_locked(state);
+                    }
+                    return Ok(chunk);
+                }
+                self.attempts(state)
+            };
+            select_all(attempts).await.0?;
+        }
+    }
+
+    fn seal_locked(&self, state: &mut State) {
+        if !state.open.is_empty() {
+            let bytes = mem::take(&mut state.open).finish();
+            let attempt = Some(self.start(state.open_id, bytes.clone()));
+            state.sealed.insert(state.open_id, Sealed { bytes, attempt });
+            state.open_id.index += 1;
+        }
+    }
+
+    /// The uploads of all sealed packs, with those that had failed started again.
+    fn attempts(&self, state: &mut State) -> Vec<Attempt> {
+        let running = |(&pack, Sealed { bytes, attempt }): (&PackId, &mut Sealed)| {
+            attempt.get_or_insert_with(|| self.start(pack, bytes.clone())).clone()
+        };
+        state.sealed.iter_mut().map(running).collect()
+    }
+
+    fn start(&self, pack: PackId, bytes: Bytes) -> Attempt {
+        let (packs, unstored) = (self.chunks.packs().clone(), self.unstored.clone());
+        let task = tokio::spawn(async move {
+            let outcome = packs.write(pack, bytes).await;
+            let sealed = &mut unstored.0.lock().sealed;
+            match outcome {
+                Ok(()) => drop(sealed.remove(&pack)),
+                Err(_) => drop(sealed.entry(pack).and_modify(|sealed| sealed.attempt = None)),
+            }
+            outcome
+        });
+        let stopped = move |_| Err(Error::unavailable(format!("the upload of {pack} was stopped")));
+        task.map(move |joined| joined.unwrap_or_else(stopped)).boxed().shared()
+    }
+}
+
+impl Unstored {
+    pub fn holds(&self, chunk: &ChunkRef) -> bool {
+        let state = self.0.lock();
+        chunk.pack == state.open_id || state.sealed.contains_key(&chunk.pack)
+    }
+
+    pub fn read(&self, chunk: &ChunkRef) -> Option<Bytes> {
+        let state = self.0.lock();
+        let body = match chunk.pack == state.open_id {
+            true => state.open.body(),
+            false => &state.sealed.get(&chunk.pack)?.bytes,
+        };
+        let stored = body.get(chunk.offset as usize..)?.get(..chunk.stored_len as usize)?;
+        Some(Bytes::copy_from_slice(stored))
+    }
+}
+
+fn batches(pieces: Vec<Bytes>) -> Vec<Vec<Bytes>> {
+    let mut batches: Vec<Vec<Bytes>> = Vec::new();
+    let mut room = 0;
+    for piece in pieces {
+        if room == 0 {
+            batches.push(Vec::new());
+            room = BATCH_BYTES;
+        }
+        room = room.saturating_sub(piece.len());
+        batches.last_mut().expect("one was just added").push(piece);
+    }
+    batches
+}
