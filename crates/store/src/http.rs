@@ -1,0 +1,90 @@
+//! The HTTP client under the S3 library.
+//!
+//! The library sorts failures by status alone, so to it a missing bucket is a missing object.
+//! This layer turns each failing reply into a [`Refusal`] that keeps the store's own error code.
+
+use std::error::Error as StdError;
+use std::path::Path;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use forklog_core::{Error, Result};
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+};
+
+/// Under the 20 s or so after which S3 closes an idle connection.
+const IDLE_MAX: Duration = Duration::from_secs(15);
+
+#[derive(Debug, thiserror::Error)]
+#[error("status {status} {code}")]
+pub struct Refusal {
+    pub status: u16,
+    /// Such as `NoSuchKey`. Empty if the reply was not S3's, but a proxy's, say.
+    pub code: String,
+}
+
+impl Refusal {
+    pub fn behind(error: &object_store::Error) -> Option<&Self> {
+        causes(error).find_map(|cause| cause.downcast_ref())
+    }
+}
+
+pub fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn StdError + 'static)> {
+    std::iter::successors(Some(error as &dyn StdError), |&error| error.source())
+}
+
+/// A pool of HTTP/1 connections: stores cap each connection's speed, so sharing one would be slow.
+#[derive(Clone, Debug)]
+pub struct Http(reqwest::Client);
+
+impl Http {
+    pub fn new(is_loopback_http: bool, authority: Option<&Path>) -> Result<Self> {
+        // Fails only if the process has chosen its provider already.
+        #[allow(deprecated, reason = "ring is the one provider of the whole program")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let builder = reqwest::Client::builder()
+            .http1_only()
+            .pool_idle_timeout(IDLE_MAX)
+            .redirect(reqwest::redirect::Policy::none())
+            .retry(reqwest::retry::never());
+        let builder = match authority {
+            _ if is_loopback_http => builder.no_proxy().tls_certs_only([]),
+            Some(path) => builder.tls_certs_only(certificates(path)?),
+            None => builder,
+        };
+        let failed = |error| Error::invalid(format!("cannot set up TLS for the store: {error:?}"));
+        builder.build().map(Self).map_err(failed)
+    }
+}
+
+fn certificates(path: &Path) -> Result<Vec<reqwest::Certificate>> {
+    let shown = path.display();
+    let pem = std::fs::read(path)
+        .map_err(|error| Error::invalid(format!("cannot read {shown}: {error}")))?;
+    let found = reqwest::Certificate::from_pem_bundle(&pem).ok().filter(|all| !all.is_empty());
+    found.ok_or_else(|| Error::invalid(format!("{shown} holds no PEM certificate")))
+}
+
+impl HttpConnector for Http {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait]
+impl HttpService for Http {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let response = HttpService::call(&self.0, request).await?;
+        if response.status().is_success() {
+            return Ok(response);
+        }
+        let status = response.status().as_u16();
+        let body = response.into_body().bytes().await?;
+        let body = String::from_utf8_lossy(&body);
+        let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
+        let code = code.map_or("", |(code, _)| code).to_owned();
+        Err(HttpError::new(HttpErrorKind::Unknown, Refusal { status, code }))
+    }
+}

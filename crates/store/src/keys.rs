@@ -1,0 +1,103 @@
+//! Access keys, from a file or the environment. A command line would show them to every user.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use forklog_core::{Error, Result};
+
+/// Deliberately not `Debug`, so that it cannot reach a log.
+#[derive(Clone)]
+pub struct Keys {
+    pub id: String,
+    pub secret: String,
+    pub session_token: Option<String>,
+}
+
+impl Keys {
+    /// New keys for a stand-in.
+    pub fn generate() -> Self {
+        let id = format!("FORKLOG{:016X}", rand::random::<u64>());
+        Self { id, secret: format!("{:032x}", rand::random::<u128>()), session_token: None }
+    }
+
+    /// Reads the `[default]` profile of an AWS credentials file.
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).map_err(|error| {
+            Error::invalid(format!("cannot read the store's keys from {}: {error}", path.display()))
+        })?;
+        Self::parse(&text).ok_or_else(|| {
+            Error::invalid(format!("{} holds no keys for the store", path.display())).with_hint(
+                "it needs the lines `aws_access_key_id = ...` and `aws_secret_access_key = ...`",
+            )
+        })
+    }
+
+    /// Makes a new file that only its owner can read.
+    pub fn write(&self, path: &Path) -> Result<()> {
+        let Self { id, secret, session_token } = self;
+        let mut text =
+            format!("[default]\naws_access_key_id = {id}\naws_secret_access_key = {secret}\n");
+        text.extend(session_token.iter().map(|token| format!("aws_session_token = {token}\n")));
+        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+        file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+            .map_err(|error| Error::invalid(format!("cannot write {}: {error}", path.display())))
+    }
+
+    pub(crate) fn from_environment() -> Option<Self> {
+        Self::from_settings(|name| std::env::var(name).ok())
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let mut in_default = true;
+        let mut settings = Vec::new();
+        for line in text.lines().map(str::trim) {
+            if line.starts_with('[') {
+                in_default = line == "[default]";
+            } else if in_default {
+                settings.extend(line.split_once('='));
+            }
+        }
+        Self::from_settings(|wanted| {
+            let found = settings.iter().find(|(name, _)| name.trim().eq_ignore_ascii_case(wanted));
+            found.map(|(_, value)| value.trim().to_owned())
+        })
+    }
+
+    fn from_settings(get: impl Fn(&str) -> Option<String>) -> Option<Self> {
+        // The client library panics on a value that cannot be a header.
+        let usable = |value: &String| !value.is_empty() && !value.contains(char::is_control);
+        let get = |name| get(name).filter(usable);
+        Some(Self {
+            id: get("AWS_ACCESS_KEY_ID")?,
+            secret: get("AWS_SECRET_ACCESS_KEY")?,
+            session_token: get("AWS_SESSION_TOKEN"),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn only_the_default_profile_counts() {
+        let other = "[other]\naws_access_key_id=no\naws_secret_access_key=no\n";
+        assert!(Keys::parse(other).is_none());
+        let both = format!("{other}[default]\naws_access_key_id = a\naws_secret_access_key = b=\n");
+        let keys = Keys::parse(&both).unwrap();
+        assert_eq!((&*keys.id, &*keys.secret, keys.session_token), ("a", "b=", None));
+    }
+
+    #[test]
+    fn a_written_file_is_private_and_reads_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, keys) = (dir.path().join("keys"), Keys::generate());
+        keys.write(&path).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(Keys::read(&path).unwrap().secret, keys.secret);
+    }
+}

@@ -1,0 +1,135 @@
+//! Packs in an object store, with passing faults retried and slow requests hedged.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::limits::PACK_BYTES_MAX;
+use forklog_core::retry::{hedge, retry};
+use forklog_core::{ChunkRef, Condition, Error, Freshness, PackId, Packs, Result, Store};
+use parking_lot::Mutex;
+
+use crate::thin::ThinPack;
+use crate::{Pace, thin_key};
+
+/// Outlasts a store's hiccups; in a real outage the caller decides whether to go on waiting.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// Damage seen this often in a row is in the object, not in the reply.
+const DAMAGED_READS_MAX: usize = 8;
+/// A thin pack is fetched whole, so the last few are kept for the reads that follow.
+const THIN_PACKS_KEPT: usize = 8;
+
+pub struct StorePacks {
+    store: Arc<dyn Store>,
+    reads: Pace,
+    writes: Pace,
+    recent_thin: Mutex<VecDeque<(PackId, Arc<ThinPack>)>>,
+}
+
+impl StorePacks {
+    pub fn new(store: Arc<dyn Store>) -> Self {
+        let like_s3 = |millis| Pace::new(Duration::from_millis(millis), 80e6);
+        Self { store, reads: like_s3(30), writes: like_s3(35), recent_thin: Mutex::default() }
+    }
+
+    /// How long a read of this size may take before it counts as slow.
+    pub fn read_overdue_after(&self, bytes: u64) -> Duration {
+        self.reads.overdue_after(bytes)
+    }
+
+    /// Part of a pack, cut short at its end; `None` if the store has no such pack.
+    pub async fn read_range(&self, pack: PackId, range: Range<u64>) -> Result<Option<Bytes>> {
+        let thin = match self.known_thin(pack) {
+            Some(thin) => Some(thin),
+            None => {
+                let (key, len) = (pack.key(), range.end - range.start);
+                let get = || self.reads.time(len, self.store.get_range(&key, range.clone()));
+                if let Some(bytes) = hedge(PATIENCE, self.reads.overdue_after(len), get).await? {
+                    return Ok(Some(bytes));
+                }
+                // The thin pack is stored before the whole one is deleted, so this misses neither.
+                self.fetch_thin(pack).await?
+            }
+        };
+        Ok(thin.map(|thin| thin.read(range.start as usize..range.end as usize)))
+    }
+
+    /// Stores the `live` chunks of a pack at [`thin_key`], and returns that object's size. The
+    /// caller may then delete the pack's own key.
+    ///
+    /// No other chunk of the pack may ever be needed again. An earlier thin pack is replaced; if
+    /// its write lands late instead, it holds more than is needed, which is harmless.
+    pub async fn thin(&self, pack: PackId, live: &[ChunkRef]) -> Result<u64> {
+        let read = || async {
+            let whole = self.read_range(pack, 0..PACK_BYTES_MAX as u64).await?;
+            ThinPack::keeping(&whole.ok_or_else(|| missing(pack))?, live)
+        };
+        // Chunks are opaque here, so a damaged reply shows only as two reads that differ.
+        let mut previous = read().await?;
+        for _ in 0..DAMAGED_READS_MAX {
+            let thin = read().await?;
+            if thin == previous {
+                let bytes = thin.encode();
+                self.put(&thin_key(pack), bytes.clone()).await?;
+                return Ok(bytes.len() as u64);
+            }
+            previous = thin;
+        }
+        Err(Error::unavailable(format!("the store gives other bytes at each read of {pack}")))
+    }
+
+    fn known_thin(&self, pack: PackId) -> Option<Arc<ThinPack>> {
+        self.recent_thin.lock().iter().find(|(id, _)| *id == pack).map(|(_, thin)| thin.clone())
+    }
+
+    async fn fetch_thin(&self, pack: PackId) -> Result<Option<Arc<ThinPack>>> {
+        let key = thin_key(pack);
+        let mut reads = 0;
+        let thin = loop {
+            let Some(object) = retry(PATIENCE, || self.store.get(&key)).await? else {
+                return Ok(None);
+            };
+            reads += 1;
+            match ThinPack::decode(&object.bytes) {
+                Ok(thin) => break Arc::new(thin),
+                Err(_) if reads < DAMAGED_READS_MAX => {}
+                Err(error) => return Err(Error { message: format!("{key}: {error}"), ..error }),
+            }
+        };
+        let mut recent = self.recent_thin.lock();
+        recent.retain(|(id, _)| *id != pack);
+        recent.push_front((pack, thin.clone()));
+        recent.truncate(THIN_PACKS_KEPT);
+        Ok(Some(thin))
+    }
+
+    /// Unconditional, because every copy of the request carries the same bytes.
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
+        let len = bytes.len() as u64;
+        let put = || self.writes.time(len, self.store.put(key, bytes.clone(), Condition::Always));
+        hedge(PATIENCE, self.writes.overdue_after(len), put).await.map(drop)
+    }
+}
+
+fn missing(pack: PackId) -> Error {
+    Error::corrupt(format!("the store has no pack {pack}"))
+}
+
+#[async_trait]
+impl Packs for StorePacks {
+    async fn read(&self, chunk: &ChunkRef, _: Freshness) -> Result<Bytes> {
+        let (start, len) = (u64::from(chunk.offset), u64::from(chunk.stored_len));
+        match self.read_range(chunk.pack, start..start + len).await? {
+            Some(bytes) if bytes.len() as u64 == len => Ok(bytes),
+            Some(_) => Err(Error::corrupt(format!("pack {} is cut short", chunk.pack))),
+            None => Err(missing(chunk.pack)),
+        }
+    }
+
+    async fn write(&self, pack: PackId, bytes: Bytes) -> Result<()> {
+        self.put(&pack.key(), bytes).await
+    }
+}

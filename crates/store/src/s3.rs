@@ -1,0 +1,184 @@
+//! [`Store`] over the S3 API: one attempt per call, and no failure mistaken for an answer.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::{Condition, Error, Listed, Object, PutOutcome, Result, Store, Version};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion};
+
+use crate::http::{Http, Refusal, causes};
+use crate::{Location, StoreArgs};
+
+/// Fifty times the p99 of a small request.
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// A transfer gets the time that it would take at this many bytes a second, on top.
+const SLOWEST_TRANSFER: f64 = 500e3;
+/// The most that S3 deletes in one request.
+const DELETE_BATCH: usize = 1000;
+
+pub struct S3Store {
+    client: AmazonS3,
+    location: Location,
+}
+
+impl S3Store {
+    pub fn new(location: Location, args: &StoreArgs) -> Result<Self> {
+        let mut builder = match args.keys()? {
+            Some(keys) => {
+                let builder = AmazonS3Builder::new()
+                    .with_access_key_id(keys.id)
+                    .with_secret_access_key(keys.secret);
+                keys.session_token.into_iter().fold(builder, AmazonS3Builder::with_token)
+            }
+            // Only here may the library look for the machine's, task's or pod's role.
+            None => AmazonS3Builder::from_env(),
+        };
+        if let Some(endpoint) = &location.endpoint {
+            builder = builder.with_endpoint(endpoint);
+        }
+        if let Some(region) = &args.store_region {
+            builder = builder.with_region(region);
+        }
+        let client = builder
+            .with_bucket_name(&location.bucket)
+            .with_http_connector(Http::new(location.is_loopback_http(), args.store_ca.as_deref())?)
+            // A retried create would find its own first copy, and report that it had lost.
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            // TLS or loopback already protects the body, and SHA-256 would cost a core per GB/s.
+            .with_unsigned_payload(true)
+            .build()
+            .map_err(|error| Error::invalid(format!("cannot use the store: {error}")))?;
+        Ok(Self { client, location })
+    }
+
+    fn path(&self, key: &str) -> Result<Path> {
+        Path::parse(format!("{}{key}", self.location.prefix))
+            .map_err(|error| Error::invalid(format!("bad object name: {error}")))
+    }
+
+    async fn fetch(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>> {
+        let is_ranged = range.is_some();
+        let (path, options) = (self.path(key)?, GetOptions::new().with_range(range));
+        let reply = match bounded(0, self.client.get_opts(&path, options)).await? {
+            Ok(reply) => reply,
+            Err(error) => {
+                return match Refusal::behind(&error).map(|no| (no.status, no.code.as_str())) {
+                    Some((404, "NoSuchKey")) => Ok(None),
+                    Some((416, _)) if is_ranged => {
+                        Ok(Some(Object { bytes: Bytes::new(), version: Version(String::new()) }))
+                    }
+                    _ => Err(self.explain("read", key, &error)),
+                };
+            }
+        };
+        let version = version(reply.meta.e_tag.clone())?;
+        let len = reply.range.end - reply.range.start;
+        let bytes = bounded(len, reply.bytes()).await?;
+        let bytes = bytes.map_err(|error| self.explain("read", key, &error))?;
+        if bytes.len() as u64 != len {
+            return Err(Error::unavailable(format!("the store sent only part of {key}")));
+        }
+        Ok(Some(Object { bytes, version }))
+    }
+
+    fn explain(&self, verb: &str, key: &str, error: &object_store::Error) -> Error {
+        let cause = causes(error).last().expect("the error itself is the first");
+        let message = format!("cannot {verb} {key} in bucket {}: {cause}", self.location.bucket);
+        match Refusal::behind(error).map(|no| (no.status, no.code.as_str())) {
+            Some((_, "NoSuchBucket")) => {
+                Error::invalid(message).with_hint("create the bucket, or correct --store")
+            }
+            Some((401 | 403, _)) => Error::denied(message)
+                .with_hint("check the store's keys, their permissions and this machine's clock"),
+            Some((301, _) | (_, "AuthorizationHeaderMalformed")) => {
+                Error::invalid(message).with_hint("check --store-region")
+            }
+            Some((405 | 501, _)) => Error::invalid(message)
+                .with_hint("forklog needs an S3 service with conditional writes"),
+            _ => Error::unavailable(message),
+        }
+    }
+}
+
+#[async_trait]
+impl Store for S3Store {
+    async fn get(&self, key: &str) -> Result<Option<Object>> {
+        self.fetch(key, None).await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        // HTTP cannot ask for no bytes.
+        let asked = if range.is_empty() { 0..1 } else { range.clone() };
+        let object = self.fetch(key, Some(asked)).await?;
+        Ok(object.map(|object| if range.is_empty() { Bytes::new() } else { object.bytes }))
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<PutOutcome> {
+        let is_conditional = condition != Condition::Always;
+        let mode = match condition {
+            Condition::Always => PutMode::Overwrite,
+            Condition::Absent => PutMode::Create,
+            Condition::Matches(Version(tag)) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
+            }
+        };
+        let (path, len) = (self.path(key)?, bytes.len() as u64);
+        match bounded(len, self.client.put_opts(&path, bytes.into(), mode.into())).await? {
+            Ok(stored) => Ok(PutOutcome::Stored(version(stored.e_tag)?)),
+            Err(error) => match Refusal::behind(&error).map(|no| (no.status, no.code.as_str())) {
+                Some((304 | 409 | 412, _) | (404, "NoSuchKey")) if is_conditional => {
+                    Ok(PutOutcome::Refused)
+                }
+                _ => Err(self.explain("write", key, &error)),
+            },
+        }
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+        let root = &self.location.prefix;
+        let full_prefix = format!("{root}{prefix}");
+        let (mut listed, mut page_token) = (Vec::new(), None);
+        loop {
+            let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
+            let page = bounded(0, self.client.list_paginated(Some(&full_prefix), options)).await?;
+            let page = page.map_err(|error| self.explain("list", prefix, &error))?;
+            listed.extend(page.result.objects.iter().filter_map(|object| {
+                let key = object.location.as_ref().strip_prefix(root)?.to_owned();
+                Some(Listed { key, size: object.size })
+            }));
+            page_token = page.page_token;
+            if page_token.is_none() {
+                // Directory buckets list in no particular order.
+                listed.sort_by(|a, b| a.key.cmp(&b.key));
+                return Ok(listed);
+            }
+        }
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        for batch in keys.chunks(DELETE_BATCH) {
+            let paths = batch.iter().map(|key| self.path(key)).collect::<Result<Vec<_>>>()?;
+            let deleted = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
+            // Deleting a key takes a store about as long as moving some kilobytes.
+            let outcome = bounded(batch.len() as u64 * 8192, deleted.try_collect::<Vec<_>>());
+            outcome.await?.map_err(|error| self.explain("delete", &batch[0], &error))?;
+        }
+        Ok(())
+    }
+}
+
+async fn bounded<T>(bytes: u64, request: impl Future<Output = T>) -> Result<T> {
+    let limit = TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOWEST_TRANSFER);
+    let silence = |_| Error::unavailable(format!("the store did not answer within {limit:.0?}"));
+    tokio::time::timeout(limit, request).await.map_err(silence)
+}
+
+fn version(tag: Option<String>) -> Result<Version> {
+    tag.map(Version).ok_or_else(|| Error::unavailable("the store's answer has no ETag"))
+}
