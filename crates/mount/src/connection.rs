@@ -1,0 +1,171 @@
+//! Serves the requests of one mount.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll, Waker};
+
+use forklog_workspace::Workspace;
+use parking_lot::{Mutex, RwLock};
+use rustix::io::Errno;
+
+use crate::abi::{self, Args, InHeader, opcode};
+use crate::device::{Answer, Device, answer_with};
+use crate::lookups::Lookups;
+use crate::operations::Operation;
+use crate::visitors::Visitors;
+use crate::waiting::Waiting;
+
+/// What a mount answers from.
+#[derive(Clone)]
+pub enum Shown {
+    /// The kernel learns nothing that it would remember.
+    Nothing,
+    Files(Workspace),
+}
+
+pub struct Connection {
+    pub device: Device,
+    visitors: Visitors,
+    shown: RwLock<Shown>,
+    lookups: Mutex<Lookups>,
+    waiting: Waiting,
+    /// Shared from before a request is read until it is answered or waiting.
+    intake: RwLock<()>,
+    page_writes: AtomicU64,
+}
+
+impl Connection {
+    pub fn new(device: Device, visitors: Visitors) -> Arc<Self> {
+        Arc::new(Self {
+            device,
+            visitors,
+            shown: RwLock::new(Shown::Nothing),
+            lookups: Mutex::default(),
+            waiting: Waiting::default(),
+            intake: RwLock::default(),
+            page_writes: AtomicU64::default(),
+        })
+    }
+
+    pub fn show(&self, shown: Shown) {
+        *self.shown.write() = shown;
+    }
+
+    fn shown(&self) -> Shown {
+        self.shown.read().clone()
+    }
+
+    /// Fails every request from now on, those that wait included.
+    pub fn close(&self) {
+        self.show(Shown::Nothing);
+        self.waiting.close();
+    }
+
+    /// How many writes of mapped pages have arrived.
+    pub fn page_writes(&self) -> u64 {
+        self.page_writes.load(Ordering::Relaxed)
+    }
+
+    /// Returns once every write of mapped pages that has been read from the kernel is answered.
+    pub async fn page_writes_answered(&self) {
+        drop(self.intake.write());
+        self.waiting.page_writes_answered().await;
+    }
+
+    /// Takes one request from the kernel. The thread must have entered the Tokio runtime.
+    pub fn serve_one(self: &Arc<Self>, buffer: &mut [u8]) -> Result<(), Errno> {
+        let _intake = self.intake.read();
+        let (header, mut args) = self.device.receive(buffer)?;
+        let answer = match header.opcode {
+            opcode::FORGET => {
+                return self.forget([abi::ForgetOne { node: header.node, lookups: args.take()? }]);
+            }
+            opcode::BATCH_FORGET => {
+                let abi::BatchForgetIn { count, .. } = args.take()?;
+                return self.forget((0..count).map_while(|_| args.take().ok()));
+            }
+            opcode::INTERRUPT => {
+                if self.waiting.signal(args.take()?) {
+                    return Ok(());
+                }
+                // Another thread may be about to make it wait. The kernel asks again if so.
+                Err(Errno::AGAIN)
+            }
+            // The kernel never sends these again, and keeps its caches from one open to the next.
+            opcode::OPEN | opcode::OPENDIR | opcode::FLUSH => Err(Errno::NOSYS),
+            opcode::RELEASE => Ok(Vec::new()),
+            // A save is flushing mapped pages, and must not wait for another save.
+            opcode::SYNCFS if self.visitors.include(header.thread) => Ok(Vec::new()),
+            _ => match self.shown() {
+                Shown::Nothing => answer_blank(header),
+                Shown::Files(files) => {
+                    self.start(header, args, files);
+                    return Ok(());
+                }
+            },
+        };
+        self.device.answer(header.unique, answer);
+        Ok(())
+    }
+
+    fn forget(&self, references: impl IntoIterator<Item = abi::ForgetOne>) -> Result<(), Errno> {
+        let shown = self.shown();
+        // Held throughout, so that no lookup comes between a count's end and the inode's.
+        let mut lookups = self.lookups.lock();
+        for abi::ForgetOne { node, lookups: count } in references {
+            if let (true, Shown::Files(files)) = (lookups.remove(node, count), &shown) {
+                files.forget(node);
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs an operation here, which is the whole of it if all that it needs is in memory.
+    /// Handing it to another thread would cost more than it does.
+    fn start(self: &Arc<Self>, header: InHeader, mut args: Args<'_>, files: Workspace) {
+        let (this, body) = (self.clone(), args.0.to_vec());
+        let mut operation = Box::pin(async move {
+            Operation { header, args: Args(&body), files: &files, lookups: &this.lookups }
+                .run()
+                .await
+        });
+        let writes_pages = header.opcode == opcode::WRITE
+            && args.take().is_ok_and(|write: abi::TransferIn| write.flags & abi::WRITE_CACHE != 0);
+        if writes_pages {
+            self.page_writes.fetch_add(1, Ordering::Relaxed);
+        }
+        if let Poll::Ready(answer) =
+            operation.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+        {
+            return self.device.answer(header.unique, answer);
+        }
+        let waiter = self.waiting.add(header.unique, header.thread, writes_pages);
+        let this = self.clone();
+        tokio::spawn(async move {
+            let answer = tokio::select! {
+                biased;
+                answer = operation => answer,
+                errno = waiter.abandoned() => Err(errno),
+            };
+            this.device.answer(header.unique, answer);
+            this.waiting.remove(header.unique);
+        });
+    }
+}
+
+/// Shows an empty root that its mounter can open, and that `df` leaves out.
+fn answer_blank(header: InHeader) -> Answer {
+    match (header.opcode, header.node) {
+        (opcode::GETATTR, abi::ROOT) => {
+            let attr = abi::Attr {
+                ino: abi::ROOT,
+                mode: libc::S_IFDIR | 0o555,
+                nlink: 2,
+                ..Default::default()
+            };
+            answer_with(abi::AttrOut { attr, ..Default::default() })
+        }
+        (opcode::STATFS, _) => answer_with(abi::StatfsOut::default()),
+        _ => Err(Errno::IO),
+    }
+}

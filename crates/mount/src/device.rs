@@ -1,0 +1,141 @@
+//! One open `/dev/fuse`: requests come out of it, and answers and notices go in.
+
+use std::io::IoSlice;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use bytes::Bytes;
+use forklog_core::{Error, Result};
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+use zerocopy::{Immutable, IntoBytes};
+
+use crate::abi::{self, Args, InHeader, feature, notice, opcode};
+
+/// Caps one read or write. The kernel allows no more by default.
+const TRANSFER_BYTES_MAX: usize = 1 << 20;
+/// The kernel refuses to put any request in a buffer that the largest write would not fit.
+pub const REQUEST_BYTES_MAX: usize = TRANSFER_BYTES_MAX + 4096;
+/// Keeps an answer well within the number of pieces that one `writev` takes.
+const PIECES_MAX: usize = 256;
+
+/// Without these the kernel would send messages that a mount does not answer.
+const FEATURES_NEEDED: u64 = feature::DO_READDIRPLUS
+    | feature::NO_OPEN_SUPPORT
+    | feature::NO_OPENDIR_SUPPORT
+    | feature::HANDLE_KILLPRIV_V2;
+/// Leaves out the write-back cache, which reorders writes between files, and locks, which the
+/// kernel then keeps by itself.
+const FEATURES_WANTED: u64 = FEATURES_NEEDED
+    | feature::ASYNC_READ
+    | feature::BIG_WRITES
+    | feature::PARALLEL_DIROPS
+    | feature::MAX_PAGES
+    | feature::CACHE_SYMLINKS
+    | feature::EXPLICIT_INVAL_DATA
+    | feature::INIT_EXT
+    | feature::HAS_SYNCFS;
+
+/// The body of an answer, in pieces.
+pub type Answer = Result<Vec<Bytes>, Errno>;
+
+pub fn answer_with(message: impl IntoBytes + Immutable) -> Answer {
+    Ok(vec![Bytes::copy_from_slice(message.as_bytes())])
+}
+
+pub struct Device(OwnedFd);
+
+impl AsFd for Device {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl Device {
+    /// Agrees on features with the kernel, whose first request to a new mount asks for that.
+    pub fn greet(fd: OwnedFd) -> Result<Self> {
+        let device = Self(fd);
+        let failed = |errno| Error::internal(format!("the FUSE handshake failed: {errno}"));
+        let mut buffer = vec![0; 8192];
+        let (header, mut args) = device.receive(&mut buffer).map_err(failed)?;
+        let init: abi::InitIn = args.take().map_err(failed)?;
+        let mut offered = u64::from(init.flags);
+        if offered & feature::INIT_EXT != 0 {
+            offered |= u64::from(args.take::<u32>().map_err(failed)?) << 32;
+        }
+        let usable = (header.opcode, init.major) == (opcode::INIT, abi::MAJOR)
+            && init.minor >= abi::MINOR_MIN
+            && offered & FEATURES_NEEDED == FEATURES_NEEDED;
+        if !usable {
+            let message = format!("this kernel's FUSE {}.{} is too old", init.major, init.minor);
+            return Err(Error::invalid(message).with_hint("use Linux 5.15 or later"));
+        }
+        let agreed = offered & FEATURES_WANTED;
+        let terms = abi::InitOut {
+            major: abi::MAJOR,
+            minor: abi::MINOR.min(init.minor),
+            max_readahead: init.max_readahead,
+            flags: agreed as u32,
+            flags2: (agreed >> 32) as u32,
+            // Nothing is held back in the kernel, so requests arrive in the order of their making.
+            max_background: u16::MAX,
+            congestion_threshold: u16::MAX,
+            max_write: TRANSFER_BYTES_MAX as u32,
+            max_pages: (TRANSFER_BYTES_MAX / 4096) as u16,
+            time_gran: 1,
+            ..Default::default()
+        };
+        device.send(0, header.unique, &[terms.as_bytes()]).map_err(failed)?;
+        rustix::fs::fcntl_setfl(&device, OFlags::NONBLOCK).map_err(failed)?;
+        Ok(device)
+    }
+
+    /// `AGAIN` if no request waits, and `NODEV` once the mount is gone.
+    pub fn receive<'a>(&self, buffer: &'a mut [u8]) -> Result<(InHeader, Args<'a>), Errno> {
+        let len = rustix::io::retry_on_intr(|| rustix::io::read(self, &mut *buffer))?;
+        let mut args = Args(&buffer[..len]);
+        Ok((args.take()?, args))
+    }
+
+    pub fn answer(&self, unique: u64, answer: Answer) {
+        let sent = match answer {
+            Ok(pieces) if pieces.len() > PIECES_MAX => self.send(0, unique, &[pieces.concat()]),
+            Ok(pieces) => self.send(0, unique, &pieces),
+            Err(errno) => self.send::<Bytes>(-errno.raw_os_error(), unique, &[]),
+        };
+        match sent {
+            // The mount was aborted meanwhile.
+            Ok(()) | Err(Errno::NOENT | Errno::NODEV) => {}
+            Err(errno) => tracing::error!(%errno, "the kernel refused an answer"),
+        }
+    }
+
+    /// Drops what the kernel remembers of a name, be it an inode or that there is none.
+    pub fn invalidate_entry(&self, parent: u64, name: &[u8]) -> Result<(), Errno> {
+        let entry = abi::InvalEntry { parent, name_len: name.len() as u32, flags: 0 };
+        self.notify(notice::INVAL_ENTRY, &[entry.as_bytes(), name, b"\0"])
+    }
+
+    /// Drops an inode's attributes and pages: a file's bytes, a link's target or a listing.
+    pub fn invalidate_inode(&self, node: u64) -> Result<(), Errno> {
+        let inode = abi::InvalInode { node, offset: 0, len: 0 };
+        self.notify(notice::INVAL_INODE, &[inode.as_bytes()])
+    }
+
+    fn notify(&self, notice: i32, pieces: &[&[u8]]) -> Result<(), Errno> {
+        match self.send(notice, 0, pieces) {
+            // The kernel remembered nothing of it.
+            Err(Errno::NOENT) => Ok(()),
+            sent => sent,
+        }
+    }
+
+    fn send<T: AsRef<[u8]>>(&self, error: i32, unique: u64, pieces: &[T]) -> Result<(), Errno> {
+        let body: usize = pieces.iter().map(|piece| piece.as_ref().len()).sum();
+        let len = (size_of::<abi::OutHeader>() + body) as u32;
+        let header = abi::OutHeader { len, error, unique };
+        let mut slices = Vec::with_capacity(1 + pieces.len());
+        slices.push(IoSlice::new(header.as_bytes()));
+        slices.extend(pieces.iter().map(|piece| IoSlice::new(piece.as_ref())));
+        rustix::io::writev(self, &slices).map(drop)
+    }
+}

@@ -1,0 +1,19 @@
+//! Shows workspaces to programs: one write-through FUSE mount for each lease.
+
+mod abi;
+mod attach;
+mod connection;
+mod device;
+mod lookups;
+mod mount;
+mod mounter;
+mod operations;
+mod place;
+mod threads;
+mod visitors;
+mod waiting;
+mod workers;
+
+pub use attach::check;
+pub use mounter::{Fuse, MountArgs};
+pub use place::clear_dead_mounts;

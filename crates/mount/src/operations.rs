@@ -1,0 +1,281 @@
+//! Turns each request of the kernel into a call on a workspace, and its result into an answer.
+
+use bytes::Bytes;
+use forklog_core::Timestamp;
+use forklog_protocol::api::Owner;
+use forklog_workspace::{
+    Allocation, Attr, DirEntry, NewFile, RenameMode, Seek, SetAttr, SetTime, Workspace, XattrMode,
+};
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, RenameFlags, XattrFlags};
+use rustix::io::Errno;
+use zerocopy::IntoBytes;
+
+use crate::abi::{self, Args, InHeader, opcode, set};
+use crate::device::{Answer, answer_with};
+use crate::lookups::Lookups;
+
+/// Only this mount changes its workspace, so what the kernel caches never expires.
+const FOREVER_SECONDS: u64 = 1 << 31;
+/// Programs size their buffers by it, and each write is a round trip.
+const PREFERRED_IO_BYTES: u32 = 32 << 10;
+const BLOCK_BYTES: u32 = 4096;
+const NAME_BYTES_MAX: u32 = 255;
+const DONE: Answer = Ok(Vec::new());
+
+/// One request, with what is needed to answer it.
+pub struct Operation<'a> {
+    pub header: InHeader,
+    pub args: Args<'a>,
+    pub files: &'a Workspace,
+    pub lookups: &'a Mutex<Lookups>,
+}
+
+impl Operation<'_> {
+    pub async fn run(mut self) -> Answer {
+        let (files, node) = (self.files, self.header.node);
+        match self.header.opcode {
+            opcode::LOOKUP => match files.lookup(node, self.args.name()?).await? {
+                Some(attr) => self.entry(attr),
+                None => answer_with(abi::EntryOut {
+                    entry_valid: FOREVER_SECONDS,
+                    ..Default::default()
+                }),
+            },
+            opcode::GETATTR => attributes(files.getattr(node).await?),
+            opcode::SETATTR => attributes(files.setattr(node, change(self.args.take()?)).await?),
+            opcode::READLINK => Ok(vec![files.readlink(node).await?]),
+            opcode::READDIRPLUS => self.list().await,
+
+            opcode::CREATE | opcode::TMPFILE => self.create().await,
+            opcode::MKNOD => {
+                let abi::MknodIn { mode, rdev, .. } = self.args.take()?;
+                let new = NewFile { rdev, ..self.new_file(mode) };
+                let attr = files.make(node, self.args.name()?, new).await?;
+                self.entry(attr)
+            }
+            opcode::MKDIR => {
+                let abi::MkdirIn { mode, .. } = self.args.take()?;
+                let new = self.new_file(libc::S_IFDIR | mode);
+                let attr = files.make(node, self.args.name()?, new).await?;
+                self.entry(attr)
+            }
+            opcode::SYMLINK => {
+                let (name, target) = (self.args.name()?, self.args.name()?);
+                let new = NewFile { target, ..self.new_file(libc::S_IFLNK | 0o777) };
+                self.entry(files.make(node, name, new).await?)
+            }
+            opcode::LINK => {
+                let attr = files.link(self.args.take()?, node, self.args.name()?).await?;
+                self.entry(attr)
+            }
+            opcode::UNLINK => files.unlink(node, self.args.name()?).await.and(DONE),
+            opcode::RMDIR => files.rmdir(node, self.args.name()?).await.and(DONE),
+            opcode::RENAME | opcode::RENAME2 => self.rename().await,
+
+            opcode::READ => {
+                let abi::TransferIn { offset, size, .. } = self.args.take()?;
+                files.read(node, offset, size).await
+            }
+            opcode::WRITE => {
+                let abi::TransferIn { offset, size, flags, .. } = self.args.take()?;
+                let drop_privileges = flags & abi::WRITE_KILL_SUIDGID != 0;
+                files.write(node, offset, self.args.bytes(size)?, drop_privileges).await?;
+                answer_with(abi::Size { size, padding: 0 })
+            }
+            opcode::FALLOCATE => {
+                let abi::FallocateIn { offset, len, mode, .. } = self.args.take()?;
+                files.allocate(node, offset, len, allocation(mode)?).await.and(DONE)
+            }
+            opcode::LSEEK => {
+                let abi::LseekIn { offset, whence, .. } = self.args.take()?;
+                let to = if whence == libc::SEEK_DATA { Seek::Data } else { Seek::Hole };
+                answer_with(files.seek(node, offset, to).await?)
+            }
+            opcode::FSYNC | opcode::FSYNCDIR | opcode::SYNCFS => {
+                files.save().await.or(Err(Errno::IO)).and(DONE)
+            }
+            opcode::STATFS => statistics(files),
+
+            opcode::GETXATTR => {
+                let room: abi::Size = self.args.take()?;
+                fit(room, vec![files.get_xattr(node, self.args.name()?).await?])
+            }
+            opcode::LISTXATTR => {
+                let names = files.list_xattrs(node).await?.into_iter();
+                let list = names.flat_map(|name| [name, Bytes::from_static(b"\0")]);
+                fit(self.args.take()?, list.collect())
+            }
+            opcode::SETXATTR => self.set_xattr().await,
+            opcode::REMOVEXATTR => files.remove_xattr(node, self.args.name()?).await.and(DONE),
+            opcode::IOCTL => Err(Errno::NOTTY),
+            // The kernel then stops asking, and does without or falls back on reads and writes.
+            _ => Err(Errno::NOSYS),
+        }
+    }
+
+    fn new_file(&self, mode: u32) -> NewFile<'static> {
+        let creator = Owner { uid: self.header.uid, gid: self.header.gid };
+        NewFile { mode, rdev: 0, target: &[], creator }
+    }
+
+    /// Hands the kernel a reference to an inode.
+    fn entry(&self, attr: Attr) -> Answer {
+        self.lookups.lock().add(attr.ino);
+        answer_with(entry_out(attr))
+    }
+
+    async fn create(mut self) -> Answer {
+        let abi::CreateIn { mode, .. } = self.args.take()?;
+        let (dir, new) = (self.header.node, self.new_file(mode));
+        let attr = match self.header.opcode {
+            opcode::TMPFILE => self.files.make_unnamed(dir, new).await?,
+            _ => self.files.make(dir, self.args.name()?, new).await?,
+        };
+        let opened = abi::OpenOut { flags: abi::FOPEN_KEEP_CACHE, ..Default::default() };
+        Ok([self.entry(attr)?, answer_with(opened)?].concat())
+    }
+
+    async fn rename(mut self) -> Answer {
+        let abi::Rename2In { new_dir, flags, .. } = match self.header.opcode {
+            opcode::RENAME => abi::Rename2In { new_dir: self.args.take()?, ..Default::default() },
+            _ => self.args.take()?,
+        };
+        let mode = match RenameFlags::from_bits_retain(flags) {
+            none if none.is_empty() => RenameMode::Replace,
+            RenameFlags::NOREPLACE => RenameMode::NoReplace,
+            RenameFlags::EXCHANGE => RenameMode::Exchange,
+            _ => return Err(Errno::INVAL),
+        };
+        let (from, to) = ((self.header.node, self.args.name()?), (new_dir, self.args.name()?));
+        self.files.rename(from, to, mode).await.and(DONE)
+    }
+
+    async fn list(mut self) -> Answer {
+        let abi::TransferIn { offset, size, .. } = self.args.take()?;
+        let (mut listing, mut listed) = (Vec::new(), Vec::new());
+        let take = |DirEntry { name, cookie, attr }: DirEntry<'_>| {
+            let end = listing.len() + size_of::<abi::DirentPlus>() + name.len().next_multiple_of(8);
+            if end > size as usize {
+                return false;
+            }
+            let (name_len, kind) = (name.len() as u32, attr.mode >> 12);
+            let entry = entry_out(attr);
+            let dirent = abi::DirentPlus { entry, ino: attr.ino, cookie, name_len, kind };
+            listing.extend_from_slice(dirent.as_bytes());
+            listing.extend_from_slice(name);
+            listing.resize(end, 0);
+            // The kernel takes no reference for these two.
+            if !matches!(name, b"." | b"..") {
+                listed.push(attr.ino);
+            }
+            true
+        };
+        self.files.read_dir(self.header.node, offset, take).await?;
+        let mut lookups = self.lookups.lock();
+        listed.into_iter().for_each(|ino| lookups.add(ino));
+        Ok(vec![listing.into()])
+    }
+
+    async fn set_xattr(mut self) -> Answer {
+        let abi::SetxattrIn { size, flags } = self.args.take()?;
+        let mode = match XattrFlags::from_bits_retain(flags) {
+            XattrFlags::CREATE => XattrMode::Create,
+            XattrFlags::REPLACE => XattrMode::Replace,
+            _ => XattrMode::Either,
+        };
+        let (name, value) = (self.args.name()?, self.args.bytes(size)?);
+        self.files.set_xattr(self.header.node, name, value, mode).await.and(DONE)
+    }
+}
+
+fn attr_out(attr: Attr) -> abi::Attr {
+    let Attr { ino, mode, nlink, uid, gid, rdev, size, blocks, atime, mtime, ctime } = attr;
+    abi::Attr {
+        ino,
+        size,
+        blocks,
+        atime: atime.seconds,
+        mtime: mtime.seconds,
+        ctime: ctime.seconds,
+        atime_nanos: atime.nanos,
+        mtime_nanos: mtime.nanos,
+        ctime_nanos: ctime.nanos,
+        mode,
+        nlink,
+        uid,
+        gid,
+        rdev,
+        blksize: PREFERRED_IO_BYTES,
+        flags: 0,
+    }
+}
+
+fn entry_out(attr: Attr) -> abi::EntryOut {
+    abi::EntryOut {
+        node: attr.ino,
+        entry_valid: FOREVER_SECONDS,
+        attr_valid: FOREVER_SECONDS,
+        attr: attr_out(attr),
+        ..Default::default()
+    }
+}
+
+fn attributes(attr: Attr) -> Answer {
+    answer_with(abi::AttrOut { valid: FOREVER_SECONDS, attr: attr_out(attr), ..Default::default() })
+}
+
+fn change(request: abi::SetattrIn) -> SetAttr {
+    let has = |field| request.valid & field != 0;
+    let time = |field, now, seconds, nanos| {
+        let time = if has(now) { SetTime::Now } else { SetTime::To(Timestamp { seconds, nanos }) };
+        has(field).then_some(time)
+    };
+    SetAttr {
+        mode: has(set::MODE).then_some(request.mode),
+        uid: has(set::UID).then_some(request.uid),
+        gid: has(set::GID).then_some(request.gid),
+        size: has(set::SIZE).then_some(request.size),
+        atime: time(set::ATIME, set::ATIME_NOW, request.atime, request.atime_nanos),
+        mtime: time(set::MTIME, set::MTIME_NOW, request.mtime, request.mtime_nanos),
+        drop_privileges: has(set::KILL_SUIDGID),
+    }
+}
+
+fn allocation(mode: u32) -> Result<Allocation, Errno> {
+    let mode = FallocateFlags::from_bits_retain(mode);
+    let keep_size = mode.contains(FallocateFlags::KEEP_SIZE);
+    match mode - FallocateFlags::KEEP_SIZE {
+        none if none.is_empty() => Ok(Allocation::Reserve { keep_size }),
+        FallocateFlags::PUNCH_HOLE | FallocateFlags::ZERO_RANGE => {
+            Ok(Allocation::Zero { keep_size })
+        }
+        _ => Err(Errno::OPNOTSUPP),
+    }
+}
+
+fn statistics(files: &Workspace) -> Answer {
+    let (quota, left) = files.space();
+    let blocks_free = left.bytes / u64::from(BLOCK_BYTES);
+    answer_with(abi::StatfsOut {
+        blocks: quota.bytes / u64::from(BLOCK_BYTES),
+        blocks_free,
+        blocks_available: blocks_free,
+        files: quota.inodes,
+        files_free: left.inodes,
+        block_size: BLOCK_BYTES,
+        fragment_size: BLOCK_BYTES,
+        name_max: NAME_BYTES_MAX,
+        ..Default::default()
+    })
+}
+
+/// Answers a call on extended attributes, which asks only for the size if it has no room.
+fn fit(room: abi::Size, value: Vec<Bytes>) -> Answer {
+    let size = value.iter().map(Bytes::len).sum::<usize>() as u32;
+    match room.size {
+        0 => answer_with(abi::Size { size, padding: 0 }),
+        room if room < size => Err(Errno::RANGE),
+        _ => Ok(value),
+    }
+}

@@ -1,0 +1,115 @@
+//! Threads that call into the daemon's own mounts.
+//!
+//! A call that a daemon has read waits for its answer whatever signal comes, until the last
+//! descriptor of the FUSE device closes. Had such a thread the daemon's descriptors, a killed
+//! daemon could never finish dying, and every program in its mounts would hang. So visitors share
+//! a descriptor table of their own.
+//!
+//! The daemon's descriptors mean nothing there. A visit must not use or drop one, nor wake a Tokio
+//! task, which writes to one.
+
+use std::collections::HashSet;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags};
+use rustix::thread::gettid;
+
+type Visit = Box<dyn FnOnce() + Send>;
+
+#[derive(Clone)]
+pub struct Visitors {
+    visits: Sender<Visit>,
+    threads: Arc<Mutex<HashSet<u32>>>,
+}
+
+impl Visitors {
+    pub fn start() -> io::Result<Self> {
+        let (visits, queue) = mpsc::channel::<Visit>();
+        let (report, started) = mpsc::channel();
+        std::thread::Builder::new().name("fuse-visitors".into()).spawn(move || {
+            let left = leave_descriptors_behind();
+            let may_visit = left.is_ok();
+            let _ = report.send(left);
+            for visit in queue.iter().take_while(|_| may_visit) {
+                // A new thread shares this one's table. If there is none, the visit's caller hears.
+                let _ = std::thread::Builder::new().name("fuse-visitor".into()).spawn(visit);
+            }
+        })?;
+        started.recv().map_err(io::Error::other)??;
+        Ok(Self { visits, threads: Arc::default() })
+    }
+
+    pub fn include(&self, thread: u32) -> bool {
+        self.threads.lock().contains(&thread)
+    }
+
+    /// Blocks until the visit is over.
+    pub fn open(&self, path: PathBuf) -> io::Result<Root> {
+        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let fd = self.run(move || Ok(Arc::new(rustix::fs::open(path, flags, Mode::empty())?)))?;
+        Ok(Root { fd: Some(fd), visitors: self.clone() })
+    }
+
+    fn run<T: Send + 'static>(
+        &self,
+        visit: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (report, outcome) = mpsc::channel();
+        self.spawn(move || drop(report.send(visit())));
+        outcome.recv().map_err(|_| io::Error::other("could not start a thread"))?
+    }
+
+    fn spawn(&self, visit: impl FnOnce() + Send + 'static) {
+        let threads = self.threads.clone();
+        let _ = self.visits.send(Box::new(move || {
+            let thread = gettid().as_raw_pid() as u32;
+            threads.lock().insert(thread);
+            visit();
+            threads.lock().remove(&thread);
+        }));
+    }
+}
+
+/// Gives this thread a descriptor table of its own, with only the standard streams in it.
+fn leave_descriptors_behind() -> io::Result<()> {
+    // SAFETY: the other threads keep their table, and this one owns no descriptor yet.
+    let status =
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// The root directory of a mount, held open by the visitors.
+///
+/// It is the mount's last reference, so the work of emptying the kernel's caches falls to the
+/// visitor that closes it, and not to whoever unmounts.
+pub struct Root {
+    /// Valid only in a visitor, so only a visitor may drop it.
+    fd: Option<Arc<OwnedFd>>,
+    visitors: Visitors,
+}
+
+impl Root {
+    /// Blocks until the visit is over.
+    pub fn visit<T: Send + 'static>(
+        &self,
+        visit: impl FnOnce(BorrowedFd<'_>) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let fd = self.fd.clone().expect("open until dropped");
+        self.visitors.run(move || visit(fd.as_fd()))
+    }
+}
+
+impl Drop for Root {
+    fn drop(&mut self) {
+        let fd = self.fd.take();
+        self.visitors.spawn(move || {
+            crate::threads::yield_to_all();
+            drop(fd);
+        });
+    }
+}

@@ -1,0 +1,97 @@
+//! The requests of one mount that could not be answered at once.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use tokio_util::sync::CancellationToken;
+
+/// The kernel tells of a caller's first signal only, so a later `SIGKILL` has to be looked for.
+const KILL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct Waiting {
+    requests: Mutex<HashMap<u64, Waiter>>,
+    closed: CancellationToken,
+}
+
+#[derive(Clone)]
+pub struct Waiter {
+    thread: u32,
+    writes_pages: bool,
+    signalled: CancellationToken,
+    answered: CancellationToken,
+    closed: CancellationToken,
+}
+
+impl Waiting {
+    pub fn add(&self, unique: u64, thread: u32, writes_pages: bool) -> Waiter {
+        let (signalled, answered) = Default::default();
+        let waiter =
+            Waiter { thread, writes_pages, signalled, answered, closed: self.closed.clone() };
+        self.requests.lock().insert(unique, waiter.clone());
+        waiter
+    }
+
+    pub fn remove(&self, unique: u64) {
+        if let Some(waiter) = self.requests.lock().remove(&unique) {
+            waiter.answered.cancel();
+        }
+    }
+
+    /// Notes that a request's caller got a signal. False if no such request waits.
+    pub fn signal(&self, unique: u64) -> bool {
+        self.requests.lock().get(&unique).map(|waiter| waiter.signalled.cancel()).is_some()
+    }
+
+    /// Gives up every request that waits, now or later.
+    pub fn close(&self) {
+        self.closed.cancel();
+    }
+
+    /// Returns once the writes of mapped pages that now wait have been answered.
+    pub async fn page_writes_answered(&self) {
+        let mut writes: Vec<_> = self.requests.lock().values().cloned().collect();
+        writes.retain(|waiter| waiter.writes_pages);
+        for write in writes {
+            write.answered.cancelled().await;
+        }
+    }
+}
+
+impl Waiter {
+    /// Returns, with the answer to give, when the request should be given up.
+    ///
+    /// Programs do not expect `EINTR` from a local disk, so only a fatal signal counts.
+    pub async fn abandoned(&self) -> Errno {
+        let killed = async {
+            self.signalled.cancelled().await;
+            while !is_dying(self.thread) {
+                tokio::time::sleep(KILL_CHECK_INTERVAL).await;
+            }
+        };
+        self.closed.run_until_cancelled(killed).await.map_or(Errno::IO, |()| Errno::INTR)
+    }
+}
+
+/// The kernel turns each signal that ends a process into a `SIGKILL` for every thread. A thread
+/// that cannot be seen counts as dying, since it could never be killed otherwise.
+fn is_dying(thread: u32) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{thread}/status")).unwrap_or_default();
+    let signals = |field: &str| {
+        let mask = status.lines().find_map(|line| line.strip_prefix(field))?;
+        u64::from_str_radix(mask.trim(), 16).ok()
+    };
+    let dying = || {
+        let pending = (signals("SigPnd:")? | signals("ShdPnd:")?) & !signals("SigBlk:")?;
+        // These would dump core, and so stay as they are until the thread leaves the kernel.
+        let dumping = (bit(libc::SIGQUIT) | bit(libc::SIGABRT)) & !signals("SigCgt:")?;
+        Some(pending & (bit(libc::SIGKILL) | dumping) != 0)
+    };
+    dying().unwrap_or(true)
+}
+
+fn bit(signal: i32) -> u64 {
+    1 << (signal - 1)
+}

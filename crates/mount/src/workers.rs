@@ -1,0 +1,112 @@
+//! The threads that serve all of a host's mounts. They sleep while no mount has a request.
+
+use std::collections::HashMap;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use rustix::event::epoll::{self, Event, EventData, EventFlags};
+use rustix::event::{EventfdFlags, eventfd};
+use rustix::io::Errno;
+use tokio::runtime::Handle;
+
+use crate::connection::Connection;
+use crate::device::REQUEST_BYTES_MAX;
+
+/// A mount goes to the back of the queue after this many requests, so that none starves.
+const TURN_REQUESTS: usize = 64;
+const THREADS_MIN: usize = 4;
+const THREADS_MAX: usize = 32;
+/// Each request wakes one thread, so a busy mount is served by several.
+const ON_REQUEST: EventFlags = EventFlags::IN.union(EventFlags::ET);
+const STOP: u64 = u64::MAX;
+
+pub struct Workers {
+    queue: Arc<Queue>,
+    stop: OwnedFd,
+}
+
+struct Queue {
+    epoll: OwnedFd,
+    connections: RwLock<HashMap<u64, Arc<Connection>>>,
+}
+
+impl Workers {
+    pub fn start() -> io::Result<Self> {
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let stop = eventfd(0, EventfdFlags::CLOEXEC)?;
+        epoll::add(&epoll, &stop, EventData::new_u64(STOP), EventFlags::IN)?;
+        let queue = Arc::new(Queue { epoll, connections: RwLock::default() });
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        for _ in 0..cores.clamp(THREADS_MIN, THREADS_MAX) {
+            // Each keeps the stop signal open, for as long as it needs to see it.
+            let (queue, stop, runtime) = (queue.clone(), stop.try_clone()?, Handle::current());
+            std::thread::Builder::new().name("fuse-worker".into()).spawn(move || {
+                let (_runtime, _stop) = (runtime.enter(), stop);
+                queue.work();
+            })?;
+        }
+        Ok(Self { queue, stop })
+    }
+
+    pub fn add(&self, connection: &Arc<Connection>) -> io::Result<()> {
+        let token = token(connection);
+        self.queue.connections.write().insert(token, connection.clone());
+        let added = epoll::add(
+            &self.queue.epoll,
+            &connection.device,
+            EventData::new_u64(token),
+            ON_REQUEST,
+        );
+        Ok(added.inspect_err(|_| self.remove(connection))?)
+    }
+
+    pub fn remove(&self, connection: &Connection) {
+        // It fails only if the connection was not there.
+        let _ = epoll::delete(&self.queue.epoll, &connection.device);
+        self.queue.connections.write().remove(&token(connection));
+    }
+}
+
+impl Drop for Workers {
+    fn drop(&mut self) {
+        let _ = rustix::io::write(&self.stop, &1u64.to_ne_bytes());
+    }
+}
+
+/// An event that outlives its descriptor only makes a thread look at another mount in vain.
+fn token(connection: &Connection) -> u64 {
+    connection.device.as_fd().as_raw_fd() as u64
+}
+
+impl Queue {
+    fn work(&self) {
+        let mut buffer = vec![0; REQUEST_BYTES_MAX];
+        while let Some(token) = self.next() {
+            let connection = self.connections.read().get(&token).cloned();
+            if let Some(connection) = connection {
+                self.take_turn(&connection, &mut buffer);
+            }
+        }
+    }
+
+    fn next(&self) -> Option<u64> {
+        let mut events = [Event { flags: EventFlags::empty(), data: EventData::new_u64(STOP) }];
+        rustix::io::retry_on_intr(|| epoll::wait(&self.epoll, &mut events, None)).ok()?;
+        Some(events[0].data.u64()).filter(|&token| token != STOP)
+    }
+
+    fn take_turn(&self, connection: &Arc<Connection>, buffer: &mut [u8]) {
+        for _ in 0..TURN_REQUESTS {
+            match connection.serve_one(buffer) {
+                Ok(()) => {}
+                Err(Errno::AGAIN | Errno::NODEV) => return,
+                Err(errno) => tracing::error!(%errno, "could not take a request from the kernel"),
+            }
+        }
+        let data = EventData::new_u64(token(connection));
+        // It fails only if the connection has been removed.
+        let _ = epoll::modify(&self.epoll, &connection.device, data, ON_REQUEST);
+    }
+}
