@@ -2,12 +2,14 @@
 
 mod at;
 mod bases;
+mod cluster;
 mod merges;
 mod path;
 mod sessions;
 
 pub use at::*;
 pub use bases::*;
+pub use cluster::*;
 pub use merges::*;
 pub use path::*;
 pub use sessions::*;

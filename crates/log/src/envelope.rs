@@ -1,0 +1,52 @@
+//! The wrapping of every small stored object: `magic, version, postcard body, checksum`.
+
+use bytes::Bytes;
+use forklog_core::{Error, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const CHECKSUM_BYTES: usize = 16;
+
+/// What an envelope adds to its body.
+pub const OVERHEAD_BYTES: usize = 4 + 1 + CHECKSUM_BYTES;
+
+/// One kind of stored object.
+pub struct Envelope {
+    pub noun: &'static str,
+    pub magic: [u8; 4],
+    pub version: u8,
+}
+
+impl Envelope {
+    pub fn seal(&self, body: &impl Serialize) -> Bytes {
+        let start = [&self.magic[..], &[self.version]].concat();
+        let mut bytes = postcard::to_extend(body, start).expect("bodies have known lengths");
+        bytes.extend(checksum(&bytes));
+        bytes.into()
+    }
+
+    /// `Corrupt` for damaged bytes, and `Invalid` for sound ones in a newer format.
+    pub fn open<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T> {
+        let damaged = |how: &str| Error::corrupt(format!("a stored {} {how}", self.noun));
+        let (checked, _) = bytes
+            .split_last_chunk()
+            .filter(|(checked, sum)| checksum(checked) == **sum)
+            .ok_or_else(|| damaged("fails its checksum"))?;
+        let (&version, body) = checked
+            .strip_prefix(&self.magic)
+            .and_then(<[u8]>::split_first)
+            .ok_or_else(|| damaged("is some other kind of object"))?;
+        if version > self.version {
+            return Err(Error::invalid(format!(
+                "the stored {} has format version {version}, but this forklog reads up to {}",
+                self.noun, self.version
+            ))
+            .with_hint("upgrade forklog"));
+        }
+        postcard::from_bytes(body).map_err(|cause| damaged(&format!("is malformed: {cause}")))
+    }
+}
+
+fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer than a checksum")
+}

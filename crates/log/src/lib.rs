@@ -1,0 +1,24 @@
+//! A shard: a durable ordered map, written by one fenced leader through an object store.
+//!
+//! Transactions are staged in memory and group-committed into numbered, create-only *slots*.
+//! *Checkpoints* fold slots into a Merkle map that is read on demand, and the shard's *head* names
+//! the latest one. Nothing here knows what the keys and values mean.
+//!
+//! [`fencing`] is the protocol, free of I/O. `driver` carries out its requests, `staging` decides
+//! what goes into each slot, and [`Shard`] ties them together.
+
+mod checkpoints;
+mod driver;
+pub mod envelope;
+pub mod fencing;
+mod format;
+mod locks;
+mod shard;
+mod staging;
+mod txn;
+mod view;
+
+pub use driver::read_object;
+pub use shard::{Backend, Shard, prefix_range};
+pub use txn::{Staged, Txn};
+pub use view::View;

@@ -1,0 +1,56 @@
+//! One first-come, first-served lock for each key that is in use.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use forklog_core::{Error, Result};
+use parking_lot::Mutex;
+use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
+
+/// Room for all the children of the largest fork, and no more: the rest are told to retry.
+const WAITERS_MAX: usize = 2 * forklog_core::limits::FORK_COUNT_MAX as usize;
+
+#[derive(Clone, Default)]
+pub struct Locks(Arc<Mutex<HashMap<u64, Lock>>>);
+
+#[derive(Default)]
+struct Lock {
+    queue: Arc<Queue<()>>,
+    users: usize,
+}
+
+/// A place in a lock's queue, and then the lock itself.
+pub struct Guard {
+    locks: Locks,
+    pub key: u64,
+    held: Option<OwnedMutexGuard<()>>,
+}
+
+impl Locks {
+    pub async fn acquire(&self, key: u64) -> Result<Guard> {
+        let queue = {
+            let mut locks = self.0.lock();
+            let lock = locks.entry(key).or_default();
+            if lock.users >= WAITERS_MAX {
+                return Err(Error::unavailable("too many calls wait for this family; retry later"));
+            }
+            lock.users += 1;
+            lock.queue.clone()
+        };
+        // Made before waiting, so that a caller who gives up is counted out too.
+        let mut guard = Guard { locks: self.clone(), key, held: None };
+        guard.held = Some(queue.lock_owned().await);
+        Ok(guard)
+    }
+}
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        let mut locks = self.locks.0.lock();
+        let lock = locks.get_mut(&self.key).expect("a lock stays while it has users");
+        lock.users -= 1;
+        if lock.users == 0 {
+            locks.remove(&self.key);
+        }
+    }
+}

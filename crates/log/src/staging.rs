@@ -1,0 +1,193 @@
+//! A leader's memory: the edits that no checkpoint has yet, and the slots that will carry them.
+//!
+//! Slots go out in the order in which edits were staged, so a transaction may read another's edits
+//! before they are durable. Fairness therefore cannot reorder anything; it delays admission.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::mem::take;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_core::{Error, Result};
+use forklog_tree::{KEY_BYTES_MAX, Map, VALUE_BYTES_MAX};
+
+use crate::fencing::Slot;
+use crate::format::Edit;
+use crate::view::{Layer, Layers, Recent};
+
+/// A slot takes no further transaction past this. Sending it adds about 20 ms to a PUT.
+const SLOT_BYTES_FULL: usize = 2 << 20;
+/// What one lock key may have waiting before its next transaction has to wait too.
+const SHARE_BYTES: usize = SLOT_BYTES_FULL / 4;
+/// Has room for the largest fork, and with `SLOT_BYTES_FULL` bounds a slot.
+const TXN_BYTES_MAX: usize = 32 << 20;
+/// About a second of commits. A longer queue would only outlast its callers' patience.
+const QUEUED_SLOTS_MAX: usize = 16;
+
+/// A checkpoint is due at a tail that a new leader fetches in a few rounds.
+const TAIL_SLOTS_DUE: u64 = 256;
+const TAIL_BYTES_DUE: usize = 16 << 20;
+/// If checkpoints cannot keep up, writes are refused rather than memory and failover left to grow.
+const TAIL_SLOTS_MAX: u64 = 32 * TAIL_SLOTS_DUE;
+const TAIL_BYTES_MAX: usize = 16 * TAIL_BYTES_DUE;
+
+#[derive(Default)]
+struct Batch {
+    edits: Vec<Edit>,
+    bytes: usize,
+    bytes_by_lock: HashMap<u64, usize>,
+    is_closed: bool,
+}
+
+pub struct Staging {
+    pub layers: Layers,
+    /// The size of the edits that went into each layer, overwritten ones included.
+    active_bytes: usize,
+    frozen_bytes: usize,
+    floor: Slot,
+    /// The last slot in the frozen layer, while a checkpoint is in progress.
+    frozen_to: Option<Slot>,
+    /// The slots not yet sent, up to `last`.
+    queue: VecDeque<Batch>,
+    pub last: Slot,
+    counters: HashMap<Bytes, u64>,
+}
+
+impl Staging {
+    pub fn new(checkpoint: Map, floor: Slot, tail: Vec<Edit>, fence: Slot) -> Self {
+        let (active, frozen, queue, counters) = Default::default();
+        let mut staging = Self {
+            layers: Layers { active, frozen, checkpoint: Arc::new(checkpoint) },
+            active_bytes: 0,
+            frozen_bytes: 0,
+            floor,
+            frozen_to: None,
+            queue,
+            last: fence,
+            counters,
+        };
+        tail.into_iter().for_each(|edit| staging.apply(edit));
+        staging
+    }
+
+    pub fn is_over_share(&self, lock: u64) -> bool {
+        let waiting = self.queue.iter().filter_map(|batch| batch.bytes_by_lock.get(&lock));
+        waiting.sum::<usize>() >= SHARE_BYTES
+    }
+
+    /// Applies a transaction and gives the slot that must be durable before anyone hears of it.
+    /// That slot has not been sent, even if there is nothing to write.
+    pub fn stage(&mut self, lock: u64, edits: BTreeMap<Bytes, Option<Bytes>>) -> Result<Slot> {
+        let bytes: usize = edits.iter().map(|(key, value)| edit_bytes(key, value)).sum();
+        if bytes > TXN_BYTES_MAX {
+            return Err(Error::invalid(format!(
+                "this call would record {bytes} bytes, and the limit is {TXN_BYTES_MAX}"
+            )));
+        }
+        // An entry that no checkpoint could take would stop them all.
+        let is_oversized = |(key, value): (&Bytes, &Option<Bytes>)| {
+            key.len() > KEY_BYTES_MAX || value.as_ref().is_some_and(|v| v.len() > VALUE_BYTES_MAX)
+        };
+        if edits.iter().any(is_oversized) {
+            return Err(Error::invalid(format!(
+                "this call would record a key over {KEY_BYTES_MAX} bytes or a value over \
+                 {VALUE_BYTES_MAX}"
+            )));
+        }
+        if edits.is_empty() {
+            return Ok(self.barrier());
+        }
+        self.admit()?;
+        *self.open_batch().bytes_by_lock.entry(lock).or_default() += bytes;
+        self.push(edits);
+        Ok(self.last)
+    }
+
+    /// An unsent slot that follows everything staged so far.
+    pub fn barrier(&mut self) -> Slot {
+        if self.queue.is_empty() {
+            self.open_batch();
+        }
+        self.last
+    }
+
+    /// Counts up from `stored`, or from the last number given if that is known.
+    pub fn count(&mut self, counter: &[u8], stored: Option<u64>) -> Result<Option<u64>> {
+        self.admit()?;
+        let Some(last) = self.counters.get(counter).copied().or(stored) else { return Ok(None) };
+        let (key, number) = (Bytes::copy_from_slice(counter), last + 1);
+        self.counters.insert(key.clone(), number);
+        self.push([(key, Some(Bytes::copy_from_slice(&number.to_be_bytes())))]);
+        Ok(Some(number))
+    }
+
+    fn admit(&self) -> Result<()> {
+        if self.queue.len() > QUEUED_SLOTS_MAX
+            || self.last.0 - self.floor.0 > TAIL_SLOTS_MAX
+            || self.active_bytes + self.frozen_bytes > TAIL_BYTES_MAX
+        {
+            return Err(Error::unavailable("the shard is overloaded; retry later"));
+        }
+        Ok(())
+    }
+
+    fn open_batch(&mut self) -> &mut Batch {
+        if self.queue.back().is_none_or(|batch| batch.is_closed || batch.bytes >= SLOT_BYTES_FULL) {
+            self.queue.push_back(Batch::default());
+            self.last = self.last.next();
+        }
+        self.queue.back_mut().expect("one was just added")
+    }
+
+    /// Puts all of `edits` in one slot.
+    fn push(&mut self, edits: impl IntoIterator<Item = Edit>) {
+        self.open_batch();
+        for edit in edits {
+            let batch = self.queue.back_mut().expect("one is open");
+            batch.bytes += edit_bytes(&edit.0, &edit.1);
+            batch.edits.push(edit.clone());
+            self.apply(edit);
+        }
+    }
+
+    fn apply(&mut self, (key, value): Edit) {
+        self.active_bytes += edit_bytes(&key, &value);
+        self.layers.active.insert(key, Recent { value, slot: self.last });
+    }
+
+    /// The next slot to send.
+    pub fn take_batch(&mut self) -> Option<(Slot, Vec<Edit>)> {
+        let batch = self.queue.pop_front()?;
+        Some((Slot(self.last.0 - self.queue.len() as u64), batch.edits))
+    }
+
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.last.0 - self.floor.0 >= TAIL_SLOTS_DUE
+            || self.active_bytes + self.frozen_bytes >= TAIL_BYTES_DUE
+    }
+
+    /// Sets aside everything up to a slot boundary, or gives again what a failed checkpoint left.
+    pub fn freeze(&mut self) -> (Layer, Slot, Arc<Map>) {
+        let floor = *self.frozen_to.get_or_insert_with(|| {
+            if let Some(batch) = self.queue.back_mut() {
+                batch.is_closed = true;
+            }
+            self.layers.frozen = take(&mut self.layers.active);
+            self.frozen_bytes = take(&mut self.active_bytes);
+            self.last
+        });
+        (self.layers.frozen.clone(), floor, self.layers.checkpoint.clone())
+    }
+
+    /// Replaces the frozen layer with the checkpoint that has it.
+    pub fn thaw(&mut self, checkpoint: Map) {
+        self.floor = self.frozen_to.take().expect("a checkpoint starts by freezing");
+        (self.layers.frozen, self.frozen_bytes) = Default::default();
+        self.layers.checkpoint = Arc::new(checkpoint);
+    }
+}
+
+fn edit_bytes(key: &Bytes, value: &Option<Bytes>) -> usize {
+    const FRAMING: usize = 4;
+    FRAMING + key.len() + value.as_ref().map_or(0, Bytes::len)
+}

@@ -1,0 +1,45 @@
+//! The servers and their shards.
+
+use forklog_core::ShardId;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Address, call};
+
+/// Asks one server how it sees the cluster. It needs no store, so it answers in an outage too.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterStatus {}
+call!(ClusterStatus => ClusterState, "cluster/status", Json, Read);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterState {
+    /// The name of the server that answered.
+    pub server: String,
+    /// That server is a member and reaches the store, and every shard has its leader.
+    pub ready: bool,
+    /// The members. A server that is dead or cut off is dropped within seconds.
+    pub servers: Vec<ServerState>,
+    pub shards: Vec<ShardState>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ServerState {
+    pub name: String,
+    pub address: Address,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ShardState {
+    pub shard: ShardId,
+    /// The name of its leader, or none while it changes hands.
+    pub leader: Option<String>,
+}
+
+/// Raises the number of shards to `total`. New families spread over them; none moves.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AddShards {
+    pub total: u16,
+}
+call!(AddShards => ClusterState, "cluster/add-shards", Json, Admin);

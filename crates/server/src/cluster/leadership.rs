@@ -1,0 +1,102 @@
+//! Takes over the shards that the roster gives this server, and lets go of the others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::{Result, ShardId};
+use forklog_log::{Backend, Shard};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Led, Node};
+
+/// Time for commits under way to finish, unless the successor's fence comes first.
+const DRAIN_PATIENCE: Duration = Duration::from_millis(200);
+/// Gives a rival with an old roster time to notice, instead of trading fences with it.
+const PAUSE_AFTER_LOSS: Duration = Duration::from_millis(100);
+const PAUSE_AFTER_DAMAGE: Duration = Duration::from_secs(5);
+
+pub async fn lead_assigned_shards(node: Arc<Node>) {
+    let mut stewards = BTreeMap::new();
+    loop {
+        let roster = node.cluster.roster();
+        for shard in roster.shards() {
+            let spawn = || AbortOnDropHandle::new(tokio::spawn(steward(node.clone(), shard)));
+            stewards.entry(shard).or_insert_with(spawn);
+        }
+        node.cluster.until(|now| now.revision > roster.revision).await;
+    }
+}
+
+/// Leads `shard` whenever it is assigned to this server.
+async fn steward(node: Arc<Node>, shard: ShardId) {
+    let cluster = &node.cluster;
+    loop {
+        cluster.until(|roster| cluster.is_assigned(roster, shard)).await;
+        let mut term = Term { node: &node, id: shard, shard: None };
+        tokio::select! {
+            biased;
+            () = cluster.until(|roster| !cluster.is_assigned(roster, shard)) => term.drain().await,
+            outcome = term.serve() => {
+                match outcome {
+                    Err(error) if !error.is_retryable() => {
+                        tracing::error!(shard = shard.0, %error, "cannot open the shard");
+                        term.publish(Err(error));
+                        sleep(PAUSE_AFTER_DAMAGE).await;
+                    }
+                    _ => {}
+                }
+                drop(term);
+                // Losing a shard usually means that the roster has changed.
+                sleep(PAUSE_AFTER_LOSS).await;
+                while cluster.refresh().await.is_err() {
+                    sleep(PAUSE_AFTER_LOSS).await;
+                }
+            }
+        }
+    }
+}
+
+/// Resigns when dropped.
+struct Term<'a> {
+    node: &'a Arc<Node>,
+    id: ShardId,
+    shard: Option<Shard>,
+}
+
+impl Term<'_> {
+    /// Returns when another server has taken the shard.
+    async fn serve(&mut self) -> Result<()> {
+        let Node { env, store, chunks, .. } = &**self.node;
+        let backend = Backend { env: env.clone(), store: store.clone(), chunks: chunks.clone() };
+        let shard = Shard::take_over(&backend, self.id).await?;
+        self.shard = Some(shard.clone());
+        self.publish(Ok(Led::start(self.node.clone(), shard.clone()).await?));
+        tracing::info!(shard = self.id.0, term = shard.term(), "leading");
+        shard.ended().await;
+        Ok(())
+    }
+
+    async fn drain(&self) {
+        self.withdraw();
+        if let Some(shard) = &self.shard {
+            let _ = timeout(DRAIN_PATIENCE, shard.settled()).await;
+        }
+    }
+
+    fn publish(&self, term: Result<Arc<Led>>) {
+        self.node.cluster.terms.send_modify(|terms| drop(terms.insert(self.id, term)));
+    }
+
+    fn withdraw(&self) {
+        self.node.cluster.terms.send_if_modified(|terms| terms.remove(&self.id).is_some());
+    }
+}
+
+impl Drop for Term<'_> {
+    fn drop(&mut self) {
+        self.withdraw();
+        self.shard.iter().for_each(Shard::resign);
+    }
+}

@@ -1,0 +1,165 @@
+//! Pings peers, watches the store, and writes the watchman's verdicts into the roster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::retry::retry;
+use forklog_core::{Result, ShardId};
+use forklog_protocol::{Address, call};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+use super::roster::{Member, Roster};
+use super::watchman::{Report, TICK, Verdict};
+use crate::Node;
+
+/// A late answer still shows that a peer is alive.
+const PING_PATIENCE: Duration = Duration::from_secs(3);
+const TICKS_PER_STORE_READ: u64 = 2;
+const WITNESSES: usize = 3;
+/// Bounds each half of leaving: telling the store, and waiting for the successors.
+const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+pub struct Ping {
+    revision: u64,
+    /// An outsider gives its address, and is answered only if it can be reached there.
+    call_back: Option<Address>,
+}
+call!(Ping => Report, "server/ping", Binary, Admin);
+
+pub async fn answer_ping(node: Arc<Node>, ping: Ping) -> Result<Report> {
+    if let Some(outsider) = ping.call_back {
+        node.net.call(&outsider, &Ping { revision: 0, call_back: None }).await?;
+    }
+    let revision = node.cluster.roster().revision;
+    if ping.revision > revision {
+        let node = node.clone();
+        tokio::spawn(async move { node.cluster.catch_up(ping.revision).await });
+    }
+    let leads = node.led().iter().map(|led| led.shard.id()).collect();
+    let has_lost_store = node.cluster.watchman.lock().has_lost_store();
+    Ok(Report { run: node.cluster.me.run, revision, leads, has_lost_store })
+}
+
+/// The loop never waits for anything but its tick, since ticks are how silence is measured.
+pub async fn keep_membership(node: Arc<Node>) {
+    let mut ticks = interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut probes, mut amending) = (JoinSet::new(), JoinSet::new());
+    // Kept when the hosts fall silent, which is just when they are needed.
+    let mut witnesses = Vec::new();
+    for tick in 0u64.. {
+        ticks.tick().await;
+        while probes.try_join_next().or_else(|| amending.try_join_next()).is_some() {}
+        let roster = node.cluster.roster();
+        let mut watchman = node.cluster.watchman.lock();
+        watchman.tick(&roster);
+        probes.spawn(ping_members(node.clone()));
+        if tick % TICKS_PER_STORE_READ == 0 {
+            probes.spawn(read_store(node.clone()));
+        }
+        let live = node.shared.some_live_hosts(WITNESSES);
+        if !live.is_empty() {
+            witnesses = live;
+        }
+        if watchman.needs_witnesses(&roster) {
+            for host in &witnesses {
+                watchman.asked_hosts();
+                probes.spawn(ping_host(node.clone(), host.clone()));
+            }
+        }
+        if amending.is_empty()
+            && let Some(verdict) = watchman.judge(&roster)
+        {
+            amending.spawn(enact(node.clone(), roster.revision, verdict));
+        }
+    }
+}
+
+async fn read_store(node: Arc<Node>) {
+    if node.cluster.refresh().await.is_ok() {
+        node.cluster.watchman.lock().heard_store();
+    }
+}
+
+async fn ping_members(node: Arc<Node>) {
+    let (cluster, roster) = (&node.cluster, node.cluster.roster());
+    let is_member = cluster.watchman.lock().is_member(&roster);
+    let call_back = (!is_member).then(|| cluster.me.address.clone());
+    let ping = Ping { revision: roster.revision, call_back };
+    let ping_one = async |(name, member): (&String, &Member)| {
+        if let Ok(Ok(report)) = timeout(PING_PATIENCE, node.net.call(&member.address, &ping)).await
+        {
+            let revision = report.revision;
+            cluster.watchman.lock().heard_peer(name, report);
+            cluster.catch_up(revision).await;
+        }
+    };
+    let mut pings = Vec::new();
+    for peer in roster.members.iter().filter(|(_, member)| **member != cluster.me) {
+        pings.push(ping_one(peer));
+    }
+    join_all(pings).await;
+}
+
+/// A host has no such call, but its refusal shows that it can be reached.
+async fn ping_host(node: Arc<Node>, host: Address) {
+    let ping = Ping { revision: 0, call_back: None };
+    let answer = timeout(PING_PATIENCE, node.net.call(&host, &ping)).await;
+    if answer.is_ok_and(|answer| !answer.is_err_and(|error| error.is_retryable())) {
+        node.cluster.watchman.lock().heard_host();
+    }
+}
+
+/// A verdict holds only for the revision that it was reached on. A later tick judges again.
+async fn enact(node: Arc<Node>, revision: u64, verdict: Verdict) {
+    let cluster = &node.cluster;
+    let change = |roster: &mut Roster| {
+        // Reading the roster may have outlasted a partition, or this server's will to stay.
+        if roster.revision != revision
+            || cluster.watchman.lock().judge(roster).as_ref() != Some(&verdict)
+        {
+            return;
+        }
+        roster.doubt = None;
+        match &verdict {
+            Verdict::SetDoubt(doubt) => return roster.doubt = *doubt,
+            Verdict::Drop(failed) => roster.members.retain(|name, _| !failed.contains(name)),
+            Verdict::ReplaceAll => roster.members.clear(),
+            Verdict::Join => {}
+        }
+        tracing::info!(?verdict, "changing the cluster");
+        roster.members.insert(cluster.name.clone(), cluster.me.clone());
+    };
+    if cluster.amend(change).await.is_ok() {
+        // The news travels with the pings, which can go on without holding up the next verdict.
+        tokio::spawn(ping_members(node));
+    }
+}
+
+/// If any of this fails, the peers drop this server as they would after a crash.
+pub async fn leave(node: &Arc<Node>) {
+    let cluster = &node.cluster;
+    cluster.watchman.lock().is_leaving = true;
+    let own: Vec<ShardId> = node.led().iter().map(|led| led.shard.id()).collect();
+    let depart = |roster: &mut Roster| roster.members.retain(|_, member| *member != cluster.me);
+    if retry(LEAVE_PATIENCE, || cluster.amend(depart)).await.is_err() {
+        return;
+    }
+    let is_handed_over = || {
+        let (roster, watchman) = (cluster.roster(), cluster.watchman.lock());
+        own.iter().all(|shard| {
+            roster.leader_name(*shard).is_none_or(|name| watchman.is_led_by(name, *shard))
+        })
+    };
+    let hand_over = async {
+        while !is_handed_over() {
+            tokio::spawn(ping_members(node.clone()));
+            sleep(TICK / 5).await;
+        }
+    };
+    let _ = timeout(LEAVE_PATIENCE, hand_over).await;
+}

@@ -1,0 +1,180 @@
+//! Which servers there are, and which of them should lead each shard.
+//!
+//! All of this is advice. The log's fences keep a shard safe even when two servers both believe
+//! that it is theirs, so this module only has to make that brief and rare.
+
+mod leadership;
+mod membership;
+mod roster;
+mod status;
+mod store_check;
+mod watchman;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::retry::retry;
+use forklog_core::{Condition, Env, Error, PutOutcome, Result, ShardId, Store, Version};
+use forklog_log::read_object;
+pub use leadership::lead_assigned_shards;
+pub use membership::{keep_membership, leave};
+use parking_lot::Mutex;
+use roster::{Member, Roster};
+use tokio::sync::watch;
+use tokio::time::timeout;
+use watchman::Watchman;
+
+use crate::{Config, Led, Routes};
+
+/// How long a server waits for its store before it gives up starting.
+const START_PATIENCE: Duration = Duration::from_secs(30);
+const STORE_PATIENCE: Duration = Duration::from_secs(5);
+/// A call waits this long for a takeover in progress, which is quicker than being sent again.
+const TAKEOVER_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Cluster {
+    pub name: String,
+    pub me: Member,
+    store: Arc<dyn Store>,
+    roster: watch::Sender<Arc<Roster>>,
+    /// Held by the one read that is fetching a revision that a peer mentioned.
+    catching_up: tokio::sync::Mutex<()>,
+    /// The shards led now, and those that cannot be opened.
+    pub terms: watch::Sender<BTreeMap<ShardId, Result<Arc<Led>>>>,
+    watchman: Mutex<Watchman>,
+}
+
+pub fn register(routes: &mut Routes) {
+    routes.on_any(membership::answer_ping).on_any(status::status).on_any(status::add_shards);
+}
+
+impl Cluster {
+    /// Reads the roster, or makes one in an empty store, and takes the place of an earlier run.
+    pub async fn open(config: &Config, env: &Env, store: Arc<dyn Store>) -> Result<Self> {
+        let me = Member { address: config.address.clone(), run: env.random() };
+        let cluster = Self {
+            name: config.name.clone(),
+            watchman: Mutex::new(Watchman::new(config.name.clone(), me.clone())),
+            me,
+            store,
+            roster: watch::Sender::new(Arc::new(Roster::new(config.shards)?)),
+            catching_up: Default::default(),
+            terms: Default::default(),
+        };
+        // Reading first means that a store in a newer format is not written to at all.
+        retry(START_PATIENCE, || cluster.read()).await?;
+        store_check::require_atomic_writes(&*cluster.store, env).await?;
+        let arrive = |roster: &mut Roster| {
+            let is_earlier_run = |name: &String, member: &mut Member| {
+                *name == cluster.name || member.address == cluster.me.address
+            };
+            let earlier = roster.members.extract_if(.., is_earlier_run).count();
+            if earlier > 0 || roster.members.is_empty() {
+                roster.members.insert(cluster.name.clone(), cluster.me.clone());
+            }
+        };
+        retry(START_PATIENCE, || cluster.amend(arrive)).await?;
+        Ok(cluster)
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        self.roster.borrow().clone()
+    }
+
+    /// The roster, at least as new as this call.
+    pub async fn refresh(&self) -> Result<Arc<Roster>> {
+        self.read().await?;
+        Ok(self.roster())
+    }
+
+    /// Tries to fetch a revision that a peer has seen.
+    pub async fn catch_up(&self, revision: u64) {
+        let is_behind = || self.roster.borrow().revision < revision;
+        if !is_behind() {
+            return;
+        }
+        let fetch = async {
+            let _turn = self.catching_up.lock().await;
+            if is_behind() {
+                let _ = self.read().await;
+            }
+        };
+        let _ = timeout(STORE_PATIENCE, fetch).await;
+    }
+
+    pub async fn until(&self, is_wanted: impl Fn(&Roster) -> bool) {
+        // It cannot fail while `self` holds the sender.
+        let _ = self.roster.subscribe().wait_for(|roster| is_wanted(roster)).await;
+    }
+
+    /// This server's term as `shard`'s leader, or `None` if the shard is another's.
+    pub async fn term_of(&self, shard: ShardId) -> Result<Option<Arc<Led>>> {
+        if let Some(term) = self.terms.borrow().get(&shard) {
+            return term.clone().map(Some);
+        }
+        if !self.roster().has(shard) && !self.refresh().await?.has(shard) {
+            return Err(Error::not_found(format!(
+                "no such session or base: its id names shard {shard}, which this cluster lacks"
+            )));
+        }
+        let mut terms = self.terms.subscribe();
+        let started = async {
+            let terms = terms.wait_for(|terms| terms.contains_key(&shard)).await.ok()?;
+            terms.get(&shard).cloned()
+        };
+        tokio::select! {
+            biased;
+            () = self.until(|roster| !self.is_assigned(roster, shard)) => Ok(None),
+            term = timeout(TAKEOVER_PATIENCE, started) => term
+                .map_err(|_| Error::unavailable(format!("shard {shard} is being taken over")))?
+                .transpose(),
+        }
+    }
+
+    fn is_assigned(&self, roster: &Roster, shard: ShardId) -> bool {
+        roster.leader_of(shard) == Some(&self.me)
+    }
+
+    async fn read(&self) -> Result<Option<(Roster, Version)>> {
+        let found = read_object(&*self.store, roster::KEY, STORE_PATIENCE, Roster::decode).await?;
+        if let Some((roster, _)) = &found {
+            self.adopt(roster);
+        }
+        Ok(found)
+    }
+
+    /// Makes one attempt to change the stored roster, sharing the shards out again.
+    async fn amend(&self, change: impl FnOnce(&mut Roster)) -> Result<()> {
+        let (before, condition) = match self.read().await? {
+            Some((roster, version)) => (roster, Condition::Matches(version)),
+            None => (Roster::clone(&self.roster()), Condition::Absent),
+        };
+        let mut after = before.clone();
+        change(&mut after);
+        after.share_out();
+        if after == before {
+            return Ok(());
+        }
+        after.revision += 1;
+        let put = self.store.put(roster::KEY, after.encode(), condition);
+        match timeout(STORE_PATIENCE, put).await.unwrap_or(Ok(PutOutcome::Refused))? {
+            PutOutcome::Stored(_) => self.adopt(&after),
+            PutOutcome::Refused => return Err(Error::unavailable("the cluster is changing")),
+        }
+        Ok(())
+    }
+
+    fn adopt(&self, roster: &Roster) {
+        self.roster.send_if_modified(|known| {
+            let is_newer = roster.revision > known.revision;
+            if is_newer {
+                if roster.members != known.members {
+                    tracing::info!(members = ?roster.members.keys(), "the cluster changed");
+                }
+                *known = Arc::new(roster.clone());
+            }
+            is_newer
+        });
+    }
+}

@@ -1,0 +1,119 @@
+//! The cluster's description: one object in the store, changed by compare-and-swap.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use forklog_core::limits::SHARDS_MAX;
+use forklog_core::{Error, Result, ShardId};
+use forklog_log::envelope::Envelope;
+use forklog_protocol::Address;
+use serde::{Deserialize, Serialize};
+
+pub const KEY: &str = "cluster/roster";
+/// Every server reads this first, so its version stands for the format of the whole store.
+const ENVELOPE: Envelope = Envelope { noun: "cluster", magic: *b"FLcl", version: 1 };
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    pub revision: u64,
+    /// Keys and names hash over this many shards, however many are added.
+    pub initial_shards: u16,
+    pub members: BTreeMap<String, Member>,
+    /// The name of the member that should lead each shard.
+    leaders: Vec<Option<String>>,
+    pub doubt: Option<Doubt>,
+}
+
+/// One run of a server process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub address: Address,
+    pub run: u64,
+}
+
+/// An outsider reaches no member, and will replace them all unless one shows that it is alive by
+/// clearing this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// Whether the outsider reaches hosts.
+    pub is_in_touch: bool,
+}
+
+impl Roster {
+    pub fn new(shards: u16) -> Result<Self> {
+        check_shard_count(shards)?;
+        let leaders = vec![None; shards.into()];
+        Ok(Self {
+            revision: 0,
+            initial_shards: shards,
+            members: BTreeMap::new(),
+            leaders,
+            doubt: None,
+        })
+    }
+
+    pub fn encode(&self) -> Bytes {
+        ENVELOPE.seal(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let roster: Self = ENVELOPE.open(bytes)?;
+        let (initial, total) = (usize::from(roster.initial_shards), roster.leaders.len());
+        if initial == 0 || initial > total || total > SHARDS_MAX.into() {
+            return Err(Error::corrupt(format!("the cluster has {initial}, then {total} shards")));
+        }
+        Ok(roster)
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.leaders.len() as u16).map(ShardId)
+    }
+
+    pub fn has(&self, shard: ShardId) -> bool {
+        usize::from(shard.0) < self.leaders.len()
+    }
+
+    pub fn leader_name(&self, shard: ShardId) -> Option<&String> {
+        self.leaders.get(usize::from(shard.0))?.as_ref()
+    }
+
+    pub fn leader_of(&self, shard: ShardId) -> Option<&Member> {
+        self.members.get(self.leader_name(shard)?)
+    }
+
+    pub fn grow_to(&mut self, shards: u16) {
+        self.leaders.resize(self.leaders.len().max(shards.into()), None);
+    }
+
+    /// Gives every shard to a member so that loads differ by at most one, moving as few as can be.
+    pub fn share_out(&mut self) {
+        let mut loads: BTreeMap<&String, Vec<usize>> =
+            self.members.keys().map(|name| (name, Vec::new())).collect();
+        let mut spare = Vec::new();
+        for (shard, leader) in self.leaders.iter().enumerate() {
+            leader.as_ref().and_then(|name| loads.get_mut(name)).unwrap_or(&mut spare).push(shard);
+        }
+        let mut loads = Vec::from_iter(loads);
+        // The most loaded keep the odd shards.
+        loads.sort_by_key(|(_, shards)| std::cmp::Reverse(shards.len()));
+        let (total, members) = (self.leaders.len(), loads.len());
+        let quota = |rank: usize| total / members + usize::from(rank < total % members);
+        for (rank, (_, shards)) in loads.iter_mut().enumerate() {
+            spare.extend(shards.drain(quota(rank).min(shards.len())..));
+        }
+        self.leaders.fill(None);
+        for (rank, (name, mut shards)) in loads.into_iter().enumerate() {
+            shards.extend(spare.drain(..quota(rank) - shards.len()));
+            shards.into_iter().for_each(|shard| self.leaders[shard] = Some(name.clone()));
+        }
+    }
+}
+
+pub fn check_shard_count(shards: u16) -> Result<()> {
+    if !(1..=SHARDS_MAX).contains(&shards) {
+        return Err(Error::invalid(format!(
+            "a cluster has 1 to {SHARDS_MAX} shards, not {shards}"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,204 @@
+//! Judges from pings who should be in the roster. It does no I/O.
+//!
+//! Silence is counted in ticks of this server's own loop, not by a clock, so a server that was
+//! itself stalled or frozen does not wake up blaming everyone else.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use forklog_core::ShardId;
+use serde::{Deserialize, Serialize};
+
+use super::roster::{Doubt, Member, Roster};
+
+pub const TICK: Duration = Duration::from_millis(250);
+/// Silence that calls for finding out who is cut off.
+const WORRYING: u32 = 3;
+/// Silence that counts as failure. With a takeover, it has to fit in a failover of 3 s.
+const FAILED: u32 = 6;
+/// A server that reaches nobody is probably the one cut off, so it lets the others act first.
+const FAILED_IF_ALONE: u32 = 12;
+/// Time for a live member to read a doubt and clear it.
+const UNANSWERED: u32 = 7;
+/// A server that was dropped must be sound for this long, so that a sick one does not come and go.
+const PROBATION: u32 = 8;
+
+/// What a server says of itself when pinged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub run: u64,
+    pub revision: u64,
+    pub leads: Vec<ShardId>,
+    pub has_lost_store: bool,
+}
+
+/// A change to the roster that a verdict was reached on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Join,
+    Drop(Vec<String>),
+    SetDoubt(Option<Doubt>),
+    ReplaceAll,
+}
+
+/// How a link has been doing, in ticks.
+#[derive(Clone, Copy, Default)]
+struct Link {
+    silent: u32,
+    /// Since it last had a worrying silence. Zero until it first answers.
+    sound: u32,
+}
+
+impl Link {
+    fn tick(&mut self) {
+        self.silent = self.silent.saturating_add(1);
+        let is_sound = self.sound > 0 && self.silent <= WORRYING;
+        self.sound = if is_sound { self.sound.saturating_add(1) } else { 0 };
+    }
+
+    fn heard(&mut self) {
+        (self.silent, self.sound) = (0, self.sound.max(1));
+    }
+}
+
+struct Peer {
+    run: u64,
+    link: Link,
+    report: Option<Report>,
+}
+
+pub struct Watchman {
+    name: String,
+    me: Member,
+    peers: BTreeMap<String, Peer>,
+    store: Link,
+    /// `None` until a host has been asked.
+    hosts: Option<Link>,
+    /// The revision with a doubt in it, and for how long it has stood.
+    doubted: (u64, u32),
+    was_member: bool,
+    pub is_leaving: bool,
+}
+
+impl Watchman {
+    pub fn new(name: String, me: Member) -> Self {
+        let (peers, mut store, hosts, doubted) = <(_, Link, _, _)>::default();
+        store.heard();
+        Self { name, me, peers, store, hosts, doubted, was_member: false, is_leaving: false }
+    }
+
+    pub fn heard_peer(&mut self, name: &str, report: Report) {
+        if let Some(peer) = self.peers.get_mut(name).filter(|peer| peer.run == report.run) {
+            peer.link.heard();
+            peer.report = Some(report);
+        }
+    }
+
+    pub fn heard_store(&mut self) {
+        self.store.heard();
+    }
+
+    pub fn asked_hosts(&mut self) {
+        self.hosts.get_or_insert_default();
+    }
+
+    pub fn heard_host(&mut self) {
+        self.hosts.get_or_insert_default().heard();
+    }
+
+    pub fn has_lost_store(&self) -> bool {
+        self.store.silent > FAILED
+    }
+
+    /// Whether a peer that is answering said that it leads `shard`.
+    pub fn is_led_by(&self, name: &str, shard: ShardId) -> bool {
+        let peer = self.peers.get(name).filter(|peer| peer.link.sound > 0);
+        peer.and_then(|peer| peer.report.as_ref()).is_some_and(|said| said.leads.contains(&shard))
+    }
+
+    /// Whether it matters now if hosts can be reached.
+    pub fn needs_witnesses(&self, roster: &Roster) -> bool {
+        let is_quiet = |peer: &Peer| peer.link.silent >= WORRYING;
+        roster.doubt.is_some() || (!self.peers.is_empty() && self.peers.values().all(is_quiet))
+    }
+
+    pub fn tick(&mut self, roster: &Roster) {
+        self.peers
+            .retain(|name, peer| roster.members.get(name).is_some_and(|now| now.run == peer.run));
+        for (name, member) in roster.members.iter().filter(|(_, member)| **member != self.me) {
+            let new = Peer { run: member.run, link: Link::default(), report: None };
+            self.peers.entry(name.clone()).or_insert(new).link.tick();
+        }
+        self.store.tick();
+        self.hosts.iter_mut().for_each(Link::tick);
+        // A doubt ages only while the store answers, or a member could not have cleared it.
+        let has_stood = self.doubted.0 == roster.revision && self.store.sound > 0;
+        self.doubted =
+            (roster.revision, if has_stood { self.doubted.1.saturating_add(1) } else { 0 });
+        if self.is_member(roster) {
+            self.was_member = true;
+        }
+    }
+
+    pub fn is_member(&self, roster: &Roster) -> bool {
+        roster.members.get(&self.name) == Some(&self.me)
+    }
+
+    pub fn judge(&self, roster: &Roster) -> Option<Verdict> {
+        match (self.is_leaving, self.is_member(roster)) {
+            (true, _) => None,
+            (false, true) => self.judge_as_member(roster),
+            (false, false) => self.judge_as_outsider(roster),
+        }
+    }
+
+    fn judge_as_member(&self, roster: &Roster) -> Option<Verdict> {
+        // With no host and no third server to ask, there is no telling who is cut off.
+        let is_untestable = self.hosts.is_none() && self.peers.len() == 1;
+        let limit = if self.is_in_touch() || is_untestable { FAILED } else { FAILED_IF_ALONE };
+        // After an outage everyone has lost the store, and the first to get it back must wait.
+        let is_failed = |peer: &Peer| {
+            let has_lost_store = peer.report.as_ref().is_some_and(|said| said.has_lost_store);
+            peer.link.silent > limit || (has_lost_store && self.store.sound > FAILED)
+        };
+        let failed = self.peers.iter().filter(|(_, peer)| is_failed(peer));
+        let failed: Vec<_> = failed.map(|(name, _)| name.clone()).collect();
+        if !failed.is_empty() {
+            return Some(Verdict::Drop(failed));
+        }
+        let gives_way = roster.doubt?.is_in_touch && !self.is_in_touch();
+        (!gives_way).then_some(Verdict::SetDoubt(None))
+    }
+
+    fn judge_as_outsider(&self, roster: &Roster) -> Option<Verdict> {
+        let needed = if self.was_member { PROBATION } else { 1 };
+        let is_sound = |link: &Link| link.sound >= needed;
+        let knows_everyone = self.peers.len() == roster.members.len();
+        if knows_everyone
+            && is_sound(&self.store)
+            && self.peers.values().all(|peer| is_sound(&peer.link))
+        {
+            // Of two live servers with one name, the later keeps it.
+            return (!roster.members.contains_key(&self.name)).then_some(Verdict::Join);
+        }
+        let is_useless = |peer: &Peer| {
+            peer.link.silent > WORRYING
+                || peer.report.as_ref().is_some_and(|said| said.has_lost_store)
+        };
+        if !knows_everyone || self.peers.is_empty() || !self.peers.values().all(is_useless) {
+            return None;
+        }
+        match roster.doubt {
+            None => Some(Verdict::SetDoubt(Some(Doubt { is_in_touch: self.is_in_touch() }))),
+            Some(_) => {
+                let (revision, ticks) = self.doubted;
+                (revision == roster.revision && ticks >= UNANSWERED).then_some(Verdict::ReplaceAll)
+            }
+        }
+    }
+
+    fn is_in_touch(&self) -> bool {
+        let links = self.peers.values().map(|peer| &peer.link);
+        links.chain(&self.hosts).any(|link| link.sound > 0)
+    }
+}

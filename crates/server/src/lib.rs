@@ -1,0 +1,16 @@
+//! A server: leads some shards, and answers or forwards every call.
+//!
+//! `cluster` decides which shards to lead, `routes` takes each call to the right leader, and
+//! `handlers` answers it. Nothing here opens a socket, so a simulation can run all of it.
+
+mod cluster;
+mod handlers;
+mod led;
+mod node;
+mod routes;
+mod server;
+
+pub use led::{Led, Shared};
+pub use node::Node;
+pub use routes::Routes;
+pub use server::{Config, Server};

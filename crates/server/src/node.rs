@@ -1,0 +1,66 @@
+//! What every handler can reach.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use forklog_core::{Env, Packs, Result, ShardId, Store};
+use forklog_protocol::{Address, Call, Net};
+use forklog_tree::Chunks;
+
+use crate::cluster::Cluster;
+use crate::routes::{self, LeaderHandler};
+use crate::{Led, Shared};
+
+pub struct Node {
+    pub env: Env,
+    pub store: Arc<dyn Store>,
+    pub packs: Arc<dyn Packs>,
+    pub chunks: Chunks,
+    pub net: Net,
+    pub shared: Shared,
+    pub(crate) cluster: Cluster,
+    pub(crate) leader_handlers: std::sync::OnceLock<BTreeMap<&'static str, LeaderHandler>>,
+}
+
+impl Node {
+    pub fn name(&self) -> &str {
+        &self.cluster.name
+    }
+
+    pub fn address(&self) -> &Address {
+        &self.cluster.me.address
+    }
+
+    /// The members of the cluster.
+    pub fn servers(&self) -> Vec<Address> {
+        self.cluster.roster().members.values().map(|member| member.address.clone()).collect()
+    }
+
+    /// Every shard that this server has heard of. [`Self::all_shards`] misses none.
+    pub fn shards(&self) -> Vec<ShardId> {
+        self.cluster.roster().shards().collect()
+    }
+
+    /// Every shard, at the cost of a read of the store.
+    pub async fn all_shards(&self) -> Result<Vec<ShardId>> {
+        Ok(self.cluster.refresh().await?.shards().collect())
+    }
+
+    /// The shard that keeps a key or a name. Adding shards never changes it.
+    pub fn home_shard(&self, key: &[u8]) -> ShardId {
+        let hash = *blake3::hash(key).as_bytes().first_chunk().expect("a hash has 32 bytes");
+        let count = u64::from(self.cluster.roster().initial_shards);
+        ShardId((u64::from_le_bytes(hash) % count) as u16)
+    }
+
+    /// The shards that this server leads, as far as it knows.
+    pub fn led(&self) -> Vec<Arc<Led>> {
+        self.cluster.terms.borrow().values().flatten().cloned().collect()
+    }
+
+    /// Makes one attempt to have `shard`'s leader answer a call registered with
+    /// [`Routes::on_leader`](crate::Routes::on_leader), whether that is this server or another.
+    pub async fn call<C: Call>(&self, shard: ShardId, call: &C) -> Result<C::Reply> {
+        routes::call_leader(self, shard, call).await
+    }
+}

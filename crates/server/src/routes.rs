@@ -1,0 +1,160 @@
+//! Takes each call to the leader of its shard, in at most one hop.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_core::{Error, Result, ShardId};
+use forklog_protocol::{Call, Router, call};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+use crate::{Led, Node};
+
+pub type LeaderHandler =
+    Box<dyn Fn(Arc<Led>, &[u8]) -> Result<BoxFuture<'static, Result<Bytes>>> + Send + Sync>;
+
+/// A call whose caller's rights have been checked. It is never passed on, so it cannot loop.
+#[derive(Serialize, Deserialize)]
+struct Forward {
+    shard: ShardId,
+    /// The sender's roster, which may be the first news of the receiver's new shard.
+    revision: u64,
+    name: String,
+    body: Bytes,
+}
+call!(Forward => Bytes, "server/forward", Binary, Admin);
+
+/// Where handlers are registered.
+pub struct Routes {
+    node: Arc<Node>,
+    router: Router,
+    leader_handlers: BTreeMap<&'static str, LeaderHandler>,
+}
+
+impl Routes {
+    pub(crate) fn new(node: Arc<Node>) -> Self {
+        Self { node, router: Router::default(), leader_handlers: BTreeMap::new() }
+    }
+
+    /// Answers on whichever server gets the call.
+    pub fn on_any<C, F>(
+        &mut self,
+        handler: impl Fn(Arc<Node>, C) -> F + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        C: Call,
+        F: Future<Output = Result<C::Reply>> + Send + 'static,
+    {
+        let node = self.node.clone();
+        self.router.on(move |call| handler(node.clone(), call));
+        self
+    }
+
+    /// Answers on the leader of [`Call::shard`].
+    pub fn on_leader<C, F>(
+        &mut self,
+        handler: impl Fn(Arc<Led>, C) -> F + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        C: Call,
+        F: Future<Output = Result<C::Reply>> + Send + 'static,
+    {
+        let unroutable = || Error::invalid(format!("`{}` names no shard", C::NAME));
+        self.on_leader_of(move |_, call: &C| call.shard().ok_or_else(unroutable), handler)
+    }
+
+    /// Answers on the leader of the shard that `choose` gives.
+    pub fn on_leader_of<C, F>(
+        &mut self,
+        choose: impl Fn(&Node, &C) -> Result<ShardId> + Send + Sync + 'static,
+        handler: impl Fn(Arc<Led>, C) -> F + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        C: Call,
+        F: Future<Output = Result<C::Reply>> + Send + 'static,
+    {
+        let handler = Arc::new(handler);
+        let typed = handler.clone();
+        let untyped: LeaderHandler = Box::new(move |led, body| {
+            let reply = typed(led, C::WIRE.decode(body)?);
+            Ok(reply.map(|reply| Ok(C::WIRE.encode(&reply?))).boxed())
+        });
+        self.leader_handlers.insert(C::NAME, untyped);
+        self.on_any(move |node, call| {
+            let (shard, handler) = (choose(&node, &call), handler.clone());
+            async move {
+                match reach_leader(&node, shard?, &call).await? {
+                    Reached::Here(led) => handler(led, call).await,
+                    Reached::Answered(reply) => Ok(reply),
+                }
+            }
+        })
+    }
+
+    pub(crate) fn finish(mut self) -> Router {
+        self.on_any(|node, Forward { shard, revision, name, body }| async move {
+            node.cluster.catch_up(revision).await;
+            let led = node.cluster.term_of(shard).await?.ok_or_else(|| {
+                Error::unavailable(format!("shard {shard} is moving to another server"))
+            })?;
+            answer_here(&node, led, &name, &body).await
+        });
+        let first = self.node.leader_handlers.set(self.leader_handlers).is_ok();
+        assert!(first, "a node has one set of routes");
+        self.router
+    }
+}
+
+pub async fn call_leader<C: Call>(node: &Node, shard: ShardId, call: &C) -> Result<C::Reply> {
+    match reach_leader(node, shard, call).await? {
+        Reached::Here(led) => {
+            // On a task of its own, like any handler, so that it is never cut off halfway.
+            let answer = answer_here(node, led, C::NAME, &C::WIRE.encode(call));
+            let failed = |error| Error::internal(format!("`{}` failed: {error}", C::NAME));
+            C::WIRE.decode(&tokio::spawn(answer).await.map_err(failed)??)
+        }
+        Reached::Answered(reply) => Ok(reply),
+    }
+}
+
+fn answer_here(
+    node: &Node,
+    led: Arc<Led>,
+    name: &str,
+    body: &[u8],
+) -> BoxFuture<'static, Result<Bytes>> {
+    let unknown = || Error::invalid(format!("no leader answers a call named {name:?}"));
+    let handler = node.leader_handlers.get().and_then(|handlers| handlers.get(name));
+    let answer = handler.ok_or_else(unknown).and_then(|handler| handler(led, body));
+    answer.unwrap_or_else(|error| std::future::ready(Err(error)).boxed())
+}
+
+enum Reached<R> {
+    Here(Arc<Led>),
+    Answered(R),
+}
+
+async fn reach_leader<C: Call>(node: &Node, shard: ShardId, call: &C) -> Result<Reached<C::Reply>> {
+    let cluster = &node.cluster;
+    loop {
+        if let Some(led) = cluster.term_of(shard).await? {
+            return Ok(Reached::Here(led));
+        }
+        let roster = cluster.roster();
+        let leader = roster
+            .leader_of(shard)
+            .ok_or_else(|| Error::unavailable(format!("shard {shard} has no leader")))?;
+        let (name, body) = (C::NAME.to_owned(), C::WIRE.encode(call));
+        let forward = Forward { shard, revision: roster.revision, name, body };
+        tokio::select! {
+            biased;
+            reply = node.net.call(&leader.address, &forward) => {
+                return Ok(Reached::Answered(C::WIRE.decode(&reply?)?));
+            }
+            // A frozen leader never answers, so the call follows the shard.
+            () = cluster.until(|now| now.leader_of(shard) != Some(leader)) => {}
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Starting and stopping.
+
+use std::sync::Arc;
+
+use forklog_core::{Env, Result, Store, StorePacks};
+use forklog_protocol::{Address, Net, Router};
+use forklog_tree::Chunks;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::cluster::{self, Cluster};
+use crate::{Node, Routes, Shared, handlers};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// A server that starts under a member's name takes that member's place at once.
+    pub name: String,
+    /// Where other nodes reach it.
+    pub address: Address,
+    /// How many shards a new cluster gets. An existing one keeps its own number.
+    pub shards: u16,
+    /// Memory for the nodes of checkpoints and file trees.
+    pub cache_bytes: u64,
+}
+
+impl Config {
+    pub const DEFAULT_SHARDS: u16 = 8;
+    pub const DEFAULT_CACHE_BYTES: u64 = 1 << 30;
+}
+
+/// Dropping it is like a crash: its shards are taken over once its peers notice.
+pub struct Server {
+    node: Arc<Node>,
+    router: Arc<Router>,
+    _duties: [AbortOnDropHandle<()>; 2],
+}
+
+impl Server {
+    /// Checks the store and opens the cluster in it. Serve [`Self::router`] next: the server joins
+    /// only once its peers can reach it.
+    pub async fn start(config: Config, env: Env, store: Arc<dyn Store>, net: Net) -> Result<Self> {
+        let cluster = Cluster::open(&config, &env, store.clone()).await?;
+        let packs = Arc::new(StorePacks::new(store.clone()));
+        let node = Arc::new(Node {
+            chunks: Chunks::new(packs.clone(), config.cache_bytes),
+            packs,
+            shared: Shared::default(),
+            leader_handlers: Default::default(),
+            env,
+            store,
+            net,
+            cluster,
+        });
+        let mut routes = Routes::new(node.clone());
+        cluster::register(&mut routes);
+        handlers::register(&mut routes);
+        let router = Arc::new(routes.finish());
+        let duties = [
+            tokio::spawn(cluster::keep_membership(node.clone())),
+            tokio::spawn(cluster::lead_assigned_shards(node.clone())),
+        ];
+        Ok(Self { node, router, _duties: duties.map(AbortOnDropHandle::new) })
+    }
+
+    pub fn router(&self) -> Arc<Router> {
+        self.router.clone()
+    }
+
+    pub fn node(&self) -> &Arc<Node> {
+        &self.node
+    }
+
+    /// Hands this server's shards to its peers. Keep serving until it returns, in a few seconds
+    /// at most, so that calls are forwarded meanwhile.
+    pub async fn stop(&self) {
+        cluster::leave(&self.node).await;
+    }
+}
