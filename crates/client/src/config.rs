@@ -104,7 +104,8 @@ impl ClusterDir {
 impl Client {
     /// `urls` are separated by commas. Nothing is sent before the first call.
     pub fn connect(urls: &str, token: &str, ca_file: Option<&Path>) -> Result<Self> {
-        let net = forklog_net::connect(&Credentials::of_client(token, ca_file)?, &Throttle::default());
+        let net =
+            forklog_net::connect(&Credentials::of_client(token, ca_file)?, &Throttle::default());
         Ok(Self::new(Servers::new(net, addresses(urls)?)))
     }
 }

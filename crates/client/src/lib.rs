@@ -72,12 +72,20 @@ impl Client {
         self.servers.call(call, self.timeout).await
     }
 
-    /// As [`Self::call`], but waits for a live holder to leave. `Held` if it stays too long.
-    pub async fn call_when_free<C: Call>(&self, call: &C) -> Result<C::Reply> {
+    /// As [`Self::call`], but waits for a live holder to leave. `Held` if it stays for
+    /// the whole timeout, or until the caller `gives_up`.
+    pub async fn call_when_free<C: Call>(
+        &self,
+        call: &C,
+        gives_up: impl Fn() -> bool,
+    ) -> Result<C::Reply> {
         let started = Instant::now();
         loop {
             match self.call(call).await {
                 Err(error) if error.kind == ErrorKind::Held && started.elapsed() < self.timeout => {
+                    if gives_up() {
+                        return Err(error);
+                    }
                     tokio::time::sleep(HELD_POLL).await;
                 }
                 answer => return answer,
@@ -112,7 +120,7 @@ impl Client {
         session: SessionId,
         host: Option<&str>,
     ) -> Result<Resumed> {
-        self.call_when_free(&Self::resume_call(session, host)).await
+        self.call_when_free(&Self::resume_call(session, host), || false).await
     }
 
     pub async fn take_over(&self, session: SessionId, host: Option<&str>) -> Result<Resumed> {

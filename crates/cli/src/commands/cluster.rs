@@ -1,0 +1,128 @@
+//! `cluster`: start, stop, break and inspect a cluster on this machine.
+
+use forklog_cluster::{Faults, LocalCluster, Options, Profile};
+use forklog_core::Result;
+use serde_json::json;
+
+use crate::context::Context;
+use crate::report::{Report, note, table};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start every node in the background, and return when all are ready
+    Up(UpArgs),
+    /// Show nodes, process ids, shard leaders and mounts
+    Status,
+    /// Thaw, pause what can be paused, unmount and stop everything
+    Down {
+        /// Remove the data too. A bucket given with --store is left alone
+        #[arg(long)]
+        purge: bool,
+    },
+    /// Send a node SIGKILL
+    Kill(NodeArg),
+    /// Send a node SIGSTOP
+    Freeze(NodeArg),
+    /// Send a node SIGCONT
+    Thaw(NodeArg),
+    /// Start a node again, and return when it is ready
+    Restart {
+        #[command(flatten)]
+        node: NodeArg,
+        /// Give it an empty disk
+        #[arg(long)]
+        wipe: bool,
+    },
+    /// Replace the behaviour of the stand-in store
+    Faults(Faults),
+    /// Print the counters of the stand-in store, as JSON
+    Stats,
+}
+
+#[derive(clap::Args)]
+pub struct NodeArg {
+    /// store, server-N or host-N
+    node: String,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "On an existing directory it reopens the data, with the earlier settings.")]
+pub struct UpArgs {
+    /// [default: 2]
+    #[arg(long, value_name = "N")]
+    hosts: Option<u32>,
+    /// [default: 2]
+    #[arg(long, value_name = "N")]
+    servers: Option<u32>,
+    /// [default: 4]
+    #[arg(long, value_name = "N")]
+    shards: Option<u16>,
+    /// The latency of the stand-in store [default: none]
+    #[arg(long, value_name = "P")]
+    profile: Option<Profile>,
+    /// A real bucket to use instead of the stand-in, with keys from the AWS_* variables
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+    /// A flag to pass to every `forklog host`; may be repeated
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
+    host_arg: Option<Vec<String>>,
+    /// A flag to pass to every `forklog server`; may be repeated
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
+    server_arg: Option<Vec<String>>,
+}
+
+impl Command {
+    pub async fn run(self, cx: &Context) -> Result<Report> {
+        match self {
+            Self::Up(args) => return args.up(cx).await,
+            Self::Status => return status(cx).await,
+            Self::Down { purge } => {
+                if LocalCluster::exists(cx.endpoint.cluster_dir()?.path()) {
+                    cx.local_cluster()?.down(purge).await?;
+                }
+            }
+            Self::Kill(NodeArg { node }) => cx.local_cluster()?.kill(&node).await?,
+            Self::Freeze(NodeArg { node }) => cx.local_cluster()?.freeze(&node).await?,
+            Self::Thaw(NodeArg { node }) => cx.local_cluster()?.thaw(&node).await?,
+            Self::Restart { node, wipe } => cx.local_cluster()?.restart(&node.node, wipe).await?,
+            Self::Faults(faults) => cx.local_cluster()?.set_faults(&faults).await?,
+            Self::Stats => {
+                let stats = json!({ "store": cx.local_cluster()?.stats().await? });
+                return Ok(Report::new(&stats, format!("{stats:#}")));
+            }
+        }
+        Ok(Report::done())
+    }
+}
+
+impl UpArgs {
+    async fn up(self, cx: &Context) -> Result<Report> {
+        let Self { hosts, servers, shards, profile, store, host_arg, server_arg } = self;
+        let options = Options {
+            hosts,
+            servers,
+            shards,
+            profile,
+            store,
+            host_args: host_arg,
+            server_args: server_arg,
+            timeout: Some(cx.timeout),
+            ..Options::default()
+        };
+        let cluster = LocalCluster::up(cx.endpoint.cluster_dir()?.path(), &options).await?;
+        if cx.endpoint.urls().is_some() {
+            note("FORKLOG_URL is set, so other commands will not use this cluster");
+        }
+        let dir = cluster.dir().to_string_lossy();
+        Ok(Report::new(&json!({ "cluster": dir, "nodes": cluster.status() }), dir))
+    }
+}
+
+async fn status(cx: &Context) -> Result<Report> {
+    let nodes = cx.local_cluster()?.status();
+    let rows = nodes.iter().map(|node| {
+        let pid = node.pid.map(|pid| pid.to_string()).unwrap_or_default();
+        [node.name.to_string(), format!("{:?}", node.state), pid, node.address.to_string()]
+    });
+    Ok(Report::new(&json!({ "nodes": nodes }), table(["NODE", "STATE", "PID", "ADDRESS"], rows)))
+}

@@ -1,0 +1,52 @@
+//! Flags that several commands share.
+
+use std::collections::BTreeMap;
+
+use forklog_core::{Error, Result};
+use forklog_protocol::api::Owner;
+
+#[derive(clap::Args)]
+pub struct Key {
+    /// The same key again gives the first result, and does nothing more
+    #[arg(long, value_name = "K")]
+    key: Option<String>,
+}
+
+impl Key {
+    pub fn or_fresh(&self) -> String {
+        self.key.clone().unwrap_or_else(forklog_client::fresh_key)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Labels {
+    /// A label; may be repeated
+    #[arg(long = "label", value_name = "K=V", value_parser = label)]
+    labels: Vec<(String, String)>,
+}
+
+impl Labels {
+    pub fn into_map(self) -> Result<BTreeMap<String, String>> {
+        let mut labels = BTreeMap::new();
+        for (name, value) in self.labels {
+            if labels.insert(name.clone(), value).is_some() {
+                return Err(Error::invalid(format!("the label {name:?} is given twice")));
+            }
+        }
+        Ok(labels)
+    }
+}
+
+fn label(text: &str) -> Result<(String, String), &'static str> {
+    match text.split_once('=') {
+        Some((name, value)) if !name.is_empty() => Ok((name.to_owned(), value.to_owned())),
+        _ => Err("write it as NAME=VALUE"),
+    }
+}
+
+pub fn owner(text: &str) -> Result<Owner, &'static str> {
+    // The highest number means "nobody in particular" to the kernel, and cannot own a file.
+    let id = |text: &str| text.parse().ok().filter(|id| *id != u32::MAX);
+    let parse = |(uid, gid)| Some(Owner { uid: id(uid)?, gid: id(gid)? });
+    text.split_once(':').and_then(parse).ok_or("write it as two numbers, such as 1000:1000")
+}

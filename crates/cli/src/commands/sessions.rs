@@ -1,0 +1,172 @@
+//! The life of a session: create, resume, sync, pause, fork, trim and delete.
+
+use std::path::PathBuf;
+
+use forklog_client::{Client, lease_of};
+use forklog_core::{Position, Result, SessionId};
+use forklog_protocol::api::{
+    At, Create, Delete, DeleteBase, Deleted, Fork, Owner, Resume, Resumed, Spawn, Trim,
+};
+
+use super::flags::{Key, Labels, owner};
+use crate::context::Context;
+use crate::report::Report;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a session from a base
+    Create {
+        /// The base's id or name
+        base: String,
+        #[command(flatten)]
+        labels: Labels,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Take a session's lease and mount it
+    Resume {
+        #[command(flatten)]
+        resume: ResumeArgs,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Save every finished write of a mount
+    Sync(MountArg),
+    /// Sync, release the lease and unmount
+    Pause(MountArg),
+    /// Make children of a session, copying nothing
+    Fork(ForkArgs),
+    /// Delete sessions that nobody holds, or unused bases. Forks live on
+    Delete {
+        /// The id of a session, or the id or name of a base
+        #[arg(required = true, value_name = "S")]
+        names: Vec<String>,
+    },
+    /// Give up a session's older positions
+    Trim {
+        #[arg(value_name = "S")]
+        session: SessionId,
+        /// The oldest position to keep
+        #[arg(long, value_name = "P")]
+        before: u64,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct ResumeArgs {
+    #[arg(value_name = "S")]
+    session: SessionId,
+    /// The host to mount on [default: the least busy one on this machine]
+    #[arg(long, value_name = "H")]
+    host: Option<String>,
+    /// Fence a live holder, whose unsaved writes are lost
+    #[arg(long)]
+    takeover: bool,
+    /// Wait for a live holder to leave
+    #[arg(long)]
+    wait: bool,
+    /// Show the files as owned by this user and group
+    #[arg(long, value_name = "UID:GID", value_parser = owner)]
+    owner: Option<Owner>,
+}
+
+#[derive(clap::Args)]
+pub struct MountArg {
+    /// A lease id, or a path in a mount
+    #[arg(default_value = ".")]
+    mount: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct ForkArgs {
+    /// The parent. With no position its holder syncs first; S@saved does not wait for that
+    #[arg(value_name = "S[@P]")]
+    from: At,
+    /// How many children
+    #[arg(short = 'n', long, default_value_t = 1)]
+    count: u32,
+    /// Mount the children too, and print each one's id, host and path
+    #[arg(long)]
+    resume: bool,
+    /// The hosts to spread them over, separated by commas [default: the least busy]
+    #[arg(long, value_name = "H", value_delimiter = ',', requires = "resume")]
+    host: Vec<String>,
+    /// Show their files as owned by this user and group
+    #[arg(long, value_name = "UID:GID", value_parser = owner, requires = "resume")]
+    owner: Option<Owner>,
+    #[command(flatten)]
+    labels: Labels,
+    #[command(flatten)]
+    key: Key,
+}
+
+impl Command {
+    pub async fn run(self, cx: &Context) -> Result<Report> {
+        let client = cx.client()?;
+        Ok(match self {
+            Self::Create { base, labels, key } => {
+                let call = Create { base, labels: labels.into_map()?, key: key.or_fresh() };
+                let created = client.call(&call).await?;
+                Report::new(&created, created.session)
+            }
+            Self::Resume { resume, key } => {
+                let resumed = resume.resume(&client, key.or_fresh(), || false).await?;
+                Report::new(&resumed, &resumed.path)
+            }
+            Self::Sync(MountArg { mount }) => {
+                let saved = client.sync(lease_of(&mount, cx.timeout).await?).await?;
+                Report::new(&saved, format!("{}@{}", saved.session, saved.position))
+            }
+            Self::Pause(MountArg { mount }) => {
+                let saved = client.pause(lease_of(&mount, cx.timeout).await?).await?;
+                Report::new(&saved, format!("{}@{}", saved.session, saved.position))
+            }
+            Self::Fork(args) => args.fork(&client).await?,
+            Self::Delete { names } => delete(&client, names).await?,
+            Self::Trim { session, before } => {
+                let trimmed = client.call(&Trim { session, before: Position(before) }).await?;
+                Report::new(&trimmed, format!("{}@{}", trimmed.session, trimmed.oldest))
+            }
+        })
+    }
+}
+
+impl ResumeArgs {
+    /// `gives_up` ends a `--wait` early, between two attempts.
+    pub async fn resume(
+        &self,
+        client: &Client,
+        key: String,
+        gives_up: impl Fn() -> bool,
+    ) -> Result<Resumed> {
+        let plain = Client::resume_call(self.session, self.host.as_deref());
+        let call = Resume { takeover: self.takeover, owner: self.owner, key, ..plain };
+        client.call_when_free(&call, || !self.wait || gives_up()).await
+    }
+}
+
+impl ForkArgs {
+    async fn fork(self, client: &Client) -> Result<Report> {
+        let Self { from, count, host: hosts, owner, .. } = self;
+        let (labels, key) = (self.labels.into_map()?, self.key.or_fresh());
+        if !self.resume {
+            let forked = client.call(&Fork { from, count, labels, key }).await?;
+            return Ok(Report::lines(&forked, &forked.children));
+        }
+        let spawned = client.call(&Spawn { from, count, hosts, owner, labels, key }).await?;
+        let line = |child: &Resumed| format!("{} {} {}", child.session, child.host, child.path);
+        Ok(Report::lines(&spawned, spawned.children.iter().map(line)))
+    }
+}
+
+async fn delete(client: &Client, names: Vec<String>) -> Result<Report> {
+    let mut deleted = Vec::new();
+    for name in names {
+        let done = match name.parse() {
+            Ok(session) => client.call(&Delete { session }).await?,
+            Err(_) => client.call(&DeleteBase { base: name }).await?,
+        };
+        deleted.extend(done.deleted);
+    }
+    Ok(Report::lines(&Deleted { deleted: deleted.clone() }, deleted))
+}

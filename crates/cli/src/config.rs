@@ -1,0 +1,75 @@
+//! The configuration file. Its settings become the defaults of the flags of the same names, so
+//! a flag beats the environment, which beats the file.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use clap::{ArgAction, Command};
+use forklog_core::{Error, Result};
+use toml::{Table, Value};
+
+/// The file that `words` or the environment names, or else the user's own if there is one.
+pub fn find(words: &[OsString]) -> Option<PathBuf> {
+    let named = words.iter().enumerate().find_map(|(index, word)| match word.to_str()? {
+        "--config" => words.get(index + 1).cloned(),
+        word => word.strip_prefix("--config=").map(OsString::from),
+    });
+    let users = || Some(dirs::config_dir()?.join("forklog/config.toml")).filter(|it| it.exists());
+    let from_env = || std::env::var_os("FORKLOG_CONFIG").filter(|path| !path.is_empty());
+    named.or_else(from_env).map(PathBuf::from).or_else(users)
+}
+
+pub fn apply(command: Command, path: &Path) -> Result<Command> {
+    let invalid = |cause: String| Error::invalid(format!("{}: {}", path.display(), cause.trim()));
+    let text = std::fs::read_to_string(path).map_err(|cause| invalid(cause.to_string()))?;
+    let table = text.parse::<Table>().map_err(|cause| invalid(cause.to_string()))?;
+    with_defaults(command, &table, "").map_err(invalid)
+}
+
+/// A table is named after a subcommand, as in `[host]` or `[cluster.up]`.
+fn with_defaults(mut command: Command, table: &Table, section: &str) -> Result<Command, String> {
+    for (name, value) in table {
+        let setting = format!("{section}{name}");
+        command = match value {
+            Value::Table(inner) => {
+                let unknown = || format!("[{setting}] is not a command");
+                let subcommand = command.find_subcommand(name).ok_or_else(unknown)?.clone();
+                let subcommand = with_defaults(subcommand, inner, &format!("{setting}."))?;
+                command.mut_subcommand(name, |_| subcommand)
+            }
+            _ => with_default(command, name, value).map_err(|why| format!("`{setting}` {why}"))?,
+        };
+    }
+    Ok(command)
+}
+
+fn with_default(command: Command, name: &str, value: &Value) -> Result<Command, String> {
+    let flag = command.get_arguments().find(|flag| flag.get_long() == Some(name));
+    let flag = flag.ok_or_else(|| {
+        let names: Vec<_> = command.get_arguments().filter_map(|flag| flag.get_long()).collect();
+        format!("is not a setting; the settings here are: {}", names.join(", "))
+    })?;
+    let values: Vec<String> = match value {
+        Value::Array(values) if matches!(flag.get_action(), ArgAction::Append) => {
+            values.iter().map(text_of).collect()
+        }
+        Value::Array(_) => return Err("takes one value, not a list".to_owned()),
+        value => vec![text_of(value)],
+    };
+    // Checked now, since clap takes a bad default for a bug in the program.
+    for value in &values {
+        let alone = clap::Arg::new("value").value_parser(flag.get_value_parser().clone());
+        let alone = alone.value_delimiter(flag.get_value_delimiter());
+        let words = ["forklog", "--", value];
+        if let Err(error) = Command::new("forklog").arg(alone).try_get_matches_from(words) {
+            let cause = std::error::Error::source(&error).map(|cause| format!(": {cause}"));
+            return Err(format!("cannot be {value:?}{}", cause.unwrap_or_default()));
+        }
+    }
+    let id = flag.get_id().clone();
+    Ok(command.mut_arg(id, |flag| flag.required(false).default_values(values)))
+}
+
+fn text_of(value: &Value) -> String {
+    value.as_str().map_or_else(|| value.to_string(), str::to_owned)
+}

@@ -1,0 +1,54 @@
+//! The flags that every command takes, and what a command gets from them.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use forklog_client::{Client, Endpoint};
+use forklog_cluster::LocalCluster;
+use forklog_core::Result;
+use forklog_core::retry::FOREVER;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+#[derive(clap::Args)]
+pub struct Context {
+    /// Print one JSON object, on failure too
+    #[arg(long, global = true, overrides_with = "json")]
+    pub json: bool,
+    /// How long to wait and retry. It does not bound work that is making progress
+    #[arg(long, global = true, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
+    pub timeout: Duration,
+    #[command(flatten)]
+    pub endpoint: Endpoint,
+    /// A TOML file of defaults for flags [default: $FORKLOG_CONFIG, ~/.config/forklog/config.toml]
+    #[arg(long, global = true, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl Context {
+    pub fn client(&self) -> Result<Client> {
+        Ok(self.endpoint.connect()?.with_timeout(self.timeout))
+    }
+
+    pub fn local_cluster(&self) -> Result<LocalCluster> {
+        Ok(LocalCluster::open(self.endpoint.cluster_dir()?.path())?.with_timeout(self.timeout))
+    }
+}
+
+fn seconds(text: &str) -> Result<Duration, &'static str> {
+    match text.parse::<f64>() {
+        Ok(seconds) if seconds > 0.0 => {
+            Ok(Duration::from_secs_f64(seconds.min(FOREVER.as_secs_f64())))
+        }
+        _ => Err("it must be a number of seconds above 0"),
+    }
+}
+
+/// Drawn on stderr if that is a terminal, and erased when dropped. `template` is `indicatif`'s.
+pub fn progress_bar(template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("templates are constants");
+    let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
+    if !bar.is_hidden() {
+        bar.enable_steady_tick(Duration::from_millis(100));
+    }
+    bar
+}

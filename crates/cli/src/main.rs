@@ -1,0 +1,93 @@
+//! The `forklog` command. The libraries decide; this crate parses, wires and prints.
+
+mod commands;
+mod config;
+mod context;
+mod nodes;
+mod report;
+mod signals;
+
+use std::ffi::OsString;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, FromArgMatches, Parser};
+use forklog_core::{Error, Result};
+use serde_json::json;
+use tokio::runtime::Builder;
+
+use commands::Command;
+use context::Context;
+use report::{Report, print_error};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Workspaces that pause, resume, fork and merge across machines
+#[derive(Parser)]
+#[command(name = "forklog", version, after_help = "Try it with `forklog demo`.")]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten, next_help_heading = "Global options")]
+    context: Context,
+}
+
+fn main() -> ExitCode {
+    let words: Vec<OsString> = std::env::args_os().collect();
+    // What follows `--` is another program's.
+    let own_words = words.split(|word| word == "--").next().unwrap_or_default();
+    // Looked for by hand, since a line that does not parse must be refused in JSON too.
+    let mut as_json = own_words.iter().any(|word| word == "--json");
+    let outcome = definition(own_words).and_then(|definition| {
+        let matches = definition.try_get_matches_from(&words);
+        match matches.and_then(|matches| Cli::from_arg_matches(&matches)) {
+            Ok(cli) => {
+                as_json = cli.context.json;
+                run(cli)
+            }
+            Err(usage) => explain(&usage, as_json),
+        }
+    });
+    outcome.map_or_else(|error| print_error(&error, as_json), |report| report.print(as_json))
+}
+
+fn definition(words: &[OsString]) -> Result<clap::Command> {
+    match config::find(words) {
+        Some(file) => config::apply(Cli::command(), &file),
+        None => Ok(Cli::command()),
+    }
+}
+
+fn run(Cli { command, context }: Cli) -> Result<Report> {
+    // Starting a thread for each core would be most of the cost of a command that makes one call.
+    let mut runtime = if command.is_light() {
+        Builder::new_current_thread()
+    } else {
+        Builder::new_multi_thread()
+    };
+    let runtime = runtime.enable_all().build();
+    let runtime = runtime.map_err(|cause| Error::internal(format!("cannot start: {cause}")))?;
+    let outcome = runtime.block_on(command.run(&context));
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Clap stops for `--help` and `--version` as well as for mistakes.
+fn explain(usage: &clap::Error, as_json: bool) -> Result<Report> {
+    // An id that does not parse keeps its own kind and hint.
+    if let Some(error) = std::error::Error::source(usage).and_then(|it| it.downcast_ref::<Error>())
+    {
+        return Err(error.clone());
+    }
+    if !as_json {
+        let _ = usage.print();
+        return Ok(Report::done().with_exit(usage.exit_code() as u8));
+    }
+    let text = usage.render().to_string();
+    if !usage.use_stderr() {
+        return Ok(Report::new(&json!({ "text": text }), ""));
+    }
+    let cause = text.strip_prefix("error: ").and_then(|text| text.split("\n\n").next());
+    let cause = cause.unwrap_or("a command is missing").split_whitespace().collect::<Vec<_>>();
+    Err(Error::invalid(cause.join(" ")).with_hint("--help lists the commands and flags"))
+}

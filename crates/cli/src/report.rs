@@ -1,0 +1,95 @@
+//! What a command says, as text or JSON, and how it exits.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use forklog_core::{Error, ErrorKind};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+pub const EXIT_CONFLICTS: u8 = 4;
+
+/// The result of a command that got an answer.
+pub struct Report {
+    json: Value,
+    text: String,
+    exit: u8,
+}
+
+impl Report {
+    /// `value` is the `--json` output and `text` the plain one.
+    pub fn new(value: &impl Serialize, text: impl Display) -> Self {
+        let json = serde_json::to_value(value).expect("reports have string keys");
+        Self { json, text: text.to_string(), exit: 0 }
+    }
+
+    /// The plain output is `lines`, one to a line.
+    pub fn lines(value: &impl Serialize, lines: impl IntoIterator<Item: Display>) -> Self {
+        Self::new(value, lines.into_iter().map(|line| format!("{line}\n")).collect::<String>())
+    }
+
+    /// For a command with no result, or one that has already written its plain output.
+    pub fn done() -> Self {
+        Self::new(&json!({}), "")
+    }
+
+    #[must_use]
+    pub fn with_exit(self, exit: u8) -> Self {
+        Self { exit, ..self }
+    }
+
+    pub fn print(self, as_json: bool) -> ExitCode {
+        let mut text = if as_json { self.json.to_string() } else { self.text };
+        if !text.is_empty() && !text.ends_with('\n') {
+            text.push('\n');
+        }
+        match io::stdout().write_all(text.as_bytes()) {
+            // A reader such as `head` has seen enough.
+            Err(cause) if cause.kind() != io::ErrorKind::BrokenPipe => {
+                print_error(&Error::internal(format!("cannot print the result: {cause}")), false)
+            }
+            _ => self.exit.into(),
+        }
+    }
+}
+
+pub fn print_error(error: &Error, as_json: bool) -> ExitCode {
+    if as_json {
+        let _ = writeln!(io::stdout(), "{}", json!({ "error": error }));
+    } else {
+        note(format_args!("error: {error}"));
+        error.hint.iter().for_each(|hint| note(format_args!("hint: {hint}")));
+    }
+    exit_code(error.kind).into()
+}
+
+/// Tells a person something that is not the result. Unlike `eprintln!`, it cannot panic.
+pub fn note(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{text}");
+}
+
+fn exit_code(kind: ErrorKind) -> u8 {
+    use ErrorKind::*;
+    match kind {
+        Internal | Corrupt => 1,
+        Invalid => 2,
+        Held | Fenced | NotFound | Trimmed | KeyReused | Denied => 3,
+        Unavailable => 5,
+    }
+}
+
+/// Lines up `rows` under `header`.
+pub fn table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let rows: Vec<_> = [header.map(str::to_owned)].into_iter().chain(rows).collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
+    let widths: [usize; N] = std::array::from_fn(|column| width(column).unwrap_or(0));
+    let line = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        format!("{}\n", cells.collect::<String>().trim_end())
+    };
+    rows.iter().map(line).collect()
+}

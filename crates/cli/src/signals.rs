@@ -1,0 +1,36 @@
+//! The signals that ask a process to stop.
+
+use forklog_core::{Error, Result};
+use rustix::process::Signal;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+/// While the process lives, SIGTERM, SIGINT and SIGHUP arrive here instead of ending it.
+pub struct Signals(watch::Receiver<Option<Signal>>);
+
+impl Signals {
+    pub fn catch() -> Result<Self> {
+        let (tell, told) = watch::channel(None);
+        for stop in [Signal::TERM, Signal::INT, Signal::HUP] {
+            let mut arrivals = signal(SignalKind::from_raw(stop.as_raw()))
+                .map_err(|cause| Error::internal(format!("cannot catch signals: {cause}")))?;
+            let tell = tell.clone();
+            tokio::spawn(async move {
+                while arrivals.recv().await.is_some() {
+                    tell.send_replace(Some(stop));
+                }
+            });
+        }
+        Ok(Self(told))
+    }
+
+    /// The latest signal so far.
+    pub fn caught(&self) -> Option<Signal> {
+        *self.0.borrow()
+    }
+
+    pub async fn next(&mut self) -> Signal {
+        let _ = self.0.changed().await;
+        self.caught().unwrap_or(Signal::TERM)
+    }
+}

@@ -1,0 +1,88 @@
+//! The files of a cluster directory.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use forklog_core::{Error, Result};
+
+pub const PRIVATE: u32 = 0o700;
+/// Lets a sandbox's user pass through to a mount.
+pub const OPEN: u32 = 0o755;
+
+pub fn failed(action: &str, path: &Path) -> impl FnOnce(io::Error) -> Error + use<> {
+    let what = format!("cannot {action} {}", path.display());
+    move |cause| Error::invalid(format!("{what}: {cause}"))
+}
+
+/// Gives a directory that it makes exactly `mode`, whatever the umask.
+pub fn make_dir(path: &Path, mode: u32) -> Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    fs::create_dir_all(path)
+        .and_then(|()| fs::set_permissions(path, Permissions::from_mode(mode)))
+        .map_err(failed("create", path))
+}
+
+/// Replaces a file in one step. Only its owner can read it, at any moment.
+pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    let replace = || {
+        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+        file.write_all(contents.as_ref())?;
+        file.as_file().sync_data()?;
+        file.persist(path).map(drop).map_err(|error| error.error)
+    };
+    replace().map_err(failed("write", path))
+}
+
+pub fn write_json(path: &Path, value: &impl serde::Serialize) -> Result<()> {
+    let unwritable = |cause: serde_json::Error| failed("write", path)(cause.into());
+    write(path, serde_json::to_vec_pretty(value).map_err(unwritable)?)
+}
+
+pub fn read(path: &Path) -> Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some).map_err(failed("read", path)),
+    }
+}
+
+pub fn remove(path: &Path) -> Result<()> {
+    let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+    match removed {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+        other => other.map_err(failed("remove", path)),
+    }
+}
+
+/// Keeps two commands from changing one cluster at once, until it is dropped.
+pub struct Lock(File);
+
+impl Lock {
+    pub async fn take(dir: &Path) -> Result<Self> {
+        let file = File::open(dir).map_err(failed("open", dir))?;
+        let locked = tokio::task::spawn_blocking(move || file.lock().map(|()| Self(file))).await;
+        locked.unwrap_or_else(|cause| Err(cause.into())).map_err(failed("lock", dir))
+    }
+}
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        // Closing is not enough while a child that is being started shares the descriptor.
+        let _ = self.0.unlock();
+    }
+}
+
+/// Where the mounts of the cluster in `dir` go. Root's mounts are for sandboxes that run as other
+/// users, who cannot pass through root's home or a `mktemp -d`.
+pub fn mount_root(dir: &Path) -> PathBuf {
+    let is_open = |dir: &Path| dir.metadata().is_ok_and(|it| it.permissions().mode() & 0o001 != 0);
+    let shared = Path::new("/run");
+    let may_share = rustix::fs::access(shared, rustix::fs::Access::WRITE_OK).is_ok();
+    if dir.ancestors().all(is_open) || !may_share {
+        return dir.join("mounts");
+    }
+    shared.join(format!("forklog-{:012x}", rand::random::<u64>() >> 16))
+}

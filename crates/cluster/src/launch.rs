@@ -1,0 +1,187 @@
+//! Starts and stops one node.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use forklog_core::{Error, Result};
+use http_body_util::Empty;
+use hyper::body::Bytes;
+use hyper_util::client::legacy;
+use hyper_util::rt::TokioExecutor;
+use rustix::process::Signal;
+use serde::Deserialize;
+use tokio::net::TcpStream;
+use tokio::process::Command;
+
+use crate::process::{self, Process};
+use crate::{LocalCluster, NODES, Node, SECRETS, STORE_ENV, files};
+
+const READY_POLL: Duration = Duration::from_millis(10);
+/// A killed process may still have to finish a write to disk, or free a lot of memory.
+const DEATH_MAX: Duration = Duration::from_secs(60);
+
+const IDENTITY: &str = "process.json";
+/// The node's standard output, where it leaves the error that ended it.
+const OUTCOME: &str = "outcome.json";
+
+/// The variables of this process that say how to reach a bucket.
+pub fn store_variables() -> impl Iterator<Item = (String, String)> {
+    std::env::vars_os()
+        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
+        .filter(|(name, _)| name.starts_with("AWS_") || name.starts_with("FORKLOG_STORE_"))
+}
+
+impl LocalCluster {
+    pub(crate) fn home_of(&self, node: Node) -> PathBuf {
+        self.dir().join(NODES).join(node.to_string())
+    }
+
+    pub(crate) fn disk_of(&self, node: Node) -> PathBuf {
+        self.home_of(node).join("disk")
+    }
+
+    pub(crate) fn log_of(&self, node: Node) -> PathBuf {
+        self.home_of(node).join("log")
+    }
+
+    pub(crate) fn credentials_of(&self, node: Node) -> PathBuf {
+        self.home_of(node).join("credentials")
+    }
+
+    pub(crate) fn mounts_of(&self, node: Node) -> PathBuf {
+        self.layout.mounts.join(node.to_string())
+    }
+
+    pub(crate) fn process(&self, node: Node) -> Option<Process> {
+        let record = std::fs::read(self.home_of(node).join(IDENTITY)).ok()?;
+        Process::find(&serde_json::from_slice(&record).ok()?)
+    }
+
+    pub(crate) fn start(&self, node: Node) -> Result<()> {
+        let home = self.home_of(node);
+        files::make_dir(&self.disk_of(node), files::PRIVATE)?;
+        let log = File::options().create(true).append(true).open(self.log_of(node));
+        let mut command = self.command(node)?;
+        command.stdin(Stdio::null()).stderr(log.map_err(files::failed("write to", &home))?);
+        command.stdout(File::create(home.join(OUTCOME)).map_err(files::failed("write to", &home))?);
+        let identity = process::spawn(&mut command).map_err(files::failed("run", &self.program))?;
+        files::write_json(&home.join(IDENTITY), &identity).inspect_err(|_| {
+            // Nothing could find it again.
+            let _ = Process::find(&identity).map(|process| process.signal(Signal::KILL));
+        })
+    }
+
+    fn command(&self, node: Node) -> Result<Command> {
+        let layout = &self.layout;
+        let mut command = Command::new(&self.program);
+        command.current_dir("/").env("FORKLOG_CONFIG", "/dev/null").env_remove("FORKLOG_TOKEN");
+        for (name, _) in store_variables() {
+            command.env_remove(name);
+        }
+        // Keys go in the environment or in files, since anyone can read a command line.
+        command.envs(self.saved_store_variables()?);
+        let store = self.store_args();
+        match node {
+            Node::Store => {
+                command.args(["store", "--profile", &layout.profile.to_string()]);
+                command.arg("--data").arg(self.disk_of(node));
+                command.arg("--credentials").args(&store.store_credentials);
+            }
+            Node::Server(_) => {
+                command.args(["server", "--shards", &layout.shards.to_string()]);
+                command.args(&layout.server_args);
+            }
+            Node::Host(_) => {
+                files::make_dir(&layout.mounts, files::OPEN)?;
+                files::make_dir(&self.mounts_of(node), files::OPEN)?;
+                command.args(["host", "--servers", &layout.server_urls()]);
+                command.arg("--cache-dir").arg(self.disk_of(node));
+                command.arg("--mount-dir").arg(self.mounts_of(node));
+                command.args(layout.host_gbit.map(|cap| format!("--gbit-max={cap}")));
+                command.args(&layout.host_args);
+            }
+        }
+        if node != Node::Store {
+            command.args(["--name", &node.to_string(), "--store", &store.store]);
+            command.arg("--credentials").arg(self.credentials_of(node));
+            if let Some(keys) = store.store_credentials {
+                command.arg("--store-credentials").arg(keys);
+            }
+        }
+        command.args(["--listen", &layout.socket(node).to_string(), "--json"]);
+        Ok(command)
+    }
+
+    fn saved_store_variables(&self) -> Result<BTreeMap<String, String>> {
+        let path = self.dir().join(SECRETS).join(STORE_ENV);
+        let Some(json) = files::read(&path)? else { return Ok(BTreeMap::new()) };
+        serde_json::from_slice(&json)
+            .map_err(|_| Error::corrupt(format!("{} is damaged", path.display())))
+    }
+
+    /// Fails with the node's own error if it gives up first.
+    pub(crate) async fn ready(&self, node: Node) -> Result<()> {
+        let process = self.process(node).ok_or_else(|| self.cause_of_end(node))?;
+        let ready = async {
+            while !self.answers_ready(node).await {
+                tokio::time::sleep(READY_POLL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = process.ended() => Err(self.cause_of_end(node)),
+            () = ready => Ok(()),
+            () = tokio::time::sleep(self.timeout) => {
+                let message = format!("{node} is not ready after {:?}", self.timeout);
+                Err(Error::unavailable(message).with_hint(self.last_words(node)))
+            }
+        }
+    }
+
+    async fn answers_ready(&self, node: Node) -> bool {
+        if node == Node::Store {
+            return TcpStream::connect(self.layout.socket(node)).await.is_ok();
+        }
+        let url = format!("{}/readyz", self.layout.address(node)).parse().expect("a valid URL");
+        let http = legacy::Client::builder(TokioExecutor::new()).build_http::<Empty<Bytes>>();
+        http.get(url).await.is_ok_and(|response| response.status().is_success())
+    }
+
+    fn cause_of_end(&self, node: Node) -> Error {
+        #[derive(Deserialize)]
+        struct Outcome {
+            error: Error,
+        }
+        let outcome = std::fs::read(self.home_of(node).join(OUTCOME)).unwrap_or_default();
+        match serde_json::from_slice(&outcome) {
+            Ok(Outcome { error }) => Error { message: format!("{node}: {error}"), ..error },
+            Err(_) => Error::internal(format!("{node} stopped")).with_hint(self.last_words(node)),
+        }
+    }
+
+    fn last_words(&self, node: Node) -> String {
+        let log = std::fs::read_to_string(self.log_of(node)).unwrap_or_default();
+        let last: Vec<_> = log.lines().rev().take(3).collect();
+        last.iter().rfold("its log ends with:".to_owned(), |text, line| text + "\n" + line)
+    }
+
+    /// Asks the node to stop, and kills it after `grace`.
+    pub(crate) async fn stop(&self, node: Node, grace: Duration) -> Result<()> {
+        let Some(process) = self.process(node) else { return Ok(()) };
+        if !grace.is_zero() {
+            process.signal(Signal::TERM)?;
+            process.signal(Signal::CONT)?;
+            process.ends_within(grace).await;
+        }
+        process.signal(Signal::KILL)?;
+        match process.ends_within(DEATH_MAX).await {
+            true => Ok(()),
+            false => {
+                Err(Error::unavailable(format!("{node} was killed, but is stuck in the kernel")))
+            }
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! Runs a cluster as background processes on one machine, and makes its nodes fail on request.
+//!
+//! All that a [`LocalCluster`] knows is in its directory, so any process can open it later.
+
+mod files;
+mod launch;
+mod layout;
+mod lifecycle;
+mod process;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use forklog_client::{Client, ClusterDir, DEFAULT_TIMEOUT};
+use forklog_core::retry::retry;
+use forklog_core::{Error, Result};
+use forklog_net::Authority;
+use forklog_protocol::Address;
+use forklog_standin::{BUCKET, Control};
+pub use forklog_standin::{Fault, Faults, Profile, Stats};
+use forklog_store::StoreArgs;
+use rustix::process::Signal;
+use serde::Serialize;
+
+use layout::Layout;
+pub use layout::{Node, Options};
+use process::Process;
+
+const LAYOUT: &str = "cluster.json";
+const NODES: &str = "nodes";
+/// The keys that sign tokens, and those of the store.
+const SECRETS: &str = "secrets";
+const STAND_IN_KEYS: &str = "stand-in-keys";
+/// The variables that give a real bucket's keys, as they were at the last `up` that had any.
+const STORE_ENV: &str = "store-env.json";
+
+/// Dropping it leaves the cluster running; [`Self::down`] stops it.
+#[derive(Clone)]
+pub struct LocalCluster {
+    dir: ClusterDir,
+    layout: Layout,
+    program: PathBuf,
+    timeout: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Running,
+    Frozen,
+    Stopped,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeStatus {
+    pub name: Node,
+    pub state: State,
+    pub pid: Option<u32>,
+    pub address: Address,
+}
+
+impl LocalCluster {
+    /// Opens a cluster that was started earlier, whether or not it still runs.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let dir = ClusterDir::new(dir)?;
+        let json = files::read(&dir.path().join(LAYOUT))?.ok_or_else(|| dir.missing())?;
+        Self::new(dir, Layout::decode(&json)?)
+    }
+
+    fn new(dir: ClusterDir, layout: Layout) -> Result<Self> {
+        let program = std::env::current_exe().map_err(files::failed("find", "forklog".as_ref()))?;
+        Ok(Self { dir, layout, program, timeout: DEFAULT_TIMEOUT })
+    }
+
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(LAYOUT).exists()
+    }
+
+    /// Bounds each wait for a node, and the calls of [`Self::client`].
+    #[must_use]
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// The value for `FORKLOG_CLUSTER`.
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// A client with an admin token and connections of its own.
+    pub fn client(&self) -> Result<Client> {
+        Ok(self.dir.connect(None)?.with_timeout(self.timeout))
+    }
+
+    /// Makes tokens that this cluster accepts.
+    pub fn authority(&self) -> Result<Authority> {
+        Authority::open(&self.dir().join(SECRETS))
+    }
+
+    pub fn hosts(&self) -> Vec<String> {
+        self.layout.hosts().iter().map(Node::to_string).collect()
+    }
+
+    pub fn servers(&self) -> Vec<String> {
+        self.layout.servers().iter().map(Node::to_string).collect()
+    }
+
+    pub fn address(&self, node: &str) -> Result<Address> {
+        Ok(self.layout.address(self.layout.node(node)?))
+    }
+
+    /// How to reach the store.
+    pub fn store_args(&self) -> StoreArgs {
+        match &self.layout.store {
+            Some(url) => StoreArgs::new(url, None),
+            None => {
+                let url = format!("{}/{BUCKET}", self.layout.address(Node::Store));
+                StoreArgs::new(url, Some(self.dir().join(SECRETS).join(STAND_IN_KEYS)))
+            }
+        }
+    }
+
+    /// Replaces the stand-in's behaviour, until it is restarted.
+    pub async fn set_faults(&self, faults: &Faults) -> Result<()> {
+        let control = self.control()?;
+        retry(self.timeout, || control.set_faults(faults)).await
+    }
+
+    pub async fn stats(&self) -> Result<Stats> {
+        let control = self.control()?;
+        retry(self.timeout, || control.stats()).await
+    }
+
+    fn control(&self) -> Result<Control> {
+        if self.layout.store.is_some() {
+            return Err(Error::invalid("this cluster uses a real bucket, not the stand-in"));
+        }
+        Control::new(&self.store_args())
+    }
+
+    /// A node's disk: the stand-in's objects, or a host's cache.
+    pub fn disk(&self, node: &str) -> Result<PathBuf> {
+        Ok(self.disk_of(self.layout.node(node)?))
+    }
+
+    /// The file that a node logs to.
+    pub fn log(&self, node: &str) -> Result<PathBuf> {
+        Ok(self.log_of(self.layout.node(node)?))
+    }
+
+    /// Every node's process. It asks nothing of the nodes, so it works in any state.
+    pub fn status(&self) -> Vec<NodeStatus> {
+        let status = |node| {
+            let process = self.process(node);
+            let state = match &process {
+                Some(process) if process.is_frozen() => State::Frozen,
+                Some(_) => State::Running,
+                None => State::Stopped,
+            };
+            let address = self.layout.address(node);
+            NodeStatus { name: node, state, pid: process.map(|it| it.pid()), address }
+        };
+        self.layout.nodes().into_iter().map(status).collect()
+    }
+
+    /// `None` if the node is not running.
+    pub fn pid(&self, node: &str) -> Result<Option<u32>> {
+        Ok(self.process(self.layout.node(node)?).map(|process| process.pid()))
+    }
+
+    /// SIGKILL. Returns once the process is gone. A host's mounts stay, dead, until it restarts.
+    pub async fn kill(&self, node: &str) -> Result<()> {
+        self.stop(self.layout.node(node)?, Duration::ZERO).await
+    }
+
+    /// SIGTERM, and SIGKILL only after the timeout.
+    pub async fn terminate(&self, node: &str) -> Result<()> {
+        self.stop(self.layout.node(node)?, self.timeout).await
+    }
+
+    pub async fn freeze(&self, node: &str) -> Result<()> {
+        self.running(node)?.freeze().await
+    }
+
+    pub async fn thaw(&self, node: &str) -> Result<()> {
+        self.running(node)?.signal(Signal::CONT)
+    }
+
+    fn running(&self, node: &str) -> Result<Process> {
+        self.process(self.layout.node(node)?).ok_or_else(|| {
+            Error::not_found(format!("{node} is not running"))
+                .with_hint(format!("start it with `forklog cluster restart {node}`"))
+        })
+    }
+}

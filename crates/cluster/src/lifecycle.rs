@@ -1,0 +1,204 @@
+//! Brings a whole cluster up and down.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use forklog_client::ClusterDir;
+use forklog_core::{Error, Result};
+use forklog_net::{Authority, Role};
+use forklog_protocol::Caller;
+use futures::future::{join_all, try_join_all};
+use rustix::process::Signal;
+
+use crate::files::{self, Lock};
+use crate::launch::store_variables;
+use crate::layout::{Layout, is_free};
+use crate::{Faults, LAYOUT, LocalCluster, NODES, Node, Options, SECRETS, STORE_ENV};
+
+/// For servers and the stand-in, which have nothing to save.
+const BRIEF_GRACE: Duration = Duration::from_secs(2);
+
+impl LocalCluster {
+    /// Starts every node that is not running, and returns when all are ready. If one fails, the
+    /// directory and its processes are left as they were.
+    pub async fn up(dir: &Path, options: &Options) -> Result<Self> {
+        let dir = ClusterDir::new(dir)?;
+        let made_dir = !dir.path().exists();
+        if made_dir {
+            // Bad options leave no directory behind.
+            Layout::new(options, Default::default()).adjusted(options)?;
+        }
+        files::make_dir(dir.path(), files::OPEN)?;
+        let _lock = Lock::take(dir.path()).await?;
+
+        let is_new = !Self::exists(dir.path());
+        let mut before = if is_new { Self::blank(dir, options)? } else { Self::open(dir.path())? };
+        before.program = options.program.clone().unwrap_or(before.program);
+        before.timeout = options.timeout.unwrap_or(before.timeout);
+        let cluster = Self { layout: before.layout.adjusted(options)?, ..before.clone() };
+
+        let mut started = Vec::new();
+        if let Err(error) = cluster.start_all(&before, &mut started).await {
+            let _ = cluster.stop_all(&started, Duration::ZERO).await;
+            let _ = if is_new { cluster.remove_data() } else { before.save() };
+            if made_dir {
+                let _ = std::fs::remove_dir(cluster.dir());
+            }
+            return Err(error);
+        }
+        Ok(cluster)
+    }
+
+    fn blank(dir: ClusterDir, options: &Options) -> Result<Self> {
+        let layout = Layout::new(options, files::mount_root(dir.path()));
+        let cluster = Self::new(dir, layout)?;
+        // They would be overwritten now, and removed by a purge.
+        match cluster.data().into_iter().find(|path| path.symlink_metadata().is_ok()) {
+            Some(path) => Err(Error::invalid(format!("{} is in the way", path.display()))
+                .with_hint("set FORKLOG_CLUSTER to an empty directory")),
+            None => Ok(cluster),
+        }
+    }
+
+    async fn start_all(&self, before: &Self, started: &mut Vec<Node>) -> Result<()> {
+        let mut gone = before.layout.nodes();
+        gone.retain(|node| !self.layout.nodes().contains(node));
+        before.stop_all(&gone, self.timeout).await?;
+        self.save()?;
+        self.make_secrets()?;
+        for tier in self.layout.nodes().chunk_by(Node::is_like) {
+            for &node in tier {
+                match self.process(node) {
+                    Some(process) => process.signal(Signal::CONT)?,
+                    None => {
+                        self.start_on_free_port(node)?;
+                        started.push(node);
+                    }
+                }
+            }
+            try_join_all(tier.iter().map(|node| self.ready(*node))).await?;
+            if tier == [Node::Store] && self.layout.profile != before.layout.profile {
+                self.set_faults(&Faults { profile: self.layout.profile, ..Faults::default() })
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whatever has taken the port could pass for the node when it is asked if it is ready.
+    fn start_on_free_port(&self, node: Node) -> Result<()> {
+        let address = self.layout.socket(node);
+        if !is_free(address) {
+            return Err(Error::invalid(format!("{node} cannot start: {address} is in use")));
+        }
+        self.start(node)
+    }
+
+    fn save(&self) -> Result<()> {
+        files::write_json(&self.dir().join(LAYOUT), &self.layout)?;
+        files::make_dir(&self.dir().join(NODES), files::PRIVATE)?;
+        files::write(&self.dir.url_file(), self.layout.server_urls())
+    }
+
+    fn make_secrets(&self) -> Result<()> {
+        let secrets = self.dir().join(SECRETS);
+        Authority::open_or_create(&secrets)?;
+        self.issue_credentials()?;
+        let store_env: BTreeMap<_, _> = store_variables().collect();
+        if self.layout.store.is_some() && !store_env.is_empty() {
+            files::write_json(&secrets.join(STORE_ENV), &store_env)?;
+        }
+        Ok(())
+    }
+
+    /// Gives the nodes and the directory's clients new tokens, as they need after a change of keys.
+    pub fn issue_credentials(&self) -> Result<()> {
+        let authority = self.authority()?;
+        for (role, nodes) in
+            [(Role::Server, self.layout.servers()), (Role::Host, self.layout.hosts())]
+        {
+            nodes
+                .iter()
+                .try_for_each(|node| authority.issue(role, &[], &self.credentials_of(*node)))?;
+        }
+        files::write(&self.dir.token_file(), authority.token(Caller::Admin, None)?)
+    }
+
+    /// Stops the node if it runs, starts it again, and returns when it is ready.
+    pub async fn restart(&self, node: &str, wipe: bool) -> Result<()> {
+        let node = self.layout.node(node)?;
+        if wipe && node == Node::Store {
+            return Err(Error::invalid("the store's disk is the only copy of the cluster's data")
+                .with_hint("to start again from nothing, run `forklog cluster down --purge`"));
+        }
+        let lock = Lock::take(self.dir()).await?;
+        self.stop_all(&[node], self.timeout).await?;
+        if wipe {
+            files::remove(&self.disk_of(node))?;
+        }
+        self.start_on_free_port(node)?;
+        // It may be waiting for another node, whose restart must be able to go ahead.
+        drop(lock);
+        self.ready(node).await
+    }
+
+    /// Pauses what it can, unmounts and stops everything. `purge` removes the directory's data
+    /// too, but never anything in a bucket of the user's.
+    pub async fn down(&self, purge: bool) -> Result<()> {
+        let _lock = Lock::take(self.dir()).await?;
+        let nodes = self.layout.nodes();
+        let is_worth_saving = !purge || self.layout.store.is_some();
+        if is_worth_saving {
+            for process in nodes.iter().filter_map(|node| self.process(*node)) {
+                process.signal(Signal::CONT)?;
+            }
+        }
+        self.stop_all(&nodes, if is_worth_saving { self.timeout } else { Duration::ZERO }).await?;
+        let _ = std::fs::remove_dir(&self.layout.mounts);
+        if purge {
+            self.remove_data()?;
+            // It stays if the user keeps other things in it.
+            let _ = std::fs::remove_dir(self.dir());
+        }
+        Ok(())
+    }
+
+    /// Hosts go first, while they can still save. One failure does not keep the others running.
+    async fn stop_all(&self, nodes: &[Node], grace: Duration) -> Result<()> {
+        let runs = |node: &Node| self.process(*node).is_some();
+        let has_store = self.layout.store.is_some() || runs(&Node::Store);
+        let can_save = has_store && self.layout.servers().iter().any(runs);
+        let stop = async |node: &Node| {
+            let is_host = matches!(node, Node::Host(_));
+            let grace = if is_host && can_save { grace } else { grace.min(BRIEF_GRACE) };
+            self.stop(*node, grace).await?;
+            if is_host { self.clear_mounts(*node) } else { Ok(()) }
+        };
+        let mut outcomes = Vec::new();
+        for tier in nodes.chunk_by(Node::is_like).rev() {
+            outcomes.extend(join_all(tier.iter().map(&stop)).await);
+        }
+        outcomes.into_iter().collect()
+    }
+
+    fn clear_mounts(&self, host: Node) -> Result<()> {
+        let mounts = self.mounts_of(host);
+        if mounts.exists() {
+            forklog_mount::clear_dead_mounts(&mounts)?;
+            let _ = std::fs::remove_dir(mounts);
+        }
+        Ok(())
+    }
+
+    /// The layout is last, so that a purge that fails can be repeated.
+    fn data(&self) -> [std::path::PathBuf; 6] {
+        let (dir, mounts) = (&self.dir, self.layout.mounts.clone());
+        let [nodes, secrets, layout] = [NODES, SECRETS, LAYOUT].map(|name| dir.path().join(name));
+        [mounts, nodes, secrets, dir.token_file(), dir.url_file(), layout]
+    }
+
+    fn remove_data(&self) -> Result<()> {
+        self.data().iter().try_for_each(|path| files::remove(path))
+    }
+}
