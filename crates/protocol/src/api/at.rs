@@ -6,6 +6,31 @@ use std::str::FromStr;
 use forklog_core::{Error, Position, SessionId};
 use serde::{Deserialize, Serialize};
 
+/// A session at one position.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
+pub struct Point {
+    pub session: SessionId,
+    pub position: Position,
+}
+
+impl fmt::Display for Point {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.session, self.position)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum When {
     /// After the holder, if there is one, has saved every finished write.

@@ -1,12 +1,15 @@
 //! Bases. An import begins, writes its packs through a server, and finishes.
 
 use bytes::Bytes;
-use forklog_core::{BaseId, ChunkRef, PackId, UploadId};
+use forklog_core::{BaseId, ChunkRef, PackId, ShardId, UploadId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::Deleted;
 use crate::call;
+
+/// The shard that has every base, so that a name can be taken or moved in one commit.
+pub const BASES_SHARD: ShardId = ShardId(0);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginImport {
@@ -34,6 +37,13 @@ pub struct WritePack {
     pub bytes: Bytes,
 }
 call!(WritePack => (), "import/write", Binary, Write, |c| [c.pack.upload.family]);
+
+/// Shows that an import is still at work. One that is silent for a minute is given up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TouchImport {
+    pub upload: UploadId,
+}
+call!(TouchImport => (), "import/touch", Binary, Write, |c| [c.upload.family]);
 
 /// Reads stored bytes, for a client that has no keys to the store.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 mod at;
 mod bases;
 mod cluster;
+mod listings;
 mod merges;
 mod path;
 mod sessions;
@@ -10,6 +11,7 @@ mod sessions;
 pub use at::*;
 pub use bases::*;
 pub use cluster::*;
+pub use listings::*;
 pub use merges::*;
 pub use path::*;
 pub use sessions::*;

@@ -9,6 +9,9 @@ use utoipa::ToSchema;
 use super::At;
 use crate::call;
 
+/// Names and values to find sessions by. A fork has only those that it is given.
+pub type Labels = BTreeMap<String, String>;
+
 /// Makes a session that nobody holds.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -16,7 +19,7 @@ pub struct Create {
     /// A base's id or name.
     pub base: String,
     #[serde(default)]
-    pub labels: BTreeMap<String, String>,
+    pub labels: Labels,
     pub key: String,
 }
 call!(Create => Created, "create", Json, Write);
@@ -90,7 +93,7 @@ pub struct Fork {
     pub from: At,
     pub count: u32,
     #[serde(default)]
-    pub labels: BTreeMap<String, String>,
+    pub labels: Labels,
     pub key: String,
 }
 call!(Fork => Forked, "fork", Json, Write, |c| [c.from.session.family]);
@@ -114,7 +117,7 @@ pub struct Spawn {
     pub hosts: Vec<String>,
     pub owner: Option<Owner>,
     #[serde(default)]
-    pub labels: BTreeMap<String, String>,
+    pub labels: Labels,
     pub key: String,
 }
 call!(Spawn => Spawned, "spawn", Json, Write, |c| [c.from.session.family]);

@@ -69,7 +69,6 @@ pub struct Revoke {
 }
 call!(Revoke => (), "mount/revoke", Binary, Host);
 
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HostStatus {}
 call!(HostStatus => HostReport, "mount/status", Binary, Admin);

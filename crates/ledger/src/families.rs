@@ -1,0 +1,60 @@
+//! A family: a session made from a base, and all its forks.
+
+use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Result};
+use forklog_log::Txn;
+use serde::{Deserialize, Serialize};
+
+use crate::keys::Digest;
+use crate::layout::{CHANGE_COUNTER, DIRTY, FAMILY_COUNTER, Key};
+use crate::{Reader, Row, Writer};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Family {
+    pub base: BaseId,
+    pub base_root: ChunkRef,
+    /// The number of its newest session.
+    pub sessions_made: u64,
+    pub sessions_left: u64,
+    /// The key of the `create` that made it.
+    pub key: Digest,
+}
+
+/// Says that a family may have garbage, so that the collector need not look at the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dirty {
+    pub family: FamilyId,
+    /// Tells the collector whether more has happened since it looked.
+    pub change: u64,
+}
+
+/// A family that nobody else knows of yet, so that any lock will do for its first rows.
+pub async fn allocate(txn: &mut Txn) -> Result<FamilyId> {
+    Ok(FamilyId { shard: txn.shard().id(), number: txn.next(FAMILY_COUNTER).await? })
+}
+
+/// Whether the shard has ever given out this number.
+pub async fn was_allocated(from: &impl Reader, family: FamilyId) -> Result<bool> {
+    let Some(bytes) = from.get_bytes(FAMILY_COUNTER).await? else { return Ok(false) };
+    let last = bytes[..].try_into().map_err(|_| Error::corrupt("a counter is damaged"))?;
+    Ok((1..=u64::from_be_bytes(last)).contains(&family.number))
+}
+
+/// The family of a session that is known to exist.
+pub async fn get(from: &impl Reader, family: FamilyId) -> Result<Family> {
+    from.row(family).await?.ok_or_else(|| Error::corrupt(format!("family {family} is missing")))
+}
+
+pub async fn mark_dirty(txn: &mut Txn, family: FamilyId) -> Result<()> {
+    let change = txn.next(CHANGE_COUNTER).await?;
+    txn.set(family, &Dirty { family, change });
+    Ok(())
+}
+
+/// A page of the families that may have garbage.
+pub async fn dirty(
+    from: &impl Reader,
+    after: Option<FamilyId>,
+    limit: usize,
+) -> Result<Vec<Dirty>> {
+    from.rows(Key::new(DIRTY).range_after(after.map(Dirty::key)), limit).await
+}

@@ -1,0 +1,87 @@
+//! Keys, which make a call happen once. The outcome is stored with the change itself.
+
+use bytes::Bytes;
+use forklog_core::{Error, ErrorKind, Result, SessionId};
+use forklog_log::Txn;
+use forklog_protocol::Call;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::table::{decode, encode};
+use crate::{Reader, Writer};
+
+/// Room for any UUID or path-like name that a trainer may build.
+pub const KEY_BYTES_MAX: usize = 1024;
+
+/// The first half of a BLAKE3 hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 16]);
+
+impl Digest {
+    pub fn of(parts: &[&[u8]]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        for part in parts {
+            hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+        }
+        let mut digest = [0; 16];
+        hasher.finalize_xof().fill(&mut digest);
+        Self(digest)
+    }
+}
+
+/// What a key belongs to, and lasts as long as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Scope {
+    /// The result of a `create` or an `import`.
+    Shard,
+    Session(SessionId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    request: Digest,
+    outcome: Bytes,
+}
+
+/// A caller's key, with the request as it was typed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keyed {
+    pub scope: Scope,
+    pub key: Digest,
+    request: Digest,
+}
+
+impl Keyed {
+    pub fn new<C: Call>(scope: Scope, key: &str, call: &C) -> Result<Self> {
+        if key.is_empty() || key.len() > KEY_BYTES_MAX {
+            let length = key.len();
+            return Err(Error::invalid(format!(
+                "a key has 1 to {KEY_BYTES_MAX} bytes, not {length}"
+            )));
+        }
+        let request = Digest::of(&[C::NAME.as_bytes(), &C::WIRE.encode(call)]);
+        Ok(Self { scope, key: Digest::of(&[key.as_bytes()]), request })
+    }
+
+    /// The first outcome, if there was one. `KeyReused` if it was of another request.
+    pub async fn recall<T: DeserializeOwned>(&self, from: &impl Reader) -> Result<Option<T>> {
+        match from.row::<Outcome>((self.scope, self.key)).await? {
+            None => Ok(None),
+            Some(first) if first.request == self.request => decode(&first.outcome).map(Some),
+            Some(_) => Err(Error::new(
+                ErrorKind::KeyReused,
+                "this key was first used with another request",
+            )
+            .with_hint("give each request a key of its own")),
+        }
+    }
+
+    pub fn remember(&self, txn: &mut Txn, outcome: &impl Serialize) {
+        let row = Outcome { request: self.request, outcome: encode(outcome) };
+        txn.set((self.scope, self.key), &row);
+    }
+
+    pub fn forget(&self, txn: &mut Txn) {
+        txn.unset::<Outcome>((self.scope, self.key));
+    }
+}

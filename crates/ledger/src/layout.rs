@@ -1,0 +1,189 @@
+//! Where each row is in the shard's map.
+//!
+//! A family's rows are adjacent, and within them each session's, so that a resume reads a leaf or
+//! two and a checkpoint rewrites few. Numbers are encoded so that byte order is numeric order.
+
+use std::ops::{Deref, Range};
+
+use bytes::Bytes;
+use forklog_core::{BaseId, Edits, Error, FamilyId, LeaseId, Position, Result, SessionId};
+use forklog_core::{ShardId, UploadId};
+use forklog_log::prefix_range;
+use forklog_protocol::api::Point;
+
+use crate::Row;
+use crate::bases::{Base, BaseName};
+use crate::families::{Dirty, Family};
+use crate::history::{Links, Record};
+use crate::keys::{Digest, Outcome, Scope};
+use crate::leases::Released;
+use crate::pins::{Pin, Use};
+use crate::sessions::{Labelled, Session};
+use crate::uploads::Upload;
+
+pub const FAMILY_COUNTER: &[u8] = b"cf";
+pub const UPLOAD_COUNTER: &[u8] = b"cu";
+pub const CHANGE_COUNTER: &[u8] = b"cc";
+
+// The first byte of a key.
+pub const BASES: u8 = b'b';
+pub const DIRTY: u8 = b'd';
+const FAMILIES: u8 = b'f';
+const SHARD_KEYS: u8 = b'k';
+const NAMES: u8 = b'n';
+const LABELS: u8 = b'x';
+
+// After a family's number.
+pub const FAMILY: u8 = 0;
+pub const UPLOAD: u8 = 1;
+pub const PIN: u8 = 2;
+pub const USE: u8 = 3;
+pub const SESSIONS: u8 = 4;
+
+// After a session's number.
+pub const SESSION: u8 = 0;
+pub const LINKS: u8 = 1;
+pub const RECORD: u8 = 2;
+pub const EDITS: u8 = 3;
+pub const OUTCOME: u8 = 4;
+pub const RELEASED: u8 = 5;
+
+pub struct Key(Vec<u8>);
+
+impl Key {
+    pub(crate) fn new(table: u8) -> Self {
+        Self(Vec::with_capacity(32)).tag(table)
+    }
+
+    pub(crate) fn of_family(family: FamilyId) -> Self {
+        Self::new(FAMILIES).number(family.number)
+    }
+
+    pub(crate) fn of_session(session: SessionId) -> Self {
+        Self::of_family(session.family).tag(SESSIONS).number(session.number)
+    }
+
+    pub(crate) fn of_label(label: Digest) -> Self {
+        Self::new(LABELS).bytes(&label.0)
+    }
+
+    fn at(point: Point, tag: u8) -> Self {
+        Self::of_session(point.session).tag(tag).number(point.position.0)
+    }
+
+    pub(crate) fn tag(self, tag: u8) -> Self {
+        self.bytes(&[tag])
+    }
+
+    fn bytes(mut self, bytes: &[u8]) -> Self {
+        self.0.extend_from_slice(bytes);
+        self
+    }
+
+    /// Its length in bytes, then those bytes, big-endian.
+    fn number(self, number: u64) -> Self {
+        let zeros = number.leading_zeros() as usize / 8;
+        self.tag(8 - zeros as u8).bytes(&number.to_be_bytes()[zeros..])
+    }
+
+    fn family(self, family: FamilyId) -> Self {
+        self.number(family.shard.0.into()).number(family.number)
+    }
+
+    /// Every key that starts with this one.
+    pub(crate) fn range(self) -> Range<Bytes> {
+        prefix_range(&self)
+    }
+
+    /// Every key that starts with this one and comes after `last`, if there is a `last`.
+    pub(crate) fn range_after(self, last: Option<Key>) -> Range<Bytes> {
+        let all = self.range();
+        last.map_or(all.start, |last| last.tag(0).into())..all.end
+    }
+}
+
+impl Deref for Key {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl From<Key> for Bytes {
+    fn from(key: Key) -> Self {
+        key.0.into()
+    }
+}
+
+/// Takes a stored key apart, from the left.
+pub(crate) struct Parts<'a>(pub &'a [u8]);
+
+impl Parts<'_> {
+    pub fn damaged() -> Error {
+        Error::corrupt("a key of the ledger is damaged, or from a newer forklog")
+    }
+
+    pub fn tag(&mut self) -> Result<u8> {
+        self.0.split_off_first().copied().ok_or_else(Self::damaged)
+    }
+
+    pub fn number<N: TryFrom<u64>>(&mut self) -> Result<N> {
+        let length = usize::from(self.tag()?);
+        let bytes = self.0.split_off(..length).filter(|_| length <= 8).ok_or_else(Self::damaged)?;
+        let number = bytes.iter().fold(0, |number, byte| number << 8 | u64::from(*byte));
+        N::try_from(number).map_err(|_| Self::damaged())
+    }
+
+    pub fn family(&mut self) -> Result<FamilyId> {
+        Ok(FamilyId { shard: ShardId(self.number()?), number: self.number()? })
+    }
+}
+
+macro_rules! rows {
+    ($($row:ty: |$id:tt: $id_type:ty| $key:expr;)+) => {$(
+        impl Row for $row {
+            type Id = $id_type;
+
+            fn key($id: $id_type) -> Key {
+                $key
+            }
+        }
+    )+};
+}
+
+rows! {
+    Base: |base: BaseId| Key::new(BASES).number(base.0.number);
+    BaseName: |name: String| Key::new(NAMES).bytes(name.as_bytes());
+    Dirty: |family: FamilyId| Key::new(DIRTY).number(family.number);
+    Labelled: |(label, session): (Digest, SessionId)|
+        Key::of_label(label).number(session.family.number).number(session.number);
+
+    Family: |family: FamilyId| Key::of_family(family).tag(FAMILY);
+    Upload: |upload: UploadId|
+        Key::of_family(upload.family).tag(UPLOAD).number(upload.number.into());
+    Pin: |(owner, user): (FamilyId, UploadId)|
+        Key::of_family(owner).tag(PIN).family(user.family).number(user.number.into());
+    Use: |(owner, user): (FamilyId, UploadId)|
+        Key::of_family(user.family).tag(USE).family(owner).number(user.number.into());
+
+    Session: |session: SessionId| Key::of_session(session).tag(SESSION);
+    Links: |point: Point| Key::at(point, LINKS);
+    Record: |point: Point| Key::at(point, RECORD);
+    Edits: |point: Point| Key::at(point, EDITS);
+    Released: |lease: LeaseId| Key::of_session(lease.session).tag(RELEASED).number(lease.epoch.0);
+    Outcome: |(scope, key): (Scope, Digest)| match scope {
+        Scope::Shard => Key::new(SHARD_KEYS).bytes(&key.0),
+        Scope::Session(session) => Key::of_session(session).tag(OUTCOME).bytes(&key.0),
+    };
+}
+
+/// The rows of one kind that `session` has from `first` to `last`.
+pub(crate) fn positions<R: Row<Id = Point>>(
+    session: SessionId,
+    first: Position,
+    last: Position,
+) -> Range<Bytes> {
+    let key = |position| R::key(Point { session, position });
+    key(first).into()..key(last).tag(0).into()
+}

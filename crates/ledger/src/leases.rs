@@ -1,0 +1,154 @@
+//! The fence against old hosts: only the current epoch may add to a session.
+
+use forklog_core::{Change, ChunkRef, Error, LeaseId, Position, Result, Timestamp, UploadId};
+use forklog_log::Txn;
+use forklog_protocol::api::Point;
+use forklog_protocol::node::HostRun;
+use serde::{Deserialize, Serialize};
+
+use crate::history::{self, Cause, Recipe, Record};
+use crate::sessions::Session;
+use crate::uploads::{self, Hold, Purpose};
+use crate::{Reader, Writer};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub host: HostRun,
+    /// Open for as long as the lease, and holding the state that it acquired.
+    pub upload: UploadId,
+    pub acquired: Position,
+}
+
+/// Where a lease ended with all its writes saved. A lease that was lost has no such row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Released(Position);
+
+impl Session {
+    /// The current lease, or the last one if nobody holds the session.
+    pub fn lease(&self) -> LeaseId {
+        LeaseId { session: self.id, epoch: self.epoch }
+    }
+}
+
+pub fn fenced(lease: LeaseId) -> Error {
+    Error::fenced(format!("lease {lease} has ended"))
+        .with_hint(format!("resume session {} again", lease.session))
+}
+
+/// The session and its holder, if `lease` is the current one. `NotFound` if it was never granted.
+pub async fn current(from: &impl Reader, lease: LeaseId) -> Result<(Session, Holder)> {
+    let never = || Error::not_found(format!("there is no lease {lease}"));
+    let Some(session) = from.row::<Session>(lease.session).await? else {
+        return match crate::sessions::check_deleted(from, lease.session).await {
+            Err(error) if error.kind == forklog_core::ErrorKind::NotFound => Err(never()),
+            checked => checked.and(Err(fenced(lease))),
+        };
+    };
+    match session.holder.clone() {
+        Some(holder) if session.epoch == lease.epoch => Ok((session, holder)),
+        _ if lease.epoch > session.epoch => Err(never()),
+        _ => Err(fenced(lease)),
+    }
+}
+
+/// Raises the epoch and gives the session to `host`, fencing any holder. `head` is the recipe of
+/// the session's newest record.
+pub async fn acquire(
+    txn: &mut Txn,
+    session: &mut Session,
+    head: &Recipe,
+    host: HostRun,
+    now: Timestamp,
+) -> Result<Holder> {
+    end(txn, session).await?;
+    let hold = Hold { point: Some(session.at_head()), recipe: head.clone() };
+    let upload = uploads::open_holding(txn, session.id.family, Purpose::Lease, vec![hold]).await?;
+    let holder = Holder { host, upload, acquired: session.head };
+    session.epoch = session.epoch.next();
+    session.holder = Some(holder.clone());
+    session.touched = now.seconds;
+    txn.set(session.id, session);
+    Ok(holder)
+}
+
+/// Fences the holder, if there is one. Whatever it has not saved is lost.
+pub async fn end(txn: &mut Txn, session: &mut Session) -> Result<()> {
+    if let Some(holder) = session.holder.take() {
+        uploads::close(txn, holder.upload).await?;
+        txn.set(session.id, session);
+    }
+    Ok(())
+}
+
+/// Ends a lease whose writes are all saved. A repeat gets the same position.
+pub async fn release(txn: &mut Txn, lease: LeaseId, now: Timestamp) -> Result<Position> {
+    if let Some(position) = released(txn, lease).await? {
+        return Ok(position);
+    }
+    let (mut session, _) = current(txn, lease).await?;
+    session.touched = now.seconds;
+    end(txn, &mut session).await?;
+    txn.set(lease, &Released(session.head));
+    Ok(session.head)
+}
+
+pub async fn released(from: &impl Reader, lease: LeaseId) -> Result<Option<Position>> {
+    Ok(from.row::<Released>(lease).await?.map(|released| released.0))
+}
+
+/// Adds the record after `after`. A repeat gets the first answer, also once the lease has ended.
+pub async fn append(
+    txn: &mut Txn,
+    lease: LeaseId,
+    after: Position,
+    change: Change,
+    now: Timestamp,
+) -> Result<Position> {
+    let position = Position(after.0.saturating_add(1));
+    let (mut session, holder) = match current(txn, lease).await {
+        Ok(current) => current,
+        Err(error) => {
+            let record = txn.row::<Record>(Point { session: lease.session, position }).await?;
+            let is_repeat = record.is_some_and(|record| record.cause == Cause::Saved(lease.epoch));
+            return if is_repeat { Ok(position) } else { Err(error) };
+        }
+    };
+    if after == session.head {
+        history::extend(txn, &mut session, Some(change), Cause::Saved(lease.epoch), 0, now).await?;
+        session.written_on = Some(holder.host.address);
+        txn.set(session.id, &session);
+    } else if !(holder.acquired..session.head).contains(&after) {
+        let head = session.head;
+        return Err(Error::invalid(format!("lease {lease} is at position {head}, not {after}")));
+    }
+    Ok(position)
+}
+
+/// Compaction: from `position` on, builds the session's files on `root`, which holds those of
+/// `position`. Records that already have a newer root keep it.
+pub async fn fold(txn: &mut Txn, lease: LeaseId, position: Position, root: ChunkRef) -> Result<()> {
+    let (session, holder) = current(txn, lease).await?;
+    if !(holder.acquired..=session.head).contains(&position) {
+        return Err(Error::invalid(format!("lease {lease} never was at position {position}")));
+    }
+    uploads::admit(txn, session.id.family, &Change::Root(root)).await?;
+    let at = |position| Point { session: session.id, position };
+    let mut recipe = Recipe::of_root(root);
+    let mut reached = position;
+    for record in history::records(txn, session.id, position, session.head).await? {
+        let tail_covers_the_rest =
+            record.recipe.tail.last().is_some_and(|span| {
+                span.session == session.id.number && span.first <= position.next()
+            });
+        if record.position > position && !tail_covers_the_rest {
+            break;
+        }
+        // Trimmed records in between may be gone, but this one's tail keeps their edits.
+        while reached < record.position {
+            reached = reached.next();
+            recipe.push(at(reached), &history::edits(txn, at(reached)).await?)?;
+        }
+        txn.set(at(record.position), &Record { recipe: recipe.clone(), ..record });
+    }
+    Ok(())
+}

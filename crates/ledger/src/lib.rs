@@ -1,0 +1,18 @@
+//! Bases, sessions, leases and their history, as rows in a shard's map.
+//!
+//! Every change is a function over a transaction that holds the family's lock. Nothing here knows
+//! of hosts' health, networks or clocks: the server decides *when*, and the ledger says *what*.
+
+pub mod bases;
+pub mod families;
+pub mod history;
+pub mod inventory;
+pub mod keys;
+mod layout;
+pub mod leases;
+pub mod pins;
+pub mod sessions;
+mod table;
+pub mod uploads;
+
+pub use table::{Reader, Row, Writer, begin, finish};

@@ -1,0 +1,113 @@
+//! Pins, by which one family keeps another's data alive.
+//!
+//! The *user* commits an open upload, then has the *owner* commit a [`Pin`] under it. If the work
+//! leaves something that needs the pin, the commit that closes the upload adds a [`Use`]. So once
+//! the user has neither the open upload nor the use, it never will again, and the pin may go.
+
+use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Result, Snapshot, UploadId};
+use forklog_log::Txn;
+use forklog_protocol::api::Point;
+use serde::{Deserialize, Serialize};
+
+use crate::layout::{Key, PIN};
+use crate::uploads::{self, Hold, Upload};
+use crate::{Reader, Row, Writer, families, history};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub user: UploadId,
+    pub holds: Vec<Hold>,
+}
+
+/// How long a pin outlasts its upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Use {
+    /// A family's base, or the base that another was imported from.
+    WhileFamilyLasts,
+    /// A merge's source, for as long as a link names the pin.
+    WhileLinked,
+    /// The row stays until the owner has been told.
+    Ended,
+}
+
+/// What a pin's user says of it. A pin only ever moves down this list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// The upload is open. If it comes to nothing, nobody will tell the owner.
+    Undecided,
+    /// The user will tell the owner when it is done.
+    Used,
+    Unwanted,
+}
+
+/// A point that an upload holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Held {
+    pub point: Point,
+    pub depth: u64,
+    pub snapshot: Snapshot,
+    pub base: BaseId,
+    pub base_root: ChunkRef,
+}
+
+/// Keeps the files at `point`, and its ancestry, for `user`. `txn` is on the point's family.
+pub async fn hold(txn: &mut Txn, user: UploadId, point: Point) -> Result<Held> {
+    let owner = point.session.family;
+    let gone = || Error::unavailable(format!("{point} was collected before it could be held"));
+    let record = txn.row::<history::Record>(point).await?.ok_or_else(gone)?;
+    let snapshot = record.recipe.snapshot(txn, owner).await?;
+    let hold = Hold { point: Some(point), recipe: record.recipe };
+    if owner == user.family {
+        let mut open = uploads::opened(txn, user).await?;
+        open.holds.push(hold);
+        txn.set(user, &Upload::Open(open));
+    } else {
+        add(txn, owner, user, hold).await?;
+        // The collector must come and ask what became of the upload.
+        families::mark_dirty(txn, owner).await?;
+    }
+    let families::Family { base, base_root, .. } = families::get(txn, owner).await?;
+    Ok(Held { point, depth: record.depth, snapshot, base, base_root })
+}
+
+pub(crate) async fn add(txn: &mut Txn, owner: FamilyId, user: UploadId, hold: Hold) -> Result<()> {
+    let mut pin = txn.row((owner, user)).await?.unwrap_or(Pin { user, holds: Vec::new() });
+    if !pin.holds.contains(&hold) {
+        pin.holds.push(hold);
+        txn.set((owner, user), &pin);
+    }
+    Ok(())
+}
+
+/// Asked in the user's shard.
+pub async fn standing(txn: &Txn, owner: FamilyId, user: UploadId) -> Result<Standing> {
+    Ok(match (txn.row((owner, user)).await?, txn.row(user).await?) {
+        (Some(Use::WhileFamilyLasts | Use::WhileLinked), _) => Standing::Used,
+        (None, Some(Upload::Open(_))) => Standing::Undecided,
+        _ => Standing::Unwanted,
+    })
+}
+
+/// Removes a pin that is durably unwanted.
+pub async fn remove(txn: &mut Txn, owner: FamilyId, user: UploadId) -> Result<()> {
+    if txn.row::<Pin>((owner, user)).await?.is_none() {
+        return Ok(());
+    }
+    txn.unset::<Pin>((owner, user));
+    // A base that still exists keeps all that its pins did.
+    if txn.row::<crate::bases::Base>(BaseId(owner)).await?.is_none() {
+        families::mark_dirty(txn, owner).await?;
+    }
+    Ok(())
+}
+
+/// A page of the pins on a family.
+pub async fn list(
+    from: &impl Reader,
+    owner: FamilyId,
+    after: Option<UploadId>,
+    limit: usize,
+) -> Result<Vec<Pin>> {
+    let last = after.map(|user| Pin::key((owner, user)));
+    from.rows(Key::of_family(owner).tag(PIN).range_after(last), limit).await
+}

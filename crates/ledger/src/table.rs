@@ -1,0 +1,116 @@
+//! Typed rows over the shard's map of bytes.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use forklog_core::{Error, FamilyId, Result};
+use forklog_log::{Shard, Txn, View};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::layout::Key;
+
+/// The first byte of every row.
+const VERSION: u8 = 1;
+
+pub trait Row: Serialize + DeserializeOwned + Send {
+    type Id: Send;
+
+    fn key(id: Self::Id) -> Key;
+}
+
+pub(crate) fn encode(row: &impl Serialize) -> Bytes {
+    let mut bytes = Vec::with_capacity(128);
+    bytes.push(VERSION);
+    postcard::to_extend(row, bytes).expect("rows have known lengths").into()
+}
+
+pub(crate) fn decode<R: DeserializeOwned>(bytes: &[u8]) -> Result<R> {
+    match bytes {
+        [VERSION, body @ ..] => postcard::from_bytes(body)
+            .map_err(|cause| Error::corrupt(format!("a row of the ledger is damaged: {cause}"))),
+        [version, ..] if *version > VERSION => Err(Error::corrupt(format!(
+            "a row of the ledger has format {version}, and this forklog reads only {VERSION}"
+        ))
+        .with_hint("upgrade forklog")),
+        _ => Err(Error::corrupt("a row of the ledger has no version")),
+    }
+}
+
+/// A transaction, or a shard read without a lock.
+pub trait Reader: Sync {
+    fn get_bytes(&self, key: &[u8]) -> impl Future<Output = Result<Option<Bytes>>> + Send;
+
+    fn scan_bytes(
+        &self,
+        range: Range<Bytes>,
+        limit: usize,
+    ) -> impl Future<Output = Result<Vec<(Bytes, Bytes)>>> + Send;
+
+    fn row<R: Row>(&self, id: R::Id) -> impl Future<Output = Result<Option<R>>> + Send {
+        async { self.get_bytes(&R::key(id)).await?.map(|bytes| decode(&bytes)).transpose() }
+    }
+
+    /// The first `limit` rows of a range that holds only this kind.
+    fn rows<R: Row>(
+        &self,
+        range: Range<Bytes>,
+        limit: usize,
+    ) -> impl Future<Output = Result<Vec<R>>> + Send {
+        async move {
+            self.scan_bytes(range, limit).await?.iter().map(|(_, bytes)| decode(bytes)).collect()
+        }
+    }
+}
+
+macro_rules! reader {
+    ($($source:ty),+) => {$(
+        impl Reader for $source {
+            async fn get_bytes(&self, key: &[u8]) -> Result<Option<Bytes>> {
+                self.get(key).await
+            }
+
+            async fn scan_bytes(
+                &self,
+                range: Range<Bytes>,
+                limit: usize,
+            ) -> Result<Vec<(Bytes, Bytes)>> {
+                self.scan(range, limit).await
+            }
+        }
+    )+};
+}
+reader!(Txn, Shard, View);
+
+pub trait Writer {
+    fn set<R: Row>(&mut self, id: R::Id, row: &R);
+
+    fn unset<R: Row>(&mut self, id: R::Id);
+}
+
+impl Writer for Txn {
+    fn set<R: Row>(&mut self, id: R::Id, row: &R) {
+        self.put(R::key(id), encode(row));
+    }
+
+    fn unset<R: Row>(&mut self, id: R::Id) {
+        self.delete(R::key(id));
+    }
+}
+
+/// Takes the family's lock.
+pub async fn begin(shard: &Shard, family: FamilyId) -> Result<Txn> {
+    shard.begin(family.number).await
+}
+
+/// Commits `txn` and gives back `outcome`. A refusal changes nothing but still waits for a commit,
+/// since a deposed leader would refuse on stale grounds.
+pub async fn finish<T>(mut txn: Txn, outcome: Result<T>) -> Result<T> {
+    match &outcome {
+        Err(error) if error.is_retryable() => return outcome,
+        Err(_) => txn.discard(),
+        Ok(_) => {}
+    }
+    txn.commit().await?;
+    outcome
+}

@@ -1,0 +1,207 @@
+//! Looking at sessions, bases, history and hosts.
+
+use forklog_core::{BaseId, Epoch, LeaseId, Position, SessionId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Labels, MergePolicy, Point};
+use crate::{Address, call};
+
+/// A page of the sessions that have all of `labels`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ListSessions {
+    pub labels: Labels,
+    /// The `next` of the page before.
+    pub after: Option<SessionId>,
+    /// At most 1,000, which is the default.
+    pub limit: Option<u32>,
+}
+call!(ListSessions => SessionPage, "list", Json, Read);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SessionPage {
+    pub sessions: Vec<SessionInfo>,
+    /// Absent on the last page. An earlier page may be short, or even empty.
+    pub next: Option<SessionId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Show {
+    pub session: SessionId,
+}
+call!(Show => SessionInfo, "show", Json, Read, |c| [c.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SessionInfo {
+    pub session: SessionId,
+    pub base: BaseId,
+    /// What it was forked from, which may have been deleted since.
+    pub parent: Option<Point>,
+    /// The newest saved position.
+    pub position: Position,
+    pub oldest: Position,
+    pub epoch: Epoch,
+    pub holder: Option<HolderInfo>,
+    pub labels: Labels,
+    /// Seconds since the Unix epoch.
+    pub created: i64,
+    /// When it was last resumed, written, paused, forked or merged into.
+    pub touched: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HolderInfo {
+    pub host: String,
+    pub lease: LeaseId,
+    /// False once the lease has lapsed, so that anyone may resume the session.
+    pub live: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ListBases {
+    /// The `next` of the page before.
+    pub after: Option<BaseId>,
+    /// At most 1,000, which is the default.
+    pub limit: Option<u32>,
+}
+call!(ListBases => BasePage, "list-bases", Json, Read);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BasePage {
+    pub bases: Vec<BaseInfo>,
+    /// Absent on the last page.
+    pub next: Option<BaseId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ShowBase {
+    /// Its id or name.
+    pub base: String,
+}
+call!(ShowBase => BaseInfo, "show-base", Json, Read);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BaseInfo {
+    pub base: BaseId,
+    pub name: Option<String>,
+    /// The base that it shares data with.
+    pub from: Option<BaseId>,
+    /// Seconds since the Unix epoch.
+    pub created: i64,
+}
+
+/// A page of a session's retained records, newest first.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Log {
+    pub session: SessionId,
+    /// The newest position wanted: the `next` of the page before.
+    pub from: Option<Position>,
+    /// At most 1,000, which is the default.
+    pub limit: Option<u32>,
+}
+call!(Log => LogPage, "log", Json, Read, |c| [c.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LogPage {
+    pub session: SessionId,
+    pub records: Vec<RecordInfo>,
+    /// Absent on the last page.
+    pub next: Option<Position>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecordInfo {
+    pub position: Position,
+    pub kind: RecordKind,
+    /// Seconds since the Unix epoch.
+    pub time: i64,
+    /// A fork's parent or a merge's source.
+    pub from: Option<Point>,
+    /// The epoch of the lease that saved it.
+    pub epoch: Option<Epoch>,
+    pub policy: Option<MergePolicy>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RecordKind {
+    Create,
+    Fork,
+    Sync,
+    Merge,
+}
+
+/// A page of the fork and merge graph of a session's family, in the order of making.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Graph {
+    /// Any session of the family.
+    pub session: SessionId,
+    /// The `next` of the page before.
+    pub after: Option<SessionId>,
+    /// At most 1,000, which is the default.
+    pub limit: Option<u32>,
+}
+call!(Graph => GraphPage, "graph", Json, Read, |c| [c.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GraphPage {
+    pub sessions: Vec<SessionInfo>,
+    /// The forks and merges that lead into those sessions.
+    pub edges: Vec<Edge>,
+    /// Absent on the last page.
+    pub next: Option<SessionId>,
+}
+
+/// `to` descends from `from`. An edge may pass over deleted sessions, or start at one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Edge {
+    pub from: Point,
+    pub to: Point,
+    /// `fork` or `merge`.
+    pub kind: RecordKind,
+}
+
+/// The hosts that the answering server hears, or heard in the last ten minutes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ListHosts {}
+call!(ListHosts => HostList, "hosts", Json, Read);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HostList {
+    pub hosts: Vec<HostInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HostInfo {
+    pub name: String,
+    pub machine: String,
+    pub address: Address,
+    /// Differs each time that the host starts.
+    pub run: u64,
+    pub live: bool,
+    pub draining: bool,
+    /// Its mounts, as of its last heartbeat.
+    pub leases: Vec<LeaseId>,
+}
+
+/// Compacts and collects every shard, and answers when the space is free.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Gc {}
+call!(Gc => Collected, "gc", Json, Write);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Collected {
+    pub bytes_freed: u64,
+    /// The size of the packs that are left.
+    pub bytes_stored: u64,
+    /// How much of that something still needs.
+    pub bytes_live: u64,
+}
