@@ -68,6 +68,10 @@ impl Tree {
         &self.0
     }
 
+    pub fn raw_mut(&mut self) -> &mut Layered {
+        &mut self.0
+    }
+
     pub fn chunks(&self) -> &Chunks {
         self.0.map().chunks()
     }
@@ -259,6 +263,12 @@ impl Tree {
     ) -> Result<Vec<T>> {
         let items = self.0.scan(range, limit).await?;
         items.into_iter().map(|(key, value)| typed(Key::decode(&key)?, value)).collect()
+    }
+}
+
+impl From<Layered> for Tree {
+    fn from(map: Layered) -> Self {
+        Self(map)
     }
 }
 

@@ -38,6 +38,10 @@ impl Layered {
         self.edits.iter()
     }
 
+    pub fn edit_count(&self) -> usize {
+        self.edits.len()
+    }
+
     /// `None` removes the key.
     pub fn set(&mut self, key: Bytes, value: Option<Bytes>) {
         self.edits.insert(key, value);
