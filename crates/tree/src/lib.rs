@@ -3,12 +3,14 @@
 //! - [`Chunks`] reads, and [`PackWriter`] writes, verified chunks in immutable packs.
 //! - [`Map`] is an ordered copy-on-write Merkle map whose nodes are chunks. [`Layered`] adds edits
 //!   that are not yet folded into it.
-//! - [`Tree`] is a file system kept in such a map, under the keys of [`Key`].
+//! - [`Tree`] is a file system kept in such a map, under the keys of [`Key`]. [`import()`] and
+//!   [`export()`] move one from and to a real directory.
 //!
 //! Every read completes on its first poll when what it needs is cached.
 
 mod chunk;
 mod chunks;
+mod disk;
 mod files;
 mod map;
 pub mod pack;
@@ -16,6 +18,9 @@ pub mod testing;
 mod writer;
 
 pub use chunks::Chunks;
+pub use disk::{
+    ExportOptions, Exported, GitOwner, ImportOptions, OnProgress, Progress, export, import,
+};
 pub use files::*;
 pub use map::{Difference, KEY_BYTES_MAX, KeyRange, Layered, Map, VALUE_BYTES_MAX};
 pub use writer::PackWriter;

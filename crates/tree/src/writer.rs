@@ -21,7 +21,7 @@ const _: () = assert!(PACK_BYTES_TARGET + CHUNK_BYTES_MAX + INDEX_ROW_BYTES <= P
 /// Bounds a writer's memory. One that outruns the store waits.
 const UNSTORED_PACKS_MAX: usize = 16;
 /// Enough work to be worth another thread.
-const BATCH_BYTES: usize = 1 << 20;
+const BATCH_BYTES: u64 = 1 << 20;
 const BATCHES_AT_ONCE: usize = 8;
 
 /// The only writer of an upload's packs. Clones share it.
@@ -73,7 +73,8 @@ impl PackWriter {
         let mut chunks = Vec::with_capacity(pieces.len());
         let encode =
             |batch: Vec<Bytes>| compute(move || batch.iter().map(Encoded::new).collect::<Vec<_>>());
-        let mut batches = stream::iter(batches(pieces)).map(encode).buffered(BATCHES_AT_ONCE);
+        let batches = batches(pieces, BATCH_BYTES, |piece| piece.len() as u64);
+        let mut batches = stream::iter(batches).map(encode).buffered(BATCHES_AT_ONCE);
         while let Some(batch) = batches.next().await {
             for encoded in &batch {
                 chunks.push(self.append(encoded).await?);
@@ -175,16 +176,21 @@ impl Unstored {
     }
 }
 
-fn batches(pieces: Vec<Bytes>) -> Vec<Vec<Bytes>> {
-    let mut batches: Vec<Vec<Bytes>> = Vec::new();
+/// Groups neighbours, closing each group once it weighs `limit`.
+pub(crate) fn batches<T>(
+    items: impl IntoIterator<Item = T>,
+    limit: u64,
+    weight: impl Fn(&T) -> u64,
+) -> Vec<Vec<T>> {
+    let mut batches: Vec<Vec<T>> = Vec::new();
     let mut room = 0;
-    for piece in pieces {
+    for item in items {
         if room == 0 {
             batches.push(Vec::new());
-            room = BATCH_BYTES;
+            room = limit;
         }
-        room = room.saturating_sub(piece.len());
-        batches.last_mut().expect("one was just added").push(piece);
+        room = room.saturating_sub(weight(&item));
+        batches.last_mut().expect("one was just added").push(item);
     }
     batches
 }

@@ -1,0 +1,70 @@
+//! Moves trees to and from real directories.
+
+mod export;
+mod git_index;
+mod import;
+mod root;
+mod scan;
+
+use std::num::NonZero;
+use std::sync::Arc;
+
+use forklog_core::{Result, compute};
+use futures::{Stream, StreamExt, stream};
+
+pub use export::{ExportOptions, Exported, export};
+pub use git_index::GitOwner;
+pub use import::{ImportOptions, import};
+
+/// How much file data one thread takes at a time.
+const BATCH_BYTES: u64 = 4 << 20;
+/// What opening a file costs, in bytes that could be moved meanwhile.
+const FILE_COST_BYTES: u64 = 8 << 10;
+/// With `BATCH_BYTES`, this bounds the file data in memory.
+const THREADS_MAX: usize = 32;
+
+/// How far an import or an export has come with the bytes of its files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub files: u64,
+    pub bytes: u64,
+    pub files_total: u64,
+    pub bytes_total: u64,
+}
+
+pub type OnProgress = Arc<dyn Fn(Progress) + Send + Sync>;
+
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get).min(THREADS_MAX)
+}
+
+/// Groups neighbours so that each group is about one thread's turn of work.
+fn batches<T>(items: impl IntoIterator<Item = T>, bytes: impl Fn(&T) -> u64) -> Vec<Vec<T>> {
+    crate::writer::batches(items, BATCH_BYTES, |item| FILE_COST_BYTES + bytes(item))
+}
+
+/// Runs blocking work on every core, giving the results in order.
+fn in_parallel<T: Send + 'static, U: Send + 'static>(
+    batches: Vec<T>,
+    work: impl Fn(T) -> Result<U> + Send + Sync + 'static,
+) -> impl Stream<Item = Result<U>> + Send + Unpin {
+    let work = Arc::new(work);
+    let start = move |batch| {
+        let work = work.clone();
+        compute(move || work(batch))
+    };
+    stream::iter(batches).map(start).buffered(threads()).boxed()
+}
+
+/// The path of `name` in `dir`, where the top directory's path is empty.
+fn join(dir: &[u8], name: &[u8]) -> bytes::Bytes {
+    if dir.is_empty() { name.to_vec() } else { [dir, b"/", name].concat() }.into()
+}
+
+/// The reverse of [`join`].
+fn split(path: &[u8]) -> (&[u8], &[u8]) {
+    match path.iter().rposition(|&byte| byte == b'/') {
+        Some(slash) => (&path[..slash], &path[slash + 1..]),
+        None => (&[], path),
+    }
+}
