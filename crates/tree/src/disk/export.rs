@@ -65,8 +65,10 @@ pub async fn export(tree: &Tree, top: Ino, dir: &Path, options: ExportOptions) -
     let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
     made.map_err(|cause| Error::invalid(format!("cannot export to {dir:?}: {cause}")))?;
     let root = Root::open(dir, "export to")?;
-    let (firsts, links): (Vec<Vec<_>>, Vec<Vec<_>>) =
-        levels.iter().map(|level| level.iter().cloned().partition(|name| name.same_as.is_none())).unzip();
+    let (firsts, links): (Vec<Vec<_>>, Vec<Vec<_>>) = levels
+        .iter()
+        .map(|level| level.iter().cloned().partition(|name| name.same_as.is_none()))
+        .unzip();
     for level in &firsts[1..] {
         for_each(&root, level, create).await?;
     }

@@ -73,12 +73,12 @@ impl Layered {
     /// The first `limit` keys in `range`, in order, with their values.
     pub async fn scan(&self, range: &KeyRange, limit: usize) -> Result<Vec<(Bytes, Bytes)>> {
         let mut items = Vec::new();
-        if limit == 0 {
+        if limit == 0 || range.ends_before(&range.start) {
             return Ok(items);
         }
-        let from = (Bound::Included(&*range.start), Bound::Unbounded);
-        let edits = self.edits.range::<_, [u8]>(from);
-        let mut edits = edits.take_while(|(key, _)| !range.ends_before(key)).peekable();
+        let end = range.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+        let mut edits =
+            self.edits.range::<_, [u8]>((Bound::Included(&*range.start), end)).peekable();
         let merge = |key: Bytes, value: Bytes| {
             while let Some((edited_key, edited)) = edits.next_if(|(edited, _)| **edited <= key) {
                 if let Some(edited) = edited {
