@@ -13,7 +13,7 @@ mod transport;
 
 pub use authority::{Authority, Role};
 pub use credentials::Credentials;
-pub use listener::{ListenArgs, Listener};
+pub use listener::{ListenArgs, Listener, listen_on};
 pub use routes::{authenticate, error_response, routes};
 pub use throttle::Throttle;
 pub use transport::connect;

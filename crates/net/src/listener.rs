@@ -94,7 +94,8 @@ impl Listener {
     }
 }
 
-fn listen_on(address: SocketAddr) -> std::io::Result<TcpListener> {
+/// A socket that takes bursts of connections and sends small replies at once.
+pub fn listen_on(address: SocketAddr) -> std::io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     // Accepted connections inherit this.

@@ -17,7 +17,7 @@ use rand::rngs::StdRng;
 use s3s::auth::SimpleAuth;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -29,9 +29,6 @@ use crate::api::{Api, HANG_UP};
 use crate::bucket::Bucket;
 use crate::weather::Weather;
 use crate::{BUCKET, Faults};
-
-/// A storm opens hundreds of connections at once, and one that overflows the queue waits 1 s.
-const BACKLOG: u32 = 4096;
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "stand-in")]
@@ -132,18 +129,13 @@ impl StandIn {
 }
 
 fn listen(address: SocketAddr) -> io::Result<(SocketAddr, TcpListener)> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    // Accepted connections inherit this.
-    socket.set_nodelay(true)?;
-    socket.bind(address)?;
-    Ok((socket.local_addr()?, socket.listen(BACKLOG)?))
+    let listener = forklog_net::listen_on(address)?;
+    Ok((listener.local_addr()?, listener))
 }
 
-#[allow(deprecated, reason = "ring is the one provider of the whole program")]
 fn acceptor(cert: &Path, key: &Path) -> Result<TlsAcceptor, Box<dyn std::error::Error>> {
     let chain = CertificateDer::pem_file_iter(cert)?.collect::<Result<_, _>>()?;
-    let config = ServerConfig::builder_with_provider(crypto::ring::default_provider().into())
+    let config = ServerConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, PrivateKeyDer::from_pem_file(key)?)?;

@@ -41,9 +41,6 @@ pub struct Http(reqwest::Client);
 
 impl Http {
     pub fn new(is_loopback_http: bool, authority: Option<&Path>) -> Result<Self> {
-        // Fails only if the process has chosen its provider already.
-        #[allow(deprecated, reason = "ring is the one provider of the whole program")]
-        let _ = rustls::crypto::ring::default_provider().install_default();
         let builder = reqwest::Client::builder()
             .http1_only()
             .pool_idle_timeout(IDLE_MAX)

@@ -4,9 +4,9 @@
 
 use std::ops::Range;
 
+use crate::limits::PACK_BYTES_MAX;
+use crate::{ChunkRef, Error, PackId, Result};
 use bytes::Bytes;
-use forklog_core::limits::PACK_BYTES_MAX;
-use forklog_core::{ChunkRef, Error, PackId, Result};
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8] = b"FLTP";

@@ -1,5 +1,8 @@
 //! Packs in an object store, with passing faults retried and slow requests hedged.
 
+mod pace;
+mod thin;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,13 +10,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::limits::PACK_BYTES_MAX;
-use forklog_core::retry::{hedge, retry};
-use forklog_core::{ChunkRef, Condition, Error, Freshness, PackId, Packs, Result, Store};
 use parking_lot::Mutex;
 
-use crate::thin::ThinPack;
-use crate::{Pace, thin_key};
+pub use self::pace::Pace;
+use self::thin::ThinPack;
+pub use self::thin::thin_key;
+use crate::limits::PACK_BYTES_MAX;
+use crate::retry::{hedge, retry};
+use crate::{ChunkRef, Condition, Error, Freshness, PackId, Packs, PutOutcome, Result, Store};
 
 /// Outlasts a store's hiccups; in a real outage the caller decides whether to go on waiting.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -21,6 +25,13 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const DAMAGED_READS_MAX: usize = 8;
 /// A thin pack is fetched whole, so the last few are kept for the reads that follow.
 const THIN_PACKS_KEPT: usize = 8;
+
+/// When a transfer of `bytes` is late on any store. A [`Pace`] learns a tighter bound.
+pub fn overdue_after(bytes: usize) -> Duration {
+    const FIRST_BYTE: Duration = Duration::from_millis(250);
+    const SLOW_BYTES_PER_MILLISECOND: u64 = 10_000;
+    FIRST_BYTE + Duration::from_millis(bytes as u64 / SLOW_BYTES_PER_MILLISECOND)
+}
 
 pub struct StorePacks {
     store: Arc<dyn Store>,
@@ -109,8 +120,13 @@ impl StorePacks {
     /// Unconditional, because every copy of the request carries the same bytes.
     async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
         let len = bytes.len() as u64;
-        let put = || self.writes.time(len, self.store.put(key, bytes.clone(), Condition::Always));
-        hedge(PATIENCE, self.writes.overdue_after(len), put).await.map(drop)
+        let put = || async {
+            match self.store.put(key, bytes.clone(), Condition::Always).await? {
+                PutOutcome::Stored(_) => Ok(()),
+                PutOutcome::Refused => Err(Error::unavailable(format!("the store refused {key}"))),
+            }
+        };
+        hedge(PATIENCE, self.writes.overdue_after(len), || self.writes.time(len, put())).await
     }
 }
 
