@@ -1,0 +1,246 @@
+//! The cache as its host sees it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::{ChunkRef, Error, Freshness, Pace, PackId, Packs, Result, Store, StorePacks};
+use forklog_protocol::node::Files;
+use forklog_protocol::{Address, Net, Router};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+use crate::Config;
+use crate::ahead::Guesser;
+use crate::block::{BLOCK_BYTES, BlockId};
+use crate::fetch::{Fetch, Route};
+use crate::peers::Peers;
+use crate::share::{self, Crowds};
+use crate::tiers::{Block, Tiers};
+
+/// Fills 10 Gbit/s at S3's latency. More would only queue in front of the reads that wait.
+const LANE_WIDTH: usize = 48;
+const LANE_QUEUE_MAX: usize = 4096;
+
+/// A cheap handle. One cache serves every mount of a host.
+#[derive(Clone)]
+pub struct HostCache(Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub own: Address,
+    pub net: Net,
+    pub store: StorePacks,
+    pub tiers: Tiers,
+    /// Readers may poll from threads that have no runtime.
+    pub runtime: Handle,
+    /// By block, and whether it is a repair.
+    pub fetches: Mutex<BTreeMap<(BlockId, bool), Fetch>>,
+    pub peers: Mutex<Peers>,
+    pub peer_pace: Pace,
+    pub crowds: Mutex<Crowds>,
+    pub counters: Counters,
+    guesser: Mutex<Guesser>,
+    /// Blocks that callers have announced never queue behind guesses. Reads queue nowhere.
+    announced: Arc<Lane>,
+    guessed: Arc<Lane>,
+}
+
+struct Lane {
+    queued: Mutex<BTreeSet<BlockId>>,
+    turns: Semaphore,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    hits: AtomicU64,
+    misses: AtomicU64,
+    pub repairs: AtomicU64,
+    pub bytes_from_store: AtomicU64,
+    pub bytes_from_peers: AtomicU64,
+    pub bytes_to_peers: AtomicU64,
+}
+
+pub(crate) fn count(counter: &AtomicU64, amount: usize) {
+    counter.fetch_add(amount as u64, Ordering::Relaxed);
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct CacheStats {
+    pub hits: u64,
+    /// Reads that had to wait for a peer or the store.
+    pub misses: u64,
+    /// Blocks fetched again because a copy was wrong.
+    pub repairs: u64,
+    pub bytes_from_store: u64,
+    pub bytes_from_peers: u64,
+    pub bytes_to_peers: u64,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+impl HostCache {
+    /// Call it inside the runtime that is to do its fetching.
+    pub fn new(store: Arc<dyn Store>, net: Net, own: Address, config: Config) -> Self {
+        let runtime = Handle::current();
+        let tiers = Tiers::new(config.memory_bytes, config.disk, runtime.clone());
+        let lane =
+            || Arc::new(Lane { queued: Mutex::default(), turns: Semaphore::new(LANE_WIDTH) });
+        Self(Arc::new(Shared {
+            store: StorePacks::new(store),
+            fetches: Mutex::default(),
+            peers: Peers::new(own.clone()).into(),
+            // As slow as a block behind a full lane.
+            peer_pace: Pace::new(Duration::from_millis(25), 1e9),
+            crowds: Mutex::default(),
+            counters: Counters::default(),
+            guesser: Guesser::new(config.read_ahead, tiers.capacity()).into(),
+            announced: lane(),
+            guessed: lane(),
+            own,
+            net,
+            tiers,
+            runtime,
+        }))
+    }
+
+    /// Lets other hosts use this cache.
+    pub fn serve(&self, router: &mut Router) {
+        share::serve(&self.0, router);
+    }
+
+    /// The hosts that are now live.
+    pub fn set_peers(&self, hosts: Vec<Address>) {
+        self.0.peers.lock().set_hosts(hosts);
+    }
+
+    /// Says that one more session with these files is arriving on this host.
+    pub fn expect(&self, files: &Files) {
+        let (cache, root, base) = (&self.0, files.snapshot.root.pack, files.base.pack);
+        let has = |block| cache.tiers.has(block);
+        if root.upload != base.upload {
+            if let Some(writer) = &files.written_on {
+                cache.peers.lock().set_writer(root.upload.family, writer.clone());
+            }
+            let guesses = cache.guesser.lock().changes_wanted(root, has);
+            // Few, and near the root, so they go with what the tree itself asks for.
+            cache.enqueue(&cache.announced, guesses);
+        }
+        let guesses = cache.guesser.lock().base_wanted(base, has);
+        cache.enqueue(&cache.guessed, guesses);
+    }
+
+    pub fn stats(&self) -> CacheStats {
+        let (counters, (memory_bytes, disk_bytes)) = (&self.0.counters, self.0.tiers.usage());
+        let read = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
+        CacheStats {
+            hits: read(&counters.hits),
+            misses: read(&counters.misses),
+            repairs: read(&counters.repairs),
+            bytes_from_store: read(&counters.bytes_from_store),
+            bytes_from_peers: read(&counters.bytes_from_peers),
+            bytes_to_peers: read(&counters.bytes_to_peers),
+            memory_bytes,
+            disk_bytes,
+        }
+    }
+}
+
+impl Shared {
+    async fn read(
+        self: &Arc<Self>,
+        block: BlockId,
+        part: Range<usize>,
+        freshness: Freshness,
+    ) -> Result<Bytes> {
+        if freshness == Freshness::Cached
+            && let Some(bytes) = self.read_any_copy(block, part.clone()).await?
+            && bytes.len() == part.len()
+        {
+            return Ok(bytes);
+        }
+        // Only the store, asked afresh, may say that a pack is missing or short.
+        let problem = match self.fetch(block, Route::Repair).await? {
+            Some(fetched) if part.end <= fetched.bytes.len() => return Ok(fetched.part(part)),
+            Some(_) => "is cut short",
+            None => "is not in the store",
+        };
+        Err(Error::corrupt(format!("pack {} {problem}", block.pack)))
+    }
+
+    async fn read_any_copy(
+        self: &Arc<Self>,
+        block: BlockId,
+        part: Range<usize>,
+    ) -> Result<Option<Bytes>> {
+        if let Some(bytes) = self.tiers.read(block, part.clone()).await {
+            count(&self.counters.hits, 1);
+            self.guesser.lock().hit(block);
+            return Ok(Some(bytes));
+        }
+        count(&self.counters.misses, 1);
+        let fetch = self.fetch(block, Route::Quickest);
+        let guesses = self.guesser.lock().missed(block, |other| self.tiers.has(other));
+        self.enqueue(&self.guessed, guesses);
+        Ok(fetch.await?.map(|fetched| fetched.part(part)))
+    }
+
+    fn enqueue(self: &Arc<Self>, lane: &Arc<Lane>, blocks: impl IntoIterator<Item = BlockId>) {
+        for block in blocks {
+            let mut queued = lane.queued.lock();
+            if queued.len() >= LANE_QUEUE_MAX || !queued.insert(block) {
+                continue;
+            }
+            let (cache, lane) = (self.clone(), lane.clone());
+            self.runtime.spawn(async move {
+                let _turn = lane.turns.acquire().await;
+                cache.tiers.ready().await;
+                if !cache.tiers.has(block) {
+                    // Whoever does need the block will try again, and hear the error.
+                    let _ = cache.fetch(block, Route::Quickest).await;
+                }
+                lane.queued.lock().remove(&block);
+            });
+        }
+    }
+}
+
+#[async_trait]
+impl Packs for HostCache {
+    async fn read(&self, chunk: &ChunkRef, freshness: Freshness) -> Result<Bytes> {
+        let reads =
+            BlockId::covering(chunk).map(|(block, part)| self.0.read(block, part, freshness));
+        let bytes = match try_join_all(reads).await?.as_slice() {
+            [whole] => whole.clone(),
+            parts => parts.concat().into(),
+        };
+        if bytes.len() != chunk.stored_len as usize {
+            return Err(Error::corrupt(format!("a chunk lies past the end of {}", chunk.pack)));
+        }
+        Ok(bytes)
+    }
+
+    async fn write(&self, pack: PackId, bytes: Bytes) -> Result<()> {
+        self.0.store.write(pack, bytes.clone()).await?;
+        for (number, bytes) in (0..).zip(bytes.chunks(BLOCK_BYTES)) {
+            // A copy, since a slice would keep the whole pack in memory.
+            let held = Block { bytes: Bytes::copy_from_slice(bytes), sender: None };
+            self.0.tiers.keep(BlockId { pack, number }, held);
+        }
+        Ok(())
+    }
+
+    fn prefetch(&self, chunks: &[ChunkRef]) {
+        let mut blocks: Vec<_> =
+            chunks.iter().flat_map(BlockId::covering).map(|(block, _)| block).collect();
+        blocks.dedup();
+        blocks.retain(|block| !self.0.tiers.has(*block));
+        self.0.enqueue(&self.0.announced, blocks);
+    }
+}

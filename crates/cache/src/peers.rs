@@ -1,0 +1,125 @@
+//! Which host to ask for a block, and which hosts to stay away from.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use forklog_core::FamilyId;
+use forklog_protocol::Address;
+use tokio::time::Instant;
+
+use crate::block::BlockId;
+use crate::lru::Lru;
+
+/// Doubles with each relapse.
+const SHUN_FIRST: Duration = Duration::from_secs(4);
+const SHUN_MAX: Duration = Duration::from_secs(64);
+/// One late answer may be the store's doing; several in a row are the peer's.
+const LATE_ANSWERS_MAX: u32 = 2;
+const HINTS_MAX: u64 = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conduct {
+    Answered,
+    /// Another source, asked later, answered first.
+    Late,
+    Failed,
+    WrongBytes,
+}
+
+#[derive(Default)]
+struct Record {
+    late_answers: u32,
+    shunned_until: Option<Instant>,
+    last_shun: Duration,
+}
+
+pub struct Peers {
+    own: Address,
+    /// Every live host, this one too, with the hash of its address.
+    hosts: Vec<(u64, Address)>,
+    records: BTreeMap<Address, Record>,
+    written_on: Lru<FamilyId, Address>,
+}
+
+impl Peers {
+    pub fn new(own: Address) -> Self {
+        Self { own, hosts: Vec::new(), records: BTreeMap::new(), written_on: Lru::new(HINTS_MAX) }
+    }
+
+    pub fn set_hosts(&mut self, mut hosts: Vec<Address>) {
+        hosts.push(self.own.clone());
+        hosts.sort();
+        hosts.dedup();
+        self.records.retain(|peer, _| hosts.binary_search(peer).is_ok());
+        self.hosts = hosts.into_iter().map(|host| (hash(&host.0), host)).collect();
+    }
+
+    pub fn set_writer(&mut self, family: FamilyId, host: Address) {
+        self.written_on.insert(family, host, 1);
+    }
+
+    /// The peer that probably has `block` because it wrote it.
+    pub fn writer(&self, block: BlockId) -> Option<Address> {
+        self.written_on.peek(&block.pack.upload.family).filter(|host| self.may_ask(host)).cloned()
+    }
+
+    /// The peer that fetches `block` from the store for everyone, or `None` if this host does.
+    ///
+    /// Rendezvous hashing: hosts agree without talking, and a host that comes or goes moves only
+    /// its own share of the blocks.
+    pub fn owner(&self, block: BlockId) -> Option<Address> {
+        let block = hash(&block.to_string());
+        let mut best = (0, &self.own);
+        for (seed, host) in &self.hosts {
+            let score = mix(seed ^ block);
+            if score > best.0 && !self.is_shunned(host) {
+                best = (score, host);
+            }
+        }
+        (*best.1 != self.own).then(|| best.1.clone())
+    }
+
+    pub fn may_ask(&self, host: &Address) -> bool {
+        *host != self.own && !self.is_shunned(host)
+    }
+
+    /// Whether the servers have named `host` as live. A peer's word alone sends us nowhere.
+    pub fn is_member(&self, host: &Address) -> bool {
+        self.hosts.binary_search_by(|(_, member)| member.cmp(host)).is_ok()
+    }
+
+    pub fn note(&mut self, peer: &Address, conduct: Conduct) {
+        // Requests that were already on their way tell nothing new.
+        if self.is_shunned(peer) && conduct != Conduct::WrongBytes {
+            return;
+        }
+        if conduct == Conduct::Answered {
+            self.records.remove(peer);
+            return;
+        }
+        let record = self.records.entry(peer.clone()).or_default();
+        record.late_answers += 1;
+        record.last_shun = match conduct {
+            Conduct::Late if record.late_answers < LATE_ANSWERS_MAX => return,
+            Conduct::WrongBytes => SHUN_MAX,
+            _ => (2 * record.last_shun).clamp(SHUN_FIRST, SHUN_MAX),
+        };
+        record.shunned_until = Some(Instant::now() + record.last_shun);
+        tracing::info!(%peer, ?conduct, time = ?record.last_shun, "avoiding a peer");
+    }
+
+    fn is_shunned(&self, host: &Address) -> bool {
+        let until = self.records.get(host).and_then(|record| record.shunned_until);
+        until.is_some_and(|until| Instant::now() < until)
+    }
+}
+
+fn hash(text: &str) -> u64 {
+    u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes"))
+}
+
+/// Scores thousands of hosts in microseconds; its inputs are already hashes.
+fn mix(value: u64) -> u64 {
+    let product = u128::from(value) * 0x9e37_79b9_7f4a_7c15;
+    (product >> 64) as u64 ^ product as u64
+}
