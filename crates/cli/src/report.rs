@@ -64,12 +64,17 @@ pub fn print_error(error: &Error, as_json: bool) -> ExitCode {
     exit_code(error.kind).into()
 }
 
+/// Prints a part of the plain result, ahead of the rest.
+pub fn say(text: impl Display) {
+    let _ = writeln!(io::stdout(), "{text}");
+}
+
 /// Tells a person something that is not the result. Unlike `eprintln!`, it cannot panic.
 pub fn note(text: impl Display) {
     let _ = writeln!(io::stderr(), "{text}");
 }
 
-fn exit_code(kind: ErrorKind) -> u8 {
+pub fn exit_code(kind: ErrorKind) -> u8 {
     use ErrorKind::*;
     match kind {
         Internal | Corrupt => 1,
@@ -92,4 +97,13 @@ pub fn table<const N: usize>(
         format!("{}\n", cells.collect::<String>().trim_end())
     };
     rows.iter().map(line).collect()
+}
+
+pub fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+/// A variant of an enum, spelled as in JSON.
+pub fn word(variant: &impl Serialize) -> String {
+    json!(variant).as_str().unwrap_or_default().to_owned()
 }

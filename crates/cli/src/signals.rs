@@ -29,6 +29,14 @@ impl Signals {
         *self.0.borrow()
     }
 
+    /// `None` if a signal comes before `work` is done.
+    pub async fn unless_stopped<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            done = work => Some(done),
+            _ = self.next() => None,
+        }
+    }
+
     pub async fn next(&mut self) -> Signal {
         let _ = self.0.changed().await;
         self.caught().unwrap_or(Signal::TERM)

@@ -4,7 +4,9 @@
 //! The other methods are the common calls with their defaults and a fresh key.
 
 mod config;
+mod import;
 mod mount;
+mod packs;
 
 use std::time::Duration;
 
@@ -12,15 +14,16 @@ use forklog_core::{ErrorKind, LeaseId, Result, SessionId};
 use forklog_protocol::api::{
     At, Create, Delete, Fork, Forked, Merge, Merged, Pause, Resume, Resumed, Save, Saved, When,
 };
-use forklog_protocol::{Call, Servers};
+use forklog_protocol::{Address, Call, Servers};
 use tokio::time::Instant;
 
 pub use config::{ClusterDir, Endpoint, addresses};
+pub use import::Import;
 pub use mount::lease_of;
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Every refusal costs a commit, so a waiter does not ask much more often than one finishes.
-const HELD_POLL: Duration = Duration::from_millis(100);
+const POLL: Duration = Duration::from_millis(100);
 
 /// A key that no other call has had.
 pub fn fresh_key() -> String {
@@ -60,6 +63,12 @@ impl Client {
         Self { timeout, ..self }
     }
 
+    /// Calls only these servers.
+    #[must_use]
+    pub fn only(self, servers: Vec<Address>) -> Self {
+        Self { servers: Servers::new(self.servers.net().clone(), servers), ..self }
+    }
+
     pub fn timeout(&self) -> Duration {
         self.timeout
     }
@@ -70,6 +79,25 @@ impl Client {
 
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
         self.servers.call(call, self.timeout).await
+    }
+
+    /// For work of any length. An attempt lasts as long as its server stays alive, and gets no
+    /// rival. The timeout counts from the first failure.
+    pub async fn call_long<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        let mut first_failure = None;
+        let mut servers = self.servers.addresses().into_iter().cycle();
+        loop {
+            let server = servers.next().expect("there is always a server");
+            match self.servers.net().call(&server, call).await {
+                Err(error) if error.is_retryable() => {
+                    if first_failure.get_or_insert_with(Instant::now).elapsed() >= self.timeout {
+                        return Err(error);
+                    }
+                    tokio::time::sleep(POLL).await;
+                }
+                answer => return answer,
+            }
+        }
     }
 
     /// As [`Self::call`], but waits for a live holder to leave. `Held` if it stays for
@@ -86,7 +114,7 @@ impl Client {
                     if gives_up() {
                         return Err(error);
                     }
-                    tokio::time::sleep(HELD_POLL).await;
+                    tokio::time::sleep(POLL).await;
                 }
                 answer => return answer,
             }

@@ -5,9 +5,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use forklog_client::ClusterDir;
+use forklog_core::retry::retry;
 use forklog_core::{Error, Result};
 use forklog_net::{Authority, Role};
 use forklog_protocol::Caller;
+use forklog_protocol::api::{AddShards, ClusterStatus, ListHosts};
 use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
 
@@ -81,6 +83,25 @@ impl LocalCluster {
             if tier == [Node::Store] && self.layout.profile != before.layout.profile {
                 self.set_faults(&Faults { profile: self.layout.profile, ..Faults::default() })
                     .await?;
+            }
+        }
+        retry(self.timeout, || self.is_settled()).await
+    }
+
+    /// Each node is ready on its own before the servers have all met and shared out the shards.
+    async fn is_settled(&self) -> Result<()> {
+        let (servers, hosts) = (self.servers(), self.hosts());
+        for server in &servers {
+            let client = self.client()?.only(vec![self.address(server)?]);
+            let mut state = client.call(&ClusterStatus {}).await?;
+            if state.shards.len() < self.layout.shards.into() {
+                state = client.call(&AddShards { total: self.layout.shards }).await?;
+            }
+            let heard = client.call(&ListHosts {}).await?.hosts;
+            let is_heard = |host: &String| heard.iter().any(|it| it.name == *host && it.live);
+            if !(state.ready && state.servers.len() >= servers.len() && hosts.iter().all(is_heard))
+            {
+                return Err(Error::unavailable(format!("{server} has not met every other node")));
             }
         }
         Ok(())

@@ -10,6 +10,7 @@ mod node;
 mod routes;
 mod server;
 
+pub use cluster::store_check::require_atomic_writes;
 pub use led::{Led, Shared};
 pub use node::Node;
 pub use routes::Routes;

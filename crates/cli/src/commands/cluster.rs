@@ -4,8 +4,9 @@ use forklog_cluster::{Faults, LocalCluster, Options, Profile};
 use forklog_core::Result;
 use serde_json::json;
 
+use super::status::status;
 use crate::context::Context;
-use crate::report::{Report, note, table};
+use crate::report::{Report, note};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -116,13 +117,4 @@ impl UpArgs {
         let dir = cluster.dir().to_string_lossy();
         Ok(Report::new(&json!({ "cluster": dir, "nodes": cluster.status() }), dir))
     }
-}
-
-async fn status(cx: &Context) -> Result<Report> {
-    let nodes = cx.local_cluster()?.status();
-    let rows = nodes.iter().map(|node| {
-        let pid = node.pid.map(|pid| pid.to_string()).unwrap_or_default();
-        [node.name.to_string(), format!("{:?}", node.state), pid, node.address.to_string()]
-    });
-    Ok(Report::new(&json!({ "nodes": nodes }), table(["NODE", "STATE", "PID", "ADDRESS"], rows)))
 }

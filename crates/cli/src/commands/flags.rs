@@ -50,3 +50,7 @@ pub fn owner(text: &str) -> Result<Owner, &'static str> {
     let parse = |(uid, gid)| Some(Owner { uid: id(uid)?, gid: id(gid)? });
     text.split_once(':').and_then(parse).ok_or("write it as two numbers, such as 1000:1000")
 }
+
+pub fn own_user() -> Owner {
+    Owner { uid: rustix::process::geteuid().as_raw(), gid: rustix::process::getegid().as_raw() }
+}

@@ -2,27 +2,43 @@
 
 mod cluster;
 mod credentials;
-mod flags;
+mod demo;
+mod doctor;
+pub mod flags;
+mod graph;
+mod import;
+mod inspect;
 mod merge;
 mod run;
 mod sessions;
+mod status;
 
 use clap::CommandFactory;
 use forklog_core::Result;
+use forklog_protocol::api::Gc;
+use indicatif::HumanBytes;
 use serde_json::json;
 
-use crate::context::Context;
+use crate::context::{Context, progress_bar};
 use crate::nodes;
 use crate::report::Report;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Take a git repository through a rollout step, on a cluster of its own
+    Demo(demo::DemoArgs),
+    /// Snapshot a directory as a base
+    Import(import::ImportArgs),
     #[command(flatten)]
     Session(sessions::Command),
     /// Merge one session into another, three-way
     Merge(merge::MergeArgs),
     /// Resume a session, run a command in its mount, and pause
     Run(run::RunArgs),
+    #[command(flatten)]
+    Inspect(inspect::Command),
+    /// Compact and collect now, and return when the space is free
+    Gc,
     /// Run and inspect a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -30,6 +46,8 @@ pub enum Command {
     Node(Box<nodes::Command>),
     #[command(flatten)]
     Credentials(credentials::Command),
+    /// Check that this machine can mount, and reach its store and its cluster
+    Doctor(doctor::DoctorArgs),
     /// Print a script that completes commands in a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -45,12 +63,25 @@ impl Command {
             Self::Session(command) => command.run(cx).await,
             Self::Merge(args) => args.run(cx).await,
             Self::Run(args) => args.run(cx).await,
+            Self::Import(args) => args.run(cx).await,
+            Self::Inspect(command) => command.run(cx).await,
+            Self::Gc => gc(cx).await,
+            Self::Demo(args) => args.run(cx).await,
+            Self::Doctor(args) => args.run(cx).await,
             Self::Cluster(command) => command.run(cx).await,
             Self::Node(command) => command.run(cx).await,
             Self::Credentials(command) => command.run(cx),
             Self::Completions { shell } => Ok(completions(shell)),
         }
     }
+}
+
+async fn gc(cx: &Context) -> Result<Report> {
+    let _bar = progress_bar("{spinner} collecting, {elapsed}");
+    let done = cx.client()?.call_long(&Gc {}).await?;
+    let [freed, stored, live] =
+        [done.bytes_freed, done.bytes_stored, done.bytes_live].map(HumanBytes);
+    Ok(Report::new(&done, format!("freed {freed}; {stored} of packs remain, {live} of it live")))
 }
 
 fn completions(shell: clap_complete::Shell) -> Report {

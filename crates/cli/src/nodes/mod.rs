@@ -1,5 +1,10 @@
 //! Runs one node in the foreground: gives its logic real sockets, a real store and a real kernel.
 
+// mod host;
+mod metrics;
+mod monitor;
+mod server;
+
 use std::io::IsTerminal;
 
 use forklog_core::{Error, Result};
@@ -12,57 +17,66 @@ use crate::signals::Signals;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Run the stand-in for an object store, in the foreground
-    Store {
-        #[command(flatten)]
-        args: forklog_standin::Args,
-        #[command(flatten)]
-        logs: LogArgs,
-    },
+    /// Run a server in the foreground
+    Server(Logged<server::ServerArgs>),
+    // Run a host in the foreground
+    // Host(Logged<host::HostArgs>),
+    /// Run the stand-in for an object store in the foreground
+    Store(Logged<forklog_standin::Args>),
 }
 
 #[derive(clap::Args)]
-pub struct LogArgs {
+pub struct Logged<A: clap::Args> {
+    #[command(flatten)]
+    args: A,
     /// What to log to stderr, such as `debug` or `info,forklog_log=trace`
     #[arg(long, env = "FORKLOG_LOG", default_value = "info", value_name = "FILTER")]
     log: String,
     /// Log one JSON object to a line
-    #[arg(long, env = "FORKLOG_LOG_JSON")]
+    #[arg(long)]
     log_json: bool,
 }
 
 impl Command {
-    pub async fn run(self, _cx: &Context) -> Result<Report> {
+    pub async fn run(self, cx: &Context) -> Result<Report> {
+        let mut signals = Signals::catch()?;
         match self {
-            Self::Store { args, logs } => {
-                let mut signals = prepare(&logs)?;
-                tokio::select! {
-                    outcome = forklog_standin::run(args) => outcome?,
-                    _ = signals.next() => {}
-                }
+            Self::Server(node) => node.prepare()?.run(&mut signals).await?,
+            //             Self::Host(node) => node.prepare()?.run(&mut signals, cx.timeout).await?,
+            Self::Store(node) => {
+                signals.unless_stopped(forklog_standin::run(node.prepare()?)).await.transpose()?;
             }
         }
+        tracing::info!("stopped");
         Ok(Report::done())
     }
 }
 
-/// Sets up what every kind of node needs of its process.
-fn prepare(logs: &LogArgs) -> Result<Signals> {
-    let bad_filter = |cause| Error::invalid(format!("bad --log filter: {cause}"));
-    let logger = tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_new(&logs.log).map_err(bad_filter)?)
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal());
-    if logs.log_json {
-        logger.json().flatten_event(true).init()
-    } else {
-        logger.init()
-    }
+impl<A: clap::Args> Logged<A> {
+    /// Sets up what every kind of node needs of its process.
+    fn prepare(self) -> Result<A> {
+        let bad_filter = |cause| Error::invalid(format!("bad --log filter: {cause}"));
+        let logger = tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::try_new(&self.log).map_err(bad_filter)?)
+            .with_writer(std::io::stderr)
+            .with_ansi(std::io::stderr().is_terminal())
+            // Complaining about a full log disk on that same disk would panic.
+            .log_internal_errors(false);
+        if self.log_json {
+            logger.json().flatten_event(true).init()
+        } else {
+            logger.init()
+        }
 
-    // Each mount and connection takes a descriptor, and the usual soft limit is only 1,024.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
+        // Each mount and connection takes a descriptor, and the usual soft limit is only 1,024.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
+        Ok(self.args)
     }
-    Signals::catch()
+}
+
+fn mebibytes(count: u32) -> u64 {
+    u64::from(count) << 20
 }

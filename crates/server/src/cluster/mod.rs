@@ -7,7 +7,7 @@ mod leadership;
 mod membership;
 mod roster;
 mod status;
-mod store_check;
+pub(crate) mod store_check;
 mod watchman;
 
 use std::collections::BTreeMap;

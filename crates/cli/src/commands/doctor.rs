@@ -1,0 +1,122 @@
+//! `doctor`: says why this machine cannot mount, or reach its store or its cluster.
+
+use forklog_client::machine_name;
+use forklog_cluster::LocalCluster;
+use forklog_core::retry::retry;
+use forklog_core::{Env, Error, Result};
+use forklog_protocol::api::{ClusterStatus, ListHosts};
+use forklog_store::StoreArgs;
+use futures::future::OptionFuture;
+use rustix::process::{Resource, getrlimit};
+use serde_json::json;
+use tokio::time::{Duration, Instant};
+
+use crate::context::Context;
+use crate::report::{Report, exit_code};
+
+/// A diagnosis is wanted quickly, and whatever needs more retries than this is a finding.
+const PATIENCE_MAX: Duration = Duration::from_secs(10);
+/// A host with a thousand mounts has about this many descriptors.
+const OPEN_FILES_MIN: u64 = 4096;
+
+#[derive(clap::Args)]
+#[command(mut_arg("store", |flag| flag.required(false).default_value("").hide_default_value(true)))]
+#[command(after_help = "It exits as its first failed check would.")]
+pub struct DoctorArgs {
+    #[command(flatten)]
+    store: StoreArgs,
+}
+
+impl DoctorArgs {
+    pub async fn run(self, cx: &Context) -> Result<Report> {
+        let patience = cx.timeout.min(PATIENCE_MAX);
+        let has_cluster = cx.endpoint.urls().is_some() || cx.local_cluster().is_ok();
+        let store = match self.store.store.is_empty() {
+            false => Some(self.store),
+            true if cx.endpoint.urls().is_some() => None,
+            true => cx.local_cluster().ok().as_ref().map(LocalCluster::store_args),
+        };
+        let (store, servers, hosts) = tokio::join!(
+            OptionFuture::from(store.map(|store| check_store(store, patience))),
+            OptionFuture::from(has_cluster.then(|| check_servers(cx, patience))),
+            OptionFuture::from(has_cluster.then(|| check_hosts(cx, patience))),
+        );
+        let checks = [
+            ("mounting", Some(check_mounting())),
+            ("open files", Some(check_open_files())),
+            ("store", store),
+            ("servers", servers),
+            ("hosts", hosts),
+        ];
+        Ok(report(
+            &checks.into_iter().filter_map(|(name, it)| Some((name, it?))).collect::<Vec<_>>(),
+        ))
+    }
+}
+
+fn report(checks: &[(&str, Result<String>)]) -> Report {
+    let line = |(name, outcome): &(&str, Result<String>)| match outcome {
+        Ok(found) => format!("ok    {name}: {found}"),
+        Err(Error { message, hint: None, .. }) => format!("FAIL  {name}: {message}"),
+        Err(Error { message, hint: Some(hint), .. }) => {
+            format!("FAIL  {name}: {message}\n      hint: {hint}")
+        }
+    };
+    let entry = |(name, outcome): &(&str, Result<String>)| match outcome {
+        Ok(found) => json!({ "name": name, "ok": true, "found": found }),
+        Err(error) => json!({ "name": name, "ok": false, "error": error }),
+    };
+    let failure = checks.iter().find_map(|(_, outcome)| outcome.as_ref().err());
+    let mut json = json!({ "checks": checks.iter().map(entry).collect::<Vec<_>>() });
+    if let Some(error) = failure {
+        json["error"] = json!(error);
+    }
+    let exit = failure.map_or(0, |error| exit_code(error.kind));
+    Report::lines(&json, checks.iter().map(line)).with_exit(exit)
+}
+
+fn check_mounting() -> Result<String> {
+    forklog_mount::check()?;
+    Ok("this user can make FUSE mounts".to_owned())
+}
+
+fn check_open_files() -> Result<String> {
+    match getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX) {
+        limit @ OPEN_FILES_MIN.. => Ok(format!("a node may have {limit}")),
+        limit => Err(Error::invalid(format!("a node may have only {limit}"))
+            .with_hint("raise the hard limit: `ulimit -Hn`, or LimitNOFILE in a systemd unit")),
+    }
+}
+
+async fn check_store(args: StoreArgs, patience: Duration) -> Result<String> {
+    let store = args.open()?;
+    // A listing tells a missing bucket from a missing object.
+    retry(patience, || store.list("doctor/")).await?;
+    let started = Instant::now();
+    retry(patience, || store.get("doctor/absent")).await?;
+    let round_trip = started.elapsed();
+    let env = Env::real();
+    retry(patience, || forklog_server::require_atomic_writes(&*store, &env)).await?;
+    Ok(format!("conditional writes are atomic, and a read takes {round_trip:.0?}"))
+}
+
+async fn check_servers(cx: &Context, patience: Duration) -> Result<String> {
+    let state = cx.client()?.with_timeout(patience).call(&ClusterStatus {}).await?;
+    if !state.ready {
+        let leaderless = state.shards.iter().filter(|shard| shard.leader.is_none()).count();
+        let message = format!("{} is not ready; {leaderless} shards have no leader", state.server);
+        return Err(Error::unavailable(message).with_hint("check that the servers reach the store"));
+    }
+    Ok(format!("{} lead {} shards", state.servers.len(), state.shards.len()))
+}
+
+async fn check_hosts(cx: &Context, patience: Duration) -> Result<String> {
+    let hosts = cx.client()?.with_timeout(patience).call(&ListHosts {}).await?.hosts;
+    let open = || hosts.iter().filter(|host| host.live && !host.draining);
+    let here = open().filter(|host| host.machine == machine_name()).count();
+    match open().count() {
+        0 => Err(Error::unavailable("no host takes sessions")
+            .with_hint("start one with `forklog host`, or see `forklog cluster status`")),
+        count => Ok(format!("{count} of {} take sessions, {here} on this machine", hosts.len())),
+    }
+}

@@ -1,0 +1,67 @@
+//! `import`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use forklog_client::Import;
+use forklog_core::Result;
+use forklog_protocol::api::{Imported, Owner};
+use forklog_tree::{GitOwner, Progress};
+
+use super::flags::{Key, own_user, owner};
+use crate::context::{Context, progress_bar};
+use crate::report::{Report, note};
+
+/// An index this large lists some thousands of files, which take git a noticeable time to reread.
+const LARGE_INDEX_BYTES: u64 = 200_000;
+
+#[derive(clap::Args)]
+pub struct ImportArgs {
+    dir: PathBuf,
+    /// A name to use in place of the base's id
+    #[arg(long, value_name = "N")]
+    name: Option<String>,
+    /// Share unchanged data with an earlier base
+    #[arg(long, value_name = "BASE")]
+    from: Option<String>,
+    /// Update .git/index in the base (not in DIR), so that git need not reread every file
+    #[arg(long)]
+    refresh_git_index: bool,
+    /// The owner that mounts of the base will show, which git's index records [default: you]
+    #[arg(long, value_name = "UID:GID", value_parser = owner, requires = "refresh_git_index")]
+    owner: Option<Owner>,
+    #[command(flatten)]
+    key: Key,
+}
+
+impl ImportArgs {
+    pub async fn run(self, cx: &Context) -> Result<Report> {
+        let client = cx.client()?;
+        let bar = progress_bar("importing {wide_bar} {bytes}/{total_bytes} {msg}");
+        let shown = bar.clone();
+        let show = move |progress: Progress| {
+            shown.set_length(progress.bytes_total);
+            shown.set_position(progress.bytes);
+            shown.set_message(format!("{}/{} files", progress.files, progress.files_total));
+        };
+        let Owner { uid, gid } = self.owner.unwrap_or_else(own_user);
+        let import = Import {
+            name: self.name,
+            from: self.from,
+            refresh_git_index: self.refresh_git_index.then_some(GitOwner { uid, gid }),
+            progress: (!bar.is_hidden()).then(|| Arc::new(show) as _),
+            key: Some(self.key.or_fresh()),
+        };
+        let base = client.import(&self.dir, import).await;
+        bar.finish_and_clear();
+        let base = base?;
+
+        let index = self.dir.join(".git/index").symlink_metadata();
+        if !self.refresh_git_index && index.is_ok_and(|index| index.len() > LARGE_INDEX_BYTES) {
+            note(
+                "hint: git will reread every file in each new session; --refresh-git-index avoids that",
+            );
+        }
+        Ok(Report::new(&Imported { base }, base))
+    }
+}

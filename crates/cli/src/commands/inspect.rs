@@ -1,0 +1,196 @@
+//! `list`, `show` and `log`, which need no mount or lease.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use forklog_client::Client;
+use forklog_core::{Position, Result, SessionId};
+use forklog_protocol::api::{
+    At, BaseInfo, Edge, Graph, ListBases, ListSessions, Log, RecordInfo, SessionInfo, Show,
+    ShowBase, When,
+};
+use serde_json::json;
+
+use super::flags::Labels;
+use super::graph;
+use crate::context::Context;
+use crate::report::{Report, or_dash, table, word};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List sessions, or bases
+    List {
+        /// List bases instead of sessions
+        #[arg(long, conflicts_with = "labels")]
+        bases: bool,
+        #[command(flatten)]
+        labels: Labels,
+        /// Stop after this many
+        #[arg(long, value_name = "N")]
+        limit: Option<usize>,
+    },
+    /// Describe a session or a base
+    Show {
+        /// The id of a session, or the id or name of a base
+        #[arg(value_name = "S")]
+        name: String,
+    },
+    /// List a session's records, newest first, or draw its family's forks and merges
+    Log {
+        #[arg(value_name = "S[@P]")]
+        at: At,
+        /// Draw the whole family
+        #[arg(long)]
+        graph: bool,
+        /// Stop after this many
+        #[arg(long, value_name = "N")]
+        limit: Option<usize>,
+    },
+}
+
+impl Command {
+    pub async fn run(self, cx: &Context) -> Result<Report> {
+        let client = &cx.client()?;
+        match self {
+            Self::List { bases: true, limit, .. } => list_bases(client, limit).await,
+            Self::List { labels, limit, .. } => list_sessions(client, labels, limit).await,
+            Self::Show { name } => match name.parse() {
+                Ok(session) => Ok(show_session(&client.call(&Show { session }).await?)),
+                Err(_) => Ok(show_base(&client.call(&ShowBase { base: name }).await?)),
+            },
+            Self::Log { at, graph: true, limit } => draw_family(client, at.session, limit).await,
+            Self::Log { at, limit, .. } => log(client, at, limit).await,
+        }
+    }
+}
+
+/// Gathers pages until there are no more, or `limit` items.
+async fn all_pages<T, C>(
+    limit: Option<usize>,
+    mut cursor: Option<C>,
+    mut page: impl AsyncFnMut(Option<C>) -> Result<(Vec<T>, Option<C>)>,
+) -> Result<Vec<T>> {
+    let (limit, mut items) = (limit.unwrap_or(usize::MAX), Vec::new());
+    loop {
+        let (more, next) = page(cursor).await?;
+        items.extend(more.into_iter().take(limit - items.len()));
+        if next.is_none() || items.len() == limit {
+            return Ok(items);
+        }
+        cursor = next;
+    }
+}
+
+async fn list_sessions(client: &Client, labels: Labels, limit: Option<usize>) -> Result<Report> {
+    let labels = labels.into_map()?;
+    let sessions = all_pages(limit, None, async |after| {
+        let call = ListSessions { labels: labels.clone(), after, limit: None };
+        client.call(&call).await.map(|page| (page.sessions, page.next))
+    });
+    let sessions = sessions.await?;
+    let row = |it: &SessionInfo| {
+        let (id, position, base) = (it.session, it.position, it.base);
+        [
+            id.to_string(),
+            position.to_string(),
+            base.to_string(),
+            or_dash(it.parent),
+            holder(it),
+            labels_of(it),
+        ]
+    };
+    let header = ["SESSION", "POSITION", "BASE", "PARENT", "HOLDER", "LABELS"];
+    Ok(Report::new(&json!({ "sessions": sessions }), table(header, sessions.iter().map(row))))
+}
+
+async fn list_bases(client: &Client, limit: Option<usize>) -> Result<Report> {
+    let bases = all_pages(limit, None, async |after| {
+        client.call(&ListBases { after, limit: None }).await.map(|page| (page.bases, page.next))
+    });
+    let bases = bases.await?;
+    let row = |it: &BaseInfo| {
+        [it.base.to_string(), or_dash(it.name.as_ref()), or_dash(it.from), date(it.created)]
+    };
+    let text = table(["BASE", "NAME", "FROM", "CREATED"], bases.iter().map(row));
+    Ok(Report::new(&json!({ "bases": bases }), text))
+}
+
+fn show_session(info: &SessionInfo) -> Report {
+    let fields = [
+        ("session", info.session.to_string()),
+        ("base", info.base.to_string()),
+        ("parent", or_dash(info.parent)),
+        ("position", info.position.to_string()),
+        ("oldest", info.oldest.to_string()),
+        ("epoch", info.epoch.to_string()),
+        ("holder", holder(info)),
+        ("lease", or_dash(info.holder.as_ref().map(|holder| holder.lease))),
+        ("labels", labels_of(info)),
+        ("created", date(info.created)),
+        ("touched", date(info.touched)),
+    ];
+    Report::lines(info, fields.map(field))
+}
+
+fn show_base(info: &BaseInfo) -> Report {
+    let fields = [
+        ("base", info.base.to_string()),
+        ("name", or_dash(info.name.as_ref())),
+        ("from", or_dash(info.from)),
+        ("created", date(info.created)),
+    ];
+    Report::lines(info, fields.map(field))
+}
+
+async fn log(client: &Client, At { session, when }: At, limit: Option<usize>) -> Result<Report> {
+    let newest: Option<Position> = if let When::Exactly(at) = when { Some(at) } else { None };
+    let records = all_pages(limit, newest, async |from| {
+        client.call(&Log { session, from, limit: None }).await.map(|page| (page.records, page.next))
+    });
+    let records = records.await?;
+    let row = |it: &RecordInfo| {
+        [
+            it.position.to_string(),
+            word(&it.kind),
+            date(it.time),
+            or_dash(it.epoch),
+            or_dash(it.from),
+        ]
+    };
+    let text = table(["POSITION", "KIND", "TIME", "EPOCH", "FROM"], records.iter().map(row));
+    Ok(Report::new(&json!({ "session": session, "records": records }), text))
+}
+
+async fn draw_family(client: &Client, session: SessionId, limit: Option<usize>) -> Result<Report> {
+    let mut edges: Vec<Edge> = Vec::new();
+    let sessions = all_pages(limit, None, async |after| {
+        let page = client.call(&Graph { session, after, limit: None }).await?;
+        edges.extend(page.edges);
+        Ok((page.sessions, page.next))
+    });
+    let sessions = sessions.await?;
+    let heads = sessions.iter().map(|info| (info.session, info.position)).collect();
+    let text = graph::draw(&heads, &edges);
+    Ok(Report::new(&json!({ "sessions": sessions, "edges": edges }), text))
+}
+
+fn field((name, value): (&str, String)) -> String {
+    format!("{name:8}  {value}")
+}
+
+fn holder(info: &SessionInfo) -> String {
+    let holder = info.holder.as_ref();
+    or_dash(holder.map(|it| format!("{}{}", it.host, if it.live { "" } else { " (lapsed)" })))
+}
+
+fn labels_of(info: &SessionInfo) -> String {
+    let label = |(name, value)| format!("{name}={value}").escape_debug().to_string();
+    let labels: Vec<_> = info.labels.iter().map(label).collect();
+    or_dash((!labels.is_empty()).then(|| labels.join(",")))
+}
+
+fn date(seconds: i64) -> String {
+    /// The end of the year 9999, past which there is no way to write a date.
+    const LAST: i64 = 253_402_300_799;
+    let time = UNIX_EPOCH + Duration::from_secs(seconds.clamp(0, LAST) as u64);
+    humantime::format_rfc3339_seconds(time).to_string()
+}

@@ -1,0 +1,155 @@
+//! `forklog host`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_cache::{CacheArgs, HostCache};
+use forklog_client::{addresses, machine_name};
+use forklog_core::{Env, Result};
+use forklog_host::{Config, Host, Limits, Parts, Peers};
+use forklog_mount::{Fuse, MountArgs};
+use forklog_net::{ListenArgs, Listener, Throttle};
+use forklog_protocol::api::Owner;
+use forklog_protocol::node::Files;
+use forklog_protocol::{Address, Router, Servers};
+use forklog_store::StoreArgs;
+use forklog_tree::Chunks;
+
+use super::mebibytes;
+use super::metrics::{Gauges, Metrics};
+use super::monitor::{Vitals, monitored};
+use crate::commands::flags::{own_user, owner};
+use crate::signals::Signals;
+
+#[derive(clap::Args)]
+#[command(after_help = "On SIGTERM it saves and releases every mount, for at most --timeout.")]
+pub struct HostArgs {
+    /// Unique among the hosts [default: this machine's name]
+    #[arg(long)]
+    name: Option<String>,
+    /// Some of the cluster's servers, separated by commas. It learns of the rest
+    #[arg(long, value_name = "URL", required = true, value_delimiter = ',')]
+    servers: Vec<String>,
+    #[command(flatten)]
+    listen: ListenArgs,
+    #[command(flatten)]
+    store: StoreArgs,
+    /// Where sessions are mounted
+    #[arg(long, value_name = "DIR")]
+    mount_dir: PathBuf,
+    /// Who owns the files of a mount whose resume names nobody [default: this user]
+    #[arg(long, value_name = "UID:GID", value_parser = owner)]
+    owner: Option<Owner>,
+    #[command(flatten)]
+    mounts: MountArgs,
+    #[command(flatten)]
+    cache: CacheArgs,
+    /// Memory for decompressed chunks, which all mounts share
+    #[arg(long, value_name = "MIB", default_value_t = 512)]
+    chunk_memory_mib: u32,
+    /// Memory for unsaved changes. Past it, writers wait
+    #[arg(long, value_name = "MIB", default_value_t = (Limits::default().memory_bytes >> 20) as u32)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    unsaved_memory_mib: u32,
+    /// How much one mount's data may grow
+    #[arg(long, value_name = "MIB", default_value_t = (Limits::default().quota_bytes >> 20) as u32)]
+    quota_mib: u32,
+    /// How much one mount's number of files may grow
+    #[arg(long, value_name = "N", default_value_t = Limits::default().quota_inodes)]
+    quota_inodes: u64,
+    /// Cap the traffic to the store and to other nodes together, each way
+    #[arg(long, value_name = "GBIT/S", value_parser = gigabits)]
+    gbit_max: Option<f64>,
+}
+
+impl HostArgs {
+    pub async fn run(self, signals: &mut Signals, patience: Duration) -> Result<()> {
+        let (metrics, throttle) = (Metrics::default(), Throttle::new(self.gbit_max));
+        let store = throttle.store(metrics.measure(self.store.open()?));
+        let seeds = addresses(&self.servers.join(","))?;
+        // Binding comes first, so that starting a host twice cannot clear the first one's mounts.
+        let listener = Listener::bind(&self.listen)?;
+        let (address, credentials) = (listener.address().clone(), listener.credentials().clone());
+        let net = forklog_net::connect(&credentials, &throttle);
+        let cache = HostCache::new(store, net.clone(), address.clone(), self.cache.open()?);
+        let parts = Parts {
+            env: Env::real(),
+            servers: Servers::new(net, seeds),
+            chunks: Chunks::new(Arc::new(cache.clone()), mebibytes(self.chunk_memory_mib)),
+            mounter: Arc::new(Fuse::start(self.mount_dir, self.mounts)?),
+            peers: Some(Arc::new(CachePeers(cache.clone()))),
+        };
+        let config = Config {
+            name: self.name.unwrap_or_else(machine_name),
+            machine: machine_name(),
+            address,
+            owner: self.owner.unwrap_or_else(own_user),
+            limits: Limits {
+                memory_bytes: mebibytes(self.unsaved_memory_mib),
+                quota_bytes: mebibytes(self.quota_mib),
+                quota_inodes: self.quota_inodes,
+            },
+        };
+        tracing::info!(name = config.name, address = %config.address, "starting a host");
+        let host = Host::start(config, parts);
+
+        let mut router = Router::default();
+        host.register(&mut router);
+        cache.serve(&mut router);
+        let routes = forklog_net::routes(router.into(), &credentials, &throttle);
+        let vitals = Arc::new(HostVitals { host: host.clone(), cache });
+        tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
+        signals.next().await;
+        tracing::info!("saving and releasing every mount");
+        host.shutdown(patience).await
+    }
+}
+
+fn gigabits(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|rate| *rate >= 0.001).ok_or("it must be a number from 0.001 up")
+}
+
+struct CachePeers(HostCache);
+
+impl Peers for CachePeers {
+    fn set_hosts(&self, hosts: Vec<Address>) {
+        self.0.set_peers(hosts);
+    }
+
+    fn expect(&self, files: &Files) {
+        self.0.expect(files);
+    }
+}
+
+struct HostVitals {
+    host: Host,
+    cache: HostCache,
+}
+
+#[async_trait::async_trait]
+impl Vitals for HostVitals {
+    async fn is_ready(&self) -> bool {
+        let status = self.host.status();
+        status.ready && !status.draining
+    }
+
+    async fn report(&self, gauges: &mut Gauges) {
+        let status = self.host.status();
+        gauges.set("mounts", "Sessions mounted on this host", status.mounts.len());
+        gauges.set("draining", "Whether it takes no new sessions", status.draining);
+        gauges.set("unsaved_bytes", "Memory taken by unsaved changes", status.unsaved_bytes);
+        let cache = self.cache.stats();
+        gauges.set("cache_memory_bytes", "Memory taken by cached packs", cache.memory_bytes);
+        gauges.set("cache_disk_bytes", "Disk taken by cached packs", cache.disk_bytes);
+        for (name, help, total) in [
+            ("cache_hits", "Reads served from this host's cache", cache.hits),
+            ("cache_misses", "Reads that waited for a peer or the store", cache.misses),
+            ("cache_repairs", "Blocks fetched again because a copy was wrong", cache.repairs),
+            ("peer_received_bytes", "Bytes fetched from other hosts", cache.bytes_from_peers),
+            ("peer_sent_bytes", "Bytes served to other hosts", cache.bytes_to_peers),
+        ] {
+            gauges.set_total(name, help, total);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! A node's Prometheus metrics. Events are counted as they happen, and states read at each scrape.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_core::{Condition, ErrorKind, Listed, Object, PutOutcome, Result, Store};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tokio::time::Instant;
+
+#[derive(Clone, Default)]
+pub struct Metrics {
+    pub calls: Durations,
+    store_requests: Durations,
+    store_bytes_read: Counter,
+    store_bytes_written: Counter,
+}
+
+type Labels = [(&'static str, String); 2];
+
+/// How long things took, by name and outcome.
+#[derive(Clone)]
+pub struct Durations(Family<Labels, Histogram>);
+
+impl Default for Durations {
+    fn default() -> Self {
+        // From 1 ms to 33 s.
+        Self(Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 16))))
+    }
+}
+
+impl Durations {
+    pub fn count(&self, name: &str, failure: Option<ErrorKind>, started: Instant) {
+        let outcome = failure.map_or_else(|| "ok".to_owned(), |kind| crate::report::word(&kind));
+        let labels = [("name", name.to_owned()), ("outcome", outcome)];
+        self.0.get_or_create(&labels).observe(started.elapsed().as_secs_f64());
+    }
+}
+
+impl Metrics {
+    pub fn measure(&self, store: Arc<dyn Store>) -> Arc<dyn Store> {
+        Arc::new(MeasuredStore { store, metrics: self.clone() })
+    }
+
+    /// Starts a scrape with the counts so far.
+    pub fn gauges(&self) -> Gauges {
+        let Self { calls, store_requests, store_bytes_read, store_bytes_written } = self.clone();
+        let mut registry = Registry::with_prefix("forklog");
+        registry.register("call_seconds", "Calls answered", calls.0);
+        registry.register("store_request_seconds", "Requests to the store", store_requests.0);
+        registry.register("store_read_bytes", "Bytes read from the store", store_bytes_read);
+        registry.register("store_written_bytes", "Bytes sent to the store", store_bytes_written);
+        Gauges(registry)
+    }
+}
+
+/// One scrape, being filled in.
+pub struct Gauges(Registry);
+
+impl Gauges {
+    pub fn set(&mut self, name: &str, help: &str, value: impl TryInto<i64>) {
+        self.0.register(name, help, ConstGauge::new(value.try_into().unwrap_or(i64::MAX)));
+    }
+
+    /// For a count that only grows.
+    pub fn set_total(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(name, help, ConstCounter::new(value));
+    }
+
+    pub fn set_each(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        values: impl Iterator<Item = (String, bool)>,
+    ) {
+        let family = Family::<[(&str, String); 1], Gauge>::default();
+        for (key, value) in values {
+            family.get_or_create(&[(label, key.escape_default().to_string())]).set(value.into());
+        }
+        self.0.register(name, help, family);
+    }
+
+    pub fn encode(&self) -> String {
+        let mut page = String::new();
+        prometheus_client::encoding::text::encode(&mut page, &self.0).expect("a string has room");
+        page
+    }
+}
+
+struct MeasuredStore {
+    store: Arc<dyn Store>,
+    metrics: Metrics,
+}
+
+impl MeasuredStore {
+    async fn timed<T>(&self, name: &str, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let started = Instant::now();
+        let outcome = request.await;
+        let failure = outcome.as_ref().err().map(|error| error.kind);
+        self.metrics.store_requests.count(name, failure, started);
+        outcome
+    }
+
+    fn count_read(&self, bytes: Option<&Bytes>) {
+        self.metrics.store_bytes_read.inc_by(bytes.map_or(0, Bytes::len) as u64);
+    }
+}
+
+#[async_trait::async_trait]
+impl Store for MeasuredStore {
+    async fn get(&self, key: &str) -> Result<Option<Object>> {
+        let object = self.timed("get", self.store.get(key)).await?;
+        self.count_read(object.as_ref().map(|object| &object.bytes));
+        Ok(object)
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        let bytes = self.timed("get", self.store.get_range(key, range)).await?;
+        self.count_read(bytes.as_ref());
+        Ok(bytes)
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<PutOutcome> {
+        self.metrics.store_bytes_written.inc_by(bytes.len() as u64);
+        self.timed("put", self.store.put(key, bytes, condition)).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+        self.timed("list", self.store.list(prefix)).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        self.timed("delete", self.store.delete(keys)).await
+    }
+}

@@ -1,0 +1,110 @@
+//! `forklog server`.
+
+use std::sync::Arc;
+
+use forklog_client::machine_name;
+use forklog_core::limits::SHARDS_MAX;
+use forklog_core::{Env, Result};
+use forklog_net::{ListenArgs, Listener, Throttle};
+use forklog_protocol::api::{ClusterStatus, ListHosts};
+use forklog_protocol::{Call, Caller, Incoming, Router};
+use forklog_server::{Config, Server};
+use forklog_store::StoreArgs;
+
+use super::mebibytes;
+use super::metrics::{Gauges, Metrics};
+use super::monitor::{Vitals, monitored};
+use crate::signals::Signals;
+
+#[derive(clap::Args)]
+pub struct ServerArgs {
+    /// Unique among the servers [default: this machine's name]
+    #[arg(long)]
+    name: Option<String>,
+    #[command(flatten)]
+    listen: ListenArgs,
+    #[command(flatten)]
+    store: StoreArgs,
+    /// How many shards a new cluster gets. An existing one keeps its own number
+    #[arg(long, value_name = "N", default_value_t = Config::DEFAULT_SHARDS)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(SHARDS_MAX)))]
+    shards: u16,
+    /// Memory for caching the state of shards and the trees of merges
+    #[arg(long, value_name = "MIB", default_value_t = (Config::DEFAULT_CACHE_BYTES >> 20) as u32)]
+    cache_memory_mib: u32,
+}
+
+impl ServerArgs {
+    pub async fn run(self, signals: &mut Signals) -> Result<()> {
+        let (metrics, throttle) = (Metrics::default(), Throttle::default());
+        let store = metrics.measure(self.store.open()?);
+        let listener = Listener::bind(&self.listen)?;
+        let credentials = listener.credentials().clone();
+        let config = Config {
+            name: self.name.unwrap_or_else(machine_name),
+            address: listener.address().clone(),
+            shards: self.shards,
+            cache_bytes: mebibytes(self.cache_memory_mib),
+        };
+        tracing::info!(name = config.name, address = %config.address, "starting a server");
+        let net = forklog_net::connect(&credentials, &throttle);
+        let starting = Server::start(config, Env::real(), store, net);
+        let Some(server) = signals.unless_stopped(starting).await.transpose()? else {
+            return Ok(());
+        };
+
+        let routes = forklog_net::routes(server.router(), &credentials, &throttle);
+        let vitals = Arc::new(ServerVitals(server.router()));
+        tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
+        signals.next().await;
+        tracing::info!("handing shards over");
+        server.stop().await;
+        Ok(())
+    }
+}
+
+/// Asks the server what any client could.
+struct ServerVitals(Arc<Router>);
+
+impl ServerVitals {
+    async fn ask<C: Call>(&self, call: C) -> Result<C::Reply> {
+        let body = &C::WIRE.encode(&call);
+        let incoming = Incoming { caller: Caller::Admin, name: C::NAME, body };
+        C::WIRE.decode(&self.0.answer(incoming).await?)
+    }
+}
+
+#[async_trait::async_trait]
+impl Vitals for ServerVitals {
+    async fn is_ready(&self) -> bool {
+        self.ask(ClusterStatus {}).await.is_ok_and(|state| state.ready)
+    }
+
+    async fn report(&self, gauges: &mut Gauges) {
+        if let Ok(state) = self.ask(ClusterStatus {}).await {
+            let led_by = |name: Option<&String>| {
+                state.shards.iter().filter(|shard| shard.leader.as_ref() == name).count()
+            };
+            gauges.set("servers", "Servers that are members", state.servers.len());
+            gauges.set("shards", "Shards of the cluster", state.shards.len());
+            gauges.set("shards_led", "Shards that this server leads", led_by(Some(&state.server)));
+            gauges.set("shards_leaderless", "Shards that no server leads", led_by(None));
+        }
+        if let Ok(list) = self.ask(ListHosts {}).await {
+            let hosts = || list.hosts.iter();
+            let up = hosts().map(|host| (host.name.clone(), host.live));
+            gauges.set_each("host_up", "Whether this server hears the host", "host", up);
+            let live = || hosts().filter(|host| host.live);
+            gauges.set(
+                "hosts_draining",
+                "Live hosts that take no new sessions",
+                live().filter(|host| host.draining).count(),
+            );
+            gauges.set(
+                "leases",
+                "Leases of live hosts",
+                live().map(|host| host.leases.len()).sum::<usize>(),
+            );
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Snapshots a directory as a base.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use forklog_core::{BaseId, Error, Result};
+use forklog_protocol::api::{BeginImport, FinishImport, ImportBegun};
+use forklog_tree::{Chunks, GitOwner, ImportOptions, PackWriter, Progress};
+
+use crate::{Client, fresh_key};
+
+/// Holds the tree of the base that an import shares data with.
+const CACHE_BYTES: u64 = 256 << 20;
+
+#[derive(Clone, Default)]
+pub struct Import {
+    pub name: Option<String>,
+    /// The id or name of a base to share unchanged data with.
+    pub from: Option<String>,
+    /// Makes git's index in the base match a mount with this owner.
+    pub refresh_git_index: Option<GitOwner>,
+    pub progress: Option<Arc<dyn Fn(Progress) + Send + Sync>>,
+    /// By default, a fresh one.
+    pub key: Option<String>,
+}
+
+impl Client {
+    pub async fn import(&self, dir: &Path, import: Import) -> Result<BaseId> {
+        let Import { name, from, refresh_git_index, progress, key } = import;
+        // The same relative path in another directory is another request.
+        let dir = std::path::absolute(dir)
+            .map_err(|cause| Error::invalid(format!("cannot import {dir:?}: {cause}")))?;
+        let dir: std::path::PathBuf = dir.components().collect();
+        let owner = refresh_git_index.as_ref().map(|owner| (owner.uid, owner.gid));
+        let source = format!("{dir:?} {owner:?}");
+        let begin = BeginImport { source, name, from, key: key.unwrap_or_else(fresh_key) };
+        let (upload, from) = match self.call(&begin).await? {
+            ImportBegun::Done(imported) => return Ok(imported.base),
+            ImportBegun::Open { upload, from } => (upload, from),
+        };
+        let writer = PackWriter::new(Chunks::new(Arc::new(self.clone()), CACHE_BYTES), upload);
+        let options = ImportOptions { from, refresh_git_index, progress };
+        let root = forklog_tree::import(&dir, &writer, options).await?;
+        Ok(self.call(&FinishImport { upload, root }).await?.base)
+    }
+}
