@@ -1,0 +1,65 @@
+//! Turns a difference between two maps into paths.
+
+use std::collections::BTreeSet;
+
+use forklog_core::Result;
+use forklog_tree::{Entry, Ino, Key, Kind, Link, Tree};
+use futures::future::try_join;
+
+use crate::in_batches;
+use crate::path::{Path, join};
+
+/// Every path at which the trees may differ. It reads only what differs, the ways to it, and
+/// what lies below a renamed directory.
+pub async fn changed_paths(old: &Tree, new: &Tree) -> Result<BTreeSet<Path>> {
+    let (mut removed, mut added, mut edited) = (Vec::new(), Vec::new(), BTreeSet::new());
+    for difference in old.diff(new).await? {
+        match Key::decode(&difference.key)? {
+            Key::Entry { dir, name } => {
+                let link = Link { parent: dir, name };
+                let entry = |value: Option<_>| value.as_deref().map(Entry::decode).transpose();
+                removed.extend(entry(difference.old)?.map(|entry| (link.clone(), entry)));
+                added.extend(entry(difference.new)?.map(|entry| (link, entry)));
+            }
+            Key::Link { .. } => {}
+            key => drop(edited.insert(key.ino())),
+        }
+    }
+    // An inode's names in `old` are either its names in `new`, or lie at or below a removed entry.
+    let edited = in_batches(edited.into_iter().map(|ino| paths_of(new, ino)).collect());
+    let entries = try_join(at_and_below(old, removed), at_and_below(new, added));
+    let (edited, (removed, added)) = try_join(edited, entries).await?;
+    Ok(edited.into_iter().flatten().chain(removed).chain(added).collect())
+}
+
+/// Every name of an inode, and none if the tree lacks it.
+pub async fn paths_of(tree: &Tree, ino: Ino) -> Result<Vec<Path>> {
+    if ino == Ino::ROOT {
+        return Ok(vec![Path::new()]);
+    }
+    let mut paths = Vec::new();
+    for link in tree.links(ino).await? {
+        paths.push(tree.path_of(&link).await?);
+    }
+    paths.sort();
+    Ok(paths)
+}
+
+pub async fn children(tree: &Tree, dir: &[u8], ino: Ino) -> Result<Vec<(Path, Entry)>> {
+    let entries = tree.entries(ino, 0, usize::MAX).await?;
+    Ok(entries.into_iter().map(|named| (join(dir, &named.name), named.entry)).collect())
+}
+
+async fn at_and_below(tree: &Tree, entries: Vec<(Link, Entry)>) -> Result<BTreeSet<Path>> {
+    let paths = in_batches(entries.iter().map(|(link, _)| tree.path_of(link)).collect()).await?;
+    let mut level: Vec<_> = paths.into_iter().zip(entries.iter().map(|it| it.1)).collect();
+    let mut found = BTreeSet::new();
+    let mut listed = BTreeSet::new();
+    while !level.is_empty() {
+        found.extend(level.iter().map(|(path, _)| path.clone()));
+        level.retain(|(_, entry)| entry.kind == Kind::Directory && listed.insert(entry.ino));
+        let listings = level.iter().map(|(path, entry)| children(tree, path, entry.ino)).collect();
+        level = in_batches(listings).await?.into_iter().flatten().collect();
+    }
+    Ok(found)
+}

@@ -1,0 +1,145 @@
+//! Three-way merges by path. `docs/merging.md` has the rules as users see them.
+//!
+//! A merge is a table with one row for each path that may change, and passes over that table:
+//!
+//! 1. `table` finds the rows, and `verdict` decides each by itself, strictly.
+//! 2. `resolve` lets the caller's policy decide conflicts, and `git` does so inside repositories.
+//! 3. `structure` makes sure that every path lies in a directory.
+//! 4. `inodes` gathers paths into inodes, and `write` turns those into edits of the target.
+//!
+//! Until the last step there are only paths, so no result can hold a cycle or a lost directory.
+
+mod ancestors;
+mod changes;
+mod file;
+mod git;
+mod inodes;
+mod lineage;
+mod lines;
+mod path;
+mod policy;
+mod preset;
+mod resolve;
+mod row;
+mod stamp;
+mod structure;
+mod table;
+mod verdict;
+mod write;
+
+use forklog_core::{Result, SessionId};
+use forklog_protocol::api::{Conflict, Decision, FilePath, Rule};
+use forklog_tree::{Chunks, Tree};
+use futures::future::try_join_all;
+
+pub use ancestors::{Graph, Link, newest_common_ancestors};
+pub use lineage::{Ancestry, State};
+pub use lines::merge_lines;
+pub use policy::{Exclusion, Policy};
+pub use stamp::choose_stamp;
+pub use write::Rewrite;
+
+use crate::lineage::Lineage;
+use crate::row::{Outcome, Rows, Side};
+use crate::table::Table;
+
+pub struct Inputs<'a, A> {
+    pub chunks: &'a Chunks,
+    pub source: &'a State,
+    pub target: &'a State,
+    pub ancestry: &'a A,
+    pub policy: &'a Policy,
+    /// Names the git refs that keep the source's commits.
+    pub source_session: SessionId,
+}
+
+pub struct Plan {
+    pub action: Action,
+    pub decided: Vec<Decision>,
+}
+
+pub enum Action {
+    Refuse(Vec<Conflict>),
+    /// The target becomes the source, times and all.
+    FastForward,
+    Rewrite(Rewrite),
+}
+
+impl Plan {
+    /// Whether some change of the source was left out, and so must keep its earlier ancestor.
+    pub fn excludes(&self) -> bool {
+        self.decided.iter().any(|decision| decision.rule == Rule::Exclude)
+    }
+}
+
+/// Works out a merge. It writes nothing, and the same inputs always give the same plan.
+pub async fn plan(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
+    let Inputs { chunks, source, target, ancestry, policy, source_session } = inputs;
+    let fast_forward = Plan { action: Action::FastForward, decided: Vec::new() };
+    let lineage = Lineage::new(chunks, ancestry).await?;
+    let target_is_ancestor = lineage.ends_at(target).await?;
+    if target_is_ancestor && !lineage.has_exclusions() && policy.exclusion().is_empty() {
+        return Ok(fast_forward);
+    }
+
+    let open = |state: &State| Tree::open(chunks.clone(), &state.snapshot);
+    let mut table = Table::new(open(source), open(target), lineage, policy);
+    table.add_changes().await?;
+    resolve::exclude(&mut table.rows, policy);
+    let ends_as_source =
+        |row: &row::Row| !row.differs || row.outcome == Outcome::Take(Side::Source);
+    let is_source = table.rows.values().all(|row| row.rule.is_none() && ends_as_source(row));
+    if target_is_ancestor && is_source {
+        return Ok(fast_forward);
+    }
+
+    if policy.merges_lines() {
+        resolve::merge_texts(&mut table.rows).await?;
+    }
+    resolve::prefer_sides(&mut table.rows, policy);
+    if policy.is_for_code() {
+        git::merge_repositories(&mut table, source_session).await?;
+        preset::keep_target_outputs(&mut table).await?;
+    }
+    structure::attach_orphans(&mut table.rows, policy);
+
+    let (conflicts, decided) = report(&table.rows);
+    let action = match conflicts.is_empty() {
+        true => Action::Rewrite(Rewrite::new(chunks, table.rows).await?),
+        false => Action::Refuse(conflicts),
+    };
+    Ok(Plan { action, decided })
+}
+
+fn report(rows: &Rows) -> (Vec<Conflict>, Vec<Decision>) {
+    let (mut conflicts, mut decided) = (Vec::new(), Vec::new());
+    for (path, row) in rows {
+        let path = || FilePath::new(if path.is_empty() { b"." } else { path });
+        if let Outcome::Conflict(clash) = &row.outcome {
+            let names =
+                |side| clash.new_names(side).iter().map(|name| FilePath::new(name)).collect();
+            conflicts.push(Conflict {
+                path: path(),
+                kind: clash.kind,
+                renamed_in_source: names(Side::Source),
+                renamed_in_target: names(Side::Target),
+            });
+        } else if let Some(rule) = row.rule {
+            decided.push(Decision { path: path(), rule });
+        }
+    }
+    (conflicts, decided)
+}
+
+/// Awaits the jobs in order, with enough at once that cold reads share their round trips.
+async fn in_batches<T>(jobs: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+    const BATCH: usize = 512;
+    let mut results = Vec::with_capacity(jobs.len());
+    let mut jobs = jobs.into_iter();
+    while jobs.len() > 0 {
+        results.extend(try_join_all(jobs.by_ref().take(BATCH)).await?);
+        // Cached reads never wait, and a large merge must not hold up the thread's other work.
+        tokio::task::yield_now().await;
+    }
+    Ok(results)
+}

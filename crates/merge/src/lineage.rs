@@ -1,0 +1,93 @@
+//! Which trees each path is merged against.
+//!
+//! A merge that excluded a path is no part of that path's history. So paths fall into classes, by
+//! the earlier exclusions that match them, and each class has its own search.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use forklog_core::{Position, Result, Snapshot};
+use forklog_tree::{Chunks, Tree};
+
+use crate::Exclusion;
+
+/// A session's files, and its position when it had them. A base is at position 0.
+#[derive(Clone, Debug)]
+pub struct State {
+    pub position: Position,
+    pub snapshot: Snapshot,
+}
+
+/// The history of the two sides.
+pub trait Ancestry: Sync {
+    /// Their newest common ancestors, of which there is at least one, if the merges that were made
+    /// with an exclusion in `ignored` never happened. Adds each exclusion on the way to `met`.
+    fn ancestors(
+        &self,
+        ignored: &BTreeSet<Exclusion>,
+        met: &mut BTreeSet<Exclusion>,
+    ) -> impl Future<Output = Result<Vec<State>>> + Send;
+}
+
+pub struct Lineage<'a, A> {
+    chunks: &'a Chunks,
+    ancestry: &'a A,
+    /// The ancestors of a path that was never excluded.
+    usual: Vec<State>,
+    met: BTreeSet<Exclusion>,
+    classes: BTreeMap<BTreeSet<Exclusion>, Arc<[Tree]>>,
+    /// Ancestors that were found for excluded paths since they were last taken.
+    pub newly_found: Vec<Tree>,
+}
+
+impl<'a, A: Ancestry> Lineage<'a, A> {
+    pub async fn new(chunks: &'a Chunks, ancestry: &'a A) -> Result<Self> {
+        let mut met = BTreeSet::new();
+        let usual = ancestry.ancestors(&BTreeSet::new(), &mut met).await?;
+        let classes = BTreeMap::from([(BTreeSet::new(), open(chunks, &usual))]);
+        Ok(Self { chunks, ancestry, usual, met, classes, newly_found: Vec::new() })
+    }
+
+    pub fn usual(&self) -> Arc<[Tree]> {
+        self.classes[&BTreeSet::new()].clone()
+    }
+
+    /// Whether nothing at all has happened to `state` since the usual ancestor.
+    pub async fn ends_at(&self, state: &State) -> Result<bool> {
+        let [ancestor] = &self.usual[..] else { return Ok(false) };
+        if ancestor.snapshot == state.snapshot || ancestor.position != state.position {
+            return Ok(ancestor.snapshot == state.snapshot);
+        }
+        // Compaction may have given a parent and its untouched fork different snapshots.
+        let tree = Tree::open(self.chunks.clone(), &state.snapshot);
+        Ok(self.usual()[0].diff(&tree).await?.is_empty())
+    }
+
+    pub fn has_exclusions(&self) -> bool {
+        !self.met.is_empty()
+    }
+
+    /// Whether a path of any kind with this name may have other ancestors than the usual.
+    pub fn may_be_excluded(&self, path: &[u8]) -> bool {
+        let matches = |it: &Exclusion| it.matches(path, true) || it.matches(path, false);
+        self.met.iter().any(matches)
+    }
+
+    pub async fn of(&mut self, path: &[u8], is_dir: bool) -> Result<Arc<[Tree]>> {
+        // A search that goes further back can meet more exclusions that match.
+        loop {
+            let matching = self.met.iter().filter(|exclusion| exclusion.matches(path, is_dir));
+            let class: BTreeSet<Exclusion> = matching.cloned().collect();
+            if let Some(trees) = self.classes.get(&class) {
+                return Ok(trees.clone());
+            }
+            let trees = open(self.chunks, &self.ancestry.ancestors(&class, &mut self.met).await?);
+            self.newly_found.extend(trees.iter().cloned());
+            self.classes.insert(class, trees);
+        }
+    }
+}
+
+fn open(chunks: &Chunks, states: &[State]) -> Arc<[Tree]> {
+    states.iter().map(|state| Tree::open(chunks.clone(), &state.snapshot)).collect()
+}

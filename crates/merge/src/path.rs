@@ -1,0 +1,26 @@
+//! Paths as bytes, with no leading slash. The root is empty, and a directory sorts before its
+//! contents.
+
+pub type Path = Vec<u8>;
+
+pub fn join(dir: &[u8], name: &[u8]) -> Path {
+    if dir.is_empty() { name.to_vec() } else { [dir, b"/", name].concat() }
+}
+
+/// The directory and the name. The root has neither.
+pub fn split(path: &[u8]) -> Option<(&[u8], &[u8])> {
+    match path.iter().rposition(|&byte| byte == b'/') {
+        Some(slash) => Some((&path[..slash], &path[slash + 1..])),
+        None => (!path.is_empty()).then_some((&[], path)),
+    }
+}
+
+/// The directories above a path, nearest first, ending with the root.
+pub fn parents(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::successors(Some(path), |path| Some(split(path)?.0)).skip(1)
+}
+
+/// The rest of `path`, if it lies under `dir`.
+pub fn below<'a>(dir: &[u8], path: &'a [u8]) -> Option<&'a [u8]> {
+    path.strip_prefix(dir)?.strip_prefix(b"/")
+}

@@ -1,0 +1,97 @@
+//! What `--preset code` knows about the files that coding tools leave behind.
+
+use std::sync::LazyLock;
+
+use forklog_core::Result;
+use forklog_tree::Chunks;
+
+use crate::file::File;
+use crate::policy::Globs;
+use crate::resolve::settle;
+use crate::row::{Row, Side};
+use crate::table::Table;
+use crate::{Ancestry, in_batches};
+
+/// Tools make these again when they are missing or stale. None can be anybody's source, which is
+/// why a bare `build/` or `target/` is not here. Stored merges refer to this list by the preset's
+/// name, so a change to it needs a new name.
+pub const EXCLUDED: &[&str] = &[
+    "*.o",
+    "*.lo",
+    "*.gch",
+    "*.gcda",
+    "*.gcno",
+    "*.o.d",
+    ".*.cmd",
+    ".deps/",
+    ".ninja_deps",
+    ".ninja_log",
+    "**/target/debug/",
+    "**/target/release/",
+    "**/target/*-*-*/debug/",
+    "**/target/*-*-*/release/",
+    "**/target/.rustc_info.json",
+    "**/target/.rustdoc_fingerprint.json",
+    "__pycache__/",
+    "*.pyc",
+    ".pytest_cache/",
+    ".mypy_cache/",
+    ".ruff_cache/",
+    ".coverage",
+    "**/node_modules/.cache/",
+    "*.tsbuildinfo",
+    "**/.git/**/*.lock",
+];
+
+/// Those of the above whose times decide what a build skips.
+const OUTPUTS: &[&str] = &[
+    "*.o",
+    "*.lo",
+    "*.gch",
+    "**/target/debug/",
+    "**/target/release/",
+    "**/target/*-*-*/debug/",
+    "**/target/*-*-*/release/",
+];
+
+/// Files that git never changes, and that either side's commits may need.
+const GIT_OBJECTS: &[&str] =
+    &["**/.git/objects/", "**/.git/modules/**/objects/", "**/.git/reftable/"];
+
+pub fn is_output(path: &[u8]) -> bool {
+    static GLOBS: LazyLock<Globs> = LazyLock::new(|| Globs::new(OUTPUTS.iter().copied()));
+    GLOBS.matches(path, false)
+}
+
+pub fn is_git_object(path: &[u8]) -> bool {
+    static GLOBS: LazyLock<Globs> = LazyLock::new(|| Globs::new(GIT_OBJECTS.iter().copied()));
+    GLOBS.matches(path, false)
+}
+
+pub async fn is_elf(file: &File, chunks: &Chunks) -> Result<bool> {
+    Ok(file.read(chunks, 4).await? == b"\x7fELF"[..])
+}
+
+/// Programs and libraries have no telling names. The target's are older than the merged sources,
+/// so the next build replaces them.
+pub async fn keep_target_outputs(table: &mut Table<'_, impl Ancestry>) -> Result<()> {
+    let conflicts: Vec<_> = table.rows.iter().filter(|(_, row)| row.is_conflict()).collect();
+    let checks = conflicts.iter().map(|(_, row)| is_compiled(row, table.chunks())).collect();
+    let compiled = conflicts.iter().zip(in_batches(checks).await?).filter(|(_, is)| *is);
+    let paths: Vec<_> = compiled.map(|((path, _), _)| (*path).clone()).collect();
+    for path in paths {
+        settle(&mut table.rows, &path, Side::Target, table.policy);
+    }
+    Ok(())
+}
+
+async fn is_compiled(row: &Row, chunks: &Chunks) -> Result<bool> {
+    const MAGICS: [&[u8]; 3] = [b"\x7fELF", b"!<arch>\n", b"!<thin>\n"];
+    for file in row.source.iter().chain(&row.target) {
+        let start = file.read(chunks, 8).await?;
+        if !MAGICS.iter().any(|magic| start.starts_with(magic)) {
+            return Ok(false);
+        }
+    }
+    Ok(row.differs)
+}

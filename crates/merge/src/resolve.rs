@@ -1,0 +1,62 @@
+//! The caller's policy, applied to rows that the strict rule has decided or refused.
+
+use forklog_core::Result;
+use forklog_protocol::api::Rule;
+use futures::future::try_join_all;
+
+use crate::Policy;
+use crate::lines::merge_row;
+use crate::path::Path;
+use crate::row::{Outcome, Rows, Side};
+
+/// Bounds the text that is in memory at once, and still shares round trips.
+const TEXTS_AT_ONCE: usize = 16;
+
+pub fn exclude(rows: &mut Rows, policy: &Policy) {
+    for (path, row) in rows {
+        let is_change = row.outcome != Outcome::Take(Side::Target);
+        if is_change && policy.exclusion().matches(path, row.is_dir_on_a_side()) {
+            (row.outcome, row.rule) = (Outcome::Take(Side::Target), Some(Rule::Exclude));
+        }
+    }
+}
+
+pub async fn merge_texts(rows: &mut Rows) -> Result<()> {
+    let mut conflicts: Vec<_> = rows.iter_mut().filter(|(_, row)| row.is_conflict()).collect();
+    for batch in conflicts.chunks_mut(TEXTS_AT_ONCE) {
+        let merges: Vec<_> = batch.iter().map(|(path, row)| merge_row(path, row)).collect();
+        let merged = try_join_all(merges).await?;
+        for ((_, row), file) in batch.iter_mut().zip(merged) {
+            if let Some(file) = file {
+                (row.outcome, row.rule) = (Outcome::Make(file), Some(Rule::Lines));
+            }
+        }
+    }
+    Ok(())
+}
+
+pub fn prefer_sides(rows: &mut Rows, policy: &Policy) {
+    let conflicts = rows.iter().filter(|(_, row)| row.is_conflict());
+    let winners: Vec<(Path, Side)> = conflicts
+        .filter_map(|(path, row)| {
+            Some((path.clone(), policy.winner(path, row.is_dir_on_a_side())?))
+        })
+        .collect();
+    for (path, side) in winners {
+        settle(rows, &path, side, policy);
+    }
+}
+
+/// Gives a conflict to one side. If the other had renamed the file, its new names go too.
+pub fn settle(rows: &mut Rows, path: &[u8], winner: Side, policy: &Policy) {
+    let row = rows.get_mut(path).expect("a conflict is a row");
+    let Outcome::Conflict(clash) = row.outcome.clone() else { return };
+    row.award(winner);
+    for name in clash.new_names(winner.other()) {
+        let row = rows.get_mut(name).expect("a conflict's new names have rows");
+        let is_spoken_for = policy.winner(name, row.is_dir_on_a_side()) == Some(winner.other());
+        if !row.is_conflict() && row.rule.is_none() && !is_spoken_for {
+            row.overrule(winner);
+        }
+    }
+}

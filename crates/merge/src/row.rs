@@ -1,0 +1,128 @@
+//! One path of a merge.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use forklog_protocol::api::{ConflictKind, Rule};
+use forklog_tree::Tree;
+
+use crate::file::{File, Version, is_dir};
+use crate::path::Path;
+
+/// With each row come the rows of the directories above it, of the other names of its files, and
+/// of all that the target has below it where the source has no directory.
+pub type Rows = BTreeMap<Path, Row>;
+
+pub struct Row {
+    pub source: Version,
+    pub target: Version,
+    /// Whether the two are other than [the same](File::same_as).
+    pub differs: bool,
+    /// The trees that this path is merged against.
+    pub ancestors: Arc<[Tree]>,
+    pub outcome: Outcome,
+    /// Set if the policy decided the outcome.
+    pub rule: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    Source,
+    Target,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// What that side has, which may be nothing.
+    Take(Side),
+    /// Something that neither side has.
+    Make(Arc<File>),
+    Conflict(Clash),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Clash {
+    pub kind: ConflictKind,
+    pub renamed_in_source: Vec<Path>,
+    pub renamed_in_target: Vec<Path>,
+}
+
+impl Side {
+    pub fn other(self) -> Self {
+        match self {
+            Self::Source => Self::Target,
+            Self::Target => Self::Source,
+        }
+    }
+
+    /// The rule by which this side wins.
+    pub fn rule(self) -> Rule {
+        match self {
+            Self::Source => Rule::TakeSource,
+            Self::Target => Rule::KeepTarget,
+        }
+    }
+}
+
+impl Outcome {
+    pub fn conflict(kind: ConflictKind) -> Self {
+        Self::Conflict(Clash { kind, renamed_in_source: Vec::new(), renamed_in_target: Vec::new() })
+    }
+}
+
+impl Clash {
+    pub fn new_names(&self, side: Side) -> &[Path] {
+        match side {
+            Side::Source => &self.renamed_in_source,
+            Side::Target => &self.renamed_in_target,
+        }
+    }
+}
+
+impl Row {
+    pub fn version(&self, side: Side) -> &Version {
+        match side {
+            Side::Source => &self.source,
+            Side::Target => &self.target,
+        }
+    }
+
+    /// What the path will hold. Nothing, while it is in conflict.
+    pub fn result(&self) -> Option<&Arc<File>> {
+        match &self.outcome {
+            Outcome::Take(side) => self.version(*side).as_ref(),
+            Outcome::Make(file) => Some(file),
+            Outcome::Conflict(_) => None,
+        }
+    }
+
+    pub fn is_conflict(&self) -> bool {
+        matches!(self.outcome, Outcome::Conflict(_))
+    }
+
+    /// Whether the path will hold other than it does in the target.
+    pub fn changes_target(&self) -> bool {
+        match self.outcome {
+            Outcome::Take(side) => side == Side::Source && self.differs,
+            Outcome::Make(_) => true,
+            Outcome::Conflict(_) => false,
+        }
+    }
+
+    /// Whether globs that end in a slash can match it.
+    pub fn is_dir_on_a_side(&self) -> bool {
+        is_dir(&self.source) || is_dir(&self.target)
+    }
+
+    /// Gives the path to `side`, as the policy's doing.
+    pub fn award(&mut self, side: Side) {
+        (self.outcome, self.rule) = (Outcome::Take(side), Some(side.rule()));
+    }
+
+    /// As [`award`](Self::award), but only if that changes the result.
+    pub fn overrule(&mut self, side: Side) {
+        if self.is_conflict() || (self.differs && self.outcome != Outcome::Take(side)) {
+            self.award(side);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Turns a merged table into edits of the target's map.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use forklog_core::{Edits, Error, Result, Timestamp, UploadId};
+use forklog_tree::{Chunks, Entry, Ino, Inode, Key, Kind};
+
+use crate::file::File;
+use crate::in_batches;
+use crate::inodes::{Placed, place};
+use crate::path::split;
+use crate::row::Rows;
+use crate::stamp::{OUTPUT_TIME, is_brought_output};
+
+/// A merge with no conflict, which lacks only its time and its new inode numbers.
+pub struct Rewrite {
+    rows: Rows,
+    /// Each with whether it is a build output from the source.
+    placed: Vec<(Placed, bool)>,
+}
+
+/// The keys that the rows stand for in one tree.
+type Items = BTreeMap<Bytes, Bytes>;
+/// What each path with a row names in one tree.
+type Names<'a> = BTreeMap<&'a [u8], Entry>;
+
+impl Rewrite {
+    pub(crate) async fn new(chunks: &Chunks, rows: Rows) -> Result<Self> {
+        let placed = place(&rows, chunks).await?;
+        let outputs = placed.iter().map(|it| is_brought_output(it, chunks)).collect();
+        let outputs = in_batches(outputs).await?;
+        Ok(Self { rows, placed: placed.into_iter().zip(outputs).collect() })
+    }
+
+    /// The whole seconds in which files were written that this replaces by others of their size.
+    pub fn seconds_to_avoid(&self) -> BTreeSet<i64> {
+        let mut seconds = BTreeSet::new();
+        for (placed, _) in self.placed.iter().filter(|(it, _)| it.is_changed && !it.file.is_dir()) {
+            let replaced = placed.paths.iter().filter_map(|path| self.rows[path].target.as_ref());
+            let same_sized = replaced.filter(|old| old.inode.size == placed.file.inode.size);
+            seconds.extend(same_sized.map(|old| old.inode.mtime.seconds));
+        }
+        seconds
+    }
+
+    /// In key order. `upload` numbers the few inodes that cannot keep the number that they had.
+    pub fn edits(&self, stamp: Timestamp, upload: UploadId) -> Result<Edits> {
+        let targets =
+            || self.rows.iter().filter_map(|(path, row)| Some((path, row.target.as_ref()?)));
+        let old_files: BTreeMap<Ino, &File> = targets().map(|(_, it)| (it.ino, &**it)).collect();
+        let old_names: Names = targets().map(|(path, it)| (&path[..], entry(it.ino, it))).collect();
+
+        let mut fresh = (0..).map_while(|counter| Ino::fresh(upload, counter));
+        let mut new_names = Names::new();
+        for (placed, _) in &self.placed {
+            let ino = placed.ino.or_else(|| fresh.next());
+            let ino = ino.ok_or_else(|| Error::invalid("the merge needs too many new inodes"))?;
+            new_names.extend(placed.paths.iter().map(|it| (&it[..], entry(ino, &placed.file))));
+        }
+
+        let (mut old, mut new) = (Items::new(), Items::new());
+        let directories = Directories::write(&old_names, &new_names, &mut old, &mut new)?;
+        for file in old_files.values() {
+            write_file(&mut old, file.ino, &file.inode, file);
+        }
+        for (placed, is_output) in &self.placed {
+            let ino = new_names[&placed.paths[0][..]].ino;
+            let before = old_files.get(&ino).copied();
+            // What does not change keeps the target's times and chunks.
+            let kept = self.rows[&placed.paths[0]].target.as_ref().filter(|_| !placed.is_changed);
+            let file = kept.unwrap_or(&placed.file);
+            let mut inode = file.inode;
+            inode.nlink = match file.is_dir() {
+                true => directories.link_count(ino, before),
+                false => placed.paths.len() as u32,
+            };
+            if placed.is_changed || directories.edited.contains(&ino) {
+                inode.mtime = if *is_output { OUTPUT_TIME } else { stamp };
+                inode.ctime = stamp;
+            } else if before.is_none_or(|before| before.inode != inode) {
+                inode.ctime = stamp;
+            }
+            write_file(&mut new, ino, &inode, file);
+        }
+
+        let removed =
+            old.keys().filter(|key| !new.contains_key(*key)).map(|key| (key.clone(), None));
+        let written = new.iter().filter(|(key, value)| old.get(*key) != Some(value));
+        let written = written.map(|(key, value)| (key.clone(), Some(value.clone())));
+        Ok(BTreeMap::from_iter(removed.chain(written)).into_iter().collect())
+    }
+}
+
+/// What happens to directories because of what is in them.
+#[derive(Default)]
+struct Directories {
+    edited: BTreeSet<Ino>,
+    subdirectories_gained: BTreeMap<Ino, i32>,
+}
+
+impl Directories {
+    /// Writes the entries and back-links of both trees.
+    fn write(
+        old_names: &Names,
+        new_names: &Names,
+        old: &mut Items,
+        new: &mut Items,
+    ) -> Result<Self> {
+        let mut directories = Self::default();
+        let mut entries = BTreeSet::new();
+        for (names, items, sign) in [(old_names, old, -1), (new_names, new, 1)] {
+            for (path, entry) in names {
+                let Some((dir, name)) = split(path) else { continue };
+                let parent = names.get(dir).filter(|it| it.kind == Kind::Directory);
+                let parent = parent.ok_or_else(|| Error::internal("a merge lost a directory"))?.ino;
+                let (ino, bytes) = (entry.ino, Bytes::copy_from_slice(name));
+                items.insert(Key::Link { ino, parent, name: bytes.clone() }.encode(), Bytes::new());
+                items.insert(Key::Entry { dir: parent, name: bytes }.encode(), entry.encode());
+                if entry.kind == Kind::Directory {
+                    *directories.subdirectories_gained.entry(parent).or_default() += sign;
+                }
+                // Only the entries that one tree lacks are left.
+                if !entries.remove(&(parent, name, ino)) {
+                    entries.insert((parent, name, ino));
+                }
+            }
+        }
+        directories.edited.extend(entries.into_iter().map(|(parent, _, _)| parent));
+        Ok(directories)
+    }
+
+    fn link_count(&self, dir: Ino, before: Option<&File>) -> u32 {
+        let gained = self.subdirectories_gained.get(&dir).copied().unwrap_or(0);
+        before.map_or(2, |before| before.inode.nlink).saturating_add_signed(gained)
+    }
+}
+
+fn entry(ino: Ino, file: &File) -> Entry {
+    Entry { ino, kind: file.inode.kind }
+}
+
+fn write_file(items: &mut Items, ino: Ino, inode: &Inode, file: &File) {
+    let mut put = |key: Key, value| items.insert(key.encode(), value);
+    put(Key::Inode(ino), inode.encode());
+    for (name, value) in &file.xattrs {
+        put(Key::Xattr { ino, name: name.clone() }, value.clone());
+    }
+    if let Some(target) = &file.link_target {
+        put(Key::Target(ino), target.clone());
+    }
+    for (offset, extent) in &file.extents {
+        put(Key::Extent { ino, offset: *offset }, extent.encode());
+    }
+}
