@@ -1,9 +1,26 @@
 //! The mutable file system of one lease, and saving it.
+//!
+//! A [`Workspace`] holds one immutable *view*: the saved tree, with unsaved edits and written data
+//! laid over it. Reads work on whichever view is current, with no lock held. A change is planned
+//! against a view and then applied whole. A *cut* is a view too, and the saver turns the difference
+//! between two cuts into one record of the session's log.
 
-mod api;
+mod blob;
+mod budget;
+mod fault;
+mod files;
 mod mounter;
+mod ops;
+mod pieces;
+mod resources;
+mod save;
+pub mod testing;
+mod txn;
 mod types;
+mod view;
+mod workspace;
 
-pub use api::Workspace;
 pub use mounter::{Mounted, Mounter};
+pub use resources::{Limits, Resources};
 pub use types::*;
+pub use workspace::Workspace;

@@ -22,6 +22,9 @@ pub trait Mounter: Send + Sync + 'static {
 
     /// Says that `tree` will probably be mounted soon.
     fn prepare(&self, _tree: &Tree, _base: ChunkRef, _owner: Owner) {}
+
+    /// Lets go of whatever it keeps ready. Every lease's mount is gone by then.
+    async fn stop(&self) {}
 }
 
 #[async_trait]

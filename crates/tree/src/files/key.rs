@@ -143,7 +143,7 @@ pub fn cookie(name: &[u8]) -> u64 {
 }
 
 /// Whether `name` is one component of a path. No other name can lead out of a directory.
-fn is_name(name: &[u8]) -> bool {
+pub fn is_name(name: &[u8]) -> bool {
     !matches!(name, b"" | b"." | b"..") && !name.iter().any(|byte| matches!(byte, b'/' | 0))
 }
 

@@ -4,6 +4,6 @@ mod key;
 mod tree;
 mod values;
 
-pub use key::{Ino, Key, cookie};
+pub use key::{Ino, Key, cookie, is_name};
 pub use tree::{DirEntry, Link, Reached, Tree};
 pub use values::{EXTENT_BYTES_MAX, Entry, Extent, INLINE_BYTES_MAX, Inode, Kind};

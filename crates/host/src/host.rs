@@ -1,0 +1,218 @@
+//! Starting a host, answering its calls and stopping it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::{Env, Error, LeaseId, Position, Result};
+use forklog_protocol::api::Owner;
+use forklog_protocol::node::{
+    AfterFlush, Drain, Files, Flush, HostReport, HostRun, HostStatus, Mount, Prepare, Revoke,
+};
+use forklog_protocol::{Address, Router, Servers};
+use forklog_tree::{Chunks, Tree};
+use forklog_workspace::{Limits, Mounter, Resources};
+use futures::future::join_all;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::heartbeat;
+use crate::lease::Lease;
+use crate::table::Table;
+
+/// A fork can ask for a flush between a resume's commit and its `Mount`. Waiting this long lets
+/// that resume finish, where refusing the lease at once would fence it.
+const MOUNT_IN_TRANSIT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: String,
+    /// The name of the machine, by which a resume finds a host near its caller.
+    pub machine: String,
+    /// Where servers and other hosts reach this one.
+    pub address: Address,
+    /// Who owns the files of a mount whose resume names nobody.
+    pub owner: Owner,
+    pub limits: Limits,
+}
+
+/// A host's ways to the outside world.
+pub struct Parts {
+    pub env: Env,
+    pub servers: Servers,
+    pub chunks: Chunks,
+    pub mounter: Arc<dyn Mounter>,
+    pub peers: Option<Arc<dyn Peers>>,
+}
+
+/// A cache that can use what a host learns about other hosts.
+pub trait Peers: Send + Sync + 'static {
+    /// The hosts that are now live.
+    fn set_hosts(&self, hosts: Vec<Address>);
+
+    /// These files are about to be read.
+    fn expect(&self, files: &Files);
+}
+
+#[derive(Clone)]
+pub struct Host(Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub run: HostRun,
+    pub resources: Arc<Resources>,
+    pub mounter: Arc<dyn Mounter>,
+    pub peers: Option<Arc<dyn Peers>>,
+    pub table: Table,
+    pub draining: watch::Sender<bool>,
+    /// Cancelled once a server has answered a heartbeat, and the others have been tried.
+    pub known: CancellationToken,
+    pub stopped: CancellationToken,
+    /// One task for each lease, which ends once it is unmounted.
+    pub tenures: TaskTracker,
+}
+
+impl Host {
+    pub fn start(config: Config, parts: Parts) -> Self {
+        let Parts { env, servers, chunks, mounter, peers } = parts;
+        let (name, address) = (config.name.clone(), config.address.clone());
+        let shared = Arc::new(Shared {
+            run: HostRun { name, run: env.random(), address },
+            resources: Resources::new(env, chunks, servers, config.limits),
+            config,
+            mounter,
+            peers,
+            table: Table::default(),
+            draining: watch::Sender::new(false),
+            known: CancellationToken::new(),
+            stopped: CancellationToken::new(),
+            tenures: TaskTracker::new(),
+        });
+        tokio::spawn(heartbeat::run(shared.clone()));
+        Self(shared)
+    }
+
+    /// Adds the calls that a host answers.
+    pub fn register(&self, router: &mut Router) {
+        let host = self.clone();
+        router.on(move |call: Prepare| host.clone().prepare(call));
+        let host = self.clone();
+        router.on(move |call: Mount| host.clone().mount(call));
+        let host = self.clone();
+        router.on(move |call: Flush| host.clone().flush(call));
+        let host = self.clone();
+        router.on(move |Revoke { lease }| {
+            host.0.revoke(lease);
+            std::future::ready(Ok(()))
+        });
+        let host = self.clone();
+        router.on(move |HostStatus {}| std::future::ready(Ok(host.status())));
+        let host = self.clone();
+        router.on(move |Drain { draining }| {
+            host.set_draining(draining);
+            std::future::ready(Ok(host.status()))
+        });
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.0.known.is_cancelled()
+    }
+
+    /// Returns once a server knows of this host, and the others have been tried.
+    pub async fn ready(&self) {
+        self.0.known.cancelled().await;
+    }
+
+    pub fn status(&self) -> HostReport {
+        let shared = &self.0;
+        HostReport {
+            name: shared.run.name.clone(),
+            ready: self.is_ready(),
+            draining: *shared.draining.borrow(),
+            unsaved_bytes: shared.resources.unsaved_bytes(),
+            mounts: shared.table.leases().iter().filter_map(|lease| lease.report()).collect(),
+        }
+    }
+
+    /// A draining host is given no new sessions, and keeps those that it has.
+    pub fn set_draining(&self, draining: bool) {
+        self.0.draining.send_replace(draining);
+    }
+
+    /// Saves, releases and unmounts every lease. Whatever is not saved within `patience` is
+    /// dropped as in a crash, and the error says so.
+    pub async fn shutdown(&self, patience: Duration) -> Result<()> {
+        self.set_draining(true);
+        let leases = self.0.table.close();
+        let pauses = leases.iter().map(|lease| timeout(patience, lease.flush(AfterFlush::Pause)));
+        let outcomes = join_all(pauses).await;
+        let mut unsaved = Vec::new();
+        for (lease, outcome) in leases.iter().zip(outcomes) {
+            if !matches!(outcome, Ok(Ok(_))) {
+                self.0.revoke(lease.id);
+                unsaved.push(lease.id.to_string());
+            }
+        }
+        self.0.stopped.cancel();
+        self.0.tenures.close();
+        self.0.tenures.wait().await;
+        self.0.mounter.stop().await;
+        match unsaved.is_empty() {
+            true => Ok(()),
+            false => Err(Error::unavailable(format!("could not save {}", unsaved.join(", ")))),
+        }
+    }
+
+    async fn prepare(self, Prepare { files }: Prepare) -> Result<()> {
+        self.0.expect(&files);
+        let tree = Tree::open(self.0.resources.chunks().clone(), &files.snapshot);
+        self.0.mounter.prepare(&tree, files.base, self.0.owner_of(&files));
+        Ok(())
+    }
+
+    async fn mount(self, Mount { host, grants }: Mount) -> Result<Vec<String>> {
+        if host != self.0.run {
+            return Err(Error::fenced(format!("{} has restarted since the resume", host.name)));
+        }
+        let mounts = grants.into_iter().map(|grant| async {
+            let start = |grant| Lease::start(&self.0, grant);
+            self.0.table.get_or_start(grant, start)?.path().await
+        });
+        join_all(mounts).await.into_iter().collect()
+    }
+
+    async fn flush(self, Flush { lease, then }: Flush) -> Result<Position> {
+        let table = &self.0.table;
+        let _ = timeout(MOUNT_IN_TRANSIT, table.heard_of(lease)).await;
+        let never_held = || Error::fenced(format!("this host does not hold lease {lease}"));
+        match table.get_or_end(lease, never_held) {
+            Ok(lease) => lease.flush(then).await,
+            Err(ending) => ending,
+        }
+    }
+}
+
+impl Shared {
+    /// Acts on word that a lease is durably over.
+    pub fn revoke(&self, id: LeaseId) {
+        let lost = || {
+            Error::fenced(format!("lease {id} was lost"))
+                .with_hint(format!("resume {} again for its last saved state", id.session))
+        };
+        if let Ok(lease) = self.table.get_or_end(id, lost) {
+            lease.revoke(lost());
+        }
+    }
+
+    pub fn owner_of(&self, files: &Files) -> Owner {
+        files.owner.unwrap_or(self.config.owner)
+    }
+
+    /// Starts fetching what a mount of `files` will read first.
+    pub fn expect(&self, files: &Files) {
+        if let Some(peers) = &self.peers {
+            peers.expect(files);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! The life of one lease on its host: mounted, then paused or lost, then unmounted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::retry::FOREVER;
+use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
+use forklog_protocol::node::{AfterFlush, Grant, MountReport, Release};
+use forklog_workspace::{Mounted, Workspace};
+use tokio::sync::SetOnce;
+use tokio_util::sync::CancellationToken;
+
+use crate::host::Shared;
+use crate::table::Ending;
+
+/// After this, a lease that could not be given back is left to lapse.
+const GIVE_BACK_PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Lease {
+    pub id: LeaseId,
+    open: SetOnce<Open>,
+    pause_wanted: CancellationToken,
+    revoked: SetOnce<Error>,
+    ending: SetOnce<Ending>,
+}
+
+struct Open {
+    workspace: Workspace,
+    mount: Arc<dyn Mounted>,
+}
+
+impl Lease {
+    pub fn start(host: &Arc<Shared>, grant: Grant) -> Arc<Self> {
+        let lease = Arc::new(Self {
+            id: grant.lease,
+            open: SetOnce::new(),
+            pause_wanted: CancellationToken::new(),
+            revoked: SetOnce::new(),
+            ending: SetOnce::new(),
+        });
+        host.tenures.spawn(lease.clone().tenure(host.clone(), grant));
+        lease
+    }
+
+    pub async fn path(&self) -> Result<String> {
+        match self.opened().await {
+            Ok(open) => Ok(open.mount.path()),
+            Err(Ok(_)) => Err(paused(self.id)),
+            Err(Err(cause)) => Err(cause),
+        }
+    }
+
+    pub async fn flush(&self, then: AfterFlush) -> Result<Position> {
+        let workspace = match self.opened().await {
+            Ok(open) => &open.workspace,
+            Err(ending) => return ending.map_err(as_fenced),
+        };
+        let saved = match then {
+            AfterFlush::CarryOn => workspace.save().await.ok(),
+            AfterFlush::Fork => workspace.save_for_fork().await.ok(),
+            AfterFlush::Pause => {
+                self.pause_wanted.cancel();
+                None
+            }
+        };
+        // A save fails only when the lease is ending, and a pause may yet have saved everything.
+        match saved {
+            Some(position) => Ok(position),
+            None => self.ending.wait().await.clone(),
+        }
+    }
+
+    pub fn revoke(&self, cause: Error) {
+        if let Some(open) = self.open.get() {
+            open.workspace.fail(cause.clone());
+        }
+        let _ = self.revoked.set(cause);
+    }
+
+    pub fn report(&self) -> Option<MountReport> {
+        let Open { workspace, mount } = self.open.get()?;
+        Some(MountReport {
+            lease: self.id,
+            path: mount.path(),
+            position: workspace.position(),
+            unsaved_bytes: workspace.unsaved_bytes(),
+        })
+    }
+
+    async fn opened(&self) -> Result<&Open, Ending> {
+        tokio::select! {
+            biased;
+            ending = self.ending.wait() => Err(ending.clone()),
+            open = self.open.wait() => Ok(open),
+        }
+    }
+
+    async fn tenure(self: Arc<Self>, host: Arc<Shared>, grant: Grant) {
+        let open = match self.mount(&host, grant).await {
+            Ok(open) => open,
+            Err(cause) => {
+                tracing::warn!(lease = %self.id, %cause, "could not mount; giving the lease back");
+                let _ = self.release(&host, GIVE_BACK_PATIENCE).await;
+                return self.end(&host, Err(cause));
+            }
+        };
+        let (workspace, mount) = (open.workspace.clone(), open.mount.clone());
+        let _ = self.open.set(open);
+        let ending = self.hold(&host, &workspace).await;
+        match &ending {
+            Ok(_) => workspace.fail(paused(self.id)),
+            Err(cause) => {
+                tracing::warn!(lease = %self.id, %cause, "ended with its last writes unsaved");
+                workspace.fail(cause.clone());
+            }
+        }
+        self.end(&host, ending);
+        mount.unmount().await;
+    }
+
+    async fn mount(&self, host: &Shared, grant: Grant) -> Result<Open> {
+        host.expect(&grant.files);
+        let workspace = Workspace::open(&host.resources, &grant, host.owner_of(&grant.files));
+        let mount = host.mounter.mount(self.id, workspace.clone(), grant.files.base).await?;
+        workspace.attach(&mount);
+        Ok(Open { workspace, mount })
+    }
+
+    async fn hold(&self, host: &Shared, workspace: &Workspace) -> Ending {
+        tokio::select! {
+            biased;
+            cause = self.revoked.wait() => return Err(cause.clone()),
+            cause = workspace.failed() => return Err(cause),
+            () = self.pause_wanted.cancelled() => {}
+        }
+        let position = workspace.close().await?;
+        // Every write is saved, so the pause has succeeded however the lease now ends.
+        tokio::select! {
+            biased;
+            _ = self.release(host, FOREVER) => {}
+            _ = self.revoked.wait() => {}
+        }
+        Ok(position)
+    }
+
+    async fn release(&self, host: &Shared, patience: Duration) -> Result<Position> {
+        host.resources.servers().call(&Release { lease: self.id }, patience).await
+    }
+
+    fn end(&self, host: &Shared, ending: Ending) {
+        host.table.end(self.id, ending.clone().map_err(as_fenced));
+        let _ = self.ending.set(ending);
+    }
+}
+
+pub fn paused(id: LeaseId) -> Error {
+    Error::fenced(format!("lease {id} was paused"))
+}
+
+/// Whatever ended a lease, it is `Fenced` to those who ask about it later.
+fn as_fenced(cause: Error) -> Error {
+    Error { kind: ErrorKind::Fenced, ..cause }
+}

@@ -1,0 +1,11 @@
+//! A host holds leases, keeps them alive, and answers servers' calls about their mounts.
+//!
+//! It knows nothing of sockets, object stores or kernels: those come in through [`Parts`].
+
+mod heartbeat;
+mod host;
+mod lease;
+mod table;
+
+pub use forklog_workspace::Limits;
+pub use host::{Config, Host, Parts, Peers};

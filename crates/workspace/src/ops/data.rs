@@ -1,0 +1,126 @@
+//! Reading and writing the contents of files.
+
+use bytes::Bytes;
+use forklog_core::Result;
+use forklog_tree::{Ino, Inode, Kind};
+
+use super::FILE_BYTES_MAX;
+use super::attrs::drop_privileges;
+use crate::fault::ensure;
+use crate::files::{Files, Run};
+use crate::{Allocation, Errno, FsResult, Seek, Workspace};
+
+/// Bounds the extents that one step of a seek lists.
+const SEEK_WINDOW_BYTES: u64 = 1 << 20;
+
+impl Workspace {
+    /// The bytes in order, in pieces. Short only at the end of the file.
+    pub async fn read(&self, ino: u64, offset: u64, len: u32) -> FsResult<Vec<Bytes>> {
+        let ino = Ino(ino);
+        self.query(|view| async move {
+            let files = view.files_of(ino);
+            let inode = files.inode(ino).await?;
+            check_is_file(&inode)?;
+            let end = offset.saturating_add(len.into()).min(inode.size);
+            let range = offset.min(end)..end;
+            let extents = files.extents(ino, range.clone()).await?;
+            Ok(vec![files.saved.chunks().read_extents(&extents, range).await?])
+        })
+        .await
+    }
+
+    pub async fn write(
+        &self,
+        ino: u64,
+        offset: u64,
+        data: &[u8],
+        drops_privileges: bool,
+    ) -> FsResult<()> {
+        let ino = Ino(ino);
+        end_of(offset, data.len() as u64)?;
+        self.change(|mut txn| async move {
+            let mut inode = txn.inode(ino).await?;
+            check_is_file(&inode)?;
+            if !data.is_empty() {
+                txn.write(ino, &mut inode, offset, data).await?;
+                if drops_privileges {
+                    drop_privileges(&mut inode);
+                }
+                txn.put_modified(ino, &mut inode);
+            }
+            txn.done(())
+        })
+        .await
+    }
+
+    pub async fn allocate(&self, ino: u64, offset: u64, len: u64, how: Allocation) -> FsResult<()> {
+        let ino = Ino(ino);
+        ensure(len > 0, Errno::INVAL)?;
+        let end = end_of(offset, len)?;
+        self.change(|mut txn| async move {
+            let mut inode = txn.inode(ino).await?;
+            check_is_file(&inode)?;
+            if let Allocation::Zero { .. } = how {
+                txn.punch(ino, &mut inode, offset..end).await?;
+            }
+            let (Allocation::Reserve { keep_size } | Allocation::Zero { keep_size }) = how;
+            if !keep_size {
+                inode.size = inode.size.max(end);
+            }
+            txn.put_modified(ino, &mut inode);
+            txn.done(())
+        })
+        .await
+    }
+
+    pub async fn seek(&self, ino: u64, offset: u64, to: Seek) -> FsResult<u64> {
+        let ino = Ino(ino);
+        self.query(|view| async move {
+            let files = view.files_of(ino);
+            let Inode { size, allocated, .. } = files.inode(ino).await?;
+            ensure(offset < size, Errno::NXIO)?;
+            let found = match to {
+                Seek::Data if allocated == size => offset,
+                Seek::Hole if allocated == size => size,
+                _ => find(files, ino, offset, size, to).await?,
+            };
+            ensure(found < size || to == Seek::Hole, Errno::NXIO)?;
+            Ok(found)
+        })
+        .await
+    }
+}
+
+pub fn check_is_file(inode: &Inode) -> FsResult<()> {
+    match inode.kind {
+        Kind::File => Ok(()),
+        Kind::Directory => Err(Errno::ISDIR),
+        _ => Err(Errno::INVAL),
+    }
+}
+
+fn end_of(offset: u64, len: u64) -> FsResult<u64> {
+    offset.checked_add(len).filter(|end| *end <= FILE_BYTES_MAX).ok_or(Errno::FBIG)
+}
+
+/// The first data or hole at or after `at`, or `size` if there is none.
+async fn find(files: &Files, ino: Ino, mut at: u64, size: u64, wanted: Seek) -> Result<u64> {
+    let mut window = SEEK_WINDOW_BYTES;
+    while at < size {
+        let end = size.min(at + window);
+        for run in files.runs(ino, at..end).await?.iter().map(Run::range) {
+            match wanted {
+                Seek::Data => return Ok(run.start),
+                Seek::Hole if run.start > at => return Ok(at),
+                Seek::Hole => at = run.end,
+            }
+        }
+        match wanted {
+            Seek::Hole if at < end => return Ok(at),
+            Seek::Hole => {}
+            // A hole of terabytes takes few steps.
+            Seek::Data => (at, window) = (end, window * 2),
+        }
+    }
+    Ok(size)
+}

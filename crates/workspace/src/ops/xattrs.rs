@@ -1,0 +1,87 @@
+//! Extended attributes.
+
+use bytes::Bytes;
+use forklog_tree::{Ino, Key};
+
+use super::NAME_BYTES_MAX;
+use crate::fault::ensure;
+use crate::view::Step;
+use crate::{Errno, FsResult, Workspace, XattrMode};
+
+/// For all the names and values of one inode. ext4 allows one block, and Linux one such value.
+const XATTR_BYTES_MAX: usize = 64 << 10;
+/// `system.` is left out: it holds access control lists, which nothing here would enforce.
+const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
+/// Every inode has it, so that any path leads to its mount's lease. It is never listed or saved.
+const LEASE_XATTR: &[u8] = b"user.forklog.lease";
+
+impl Workspace {
+    pub async fn get_xattr(&self, ino: u64, name: &[u8]) -> FsResult<Bytes> {
+        if name == LEASE_XATTR {
+            return self.lease().map(|lease| lease.to_string().into()).ok_or(Errno::NODATA);
+        }
+        check_name(name)?;
+        let ino = Ino(ino);
+        self.query(|view| async move {
+            Ok(view.files_of(ino).tree.xattr(ino, name).await?.ok_or(Errno::NODATA)?)
+        })
+        .await
+    }
+
+    pub async fn list_xattrs(&self, ino: u64) -> FsResult<Vec<Bytes>> {
+        let ino = Ino(ino);
+        self.query(|view| async move {
+            let xattrs = view.files_of(ino).tree.xattrs(ino).await?;
+            Ok(xattrs.into_iter().map(|(name, _)| name).collect())
+        })
+        .await
+    }
+
+    pub async fn set_xattr(
+        &self,
+        ino: u64,
+        name: &[u8],
+        value: &[u8],
+        mode: XattrMode,
+    ) -> FsResult<()> {
+        self.change_xattr(Ino(ino), name, Some(value), mode).await
+    }
+
+    pub async fn remove_xattr(&self, ino: u64, name: &[u8]) -> FsResult<()> {
+        self.change_xattr(Ino(ino), name, None, XattrMode::Replace).await
+    }
+
+    async fn change_xattr(
+        &self,
+        ino: Ino,
+        name: &[u8],
+        value: Option<&[u8]>,
+        mode: XattrMode,
+    ) -> FsResult<()> {
+        check_name(name)?;
+        ensure(name != LEASE_XATTR, Errno::PERM)?;
+        self.change(|mut txn| async move {
+            let mut inode = txn.inode(ino).await?;
+            let xattrs = txn.view.files_of(ino).tree.xattrs(ino).await?;
+            let (same, others): (Vec<_>, Vec<_>) = xattrs.iter().partition(|old| old.0 == name);
+            ensure(mode != XattrMode::Create || same.is_empty(), Errno::EXIST)?;
+            ensure(mode != XattrMode::Replace || !same.is_empty(), Errno::NODATA)?;
+            if let Some(value) = value {
+                let size = |name: &[u8], value: &[u8]| name.len() + 1 + value.len();
+                let taken: usize = others.iter().map(|(name, value)| size(name, value)).sum();
+                ensure(taken + size(name, value) <= XATTR_BYTES_MAX, Errno::NOSPC)?;
+            }
+            let key = Key::Xattr { ino, name: Bytes::copy_from_slice(name) };
+            txn.push(Step::Set(key, value.map(Bytes::copy_from_slice)));
+            txn.put_changed(ino, &mut inode);
+            txn.done(())
+        })
+        .await
+    }
+}
+
+fn check_name(name: &[u8]) -> FsResult<()> {
+    ensure(name.len() <= NAME_BYTES_MAX, Errno::RANGE)?;
+    let rest = NAMESPACES.iter().find_map(|namespace| name.strip_prefix(*namespace));
+    ensure(!rest.ok_or(Errno::OPNOTSUPP)?.is_empty(), Errno::INVAL)
+}

@@ -1,0 +1,52 @@
+//! What the workspaces of one host share.
+
+use std::sync::Arc;
+
+use forklog_core::Env;
+use forklog_protocol::Servers;
+use forklog_tree::Chunks;
+
+use crate::budget::Budget;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The memory for unsaved changes, across all workspaces. Past it, writers wait.
+    pub memory_bytes: u64,
+    /// How much the file data of a workspace may grow under one lease.
+    pub quota_bytes: u64,
+    /// How much the number of its inodes may grow under one lease.
+    pub quota_inodes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { memory_bytes: 512 << 20, quota_bytes: 64 << 30, quota_inodes: 8 << 20 }
+    }
+}
+
+pub struct Resources {
+    pub(crate) env: Env,
+    pub(crate) limits: Limits,
+    pub(crate) budget: Arc<Budget>,
+    chunks: Chunks,
+    servers: Servers,
+}
+
+impl Resources {
+    pub fn new(env: Env, chunks: Chunks, servers: Servers, limits: Limits) -> Arc<Self> {
+        Arc::new(Self { env, limits, budget: Budget::new(limits.memory_bytes), chunks, servers })
+    }
+
+    pub fn chunks(&self) -> &Chunks {
+        &self.chunks
+    }
+
+    pub fn servers(&self) -> &Servers {
+        &self.servers
+    }
+
+    /// How much of [`Limits::memory_bytes`] is in use.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.budget.used()
+    }
+}

@@ -1,0 +1,178 @@
+//! The end of a session's log, as its holder sees it: appending cuts, and folding the tail.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::limits::{TAIL_BYTES_MAX, TAIL_RECORDS_MAX};
+use forklog_core::{Change, ChunkRef, Error, LeaseId, Position, Result, Snapshot, compute};
+use forklog_protocol::Servers;
+use forklog_protocol::node::{Append, Fold, Grant};
+use forklog_tree::{PackWriter, Tree};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::record::{data_fits_inline, flatten, names_chunks, net_edits};
+use super::uploader::Uploader;
+use crate::fault::persist;
+use crate::pieces::Cut;
+use crate::view::View;
+use crate::workspace::Shared;
+
+/// A longer tail costs more to send to every child than to fold once.
+const FORK_TAIL_BYTES_MAX: usize = 64 << 10;
+/// How long a call goes unanswered before that is logged. It is then sent again.
+const CALL_PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Log {
+    lease: LeaseId,
+    pub position: Position,
+    /// The server's tail is never longer than this one, so what fits here fits there.
+    snapshot: Snapshot,
+    folding: Option<Folding>,
+    shared: Arc<Shared>,
+    uploader: Arc<Uploader>,
+    servers: Servers,
+}
+
+/// A fold that runs beside later appends.
+struct Folding {
+    records: usize,
+    task: AbortOnDropHandle<Result<ChunkRef>>,
+}
+
+impl Log {
+    pub fn new(
+        grant: &Grant,
+        shared: Arc<Shared>,
+        uploader: Arc<Uploader>,
+        servers: Servers,
+    ) -> Self {
+        let Grant { lease, position, .. } = *grant;
+        let snapshot = grant.files.snapshot.clone();
+        Self { lease, position, snapshot, folding: None, shared, uploader, servers }
+    }
+
+    /// Saves the live files of `cut` as one record, or as none if nothing differs.
+    pub async fn commit(&mut self, cut: Arc<View>, for_fork: bool) -> Result<()> {
+        let saved = &cut.live.saved;
+        let saved = match self.store_change(&cut, for_fork).await? {
+            None => saved.clone(),
+            Some(change) => {
+                self.append(change.clone()).await?;
+                match change {
+                    Change::Edits(edits) => saved.with(&edits),
+                    Change::Root(_) => self.open_tree(),
+                }
+            }
+        };
+        let (earlier, number) = (cut.live.tree.clone(), cut.cut);
+        drop(cut);
+        self.rebase(saved, earlier, Some(number)).await;
+        self.uploader.tidy();
+        Ok(())
+    }
+
+    /// Starts folding a tail that is half full, so that small saves never find it full.
+    pub fn fold_if_long(&mut self) {
+        let Snapshot { tail, .. } = &self.snapshot;
+        if tail.len() >= TAIL_RECORDS_MAX / 2 || self.snapshot.tail_bytes() >= TAIL_BYTES_MAX / 2 {
+            self.start_fold();
+        }
+    }
+
+    pub async fn shorten_for_fork(&mut self) -> Result<()> {
+        while self.snapshot.tail_bytes() > FORK_TAIL_BYTES_MAX {
+            self.start_fold();
+            let root = self.folded().await?;
+            self.finish_fold(root).await;
+        }
+        Ok(())
+    }
+
+    pub fn is_folding(&self) -> bool {
+        self.folding.is_some()
+    }
+
+    /// Waits until the server has taken the fold that is running, or for ever if none is.
+    pub async fn folded(&mut self) -> Result<ChunkRef> {
+        let Some(folding) = &mut self.folding else { return std::future::pending().await };
+        (&mut folding.task).await.map_err(|cause| Error::internal(format!("folding: {cause}")))?
+    }
+
+    pub async fn finish_fold(&mut self, root: ChunkRef) {
+        let Some(Folding { records, .. }) = self.folding.take() else { return };
+        self.snapshot.root = root;
+        self.snapshot.tail.drain(..records);
+        let earlier = self.shared.view().live.saved.clone();
+        self.rebase(self.open_tree(), earlier, None).await;
+    }
+
+    /// Stores every pack that the record of `cut` needs, and returns what the record says.
+    async fn store_change(&self, cut: &View, for_fork: bool) -> Result<Option<Change>> {
+        if !data_fits_inline(&cut.live) {
+            self.uploader.chunk_through(cut.cut).await?;
+        }
+        let next = persist(|| flatten(&cut.live)).await?;
+        let writer = &self.uploader.writer;
+        if let Some(edits) = persist(|| net_edits(&cut.live.saved, &next)).await? {
+            if edits.0.is_empty() {
+                return Ok(None);
+            }
+            let suits_fork = self.snapshot.tail_bytes() + edits.bytes() <= FORK_TAIL_BYTES_MAX;
+            if self.snapshot.has_room_for(&edits) && (suits_fork || !for_fork) {
+                if names_chunks(&edits) {
+                    persist(|| writer.flush()).await?;
+                }
+                return Ok(Some(Change::Edits(edits)));
+            }
+        }
+        Ok(Some(Change::Root(store_root(&next, writer).await?)))
+    }
+
+    async fn append(&mut self, change: Change) -> Result<()> {
+        let append = Append { lease: self.lease, after: self.position, change };
+        self.position = persist(|| self.servers.call(&append, CALL_PATIENCE)).await?;
+        if let Change::Root(_) = append.change {
+            self.folding = None;
+        }
+        self.snapshot.apply(append.change);
+        Ok(())
+    }
+
+    fn start_fold(&mut self) {
+        if self.folding.is_some() {
+            return;
+        }
+        let (lease, position, servers) = (self.lease, self.position, self.servers.clone());
+        let (tree, writer) = (self.shared.view().live.saved.clone(), self.uploader.writer.clone());
+        let task = tokio::spawn(async move {
+            let fold = Fold { lease, position, root: store_root(&tree, &writer).await? };
+            persist(|| servers.call(&fold, CALL_PATIENCE)).await?;
+            Ok(fold.root)
+        });
+        let records = self.snapshot.tail.len();
+        self.folding = Some(Folding { records, task: AbortOnDropHandle::new(task) });
+    }
+
+    fn open_tree(&self) -> Tree {
+        Tree::open(self.uploader.writer.chunks().clone(), &self.snapshot)
+    }
+
+    /// Puts the unsaved changes over `saved`. Writers wait meanwhile, and readers do not.
+    async fn rebase(&self, saved: Tree, earlier: Tree, cut: Option<Cut>) {
+        let turn = self.shared.turn.lock().await;
+        let shared = self.shared.clone();
+        let replace = move || {
+            let rebased = shared.view().rebased(saved, &earlier, cut);
+            (shared.edit(|view| view.replace_live(rebased)), earlier)
+        };
+        let replaced = compute(replace).await;
+        drop(turn);
+        compute(move || drop(replaced)).await;
+    }
+}
+
+async fn store_root(tree: &Tree, writer: &PackWriter) -> Result<ChunkRef> {
+    let root = persist(|| tree.fold(writer)).await?;
+    persist(|| writer.flush()).await?;
+    Ok(root)
+}

@@ -1,0 +1,11 @@
+//! Turning a workspace's changes into records of its session's log.
+//!
+//! The [`Saver`] decides when, `uploader` sends file data ahead, `record` says what a cut changed,
+//! and `log` appends it and keeps the tail short.
+
+mod log;
+mod record;
+mod saver;
+mod uploader;
+
+pub use saver::{Purpose, Saver};

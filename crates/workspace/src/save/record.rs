@@ -1,0 +1,79 @@
+//! What a cut changed, in the form that is saved.
+
+use std::ops::Range;
+
+use forklog_core::limits::RECORD_BYTES_MAX;
+use forklog_core::{Edits, Result};
+use forklog_tree::{Extent, Ino, Key, Tree};
+
+use crate::files::{Files, edits_since};
+use crate::pieces::Piece;
+
+/// Leaves a record room for the metadata that goes with its data.
+const INLINE_DATA_BYTES_MAX: u64 = RECORD_BYTES_MAX as u64 * 3 / 4;
+/// How many pieces are turned into extents before other tasks get the thread.
+const PIECES_PER_TURN: usize = 512;
+
+/// Whether the data that is not yet in chunks is little enough to ride inside a record.
+pub fn data_fits_inline(cut: &Files) -> bool {
+    let mut bytes = 0;
+    cut.pieces.iter().all(|(_, piece)| {
+        if piece.blob.as_ref().is_some_and(|blob| !blob.is_chunked()) {
+            bytes += piece.end - piece.start;
+        }
+        bytes <= INLINE_DATA_BYTES_MAX
+    })
+}
+
+/// The files of a cut as one tree, with its pieces turned into extents.
+pub async fn flatten(cut: &Files) -> Result<Tree> {
+    let mut tree = cut.tree.clone();
+    let pieces: Vec<(Ino, &Piece)> = cut.pieces.iter().collect();
+    for (index, (ino, piece)) in pieces.into_iter().enumerate() {
+        punch(&mut tree, ino, piece.start..piece.end).await?;
+        for (offset, extent) in piece.extents() {
+            set_extent(&mut tree, ino, offset, Some(extent));
+        }
+        if (index + 1) % PIECES_PER_TURN == 0 {
+            tokio::task::yield_now().await;
+        }
+    }
+    Ok(tree)
+}
+
+/// The net change from `saved` to `next`, unless it is too large for a record.
+pub async fn net_edits(saved: &Tree, next: &Tree) -> Result<Option<Edits>> {
+    let (mut edits, mut bytes) = (Vec::new(), 0);
+    for (key, value) in edits_since(saved, next) {
+        // Whatever was made and removed between the two cuts leaves no trace.
+        if value.is_none() && saved.raw().get(key).await?.is_none() {
+            continue;
+        }
+        bytes += key.len() + value.as_ref().map_or(0, |value| value.len());
+        if bytes > RECORD_BYTES_MAX {
+            return Ok(None);
+        }
+        edits.push((key.clone(), value.clone()));
+    }
+    Ok(Some(edits.into_iter().collect()))
+}
+
+/// Whether `edits` point to any chunk, which must then be stored before they are appended.
+pub fn names_chunks(edits: &Edits) -> bool {
+    edits.0.iter().any(|(key, value)| !matches!(Key::chunk_named(key, value.as_ref()), Ok(None)))
+}
+
+async fn punch(tree: &mut Tree, ino: Ino, range: Range<u64>) -> Result<()> {
+    for (offset, extent) in tree.extents(ino, range.clone()).await? {
+        let head = (offset < range.start).then(|| extent.slice(0..range.start - offset));
+        set_extent(tree, ino, offset, head);
+        if offset + extent.len() > range.end {
+            set_extent(tree, ino, range.end, Some(extent.slice(range.end - offset..extent.len())));
+        }
+    }
+    Ok(())
+}
+
+fn set_extent(tree: &mut Tree, ino: Ino, offset: u64, extent: Option<Extent>) {
+    tree.raw_mut().set(Key::Extent { ino, offset }.encode(), extent.map(|it| it.encode()));
+}

@@ -1,0 +1,265 @@
+//! Decides when to cut, answers those who wait for a save, and slows writers who outrun it.
+
+use std::mem;
+use std::pin::pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use forklog_core::{LeaseId, Position, Result, UploadId};
+use forklog_protocol::node::Grant;
+use forklog_tree::PackWriter;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use super::log::Log;
+use super::uploader::{AHEAD_BYTES, Uploader};
+use crate::budget::{Account, Charge};
+use crate::fault::{ensure, persist};
+use crate::view::{Step, View};
+use crate::workspace::Shared;
+use crate::{Errno, FsResult, Mounted, Resources};
+
+/// Bounds what a crash loses, together with the time that one save takes.
+const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+/// About 15,000 new files. Saving them takes a fraction of a second.
+const METADATA_BYTES_BEFORE_SAVE: usize = 16 << 20;
+/// The data that a workspace may hold during a flush of mapped pages, whatever the budget says.
+/// Uploading starts by itself well below this, so waiting for it never waits for a cut.
+const FLUSHING_DATA_BYTES: u64 = 4 * AHEAD_BYTES as u64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Sync,
+    Fork,
+    Close,
+}
+
+pub struct Saver {
+    pub resources: Arc<Resources>,
+    pub lease: LeaseId,
+    pub upload: UploadId,
+    shared: Arc<Shared>,
+    uploader: Arc<Uploader>,
+    account: Arc<Account>,
+    metadata: Mutex<Charge>,
+    mount: OnceLock<Weak<dyn Mounted>>,
+    is_flushing_pages: AtomicBool,
+    agenda: Mutex<Agenda>,
+    agenda_changed: Notify,
+}
+
+struct Agenda {
+    position: Position,
+    /// When the next cut is due, if anything needs one.
+    due: Option<Instant>,
+    waiters: Vec<(Purpose, oneshot::Sender<Position>)>,
+    /// The saving task takes it, and puts it back when it has nothing left to do.
+    idle_log: Option<Log>,
+}
+
+impl Saver {
+    pub fn new(shared: Arc<Shared>, resources: Arc<Resources>, grant: &Grant) -> Arc<Self> {
+        let account = resources.budget.account();
+        let writer = PackWriter::new(resources.chunks().clone(), grant.upload);
+        let uploader = Uploader::new(shared.clone(), writer, account.clone());
+        let log = Log::new(grant, shared.clone(), uploader.clone(), resources.servers().clone());
+        let position = grant.position;
+        Arc::new(Self {
+            resources,
+            lease: grant.lease,
+            upload: grant.upload,
+            shared,
+            uploader,
+            metadata: Mutex::new(account.charge(0)),
+            account,
+            mount: OnceLock::new(),
+            is_flushing_pages: AtomicBool::new(false),
+            agenda: Mutex::new(Agenda {
+                position,
+                due: None,
+                waiters: vec![],
+                idle_log: Some(log),
+            }),
+            agenda_changed: Notify::new(),
+        })
+    }
+
+    pub fn attach(&self, mount: &Arc<dyn Mounted>) {
+        self.mount.get_or_init(|| Arc::downgrade(mount));
+    }
+
+    pub fn position(&self) -> Position {
+        self.agenda.lock().position
+    }
+
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.account.held()
+    }
+
+    pub async fn save(self: &Arc<Self>, purpose: Purpose) -> Result<Position> {
+        let (answer, answered) = oneshot::channel();
+        if self.shared.failure.get().is_none() {
+            self.agenda.lock().waiters.push((purpose, answer));
+            self.cut_within(Duration::ZERO);
+        }
+        tokio::select! {
+            biased;
+            Ok(position) = answered => Ok(position),
+            cause = self.shared.failure.wait() => Err(cause.clone()),
+        }
+    }
+
+    /// Applies the steps of one change. The caller has the turn.
+    pub fn apply(self: &Arc<Self>, steps: Vec<Step<'_>>) -> FsResult<()> {
+        let mut written = 0;
+        let (became_dirty, metadata_bytes) = self.shared.edit(|view| {
+            ensure(!view.closed, Errno::ROFS)?;
+            let (was_dirty, before) = (view.dirty, view.metadata_bytes());
+            for step in steps {
+                if let Step::Write { data, .. } = step {
+                    written += data.len();
+                }
+                view.apply(step, |data, cut| self.uploader.keep(data, cut));
+            }
+            self.metadata.lock().set(view.metadata_bytes());
+            Ok::<_, Errno>((view.dirty && !was_dirty, before..view.metadata_bytes()))
+        })?;
+        if metadata_bytes.start / METADATA_BYTES_BEFORE_SAVE
+            < metadata_bytes.end / METADATA_BYTES_BEFORE_SAVE
+        {
+            self.cut_within(Duration::ZERO);
+        } else if became_dirty {
+            self.cut_within(SAVE_INTERVAL);
+        }
+        if written > 0 {
+            self.uploader.wrote(written);
+        }
+        Ok(())
+    }
+
+    /// Returns once the budget allows another change, or the workspace has failed.
+    pub async fn wait_for_room(self: &Arc<Self>) {
+        if !self.has_room() {
+            Box::pin(self.make_room()).await;
+        }
+    }
+
+    async fn make_room(self: &Arc<Self>) {
+        self.uploader.hurry();
+        self.cut_within(Duration::ZERO);
+        loop {
+            let budget_changed = pin!(self.resources.budget.changed.notified());
+            if self.has_room() {
+                return;
+            }
+            tokio::select! {
+                biased;
+                _ = self.shared.failure.wait() => return,
+                () = budget_changed => {}
+            }
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        // A cut waits for the flush, and the flush for writes, so those cannot wait for the cut.
+        self.account.has_room()
+            || self.is_flushing_pages.load(SeqCst) && {
+                let metadata = self.metadata.lock().bytes();
+                self.account.held().saturating_sub(metadata) < FLUSHING_DATA_BYTES
+                    && metadata < self.resources.limits.memory_bytes
+            }
+    }
+
+    fn cut_within(self: &Arc<Self>, delay: Duration) {
+        let due = Instant::now() + delay;
+        let agenda = &mut *self.agenda.lock();
+        agenda.due = Some(agenda.due.map_or(due, |earlier| earlier.min(due)));
+        match agenda.idle_log.take() {
+            Some(log) => self.shared.spawn(self.clone().run(log)),
+            None => self.agenda_changed.notify_one(),
+        }
+    }
+
+    async fn run(self: Arc<Self>, mut log: Log) -> Result<()> {
+        loop {
+            let due = {
+                let agenda = &mut *self.agenda.lock();
+                if agenda.due.is_none() && !log.is_folding() {
+                    agenda.idle_log = Some(log);
+                    return Ok(());
+                }
+                agenda.due
+            };
+            tokio::select! {
+                biased;
+                root = log.folded() => log.finish_fold(root?).await,
+                () = until(due) => self.save_once(&mut log).await?,
+                () = self.agenda_changed.notified() => {}
+            }
+            self.charge_metadata();
+        }
+    }
+
+    async fn save_once(&self, log: &mut Log) -> Result<()> {
+        let waiters = {
+            let agenda = &mut *self.agenda.lock();
+            agenda.due = None;
+            mem::take(&mut agenda.waiters)
+        };
+        let is_for = |purpose| waiters.iter().any(|waiter| waiter.0 == purpose);
+        self.flush_mapped_pages().await?;
+        if let Some(cut) = self.cut(is_for(Purpose::Close)).await {
+            log.commit(cut, is_for(Purpose::Fork)).await?;
+        }
+        self.charge_metadata();
+        self.agenda.lock().position = log.position;
+        if is_for(Purpose::Fork) {
+            log.shorten_for_fork().await?;
+        } else if !self.shared.view().closed {
+            log.fold_if_long();
+        }
+        for (_, answer) in waiters {
+            let _ = answer.send(log.position);
+        }
+        Ok(())
+    }
+
+    async fn flush_mapped_pages(&self) -> Result<()> {
+        let mount = self.mount.get().and_then(Weak::upgrade);
+        let Some(mount) = mount.filter(|_| !self.shared.view().closed) else { return Ok(()) };
+        self.is_flushing_pages.store(true, SeqCst);
+        self.resources.budget.changed.notify_waiters();
+        let flushed = persist(|| mount.flush_mapped_pages()).await;
+        self.is_flushing_pages.store(false, SeqCst);
+        flushed
+    }
+
+    /// The view that ends the current cut, unless nothing has changed since the last one.
+    async fn cut(&self, is_last: bool) -> Option<Arc<View>> {
+        let _turn = self.shared.turn.lock().await;
+        let cut = Some(self.shared.view()).filter(|view| view.dirty);
+        if cut.is_some() || is_last {
+            self.shared.edit(|view| {
+                view.end_cut();
+                view.closed |= is_last;
+            });
+        }
+        cut
+    }
+
+    fn charge_metadata(&self) {
+        self.shared.edit(|view| self.metadata.lock().set(view.metadata_bytes()));
+    }
+}
+
+/// A timer rounds up to a millisecond, which a save that is already due should not pay.
+async fn until(due: Option<Instant>) {
+    match due {
+        Some(due) if due <= Instant::now() => {}
+        Some(due) => sleep_until(due).await,
+        None => std::future::pending().await,
+    }
+}

@@ -1,0 +1,223 @@
+//! How operations reach a workspace's files: reads with no lock held, and changes one at a time.
+
+use std::sync::Arc;
+
+use forklog_core::{Error, LeaseId, Position, Result};
+use forklog_protocol::api::Owner;
+use forklog_protocol::node::Grant;
+use forklog_tree::{Ino, Tree};
+use parking_lot::RwLock;
+use tokio::sync::SetOnce;
+use tokio::time::sleep;
+
+use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing};
+use crate::save::{Purpose, Saver};
+use crate::txn::{Plan, Txn};
+use crate::view::View;
+use crate::{Errno, FsResult, Limits, Mounted, Resources, Space};
+
+/// The files of one lease. Clones share them.
+///
+/// Every operation can be dropped while it waits, and has then changed nothing. An outage of the
+/// store makes operations wait, not fail. Permissions are the caller's to check.
+#[derive(Clone)]
+pub struct Workspace {
+    shared: Arc<Shared>,
+    /// `None` if it is read-only.
+    saver: Option<Arc<Saver>>,
+}
+
+/// What operations and the saver both use.
+pub(crate) struct Shared {
+    view: RwLock<Arc<View>>,
+    /// Held by whoever changes the live files. Readers never wait for it.
+    pub turn: tokio::sync::Mutex<()>,
+    /// Once set, every operation and every save fails.
+    pub failure: SetOnce<Error>,
+    owner: Owner,
+}
+
+impl Shared {
+    fn new(tree: Tree, owner: Owner) -> Arc<Self> {
+        let view = RwLock::new(Arc::new(View::new(tree)));
+        Arc::new(Self { view, turn: tokio::sync::Mutex::new(()), failure: SetOnce::new(), owner })
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.view.read().clone()
+    }
+
+    /// Those who hold the current view keep it as it is.
+    pub fn edit<T>(&self, edit: impl FnOnce(&mut View) -> T) -> T {
+        edit(Arc::make_mut(&mut self.view.write()))
+    }
+
+    /// Runs background work until the workspace fails. If the work fails, so does the workspace.
+    pub fn spawn(self: &Arc<Self>, work: impl Future<Output = Result<()>> + Send + 'static) {
+        let shared = self.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                _ = shared.failure.wait() => {}
+                outcome = work => drop(outcome.map_err(|cause| shared.failure.set(cause))),
+            }
+        });
+    }
+}
+
+impl Workspace {
+    /// It starts no task and sets no timer until something is written.
+    pub fn open(resources: &Arc<Resources>, grant: &Grant, owner: Owner) -> Self {
+        let shared =
+            Shared::new(Tree::open(resources.chunks().clone(), &grant.files.snapshot), owner);
+        Self { saver: Some(Saver::new(shared.clone(), resources.clone(), grant)), shared }
+    }
+
+    /// Every change fails with `EROFS`.
+    pub fn read_only(tree: Tree, owner: Owner) -> Self {
+        Self { shared: Shared::new(tree, owner), saver: None }
+    }
+
+    /// Has `mount` flush its mapped pages before every cut.
+    pub fn attach(&self, mount: &Arc<dyn Mounted>) {
+        if let Some(saver) = &self.saver {
+            saver.attach(mount);
+        }
+    }
+
+    /// The files as last saved.
+    pub fn tree(&self) -> Tree {
+        self.shared.view().live.saved.clone()
+    }
+
+    pub fn owner(&self) -> Owner {
+        self.shared.owner
+    }
+
+    pub fn lease(&self) -> Option<LeaseId> {
+        self.saver.as_ref().map(|saver| saver.lease)
+    }
+
+    /// The last position saved.
+    pub fn position(&self) -> Position {
+        self.saver.as_ref().map_or_else(Position::default, |saver| saver.position())
+    }
+
+    /// The memory that its unsaved changes take.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.saver.as_ref().map_or(0, |saver| saver.unsaved_bytes())
+    }
+
+    /// The quota, and how much of it is left.
+    pub fn space(&self) -> (Space, Space) {
+        let limits = self.saver.as_ref().map_or_else(Limits::default, |it| it.resources.limits);
+        let growth = self.shared.view().growth;
+        let left = |quota: u64, growth: i64| quota.saturating_sub(growth.max(0) as u64);
+        let quota = Space { bytes: limits.quota_bytes, inodes: limits.quota_inodes };
+        let (bytes, inodes) = (left(quota.bytes, growth.bytes), left(quota.inodes, growth.inodes));
+        (quota, Space { bytes, inodes })
+    }
+
+    /// Returns once every change that finished before the call is saved, however long that takes.
+    pub async fn save(&self) -> Result<Position> {
+        self.save_for(Purpose::Sync).await
+    }
+
+    /// As [`save`](Self::save), and leaves a state that is cheap to send to many hosts.
+    pub async fn save_for_fork(&self) -> Result<Position> {
+        self.save_for(Purpose::Fork).await
+    }
+
+    /// Saves for the last time. Every change is either in that save or fails with `EROFS`.
+    pub async fn close(&self) -> Result<Position> {
+        self.save_for(Purpose::Close).await
+    }
+
+    /// Makes every later operation fail with `EIO`, and every save with `cause`.
+    pub fn fail(&self, cause: Error) {
+        let _ = self.shared.failure.set(cause);
+    }
+
+    /// Returns once it has lost its lease, or met damage that keeps it from saving.
+    pub async fn failed(&self) -> Error {
+        self.shared.failure.wait().await.clone()
+    }
+
+    /// The kernel no longer knows `ino`, so it can go if it has no name.
+    pub fn forget(&self, ino: u64) {
+        if self.shared.view.read().is_orphan(Ino(ino)) {
+            self.shared.edit(|view| view.forget(Ino(ino)));
+        }
+    }
+
+    async fn save_for(&self, purpose: Purpose) -> Result<Position> {
+        let saver = self.saver.as_ref().ok_or_else(|| Error::fenced("this mount has no lease"))?;
+        saver.save(purpose).await
+    }
+
+    /// Answers from the current view.
+    pub(crate) async fn query<T, F>(&self, query: impl Fn(Arc<View>) -> F) -> FsResult<T>
+    where
+        F: Future<Output = Outcome<T>>,
+    {
+        loop {
+            self.check_alive()?;
+            match query(self.shared.view()).await {
+                Ok(answer) => return Ok(answer),
+                Err(fault) => wait_out(fault).await?,
+            }
+        }
+    }
+
+    /// Plans a change and applies it whole.
+    ///
+    /// The first plan holds no lock, so its fetches delay nobody. If the view has moved on by the
+    /// time it is this change's turn, it is planned again, from what is by now in the cache.
+    pub(crate) async fn change<'a, T, F>(&'a self, plan: impl Fn(Txn<'a>) -> F) -> FsResult<T>
+    where
+        F: Future<Output = Outcome<Plan<'a, T>>>,
+    {
+        let saver = self.saver.as_ref().ok_or(Errno::ROFS)?;
+        let Resources { env, limits, .. } = &*saver.resources;
+        let begin = |view| Txn::new(view, env.now(), saver.upload, limits);
+        loop {
+            saver.wait_for_room().await;
+            self.check_alive()?;
+            let view = self.shared.view();
+            let mut planned = plan(begin(view.clone())).await;
+            if planned.is_ok() {
+                let _turn = self.shared.turn.lock().await;
+                if !Arc::ptr_eq(&view, &self.shared.view.read()) {
+                    planned = plan(begin(self.shared.view())).await;
+                }
+                drop(view);
+                if let Ok(Plan { steps, answer }) = planned {
+                    self.check_alive()?;
+                    return saver.apply(steps).map(|()| answer);
+                }
+            }
+            if let Err(fault) = planned {
+                wait_out(fault).await?;
+            }
+        }
+    }
+
+    fn check_alive(&self) -> FsResult<()> {
+        ensure(self.shared.failure.get().is_none(), Errno::IO)
+    }
+}
+
+/// Succeeds if the operation should be tried again.
+async fn wait_out(fault: Fault) -> FsResult<()> {
+    match fault {
+        Fault::Refused(errno) => Err(errno),
+        Fault::Store(cause) if is_passing(&cause) => {
+            Box::pin(sleep(RETRY_PAUSE)).await;
+            Ok(())
+        }
+        Fault::Store(cause) => {
+            tracing::error!(%cause, "a file operation failed");
+            Err(Errno::IO)
+        }
+    }
+}
