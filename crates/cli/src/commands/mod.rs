@@ -48,6 +48,8 @@ pub enum Command {
     Credentials(credentials::Command),
     /// Check that this machine can mount, and reach its store and its cluster
     Doctor(doctor::DoctorArgs),
+    /// Run a benchmark on a cluster of its own
+    Bench(Box<forklog_bench::Args>),
     /// Print a script that completes commands in a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -71,6 +73,7 @@ impl Command {
             Self::Cluster(command) => command.run(cx).await,
             Self::Node(command) => command.run(cx).await,
             Self::Credentials(command) => command.run(cx),
+            Self::Bench(args) => forklog_bench::run(*args).await.map(|it| Report::new(&it, &it)),
             Self::Completions { shell } => Ok(completions(shell)),
         }
     }

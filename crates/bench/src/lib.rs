@@ -1,0 +1,70 @@
+//! Benchmarks. Each runs on a cluster of its own, and fails if any answer is wrong.
+
+mod archive;
+mod data;
+mod report;
+mod rig;
+mod storm;
+mod system;
+
+use std::path::PathBuf;
+
+use forklog_core::Result;
+use forklog_standin::Profile;
+pub use report::{Goal, Report};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    benchmark: Benchmark,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Benchmark {
+    /// Fork-to-ready when many sessions fork at once, beside overlayfs with tar.zst
+    Storm(storm::Args),
+    /// Plays one host's sandboxes in a storm across several machines
+    StormWorker(storm::WorkerArgs),
+}
+
+#[derive(Debug, clap::Args)]
+struct Common {
+    #[arg(long, global = true, value_enum, default_value_t = Scale::Small)]
+    scale: Scale,
+    /// Chooses the data and the traffic
+    #[arg(long, global = true, default_value_t = 1)]
+    seed: u64,
+    /// A git repository to use as the base [default: linux-source at full scale, else generated]
+    #[arg(long, global = true, value_name = "DIR")]
+    base: Option<PathBuf>,
+    /// The stand-in store's latency profile
+    #[arg(long, global = true, value_enum, default_value = "s3")]
+    profile: Profile,
+    /// One more argument for each host, to compare its settings
+    #[arg(long, global = true, value_name = "ARG", allow_hyphen_values = true)]
+    host_arg: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum Scale {
+    Small,
+    Full,
+}
+
+impl Scale {
+    fn pick<T>(self, small: T, full: T) -> T {
+        if self == Self::Small { small } else { full }
+    }
+}
+
+pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
+    let mut report = match benchmark {
+        Benchmark::Storm(args) => storm::run(&args, &common).await?,
+        Benchmark::StormWorker(args) => match storm::work(&args).await? {},
+    };
+    report.figure("seed", common.seed);
+    report.figure("profile", common.profile);
+    Ok(report)
+}

@@ -1,0 +1,91 @@
+//! What a benchmark found.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::Serialize;
+
+#[derive(Default, Serialize)]
+pub struct Report {
+    pub goals: Vec<Goal>,
+    /// The raw figures, by name.
+    #[serde(flatten)]
+    figures: serde_json::Map<String, serde_json::Value>,
+    /// The figures again, as people read them.
+    #[serde(skip)]
+    lines: Vec<String>,
+}
+
+#[derive(Serialize)]
+pub struct Goal {
+    pub name: String,
+    pub goal: f64,
+    pub value: f64,
+    pub met: bool,
+}
+
+impl Report {
+    pub(crate) fn figure(&mut self, name: &str, figure: impl Serialize) {
+        self.figures.insert(name.into(), serde_json::json!(figure));
+    }
+
+    pub(crate) fn line(&mut self, line: impl Into<String>) {
+        self.lines.push(line.into());
+    }
+
+    pub(crate) fn at_least(&mut self, name: impl Into<String>, value: f64, goal: f64) {
+        self.goals.push(Goal { name: name.into(), goal, value, met: value >= goal });
+    }
+
+    pub(crate) fn at_most(&mut self, name: impl Into<String>, value: f64, goal: f64) {
+        self.goals.push(Goal { name: name.into(), goal, value, met: value <= goal });
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.lines.iter().try_for_each(|line| writeln!(f, "{line}"))?;
+        self.goals.iter().try_for_each(|Goal { name, goal, value, met }| {
+            writeln!(f, "{:6} {name}: {value:.3} (goal {goal})", if *met { "met" } else { "MISSED" })
+        })
+    }
+}
+
+/// In seconds. A percentile is the smallest sample with at least that share at or below it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Latencies {
+    pub count: usize,
+    pub p50: f64,
+    pub p99: f64,
+    pub worst: f64,
+}
+
+impl FromIterator<Duration> for Latencies {
+    fn from_iter<I: IntoIterator<Item = Duration>>(samples: I) -> Self {
+        let mut sorted = Vec::from_iter(samples);
+        sorted.sort_unstable();
+        let percentile = |percent: usize| {
+            let rank = (sorted.len() * percent).div_ceil(100);
+            sorted.get(rank.wrapping_sub(1)).map_or(f64::NAN, Duration::as_secs_f64)
+        };
+        Self { count: sorted.len(), p50: percentile(50), p99: percentile(99), worst: percentile(100) }
+    }
+}
+
+impl fmt::Display for Latencies {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [p50, p99, worst] = [self.p50, self.p99, self.worst].map(|seconds| seconds * 1e3);
+        write!(f, "p50 {p50:6.0} ms  p99 {p99:6.0} ms  worst {worst:6.0} ms")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn percentiles_round_up() {
+        let latencies: Latencies = (1..=112).rev().map(Duration::from_secs).collect();
+        assert_eq!(latencies, Latencies { count: 112, p50: 56.0, p99: 111.0, worst: 112.0 });
+    }
+}

@@ -1,0 +1,109 @@
+//! The baseline's host: overlayfs over archives that are each fetched and unpacked once.
+
+use std::collections::HashMap;
+use std::ffi::CString;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use forklog_core::{Result, Store, compute};
+use forklog_protocol::{Router, call};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+
+use crate::archive::Archive;
+use crate::system::Context;
+
+/// Mounts a new upper directory over `layers`, the topmost first.
+#[derive(Serialize, Deserialize)]
+pub struct MountLayers {
+    pub layers: Vec<Archive>,
+}
+call!(MountLayers => PathBuf, "storm/overlay/mount", Binary, Admin);
+
+#[derive(Serialize, Deserialize)]
+pub struct SaveUpper {
+    pub workspace: PathBuf,
+    pub name: String,
+}
+call!(SaveUpper => Archive, "storm/overlay/save", Binary, Admin);
+
+/// Unmounts everything, and removes all layers but those named.
+#[derive(Serialize, Deserialize)]
+pub struct Clear {
+    pub keep: Vec<String>,
+}
+call!(Clear => (), "storm/overlay/clear", Binary, Admin);
+
+pub struct Host {
+    dir: PathBuf,
+    store: Arc<dyn Store>,
+    layers: Mutex<HashMap<String, Arc<OnceCell<()>>>>,
+    mounts: Mutex<Vec<PathBuf>>,
+    next_mount: AtomicU64,
+}
+
+impl Host {
+    pub fn register(router: &mut Router, dir: &Path, store: Arc<dyn Store>) {
+        let (layers, mounts, next_mount) = Default::default();
+        let host = Arc::new(Self { dir: dir.to_owned(), store, layers, mounts, next_mount });
+        let (mounter, saver) = (host.clone(), host.clone());
+        router.on(move |call| mounter.clone().mount(call));
+        router.on(move |call| saver.clone().save(call));
+        router.on(move |Clear { keep }| {
+            let host = host.clone();
+            compute(move || host.clear(&keep))
+        });
+    }
+
+    async fn mount(self: Arc<Self>, MountLayers { layers }: MountLayers) -> Result<PathBuf> {
+        let lower = try_join_all(layers.iter().map(|layer| self.unpacked(layer))).await?.join(":");
+        let dir = self.dir.join(format!("mount-{}", self.next_mount.fetch_add(1, Ordering::Relaxed)));
+        compute(move || {
+            let [upper, work, files] = ["upper", "work", "files"].map(|name| dir.join(name));
+            [&upper, &work, &files].into_iter().try_for_each(fs::create_dir_all).doing("mkdir")?;
+            // The store is what lasts, so `volatile` spares it every sync of the local disk.
+            let (upper, work) = (upper.display(), work.display());
+            let options = format!("lowerdir={lower},upperdir={upper},workdir={work},volatile");
+            let options = CString::new(options).doing("naming the layers")?;
+            mount("overlay", &files, "overlay", MountFlags::NOATIME, options.as_c_str())
+                .doing("mounting overlayfs for the baseline, which needs root")?;
+            self.mounts.lock().push(files.clone());
+            Ok(files)
+        })
+        .await
+    }
+
+    async fn unpacked(&self, layer: &Archive) -> Result<String> {
+        let dir = self.dir.join(&layer.name);
+        let once = self.layers.lock().entry(layer.name.clone()).or_default().clone();
+        once.get_or_try_init(|| layer.unpack(&self.store, &dir)).await?;
+        Ok(dir.display().to_string())
+    }
+
+    async fn save(self: Arc<Self>, SaveUpper { workspace, name }: SaveUpper) -> Result<Archive> {
+        Archive::save(&self.store, &workspace.with_file_name("upper"), name).await
+    }
+
+    fn clear(&self, keep: &[String]) -> Result<()> {
+        let mounts = std::mem::take(&mut *self.mounts.lock());
+        mounts.par_iter().try_for_each(|files| unmount(files, UnmountFlags::DETACH)).doing("umount")?;
+        self.layers.lock().retain(|name, _| keep.contains(name));
+        let entries = Vec::from_iter(fs::read_dir(&self.dir).into_iter().flatten().flatten());
+        let unwanted = entries.par_iter().filter(|entry| !keep.iter().any(|k| entry.file_name() == **k));
+        unwanted.try_for_each(|entry| fs::remove_dir_all(entry.path())).doing("removing layers")
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        if let Err(error) = self.clear(&[]) {
+            eprintln!("the baseline left {} behind: {error}", self.dir.display());
+        }
+    }
+}
