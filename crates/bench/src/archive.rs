@@ -39,7 +39,8 @@ impl Archive {
             let packed = compute(move || pack(&root, &files)).await.doing(dir.display())?;
             try_join_all(packed.chunks(PIECE_BYTES).enumerate().map(async |(piece, bytes)| {
                 let key = format!("baseline/{name}/{part}/{piece}");
-                retry(PATIENCE, || store.put(&key, packed.slice_ref(bytes), Condition::Always)).await?;
+                retry(PATIENCE, || store.put(&key, packed.slice_ref(bytes), Condition::Always))
+                    .await?;
                 Result::<_>::Ok(key)
             }))
             .await

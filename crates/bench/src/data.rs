@@ -105,14 +105,16 @@ impl Repository {
         }));
         // Git rereads every file that is no older than its index.
         let yesterday = SystemTime::now() - Duration::from_secs(24 * 3600);
-        let write = |file: &Generated| file.write_in(dir)?.set_modified(yesterday).doing(&file.path);
+        let write =
+            |file: &Generated| file.write_in(dir)?.set_modified(yesterday).doing(&file.path);
         plan.par_iter().try_for_each(write)?;
         Self::commit(dir)
     }
 
     /// Debian's `linux-source`, unpacked into `dir`.
     pub fn linux(dir: &Path) -> Result<Self> {
-        let sources = fs::read_dir("/usr/src").into_iter().flatten().flatten().map(|file| file.path());
+        let sources =
+            fs::read_dir("/usr/src").into_iter().flatten().flatten().map(|file| file.path());
         let is_linux = |name: &str| name.contains("/linux-source-") && name.ends_with(".tar.xz");
         let archive = sources.filter(|path| path.to_str().is_some_and(is_linux)).max();
         let archive = archive.ok_or_else(|| {

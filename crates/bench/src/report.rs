@@ -46,7 +46,11 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.lines.iter().try_for_each(|line| writeln!(f, "{line}"))?;
         self.goals.iter().try_for_each(|Goal { name, goal, value, met }| {
-            writeln!(f, "{:6} {name}: {value:.3} (goal {goal})", if *met { "met" } else { "MISSED" })
+            writeln!(
+                f,
+                "{:6} {name}: {value:.3} (goal {goal})",
+                if *met { "met" } else { "MISSED" }
+            )
         })
     }
 }
@@ -68,7 +72,12 @@ impl FromIterator<Duration> for Latencies {
             let rank = (sorted.len() * percent).div_ceil(100);
             sorted.get(rank.wrapping_sub(1)).map_or(f64::NAN, Duration::as_secs_f64)
         };
-        Self { count: sorted.len(), p50: percentile(50), p99: percentile(99), worst: percentile(100) }
+        Self {
+            count: sorted.len(),
+            p50: percentile(50),
+            p99: percentile(99),
+            worst: percentile(100),
+        }
     }
 }
 

@@ -65,7 +65,8 @@ impl Stage<'_> {
             let first_answers = self.fire(side, &earlier, case).await?;
 
             let started = self.meter().await?;
-            let (answers, ()) = try_join(self.fire(side, &families, case), self.fault(case)).await?;
+            let (answers, ()) =
+                try_join(self.fire(side, &families, case), self.fault(case)).await?;
             let ended = self.meter().await?;
 
             verify(&earlier, &first_answers, case)?;
@@ -80,7 +81,12 @@ impl Stage<'_> {
         Ok(storms)
     }
 
-    async fn raise<S: Side>(&self, side: &S, case: Case, rng: &mut SmallRng) -> Result<Vec<Family<'_, S>>> {
+    async fn raise<S: Side>(
+        &self,
+        side: &S,
+        case: Case,
+        rng: &mut SmallRng,
+    ) -> Result<Vec<Family<'_, S>>> {
         let seeds = Vec::from_iter((0..self.parents).map(|_| rng.random()));
         try_join_all(seeds.into_iter().enumerate().map(async |(number, seed)| {
             let rng = &mut SmallRng::seed_from_u64(seed);
@@ -104,7 +110,8 @@ impl Stage<'_> {
     }
 
     async fn finish_writing<S: Side>(&self, families: &[Family<'_, S>], case: Case) -> Result<()> {
-        let late = families.iter().map(|family| self.write(&family.parent, writes(&family.plan, case).1));
+        let late =
+            families.iter().map(|family| self.write(&family.parent, writes(&family.plan, case).1));
         try_join_all(late).await.map(drop)
     }
 
@@ -128,11 +135,18 @@ impl Stage<'_> {
                     // A sandbox dies with its host, however far it had got.
                     sleep(FAULT_AFTER.saturating_sub(started.elapsed())).await;
                     let others = self.crew.hosts.len() - self.parent_hosts - 1;
-                    let child = side.recover(child, self.doomed_host() + 1 + number % others).await?;
+                    let child =
+                        side.recover(child, self.doomed_host() + 1 + number % others).await?;
                     ready = self.get_ready(&child, case, paths).await;
                 }
                 let ready = ready?;
-                let stages = [synced, forked - synced, mounted - forked, ready.command_took, ready.reading_took];
+                let stages = [
+                    synced,
+                    forked - synced,
+                    mounted - forked,
+                    ready.command_took,
+                    ready.reading_took,
+                ];
                 Ok((Child { total: started.elapsed(), stages }, ready))
             }))
             .await
@@ -164,11 +178,15 @@ impl Stage<'_> {
 
     async fn heal(&self, case: Case) -> Result<()> {
         let victims = self.victims(case)?;
-        try_join_all(victims.iter().map(|(cluster, name)| cluster.restart(name, false))).await.map(drop)
+        try_join_all(victims.iter().map(|(cluster, name)| cluster.restart(name, false)))
+            .await
+            .map(drop)
     }
 
     async fn write<Id>(&self, to: &Mounted<Id>, files: &[Generated]) -> Result<()> {
-        self.crew.call(to.host, &WriteFiles { workspace: to.path.clone(), files: files.into() }).await
+        self.crew
+            .call(to.host, &WriteFiles { workspace: to.path.clone(), files: files.into() })
+            .await
     }
 
     async fn get_ready<Id>(&self, at: &Mounted<Id>, case: Case, paths: &[String]) -> Result<Ready> {
@@ -188,7 +206,11 @@ fn writes<'a>(plan: &'a Parent, case: Case) -> (&'a [Generated], &'a [Generated]
     if case == Case::LastMoment { (&[], &plan.files) } else { plan.early_and_late() }
 }
 
-fn verify<S: Side>(families: &[Family<S>], answers: &[Vec<(Child, Ready)>], case: Case) -> Result<()> {
+fn verify<S: Side>(
+    families: &[Family<S>],
+    answers: &[Vec<(Child, Ready)>],
+    case: Case,
+) -> Result<()> {
     for (Family { plan, working_sets, .. }, answers) in families.iter().zip(answers) {
         for (paths, (_, ready)) in working_sets.iter().zip(answers) {
             let is_right = match case {

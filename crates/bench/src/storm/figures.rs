@@ -51,7 +51,9 @@ impl Cost {
             cpu_seconds: each(|meter| meter.usage.cpu_seconds),
             memory_mb: each(|meter| meter.usage.memory_bytes / MEGABYTE),
             store_requests: each(|meter| meter.store.requests as f64),
-            store_mb: each(|meter| (meter.store.bytes_read + meter.store.bytes_written) as f64 / MEGABYTE),
+            store_mb: each(|meter| {
+                (meter.store.bytes_read + meter.store.bytes_written) as f64 / MEGABYTE
+            }),
         }
     }
 }
@@ -59,7 +61,8 @@ impl Cost {
 impl Storm {
     pub fn new(side: &'static str, case: Case, children: Vec<Child>, meters: [Meter; 3]) -> Self {
         let [before, started, ended] = &meters;
-        let stage = |(index, name)| (name, children.iter().map(|child| child.stages[index]).collect());
+        let stage =
+            |(index, name)| (name, children.iter().map(|child| child.stages[index]).collect());
         Self {
             side,
             case,
@@ -73,7 +76,13 @@ impl Storm {
 
 impl fmt::Display for Storm {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:12} {:8} {}  median ms:", self.case.to_string(), self.side, self.fork_to_ready)?;
+        write!(
+            f,
+            "{:12} {:8} {}  median ms:",
+            self.case.to_string(),
+            self.side,
+            self.fork_to_ready
+        )?;
         for stage in STAGES {
             write!(f, " {stage} {:.0}", self.stages[stage].p50 * 1e3)?;
         }
@@ -103,7 +112,9 @@ pub fn report(mut storms: Vec<Storm>) -> Report {
     }
     for (case, ratios) in &speedups {
         report.line(format!("{case}: the baseline's p99 over forklog's, by round: {ratios:.2?}"));
-        if let (Some(goal), Some(worst)) = (case.speedup_goal(), ratios.iter().copied().reduce(f64::min)) {
+        if let (Some(goal), Some(worst)) =
+            (case.speedup_goal(), ratios.iter().copied().reduce(f64::min))
+        {
             report.at_least(format!("{case} p99 speed-up"), worst, goal);
         }
     }

@@ -52,7 +52,13 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     parents: Option<u16>,
     /// With --store: the `storm-worker` beside each host. They run one round, on fresh hosts
-    #[arg(long, value_name = "URL", value_delimiter = ',', requires = "store", conflicts_with = "rounds")]
+    #[arg(
+        long,
+        value_name = "URL",
+        value_delimiter = ',',
+        requires = "store",
+        conflicts_with = "rounds"
+    )]
     workers: Vec<String>,
     #[command(flatten)]
     remote: Remote,
@@ -101,12 +107,17 @@ struct Venue<'a> {
 
 pub async fn run(args: &Args, common: &Common) -> Result<Report> {
     let Some(store) = args.remote.store() else {
-        let options = Options { hosts: Some(common.scale.pick(3, 6)), servers: Some(2), ..Options::default() };
+        let options = Options {
+            hosts: Some(common.scale.pick(3, 6)),
+            servers: Some(2),
+            ..Options::default()
+        };
         return Rig::run(common, options, async |rig| {
             let store = rig.cluster.store_args();
             let crew = Crew::local(rig, || store.open())?;
             let (client, cluster) = (rig.client.clone(), Some(&rig.cluster));
-            compare(args, common, Venue { crew, client, store, cluster, scratch: &rig.scratch }).await
+            compare(args, common, Venue { crew, client, store, cluster, scratch: &rig.scratch })
+                .await
         })
         .await;
     };
@@ -116,7 +127,8 @@ pub async fn run(args: &Args, common: &Common) -> Result<Report> {
     let scratch = tempfile::tempdir().doing("making a scratch directory")?;
     let client = Client::from_env()?;
     let crew = Crew::remote(client.servers().net().clone(), &args.workers).await?;
-    compare(args, common, Venue { crew, client, store, cluster: None, scratch: scratch.path() }).await
+    compare(args, common, Venue { crew, client, store, cluster: None, scratch: scratch.path() })
+        .await
 }
 
 async fn compare(args: &Args, common: &Common, venue: Venue<'_>) -> Result<Report> {
@@ -124,7 +136,8 @@ async fn compare(args: &Args, common: &Common, venue: Venue<'_>) -> Result<Repor
     let (crew, scale) = (&crew, common.scale);
     let rng = &mut SmallRng::seed_from_u64(common.seed);
     let mut ours = Forklog { crew, client, cluster, bases: Vec::new(), leases: Default::default() };
-    let theirs = Baseline { crew, store: store.open()?, bases: Vec::new(), uppers: Default::default() };
+    let theirs =
+        Baseline { crew, store: store.open()?, bases: Vec::new(), uppers: Default::default() };
     let mut theirs = (!args.no_baseline).then_some(theirs);
 
     let mut bases = Vec::new();
@@ -147,14 +160,21 @@ async fn compare(args: &Args, common: &Common, venue: Venue<'_>) -> Result<Repor
             read_bytes: 20_000_000 / share,
         },
         parents: args.parents.unwrap_or(scale.pick(2, 7)).into(),
-        parent_hosts: if cluster.is_some() { scale.pick(1, 2) } else { crew.hosts.len().div_ceil(9) },
+        parent_hosts: if cluster.is_some() {
+            scale.pick(1, 2)
+        } else {
+            crew.hosts.len().div_ceil(9)
+        },
         gap: Duration::from_secs(scale.pick(1, 10)),
     };
 
-    let possible = Case::value_variants().iter().filter(|case| cluster.is_some() || **case != Case::Faulted);
-    let wanted = |case: &&Case| args.case.is_empty() || args.case.contains(case) || **case == Case::Cold;
+    let possible =
+        Case::value_variants().iter().filter(|case| cluster.is_some() || **case != Case::Faulted);
+    let wanted =
+        |case: &&Case| args.case.is_empty() || args.case.contains(case) || **case == Case::Cold;
     let our_cases = Vec::from_iter(possible.filter(wanted).copied());
-    let their_cases = Vec::from_iter(our_cases.iter().copied().filter(|case| *case != Case::Faulted));
+    let their_cases =
+        Vec::from_iter(our_cases.iter().copied().filter(|case| *case != Case::Faulted));
     let rounds = if cluster.is_some() { args.rounds.unwrap_or(scale.pick(1, 3)) } else { 1 };
     let mut storms = Vec::new();
     for _ in 0..rounds {
@@ -167,7 +187,12 @@ async fn compare(args: &Args, common: &Common, venue: Venue<'_>) -> Result<Repor
     Ok(figures::report(storms))
 }
 
-async fn repositories(args: &Args, common: &Common, scratch: &Path, rng: &mut SmallRng) -> Result<Vec<Repository>> {
+async fn repositories(
+    args: &Args,
+    common: &Common,
+    scratch: &Path,
+    rng: &mut SmallRng,
+) -> Result<Vec<Repository>> {
     if !args.mix {
         return Ok(vec![rig::repository(common, scratch).await?]);
     }

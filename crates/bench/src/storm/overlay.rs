@@ -63,7 +63,8 @@ impl Host {
 
     async fn mount(self: Arc<Self>, MountLayers { layers }: MountLayers) -> Result<PathBuf> {
         let lower = try_join_all(layers.iter().map(|layer| self.unpacked(layer))).await?.join(":");
-        let dir = self.dir.join(format!("mount-{}", self.next_mount.fetch_add(1, Ordering::Relaxed)));
+        let dir =
+            self.dir.join(format!("mount-{}", self.next_mount.fetch_add(1, Ordering::Relaxed)));
         compute(move || {
             let [upper, work, files] = ["upper", "work", "files"].map(|name| dir.join(name));
             [&upper, &work, &files].into_iter().try_for_each(fs::create_dir_all).doing("mkdir")?;
@@ -92,10 +93,14 @@ impl Host {
 
     fn clear(&self, keep: &[String]) -> Result<()> {
         let mounts = std::mem::take(&mut *self.mounts.lock());
-        mounts.par_iter().try_for_each(|files| unmount(files, UnmountFlags::DETACH)).doing("umount")?;
+        mounts
+            .par_iter()
+            .try_for_each(|files| unmount(files, UnmountFlags::DETACH))
+            .doing("umount")?;
         self.layers.lock().retain(|name, _| keep.contains(name));
         let entries = Vec::from_iter(fs::read_dir(&self.dir).into_iter().flatten().flatten());
-        let unwanted = entries.par_iter().filter(|entry| !keep.iter().any(|k| entry.file_name() == **k));
+        let unwanted =
+            entries.par_iter().filter(|entry| !keep.iter().any(|k| entry.file_name() == **k));
         unwanted.try_for_each(|entry| fs::remove_dir_all(entry.path())).doing("removing layers")
     }
 }

@@ -135,7 +135,11 @@ pub struct Baseline<'a> {
 }
 
 impl Baseline<'_> {
-    async fn mount_layers(&self, layers: Vec<Archive>, host: usize) -> Result<Mounted<Vec<Archive>>> {
+    async fn mount_layers(
+        &self,
+        layers: Vec<Archive>,
+        host: usize,
+    ) -> Result<Mounted<Vec<Archive>>> {
         let call = MountLayers { layers };
         Ok(Mounted { path: self.crew.call(host, &call).await?, host, id: call.layers })
     }
@@ -165,12 +169,17 @@ impl Side for Baseline<'_> {
 
     /// One pointer serves all the children, and their hosts are spared reading it.
     async fn fork(&self, layers: Vec<Archive>, hosts: &[usize]) -> Result<Self::Forks> {
-        let (key, pointer) = (format!("baseline/forks/{}", fresh_key()), Wire::Json.encode(&layers));
+        let (key, pointer) =
+            (format!("baseline/forks/{}", fresh_key()), Wire::Json.encode(&layers));
         retry(PATIENCE, || self.store.put(&key, pointer.clone(), Condition::Always)).await?;
         Ok((layers, hosts.to_vec()))
     }
 
-    async fn mount(&self, (layers, hosts): &Self::Forks, child: usize) -> Result<Mounted<Self::Id>> {
+    async fn mount(
+        &self,
+        (layers, hosts): &Self::Forks,
+        child: usize,
+    ) -> Result<Mounted<Self::Id>> {
         self.mount_layers(layers.clone(), hosts[child]).await
     }
 
