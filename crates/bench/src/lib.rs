@@ -4,6 +4,7 @@ mod archive;
 mod data;
 mod report;
 mod rig;
+mod scale;
 mod storm;
 mod system;
 
@@ -25,6 +26,8 @@ pub struct Args {
 enum Benchmark {
     /// Fork-to-ready when many sessions fork at once, beside overlayfs with tar.zst
     Storm(storm::Args),
+    /// 80,000 resumes beside 40,000 live sessions, on simulated hosts that mount nothing
+    Scale(scale::Args),
     /// Plays one host's sandboxes in a storm across several machines
     StormWorker(storm::WorkerArgs),
 }
@@ -62,6 +65,7 @@ impl Scale {
 pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
     let mut report = match benchmark {
         Benchmark::Storm(args) => storm::run(&args, &common).await?,
+        Benchmark::Scale(args) => scale::run(&args, &common).await?,
         Benchmark::StormWorker(args) => match storm::work(&args).await? {},
     };
     report.figure("seed", common.seed);

@@ -1,0 +1,248 @@
+//! `scale`: the whole customer, at the protocol level. Nothing is mounted.
+
+mod fleet;
+mod resident;
+
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use forklog_client::{Client, fresh_key, latest};
+use forklog_cluster::Options;
+use forklog_core::limits::FORK_COUNT_MAX;
+use forklog_core::{BaseId, Result};
+use forklog_net::{ListenArgs, Listener, Role};
+use forklog_protocol::api::{Spawn, Spawned};
+use forklog_store::StoreArgs;
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_distr::Exp1;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use self::fleet::Fleet;
+use self::resident::Resident;
+use crate::data::{Repository, zipf};
+use crate::report::Latencies;
+use crate::rig::{Remote, Rig};
+use crate::system::{Context, Usage, check};
+use crate::{Common, Report};
+
+const HOSTS: usize = 3000;
+const RESIDENTS: usize = 40_000;
+const PARENTS: usize = 5000;
+const FORKS: usize = 16;
+const SECONDS_BETWEEN_SYNCS: f64 = 20.0;
+const SET_UP_IN_FLIGHT: usize = 1000;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Play one part in this many of the customer [default: 100 small, 1 full]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    share: Option<u16>,
+    #[arg(long, default_value_t = 2)]
+    servers: u32,
+    #[arg(long)]
+    shards: Option<u16>,
+    /// Store this many more sessions first
+    #[arg(long, default_value_t = 0)]
+    stored: u32,
+    #[command(flatten)]
+    remote: Remote,
+    /// With --store: where the simulated hosts listen
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
+    listen: std::net::SocketAddr,
+    /// With --store: the URL that servers reach the simulated hosts by
+    #[arg(long, value_name = "URL")]
+    advertise: Option<String>,
+    /// With --store: a host's credentials
+    #[arg(long, value_name = "DIR", requires = "store")]
+    credentials: Option<PathBuf>,
+    /// Start the storm at this Unix time, together with the shares on other machines
+    #[arg(long, value_name = "SECONDS")]
+    storm_at: Option<u64>,
+}
+
+pub async fn run(args: &Args, common: &Common) -> Result<Report> {
+    if let (Some(store), Some(credentials)) = (args.remote.store(), &args.credentials) {
+        return measure(args, common, Client::from_env()?, &store, credentials).await;
+    }
+    let Args { servers, shards, .. } = *args;
+    let options = Options { hosts: Some(1), servers: Some(servers), shards, ..Options::default() };
+    Rig::run(common, options, async |rig| {
+        let credentials = rig.scratch.join("credentials");
+        rig.cluster.authority()?.issue(Role::Host, &[], &credentials)?;
+        measure(args, common, rig.client.clone(), &rig.cluster.store_args(), &credentials).await
+    })
+    .await
+}
+
+async fn measure(
+    args: &Args,
+    common: &Common,
+    client: Client,
+    store: &StoreArgs,
+    credentials: &Path,
+) -> Result<Report> {
+    let share = usize::from(args.share.unwrap_or(common.scale.pick(100, 1)));
+    let rng = &mut SmallRng::seed_from_u64(common.seed);
+    let scratch = tempfile::tempdir().doing("making a scratch directory")?;
+    let files = common.scale.pick(400, 40_000);
+    let base = Repository::generate(scratch.path(), files, rng.random())?;
+    let base = client.import(&base.dir, Default::default()).await?;
+    store_sessions(&client, base, args.stored).await?;
+
+    let (listen, advertise) = (args.listen, args.advertise.clone());
+    let listener =
+        Listener::bind(&ListenArgs { listen, advertise, credentials: credentials.into() })?;
+    let fleet = Arc::new(
+        Fleet::start(HOSTS / share, listener, client.servers().addresses(), store.open()?).await,
+    );
+    let residents = settle(&client, &fleet, base, RESIDENTS / share).await?;
+    let parents = Vec::from_iter(residents.sample(rng, PARENTS / share).cloned());
+
+    let calm_for = Duration::from_secs(common.scale.pick(2, 10));
+    let storm_at = match args.storm_at.map(|at| UNIX_EPOCH + Duration::from_secs(at)) {
+        Some(at) => {
+            Instant::now() + at.duration_since(SystemTime::now()).doing("--storm-at has passed")?
+        }
+        None => Instant::now() + 2 * calm_for,
+    };
+    let over = CancellationToken::new();
+    let syncing = tokio::spawn(keep_syncing(residents, rng.random(), over.clone()));
+    sleep_until(storm_at).await;
+    let before = Usage::now()?;
+    let families = storm(&client, &fleet, parents, storm_at, rng).await?;
+    let (took, cpu_seconds) = (storm_at.elapsed(), Usage::now()?.cpu_seconds - before.cpu_seconds);
+    over.cancel();
+    let syncs = syncing.await.doing("syncing")??;
+    stream::iter(&families)
+        .map(|family| family.verify(&fleet))
+        .buffer_unordered(SET_UP_IN_FLIGHT)
+        .try_collect::<()>()
+        .await?;
+
+    let between = |from: Instant, to: Instant| -> Latencies {
+        syncs.iter().filter(|(due, _)| (from..to).contains(due)).map(|(_, took)| *took).collect()
+    };
+    let (calm, stormy) =
+        (between(storm_at - calm_for, storm_at), between(storm_at, storm_at + took));
+    let served: Latencies = families.iter().map(|family| family.served_after).collect();
+    let (resumes, seconds) = (families.len() * FORKS, took.as_secs_f64());
+    let mut report = Report::default();
+    report.line(format!(
+        "protocol only: {} hosts, {} live sessions",
+        HOSTS / share,
+        RESIDENTS / share
+    ));
+    report.line(format!(
+        "{resumes} resumes in {seconds:.2} s, for {cpu_seconds:.1} cpu-s on this machine"
+    ));
+    report.line(format!("a parent's {FORKS} children {served}"));
+    report.line(format!("sync in calm         {calm}"));
+    report.line(format!("sync in the storm    {stormy}"));
+    report.figure("resumes", resumes);
+    report.figure("cpu_seconds", cpu_seconds);
+    report.figure("served", served);
+    report.figure("calm_sync", calm);
+    report.figure("storm_sync", stormy);
+    report.at_most("seconds to serve the storm", seconds, 2.0);
+    report.at_most("sync p99 in the storm over calm", stormy.p99 / calm.p99, 2.0);
+    Ok(report)
+}
+
+async fn store_sessions(client: &Client, base: BaseId, count: u32) -> Result<()> {
+    let family = async |first: u32| {
+        let parent = latest(client.create(base).await?);
+        client.fork(parent, FORK_COUNT_MAX.min(count - first)).await.map(drop)
+    };
+    let firsts = (0..count).step_by(FORK_COUNT_MAX as usize);
+    stream::iter(firsts).map(family).buffer_unordered(FORKS).try_collect().await
+}
+
+async fn settle(
+    client: &Client,
+    fleet: &Arc<Fleet>,
+    base: BaseId,
+    count: usize,
+) -> Result<Vec<Arc<Resident>>> {
+    let start = async |number: usize| {
+        let (client, fleet) = (client.clone(), fleet.clone());
+        let started = tokio::spawn(async move {
+            Resident::start(&client, &fleet, base, &fleet.names[number % fleet.names.len()]).await
+        });
+        started.await.doing("starting a session")?.map(Arc::new)
+    };
+    stream::iter(0..count).map(start).buffer_unordered(SET_UP_IN_FLIGHT).try_collect().await
+}
+
+/// When each sync was due and how long after that it returned. A slow one delays no other.
+async fn keep_syncing(
+    residents: Vec<Arc<Resident>>,
+    seed: u64,
+    over: CancellationToken,
+) -> Result<Vec<(Instant, Duration)>> {
+    let (mut rng, mut due, mut syncs) =
+        (SmallRng::seed_from_u64(seed), Instant::now(), JoinSet::new());
+    while !over.is_cancelled() {
+        let gap = rng.sample::<f64, _>(Exp1) * SECONDS_BETWEEN_SYNCS / residents.len() as f64;
+        due += Duration::from_secs_f64(gap);
+        sleep_until(due).await;
+        let resident = residents[zipf(&mut rng, residents.len())].clone();
+        syncs.spawn(async move { resident.write_and_sync().await.map(|()| (due, due.elapsed())) });
+    }
+    syncs.join_all().await.into_iter().collect()
+}
+
+struct Family {
+    parent: Arc<Resident>,
+    spawned: Spawned,
+    /// What the parent had written when the fork began, and when it returned.
+    turns: RangeInclusive<u64>,
+    served_after: Duration,
+}
+
+/// Every parent has an unsaved write when it is forked.
+async fn storm(
+    client: &Client,
+    fleet: &Fleet,
+    parents: Vec<Arc<Resident>>,
+    started: Instant,
+    rng: &mut SmallRng,
+) -> Result<Vec<Family>> {
+    let mut forks = JoinSet::new();
+    for parent in parents {
+        let spawn = Spawn {
+            from: latest(parent.session),
+            count: FORKS as u32,
+            hosts: fleet.names.sample(rng, FORKS).cloned().collect(),
+            owner: None,
+            labels: Default::default(),
+            key: fresh_key(),
+        };
+        let client = client.clone();
+        forks.spawn(async move {
+            let first_turn = parent.write().await?;
+            let spawned = client.call(&spawn).await?;
+            let (served_after, turns) = (started.elapsed(), first_turn..=parent.turn().await);
+            Ok(Family { parent, spawned, turns, served_after })
+        });
+    }
+    forks.join_all().await.into_iter().collect()
+}
+
+impl Family {
+    async fn verify(&self, fleet: &Fleet) -> Result<()> {
+        let mut seen = Vec::new();
+        for child in &self.spawned.children {
+            seen.push(self.parent.turn_in(&fleet.workspace(child.lease)?).await?);
+        }
+        let is_right =
+            seen.first().is_some_and(|turn| self.turns.contains(turn) && seen == [*turn; FORKS]);
+        check(is_right, format_args!("forks during turns {:?} show {seen:?}", self.turns))
+    }
+}
