@@ -183,6 +183,11 @@ impl Takeover {
         Self { nonce, start: Head::default(), next: Slot::default(), phase: Phase::ReadingHead }
     }
 
+    /// Whether it has yet to read anything.
+    pub fn is_new(&self) -> bool {
+        self.phase == Phase::ReadingHead
+    }
+
     fn claimed_head(&self) -> Head {
         Head { term: self.start.term + 1, leader: self.nonce, ..self.start }
     }
