@@ -47,7 +47,7 @@ pub async fn get(from: &impl Reader, text: &str) -> Result<Base> {
     from.row(identify(from, text).await?).await?.ok_or_else(|| no_such(text))
 }
 
-fn no_such(text: &str) -> Error {
+pub fn no_such(text: &str) -> Error {
     Error::not_found(format!("there is no base {text:?}"))
         .with_hint("`forklog import DIR` makes one")
 }

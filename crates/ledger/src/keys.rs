@@ -76,6 +76,10 @@ impl Keyed {
         }
     }
 
+    pub async fn is_used(&self, from: &impl Reader) -> Result<bool> {
+        Ok(from.row::<Outcome>((self.scope, self.key)).await?.is_some())
+    }
+
     pub fn remember(&self, txn: &mut Txn, outcome: &impl Serialize) {
         let row = Outcome { request: self.request, outcome: encode(outcome) };
         txn.set((self.scope, self.key), &row);

@@ -19,6 +19,7 @@ mod txn;
 mod view;
 
 pub use driver::read_object;
+pub use locks::{Guard, Locks};
 pub use shard::{Backend, Shard, prefix_range};
 pub use txn::{Staged, Txn};
 pub use view::View;

@@ -2,33 +2,115 @@
 
 use std::sync::Arc;
 
-use forklog_core::Result;
-use forklog_log::Shard;
+use forklog_core::{Error, FamilyId, Result};
+use forklog_ledger::sessions::Session;
+use forklog_ledger::uploads::{self, Purpose};
+use forklog_ledger::{Reader, leases};
+use forklog_log::{Shard, Txn};
 use forklog_protocol::Address;
+use forklog_protocol::api::{At, When};
+use forklog_protocol::node::{AfterFlush, Flush};
 
 use crate::Node;
+use crate::memory::{Flights, Holders, Hosts, Work, Workers};
 
 /// A shard that this server leads. It is dropped when the term ends.
 pub struct Led {
     pub node: Arc<Node>,
     pub shard: Shard,
+    pub(crate) holders: Holders,
+    pub(crate) workers: Workers,
+    pub(crate) flights: Flights,
 }
 
 impl Led {
     /// Runs before the term's first call, so it adds to a failover. Background work belongs in
     /// [`Shard::spawn`].
     pub(crate) async fn start(node: Arc<Node>, shard: Shard) -> Result<Arc<Self>> {
-        Ok(Arc::new(Self { node, shard }))
+        let led = Arc::new(Self {
+            node,
+            shard,
+            holders: Holders::new(),
+            workers: Workers::new(),
+            flights: Flights::default(),
+        });
+        Ok(led)
+    }
+
+    pub(crate) async fn begin(&self, family: FamilyId) -> Result<Txn> {
+        forklog_ledger::begin(&self.shard, family).await
+    }
+
+    /// Gives back what was read with no transaction, once it is known to have been current.
+    pub(crate) async fn confirmed<T>(&self, read: Result<T>) -> Result<T> {
+        if !read.as_ref().is_err_and(Error::is_retryable) {
+            self.shard.confirm().await?;
+        }
+        read
+    }
+
+    /// `Held` if the session's lease is live.
+    pub(crate) fn check_unheld(&self, session: &Session) -> Result<()> {
+        match &session.holder {
+            Some(holder) if self.holders.is_live(session.lease()) => {
+                let (id, host, lease) = (session.id, &holder.host.name, session.lease());
+                Err(Error::held(format!("session {id} is mounted on {host}"))
+                    .with_hint(format!("`forklog pause {lease}` releases it")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Ends a lease that has lapsed. `Held` if it is live.
+    pub(crate) async fn vacate(&self, txn: &mut Txn, session: &mut Session) -> Result<()> {
+        self.check_unheld(session)?;
+        self.end_lease(txn, session).await
+    }
+
+    pub(crate) async fn end_lease(&self, txn: &mut Txn, session: &mut Session) -> Result<()> {
+        self.holders.forget(session.lease());
+        leases::end(txn, session).await
+    }
+
+    /// For a plain `S`, has a live holder save, so that the head then misses no finished write.
+    /// Call it with no lock held. The transaction that follows shows that this server still leads.
+    pub(crate) async fn settle(&self, at: At, then: AfterFlush) -> Result<()> {
+        if at.when != When::Latest {
+            return Ok(());
+        }
+        let Some(session) = self.shard.row::<Session>(at.session).await? else { return Ok(()) };
+        let lease = session.lease();
+        let Some(holder) = session.holder.filter(|_| self.holders.may_have_writes(lease)) else {
+            return Ok(());
+        };
+        match self.node.net.call(&holder.host.address, &Flush { lease, then }).await {
+            Err(error) if error.kind == forklog_core::ErrorKind::Fenced => Ok(()),
+            Err(_) if !self.holders.is_live(lease) => Ok(()),
+            Err(error) => {
+                let (id, host) = (at.session, holder.host.name);
+                Err(Error::new(error.kind, format!("{host} could not save {id}: {error}"))
+                    .with_hint(format!("{id}@saved does not wait for it")))
+            }
+            Ok(_) => Ok(()),
+        }
+    }
+
+    /// Opens an upload for a create or a merge. Close it in the commit that ends the work; if it
+    /// is only dropped, the collector does.
+    pub(crate) async fn open_work(&self, txn: &mut Txn, family: FamilyId) -> Result<Work> {
+        Ok(self.workers.start(uploads::open(txn, family, Purpose::Work).await?))
     }
 }
 
 #[derive(Default)]
-pub struct Shared {}
+pub struct Shared {
+    pub(crate) hosts: Hosts,
+}
 
 impl Shared {
     /// A few hosts that were heard from lately. A server that has lost its peers asks them whether
     /// it is the one that is cut off.
-    pub(crate) fn some_live_hosts(&self, _count: usize) -> Vec<Address> {
-        Vec::new()
+    pub(crate) fn some_live_hosts(&self, count: usize) -> Vec<Address> {
+        self.hosts.some_live(count)
     }
 }

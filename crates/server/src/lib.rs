@@ -6,6 +6,7 @@
 mod cluster;
 mod handlers;
 mod led;
+mod memory;
 mod node;
 mod routes;
 mod server;

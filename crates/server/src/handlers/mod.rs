@@ -1,5 +1,23 @@
 //! The answers to calls about sessions, bases and hosts.
 
+mod bases;
+mod hosts;
+mod limits;
+mod listings;
+mod mounting;
+pub(crate) mod pins;
+mod resumes;
+mod saves;
+mod sessions;
+
 use crate::Routes;
 
-pub fn register(_routes: &mut Routes) {}
+pub fn register(routes: &mut Routes) {
+    bases::register(routes);
+    hosts::register(routes);
+    listings::register(routes);
+    pins::register(routes);
+    resumes::register(routes);
+    saves::register(routes);
+    sessions::register(routes);
+}

@@ -1,0 +1,79 @@
+//! What hosts ask: to be counted as alive, and to write under their leases.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::{ErrorKind, LeaseId, Position, Result};
+use forklog_ledger::{finish, leases};
+use forklog_protocol::api::{HostList, ListHosts};
+use forklog_protocol::node::{Append, Fold, Heartbeat, HeartbeatReply, HostRun, Release};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::sleep;
+
+use crate::{Led, Node, Routes};
+
+/// A heartbeat is answered even while the store is away. What it did not learn, the next one may.
+const CHECK_PATIENCE: Duration = Duration::from_millis(700);
+
+pub fn register(routes: &mut Routes) {
+    routes.on_any(heartbeat).on_leader(append).on_leader(fold).on_leader(release);
+    routes.on_any(
+        |node, ListHosts {}| async move { Ok(HostList { hosts: node.shared.hosts.list() }) },
+    );
+}
+
+async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
+    let led = node.led();
+    let checks = FuturesUnordered::new();
+    for &lease in &beat.leases {
+        let shard = led.iter().find(|led| led.shard.id() == lease.session.shard());
+        if let Some(led) = shard.filter(|led| !led.holders.renew(lease)) {
+            // On its own task, so that a slow check still renews the lease.
+            checks.push(tokio::spawn(has_ended(led.clone(), lease, beat.host.clone())));
+        }
+    }
+    let known_version = beat.peers_version;
+    let (peers_version, peers) = node.shared.hosts.hear(beat, node.env.random());
+    let checked = checks.take_until(sleep(CHECK_PATIENCE));
+    Ok(HeartbeatReply {
+        ended: checked.filter_map(|check| async { check.ok()?.ok()? }).collect().await,
+        servers: node.servers(),
+        leads: led.iter().map(|led| led.shard.id()).collect(),
+        peers_version,
+        peers: (peers_version != known_version).then(|| peers.to_vec()),
+    })
+}
+
+/// Looks up a lease that this term has not seen yet, or has seen end.
+async fn has_ended(led: Arc<Led>, lease: LeaseId, host: HostRun) -> Result<Option<LeaseId>> {
+    let txn = led.begin(lease.session.family).await?;
+    match leases::current(&txn, lease).await {
+        Ok((_, holder)) if holder.host.run == host.run => {
+            led.holders.found(lease);
+            Ok(None)
+        }
+        Err(error) if !matches!(error.kind, ErrorKind::Fenced | ErrorKind::NotFound) => Err(error),
+        _ => finish(txn, Ok(Some(lease))).await,
+    }
+}
+
+async fn append(led: Arc<Led>, Append { lease, after, change }: Append) -> Result<Position> {
+    let mut txn = led.begin(lease.session.family).await?;
+    let outcome = leases::append(&mut txn, lease, after, change, led.node.env.now()).await;
+    led.holders.renew(lease);
+    finish(txn, outcome).await
+}
+
+async fn fold(led: Arc<Led>, Fold { lease, position, root }: Fold) -> Result<()> {
+    let mut txn = led.begin(lease.session.family).await?;
+    let outcome = leases::fold(&mut txn, lease, position, root).await;
+    finish(txn, outcome).await
+}
+
+async fn release(led: Arc<Led>, Release { lease }: Release) -> Result<Position> {
+    let mut txn = led.begin(lease.session.family).await?;
+    let outcome = leases::release(&mut txn, lease, led.node.env.now()).await;
+    led.holders.forget(lease);
+    finish(txn, outcome).await
+}

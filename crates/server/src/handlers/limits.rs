@@ -1,0 +1,69 @@
+//! Refusing calls that are past a limit, before they cost anything.
+
+use forklog_core::limits::FORK_COUNT_MAX;
+use forklog_core::{BaseId, Error, Result};
+use forklog_protocol::api::Labels;
+
+/// Labels are copied into every child of a fork, and into every record of a sync.
+const LABELS_MAX: usize = 16;
+const LABEL_BYTES_MAX: usize = 1024;
+/// Keeps the largest fork within what one commit can take.
+const FORK_LABEL_BYTES_MAX: usize = 2 << 20;
+const NAME_BYTES_MAX: usize = 128;
+const PAGE_MAX: u32 = 1000;
+
+pub fn check_labels(labels: &Labels) -> Result<()> {
+    if labels.len() > LABELS_MAX || label_bytes(labels) > LABEL_BYTES_MAX {
+        return Err(Error::invalid(format!(
+            "a session has at most {LABELS_MAX} labels, of {LABEL_BYTES_MAX} bytes in all"
+        )));
+    }
+    let is_plain = |text: &str| !text.contains(char::is_control);
+    let is_valid = |(name, value): &(&String, &String)| {
+        !name.is_empty() && !name.contains('=') && is_plain(name) && is_plain(value)
+    };
+    match labels.iter().find(|label| !is_valid(label)) {
+        Some((name, _)) => Err(Error::invalid(format!("label {name:?} is malformed"))
+            .with_hint("a label has a name without `=`, and no control characters")),
+        None => Ok(()),
+    }
+}
+
+pub fn check_fork(count: u32, labels: &Labels) -> Result<()> {
+    if !(1..=FORK_COUNT_MAX).contains(&count) {
+        return Err(Error::invalid(format!(
+            "a fork makes 1 to {FORK_COUNT_MAX} children, not {count}"
+        )));
+    }
+    check_labels(labels)?;
+    // Each label also has a row in the index.
+    if count as usize * (label_bytes(labels) + 32 * labels.len()) > FORK_LABEL_BYTES_MAX {
+        return Err(Error::invalid(format!("these labels are too large for {count} children"))
+            .with_hint("fork in several calls"));
+    }
+    Ok(())
+}
+
+pub fn check_base_name(name: &str) -> Result<()> {
+    let is_plain = !name.contains(|c: char| c.is_control() || c.is_whitespace());
+    if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !is_plain {
+        return Err(Error::invalid(format!(
+            "a base's name has 1 to {NAME_BYTES_MAX} bytes, with no spaces or control characters"
+        )));
+    }
+    if name.parse::<BaseId>().is_ok() || name.parse::<forklog_core::SessionId>().is_ok() {
+        return Err(Error::invalid(format!("the name {name:?} would be mistaken for an id")));
+    }
+    Ok(())
+}
+
+pub fn page_size(limit: Option<u32>) -> Result<usize> {
+    match limit.unwrap_or(PAGE_MAX) {
+        limit @ 1..=PAGE_MAX => Ok(limit as usize),
+        limit => Err(Error::invalid(format!("a page has 1 to {PAGE_MAX} entries, not {limit}"))),
+    }
+}
+
+fn label_bytes(labels: &Labels) -> usize {
+    labels.iter().map(|(name, value)| name.len() + value.len()).sum()
+}

@@ -1,0 +1,163 @@
+//! Looking at sessions, bases and history.
+
+use std::sync::Arc;
+
+use forklog_core::{Position, Result, SessionId, ShardId};
+use forklog_ledger::bases::{self, Base};
+use forklog_ledger::families;
+use forklog_ledger::history::{self, Cause, Record};
+use forklog_ledger::sessions::{self, Session};
+use forklog_log::View;
+use forklog_protocol::api::*;
+use forklog_protocol::call;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use super::limits;
+use crate::{Led, Node, Routes};
+
+/// Most shards of a small cluster are nearly empty, so several are asked at once.
+const SHARDS_AT_ONCE: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+struct ListShard {
+    shard: ShardId,
+    labels: Labels,
+    after: Option<SessionId>,
+    limit: usize,
+}
+call!(ListShard => SessionPage, "server/list", Binary, Admin);
+
+pub fn register(routes: &mut Routes) {
+    routes.on_any(list).on_leader_of(|_, call: &ListShard| Ok(call.shard), list_shard);
+    routes.on_leader(show).on_leader(log).on_leader(graph);
+    routes.on_leader_of(|_, _| Ok(BASES_SHARD), list_bases);
+    routes.on_leader_of(|_, _| Ok(BASES_SHARD), show_base);
+}
+
+async fn list(node: Arc<Node>, call: ListSessions) -> Result<SessionPage> {
+    limits::check_labels(&call.labels)?;
+    let limit = limits::page_size(call.limit)?;
+    let mut shards = node.all_shards().await?;
+    shards.retain(|shard| call.after.is_none_or(|after| *shard >= after.shard()));
+    let mut sessions = Vec::new();
+    for shards in shards.chunks(SHARDS_AT_ONCE) {
+        let ask = |&shard| {
+            let after = call.after.filter(|after| after.shard() == shard);
+            let (node, labels) = (&node, call.labels.clone());
+            async move { node.call(shard, &ListShard { shard, labels, after, limit }).await }
+        };
+        for page in try_join_all(shards.iter().map(ask)).await? {
+            sessions.extend(page.sessions);
+            if sessions.len() > limit {
+                sessions.truncate(limit);
+                return Ok(SessionPage { next: Some(sessions[limit - 1].session), sessions });
+            } else if page.next.is_some() {
+                return Ok(SessionPage { sessions, next: page.next });
+            }
+        }
+    }
+    Ok(SessionPage { sessions, next: None })
+}
+
+async fn list_shard(led: Arc<Led>, call: ListShard) -> Result<SessionPage> {
+    let view = led.shard.view();
+    let (found, next) = sessions::list(&view, &call.labels, call.after, call.limit).await?;
+    let sessions = describe_all(&led, &view, found).await;
+    led.confirmed(sessions.map(|sessions| SessionPage { sessions, next })).await
+}
+
+async fn show(led: Arc<Led>, call: Show) -> Result<SessionInfo> {
+    let view = led.shard.view();
+    let read = async { describe(&led, &view, sessions::get(&view, call.session).await?).await };
+    led.confirmed(read.await).await
+}
+
+async fn log(led: Arc<Led>, call: Log) -> Result<LogPage> {
+    let limit = limits::page_size(call.limit)? as u64;
+    let view = led.shard.view();
+    let read = async {
+        let session = sessions::get(&view, call.session).await?;
+        let last = session.resolve(call.from.map_or(When::Saved, When::Exactly))?.position;
+        let first = Position(last.0.saturating_sub(limit - 1)).max(session.oldest);
+        let records = history::records(&view, session.id, first, last).await?;
+        let records = records.into_iter().rev().map(|it| describe_record(&session, it)).collect();
+        let next = (first > session.oldest).then(|| Position(first.0 - 1));
+        Ok(LogPage { session: session.id, records, next })
+    };
+    led.confirmed(read.await).await
+}
+
+async fn graph(led: Arc<Led>, call: Graph) -> Result<GraphPage> {
+    let limit = limits::page_size(call.limit)?;
+    let view = led.shard.view();
+    let read = async {
+        let family = sessions::get(&view, call.session).await?.id.family;
+        let found = sessions::of_family(&view, family, call.after, limit).await?;
+        let next = found.get(limit - 1).map(|last| last.id);
+        let mut edges = Vec::new();
+        for session in &found {
+            let start = session.parent.map(|parent| parent.position);
+            edges.extend(history::links(&view, session.id).await?.into_iter().map(|link| Edge {
+                from: link.to,
+                to: Point { session: session.id, position: link.at },
+                kind: if Some(link.at) == start { RecordKind::Fork } else { RecordKind::Merge },
+            }));
+        }
+        Ok(GraphPage { sessions: describe_all(&led, &view, found).await?, edges, next })
+    };
+    led.confirmed(read.await).await
+}
+
+async fn list_bases(led: Arc<Led>, call: ListBases) -> Result<BasePage> {
+    let limit = limits::page_size(call.limit)?;
+    let view = led.shard.view();
+    let found = bases::list(&view, call.after, limit).await?;
+    let next = found.get(limit - 1).map(|last| last.id);
+    let bases = try_join_all(found.into_iter().map(|base| describe_base(&view, base))).await;
+    led.confirmed(bases.map(|bases| BasePage { bases, next })).await
+}
+
+async fn show_base(led: Arc<Led>, call: ShowBase) -> Result<BaseInfo> {
+    let view = led.shard.view();
+    let read = async { describe_base(&view, bases::get(&view, &call.base).await?).await };
+    led.confirmed(read.await).await
+}
+
+async fn describe_all(led: &Led, view: &View, found: Vec<Session>) -> Result<Vec<SessionInfo>> {
+    try_join_all(found.into_iter().map(|session| describe(led, view, session))).await
+}
+
+async fn describe(led: &Led, view: &View, session: Session) -> Result<SessionInfo> {
+    let lease = session.lease();
+    let live = led.holders.is_live(lease);
+    Ok(SessionInfo {
+        session: session.id,
+        base: families::get(view, session.id.family).await?.base,
+        parent: session.parent,
+        position: session.head,
+        oldest: session.oldest,
+        epoch: session.epoch,
+        holder: session.holder.map(|holder| HolderInfo { host: holder.host.name, lease, live }),
+        labels: session.labels,
+        created: session.created,
+        touched: session.touched,
+    })
+}
+
+fn describe_record(session: &Session, Record { position, cause, time, .. }: Record) -> RecordInfo {
+    let plain = |kind| RecordInfo { position, kind, time, from: None, epoch: None, policy: None };
+    match cause {
+        Cause::Created => plain(RecordKind::Create),
+        Cause::Forked => RecordInfo { from: session.parent, ..plain(RecordKind::Fork) },
+        Cause::Saved(epoch) => RecordInfo { epoch: Some(epoch), ..plain(RecordKind::Sync) },
+        Cause::Merged { source, policy } => {
+            RecordInfo { from: Some(source), policy: Some(*policy), ..plain(RecordKind::Merge) }
+        }
+    }
+}
+
+async fn describe_base(view: &View, base: Base) -> Result<BaseInfo> {
+    let name = bases::name_of(view, &base).await?;
+    Ok(BaseInfo { base: base.id, name, from: base.import.from, created: base.created })
+}

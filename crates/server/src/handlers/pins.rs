@@ -1,0 +1,113 @@
+//! The calls between shards by which one family holds another's data.
+
+use std::sync::Arc;
+
+use forklog_core::{BaseId, ChunkRef, FamilyId, Result, UploadId};
+use forklog_ledger::families::Family;
+use forklog_ledger::pins::{self, Held, Standing};
+use forklog_ledger::{Reader, bases, finish, sessions};
+use forklog_protocol::api::{At, BASES_SHARD, Point};
+use forklog_protocol::call;
+use forklog_protocol::node::AfterFlush;
+use serde::{Deserialize, Serialize};
+
+use crate::memory::Work;
+use crate::{Led, Routes};
+
+#[derive(Serialize, Deserialize)]
+pub struct PinBase {
+    pub base: String,
+    pub user: UploadId,
+}
+call!(PinBase => (BaseId, ChunkRef), "server/pin-base", Binary, Admin);
+
+/// Holds a retained position, after having the holder save if `at` asks for that.
+#[derive(Serialize, Deserialize)]
+struct HoldAt {
+    at: At,
+    user: UploadId,
+}
+call!(HoldAt => Held, "server/hold-at", Binary, Admin, |c| [c.at.session.family]);
+
+/// Holds an ancestor, which need not be retained.
+#[derive(Serialize, Deserialize)]
+struct HoldPoint {
+    point: Point,
+    user: UploadId,
+}
+call!(HoldPoint => Held, "server/hold-point", Binary, Admin, |c| [c.point.session.family]);
+
+/// From a pin's owner to its user.
+#[derive(Serialize, Deserialize)]
+pub struct AskPin {
+    pub owner: FamilyId,
+    pub user: UploadId,
+}
+call!(AskPin => PinReport, "server/ask-pin", Binary, Admin, |c| [c.user.family]);
+
+#[derive(Serialize, Deserialize)]
+pub struct PinReport {
+    pub standing: Standing,
+    pub has_sessions: bool,
+}
+
+/// From a pin's user, which has committed that it is done, to its owner.
+#[derive(Serialize, Deserialize)]
+pub struct Unpin {
+    pub owner: FamilyId,
+    pub user: UploadId,
+}
+call!(Unpin => (), "server/unpin", Binary, Admin, |c| [c.owner]);
+
+pub fn register(routes: &mut Routes) {
+    routes.on_leader_of(|_, _| Ok(BASES_SHARD), pin_base);
+    routes.on_leader(hold_at).on_leader(hold_point).on_leader(ask_pin).on_leader(unpin);
+}
+
+impl Led {
+    /// Holds `at`, in any shard, for `work`, whose opening must be durable if that is another family.
+    pub(crate) async fn hold_at(&self, work: &Work, at: At) -> Result<Held> {
+        self.node.call(at.session.shard(), &HoldAt { at, user: work.id }).await
+    }
+
+    /// As [`Self::hold_at`], for an ancestor of a point that `work` already holds.
+    pub(crate) async fn hold_point(&self, work: &Work, point: Point) -> Result<Held> {
+        self.node.call(point.session.shard(), &HoldPoint { point, user: work.id }).await
+    }
+}
+
+async fn pin_base(led: Arc<Led>, call: PinBase) -> Result<(BaseId, ChunkRef)> {
+    let (mut txn, base) = led.begin_on_base(&call.base).await?;
+    bases::pin(&mut txn, &base, call.user).await?;
+    finish(txn, Ok((base.id, base.root))).await
+}
+
+async fn hold_at(led: Arc<Led>, HoldAt { at, user }: HoldAt) -> Result<Held> {
+    led.settle(at, AfterFlush::CarryOn).await?;
+    let mut txn = led.begin(at.session.family).await?;
+    let outcome = async {
+        let point = sessions::get(&txn, at.session).await?.resolve(at.when)?;
+        pins::hold(&mut txn, user, point).await
+    }
+    .await;
+    finish(txn, outcome).await
+}
+
+async fn hold_point(led: Arc<Led>, HoldPoint { point, user }: HoldPoint) -> Result<Held> {
+    let mut txn = led.begin(point.session.family).await?;
+    let outcome = pins::hold(&mut txn, user, point).await;
+    finish(txn, outcome).await
+}
+
+async fn ask_pin(led: Arc<Led>, AskPin { owner, user }: AskPin) -> Result<PinReport> {
+    let txn = led.begin(user.family).await?;
+    let standing = pins::standing(&txn, owner, user).await?;
+    let has_sessions = txn.row::<Family>(user.family).await?.is_some_and(|it| it.sessions_left > 0);
+    finish(txn, Ok(PinReport { standing, has_sessions })).await
+}
+
+async fn unpin(led: Arc<Led>, Unpin { owner, user }: Unpin) -> Result<()> {
+    let mut txn = led.begin(owner).await?;
+    let outcome = pins::remove(&mut txn, owner, user).await;
+    finish(txn, outcome).await
+}

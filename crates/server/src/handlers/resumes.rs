@@ -1,0 +1,74 @@
+//! `resume` and `spawn`: the commit that acquires leases. [`super::mounting`] does the rest.
+
+use std::sync::Arc;
+
+use forklog_core::limits::FORK_COUNT_MAX;
+use forklog_core::{Error, Result};
+use forklog_ledger::keys::{Keyed, Scope};
+use forklog_ledger::sessions;
+use forklog_log::Txn;
+use forklog_protocol::api::{Resume, Resumed, Spawn, Spawned};
+
+use super::limits;
+use super::mounting::{Plan, Request};
+use crate::memory::Wanted;
+use crate::{Led, Routes};
+
+pub fn register(routes: &mut Routes) {
+    routes.on_leader(resume).on_leader(spawn);
+}
+
+async fn resume(led: Arc<Led>, call: Resume) -> Result<Resumed> {
+    let keyed = Keyed::new(Scope::Session(call.session), &call.key, &call)?;
+    let wanted = match (&call.host, &call.machine) {
+        (Some(host), _) => Wanted::Named(std::slice::from_ref(host)),
+        (None, Some(machine)) => Wanted::Machine(machine),
+        (None, None) => Wanted::Anywhere,
+    };
+    let request = Request { led: &led, keyed, wanted, owner: call.owner };
+    let flight = led.flights.enter(&keyed).await?;
+
+    let mut txn = led.begin(call.session.family).await?;
+    let plan = match request.recall(&mut txn).await.transpose() {
+        Some(repeat) => repeat,
+        None => acquire(&request, &mut txn, &call).await,
+    };
+    let (_, mut mounts) = request.carry_out(txn, plan, flight).await?;
+    Ok(mounts.remove(0))
+}
+
+async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<Plan> {
+    let session = sessions::get(txn, call.session).await?;
+    if !call.takeover {
+        request
+            .led
+            .check_unheld(&session)
+            .map_err(|held| held.with_hint("--wait waits for it, and --takeover fences it"))?;
+    }
+    request.acquire(txn, session.at_head(), vec![session]).await
+}
+
+async fn spawn(led: Arc<Led>, call: Spawn) -> Result<Spawned> {
+    limits::check_fork(call.count, &call.labels)?;
+    if call.hosts.len() > FORK_COUNT_MAX as usize {
+        return Err(Error::invalid(format!("a spawn names at most {FORK_COUNT_MAX} hosts")));
+    }
+    let parent = call.from.session;
+    let keyed = Keyed::new(Scope::Session(parent), &call.key, &call)?;
+    let wanted = if call.hosts.is_empty() { Wanted::Anywhere } else { Wanted::Named(&call.hosts) };
+    let request = Request { led: &led, keyed, wanted, owner: call.owner };
+    let flight = led.flights.enter(&keyed).await?;
+    led.settle_unless_repeated(&keyed, call.from).await?;
+
+    let mut txn = led.begin(parent.family).await?;
+    let plan = async {
+        if let Some(repeat) = request.recall(&mut txn).await? {
+            return Ok(repeat);
+        }
+        let (from, children) = led.fork(&mut txn, call.from, call.count, &call.labels).await?;
+        request.acquire(&mut txn, from, children).await
+    }
+    .await;
+    let (position, children) = request.carry_out(txn, plan, flight).await?;
+    Ok(Spawned { parent, position, children })
+}

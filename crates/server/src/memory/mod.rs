@@ -1,0 +1,11 @@
+//! What a server knows only in memory. Losing it costs time, never safety.
+
+mod flights;
+mod holders;
+mod hosts;
+mod workers;
+
+pub use flights::{Flight, Flights};
+pub use holders::Holders;
+pub use hosts::{Hosts, Wanted};
+pub use workers::{Work, Workers};
