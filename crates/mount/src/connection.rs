@@ -10,6 +10,7 @@ use rustix::io::Errno;
 
 use crate::abi::{self, Args, InHeader, opcode};
 use crate::device::{Answer, Device, answer_with};
+use crate::habits::Watch;
 use crate::lookups::Lookups;
 use crate::operations::Operation;
 use crate::visitors::Visitors;
@@ -20,7 +21,9 @@ use crate::waiting::Waiting;
 pub enum Shown {
     /// The kernel learns nothing that it would remember.
     Nothing,
-    Files(Workspace),
+    /// The base of a spare, while it is crawled.
+    ToVisitors(Workspace),
+    ToAll(Workspace),
 }
 
 pub struct Connection {
@@ -28,6 +31,7 @@ pub struct Connection {
     visitors: Visitors,
     shown: RwLock<Shown>,
     lookups: Mutex<Lookups>,
+    pub watch: Mutex<Watch>,
     waiting: Waiting,
     /// Shared from before a request is read until it is answered or waiting.
     intake: RwLock<()>,
@@ -41,6 +45,7 @@ impl Connection {
             visitors,
             shown: RwLock::new(Shown::Nothing),
             lookups: Mutex::default(),
+            watch: Mutex::default(),
             waiting: Waiting::default(),
             intake: RwLock::default(),
             page_writes: AtomicU64::default(),
@@ -48,7 +53,8 @@ impl Connection {
     }
 
     pub fn show(&self, shown: Shown) {
-        *self.shown.write() = shown;
+        let mut current = self.shown.write();
+        *current = if self.waiting.is_closed() { Shown::Nothing } else { shown };
     }
 
     fn shown(&self) -> Shown {
@@ -57,8 +63,8 @@ impl Connection {
 
     /// Fails every request from now on, those that wait included.
     pub fn close(&self) {
-        self.show(Shown::Nothing);
         self.waiting.close();
+        self.show(Shown::Nothing);
     }
 
     /// How many writes of mapped pages have arrived.
@@ -72,21 +78,34 @@ impl Connection {
         self.waiting.page_writes_answered().await;
     }
 
-    /// Takes one request from the kernel. The thread must have entered the Tokio runtime.
-    pub fn serve_one(self: &Arc<Self>, buffer: &mut [u8]) -> Result<(), Errno> {
+    pub fn is_visitor(&self, header: InHeader) -> bool {
+        self.visitors.include(header.thread)
+    }
+
+    /// Takes one request from the kernel, for `serve` to pass on to [`Self::serve`].
+    pub fn take_one(
+        &self,
+        buffer: &mut [u8],
+        serve: impl FnOnce(InHeader, Args<'_>),
+    ) -> Result<(), Errno> {
         let _intake = self.intake.read();
-        let (header, mut args) = self.device.receive(buffer)?;
+        self.device.receive(buffer).map(|(header, args)| serve(header, args))
+    }
+
+    /// The thread must have entered the Tokio runtime.
+    pub fn serve(self: &Arc<Self>, header: InHeader, mut args: Args<'_>) {
         let answer = match header.opcode {
             opcode::FORGET => {
-                return self.forget([abi::ForgetOne { node: header.node, lookups: args.take()? }]);
+                let node = header.node;
+                return self.forget(args.take().map(|lookups| abi::ForgetOne { node, lookups }));
             }
             opcode::BATCH_FORGET => {
-                let abi::BatchForgetIn { count, .. } = args.take()?;
+                let abi::BatchForgetIn { count, .. } = args.take().unwrap_or_default();
                 return self.forget((0..count).map_while(|_| args.take().ok()));
             }
             opcode::INTERRUPT => {
-                if self.waiting.signal(args.take()?) {
-                    return Ok(());
+                if args.take().is_ok_and(|unique| self.waiting.signal(unique)) {
+                    return;
                 }
                 // Another thread may be about to make it wait. The kernel asks again if so.
                 Err(Errno::AGAIN)
@@ -95,29 +114,27 @@ impl Connection {
             opcode::OPEN | opcode::OPENDIR | opcode::FLUSH => Err(Errno::NOSYS),
             opcode::RELEASE => Ok(Vec::new()),
             // A save is flushing mapped pages, and must not wait for another save.
-            opcode::SYNCFS if self.visitors.include(header.thread) => Ok(Vec::new()),
+            opcode::SYNCFS if self.is_visitor(header) => Ok(Vec::new()),
             _ => match self.shown() {
-                Shown::Nothing => answer_blank(header),
-                Shown::Files(files) => {
-                    self.start(header, args, files);
-                    return Ok(());
+                Shown::ToAll(files) => return self.start(header, args, files),
+                Shown::ToVisitors(files) if self.is_visitor(header) => {
+                    return self.start(header, args, files);
                 }
+                Shown::ToVisitors(_) | Shown::Nothing => answer_blank(header),
             },
         };
         self.device.answer(header.unique, answer);
-        Ok(())
     }
 
-    fn forget(&self, references: impl IntoIterator<Item = abi::ForgetOne>) -> Result<(), Errno> {
+    fn forget(&self, references: impl IntoIterator<Item = abi::ForgetOne>) {
         let shown = self.shown();
         // Held throughout, so that no lookup comes between a count's end and the inode's.
         let mut lookups = self.lookups.lock();
         for abi::ForgetOne { node, lookups: count } in references {
-            if let (true, Shown::Files(files)) = (lookups.remove(node, count), &shown) {
+            if let (true, Shown::ToAll(files)) = (lookups.remove(node, count), &shown) {
                 files.forget(node);
             }
         }
-        Ok(())
     }
 
     /// Runs an operation here, which is the whole of it if all that it needs is in memory.
@@ -125,9 +142,8 @@ impl Connection {
     fn start(self: &Arc<Self>, header: InHeader, mut args: Args<'_>, files: Workspace) {
         let (this, body) = (self.clone(), args.0.to_vec());
         let mut operation = Box::pin(async move {
-            Operation { header, args: Args(&body), files: &files, lookups: &this.lookups }
-                .run()
-                .await
+            let Self { lookups, watch, .. } = &*this;
+            Operation { header, args: Args(&body), files: &files, lookups, watch }.run().await
         });
         let writes_pages = header.opcode == opcode::WRITE
             && args.take().is_ok_and(|write: abi::TransferIn| write.flags & abi::WRITE_CACHE != 0);

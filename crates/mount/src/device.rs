@@ -42,18 +42,21 @@ pub fn answer_with(message: impl IntoBytes + Immutable) -> Answer {
     Ok(vec![Bytes::copy_from_slice(message.as_bytes())])
 }
 
-pub struct Device(OwnedFd);
+pub struct Device {
+    fd: OwnedFd,
+    pub hears_syncfs: bool,
+}
 
 impl AsFd for Device {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.fd.as_fd()
     }
 }
 
 impl Device {
     /// Agrees on features with the kernel, whose first request to a new mount asks for that.
     pub fn greet(fd: OwnedFd) -> Result<Self> {
-        let device = Self(fd);
+        let mut device = Self { fd, hears_syncfs: false };
         let failed = |errno| Error::internal(format!("the FUSE handshake failed: {errno}"));
         let mut buffer = vec![0; 8192];
         let (header, mut args) = device.receive(&mut buffer).map_err(failed)?;
@@ -70,6 +73,7 @@ impl Device {
             return Err(Error::invalid(message).with_hint("use Linux 5.15 or later"));
         }
         let agreed = offered & FEATURES_WANTED;
+        device.hears_syncfs = agreed & feature::HAS_SYNCFS != 0;
         let terms = abi::InitOut {
             major: abi::MAJOR,
             minor: abi::MINOR.min(init.minor),

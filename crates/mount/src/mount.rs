@@ -78,15 +78,17 @@ impl Mount {
     pub async fn flush_mapped_pages(self: &Arc<Self>) -> Result<()> {
         for round in 0.. {
             let (this, before) = (self.clone(), self.connection.page_writes());
-            // `syncfs` may only queue the writes. They have all been read once a later request has.
             let flush = move || {
                 this.root.visit(|root| {
-                    rustix::fs::syncfs(root)?;
+                    // A page that the workspace refuses is for `msync` to report, as on a full disk.
+                    let _ = rustix::fs::syncfs(root);
+                    // The writes may only be queued. They have been read once a later request has.
                     Ok(rustix::fs::fstatfs(root).map(drop)?)
                 })
             };
-            blocking(flush).await.map_err(|error| {
-                Error::internal(format!("could not save what was written through mmap: {error}"))
+            blocking(flush).await.map_err(|error| match error.raw_os_error() {
+                Some(_) => Error::fenced(format!("the mount was aborted: {error}")),
+                None => failed(error),
             })?;
             self.connection.page_writes_answered().await;
             // The kernel holds a write back while one of the same page is under way, or many are.

@@ -1,7 +1,7 @@
 //! Gives each lease a mount.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use forklog_core::{ChunkRef, Error, LeaseId, Result};
@@ -10,22 +10,70 @@ use parking_lot::Mutex;
 
 use crate::attach::check;
 use crate::connection::Shown;
+use crate::escort::{Urgency, crawl};
+use crate::habits::{Habits, Watch};
 use crate::mount::{Mount, Site, blocking};
+use crate::spares::{Spares, Status};
+
+/// The part of a machine's memory that spare mounts may take by default.
+const SPARE_SHARE: u64 = 8;
 
 #[derive(Clone, Debug, Default, clap::Args)]
-pub struct MountArgs {}
+pub struct MountArgs {
+    /// Kernel memory for spare mounts, which are kept warm for bases in demand. The kernel takes it
+    /// back when short [default: an eighth of the machine's]
+    #[arg(long, env = "FORKLOG_SPARE_MOUNTS_MIB", value_name = "MIB")]
+    pub spare_mounts_mib: Option<u32>,
+}
 
 /// Mounts workspaces through FUSE.
 pub struct Fuse {
     site: Arc<Site>,
+    spares: Arc<Spares>,
 }
 
 impl Fuse {
     /// Keeps mounts in `dir`, after clearing any that an earlier run left there. It must be called
     /// in a multi-threaded Tokio runtime.
-    pub fn start(dir: impl Into<PathBuf>, _args: MountArgs) -> Result<Self> {
+    pub fn start(dir: impl Into<PathBuf>, args: MountArgs) -> Result<Self> {
         check()?;
-        Ok(Self { site: Site::start(dir.into())? })
+        let site = Site::start(dir.into())?;
+        let machine = rustix::system::sysinfo();
+        let by_default = machine.totalram * u64::from(machine.mem_unit) / SPARE_SHARE;
+        let budget = args.spare_mounts_mib.map_or(by_default, |mib| u64::from(mib) << 20);
+        Ok(Self { spares: Spares::start(site.clone(), budget), site })
+    }
+
+    pub fn status(&self) -> Status {
+        self.spares.status()
+    }
+
+    /// Whether the kernel passes `syncfs` on, which it tells only to a new mount. Blocks.
+    pub fn saves_on_syncfs(&self) -> Result<bool> {
+        Ok(Mount::new(&self.site)?.connection.device.hears_syncfs)
+    }
+
+    /// Watches a mount, and crawls it once a program starts to walk it.
+    fn watch(&self, mount: Weak<Mount>, workspace: &Workspace, habits: Arc<Habits>) -> Watch {
+        let (spares, tree) = (self.spares.clone(), workspace.tree());
+        Watch::new(habits.clone(), move || {
+            if std::env::var_os("NOCRAWL").is_some() {
+                return;
+            }
+            let Some(mount) = mount.upgrade() else { return };
+            tokio::spawn(async move {
+                let crawled = crawl(mount, habits.probes(), Urgency::Now);
+                let (crawled, _) = tokio::join!(crawled, tree.prefetch());
+                tracing::debug!(?crawled, "crawled ahead of a walk");
+                spares.note_crawl();
+            });
+        })
+    }
+}
+
+impl Drop for Fuse {
+    fn drop(&mut self) {
+        self.spares.close();
     }
 }
 
@@ -35,12 +83,21 @@ impl Mounter for Fuse {
         &self,
         lease: LeaseId,
         workspace: Workspace,
-        _base: ChunkRef,
+        base: ChunkRef,
     ) -> Result<Arc<dyn Mounted>> {
-        let site = self.site.clone();
+        let habits = self.spares.note_mount(&workspace, base);
+        let (mount, watch) = match self.spares.take(&workspace, base).await {
+            Some(spare) => (spare, self.watch(Weak::new(), &workspace, habits)),
+            None => {
+                let site = self.site.clone();
+                let mount = blocking(move || Mount::new(&site)).await?;
+                let watch = self.watch(Arc::downgrade(&mount), &workspace, habits);
+                (mount, watch)
+            }
+        };
+        *mount.connection.watch.lock() = watch;
+        mount.connection.show(Shown::ToAll(workspace));
         blocking(move || {
-            let mount = Mount::new(&site)?;
-            mount.connection.show(Shown::Files(workspace));
             let path = mount.publish(lease)?;
             Ok(Arc::new(Leased { path, mount: Mutex::new(Some(mount)) }) as _)
         })

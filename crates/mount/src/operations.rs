@@ -13,6 +13,7 @@ use zerocopy::IntoBytes;
 
 use crate::abi::{self, Args, InHeader, opcode, set};
 use crate::device::{Answer, answer_with};
+use crate::habits::Watch;
 use crate::lookups::Lookups;
 
 /// Only this mount changes its workspace, so what the kernel caches never expires.
@@ -29,19 +30,14 @@ pub struct Operation<'a> {
     pub args: Args<'a>,
     pub files: &'a Workspace,
     pub lookups: &'a Mutex<Lookups>,
+    pub watch: &'a Mutex<Watch>,
 }
 
 impl Operation<'_> {
     pub async fn run(mut self) -> Answer {
         let (files, node) = (self.files, self.header.node);
         match self.header.opcode {
-            opcode::LOOKUP => match files.lookup(node, self.args.name()?).await? {
-                Some(attr) => self.entry(attr),
-                None => answer_with(abi::EntryOut {
-                    entry_valid: FOREVER_SECONDS,
-                    ..Default::default()
-                }),
-            },
+            opcode::LOOKUP => self.look_up().await,
             opcode::GETATTR => attributes(files.getattr(node).await?),
             opcode::SETATTR => attributes(files.setattr(node, change(self.args.take()?)).await?),
             opcode::READLINK => Ok(vec![files.readlink(node).await?]),
@@ -125,6 +121,17 @@ impl Operation<'_> {
         answer_with(entry_out(attr))
     }
 
+    async fn look_up(mut self) -> Answer {
+        let name = self.args.name()?;
+        let Some(attr) = self.files.lookup(self.header.node, name).await? else {
+            self.watch.lock().missed(name);
+            let absent = abi::EntryOut { entry_valid: FOREVER_SECONDS, ..Default::default() };
+            return answer_with(absent);
+        };
+        self.watch.lock().found();
+        self.entry(attr)
+    }
+
     async fn create(mut self) -> Answer {
         let abi::CreateIn { mode, .. } = self.args.take()?;
         let (dir, new) = (self.header.node, self.new_file(mode));
@@ -172,6 +179,7 @@ impl Operation<'_> {
             true
         };
         self.files.read_dir(self.header.node, offset, take).await?;
+        self.watch.lock().found();
         let mut lookups = self.lookups.lock();
         listed.into_iter().for_each(|ino| lookups.add(ino));
         Ok(vec![listing.into()])

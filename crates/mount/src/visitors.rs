@@ -102,6 +102,11 @@ impl Root {
         let fd = self.fd.clone().expect("open until dropped");
         self.visitors.run(move || visit(fd.as_fd()))
     }
+
+    pub fn start_visit(&self, visit: impl FnOnce(BorrowedFd<'_>) + Send + 'static) {
+        let fd = self.fd.clone().expect("open until dropped");
+        self.visitors.spawn(move || visit(fd.as_fd()));
+    }
 }
 
 impl Drop for Root {

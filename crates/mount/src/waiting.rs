@@ -50,6 +50,10 @@ impl Waiting {
         self.closed.cancel();
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.closed.is_cancelled()
+    }
+
     /// Returns once the writes of mapped pages that now wait have been answered.
     pub async fn page_writes_answered(&self) {
         let mut writes: Vec<_> = self.requests.lock().values().cloned().collect();

@@ -99,7 +99,7 @@ impl Queue {
 
     fn take_turn(&self, connection: &Arc<Connection>, buffer: &mut [u8]) {
         for _ in 0..TURN_REQUESTS {
-            match connection.serve_one(buffer) {
+            match connection.take_one(buffer, |header, args| connection.serve(header, args)) {
                 Ok(()) => {}
                 Err(Errno::AGAIN | Errno::NODEV) => return,
                 Err(errno) => tracing::error!(%errno, "could not take a request from the kernel"),

@@ -1,0 +1,125 @@
+//! Runs a crawl, with one thread serving the whole mount from the crawler's core meanwhile.
+//!
+//! A program that walks the tree at the same time would ask for each name by itself, and undo the
+//! gain. So its lookups are held until the crawl has reached their directory.
+
+use std::collections::HashSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::TryRecvError;
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use crate::abi::{Args, InHeader, opcode};
+use crate::connection::Connection;
+use crate::crawl::{Crawled, Crawler};
+use crate::device::REQUEST_BYTES_MAX;
+use crate::mount::Mount;
+use crate::threads::{SharedCore, yield_to_all};
+
+/// The longest that a lookup is held.
+const HOLD_MAX: Duration = Duration::from_secs(1);
+/// A crawl that asks nothing for this long may be waiting for a lock that a held lookup has.
+const STALL: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// A program is waiting.
+    Now,
+    WhenIdle,
+}
+
+pub async fn crawl(
+    mount: Arc<Mount>,
+    probes: Vec<Vec<u8>>,
+    urgency: Urgency,
+) -> io::Result<Crawled> {
+    let (runtime, (report, outcome)) = (Handle::current(), oneshot::channel());
+    std::thread::Builder::new().name("fuse-escort".into()).spawn(move || {
+        let _runtime = runtime.enter();
+        mount.site.workers.remove(&mount.connection);
+        let crawled = escort(&mount, probes, urgency);
+        let _ = report.send(mount.site.workers.add(&mount.connection).and(crawled));
+    })?;
+    outcome.await.map_err(io::Error::other)?
+}
+
+fn escort(mount: &Mount, probes: Vec<Vec<u8>>, urgency: Urgency) -> io::Result<Crawled> {
+    let crawler = Crawler::new(probes, Arc::new(SharedCore::new()));
+    let (report, outcome) = std::sync::mpsc::channel();
+    mount.root.start_visit(move |root| {
+        // The escort keeps its priority, since it takes locks that other mounts need.
+        if urgency == Urgency::WhenIdle {
+            yield_to_all();
+        }
+        let _ = report.send(crawler.run(root));
+        // Wakes the escort.
+        let _ = rustix::fs::fstatfs(root);
+    });
+    let connection = &mount.connection;
+    let mut holding = Holding { connection, held: Vec::new(), listed: HashSet::new() };
+    let mut buffer = vec![0; REQUEST_BYTES_MAX];
+    loop {
+        let stalled = poll(&mut [PollFd::new(&connection.device, PollFlags::IN)], Some(&STALL));
+        let served = connection.take_one(&mut buffer, |header, args| holding.take(header, args));
+        holding.release(|held| stalled == Ok(0) || held.since.elapsed() > HOLD_MAX);
+        match (outcome.try_recv(), served) {
+            (Ok(crawled), _) => return Ok(crawled?),
+            (Err(TryRecvError::Disconnected), _) => return Err(Errno::AGAIN.into()),
+            (_, Err(Errno::NODEV)) => return Err(Errno::NODEV.into()),
+            _ => {}
+        }
+    }
+}
+
+struct Holding<'a> {
+    connection: &'a Arc<Connection>,
+    held: Vec<Held>,
+    listed: HashSet<u64>,
+}
+
+struct Held {
+    header: InHeader,
+    name: Vec<u8>,
+    since: Instant,
+}
+
+impl Holding<'_> {
+    fn take(&mut self, header: InHeader, args: Args<'_>) {
+        match header.opcode {
+            opcode::LOOKUP
+                if !self.listed.contains(&header.node) && !self.connection.is_visitor(header) =>
+            {
+                return self.held.push(Held {
+                    header,
+                    name: args.0.to_vec(),
+                    since: Instant::now(),
+                });
+            }
+            // The kernel cannot finish a listing while one of its names is being looked up.
+            opcode::READDIRPLUS if self.listed.insert(header.node) => {
+                self.release(|held| held.header.node == header.node);
+            }
+            // It may be for a held lookup, and would be sent again and again.
+            opcode::INTERRUPT => self.release(|_| true),
+            _ => {}
+        }
+        self.connection.serve(header, args);
+    }
+
+    fn release(&mut self, is_due: impl Fn(&Held) -> bool) {
+        for held in self.held.extract_if(.., |held| is_due(held)) {
+            self.connection.serve(held.header, Args(&held.name));
+        }
+    }
+}
+
+impl Drop for Holding<'_> {
+    fn drop(&mut self) {
+        self.release(|_| true);
+    }
+}

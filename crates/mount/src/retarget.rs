@@ -1,0 +1,58 @@
+//! Makes a mount whose kernel caches were filled from one tree fit to show another.
+//!
+//! Everything that the kernel caches comes from keys of the tree: a name, present or missing, from
+//! its `Entry` key, and an inode's attributes, listing, target and pages from keys filed under that
+//! inode. Dropping what stands on each key that differs therefore leaves nothing stale.
+
+use bytes::Bytes;
+use forklog_core::{Error, Result};
+use forklog_tree::{Difference, Inode, Key, Tree};
+use rustix::io::Errno;
+
+use crate::device::Device;
+
+/// What the kernel may remember of the old tree, and is not so in the new.
+#[derive(Default)]
+pub struct Stale {
+    entries: Vec<(u64, Bytes)>,
+    inodes: Vec<u64>,
+}
+
+impl Stale {
+    pub async fn between(old: &Tree, new: &Tree) -> Result<Self> {
+        let mut stale = Self::default();
+        let mut added = None;
+        for Difference { key, old, new } in old.diff(new).await? {
+            let key = Key::decode(&key)?;
+            let ino = key.ino();
+            match (key, old, new) {
+                // The kernel knows nothing of a new inode, whose other keys come next.
+                (Key::Inode(_), None, _) => added = Some(ino),
+                (Key::Inode(_), Some(old), Some(new)) if !is_same_sort(&old, &new)? => {
+                    return Err(Error::invalid(format!("inode {ino} is another kind of file")));
+                }
+                (Key::Entry { name, .. }, ..) if added != Some(ino) => {
+                    stale.entries.push((ino.0, name));
+                }
+                _ => {}
+            }
+            if added != Some(ino) && stale.inodes.last() != Some(&ino.0) {
+                stale.inodes.push(ino.0);
+            }
+        }
+        Ok(stale)
+    }
+
+    /// The mount must have no answer from the old tree on its way. Blocks.
+    pub fn forget(&self, device: &Device) -> Result<(), Errno> {
+        self.entries.iter().try_for_each(|(dir, name)| device.invalidate_entry(*dir, name))?;
+        self.inodes.iter().try_for_each(|&ino| device.invalidate_inode(ino))
+    }
+}
+
+/// The kernel reads these fields only when it first meets an inode. No file operation changes them.
+fn is_same_sort(old: &[u8], new: &[u8]) -> Result<bool> {
+    let (old, new) = (Inode::decode(old)?, Inode::decode(new)?);
+    let is_link = old.kind == forklog_tree::Kind::Symlink;
+    Ok((old.kind, old.rdev) == (new.kind, new.rdev) && (!is_link || old.size == new.size))
+}

@@ -1,0 +1,104 @@
+//! What programs see when the store is away, the lease is lost or the host is gone.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::Ordering;
+
+use forklog_core::Error;
+use forklog_mount::clear_dead_mounts;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::rig::{Rig, wait_until};
+
+/// Starts a script that handles `SIGUSR1`, and waits until it is blocked on the store.
+fn blocked_reader(rig: &Rig, path: &std::path::Path) -> Child {
+    rig.packs.down.store(true, Ordering::SeqCst);
+    let script = r#"trap : USR1; test -s "$0" && echo found"#;
+    let child = Command::new("sh").args(["-c", script]).arg(path).stdout(Stdio::piped()).spawn();
+    let child = child.unwrap();
+    let waits_in = || fs::read_to_string(format!("/proc/{}/wchan", child.id())).unwrap();
+    wait_until("it blocks", || ["request_wait", "fuse_"].iter().any(|it| waits_in().contains(it)));
+    child
+}
+
+/// Enough files that looking one up needs a part of the tree that mounting did not read.
+fn large_rig() -> Rig {
+    let names: Vec<_> = (0..5000).map(|number| format!("{}/{number}", number / 100)).collect();
+    Rig::new(&Vec::from_iter(names.iter().map(|name| (name.as_str(), &b"data"[..]))))
+}
+
+#[test]
+fn a_blocked_program_can_be_killed_even_after_another_signal() {
+    let rig = large_rig();
+    let session = rig.mount_base();
+    let mut reader = blocked_reader(&rig, &session.path.join("30/3000"));
+    kill_process(Pid::from_child(&reader), Signal::USR1).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    reader.kill().unwrap();
+    wait_until("it dies", || reader.try_wait().unwrap().is_some());
+    assert_eq!(reader.wait().unwrap().signal(), Some(libc::SIGKILL));
+}
+
+#[test]
+fn a_blocked_program_outlasts_a_handled_signal_and_an_outage() {
+    let rig = large_rig();
+    let session = rig.mount_base();
+    let reader = blocked_reader(&rig, &session.path.join("30/3000"));
+    kill_process(Pid::from_child(&reader), Signal::USR1).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    rig.packs.down.store(false, Ordering::SeqCst);
+    assert_eq!(reader.wait_with_output().unwrap().stdout, b"found\n");
+}
+
+#[test]
+fn unmounting_frees_a_blocked_program() {
+    let rig = large_rig();
+    let session = rig.mount_base();
+    let reader = blocked_reader(&rig, &session.path.join("30/3000"));
+    drop(session);
+    assert!(!reader.wait_with_output().unwrap().status.success());
+}
+
+#[test]
+fn a_fenced_mount_fails_and_leaves_no_path_behind() {
+    let rig = Rig::new(&[]);
+    let session = rig.mount_base();
+    let path = session.path.clone();
+    let mut file = File::create(path.join("open")).unwrap();
+
+    session.workspace.fail(Error::fenced("taken over"));
+    assert!(file.write_all(b"lost").is_err() && file.sync_all().is_err());
+    drop(session);
+    assert!(file.write_all(b"lost").is_err() && file.sync_all().is_err());
+    assert!(fs::write(path.join("new"), "lost").is_err());
+    assert_eq!(fs::read_dir(rig.dir.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn nothing_can_be_written_where_someone_else_has_unmounted() {
+    let rig = Rig::new(&[("file", b"data")]);
+    let session = rig.mount_base();
+    let unmount = |command: &mut Command| {
+        command.arg(&session.path).output().is_ok_and(|it| it.status.success())
+    };
+    assert!(
+        unmount(Command::new("umount").arg("-l"))
+            || unmount(Command::new("fusermount3").arg("-uz"))
+    );
+    assert!(session.path.is_dir() && !session.path.join("file").exists());
+    assert!(fs::write(session.path.join("file"), "lost").is_err());
+    drop(session);
+    assert_eq!(fs::read_dir(rig.dir.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn clearing_removes_mounts_and_nothing_else() {
+    let rig = Rig::new(&[]);
+    let _sessions = [rig.mount_base(), rig.mount_base()];
+    fs::write(rig.dir.path().join("notes"), "").unwrap();
+    clear_dead_mounts(rig.dir.path()).unwrap();
+    let names = fs::read_dir(rig.dir.path()).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(names.collect::<Vec<_>>(), ["notes"]);
+}

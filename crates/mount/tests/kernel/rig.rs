@@ -1,0 +1,159 @@
+//! A mounter over packs in memory, with a stand-in for each session's server.
+
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::{ChunkRef, Env, Epoch, LeaseId, Position, Result, SessionId, Snapshot};
+use forklog_mount::{Fuse, MountArgs};
+use forklog_protocol::api::Owner;
+use forklog_protocol::node::{Append, Files, Fold, Grant};
+use forklog_protocol::{Address, Caller, Incoming, Net, Router, Servers, Transport};
+use forklog_tree::testing::{MemoryPacks, store_files, upload};
+use forklog_tree::{PackWriter, Tree};
+use forklog_workspace::{Limits, Mounted, Mounter, Resources, Workspace};
+use parking_lot::Mutex;
+use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync, munmap};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+pub struct Rig {
+    pub fuse: Fuse,
+    pub packs: Arc<MemoryPacks>,
+    pub base: ChunkRef,
+    leases: AtomicU32,
+    pub runtime: Runtime,
+    pub dir: TempDir,
+}
+
+pub struct Session<'a> {
+    rig: &'a Rig,
+    pub path: PathBuf,
+    pub workspace: Workspace,
+    pub mounted: Arc<dyn Mounted>,
+    saved: Arc<Mutex<Snapshot>>,
+}
+
+impl Rig {
+    pub fn new(files: &[(&str, &[u8])]) -> Self {
+        let (runtime, dir) = (Runtime::new().unwrap(), tempfile::tempdir().unwrap());
+        let packs = MemoryPacks::new();
+        let (base, fuse) = runtime.block_on(async {
+            let base = store_files(&PackWriter::new(packs.chunks(), upload(1)), files).await;
+            (base.unwrap(), Fuse::start(dir.path(), MountArgs::default()).unwrap())
+        });
+        Self { fuse, packs, base, leases: AtomicU32::new(2), runtime, dir }
+    }
+
+    pub fn mount_base(&self) -> Session<'_> {
+        self.mount(&self.fuse, Snapshot::of_root(self.base), me())
+    }
+
+    /// Each session has empty caches of its own.
+    pub fn mount(&self, fuse: &Fuse, snapshot: Snapshot, owner: Owner) -> Session<'_> {
+        let upload = upload(self.leases.fetch_add(1, Ordering::Relaxed));
+        let session = SessionId { family: upload.family, number: upload.number.into() };
+        let lease = LeaseId { session, epoch: Epoch(1) };
+        let saved = Arc::new(Mutex::new(snapshot.clone()));
+        let files = Files { snapshot, owner: Some(owner), base: self.base, written_on: None };
+        let grant = Grant { lease, upload, position: Position(0), files };
+        let resources =
+            Resources::new(Env::real(), self.packs.chunks(), server(&saved), Limits::default());
+        self.runtime.block_on(async {
+            let workspace = Workspace::open(&resources, &grant, owner);
+            let mounted = fuse.mount(lease, workspace.clone(), self.base).await.unwrap();
+            workspace.attach(&mounted);
+            Session { rig: self, path: mounted.path().into(), workspace, mounted, saved }
+        })
+    }
+}
+
+impl Session<'_> {
+    pub fn save(&self) -> Snapshot {
+        self.rig.runtime.block_on(self.workspace.save()).unwrap();
+        self.saved.lock().clone()
+    }
+
+    /// What another host would find at `path` if this one died now.
+    pub fn saved_file(&self, path: &str) -> Option<Bytes> {
+        let tree = Tree::open(self.rig.packs.chunks(), &self.saved.lock());
+        self.rig.runtime.block_on(async {
+            let entry = tree.resolve(path.as_bytes()).await.unwrap()?;
+            Some(tree.read(entry.ino, 0, usize::MAX).await.unwrap())
+        })
+    }
+}
+
+impl Drop for Session<'_> {
+    fn drop(&mut self) {
+        self.rig.runtime.block_on(self.mounted.unmount());
+    }
+}
+
+fn server(saved: &Arc<Mutex<Snapshot>>) -> Servers {
+    struct InProcess(Router);
+
+    #[async_trait]
+    impl Transport for InProcess {
+        async fn send(&self, _: &Address, name: &str, body: Bytes) -> Result<Bytes> {
+            self.0.answer(Incoming { caller: Caller::Admin, name, body: &body }).await
+        }
+    }
+
+    let (mut router, saved) = (Router::default(), saved.clone());
+    router.on(move |append: Append| {
+        saved.lock().apply(append.change);
+        std::future::ready(Ok(append.after.next()))
+    });
+    router.on(|_: Fold| std::future::ready(Ok(())));
+    Servers::new(Net(Arc::new(InProcess(router))), vec![Address("server".into())])
+}
+
+pub fn me() -> Owner {
+    Owner { uid: rustix::process::geteuid().as_raw(), gid: rustix::process::getegid().as_raw() }
+}
+
+/// Fails, rather than hang, if it never comes to be so.
+pub fn wait_until(what: &str, mut is_so: impl FnMut() -> bool) {
+    for _ in 0..12_000 {
+        if is_so() {
+            return;
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    panic!("gave up waiting until {what}");
+}
+
+/// A file mapped so that stores change it.
+pub struct Mapping(&'static mut [u8]);
+
+impl Mapping {
+    pub fn new(file: impl AsFd, len: usize) -> Self {
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel picks unused addresses, and they stay mapped until this is dropped.
+        unsafe {
+            let start = mmap(std::ptr::null_mut(), len, access, MapFlags::SHARED, file, 0).unwrap();
+            Self(std::slice::from_raw_parts_mut(start.cast(), len))
+        }
+    }
+
+    pub fn bytes(&mut self) -> &mut [u8] {
+        self.0
+    }
+
+    pub fn sync(&mut self) {
+        // SAFETY: the range is mapped.
+        unsafe { msync(self.0.as_mut_ptr().cast(), self.0.len(), MsyncFlags::SYNC).unwrap() }
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: nothing borrows the range any more.
+        unsafe { munmap(self.0.as_mut_ptr().cast(), self.0.len()).unwrap() }
+    }
+}
