@@ -1,6 +1,6 @@
 //! Runs one node in the foreground: gives its logic real sockets, a real store and a real kernel.
 
-// mod host;
+mod host;
 mod metrics;
 mod monitor;
 mod server;
@@ -19,8 +19,8 @@ use crate::signals::Signals;
 pub enum Command {
     /// Run a server in the foreground
     Server(Logged<server::ServerArgs>),
-    // Run a host in the foreground
-    // Host(Logged<host::HostArgs>),
+    /// Run a host in the foreground
+    Host(Logged<host::HostArgs>),
     /// Run the stand-in for an object store in the foreground
     Store(Logged<forklog_standin::Args>),
 }
@@ -42,7 +42,7 @@ impl Command {
         let mut signals = Signals::catch()?;
         match self {
             Self::Server(node) => node.prepare()?.run(&mut signals).await?,
-            //             Self::Host(node) => node.prepare()?.run(&mut signals, cx.timeout).await?,
+            Self::Host(node) => node.prepare()?.run(&mut signals, cx.timeout).await?,
             Self::Store(node) => {
                 signals.unless_stopped(forklog_standin::run(node.prepare()?)).await.transpose()?;
             }
