@@ -102,7 +102,7 @@ fn learn(host: &Shared, server: &Address, reply: HeartbeatReply) {
     for lease in reply.ended {
         host.revoke(lease);
     }
-    if let (Some(peers), Some(hosts)) = (&host.peers, reply.peers) {
-        peers.set_hosts(hosts);
+    if let Some(hosts) = reply.peers {
+        host.hints.set_hosts(hosts);
     }
 }

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::heartbeat;
+use crate::hints::{Hints, Peers};
 use crate::lease::Lease;
 use crate::table::Table;
 
@@ -46,15 +47,6 @@ pub struct Parts {
     pub peers: Option<Arc<dyn Peers>>,
 }
 
-/// A cache that can use what a host learns about other hosts.
-pub trait Peers: Send + Sync + 'static {
-    /// The hosts that are now live.
-    fn set_hosts(&self, hosts: Vec<Address>);
-
-    /// These files are about to be read.
-    fn expect(&self, files: &Files);
-}
-
 #[derive(Clone)]
 pub struct Host(Arc<Shared>);
 
@@ -63,7 +55,7 @@ pub(crate) struct Shared {
     pub run: HostRun,
     pub resources: Arc<Resources>,
     pub mounter: Arc<dyn Mounter>,
-    pub peers: Option<Arc<dyn Peers>>,
+    pub hints: Hints,
     pub table: Table,
     pub draining: watch::Sender<bool>,
     /// Cancelled once a server has answered a heartbeat, and the others have been tried.
@@ -82,7 +74,7 @@ impl Host {
             resources: Resources::new(env, chunks, servers, config.limits),
             config,
             mounter,
-            peers,
+            hints: Hints::new(peers),
             table: Table::default(),
             draining: watch::Sender::new(false),
             known: CancellationToken::new(),
@@ -165,7 +157,7 @@ impl Host {
     }
 
     async fn prepare(self, Prepare { files }: Prepare) -> Result<()> {
-        self.0.expect(&files);
+        self.0.hints.prepared(&files);
         let tree = Tree::open(self.0.resources.chunks().clone(), &files.snapshot);
         self.0.mounter.prepare(&tree, files.base, self.0.owner_of(&files));
         Ok(())
@@ -207,12 +199,5 @@ impl Shared {
 
     pub fn owner_of(&self, files: &Files) -> Owner {
         files.owner.unwrap_or(self.config.owner)
-    }
-
-    /// Starts fetching what a mount of `files` will read first.
-    pub fn expect(&self, files: &Files) {
-        if let Some(peers) = &self.peers {
-            peers.expect(files);
-        }
     }
 }

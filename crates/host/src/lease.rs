@@ -105,7 +105,9 @@ impl Lease {
             }
         };
         let (workspace, mount) = (open.workspace.clone(), open.mount.clone());
-        let _ = self.open.set(open);
+        if self.revoked.get().is_none() {
+            let _ = self.open.set(open);
+        }
         let ending = self.hold(&host, &workspace).await;
         match &ending {
             Ok(_) => workspace.fail(paused(self.id)),
@@ -119,7 +121,7 @@ impl Lease {
     }
 
     async fn mount(&self, host: &Shared, grant: Grant) -> Result<Open> {
-        host.expect(&grant.files);
+        host.hints.mounting(&grant.files);
         let workspace = Workspace::open(&host.resources, &grant, host.owner_of(&grant.files));
         let mount = host.mounter.mount(self.id, workspace.clone(), grant.files.base).await?;
         workspace.attach(&mount);

@@ -3,9 +3,11 @@
 //! It knows nothing of sockets, object stores or kernels: those come in through [`Parts`].
 
 mod heartbeat;
+mod hints;
 mod host;
 mod lease;
 mod table;
 
 pub use forklog_workspace::Limits;
-pub use host::{Config, Host, Parts, Peers};
+pub use hints::Peers;
+pub use host::{Config, Host, Parts};

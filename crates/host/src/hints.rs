@@ -1,0 +1,61 @@
+//! Passes on to the chunk cache what the host learns from servers.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use forklog_core::ChunkRef;
+use forklog_protocol::Address;
+use forklog_protocol::node::Files;
+use parking_lot::Mutex;
+
+/// More than a storm brings to one host at a time.
+const PREPARED_MAX: usize = 256;
+
+/// A cache that can use what a host learns about other hosts.
+pub trait Peers: Send + Sync + 'static {
+    /// The hosts that are now live.
+    fn set_hosts(&self, hosts: Vec<Address>);
+
+    /// One more session with these files is arriving.
+    fn expect(&self, files: &Files);
+}
+
+pub struct Hints {
+    peers: Option<Arc<dyn Peers>>,
+    /// The roots of sessions that were announced and are not yet mounted, so that each counts once.
+    prepared: Mutex<VecDeque<ChunkRef>>,
+}
+
+impl Hints {
+    pub fn new(peers: Option<Arc<dyn Peers>>) -> Self {
+        Self { peers, prepared: Mutex::default() }
+    }
+
+    pub fn set_hosts(&self, hosts: Vec<Address>) {
+        if let Some(peers) = &self.peers {
+            peers.set_hosts(hosts);
+        }
+    }
+
+    pub fn prepared(&self, files: &Files) {
+        self.expect(files);
+        let mut prepared = self.prepared.lock();
+        prepared.push_front(files.snapshot.root);
+        prepared.truncate(PREPARED_MAX);
+    }
+
+    pub fn mounting(&self, files: &Files) {
+        let mut prepared = self.prepared.lock();
+        let index = prepared.iter().position(|root| *root == files.snapshot.root);
+        if index.and_then(|index| prepared.remove(index)).is_none() {
+            drop(prepared);
+            self.expect(files);
+        }
+    }
+
+    fn expect(&self, files: &Files) {
+        if let Some(peers) = &self.peers {
+            peers.expect(files);
+        }
+    }
+}

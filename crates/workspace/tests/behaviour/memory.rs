@@ -1,0 +1,94 @@
+//! Writers that outrun the store wait, within a budget and without holding up their neighbours.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use forklog_core::Env;
+use forklog_workspace::testing::FakeSession;
+use forklog_workspace::{Limits, Resources};
+use tokio::time::{sleep, timeout};
+
+use crate::saving::MappedFile;
+use crate::*;
+
+const BUDGET: u64 = 16 << 20;
+
+fn host(session: &Arc<FakeSession>) -> Arc<Resources> {
+    let limits = Limits { memory_bytes: BUDGET, ..Limits::default() };
+    Resources::new(Env::real(), session.packs.chunks(), session.servers(), limits)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_file_waits_for_the_store_and_leaves_room_for_others() {
+    let session = FakeSession::new(&[]).await;
+    let host = host(&session);
+    let neighbour = Workspace::open(&host, &session.acquire(), OWNER);
+    let greedy = Workspace::open(&host, &session.acquire(), OWNER);
+    let data = noise(40 * MIB);
+    assert_eq!(get(&greedy, "large").await, None);
+    session.packs.down.store(true, SeqCst);
+
+    let meanwhile = async {
+        sleep(OUTAGE).await;
+        assert!((BUDGET / 4..=BUDGET / 2 + MIB as u64).contains(&host.unsaved_bytes()));
+        timeout(Duration::ZERO, put(&neighbour, "small", &noise(MIB))).await.unwrap();
+        session.packs.down.store(false, SeqCst);
+    };
+    tokio::join!(put(&greedy, "large", &data), meanwhile);
+    greedy.save().await.unwrap();
+    assert!(get(&session.saved(), "large").await.unwrap() == data);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_small_files_wait_for_the_server() {
+    let session = FakeSession::new(&[]).await;
+    let host = host(&session);
+    let workspace = Workspace::open(&host, &session.acquire(), OWNER);
+    session.stall(true);
+    let write = async {
+        for n in 0..30_000 {
+            put(&workspace, &format!("file-{n}"), b"x").await;
+            assert!(host.unsaved_bytes() < BUDGET / 2 + 4096);
+        }
+    };
+    let meanwhile = async {
+        sleep(OUTAGE).await;
+        assert_eq!(get(&workspace, "file-29999").await, None);
+        session.stall(false);
+    };
+    tokio::join!(write, meanwhile);
+    workspace.save().await.unwrap();
+    assert_eq!(host.unsaved_bytes(), 0);
+    assert_eq!(get(&session.saved(), "file-29999").await.unwrap(), b"x");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unlinked_file_larger_than_the_budget_stays_readable() {
+    let session = FakeSession::new(&[]).await;
+    let (workspace, data) =
+        (Workspace::open(&host(&session), &session.acquire(), OWNER), noise(40 * MIB));
+    let ino = workspace.make_unnamed(ROOT, FILE).await.unwrap().ino;
+    for (index, part) in data.chunks(MIB).enumerate() {
+        workspace.write(ino, (index * MIB) as u64, part, false).await.unwrap();
+        assert!(workspace.unsaved_bytes() < BUDGET);
+    }
+    assert!(read_all(&workspace, ino).await == data);
+    assert_eq!(workspace.save().await.unwrap().0, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn flushing_mapped_pages_never_waits_for_the_cut_that_it_holds_up() {
+    let session = FakeSession::new(&[]).await;
+    let limits = Limits { memory_bytes: 1 << 20, ..Limits::default() };
+    let workspace = session.resume_with(limits, OWNER);
+    let mapped = MappedFile::new(&workspace).await;
+    *mapped.dirty.lock() = noise(30 * MIB);
+    let fill = async {
+        for n in 0..2000 {
+            put(&workspace, &format!("file-{n}"), b"x").await;
+        }
+        workspace.save().await.unwrap();
+    };
+    timeout(OUTAGE, fill).await.unwrap();
+    assert!(get(&session.saved(), "mapped").await.unwrap() == noise(30 * MIB));
+}

@@ -1,0 +1,235 @@
+//! What is saved, when, and at what cost.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use async_trait::async_trait;
+use forklog_core::{Change, ErrorKind, Position, Result};
+use forklog_workspace::testing::FakeSession;
+use forklog_workspace::{Errno, Mounted};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::*;
+
+fn packs(session: &FakeSession) -> usize {
+    session.packs.packs.lock().len()
+}
+
+fn bytes_stored(session: &FakeSession) -> usize {
+    session.packs.packs.lock().values().map(|pack| pack.len()).sum()
+}
+
+/// A mount whose one file has pages that the kernel has yet to write back.
+pub struct MappedFile {
+    workspace: Workspace,
+    ino: u64,
+    pub dirty: Mutex<Vec<u8>>,
+}
+
+impl MappedFile {
+    pub async fn new(workspace: &Workspace) -> Arc<Self> {
+        let ino = put(workspace, "mapped", b"").await;
+        let file = Arc::new(Self { workspace: workspace.clone(), ino, dirty: Mutex::default() });
+        workspace.attach(&(file.clone() as Arc<dyn Mounted>));
+        file
+    }
+}
+
+#[async_trait]
+impl Mounted for MappedFile {
+    fn path(&self) -> String {
+        unreachable!()
+    }
+
+    async fn flush_mapped_pages(&self) -> Result<()> {
+        let pages = std::mem::take(&mut *self.dirty.lock());
+        for (index, page) in pages.chunks(4096).enumerate() {
+            self.workspace.write(self.ino, index as u64 * 4096, page, false).await.unwrap();
+        }
+        Ok(())
+    }
+
+    async fn unmount(&self) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_change_is_one_record_and_no_pack() {
+    let session = FakeSession::new(&[]).await;
+    let (workspace, before) = (session.resume(), packs(&session));
+    put(&workspace, "file", &noise(4096)).await;
+    assert_eq!(workspace.save().await, Ok(Position(1)));
+    assert!(matches!(session.records()[..], [Change::Edits(_)]));
+    assert_eq!(packs(&session), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_saves_never_find_the_tail_full() {
+    let session = FakeSession::new(&[]).await;
+    let workspace = session.resume();
+    let ino = put(&workspace, "log", b"").await;
+    for (index, page) in noise(MIB).chunks(4096).enumerate() {
+        workspace.write(ino, index as u64 * 4096, page, false).await.unwrap();
+        workspace.save().await.unwrap();
+    }
+    assert!(session.records().iter().all(|record| matches!(record, Change::Edits(_))));
+    assert_eq!(get(&session.saved(), "log").await, Some(noise(MIB)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_gets_a_short_tail() {
+    let session = FakeSession::new(&[]).await;
+    let workspace = session.resume();
+    for name in ["a", "b", "c"] {
+        put(&workspace, name, &noise(30_000)).await;
+        workspace.save().await.unwrap();
+    }
+    assert_eq!(session.snapshot().tail.len(), 3);
+    assert_eq!(workspace.save_for_fork().await, Ok(Position(3)));
+    assert_eq!(session.snapshot().tail.len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_to_save_needs_no_server_but_waits_for_what_is_on_its_way() {
+    let session = FakeSession::new(&[]).await;
+    let workspace = session.resume();
+    session.stall(true);
+    assert_eq!(workspace.save().await, Ok(Position(0)));
+
+    put(&workspace, "file", b"x").await;
+    sleep(OUTAGE).await;
+    assert!(timeout(OUTAGE, workspace.save()).await.is_err());
+    session.stall(false);
+    assert_eq!(workspace.save().await, Ok(Position(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_saves_share_commits() {
+    let session = FakeSession::new(&[]).await;
+    let workspace = &session.resume();
+    let saves = (0..50).map(|n| async move {
+        put(workspace, &format!("file-{n}"), b"x").await;
+        workspace.save().await.unwrap()
+    });
+    assert!(join_all(saves).await.iter().all(|position| position.0 <= 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_are_saved_unasked() {
+    let session = FakeSession::new(&[]).await;
+    put(&session.resume(), "file", b"x").await;
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(get(&session.saved(), "file").await.unwrap(), b"x");
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_data_goes_ahead_of_the_save() {
+    let session = FakeSession::new(&[]).await;
+    let (workspace, data) = (session.resume(), noise(20 * MIB));
+    put(&workspace, "file", &data).await;
+    sleep(Duration::from_millis(100)).await;
+    assert!(bytes_stored(&session) > 17 * MIB && session.position().0 == 0);
+
+    workspace.save().await.unwrap();
+    assert!(bytes_stored(&session) < 21 * MIB);
+    assert!(get(&session.saved(), "file").await.unwrap() == data);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_temporary_file_leaves_no_trace() {
+    let session = FakeSession::new(&[]).await;
+    let (workspace, before) = (session.resume(), packs(&session));
+    let ino = put(&workspace, "scratch", &noise(MIB)).await;
+    workspace.unlink(ROOT, b"scratch").await.unwrap();
+    workspace.save().await.unwrap();
+    assert!(read_all(&workspace, ino).await == noise(MIB));
+
+    let [Change::Edits(edits)] = &session.records()[..] else { panic!("not one small record") };
+    assert_eq!((edits.0.len(), packs(&session)), (1, before), "only the directory's times");
+}
+
+#[tokio::test(start_paused = true)]
+async fn mapped_pages_are_in_every_cut() {
+    let session = FakeSession::new(&[]).await;
+    let workspace = session.resume();
+    let mapped = MappedFile::new(&workspace).await;
+    *mapped.dirty.lock() = b"background".to_vec();
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(get(&session.saved(), "mapped").await.unwrap(), b"background");
+
+    *mapped.dirty.lock() = b"seems clean".to_vec();
+    workspace.save().await.unwrap();
+    assert_eq!(get(&session.saved(), "mapped").await.unwrap(), b"seems clean");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_is_a_pause_that_holds_up_only_what_needs_the_store() {
+    let session = FakeSession::new(&[("cold", &noise(5000))]).await;
+    let workspace = session.resume();
+    let cold = ino_of(&workspace, "cold").await.unwrap();
+    session.packs.down.store(true, SeqCst);
+    let blocked = async { tokio::join!(read_all(&workspace, cold), workspace.save()) };
+    put(&workspace, "large", &noise(5 * MIB)).await;
+    let meanwhile = async {
+        sleep(OUTAGE).await;
+        put(&workspace, "small", b"x").await;
+        assert!(get(&workspace, "large").await.unwrap() == noise(5 * MIB));
+        assert_eq!(session.position(), Position(0));
+        session.packs.down.store(false, SeqCst);
+    };
+    let ((read, saved), ()) = tokio::join!(blocked, meanwhile);
+    assert_eq!((read, saved), (noise(5000), Ok(Position(1))));
+    assert!(get(&session.saved(), "large").await.unwrap() == noise(5 * MIB));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_pack_is_an_error_and_not_an_empty_file() {
+    let session = FakeSession::new(&[("file", &noise(5000))]).await;
+    let workspace = session.resume();
+    let ino = ino_of(&workspace, "file").await.unwrap();
+    session.packs.packs.lock().clear();
+    assert_eq!(workspace.read(ino, 0, 10).await, Err(Errno::IO));
+}
+
+#[tokio::test(start_paused = true)]
+async fn fenced_is_for_good() {
+    let session = FakeSession::new(&[]).await;
+    let zombie = session.resume();
+    session.acquire();
+    let ino = put(&zombie, "file", b"x").await;
+    for _ in 0..2 {
+        assert_eq!(zombie.save().await.unwrap_err().kind, ErrorKind::Fenced);
+        assert_eq!(zombie.write(ino, 0, b"y", false).await, Err(Errno::IO));
+        assert_eq!(zombie.getattr(ino).await, Err(Errno::IO));
+    }
+    assert_eq!(session.position(), Position(0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn closing_saves_exactly_the_writes_that_were_accepted() {
+    let session = FakeSession::new(&[]).await;
+    let workspace = session.resume();
+    let mut writers = Vec::new();
+    for n in 0..3 {
+        let (workspace, ino) = (workspace.clone(), put(&workspace, &format!("{n}"), b"").await);
+        writers.push(tokio::spawn(async move {
+            let mut size = 0;
+            loop {
+                match workspace.write(ino, size, b"line\n", false).await {
+                    Ok(()) => size += 5,
+                    Err(errno) => return (ino, size, errno),
+                }
+            }
+        }));
+    }
+    for _ in 0..5 {
+        workspace.save().await.unwrap();
+    }
+    workspace.close().await.unwrap();
+    for writer in writers {
+        let (ino, size, errno) = writer.await.unwrap();
+        assert_eq!(errno, Errno::ROFS);
+        assert!(read_all(&session.saved(), ino).await == b"line\n".repeat(size as usize / 5));
+    }
+}
