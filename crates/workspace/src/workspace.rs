@@ -11,7 +11,7 @@ use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing};
-use crate::save::{Purpose, Saver};
+use crate::save::{Purpose, Saver, Touches};
 use crate::txn::{Plan, Txn};
 use crate::view::View;
 use crate::{Errno, FsResult, Limits, Mounted, Resources, Space};
@@ -173,7 +173,11 @@ impl Workspace {
     ///
     /// The first plan holds no lock, so its fetches delay nobody. If the view has moved on by the
     /// time it is this change's turn, it is planned again, from what is by now in the cache.
-    pub(crate) async fn change<'a, T, F>(&'a self, plan: impl Fn(Txn<'a>) -> F) -> FsResult<T>
+    pub(crate) async fn change<'a, T, F>(
+        &'a self,
+        touches: Touches,
+        plan: impl Fn(Txn<'a>) -> F,
+    ) -> FsResult<T>
     where
         F: Future<Output = Outcome<Plan<'a, T>>>,
     {
@@ -181,7 +185,7 @@ impl Workspace {
         let Resources { env, limits, .. } = &*saver.resources;
         let begin = |view| Txn::new(view, env.now(), saver.upload, limits);
         loop {
-            saver.wait_for_room().await;
+            saver.wait_for_room(touches).await;
             self.check_alive()?;
             let view = self.shared.view();
             let mut planned = plan(begin(view.clone())).await;

@@ -8,7 +8,7 @@ use forklog_core::{ChunkRef, Edits, Error, Result, Snapshot};
 use futures::future::try_join_all;
 
 use super::key::Prefix;
-use super::{EXTENT_BYTES_MAX, Entry, Extent, Ino, Inode, Key, cookie};
+use super::{EXTENT_BYTES_MAX, Entry, Extent, INLINE_BYTES_MAX, Ino, Inode, Key, cookie};
 use crate::map::Finger;
 use crate::{Chunks, Difference, KeyRange, Layered, Map, PackWriter};
 
@@ -203,30 +203,26 @@ impl Tree {
     }
 
     /// The root of a stored tree with the same files. It is durable after `writer.flush()`.
+    ///
+    /// Every extent keeps its offset and length, because records that were appended meanwhile edit
+    /// extents by key, and must mean the same over the new root. Only an inline extent that is
+    /// longer than any record is split.
     pub async fn fold(&self, writer: &PackWriter) -> Result<ChunkRef> {
-        // Inline extents that follow one another become one run, so that appends make few chunks.
-        let mut runs: Vec<(Ino, u64, Vec<u8>)> = Vec::new();
-        let mut folded = self.0.clone();
+        let (mut keys, mut pieces) = (Vec::new(), Vec::new());
         for (key, value) in self.0.edits() {
-            let (Key::Extent { ino, offset }, Some(value)) = (Key::decode(key)?, value) else {
-                continue;
-            };
-            let Extent::Inline(data) = Extent::decode(value)? else { continue };
-            folded.set(key.clone(), None);
-            match runs.last_mut() {
-                Some((last, start, run)) if *last == ino && *start + run.len() as u64 == offset => {
-                    run.extend_from_slice(&data);
+            if let (Key::Extent { ino, offset }, Some(value)) = (Key::decode(key)?, value)
+                && let Extent::Inline(data) = Extent::decode(value)?
+                && data.len() > INLINE_BYTES_MAX
+            {
+                for start in (0..data.len()).step_by(EXTENT_BYTES_MAX) {
+                    keys.push(Key::Extent { ino, offset: offset + start as u64 }.encode());
+                    pieces.push(data.slice(start..data.len().min(start + EXTENT_BYTES_MAX)));
                 }
-                _ => runs.push((ino, offset, data.into())),
             }
         }
-        let (places, runs): (Vec<_>, _) =
-            runs.into_iter().map(|(ino, offset, run)| ((ino, offset), Bytes::from(run))).unzip();
-        for ((ino, mut offset), extents) in places.into_iter().zip(writer.put_data(runs).await?) {
-            for extent in extents {
-                folded.set(Key::Extent { ino, offset }.encode(), Some(extent.encode()));
-                offset += extent.len();
-            }
+        let mut folded = self.0.clone();
+        for (key, chunk) in keys.into_iter().zip(writer.put(pieces).await?) {
+            folded.set(key, Some(Extent::whole(chunk).encode()));
         }
         folded.fold(writer).await
     }

@@ -8,6 +8,7 @@ use rustix::fs::{FileType, Mode};
 use super::data::check_is_file;
 use super::{BLOCK_BYTES, FILE_BYTES_MAX};
 use crate::fault::ensure;
+use crate::save::Touches;
 use crate::{Attr, Errno, FsResult, SetAttr, SetTime, Workspace};
 
 pub const PERMISSIONS: u32 = 0o7777;
@@ -34,7 +35,7 @@ impl Workspace {
 
     pub async fn setattr(&self, ino: u64, change: SetAttr) -> FsResult<Attr> {
         let ino = Ino(ino);
-        self.change(|mut txn| async move {
+        self.change(Touches::Pages, |mut txn| async move {
             let mut inode = txn.inode(ino).await?;
             if let Some(size) = change.size {
                 check_is_file(&inode)?;

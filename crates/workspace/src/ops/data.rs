@@ -8,6 +8,7 @@ use super::FILE_BYTES_MAX;
 use super::attrs::drop_privileges;
 use crate::fault::ensure;
 use crate::files::{Files, Run};
+use crate::save::Touches;
 use crate::{Allocation, Errno, FsResult, Seek, Workspace};
 
 /// Bounds the extents that one step of a seek lists.
@@ -38,7 +39,7 @@ impl Workspace {
     ) -> FsResult<()> {
         let ino = Ino(ino);
         end_of(offset, data.len() as u64)?;
-        self.change(|mut txn| async move {
+        self.change(Touches::Pages, |mut txn| async move {
             let mut inode = txn.inode(ino).await?;
             check_is_file(&inode)?;
             if !data.is_empty() {
@@ -57,7 +58,7 @@ impl Workspace {
         let ino = Ino(ino);
         ensure(len > 0, Errno::INVAL)?;
         let end = end_of(offset, len)?;
-        self.change(|mut txn| async move {
+        self.change(Touches::Pages, |mut txn| async move {
             let mut inode = txn.inode(ino).await?;
             check_is_file(&inode)?;
             if let Allocation::Zero { .. } = how {

@@ -6,6 +6,7 @@ use forklog_tree::{Entry, Ino, Inode, Key, Kind};
 use super::NAME_BYTES_MAX;
 use super::attrs::{PERMISSIONS, SET_GID, kind_of, stored_id};
 use crate::fault::{Outcome, ensure};
+use crate::save::Touches;
 use crate::txn::Txn;
 use crate::view::Step;
 use crate::{Attr, Errno, FsResult, NewFile, RenameMode, Workspace};
@@ -17,7 +18,7 @@ impl Workspace {
     pub async fn make(&self, dir: u64, name: &[u8], new: NewFile<'_>) -> FsResult<Attr> {
         check_name(name)?;
         let dir = Ino(dir);
-        self.change(|mut txn| async move {
+        self.change(Touches::Metadata, |mut txn| async move {
             let mut parent = txn.directory(dir).await?;
             ensure(txn.entry(dir, name).await?.is_none(), Errno::EXIST)?;
             let mut inode = self.new_inode(&txn, &parent, new)?;
@@ -36,7 +37,7 @@ impl Workspace {
 
     /// As `O_TMPFILE`: it has no name until [`link`](Self::link) gives it one.
     pub async fn make_unnamed(&self, dir: u64, new: NewFile<'_>) -> FsResult<Attr> {
-        self.change(|mut txn| async move {
+        self.change(Touches::Metadata, |mut txn| async move {
             let parent = txn.directory(Ino(dir)).await?;
             let mut inode = Inode { nlink: 0, ..self.new_inode(&txn, &parent, new)? };
             ensure(inode.kind == Kind::File, Errno::INVAL)?;
@@ -51,7 +52,7 @@ impl Workspace {
     pub async fn link(&self, ino: u64, dir: u64, name: &[u8]) -> FsResult<Attr> {
         check_name(name)?;
         let (ino, dir) = (Ino(ino), Ino(dir));
-        self.change(|mut txn| async move {
+        self.change(Touches::Metadata, |mut txn| async move {
             let mut parent = txn.directory(dir).await?;
             ensure(txn.entry(dir, name).await?.is_none(), Errno::EXIST)?;
             let mut inode = txn.inode(ino).await?;
@@ -87,7 +88,7 @@ impl Workspace {
         check_name(from_name)?;
         check_name(to_name)?;
         let (from_dir, to_dir) = (Ino(from_dir), Ino(to_dir));
-        self.change(|mut txn| async move {
+        self.change(Touches::Metadata, |mut txn| async move {
             let mut from_parent = txn.directory(from_dir).await?;
             let mut to_parent = txn.directory(to_dir).await?;
             let moved = txn.entry(from_dir, from_name).await?.ok_or(Errno::NOENT)?;
@@ -129,7 +130,7 @@ impl Workspace {
 
     async fn remove(&self, dir: Ino, name: &[u8], as_directory: bool) -> FsResult<()> {
         check_name(name)?;
-        self.change(|mut txn| async move {
+        self.change(Touches::Metadata, |mut txn| async move {
             let mut parent = txn.directory(dir).await?;
             let entry = txn.entry(dir, name).await?.ok_or(Errno::NOENT)?;
             check_removable(&txn, entry, as_directory).await?;

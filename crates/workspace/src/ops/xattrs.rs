@@ -5,6 +5,7 @@ use forklog_tree::{Ino, Key};
 
 use super::NAME_BYTES_MAX;
 use crate::fault::ensure;
+use crate::save::Touches;
 use crate::view::Step;
 use crate::{Errno, FsResult, Workspace, XattrMode};
 
@@ -60,7 +61,7 @@ impl Workspace {
     ) -> FsResult<()> {
         check_name(name)?;
         ensure(name != LEASE_XATTR, Errno::PERM)?;
-        self.change(|mut txn| async move {
+        self.change(Touches::Metadata, |mut txn| async move {
             let mut inode = txn.inode(ino).await?;
             let xattrs = txn.view.files_of(ino).tree.xattrs(ino).await?;
             let (same, others): (Vec<_>, Vec<_>) = xattrs.iter().partition(|old| old.0 == name);

@@ -8,4 +8,4 @@ mod record;
 mod saver;
 mod uploader;
 
-pub use saver::{Purpose, Saver};
+pub use saver::{Purpose, Saver, Touches};

@@ -37,6 +37,14 @@ pub enum Purpose {
     Close,
 }
 
+/// What a change holds up while it waits for memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Touches {
+    Metadata,
+    /// The kernel may have locked a file's pages for it, or be writing them back.
+    Pages,
+}
+
 pub struct Saver {
     pub resources: Arc<Resources>,
     pub lease: LeaseId,
@@ -141,18 +149,18 @@ impl Saver {
     }
 
     /// Returns once the budget allows another change, or the workspace has failed.
-    pub async fn wait_for_room(self: &Arc<Self>) {
-        if !self.has_room() {
-            Box::pin(self.make_room()).await;
+    pub async fn wait_for_room(self: &Arc<Self>, touches: Touches) {
+        if !self.has_room(touches) {
+            Box::pin(self.make_room(touches)).await;
         }
     }
 
-    async fn make_room(self: &Arc<Self>) {
+    async fn make_room(self: &Arc<Self>, touches: Touches) {
         self.uploader.hurry();
         self.cut_within(Duration::ZERO);
         loop {
             let budget_changed = pin!(self.resources.budget.changed.notified());
-            if self.has_room() {
+            if self.has_room(touches) {
                 return;
             }
             tokio::select! {
@@ -163,14 +171,15 @@ impl Saver {
         }
     }
 
-    fn has_room(&self) -> bool {
-        // A cut waits for the flush, and the flush for writes, so those cannot wait for the cut.
-        self.account.has_room()
-            || self.is_flushing_pages.load(SeqCst) && {
-                let metadata = self.metadata.lock().bytes();
-                self.account.held().saturating_sub(metadata) < FLUSHING_DATA_BYTES
-                    && metadata < self.resources.limits.memory_bytes
-            }
+    fn has_room(&self, touches: Touches) -> bool {
+        if self.account.has_room() {
+            return true;
+        }
+        // A cut waits for the flush, and the flush for these, so they cannot wait for the cut.
+        let is_needed = touches == Touches::Pages && self.is_flushing_pages.load(SeqCst);
+        is_needed
+            && self.account.held().saturating_sub(self.metadata.lock().bytes())
+                < FLUSHING_DATA_BYTES
     }
 
     fn cut_within(self: &Arc<Self>, delay: Duration) {

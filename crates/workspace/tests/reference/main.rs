@@ -268,8 +268,6 @@ fn check(ops: Vec<Op>) {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 150, ..ProptestConfig::default() })]
-
     #[test]
     fn a_workspace_agrees_with_the_reference(ops in proptest::collection::vec(op(), 1..150)) {
         check(ops);
@@ -283,4 +281,15 @@ fn a_long_tail_is_folded_beside_further_changes() {
         [round(n).to_vec(), vec![Op::StallAndCut], round(n + 1).to_vec(), vec![Op::Save]]
     });
     check([Op::Make(0, "a", FILE)].into_iter().chain(rounds.flatten()).collect());
+}
+
+/// A fold once joined neighbouring extents, under a record that then edited one of them.
+#[test]
+fn a_record_made_during_a_fold_means_the_same_after_it() {
+    let mut ops = vec![Op::Make(0, "a", FILE)];
+    for _ in 0..3 {
+        ops.extend([Op::Write(0, None, 45_000), Op::Save]);
+    }
+    ops.extend([Op::Write(0, Some(50_000), 10), Op::Punch(0, 100_000, 10), Op::StallAndCut]);
+    check(ops);
 }
