@@ -30,8 +30,7 @@ pub async fn merge_repositories(
     source: SessionId,
 ) -> Result<()> {
     for (path, row) in table.rows.iter_mut().filter(|(_, row)| row.rule.is_none()) {
-        let is_excluded = || table.policy.exclusion().matches(path, row.is_dir_on_a_side());
-        if preset::is_git_object(path) && !is_excluded() {
+        if preset::is_git_object(path) && !row.is_excluded {
             match (&row.source, &row.target) {
                 (Some(_), None) => row.overrule(Side::Source),
                 (None, _) => row.overrule(Side::Target),
@@ -46,7 +45,7 @@ pub async fn merge_repositories(
     let dirs: Vec<Path> = dirs.map(|(path, _)| path.clone()).collect();
     // A submodule's repository lies inside its parent's, and must be decided first.
     for dir in dirs.iter().rev() {
-        if !table.policy.exclusion().matches(dir, true) {
+        if !table.rows[dir].is_excluded {
             Repository { table, dir }.merge(source).await?;
         }
     }
@@ -212,11 +211,8 @@ impl<A: Ancestry> Repository<'_, '_, A> {
     /// Writes a loose ref, unless another ref or the caller's policy is in the way.
     async fn set(&mut self, name: &[u8], value: &Bytes) -> Result<bool> {
         let row = self.row(name).await?;
-        if row.rule.is_some() || row.result().is_some_and(|file| file.is_dir()) {
+        if row.rule.is_some() || row.is_excluded || row.result().is_some_and(|file| file.is_dir()) {
             return Ok(row.rule == Some(Rule::TakeSource));
-        }
-        if self.table.policy.exclusion().matches(&join(self.dir, name), false) {
-            return Ok(false);
         }
         let dirs = || parents(name).filter(|dir| !dir.is_empty());
         for dir in dirs() {

@@ -60,7 +60,7 @@ pub async fn place(rows: &Rows, chunks: &Chunks) -> Result<Vec<Placed>> {
 async fn split_versions(named: &[Named<'_>], chunks: &Chunks) -> Result<Vec<Placed>> {
     let mut versions: Vec<(&Arc<File>, Vec<Named>)> = Vec::new();
     for it in named {
-        match versions.iter_mut().find(|(file, _)| *file == it.2) {
+        match versions.iter_mut().find(|(_, paths)| paths[0].1.outcome == it.1.outcome) {
             Some((_, paths)) => paths.push(*it),
             None => versions.push((it.2, vec![*it])),
         }
@@ -86,7 +86,7 @@ async fn common_version<'a>(
     }
     let (_, _, file) = *shared.unwrap_or(&named[0]);
     // A name that one side added for a file follows the other side's edit of that file.
-    let is_free = |row: &Row| matches!(row.rule, None | Some(Rule::Lines));
+    let is_free = |row: &Row| !row.is_excluded && matches!(row.rule, None | Some(Rule::Lines));
     let is_new_name = |(_, row, _): &Named| row.source.is_none() || row.target.is_none();
     let may_follow = shared.is_some() && named.iter().all(|(_, row, _)| is_free(row));
     for (other, paths) in versions {

@@ -85,7 +85,6 @@ pub async fn plan(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
     let open = |state: &State| Tree::open(chunks.clone(), &state.snapshot);
     let mut table = Table::new(open(source), open(target), lineage, policy);
     table.add_changes().await?;
-    resolve::exclude(&mut table.rows, policy);
     let ends_as_source =
         |row: &row::Row| !row.differs || row.outcome == Outcome::Take(Side::Source);
     let is_source = table.rows.values().all(|row| row.rule.is_none() && ends_as_source(row));

@@ -29,15 +29,21 @@ pub trait Ancestry: Sync {
     ) -> impl Future<Output = Result<Vec<State>>> + Send;
 }
 
+/// The exclusions that match a path.
+type Class = BTreeSet<Exclusion>;
+
+/// Classes double with each exclusion. Past this many, only those of differing paths are searched.
+const CLASSES_AHEAD_MAX: usize = 32;
+
 pub struct Lineage<'a, A> {
     chunks: &'a Chunks,
     ancestry: &'a A,
     /// The ancestors of a path that was never excluded.
     usual: Vec<State>,
     met: BTreeSet<Exclusion>,
-    classes: BTreeMap<BTreeSet<Exclusion>, Arc<[Tree]>>,
-    /// Ancestors that were found for excluded paths since they were last taken.
-    pub newly_found: Vec<Tree>,
+    classes: BTreeMap<Class, Arc<[Tree]>>,
+    /// The ancestors of all classes so far, each once.
+    found: Vec<Snapshot>,
 }
 
 impl<'a, A: Ancestry> Lineage<'a, A> {
@@ -45,7 +51,8 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         let mut met = BTreeSet::new();
         let usual = ancestry.ancestors(&BTreeSet::new(), &mut met).await?;
         let classes = BTreeMap::from([(BTreeSet::new(), open(chunks, &usual))]);
-        Ok(Self { chunks, ancestry, usual, met, classes, newly_found: Vec::new() })
+        let found = usual.iter().map(|state| state.snapshot.clone()).collect();
+        Ok(Self { chunks, ancestry, usual, met, classes, found })
     }
 
     pub fn usual(&self) -> Arc<[Tree]> {
@@ -73,18 +80,47 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         self.met.iter().any(matches)
     }
 
+    /// Adds the ancestors that only excluded paths have, and says whether that is all of them.
+    pub async fn find_older(&mut self, older: &mut Vec<Tree>) -> Result<bool> {
+        while self.classes.len() < CLASSES_AHEAD_MAX
+            && let Some(class) = self.unsearched()
+        {
+            self.search(class).await?;
+        }
+        let snapshots = &self.found[self.usual.len()..];
+        older.extend(snapshots.iter().map(|snapshot| Tree::open(self.chunks.clone(), snapshot)));
+        Ok(self.unsearched().is_none())
+    }
+
     pub async fn of(&mut self, path: &[u8], is_dir: bool) -> Result<Arc<[Tree]>> {
         // A search that goes further back can meet more exclusions that match.
         loop {
-            let matching = self.met.iter().filter(|exclusion| exclusion.matches(path, is_dir));
-            let class: BTreeSet<Exclusion> = matching.cloned().collect();
-            if let Some(trees) = self.classes.get(&class) {
-                return Ok(trees.clone());
+            let class: Class =
+                self.met.iter().filter(|it| it.matches(path, is_dir)).cloned().collect();
+            match self.classes.get(&class) {
+                Some(trees) => return Ok(trees.clone()),
+                None => self.search(class).await?,
             }
-            let trees = open(self.chunks, &self.ancestry.ancestors(&class, &mut self.met).await?);
-            self.newly_found.extend(trees.iter().cloned());
-            self.classes.insert(class, trees);
         }
+    }
+
+    fn unsearched(&self) -> Option<Class> {
+        let widen = |class: &Class| {
+            let mut wider = self.met.iter().map(|it| class | &Class::from([it.clone()]));
+            wider.find(|class| !self.classes.contains_key(class))
+        };
+        self.classes.keys().find_map(widen)
+    }
+
+    async fn search(&mut self, class: Class) -> Result<()> {
+        let states = self.ancestry.ancestors(&class, &mut self.met).await?;
+        self.classes.insert(class, open(self.chunks, &states));
+        for State { snapshot, .. } in states {
+            if !self.found.contains(&snapshot) {
+                self.found.push(snapshot);
+            }
+        }
+        Ok(())
     }
 }
 

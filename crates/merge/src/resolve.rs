@@ -7,17 +7,15 @@ use futures::future::try_join_all;
 use crate::Policy;
 use crate::lines::merge_row;
 use crate::path::Path;
-use crate::row::{Outcome, Rows, Side};
+use crate::row::{Outcome, Row, Rows, Side};
 
 /// Bounds the text that is in memory at once, and still shares round trips.
 const TEXTS_AT_ONCE: usize = 16;
 
-pub fn exclude(rows: &mut Rows, policy: &Policy) {
-    for (path, row) in rows {
-        let is_change = row.outcome != Outcome::Take(Side::Target);
-        if is_change && policy.exclusion().matches(path, row.is_dir_on_a_side()) {
-            (row.outcome, row.rule) = (Outcome::Take(Side::Target), Some(Rule::Exclude));
-        }
+pub fn exclude(path: &[u8], row: &mut Row, policy: &Policy) {
+    row.is_excluded = policy.exclusion().matches(path, row.is_dir_on_a_side());
+    if row.is_excluded && row.outcome != Outcome::Take(Side::Target) {
+        (row.outcome, row.rule) = (Outcome::Take(Side::Target), Some(Rule::Exclude));
     }
 }
 

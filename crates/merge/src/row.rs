@@ -18,6 +18,8 @@ pub struct Row {
     pub target: Version,
     /// Whether the two are other than [the same](File::same_as).
     pub differs: bool,
+    /// Whether the policy excludes it, changed or not.
+    pub is_excluded: bool,
     /// The trees that this path is merged against.
     pub ancestors: Arc<[Tree]>,
     pub outcome: Outcome,

@@ -12,7 +12,7 @@ use crate::lineage::Lineage;
 use crate::path::{Path, split};
 use crate::row::{Outcome, Row, Rows};
 use crate::verdict::Sides;
-use crate::{Ancestry, Policy, in_batches, preset};
+use crate::{Ancestry, Policy, in_batches, preset, resolve};
 
 pub struct Table<'a, A> {
     pub sides: Sides,
@@ -40,19 +40,19 @@ impl<'a, A: Ancestry> Table<'a, A> {
         for ancestor in self.lineage.usual().iter() {
             paths.extend(changed_paths(ancestor, source).await?);
         }
-        // These can matter even if the source has not touched them since the usual ancestor.
-        if self.lineage.has_exclusions() || self.policy.is_for_code() {
+        let mut older = Vec::new();
+        let is_complete = self.lineage.find_older(&mut older).await?;
+        for ancestor in &older {
+            let changed = changed_paths(ancestor, source).await?.into_iter();
+            paths.extend(changed.filter(|path| self.lineage.may_be_excluded(path)));
+        }
+        // Git objects that the target dropped come back, since the source's commits may need them.
+        if !is_complete || self.policy.is_for_code() {
             let is_object = |path: &[u8]| self.policy.is_for_code() && preset::is_git_object(path);
             let differing = changed_paths(target, source).await?.into_iter();
             paths.extend(differing.filter(|it| self.lineage.may_be_excluded(it) || is_object(it)));
         }
-        self.add(paths).await?;
-        while let Some(ancestor) = self.lineage.newly_found.pop() {
-            let mut paths = changed_paths(&ancestor, &self.sides.source).await?;
-            paths.retain(|path| self.lineage.may_be_excluded(path));
-            self.add(paths).await?;
-        }
-        Ok(())
+        self.add(paths).await
     }
 
     /// Adds these paths, and the others that [`Rows`] promises with them.
@@ -70,7 +70,10 @@ impl<'a, A: Ancestry> Table<'a, A> {
                 let ancestors = self.lineage.of(path, is_dir(&source) || is_dir(&target)).await?;
                 verdicts.push(sides.decide(path, (source, target), ancestors));
             }
-            let rows: Vec<_> = in_batches(verdicts).await?;
+            let mut rows: Vec<_> = in_batches(verdicts).await?;
+            for (path, row) in batch.iter().zip(&mut rows) {
+                resolve::exclude(path, row, self.policy);
+            }
 
             let related = batch.iter().zip(&rows).map(|(path, row)| {
                 let mut inodes = inodes_with_other_names(row);

@@ -32,7 +32,8 @@ impl Sides {
     ) -> Result<Row> {
         let differs = !same(&source, &target, self.target.chunks()).await?;
         let outcome = Outcome::Take(Side::Target);
-        let mut row = Row { source, target, differs, ancestors, outcome, rule: None };
+        let mut row =
+            Row { source, target, differs, is_excluded: false, ancestors, outcome, rule: None };
         let mut outcomes = Vec::new();
         for ancestor in row.ancestors.iter() {
             outcomes.push(self.decide_against(ancestor, path, &row).await?);

@@ -1,0 +1,13 @@
+//! Merges of real trees, made by editing a plain file system in memory.
+
+mod conflicts;
+mod fs;
+mod histories;
+mod lines;
+mod links;
+mod policies;
+mod random;
+mod reference;
+mod stored;
+mod times;
+mod world;

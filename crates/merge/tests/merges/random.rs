@@ -1,0 +1,132 @@
+//! Random histories. The world checks each merge against the reference.
+
+use std::collections::BTreeMap;
+
+use forklog_protocol::api::MergePolicy;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::fs::{Body, Fs};
+use crate::reference::newest_common;
+use crate::world::{World, globs};
+
+const STEPS: usize = 40;
+
+/// `FORKLOG_MERGE_SEEDS` asks for a longer run.
+pub fn seeds(usual: u64) -> std::ops::Range<u64> {
+    0..std::env::var("FORKLOG_MERGE_SEEDS").map_or(usual, |count| count.parse().unwrap())
+}
+
+/// There are few names and few contents, so that the sides often meet.
+fn path(rng: &mut StdRng) -> String {
+    let depth = rng.random_range(1..=3);
+    Vec::from_iter((0..depth).map(|_| *["a", "b", "c", "a-"].choose(rng).unwrap())).join("/")
+}
+
+fn edit(fs: &mut Fs, rng: &mut StdRng) {
+    let existing = Vec::from_iter(fs.names.keys().skip(1).cloned());
+    let old = existing.choose(rng).cloned().unwrap_or_else(|| path(rng));
+    let new = path(rng);
+    let bytes = *["", "one", "two", "\0\0\0\0\0\0", "\0\0\0one"].choose(rng).unwrap();
+    match rng.random_range(0..14) {
+        0..3 => fs.write(&new, bytes),
+        3..5 if !fs.is_dir(&old) => fs.write(&old, bytes),
+        5 => fs.replace(&old, Body::File(bytes.into())),
+        6 => fs.replace(&new, Body::Symlink(old)),
+        7 => fs.remove(&old),
+        8..10 => fs.rename(&old, &new),
+        10..12 => fs.link(&old, &new),
+        12 => fs.change(&old, |it| it.mode ^= 0o010),
+        13 => fs.change(&old, |it| it.xattr = rng.random_bool(0.5).then(|| bytes.into())),
+        _ => _ = fs.mkdir(&new),
+    }
+}
+
+/// Counts what the merges met, to show that the seeds reach every case.
+async fn run(policy: impl Fn(&mut StdRng) -> MergePolicy) -> BTreeMap<String, usize> {
+    let mut seen = BTreeMap::new();
+    for seed in seeds(500) {
+        println!("seed {seed}");
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut world = World::new(seed, |fs| (0..20).for_each(|_| edit(fs, rng))).await;
+        for _ in 0..STEPS {
+            let session = rng.random_range(0..world.heads.len());
+            // Any record at all, but more often a head.
+            let record = match rng.random_bool(0.3) {
+                true => rng.random_range(0..world.records.len()),
+                false => *world.heads.choose(rng).unwrap(),
+            };
+            match rng.random_range(0..10) {
+                0 => _ = world.fork_record(record),
+                1..5 => {
+                    world
+                        .edit(session, |fs| (0..rng.random_range(1..3)).for_each(|_| edit(fs, rng)))
+                        .await
+                }
+                _ if world.records[record].point.session.number == session as u64 => {
+                    _ = world.fork(session)
+                }
+                _ => {
+                    let ancestors =
+                        newest_common(&world.records, [record, world.heads[session]], "").len();
+                    let answer = world.merge_record(record, session, &policy(rng)).await;
+                    let words = answer
+                        .conflicts
+                        .iter()
+                        .chain(&answer.decided)
+                        .filter_map(|it| it.split(' ').nth(1));
+                    let outcome = if answer.conflicts.is_empty() { "applied" } else { "refused" };
+                    for case in
+                        words.chain([outcome]).chain((ancestors > 1).then_some("criss-cross"))
+                    {
+                        *seen.entry(case.to_owned()).or_default() += 1;
+                    }
+                }
+            }
+        }
+    }
+    println!("{seen:?}");
+    seen
+}
+
+#[tokio::test]
+async fn strict_merges_agree_with_the_reference() {
+    let cases = Vec::from_iter(run(|_| MergePolicy::default()).await.into_keys());
+    let all = "add/add add/delete-directory applied criss-cross edit/delete edit/edit \
+        file/directory refused rename/delete rename/edit rename/rename";
+    assert_eq!(cases.join(" "), all);
+}
+
+fn some_paths(rng: &mut StdRng) -> Vec<String> {
+    Vec::from_iter((0..rng.random_range(0..3)).map(|_| format!("/{}", path(rng))))
+}
+
+#[tokio::test]
+async fn merges_that_exclude_agree_with_the_reference() {
+    let seen = run(|rng| MergePolicy { exclude: some_paths(rng), ..MergePolicy::default() }).await;
+    assert!(seen.contains_key("exclude"));
+}
+
+#[tokio::test]
+async fn a_side_that_wins_everywhere_leaves_no_conflict() {
+    let seen = run(|rng| match rng.random_bool(0.5) {
+        true => MergePolicy { keep_target: globs(&["*"]), ..MergePolicy::default() },
+        false => MergePolicy { take_source: globs(&["*"]), ..MergePolicy::default() },
+    });
+    let cases = Vec::from_iter(seen.await.into_keys());
+    assert_eq!(cases, ["applied", "criss-cross", "keep-target", "take-source"]);
+}
+
+/// The reference has no opinion on the result, but it must be a whole and consistent tree.
+#[tokio::test]
+async fn any_mix_of_policies_gives_a_sound_tree() {
+    let seen = run(|rng| MergePolicy {
+        exclude: some_paths(rng),
+        keep_target: [some_paths(rng), globs(&["/a"])].concat(),
+        take_source: [some_paths(rng), globs(&["/b", "c"])].concat(),
+        lines: rng.random_bool(0.5),
+        preset: None,
+    });
+    assert!(seen.await.contains_key("applied"));
+}

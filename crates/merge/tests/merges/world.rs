@@ -1,0 +1,223 @@
+//! Sessions in memory. Every merge between them is checked against the plain reference.
+
+use std::collections::BTreeSet;
+
+use forklog_core::{Position, Result, SessionId, Snapshot};
+use forklog_merge::{Action, Ancestry, Exclusion, Graph, Inputs, Link, Policy, State};
+use forklog_protocol::api::{MergePolicy, Point};
+use forklog_tree::testing::{MemoryPacks, upload};
+use forklog_tree::{PackWriter, Tree};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::fs::Fs;
+use crate::{reference, stored};
+
+pub struct Record {
+    pub point: Point,
+    /// Indexes of earlier records, each with the policy of the merge, if that left paths out.
+    pub parents: Vec<(usize, Option<MergePolicy>)>,
+    pub fs: Fs,
+    snapshot: Snapshot,
+}
+
+pub struct World {
+    /// Ancestors come first.
+    pub records: Vec<Record>,
+    /// The index of each session's last record.
+    pub heads: Vec<usize>,
+    pub clock: i64,
+    writer: PackWriter,
+    rng: StdRng,
+}
+
+#[derive(Debug, Default)]
+pub struct Answer {
+    /// Each as `path kind`, and then any new names.
+    pub conflicts: Vec<String>,
+    /// Each as `path rule`.
+    pub decided: Vec<String>,
+    pub is_fast_forward: bool,
+    pub seconds_to_avoid: BTreeSet<i64>,
+}
+
+/// The first session, and the two that [`World::diverged`] forks from it.
+pub const MAIN: usize = 0;
+pub const SOURCE: usize = 1;
+pub const TARGET: usize = 2;
+
+pub fn globs(globs: &[&str]) -> Vec<String> {
+    globs.iter().map(|glob| glob.to_string()).collect()
+}
+
+impl World {
+    pub async fn new(seed: u64, make: impl FnOnce(&mut Fs)) -> Self {
+        let writer = PackWriter::new(MemoryPacks::new().chunks(), upload(1));
+        let (mut rng, mut fs) = (StdRng::seed_from_u64(seed), Fs::new());
+        make(&mut fs);
+        let snapshot = stored::store(&writer, &mut rng, None, &fs).await;
+        let point = Point { session: session_id(MAIN), position: Position(0) };
+        let clock = fs.clock;
+        let records = vec![Record { point, parents: Vec::new(), fs, snapshot }];
+        Self { records, heads: vec![0], clock, writer, rng }
+    }
+
+    /// Two forks of files `a`, `b`, `d/x` and `d/y`, each of which holds its own name.
+    pub async fn diverged(source: impl FnOnce(&mut Fs), target: impl FnOnce(&mut Fs)) -> Self {
+        let files = |fs: &mut Fs| ["a", "b", "d/x", "d/y"].iter().for_each(|it| fs.write(it, it));
+        Self::diverged_from(files, source, target).await
+    }
+
+    pub async fn diverged_from(
+        base: impl FnOnce(&mut Fs),
+        source: impl FnOnce(&mut Fs),
+        target: impl FnOnce(&mut Fs),
+    ) -> Self {
+        let mut world = Self::new(0, base).await;
+        assert_eq!([world.fork(MAIN), world.fork(MAIN)], [SOURCE, TARGET]);
+        world.edit(SOURCE, source).await;
+        world.edit(TARGET, target).await;
+        world
+    }
+
+    pub fn fs(&self, session: usize) -> &Fs {
+        &self.records[self.heads[session]].fs
+    }
+
+    pub fn fork(&mut self, session: usize) -> usize {
+        self.fork_record(self.heads[session])
+    }
+
+    pub fn fork_record(&mut self, index: usize) -> usize {
+        let Record { point, fs, snapshot, .. } = &self.records[index];
+        let point = Point { session: session_id(self.heads.len()), ..*point };
+        let (parents, fs, snapshot) = (vec![(index, None)], fs.clone(), snapshot.clone());
+        self.heads.push(self.records.len());
+        self.records.push(Record { point, parents, fs, snapshot });
+        self.heads.len() - 1
+    }
+
+    pub async fn edit(&mut self, session: usize, edit: impl FnOnce(&mut Fs)) {
+        let old = &self.records[self.heads[session]];
+        let mut fs = Fs { clock: self.clock, ..old.fs.clone() };
+        edit(&mut fs);
+        self.clock = fs.clock;
+        let old = Some((&old.fs, &old.snapshot));
+        let snapshot = stored::store(&self.writer, &mut self.rng, old, &fs).await;
+        self.append(session, None, fs, snapshot);
+    }
+
+    pub async fn merge(&mut self, source: usize, target: usize) -> Answer {
+        self.merge_with(source, target, &MergePolicy::default()).await
+    }
+
+    pub async fn merge_with(
+        &mut self,
+        source: usize,
+        target: usize,
+        policy: &MergePolicy,
+    ) -> Answer {
+        self.merge_record(self.heads[source], target, policy).await
+    }
+
+    pub async fn merge_record(&mut self, from: usize, into: usize, policy: &MergePolicy) -> Answer {
+        let (source, target) = (&self.records[from], &self.records[self.heads[into]]);
+        let inputs = Inputs {
+            chunks: self.writer.chunks(),
+            source: &state(source),
+            target: &state(target),
+            ancestry: &Tips { world: self, tips: [source.point, target.point] },
+            policy: &Policy::new(policy).unwrap(),
+            source_session: source.point.session,
+        };
+        let plan = forklog_merge::plan(inputs).await.unwrap();
+        let decided = plan.decided.iter().map(|it| format!("{} {}", it.path, it.rule)).collect();
+        let mut answer = Answer { decided, ..Answer::default() };
+        self.clock += 1;
+        let snapshot = match &plan.action {
+            Action::Refuse(conflicts) => {
+                for it in conflicts {
+                    let mut line = format!("{} {}", it.path, it.kind);
+                    line.extend(it.renamed_in_source.iter().map(|name| format!(" source:{name}")));
+                    line.extend(it.renamed_in_target.iter().map(|name| format!(" target:{name}")));
+                    answer.conflicts.push(line);
+                }
+                let paths = conflicts.iter().map(|it| it.path.path.clone()).collect();
+                reference::check(&self.records, [from, self.heads[into]], policy, Err(paths));
+                return answer;
+            }
+            Action::FastForward => {
+                answer.is_fast_forward = true;
+                source.snapshot.clone()
+            }
+            Action::Rewrite(rewrite) => {
+                answer.seconds_to_avoid = rewrite.seconds_to_avoid();
+                let edits = rewrite.edits(stored::at(self.clock), upload(self.clock as u32));
+                let mut snapshot = target.snapshot.clone();
+                snapshot.tail.push(edits.unwrap());
+                snapshot
+            }
+        };
+        let fs = stored::load(&Tree::open(self.writer.chunks().clone(), &snapshot)).await;
+        reference::check(&self.records, [from, self.heads[into]], policy, Ok(&fs));
+        self.append(into, Some((from, plan.excludes().then(|| policy.clone()))), fs, snapshot);
+        answer
+    }
+
+    fn append(
+        &mut self,
+        session: usize,
+        merged: Option<(usize, Option<MergePolicy>)>,
+        fs: Fs,
+        snapshot: Snapshot,
+    ) {
+        let last = std::mem::replace(&mut self.heads[session], self.records.len());
+        let before = self.records[last].point;
+        let point = Point { position: before.position.next(), ..before };
+        let parents = [(last, None)].into_iter().chain(merged).collect();
+        self.records.push(Record { point, parents, fs, snapshot });
+    }
+}
+
+fn session_id(session: usize) -> SessionId {
+    SessionId { family: upload(1).family, number: session as u64 }
+}
+
+fn state(record: &Record) -> State {
+    State { position: record.point.position, snapshot: record.snapshot.clone() }
+}
+
+impl Graph for World {
+    async fn links(&self, session: SessionId) -> Result<Vec<Link>> {
+        let mut links = Vec::new();
+        for (index, record) in self.records.iter().enumerate() {
+            for (parent, policy) in
+                record.parents.iter().filter(|_| record.point.session == session)
+            {
+                let (at, to) = (record.point.position, self.records[*parent].point);
+                if to.session != session || to.position.next() != at {
+                    let policies = policy.iter().cloned().collect();
+                    links.push(Link { at, depth: index as u64, to, policies });
+                }
+            }
+        }
+        Ok(links)
+    }
+}
+
+struct Tips<'a> {
+    world: &'a World,
+    tips: [Point; 2],
+}
+
+impl Ancestry for Tips<'_> {
+    async fn ancestors(
+        &self,
+        ignored: &BTreeSet<Exclusion>,
+        met: &mut BTreeSet<Exclusion>,
+    ) -> Result<Vec<State>> {
+        let points =
+            forklog_merge::newest_common_ancestors(self.world, self.tips, ignored, met).await?;
+        Ok(self.world.records.iter().filter(|it| points.contains(&it.point)).map(state).collect())
+    }
+}
