@@ -60,6 +60,8 @@ pub struct Plan {
 
 pub enum Action {
     Refuse(Vec<Conflict>),
+    /// The target has all of the source's history already.
+    Nothing,
     /// The target becomes the source, times and all.
     FastForward,
     Rewrite(Rewrite),
@@ -77,6 +79,10 @@ pub async fn plan(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
     let Inputs { chunks, source, target, ancestry, policy, source_session } = inputs;
     let fast_forward = Plan { action: Action::FastForward, decided: Vec::new() };
     let lineage = Lineage::new(chunks, ancestry).await?;
+    if lineage.ends_at(source).await? && lineage.is_at(source.position) && !lineage.has_exclusions()
+    {
+        return Ok(Plan { action: Action::Nothing, decided: Vec::new() });
+    }
     let target_is_ancestor = lineage.ends_at(target).await?;
     if target_is_ancestor && !lineage.has_exclusions() && policy.exclusion().is_empty() {
         return Ok(fast_forward);

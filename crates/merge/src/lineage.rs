@@ -70,6 +70,10 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         Ok(self.usual()[0].diff(&tree).await?.is_empty())
     }
 
+    pub fn is_at(&self, position: Position) -> bool {
+        self.usual.iter().all(|ancestor| ancestor.position == position)
+    }
+
     pub fn has_exclusions(&self) -> bool {
         !self.met.is_empty()
     }

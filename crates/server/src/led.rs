@@ -6,7 +6,7 @@ use forklog_core::{Error, FamilyId, Result};
 use forklog_ledger::sessions::Session;
 use forklog_ledger::uploads::{self, Purpose};
 use forklog_ledger::{Reader, leases};
-use forklog_log::{Shard, Txn};
+use forklog_log::{Locks, Shard, Txn};
 use forklog_protocol::Address;
 use forklog_protocol::api::{At, When};
 use forklog_protocol::node::{AfterFlush, Flush};
@@ -21,6 +21,8 @@ pub struct Led {
     pub(crate) holders: Holders,
     pub(crate) workers: Workers,
     pub(crate) flights: Flights,
+    /// One lock for each session that is being merged into.
+    pub(crate) merge_turns: Locks,
 }
 
 impl Led {
@@ -33,6 +35,7 @@ impl Led {
             holders: Holders::new(),
             workers: Workers::new(),
             flights: Flights::default(),
+            merge_turns: Locks::default(),
         });
         Ok(led)
     }

@@ -146,6 +146,10 @@ impl World {
                 reference::check(&self.records, [from, self.heads[into]], policy, Err(paths));
                 return answer;
             }
+            Action::Nothing => {
+                reference::check(&self.records, [from, self.heads[into]], policy, Ok(&target.fs));
+                return answer;
+            }
             Action::FastForward => {
                 answer.is_fast_forward = true;
                 source.snapshot.clone()

@@ -4,6 +4,7 @@ mod bases;
 mod hosts;
 mod limits;
 mod listings;
+mod merges;
 mod mounting;
 pub(crate) mod pins;
 mod resumes;
@@ -16,6 +17,7 @@ pub fn register(routes: &mut Routes) {
     bases::register(routes);
     hosts::register(routes);
     listings::register(routes);
+    merges::register(routes);
     pins::register(routes);
     resumes::register(routes);
     saves::register(routes);

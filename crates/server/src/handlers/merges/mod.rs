@@ -1,0 +1,64 @@
+//! `merge`: computed outside any transaction, and committed only if the target has not moved.
+
+mod answer;
+mod attempt;
+mod lineage;
+
+use std::sync::Arc;
+
+use forklog_core::{Error, Result};
+use forklog_ledger::keys::{Keyed, Scope};
+use forklog_ledger::sessions;
+use forklog_log::Staged;
+use forklog_merge::Policy;
+use forklog_protocol::api::{Merge, Merged};
+use forklog_protocol::node::AfterFlush;
+
+use self::attempt::Attempt;
+use crate::{Led, Routes};
+
+/// Merges take turns, so only a resume in mid-merge makes one start again.
+const ATTEMPTS_MAX: usize = 8;
+
+pub fn register(routes: &mut Routes) {
+    routes.on_leader(merge).on_leader(lineage::links_below);
+}
+
+async fn merge(led: Arc<Led>, call: Merge) -> Result<Merged> {
+    let keyed = Keyed::new(Scope::Session(call.into), &call.key, &call)?;
+    // No other copy of this call can store an answer until this one ends.
+    let _flight = led.flights.enter(&keyed).await?;
+    if let Some(first) = answer::recall(&led.shard, &keyed).await.transpose() {
+        return led.confirmed(first).await;
+    }
+    match stage(&led, &call, &keyed).await {
+        Ok((merged, staged)) => staged.durable().await.map(|()| merged),
+        Err(refusal) => led.confirmed(Err(refusal)).await,
+    }
+}
+
+/// The next merge into the target starts as soon as this one is staged, and shares its commit.
+async fn stage(led: &Led, call: &Merge, keyed: &Keyed) -> Result<(Merged, Staged)> {
+    let policy = Policy::new(&call.policy)?;
+    let target = call.into;
+    if call.from.session == target {
+        return Err(Error::invalid(format!("session {target} cannot be merged into itself")));
+    }
+    led.check_unheld(&sessions::get(&led.shard, target).await?)?;
+    // Another family's holder is asked by its own shard.
+    if call.from.session.family == target.family {
+        led.settle(call.from, AfterFlush::CarryOn).await?;
+    }
+
+    // Without turns, each of n racing merges would be computed up to n times.
+    let _turn =
+        led.merge_turns.acquire(target.family.number.rotate_left(32) ^ target.number).await?;
+    for _ in 0..ATTEMPTS_MAX {
+        let attempt = Attempt::begin(led, call).await?;
+        let computed = attempt.compute(&policy).await?;
+        if let Some(staged) = attempt.finish(computed, keyed).await? {
+            return Ok(staged);
+        }
+    }
+    Err(Error::unavailable(format!("session {target} keeps changing while the merge is computed")))
+}
