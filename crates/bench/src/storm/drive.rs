@@ -61,8 +61,8 @@ impl Stage<'_> {
             };
             sleep(self.gap).await;
             self.finish_writing(&earlier, case).await?;
-            self.finish_writing(&families, case).await?;
             let first_answers = self.fire(side, &earlier, case).await?;
+            self.finish_writing(&families, case).await?;
 
             let started = self.meter().await?;
             let (answers, ()) =
