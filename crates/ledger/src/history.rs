@@ -55,7 +55,7 @@ impl Recipe {
     }
 
     /// Adds the edits of `point` to the tail, if there is room.
-    pub(crate) fn push(&mut self, point: Point, edits: &Edits) -> Result<()> {
+    pub fn push(&mut self, point: Point, edits: &Edits) -> Result<()> {
         let bytes = edits.bytes();
         if bytes > RECORD_BYTES_MAX
             || self.tail_bytes + bytes > TAIL_BYTES_MAX

@@ -3,7 +3,7 @@
 //! An upload is *open*, then *closed*, then *swept* by the collector, which keeps its row for as
 //! long as one of its packs is live. A pack of an upload that has no row is condemned.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::{Change, Error, FamilyId, PackId, Result, UploadId};
 use forklog_log::Txn;
@@ -42,8 +42,9 @@ pub enum Purpose {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Closed {
-    /// The indexes of the packs that the last sweep spared. All others are condemned.
-    pub spared: Option<BTreeSet<u32>>,
+    /// The packs that the last sweep spared, by index, with how many of their bytes are live. All
+    /// others are condemned.
+    pub spared: Option<BTreeMap<u32, u64>>,
     /// Rises when a record names one of its packs, so that a sweep that marked earlier stands back.
     pub mentions: u64,
 }
@@ -59,7 +60,7 @@ pub struct Hold {
 impl Upload {
     pub fn spares(&self, index: u32) -> bool {
         match self {
-            Self::Closed(Closed { spared: Some(spared), .. }) => spared.contains(&index),
+            Self::Closed(Closed { spared: Some(spared), .. }) => spared.contains_key(&index),
             _ => true,
         }
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use forklog_core::{Error, FamilyId, Result};
+use forklog_gc::Collector;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::uploads::{self, Purpose};
 use forklog_ledger::{Reader, leases};
@@ -11,8 +12,8 @@ use forklog_protocol::Address;
 use forklog_protocol::api::{At, When};
 use forklog_protocol::node::{AfterFlush, Flush};
 
-use crate::Node;
 use crate::memory::{Flights, Holders, Hosts, Work, Workers};
+use crate::{Collection, Node, collector};
 
 /// A shard that this server leads. It is dropped when the term ends.
 pub struct Led {
@@ -23,6 +24,9 @@ pub struct Led {
     pub(crate) flights: Flights,
     /// One lock for each session that is being merged into.
     pub(crate) merge_turns: Locks,
+    pub(crate) collector: Collector,
+    /// Keeps passes over one family apart.
+    pub(crate) passes: Locks,
 }
 
 impl Led {
@@ -30,6 +34,8 @@ impl Led {
     /// [`Shard::spawn`].
     pub(crate) async fn start(node: Arc<Node>, shard: Shard) -> Result<Arc<Self>> {
         let led = Arc::new(Self {
+            collector: Collector::new(shard.clone(), node.store.clone(), node.chunks.clone()),
+            passes: Locks::default(),
             node,
             shard,
             holders: Holders::new(),
@@ -37,6 +43,7 @@ impl Led {
             flights: Flights::default(),
             merge_turns: Locks::default(),
         });
+        led.shard.spawn(collector::run(led.clone(), led.node.shared.collection));
         Ok(led)
     }
 
@@ -105,12 +112,16 @@ impl Led {
     }
 }
 
-#[derive(Default)]
 pub struct Shared {
+    collection: Collection,
     pub(crate) hosts: Hosts,
 }
 
 impl Shared {
+    pub(crate) fn new(collection: Collection) -> Self {
+        Self { collection, hosts: Hosts::default() }
+    }
+
     /// A few hosts that were heard from lately. A server that has lost its peers asks them whether
     /// it is the one that is cut off.
     pub(crate) fn some_live_hosts(&self, count: usize) -> Vec<Address> {

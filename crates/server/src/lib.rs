@@ -4,6 +4,7 @@
 //! `handlers` answers it. Nothing here opens a socket, so a simulation can run all of it.
 
 mod cluster;
+mod collector;
 mod handlers;
 mod led;
 mod memory;
@@ -12,6 +13,7 @@ mod routes;
 mod server;
 
 pub use cluster::store_check::require_atomic_writes;
+pub use collector::Collection;
 pub use led::{Led, Shared};
 pub use node::Node;
 pub use routes::Routes;

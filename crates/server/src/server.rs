@@ -8,7 +8,7 @@ use forklog_tree::Chunks;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{self, Cluster};
-use crate::{Node, Routes, Shared, handlers};
+use crate::{Collection, Node, Routes, Shared, collector, handlers};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -20,6 +20,7 @@ pub struct Config {
     pub shards: u16,
     /// Memory for the nodes of checkpoints and file trees.
     pub cache_bytes: u64,
+    pub collection: Collection,
 }
 
 impl Config {
@@ -43,7 +44,7 @@ impl Server {
         let node = Arc::new(Node {
             chunks: Chunks::new(packs.clone(), config.cache_bytes),
             packs,
-            shared: Shared::default(),
+            shared: Shared::new(config.collection),
             leader_handlers: Default::default(),
             env,
             store,
@@ -53,6 +54,7 @@ impl Server {
         let mut routes = Routes::new(node.clone());
         cluster::register(&mut routes);
         handlers::register(&mut routes);
+        collector::register(&mut routes);
         let router = Arc::new(routes.finish());
         let duties = [
             tokio::spawn(cluster::keep_membership(node.clone())),

@@ -1,0 +1,239 @@
+//! Which history a later merge may need, and how to take the rest out of the graph.
+//!
+//! Every future point descends from points that are retained now, so a future ancestor is retained
+//! itself or is a newest common ancestor of two that are. A point can be that only at a *meeting*:
+//! where no single child leads to all the retained points that it leads to.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use forklog_core::{FamilyId, Position, SessionId};
+use forklog_ledger::history::{Link, Links};
+use forklog_protocol::api::{MergePolicy, Point};
+use imbl::OrdSet;
+
+/// A path sees the graph without the links that exclude it, so each subset of the excluding
+/// policies makes a graph of its own. Past this many policies, every branching point is kept.
+const POLICIES_MAX: usize = 4;
+/// Splicing a line puts all its links into one row, so a line with more waits until they dwindle.
+const SPLICED_ROWS_MAX: usize = 1024;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Pruned {
+    /// The points, besides the retained ones, whose files must stay readable.
+    pub ancestors: BTreeSet<Point>,
+    /// Rows whose links now pass over what is removed. Apply all of these first.
+    pub rewritten: BTreeMap<Point, Links>,
+    pub removed: Vec<Point>,
+}
+
+/// Decides for one family, given all its `links` and the depth of each `retained` point.
+pub fn prune(
+    family: FamilyId,
+    links: &BTreeMap<Point, Links>,
+    retained: &BTreeMap<Point, u64>,
+) -> Pruned {
+    let graph = Graph::new(family, links, retained);
+    let ancestors = graph.possible_ancestors();
+    let mut tops = BTreeMap::new();
+    for point in retained.keys().chain(&ancestors).chain(&graph.crowded_tops(links)) {
+        let top = tops.entry(point.session).or_insert((point.position, 0));
+        if point.position >= top.0 {
+            *top = (point.position, graph.depths[point]);
+        }
+    }
+    let splicer = Splicer { family, links, tops };
+    let mut pruned = Pruned { ancestors, ..Pruned::default() };
+    for (point, row) in links {
+        if !splicer.survives(*point) {
+            pruned.removed.push(*point);
+        } else if !row.0.iter().all(|link| splicer.survives(link.to)) {
+            pruned.rewritten.insert(*point, splicer.bypass(point.session, row));
+        }
+    }
+    pruned
+}
+
+/// Each with the policies on the way to it.
+type Children<'a> = Vec<(Point, &'a [MergePolicy])>;
+
+/// The family's points that are retained or at either end of a link.
+struct Graph<'a> {
+    depths: BTreeMap<Point, u64>,
+    /// Deepest first.
+    points: Vec<(Point, Children<'a>)>,
+    retained: &'a BTreeMap<Point, u64>,
+}
+
+impl<'a> Graph<'a> {
+    fn new(
+        family: FamilyId,
+        links: &'a BTreeMap<Point, Links>,
+        retained: &'a BTreeMap<Point, u64>,
+    ) -> Self {
+        let mut depths = retained.clone();
+        let mut children = BTreeMap::<_, Vec<_>>::new();
+        for (at, link) in links.iter().flat_map(|(at, row)| row.0.iter().map(move |it| (*at, it))) {
+            depths.insert(at, link.depth);
+            if link.to.session.family == family {
+                depths.insert(link.to, link.to_depth);
+                children.entry(link.to).or_default().push((at, &link.policies[..]));
+            }
+        }
+        for (point, next) in depths.keys().zip(depths.keys().skip(1)) {
+            if point.session == next.session {
+                children.entry(*point).or_default().push((*next, &[]));
+            }
+        }
+        let with_children = |point: &Point| (*point, children.remove(point).unwrap_or_default());
+        let mut points: Vec<_> = depths.keys().map(with_children).collect();
+        points.sort_by_cached_key(|(point, _)| Reverse(depths[point]));
+        Self { depths, points, retained }
+    }
+
+    fn possible_ancestors(&self) -> BTreeSet<Point> {
+        let mut policies = Vec::new();
+        for policy in self.points.iter().flat_map(|(_, children)| children).flat_map(|it| it.1) {
+            if !policies.contains(&policy) {
+                policies.push(policy);
+            }
+            if policies.len() > POLICIES_MAX {
+                return self.branchings();
+            }
+        }
+        let mut meetings = BTreeSet::new();
+        for excluding in 0..1_u32 << policies.len() {
+            let excludes = |policy| {
+                (0..policies.len()).any(|bit| excluding >> bit & 1 == 1 && policies[bit] == policy)
+            };
+            self.add_meetings(&mut meetings, |policies| !policies.iter().any(excludes));
+        }
+        meetings
+    }
+
+    fn add_meetings(
+        &self,
+        found: &mut BTreeSet<Point>,
+        follow: impl Fn(&'a [MergePolicy]) -> bool,
+    ) {
+        // For each point, the first retained point on every way up from it.
+        let mut leads_to = BTreeMap::<Point, OrdSet<Point>>::new();
+        for (point, children) in &self.points {
+            if self.retained.contains_key(point) {
+                leads_to.insert(*point, OrdSet::unit(*point));
+                continue;
+            }
+            let followed = children.iter().filter(|(_, policies)| follow(policies));
+            let sets: Vec<_> = followed.filter_map(|(child, _)| leads_to.get(child)).collect();
+            let Some(&widest) = sets.iter().max_by_key(|set| set.len()) else { continue };
+            let mut all = widest.clone();
+            for set in sets.iter().filter(|set| !set.ptr_eq(widest)) {
+                all.extend(set.iter().filter(|tip| !widest.contains(*tip)).copied());
+            }
+            if all.len() > widest.len() {
+                found.insert(*point);
+            }
+            leads_to.insert(*point, all);
+        }
+    }
+
+    /// Includes every meeting, under any policies.
+    fn branchings(&self) -> BTreeSet<Point> {
+        let reached = self.reached();
+        let branches = |(point, children): &&(Point, Children<'_>)| {
+            !self.retained.contains_key(point)
+                && children.iter().filter(|(child, _)| reached.contains(child)).count() > 1
+        };
+        self.points.iter().filter(branches).map(|(point, _)| *point).collect()
+    }
+
+    /// The retained points and their ancestors.
+    fn reached(&self) -> BTreeSet<Point> {
+        let mut reached: BTreeSet<_> = self.retained.keys().copied().collect();
+        for (point, children) in &self.points {
+            if children.iter().any(|(child, _)| reached.contains(child)) {
+                reached.insert(*point);
+            }
+        }
+        reached
+    }
+
+    /// The reached points of lines that have too many links to splice.
+    fn crowded_tops(&self, links: &BTreeMap<Point, Links>) -> Vec<Point> {
+        let mut rows = BTreeMap::<_, usize>::new();
+        links.keys().for_each(|point| *rows.entry(point.session).or_default() += 1);
+        let is_crowded = |point: &Point| rows.get(&point.session) > Some(&SPLICED_ROWS_MAX);
+        self.reached().into_iter().filter(is_crowded).collect()
+    }
+}
+
+/// Each line survives up to its *top*, the last point that something needs.
+struct Splicer<'a> {
+    family: FamilyId,
+    links: &'a BTreeMap<Point, Links>,
+    /// With its depth.
+    tops: BTreeMap<SessionId, (Position, u64)>,
+}
+
+impl Splicer<'_> {
+    /// What lies beyond another family's point cannot be seen from here, so those all do.
+    fn survives(&self, point: Point) -> bool {
+        point.session.family != self.family
+            || self.tops.get(&point.session).is_some_and(|(top, _)| point.position <= *top)
+    }
+
+    /// Links of `session` that reach the same surviving points as `row`, for every path.
+    fn bypass(&self, session: SessionId, row: &Links) -> Links {
+        // For each line, and each pin on it, the links found so far that no other makes needless.
+        let mut found = BTreeMap::<_, Vec<Link>>::new();
+        let mut pending = row.0.clone();
+        while let Some(link) = pending.pop() {
+            let survives = self.survives(link.to);
+            let rivals = found.entry((survives, link.to.session, link.pin)).or_default();
+            if rivals.iter().any(|rival| covers(rival, &link)) {
+                continue;
+            }
+            if !survives {
+                pending.extend(self.steps_past(&link));
+            }
+            rivals.push(link);
+        }
+        let mut links = Vec::<Link>::new();
+        // The session's own line needs no link.
+        found.retain(|(survives, line, _), _| *survives && *line != session);
+        for rivals in found.into_values() {
+            let start = links.len();
+            // Going backwards, since only a later one can cover an earlier one.
+            for link in rivals.into_iter().rev() {
+                if !links[start..].iter().any(|rival| covers(rival, &link)) {
+                    links.push(link);
+                }
+            }
+        }
+        Links(links)
+    }
+
+    /// `link` joined to each way out of the part of its line that does not survive.
+    fn steps_past(&self, link: &Link) -> Vec<Link> {
+        let session = link.to.session;
+        let top = self.tops.get(&session);
+        let first = Point { session, position: top.map_or(Position(0), |(top, _)| top.next()) };
+        let onward = self.links.range(first..=link.to).flat_map(|(_, row)| &row.0).map(|next| {
+            let mut policies = link.policies.clone();
+            policies.extend(next.policies.iter().filter(|it| !link.policies.contains(it)).cloned());
+            Link { at: link.at, depth: link.depth, policies, ..*next }
+        });
+        let down = top.map(|&(position, to_depth)| Link {
+            to: Point { session, position },
+            to_depth,
+            ..link.clone()
+        });
+        onward.chain(down).collect()
+    }
+}
+
+/// Of two links to one line, whether `wide` reaches all that `narrow` does, for every path.
+fn covers(wide: &Link, narrow: &Link) -> bool {
+    wide.to.position >= narrow.to.position
+        && wide.policies.iter().all(|policy| narrow.policies.contains(policy))
+}

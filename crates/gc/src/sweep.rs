@@ -1,0 +1,144 @@
+//! Mark, condemn, delete.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use forklog_core::retry::retry;
+use forklog_core::{ChunkRef, PackId, Result, Snapshot, UploadId};
+use forklog_ledger::uploads::{Closed, Upload};
+use forklog_ledger::{Reader, Writer};
+use forklog_tree::pack::INDEX_ROW_BYTES;
+use forklog_tree::{Key, Reached, Tree};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::batches::Batches;
+use crate::objects::{Effort, Stored, Verdict};
+use crate::{Collector, Plan};
+
+const DELETE_PATIENCE: Duration = Duration::from_secs(30);
+/// The most that S3 takes in one request, at two keys a pack.
+const PACKS_PER_DELETE: usize = 500;
+const THINS_AT_ONCE: usize = 4;
+const ROOTS_AT_ONCE: usize = 32;
+
+/// The live chunks of each of the family's packs.
+type Marks = BTreeMap<PackId, Vec<ChunkRef>>;
+
+/// Uploads whose unmarked chunks a commit has condemned. Only [`Collector::condemn`] makes one.
+struct Condemned {
+    uploads: BTreeSet<UploadId>,
+    /// False if some upload changed under the pass and was left for the next.
+    is_whole: bool,
+}
+
+impl Collector {
+    /// Carries out a plan made from one view of the shard. Any failure stops it, with nothing live
+    /// deleted. False if something was left for another pass.
+    pub async fn sweep(&self, plan: &Plan, effort: Effort) -> Result<bool> {
+        let listed = self.list(&plan.inventory.id.pack_prefix()).await?;
+        let marks = self.mark(plan).await?;
+        plan.apply(&self.shard).await?;
+        let condemned = self.condemn(plan, &listed, &marks).await?;
+        self.delete(&condemned, listed, &marks, effort).await?;
+        Ok(condemned.is_whole)
+    }
+
+    /// Stops at other families' nodes. Whatever of this family those reach, they have pinned.
+    async fn mark(&self, plan: &Plan) -> Result<Marks> {
+        let is_own = |chunk: &ChunkRef| chunk.pack.upload.family == plan.inventory.id;
+        let mut reached = Reached::default();
+        for (key, value) in plan.edits()?.values().flat_map(|edits| edits.0.iter()) {
+            reached.data.extend(Key::chunk_named(key, value.as_ref())?);
+        }
+        let roots = Vec::from_iter(plan.roots().into_iter().filter(is_own));
+        for roots in roots.chunks(ROOTS_AT_ONCE) {
+            self.chunks.prefetch(roots.iter().copied());
+            for root in roots {
+                let tree = Tree::open(self.chunks.clone(), &Snapshot::of_root(*root));
+                tree.reach(&mut reached, is_own).await?;
+            }
+        }
+        let mut marks = Marks::new();
+        for chunk in reached.chunks().filter(|chunk| is_own(chunk)) {
+            marks.entry(chunk.pack).or_default().push(*chunk);
+        }
+        Ok(marks)
+    }
+
+    /// Condemns only under an upload that was not open in the plan's view and is unchanged since.
+    /// Its commits also show that the view was durable, and that this server still leads.
+    async fn condemn(
+        &self,
+        plan: &Plan,
+        listed: &BTreeMap<PackId, Stored>,
+        marks: &Marks,
+    ) -> Result<Condemned> {
+        let seen = &plan.inventory.uploads;
+        let uploads: BTreeSet<_> = listed.keys().map(|it| &it.upload).chain(seen.keys()).collect();
+        let mut condemned = Condemned { uploads: BTreeSet::new(), is_whole: true };
+        let mut batches = Batches::new(&self.shard, plan.inventory.id);
+        batches.next().await?;
+        for &upload in uploads {
+            let closed = match seen.get(&upload) {
+                Some(Upload::Open(_)) => continue,
+                Some(Upload::Closed(closed)) => Some(closed),
+                None => None,
+            };
+            let txn = batches.next().await?;
+            if txn.row::<Upload>(upload).await?.as_ref() != seen.get(&upload) {
+                condemned.is_whole &= closed.is_none();
+                continue;
+            }
+            let packs = PackId { upload, index: 0 }..=PackId { upload, index: u32::MAX };
+            let spared: BTreeMap<_, _> =
+                marks.range(packs).map(|(pack, live)| (pack.index, bytes_of(live))).collect();
+            match closed {
+                Some(_) if spared.is_empty() => txn.unset::<Upload>(upload),
+                Some(closed) if closed.spared.as_ref() != Some(&spared) => {
+                    txn.set(upload, &Upload::Closed(Closed { spared: Some(spared), ..*closed }));
+                }
+                _ => {}
+            }
+            condemned.uploads.insert(upload);
+        }
+        batches.finish().await?;
+        Ok(condemned)
+    }
+
+    async fn delete(
+        &self,
+        condemned: &Condemned,
+        mut listed: BTreeMap<PackId, Stored>,
+        marks: &Marks,
+        effort: Effort,
+    ) -> Result<()> {
+        listed.retain(|pack, _| condemned.uploads.contains(&pack.upload));
+        let judged = |verdict| {
+            let live = |pack| marks.get(pack).map(|live| bytes_of(live));
+            let chosen =
+                listed.iter().filter(|(pack, it)| it.verdict(live(pack), effort) == verdict);
+            chosen.map(|(pack, stored)| (*pack, *stored)).collect::<Vec<_>>()
+        };
+        for dead in judged(Verdict::Delete).chunks(PACKS_PER_DELETE) {
+            let keys: Vec<_> = dead.iter().flat_map(|(pack, stored)| stored.keys(*pack)).collect();
+            self.delete_keys(&keys, dead.iter().map(|(_, stored)| stored.bytes()).sum()).await?;
+        }
+        let sparse = stream::iter(judged(Verdict::Thin)).map(Ok);
+        let thinned = sparse.try_for_each_concurrent(THINS_AT_ONCE, |(pack, stored)| async move {
+            let left = self.packs.thin(pack, &marks[&pack]).await?;
+            self.delete_keys(&[pack.key()], stored.bytes().saturating_sub(left)).await
+        });
+        thinned.await
+    }
+
+    async fn delete_keys(&self, keys: &[String], bytes: u64) -> Result<()> {
+        retry(DELETE_PATIENCE, || self.store.delete(keys)).await?;
+        self.bytes_freed.fetch_add(bytes, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+fn bytes_of(chunks: &[ChunkRef]) -> u64 {
+    chunks.iter().map(|chunk| u64::from(chunk.stored_len) + INDEX_ROW_BYTES as u64).sum()
+}

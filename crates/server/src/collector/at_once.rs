@@ -1,0 +1,120 @@
+//! `gc`: collects every shard now.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::{FamilyId, Result, ShardId};
+use forklog_gc::Effort;
+use forklog_protocol::api::{BASES_SHARD, Collected, Gc};
+use forklog_protocol::call;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::PASSES_AT_ONCE;
+use super::pass::{collect, dirty_families};
+use crate::{Led, Node, Routes};
+
+/// A released pin leaves garbage in another family, which may release a pin in turn. A busy cluster
+/// never runs out of those, so the rounds are bounded.
+const ROUNDS_MAX: usize = 16;
+/// Long enough, with the pause between them, to outlast a failover.
+const ATTEMPTS_MAX: usize = 10;
+const PAUSE: Duration = Duration::from_millis(400);
+/// No family has this number.
+const WHOLE_CLUSTER: u64 = 0;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Step {
+    /// Sweeps the families that have changed.
+    Sweep,
+    /// Sweeps those with stray packs, and compacts the shard's own log.
+    Finish,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CollectShard {
+    shard: ShardId,
+    step: Step,
+}
+call!(CollectShard => (Collected, usize), "server/collect", Binary, Admin);
+
+pub fn register(routes: &mut Routes) {
+    routes.on_leader_of(|_, _| Ok(BASES_SHARD), gc);
+    routes.on_leader_of(|_, call: &CollectShard| Ok(call.shard), collect_shard);
+}
+
+/// One leader runs every copy of the call, in turn, so that the first to answer has freed it all.
+async fn gc(led: Arc<Led>, Gc {}: Gc) -> Result<Collected> {
+    let _alone = led.passes.acquire(WHOLE_CLUSTER).await?;
+    let mut total = Collected::default();
+    let mut swept = Ok(());
+    for _ in 0..ROUNDS_MAX {
+        match on_every_shard(&led.node, Step::Sweep, &mut total).await {
+            Ok(0) => break,
+            Ok(_) => {}
+            // One damaged family must not keep the space of all the others.
+            Err(error) => {
+                swept = Err(error);
+                break;
+            }
+        }
+    }
+    let finished = on_every_shard(&led.node, Step::Finish, &mut total).await;
+    swept.and(finished).map(|_| total)
+}
+
+/// Gives the number of pins released.
+async fn on_every_shard(node: &Node, step: Step, total: &mut Collected) -> Result<usize> {
+    let calls = node.all_shards().await?.into_iter().map(|shard| async move {
+        let call = CollectShard { shard, step };
+        persist(|| node.call(shard, &call)).await
+    });
+    let mut unpinned = 0;
+    for answer in join_all(calls).await {
+        let (collected, pins) = answer?;
+        total.bytes_freed += collected.bytes_freed;
+        total.bytes_stored += collected.bytes_stored;
+        total.bytes_live += collected.bytes_live;
+        unpinned += pins;
+    }
+    Ok(unpinned)
+}
+
+async fn collect_shard(led: Arc<Led>, call: CollectShard) -> Result<(Collected, usize)> {
+    let freed_before = led.collector.bytes_freed();
+    let mut collected = Collected::default();
+    let mut unpinned = 0;
+    match call.step {
+        Step::Sweep => unpinned = collect_all(&led, dirty_families(&led).await?).await?,
+        Step::Finish => {
+            let mut survey = led.collector.survey(Effort::Thorough).await?;
+            if !survey.untidy.is_empty() {
+                collect_all(&led, Vec::from_iter(survey.untidy)).await?;
+                survey = led.collector.survey(Effort::Thorough).await?;
+            }
+            (collected.bytes_stored, collected.bytes_live) =
+                (survey.bytes_stored, survey.bytes_live);
+            collected.bytes_freed = led.shard.checkpoint().await?;
+        }
+    }
+    collected.bytes_freed += led.collector.bytes_freed() - freed_before;
+    Ok((collected, unpinned))
+}
+
+async fn collect_all(led: &Led, families: Vec<FamilyId>) -> Result<usize> {
+    let passes = stream::iter(families).map(|family| collect(led, family, Effort::Thorough));
+    passes.buffer_unordered(PASSES_AT_ONCE).collect::<Vec<_>>().await.into_iter().sum()
+}
+
+/// Unlike a retry with a deadline, this never cuts off an attempt that is making progress.
+async fn persist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    for _ in 1..ATTEMPTS_MAX {
+        match attempt().await {
+            Err(error) if error.is_retryable() => sleep(PAUSE).await,
+            answer => return answer,
+        }
+    }
+    attempt().await
+}
