@@ -1,14 +1,16 @@
 //! `forklog server`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_client::machine_name;
 use forklog_core::limits::SHARDS_MAX;
+use forklog_core::retry::FOREVER;
 use forklog_core::{Env, Result};
 use forklog_net::{ListenArgs, Listener, Throttle};
 use forklog_protocol::api::{ClusterStatus, ListHosts};
 use forklog_protocol::{Call, Caller, Incoming, Router};
-use forklog_server::{Config, Server};
+use forklog_server::{Collection, Config, Server};
 use forklog_store::StoreArgs;
 
 use super::mebibytes;
@@ -32,6 +34,18 @@ pub struct ServerArgs {
     /// Memory for caching the state of shards and the trees of merges
     #[arg(long, value_name = "MIB", default_value_t = (Config::DEFAULT_CACHE_BYTES >> 20) as u32)]
     cache_memory_mib: u32,
+    /// How long a family's changes gather before its garbage is collected [default: 30s]
+    #[arg(long, value_name = "DURATION", value_parser = at_least_a_second)]
+    gc_delay: Option<Duration>,
+    /// Delete sessions that nobody has used for this long, such as 30d [default: keep them]
+    #[arg(long, value_name = "DURATION", value_parser = at_least_a_second)]
+    retention: Option<Duration>,
+}
+
+fn at_least_a_second(text: &str) -> Result<Duration, String> {
+    let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let allowed = Duration::from_secs(1)..=FOREVER;
+    allowed.contains(&duration).then_some(duration).ok_or("it must be from 1s to 100y".into())
 }
 
 impl ServerArgs {
@@ -45,6 +59,10 @@ impl ServerArgs {
             address: listener.address().clone(),
             shards: self.shards,
             cache_bytes: mebibytes(self.cache_memory_mib),
+            collection: Collection {
+                delay: self.gc_delay.unwrap_or(Collection::default().delay),
+                retention: self.retention,
+            },
         };
         tracing::info!(name = config.name, address = %config.address, "starting a server");
         let net = forklog_net::connect(&credentials, &throttle);
