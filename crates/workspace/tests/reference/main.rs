@@ -96,7 +96,7 @@ impl Harness {
 
     fn fresh_bytes(&mut self, len: usize) -> Vec<u8> {
         self.writes += 1;
-        (0..len as u64).map(|at| ((at + self.writes).pow(2) * 0x9e37 >> 9) as u8).collect()
+        (0..len as u64).map(|at| (((at + self.writes).pow(2) * 0x9e37) >> 9) as u8).collect()
     }
 
     async fn apply(&mut self, op: Op) {
