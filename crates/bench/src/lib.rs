@@ -2,10 +2,13 @@
 
 mod archive;
 mod data;
+mod growth;
+mod preempt;
 mod report;
 mod rig;
 mod scale;
 mod storm;
+mod sync;
 mod system;
 
 use std::path::PathBuf;
@@ -28,6 +31,12 @@ enum Benchmark {
     Storm(storm::Args),
     /// 80,000 resumes beside 40,000 live sessions, on simulated hosts that mount nothing
     Scale(scale::Args),
+    /// Small and large saves, beside a bare PUT and beside tar.zst
+    Sync,
+    /// Getting back to work after a host or a server is killed
+    Preempt,
+    /// Time and memory as a directory, a tree or a file grows very large
+    Growth(growth::Args),
     /// Plays one host's sandboxes in a storm across several machines
     StormWorker(storm::WorkerArgs),
 }
@@ -66,6 +75,9 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
     let mut report = match benchmark {
         Benchmark::Storm(args) => storm::run(&args, &common).await?,
         Benchmark::Scale(args) => scale::run(&args, &common).await?,
+        Benchmark::Sync => sync::run(&common).await?,
+        Benchmark::Preempt => preempt::run(&common).await?,
+        Benchmark::Growth(args) => growth::run(&args, &common).await?,
         Benchmark::StormWorker(args) => match storm::work(&args).await? {},
     };
     report.figure("seed", common.seed);

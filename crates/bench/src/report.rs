@@ -33,6 +33,12 @@ impl Report {
         self.lines.push(line.into());
     }
 
+    /// Both a figure and a line.
+    pub(crate) fn latencies(&mut self, name: &str, latencies: Latencies) {
+        self.figure(name, latencies);
+        self.line(format!("{name:38} {latencies}"));
+    }
+
     pub(crate) fn at_least(&mut self, name: impl Into<String>, value: f64, goal: f64) {
         self.goals.push(Goal { name: name.into(), goal, value, met: value >= goal });
     }
@@ -84,7 +90,7 @@ impl FromIterator<Duration> for Latencies {
 impl fmt::Display for Latencies {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [p50, p99, worst] = [self.p50, self.p99, self.worst].map(|seconds| seconds * 1e3);
-        write!(f, "p50 {p50:6.0} ms  p99 {p99:6.0} ms  worst {worst:6.0} ms")
+        write!(f, "p50 {p50:7.1} ms  p99 {p99:7.1} ms  worst {worst:7.1} ms")
     }
 }
 
