@@ -1,0 +1,93 @@
+//! The disk tier, with its files damaged in every way that a crash or an operator can.
+
+mod world;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_cache::{BLOCK_BYTES, Config, Disk, HostCache, ReadAhead};
+use futures::future::try_join_all;
+use world::{PACK_BYTES, World, chunk, pack, read};
+
+/// It has no memory to speak of, so what it does not fetch comes from the disk.
+fn host(world: &Arc<World>, dir: &Path, capacity: u64) -> HostCache {
+    let read_ahead = ReadAhead { blocks_per_miss_max: 0, on_arrival: false };
+    let disk = || Some(Disk::open(dir, capacity).unwrap());
+    world.hosts(1, || Config { memory_bytes: 1, disk: disk(), read_ahead }).remove(0)
+}
+
+async fn read_two_packs(host: &HostCache) {
+    try_join_all([0, 1].map(|index| read(host, chunk(pack(1, index), 0, PACK_BYTES))))
+        .await
+        .unwrap();
+}
+
+/// Leaves the eight blocks of two packs on disk.
+async fn filled(dir: &Path) -> (Arc<World>, Vec<PathBuf>) {
+    let world = World::new(1);
+    world.store_packs(1, 2).await;
+    let host = host(&world, dir, 1 << 30);
+    read_two_packs(&host).await;
+    while host.stats().disk_bytes < 2 * PACK_BYTES as u64 {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    (world, block_files(dir))
+}
+
+fn block_files(dir: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir.join("blocks-1")).unwrap();
+    let mut files: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+#[tokio::test]
+async fn a_restarted_host_still_has_its_blocks() {
+    let dir = tempfile::tempdir().unwrap();
+    let (world, _) = filled(dir.path()).await;
+    let host = host(&world, dir.path(), 1 << 30);
+    read_two_packs(&host).await;
+    assert_eq!(host.stats().bytes_from_store, 0);
+}
+
+#[tokio::test]
+async fn damage_before_or_after_start_up_is_only_a_miss() {
+    for is_running in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let (world, files) = filled(dir.path()).await;
+        let running = is_running.then(|| host(&world, dir.path(), 1 << 30));
+        fs::write(&files[0], vec![7; BLOCK_BYTES]).unwrap();
+        fs::write(&files[1], b"torn").unwrap();
+        fs::remove_file(&files[2]).unwrap();
+        fs::write(&files[4], b"").unwrap();
+        fs::write(&files[5], vec![7; 2 * BLOCK_BYTES]).unwrap();
+        fs::remove_file(&files[6]).and_then(|()| fs::create_dir(&files[6])).unwrap();
+        read_two_packs(&running.unwrap_or_else(|| host(&world, dir.path(), 1 << 30))).await;
+    }
+}
+
+#[tokio::test]
+async fn a_disk_that_takes_nothing_is_no_error() {
+    let dir = tempfile::tempdir().unwrap();
+    let world = World::new(1);
+    world.store_packs(1, 2).await;
+    let host = host(&world, dir.path(), 1 << 30);
+    fs::remove_dir(dir.path().join("blocks-1")).unwrap();
+    read_two_packs(&host).await;
+    read_two_packs(&host).await;
+    assert_eq!(host.stats().disk_bytes, 0);
+}
+
+#[tokio::test]
+async fn a_smaller_limit_drops_blocks_and_nothing_else() {
+    let dir = tempfile::tempdir().unwrap();
+    let (world, _) = filled(dir.path()).await;
+    let foreign = dir.path().join("blocks-1/notes.txt");
+    fs::write(&foreign, "").unwrap();
+    let host = host(&world, dir.path(), 3 << 20);
+    let used: u64 = block_files(dir.path()).iter().map(|file| file.metadata().unwrap().len()).sum();
+    assert!((1..=3 << 20).contains(&used) && foreign.exists());
+    read_two_packs(&host).await;
+}
