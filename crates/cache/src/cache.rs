@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, Freshness, Pace, PackId, Packs, Result, Store, StorePacks};
+use forklog_core::{ChunkRef, Error, Freshness, PackId, Packs, Result, Store, StorePacks};
 use forklog_protocol::node::Files;
 use forklog_protocol::{Address, Net, Router};
 use futures::future::try_join_all;
@@ -43,7 +42,6 @@ pub(crate) struct Shared {
     /// By block, and whether it is a repair.
     pub fetches: Mutex<BTreeMap<(BlockId, bool), Fetch>>,
     pub peers: Mutex<Peers>,
-    pub peer_pace: Pace,
     pub crowds: Mutex<Crowds>,
     pub counters: Counters,
     guesser: Mutex<Guesser>,
@@ -96,8 +94,6 @@ impl HostCache {
             store: StorePacks::new(store),
             fetches: Mutex::default(),
             peers: Peers::new(own.clone()).into(),
-            // As slow as a block behind a full lane.
-            peer_pace: Pace::new(Duration::from_millis(25), 1e9),
             crowds: Mutex::default(),
             counters: Counters::default(),
             guesser: Guesser::new(config.read_ahead, tiers.capacity()).into(),

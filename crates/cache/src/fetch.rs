@@ -1,7 +1,7 @@
 //! Getting a block that this host lacks: once however many wait, and from whoever is quickest.
 //!
-//! The sources, in order, are the host that wrote the pack, the block's owner and the store. Each
-//! is asked when the one before has failed or is overdue, and the first block to arrive wins.
+//! The sources, in order, are the host that wrote the pack, the block's owner, its deputy and the
+//! store. Each is asked when the one before fails or is overdue, and the first block wins.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -9,16 +9,26 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, Result};
-use forklog_protocol::Address;
+use forklog_protocol::{Address, Call};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::block::{BLOCK_BYTES, BlockId};
 use crate::cache::{Shared, count};
 use crate::peers::Conduct;
-use crate::share::{Answer, ForgetBlock, GetBlock, Role};
+use crate::share::{Answer, ForgetBlock, GetBlock, Ping, Role};
 use crate::tiers::Block;
+
+/// A peer that has said nothing for this long is pinged, and then gets as long again.
+const QUIET_MAX: Duration = Duration::from_millis(40);
+/// Its answer may queue behind every block that is on its way to this host.
+const QUIET_PER_FETCH: Duration = Duration::from_millis(1);
+/// How many overdue store reads a live owner may take. It hedges its own read, and if all who
+/// wait for it hedged too, the store's load would grow with the number of hosts.
+const OWNER_PATIENCE: u32 = 5;
 
 /// `None` if the store has no such pack.
 type Fetched = Result<Option<Block>>;
@@ -72,33 +82,36 @@ impl Shared {
     }
 
     async fn race(&self, block: BlockId) -> Fetched {
-        let len = BLOCK_BYTES as u64;
+        let store_overdue = self.store.read_overdue_after(BLOCK_BYTES as u64);
         let writer = self.peers.lock().writer(block);
-        let from_owner = async {
-            let owner = self.peers.lock().owner(block);
-            let overdue = self.peer_pace.overdue_after(len) + self.store.read_overdue_after(len);
-            self.ask_or(owner, Role::Owner, block, overdue, self.ask_store(block)).await
+        let patience = OWNER_PATIENCE * store_overdue;
+        // All who give up on an owner turn to the same deputy, so the store hears from only one.
+        let from_owners = async {
+            let [owner, deputy] = self.peers.lock().owners(block);
+            let from_deputy =
+                self.ask_or(deputy, Role::Owner, block, patience, self.ask_store(block));
+            self.ask_or(owner, Role::Owner, block, patience, from_deputy).await
         };
-        self.ask_or(writer, Role::Writer, block, self.peer_pace.overdue_after(len), from_owner)
-            .await
+        self.ask_or(writer, Role::Writer, block, store_overdue, from_owners).await
     }
 
-    /// Asks `peer`, and starts `fallback` as soon as the peer fails or is `overdue`.
+    /// Asks `peer`, and starts `fallback` as soon as the peer fails, falls silent or outlasts `patience`.
     async fn ask_or(
         &self,
         peer: Option<Address>,
         role: Role,
         block: BlockId,
-        overdue: Duration,
+        patience: Duration,
         fallback: impl Future<Output = Fetched>,
     ) -> Fetched {
         let Some(peer) = peer else { return fallback.await };
-        let awaited = parking_lot::Mutex::new(peer.clone());
+        let awaited = Mutex::new(peer.clone());
         let (mut asking, mut fallback) =
             (pin!(self.ask(&peer, role, block, &awaited)), pin!(fallback));
-        let answer = match tokio::time::timeout(overdue, &mut asking).await {
-            Ok(answer) => answer,
-            Err(_) => tokio::select! {
+        let answer = tokio::select! {
+            biased;
+            answer = &mut asking => answer,
+            _ = timeout(patience, self.silence(&awaited)) => tokio::select! {
                 biased;
                 answer = asking => answer,
                 fetched = &mut fallback => {
@@ -121,11 +134,12 @@ impl Shared {
         peer: &Address,
         role: Role,
         block: BlockId,
-        awaited: &parking_lot::Mutex<Address>,
+        awaited: &Mutex<Address>,
     ) -> Option<Block> {
         let call = |peer: Address, role| async move {
             awaited.lock().clone_from(&peer);
-            self.call(&peer, role, block).await.map(|answer| (answer, peer))
+            let call = GetBlock { block, asker: self.own.clone(), role };
+            self.call(&peer, &call).await.map(|answer| (answer, peer))
         };
         let mut answered = call(peer.clone(), role).await?;
         if let (Answer::Ask(relay), _) = answered {
@@ -141,6 +155,7 @@ impl Shared {
         }
         match answered {
             (Answer::Block(bytes), sender) if bytes.len() <= BLOCK_BYTES => {
+                self.peers.lock().note(&sender, Conduct::Delivered);
                 count(&self.counters.bytes_from_peers, bytes.len());
                 Some(Block { bytes, sender: Some(sender) })
             }
@@ -148,19 +163,29 @@ impl Shared {
         }
     }
 
-    async fn call(&self, peer: &Address, role: Role, block: BlockId) -> Option<Answer> {
-        let call = GetBlock { block, asker: self.own.clone(), role };
-        let answer = match role {
-            // Only a writer never waits for anyone else, so only it shows how fast peers are.
-            Role::Writer => {
-                self.peer_pace.time(BLOCK_BYTES as u64, self.net.call(peer, &call)).await
+    /// Ends when the awaited peer has stopped answering altogether.
+    async fn silence(&self, awaited: &Mutex<Address>) {
+        loop {
+            let (peer, since) = (awaited.lock().clone(), Instant::now());
+            let is_heard =
+                || *awaited.lock() != peer || self.peers.lock().heard_since(&peer, since);
+            let quiet_max = QUIET_MAX + QUIET_PER_FETCH * self.fetches.lock().len() as u32;
+            sleep(quiet_max).await;
+            if !is_heard() {
+                let _ = timeout(quiet_max, self.call(&peer, &Ping)).await;
             }
-            Role::Owner | Role::Relay => self.net.call(peer, &call).await,
-        };
+            if !is_heard() {
+                return;
+            }
+        }
+    }
+
+    async fn call<C: Call>(&self, peer: &Address, call: &C) -> Option<C::Reply> {
+        let reply = self.net.call(peer, call).await.ok();
         self.peers
             .lock()
-            .note(peer, if answer.is_ok() { Conduct::Answered } else { Conduct::Failed });
-        answer.ok()
+            .note(peer, if reply.is_some() { Conduct::Heard } else { Conduct::Failed });
+        reply
     }
 
     async fn ask_store(&self, block: BlockId) -> Fetched {
@@ -178,6 +203,7 @@ impl Shared {
     async fn repair(&self, block: BlockId) -> Fetched {
         count(&self.counters.repairs, 1);
         let suspect = self.tiers.forget(block);
+        self.store.forget(block.pack);
         let fetched = self.ask_store(block).await?;
         if let Some(Block { bytes, sender: Some(sender) }) = suspect
             && fetched.as_ref().is_some_and(|good| good.bytes != bytes)

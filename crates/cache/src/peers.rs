@@ -14,12 +14,14 @@ use crate::lru::Lru;
 const SHUN_FIRST: Duration = Duration::from_secs(4);
 const SHUN_MAX: Duration = Duration::from_secs(64);
 /// One late answer may be the store's doing; several in a row are the peer's.
-const LATE_ANSWERS_MAX: u32 = 2;
+const LATE_ANSWERS_MAX: u32 = 1;
 const HINTS_MAX: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conduct {
-    Answered,
+    /// It answered something, so it is alive.
+    Heard,
+    Delivered,
     /// Another source, asked later, answered first.
     Late,
     Failed,
@@ -28,6 +30,7 @@ pub enum Conduct {
 
 #[derive(Default)]
 struct Record {
+    last_heard: Option<Instant>,
     late_answers: u32,
     shunned_until: Option<Instant>,
     last_shun: Duration,
@@ -63,20 +66,23 @@ impl Peers {
         self.written_on.peek(&block.pack.upload.family).filter(|host| self.may_ask(host)).cloned()
     }
 
-    /// The peer that fetches `block` from the store for everyone, or `None` if this host does.
+    /// The peer that fetches `block` from the store for everyone, and the one that stands in for
+    /// it. Either is `None` if this host comes before it.
     ///
     /// Rendezvous hashing: hosts agree without talking, and a host that comes or goes moves only
     /// its own share of the blocks.
-    pub fn owner(&self, block: BlockId) -> Option<Address> {
+    pub fn owners(&self, block: BlockId) -> [Option<Address>; 2] {
         let block = hash(&block.to_string());
-        let mut best = (0, &self.own);
+        let mut best = [(0, &self.own); 2];
         for (seed, host) in &self.hosts {
-            let score = mix(seed ^ block);
-            if score > best.0 && !self.is_shunned(host) {
-                best = (score, host);
+            let entry = (mix(seed ^ block), host);
+            if entry.0 > best[1].0 && !self.is_shunned(host) {
+                best = if entry.0 > best[0].0 { [entry, best[0]] } else { [best[0], entry] };
             }
         }
-        (*best.1 != self.own).then(|| best.1.clone())
+        let mut ahead =
+            best.into_iter().map(|(_, host)| host).take_while(|host| **host != self.own);
+        [ahead.next().cloned(), ahead.next().cloned()]
     }
 
     pub fn may_ask(&self, host: &Address) -> bool {
@@ -88,21 +94,25 @@ impl Peers {
         self.hosts.binary_search_by(|(_, member)| member.cmp(host)).is_ok()
     }
 
+    pub fn heard_since(&self, peer: &Address, since: Instant) -> bool {
+        self.records.get(peer).is_some_and(|record| record.last_heard > Some(since))
+    }
+
     pub fn note(&mut self, peer: &Address, conduct: Conduct) {
-        // Requests that were already on their way tell nothing new.
-        if self.is_shunned(peer) && conduct != Conduct::WrongBytes {
-            return;
-        }
-        if conduct == Conduct::Answered {
-            self.records.remove(peer);
-            return;
-        }
+        let is_shunned = self.is_shunned(peer);
         let record = self.records.entry(peer.clone()).or_default();
-        record.late_answers += 1;
         record.last_shun = match conduct {
-            Conduct::Late if record.late_answers < LATE_ANSWERS_MAX => return,
+            Conduct::Heard => return record.last_heard = Some(Instant::now()),
             Conduct::WrongBytes => SHUN_MAX,
-            _ => (2 * record.last_shun).clamp(SHUN_FIRST, SHUN_MAX),
+            // Requests that were already on their way tell nothing new.
+            _ if is_shunned => return,
+            Conduct::Delivered => {
+                return *record = Record { last_heard: record.last_heard, ..Record::default() };
+            }
+            Conduct::Late if record.late_answers < LATE_ANSWERS_MAX => {
+                return record.late_answers += 1;
+            }
+            Conduct::Late | Conduct::Failed => (2 * record.last_shun).clamp(SHUN_FIRST, SHUN_MAX),
         };
         record.shunned_until = Some(Instant::now() + record.last_shun);
         tracing::info!(%peer, ?conduct, time = ?record.last_shun, "avoiding a peer");

@@ -56,6 +56,11 @@ pub struct ForgetBlock {
 }
 call!(ForgetBlock => (), "cache/forget", Binary, Host);
 
+/// Tells a frozen peer from one that is waiting for the store.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ping;
+call!(Ping => (), "cache/ping", Binary, Host);
+
 /// Who has lately asked for each block. The askers of a hot block form a tree in the order of
 /// their arrival, so each one waits only for earlier ones, and no host serves more than a few.
 pub struct Crowds(Lru<BlockId, (Instant, Vec<Address>)>);
@@ -85,6 +90,7 @@ impl Crowds {
 
 pub fn serve(cache: &Arc<Shared>, router: &mut Router) {
     let (getting, forgetting) = (cache.clone(), cache.clone());
+    router.on(|Ping| std::future::ready(Ok(())));
     router.on(move |call| answer(getting.clone(), call));
     router.on(move |ForgetBlock { block }| {
         forgetting.tiers.forget(block);

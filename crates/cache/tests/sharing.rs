@@ -193,3 +193,14 @@ async fn guessing_stops_when_the_data_does_not_fit() {
     settle().await;
     assert!(fetched(host) < 2 * 115 * BLOCK_BYTES, "{:?}", host.stats());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_is_alive_but_slow_is_not_waited_for() {
+    let world = World::new(12);
+    world.store_packs(1, 10).await;
+    let hosts = world.hosts(2, on_demand);
+    *world.node(1).health.lock() = Health::Slow;
+    read_in_turn(&hosts[0], every_block(10)).await;
+    assert_eq!(hosts[0].stats().bytes_from_peers, 0);
+    assert!(hosts[1].stats().bytes_to_peers <= 3 * BLOCK_BYTES as u64);
+}

@@ -73,7 +73,16 @@ impl HttpConnector for Http {
 #[async_trait]
 impl HttpService for Http {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let response = HttpService::call(&self.0, request).await?;
+        // MinIO drops a connection, unannounced, after refusing a write. The read that follows
+        // every refusal may already have picked it, and a read is safe to send again.
+        let again = (request.method() == reqwest::Method::GET).then(|| request.clone());
+        let is_stale = |kind| matches!(kind, HttpErrorKind::Request | HttpErrorKind::Interrupted);
+        let response = match (HttpService::call(&self.0, request).await, again) {
+            (Err(error), Some(again)) if is_stale(error.kind()) => {
+                HttpService::call(&self.0, again).await?
+            }
+            (outcome, _) => outcome?,
+        };
         if response.status().is_success() {
             return Ok(response);
         }

@@ -76,6 +76,8 @@ pub enum Health {
     Well,
     Dead,
     Frozen,
+    /// Answers small calls at once, and takes seconds to send a block.
+    Slow,
     /// Flips every byte of the blocks that it sends.
     Corrupt,
 }
@@ -168,9 +170,12 @@ impl Transport for Port {
         match health {
             Health::Dead => return Err(Error::unavailable("connection refused")),
             Health::Frozen => std::future::pending().await,
-            Health::Well | Health::Corrupt => {}
+            Health::Well | Health::Slow | Health::Corrupt => {}
         }
         let mut reply = router.answer(Incoming { caller: Caller::Host, name, body: &body }).await?;
+        if health == Health::Slow && reply.len() > 1000 {
+            sleep(Duration::from_secs(3)).await;
+        }
         if health == Health::Corrupt {
             let flip = |(at, byte): (usize, &u8)| if at < 4 { *byte } else { !byte };
             reply = reply.iter().enumerate().map(flip).collect();

@@ -1,6 +1,8 @@
 //! Packs in an object store, with passing faults retried and slow requests hedged.
 
 mod pace;
+#[cfg(test)]
+mod tests;
 mod thin;
 
 use std::collections::VecDeque;
@@ -12,7 +14,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-pub use self::pace::Pace;
+use self::pace::Pace;
 use self::thin::ThinPack;
 pub use self::thin::thin_key;
 use crate::limits::PACK_BYTES_MAX;
@@ -26,7 +28,7 @@ const DAMAGED_READS_MAX: usize = 8;
 /// A thin pack is fetched whole, so the last few are kept for the reads that follow.
 const THIN_PACKS_KEPT: usize = 8;
 
-/// When a transfer of `bytes` is late on any store. A [`Pace`] learns a tighter bound.
+/// When a transfer of `bytes` is late on any store. [`StorePacks`] learns a tighter bound.
 pub fn overdue_after(bytes: usize) -> Duration {
     const FIRST_BYTE: Duration = Duration::from_millis(250);
     const SLOW_BYTES_PER_MILLISECOND: u64 = 10_000;
@@ -92,6 +94,11 @@ impl StorePacks {
         Err(Error::unavailable(format!("the store gives other bytes at each read of {pack}")))
     }
 
+    /// Makes the next read of `pack` go to the store.
+    pub fn forget(&self, pack: PackId) {
+        self.recent_thin.lock().retain(|(id, _)| *id != pack);
+    }
+
     fn known_thin(&self, pack: PackId) -> Option<Arc<ThinPack>> {
         self.recent_thin.lock().iter().find(|(id, _)| *id == pack).map(|(_, thin)| thin.clone())
     }
@@ -110,8 +117,8 @@ impl StorePacks {
                 Err(error) => return Err(Error { message: format!("{key}: {error}"), ..error }),
             }
         };
+        self.forget(pack);
         let mut recent = self.recent_thin.lock();
-        recent.retain(|(id, _)| *id != pack);
         recent.push_front((pack, thin.clone()));
         recent.truncate(THIN_PACKS_KEPT);
         Ok(Some(thin))
@@ -136,7 +143,10 @@ fn missing(pack: PackId) -> Error {
 
 #[async_trait]
 impl Packs for StorePacks {
-    async fn read(&self, chunk: &ChunkRef, _: Freshness) -> Result<Bytes> {
+    async fn read(&self, chunk: &ChunkRef, freshness: Freshness) -> Result<Bytes> {
+        if freshness == Freshness::FromStore {
+            self.forget(chunk.pack);
+        }
         let (start, len) = (u64::from(chunk.offset), u64::from(chunk.stored_len));
         match self.read_range(chunk.pack, start..start + len).await? {
             Some(bytes) if bytes.len() as u64 == len => Ok(bytes),

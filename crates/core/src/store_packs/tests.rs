@@ -1,0 +1,73 @@
+use proptest::prelude::*;
+
+use super::*;
+use crate::memory::MemoryStore;
+use crate::{ChunkHash, ErrorKind};
+
+const FROZEN_RUNS: &[u8] = b"\x02\x01\x04bcde\x08\x01i";
+
+fn chunk(offset: u32, len: u32) -> ChunkRef {
+    let pack = "p-0-1-1-0".parse().unwrap();
+    ChunkRef { pack, offset, stored_len: len, len, hash: ChunkHash([0; 32]) }
+}
+
+fn sealed(version: u8, runs: &[u8]) -> Vec<u8> {
+    [b"FLTP".as_slice(), &[version], blake3::hash(runs).as_bytes(), runs].concat()
+}
+
+#[test]
+fn the_thin_format_is_frozen() {
+    let thin = ThinPack::keeping(&"abcdefghij".into(), &[chunk(8, 1), chunk(1, 2), chunk(3, 2)]);
+    assert_eq!(thin.as_ref().unwrap().encode(), sealed(1, FROZEN_RUNS));
+    assert_eq!(ThinPack::decode(&sealed(1, FROZEN_RUNS)), thin);
+    assert_eq!(thin.unwrap().read(0..99), "\0bcde\0\0\0i");
+    assert!(ThinPack::decode(&sealed(2, FROZEN_RUNS)).unwrap_err().message.contains("format 2"));
+}
+
+proptest! {
+    #[test]
+    fn any_changed_byte_of_a_thin_pack_is_noticed(at: prop::sample::Index, flip in 1..=255_u8) {
+        let mut stored = sealed(1, FROZEN_RUNS);
+        *at.get_mut(&mut stored) ^= flip;
+        prop_assert!(ThinPack::decode(&stored).is_err());
+    }
+
+    #[test]
+    fn no_thin_pack_causes_a_panic(keep in 0..FROZEN_RUNS.len(), rest: Vec<u8>, from in 0..300_usize) {
+        prop_assert!(ThinPack::decode(&rest).is_err());
+        if let Ok(thin) = ThinPack::decode(&sealed(1, &[&FROZEN_RUNS[..keep], &rest].concat())) {
+            prop_assert!(thin.read(from..from + 50).len() <= 50);
+        }
+    }
+}
+
+#[tokio::test]
+async fn live_chunks_outlast_thinning_again_and_again() {
+    let store = Arc::new(MemoryStore::default());
+    let (pack, packs) = (chunk(0, 0).pack, || StorePacks::new(store.clone()));
+    let bytes: Bytes = (0..100_000_u32).map(|n| (n % 251) as u8).collect();
+    packs().write(pack, bytes.clone()).await.unwrap();
+    let (live, collector) = ([chunk(10, 500), chunk(70_000, 900), chunk(99_999, 1)], packs());
+    for live in [&live[..], &live[1..], &live[1..2]] {
+        let size = collector.thin(pack, live).await.unwrap();
+        store.delete(&[pack.key()]).await.unwrap();
+        assert!(store.bytes_stored() == size && size < 1500);
+        for chunk in live {
+            let read = packs().read(chunk, Freshness::Cached).await.unwrap();
+            assert_eq!(read, bytes[chunk.offset as usize..][..chunk.len as usize]);
+        }
+    }
+    store.delete(&[thin_key(pack)]).await.unwrap();
+    let gone = collector.read(&live[1], Freshness::FromStore).await;
+    assert_eq!(gone.unwrap_err().kind, ErrorKind::Corrupt);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedging_follows_the_stores_pace() {
+    let pace = Pace::new(Duration::from_millis(30), 80e6);
+    for _ in 0..100 {
+        let transfer = tokio::time::sleep(Duration::from_millis(100));
+        pace.time(0, futures::FutureExt::unit_error(transfer)).await.unwrap();
+    }
+    assert!((190..=205).contains(&pace.overdue_after(0).as_millis()));
+}
