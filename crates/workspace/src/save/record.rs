@@ -30,7 +30,10 @@ pub async fn flatten(cut: &Files) -> Result<Tree> {
     let mut tree = cut.tree.clone();
     let pieces: Vec<(Ino, &Piece)> = cut.pieces.iter().collect();
     for (index, (ino, piece)) in pieces.into_iter().enumerate() {
-        punch(&mut tree, ino, piece.start..piece.end).await?;
+        // Most pieces are of new files or are appends, and hide nothing.
+        if cut.saved.inode(ino).await?.is_some_and(|saved| piece.start < saved.size) {
+            punch(&mut tree, ino, piece.start..piece.end).await?;
+        }
         for (offset, extent) in piece.extents() {
             set_extent(&mut tree, ino, offset, Some(extent));
         }
