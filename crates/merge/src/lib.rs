@@ -40,7 +40,7 @@ pub use stamp::choose_stamp;
 pub use write::Rewrite;
 
 use crate::lineage::Lineage;
-use crate::row::{Outcome, Rows, Side};
+use crate::row::{Outcome, Row, Rows, Side};
 use crate::table::Table;
 
 pub struct Inputs<'a, A> {
@@ -91,10 +91,7 @@ pub async fn plan(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
     let open = |state: &State| Tree::open(chunks.clone(), &state.snapshot);
     let mut table = Table::new(open(source), open(target), lineage, policy);
     table.add_changes().await?;
-    let ends_as_source =
-        |row: &row::Row| !row.differs || row.outcome == Outcome::Take(Side::Source);
-    let is_source = table.rows.values().all(|row| row.rule.is_none() && ends_as_source(row));
-    if target_is_ancestor && is_source {
+    if target_is_ancestor && table.rows.values().all(Row::ends_as_source) {
         return Ok(fast_forward);
     }
 

@@ -111,6 +111,12 @@ impl Row {
         }
     }
 
+    /// Whether the strict rule leaves the path as the source has it.
+    pub fn ends_as_source(&self) -> bool {
+        let is_same = |side| side == Side::Source || !self.differs;
+        self.rule.is_none() && matches!(self.outcome, Outcome::Take(side) if is_same(side))
+    }
+
     /// Whether globs that end in a slash can match it.
     pub fn is_dir_on_a_side(&self) -> bool {
         is_dir(&self.source) || is_dir(&self.target)

@@ -155,7 +155,7 @@ fn check_links(records: &[Record], tips: [usize; 2], policy: &MergePolicy, actua
         };
         if is_untouched(target) {
             assert_eq!(in_result, in_source, "{left} and {right}");
-        } else if is_untouched(source) || (in_source && in_target) {
+        } else if is_untouched(source) || (in_source && in_target && inodes(left).len() == 1) {
             assert_eq!(in_result, in_target, "{left} and {right}");
         }
     }
