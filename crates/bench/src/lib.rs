@@ -4,6 +4,7 @@ mod archive;
 mod data;
 mod growth;
 mod preempt;
+mod merge;
 mod report;
 mod rig;
 mod scale;
@@ -37,6 +38,8 @@ enum Benchmark {
     Preempt,
     /// Time and memory as a directory, a tree or a file grows very large
     Growth(growth::Args),
+    /// Sixteen winners with a hundred changed files each, merged into one target
+    Merge,
     /// Plays one host's sandboxes in a storm across several machines
     StormWorker(storm::WorkerArgs),
 }
@@ -78,6 +81,7 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
         Benchmark::Sync => sync::run(&common).await?,
         Benchmark::Preempt => preempt::run(&common).await?,
         Benchmark::Growth(args) => growth::run(&args, &common).await?,
+        Benchmark::Merge => merge::run(&common).await?,
         Benchmark::StormWorker(args) => match storm::work(&args).await? {},
     };
     report.figure("seed", common.seed);

@@ -1,0 +1,137 @@
+//! Real work in forks of one repository: git, make and cargo after a merge.
+
+mod common;
+
+use std::path::Path;
+
+use common::Cluster;
+
+/// Prints `HEADER A B`, each of which starts as 0 and is set in a file of its own.
+const C_PROJECT: &str = r#"
+    echo '#define HEADER 0' > value.h
+    for it in a b; do echo "int $it(void) { return 0; }" > $it.c; done
+    printf '#include <stdio.h>\n#include "value.h"\nint a(void), b(void);\n' > main.c
+    echo 'int main(void) { printf("%d %d %d\n", HEADER, a(), b()); }' >> main.c
+    printf 'app: main.o a.o b.o\n\tcc -o $@ $^\nmain.o: value.h\n' > Makefile
+    seq 20 > notes; printf '*.o\napp\n' > .gitignore
+    git init -q; git add .; git commit -qm first"#;
+const MAKE: &str = "make -s; ./app";
+
+const RUST_PROJECT: &str = r#"
+    printf '[package]\nname = "app"\nedition = "2021"\n[workspace]\n' > Cargo.toml
+    mkdir src; for it in a b; do echo 'pub const IT: u8 = 0;' > src/$it.rs; done
+    echo 'mod a; mod b; fn main() { println!("{} {}", a::IT, b::IT); }' > src/main.rs
+    echo /target > .gitignore; git init -q; git add .; git commit -qm first"#;
+
+fn cargo_run() -> String {
+    let toolchain = Path::new(env!("CARGO")).parent().unwrap().display();
+    format!("PATH='{toolchain}':$PATH CARGO_TARGET_DIR=target cargo run -q --offline")
+}
+
+/// Runs each script in a fork of its own, and merges them all into `parent` in turn. Gives the
+/// forks, and what the merges said of the paths that their policy decided.
+fn work(cluster: &Cluster, parent: &str, flags: &str, scripts: &[&str]) -> (Vec<String>, String) {
+    let forks = cluster.fork(parent, scripts.len() as u32);
+    for (fork, script) in forks.iter().zip(scripts) {
+        cluster.edit(fork, script);
+    }
+    let merge = |fork| cluster.ok(&format!("merge {fork} --into {parent} {flags} 2>&1")) + "\n";
+    let notes = forks.iter().map(merge).collect();
+    (forks, notes)
+}
+
+fn work_on_code(cluster: &Cluster, parent: &str, scripts: &[&str]) -> (Vec<String>, String) {
+    let answer = work(cluster, parent, "--preset code", scripts);
+    assert_eq!(cluster.edit(parent, "git fsck --strict --no-dangling 2>&1"), "");
+    answer
+}
+
+#[test]
+fn forks_that_build_and_commit_all_merge() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let (forks, notes) = work_on_code(
+        &cluster,
+        &parent,
+        &[
+            "sed -i s/0/1/ a.c; sed -i 2s/$/!/ notes; git status; make -s; git commit -am one",
+            "sed -i s/0/2/ b.c; sed -i 19s/$/!/ notes; git status; make -s; git commit -am two",
+            "sed -i s/0/3/ value.h; git status; make -s",
+            "git checkout -b topic; touch new; git add new; git commit -m three; git gc -q",
+        ],
+    );
+    let saved = format!("save-ref: .git/refs/merged/{}/heads/main", forks[1]);
+    for note in ["lines: notes", "keep-target: .git/refs/heads/main", "exclude: a.o", &saved] {
+        assert!(notes.lines().any(|line| line == note), "{note} is not in\n{notes}");
+    }
+    assert_eq!(cluster.edit(&parent, MAKE), "3 1 2");
+    assert_eq!(cluster.edit(&parent, "git log --all --format=%s | sort"), "first\none\nthree\ntwo");
+    assert_eq!(
+        cluster.edit(&parent, "git log -1 --format=%s; git status --short; grep ! notes"),
+        "one\n M b.c\n M notes\n M value.h\n?? new\n2!\n19!"
+    );
+}
+
+#[test]
+fn the_index_follows_the_side_that_committed() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let look = "sed -i s/0/1/ a.c; touch *; git status; git gc -q";
+    work_on_code(&cluster, &parent, &[look, "sed -i s/0/2/ b.c; git commit -am two", look]);
+    assert_eq!(cluster.edit(&parent, "git log -1 --format=%s; git status --short"), "two\n M a.c");
+}
+
+#[test]
+fn objects_that_one_side_pruned_come_back_for_the_other() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    cluster.edit(
+        &parent,
+        "git checkout -qb old; git commit --allow-empty -m old; git checkout -q main",
+    );
+    let prune = "git branch -D old; git reflog expire --expire=now --all; git gc -q --prune=now";
+    let build_on_it = "git checkout -q --detach old; git commit --allow-empty -m new";
+    for scripts in [[prune, build_on_it], [build_on_it, prune]] {
+        let target = cluster.fork(&parent, 1).remove(0);
+        work_on_code(&cluster, &target, &scripts);
+        assert_eq!(
+            cluster.edit(&target, "git log --format=%s; git branch -l old"),
+            "new\nold\nfirst"
+        );
+    }
+}
+
+#[test]
+fn make_gives_the_merged_program_when_only_one_side_built() {
+    let cluster = Cluster::start();
+    let unbuilt = cluster.session(C_PROJECT);
+    let built = cluster.fork(&unbuilt, 1).remove(0);
+    cluster.edit(&built, MAKE);
+    // The header is edited first, so that the other side's objects are the newer files.
+    let scripts = ["sed -i s/0/3/ value.h", "sed -i s/0/1/ a.c; make -sB"];
+    for (start, flags) in
+        [&unbuilt, &built].into_iter().flat_map(|it| [(it, ""), (it, "--preset code")])
+    {
+        let target = cluster.fork(start, 1).remove(0);
+        let (forks, _) = work(&cluster, &target, "--dry-run", &scripts);
+        let other = cluster.fork(&forks[0], 1).remove(0);
+        for (from, into) in [(&forks[1], &forks[0]), (&other, &forks[1])] {
+            cluster.ok(&format!("merge {from} --into {into} {flags}"));
+            assert_eq!(cluster.edit(into, MAKE), "3 1 0", "{flags}");
+        }
+    }
+}
+
+#[test]
+fn cargo_gives_the_merged_program() {
+    let cluster = Cluster::start();
+    let (parent, run) = (cluster.session(RUST_PROJECT), cargo_run());
+    let edit = |file: &str, value| format!("sed -i 's/= .;/= {value};/' src/{file}.rs");
+    work(&cluster, &parent, "", &[&edit("a", 1), &format!("{}; {run}", edit("b", 2))]);
+    assert_eq!(cluster.edit(&parent, &run), "1 2");
+
+    let both_build =
+        [("a", 3), ("b", 4)].map(|it| format!("{}; {run}; git status", edit(it.0, it.1)));
+    work_on_code(&cluster, &parent, &[&both_build[0], &both_build[1]]);
+    assert_eq!(cluster.edit(&parent, &run), "3 4");
+}
