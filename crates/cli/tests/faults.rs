@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::process::Stdio;
+
 use common::{Cluster, eventually};
 
 const SOME_FILES: &str = "for n in $(seq 30); do head -c $((n * n * 999)) /dev/urandom > $n; done";
@@ -124,13 +126,19 @@ fn programs_see_nothing_of_a_store_that_fails_some_requests() {
 fn work_waits_out_an_outage_of_the_store() {
     let cluster = Cluster::on_stand_in("");
     let (idle, mount) = (cluster.session(""), cluster.resume(&cluster.session(""), ""));
+    // A write that first has to read the tree would itself wait for the store.
+    cluster.within(&mount, "touch file; sync file");
     for (fault, repair) in [("faults --outage", "faults"), ("kill store", "restart store")] {
+        let cold = cluster.resume(&cluster.session("echo cold > file"), "");
         cluster.ok(&format!("cluster {fault}"));
+        let script = format!("cd {}; echo more >> file; cat file", cold.path.display());
+        let waiter = cluster.command(&script).stdout(Stdio::piped()).spawn().unwrap();
         cluster.within(&mount, "echo written >> file");
         cluster.refused(&format!("sync {} --timeout 1", mount.lease), "unavailable");
         cluster.refused(&format!("resume {idle} --key again --timeout 1"), "unavailable");
         cluster.ok(&format!("cluster {repair}"));
         cluster.sync(&mount);
+        assert_eq!(waiter.wait_with_output().unwrap().stdout, b"cold\nmore\n");
     }
     cluster.resume(&idle, "--key again");
     let child = &cluster.fork(&format!("{}@saved", mount.session), 1)[0];

@@ -1,16 +1,19 @@
 //! Snapshots a directory as a base.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use forklog_core::{BaseId, Error, Result};
-use forklog_protocol::api::{BeginImport, FinishImport, ImportBegun};
+use forklog_core::{BaseId, Error, Result, UploadId};
+use forklog_protocol::api::{BeginImport, FinishImport, ImportBegun, TouchImport};
 use forklog_tree::{Chunks, GitOwner, ImportOptions, PackWriter, Progress};
 
 use crate::{Client, fresh_key};
 
 /// Holds the tree of the base that an import shares data with.
 const CACHE_BYTES: u64 = 256 << 20;
+/// Well within the silence after which a server gives an import up.
+const TOUCH_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
 pub struct Import {
@@ -30,7 +33,7 @@ impl Client {
         // The same relative path in another directory is another request.
         let dir = std::path::absolute(dir)
             .map_err(|cause| Error::invalid(format!("cannot import {dir:?}: {cause}")))?;
-        let dir: std::path::PathBuf = dir.components().collect();
+        let dir: PathBuf = dir.components().collect();
         let owner = refresh_git_index.as_ref().map(|owner| (owner.uid, owner.gid));
         let source = format!("{dir:?} {owner:?}");
         let begin = BeginImport { source, name, from, key: key.unwrap_or_else(fresh_key) };
@@ -40,7 +43,21 @@ impl Client {
         };
         let writer = PackWriter::new(Chunks::new(Arc::new(self.clone()), CACHE_BYTES), upload);
         let options = ImportOptions { from, refresh_git_index, progress };
-        let root = forklog_tree::import(&dir, &writer, options).await?;
+        let root = tokio::select! {
+            root = forklog_tree::import(&dir, &writer, options) => root?,
+            refusal = self.keep_open(upload) => return Err(refusal),
+        };
         Ok(self.call(&FinishImport { upload, root }).await?.base)
+    }
+
+    /// An import can go a long time without a pack to write. Ends only if it was given up.
+    async fn keep_open(&self, upload: UploadId) -> Error {
+        loop {
+            tokio::time::sleep(TOUCH_INTERVAL).await;
+            match self.call(&TouchImport { upload }).await {
+                Err(error) if !error.is_retryable() => return error,
+                _ => {}
+            }
+        }
     }
 }

@@ -13,7 +13,6 @@ use hyper_util::client::legacy;
 use hyper_util::rt::TokioExecutor;
 use rustix::process::Signal;
 use serde::Deserialize;
-use tokio::net::TcpStream;
 use tokio::process::Command;
 
 use crate::process::{self, Process};
@@ -143,7 +142,7 @@ impl LocalCluster {
 
     async fn answers_ready(&self, node: Node) -> bool {
         if node == Node::Store {
-            return TcpStream::connect(self.layout.socket(node)).await.is_ok();
+            return async { self.control()?.stats().await }.await.is_ok();
         }
         let url = format!("{}/readyz", self.layout.address(node)).parse().expect("a valid URL");
         let http = legacy::Client::builder(TokioExecutor::new()).build_http::<Empty<Bytes>>();

@@ -2,8 +2,10 @@
 
 use forklog_cluster::{Faults, LocalCluster, Options, Profile};
 use forklog_core::Result;
+use forklog_protocol::api::AddShards;
 use serde_json::json;
 
+use super::drain::DrainArgs;
 use super::status::status;
 use crate::context::Context;
 use crate::report::{Report, note};
@@ -38,6 +40,13 @@ pub enum Command {
     Faults(Faults),
     /// Print the counters of the stand-in store, as JSON
     Stats,
+    /// Give a host no new sessions, and list the leases that it still has
+    Drain(DrainArgs),
+    /// Raise the number of shards. No session moves
+    AddShards {
+        /// How many the cluster is to have in all
+        total: u16,
+    },
 }
 
 #[derive(clap::Args)]
@@ -77,6 +86,11 @@ impl Command {
         match self {
             Self::Up(args) => return args.up(cx).await,
             Self::Status => return status(cx).await,
+            Self::Drain(args) => return args.run(cx).await,
+            Self::AddShards { total } => {
+                let shards = cx.client()?.call(&AddShards { total }).await?.shards.len();
+                return Ok(Report::new(&json!({ "shards": shards }), shards));
+            }
             Self::Down { purge } => {
                 if LocalCluster::exists(cx.endpoint.cluster_dir()?.path()) {
                     cx.local_cluster()?.down(purge).await?;

@@ -2,8 +2,10 @@
 
 mod cluster;
 mod credentials;
+mod delete;
 mod demo;
 mod doctor;
+mod drain;
 pub mod flags;
 mod graph;
 mod import;

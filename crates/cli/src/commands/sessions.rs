@@ -4,10 +4,9 @@ use std::path::PathBuf;
 
 use forklog_client::{Client, lease_of};
 use forklog_core::{Position, Result, SessionId};
-use forklog_protocol::api::{
-    At, Create, Delete, DeleteBase, Deleted, Fork, Owner, Resume, Resumed, Spawn, Trim,
-};
+use forklog_protocol::api::{At, Create, Fork, Owner, Resume, Resumed, Spawn, Trim};
 
+use super::delete::DeleteArgs;
 use super::flags::{Key, Labels, owner};
 use crate::context::Context;
 use crate::report::Report;
@@ -37,11 +36,7 @@ pub enum Command {
     /// Make children of a session, copying nothing
     Fork(ForkArgs),
     /// Delete sessions that nobody holds, or unused bases. Forks live on
-    Delete {
-        /// The id of a session, or the id or name of a base
-        #[arg(required = true, value_name = "S")]
-        names: Vec<String>,
-    },
+    Delete(DeleteArgs),
     /// Give up a session's older positions
     Trim {
         #[arg(value_name = "S")]
@@ -122,7 +117,7 @@ impl Command {
                 Report::new(&saved, format!("{}@{}", saved.session, saved.position))
             }
             Self::Fork(args) => args.fork(&client).await?,
-            Self::Delete { names } => delete(&client, names).await?,
+            Self::Delete(args) => args.delete(&client).await?,
             Self::Trim { session, before } => {
                 let trimmed = client.call(&Trim { session, before: Position(before) }).await?;
                 Report::new(&trimmed, format!("{}@{}", trimmed.session, trimmed.oldest))
@@ -157,16 +152,4 @@ impl ForkArgs {
         let line = |child: &Resumed| format!("{} {} {}", child.session, child.host, child.path);
         Ok(Report::lines(&spawned, spawned.children.iter().map(line)))
     }
-}
-
-async fn delete(client: &Client, names: Vec<String>) -> Result<Report> {
-    let mut deleted = Vec::new();
-    for name in names {
-        let done = match name.parse() {
-            Ok(session) => client.call(&Delete { session }).await?,
-            Err(_) => client.call(&DeleteBase { base: name }).await?,
-        };
-        deleted.extend(done.deleted);
-    }
-    Ok(Report::lines(&Deleted { deleted: deleted.clone() }, deleted))
 }

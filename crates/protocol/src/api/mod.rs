@@ -3,6 +3,7 @@
 mod at;
 mod bases;
 mod cluster;
+mod hosts;
 mod listings;
 mod merges;
 mod path;
@@ -11,6 +12,7 @@ mod sessions;
 pub use at::*;
 pub use bases::*;
 pub use cluster::*;
+pub use hosts::*;
 pub use listings::*;
 pub use merges::*;
 pub use path::*;

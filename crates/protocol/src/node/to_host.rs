@@ -78,7 +78,7 @@ call!(HostStatus => HostReport, "mount/status", Binary, Admin);
 pub struct Drain {
     pub draining: bool,
 }
-call!(Drain => HostReport, "mount/drain", Binary, Admin);
+call!(Drain => HostReport, "mount/drain", Binary, Host);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HostReport {

@@ -1,6 +1,7 @@
 //! The answers to calls about sessions, bases and hosts.
 
 mod bases;
+mod drain;
 mod hosts;
 mod limits;
 mod listings;
@@ -15,6 +16,7 @@ use crate::Routes;
 
 pub fn register(routes: &mut Routes) {
     bases::register(routes);
+    drain::register(routes);
     hosts::register(routes);
     listings::register(routes);
     merges::register(routes);

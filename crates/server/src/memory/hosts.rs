@@ -132,6 +132,11 @@ impl Hosts {
         live.take(count).map(|host| host.run.address.clone()).collect()
     }
 
+    pub fn address_of(&self, name: &str) -> Result<Address> {
+        let address = self.state.lock().by_name.get(name).map(|host| host.run.address.clone());
+        address.ok_or_else(|| self.unknown(format!("there is no host {name:?}")))
+    }
+
     pub fn list(&self) -> Vec<HostInfo> {
         let describe = |host: &Host| HostInfo {
             name: host.run.name.clone(),
