@@ -1,0 +1,33 @@
+//! Each benchmark at its small scale. A benchmark fails by itself on a wrong answer, and no test
+//! looks at how long anything took.
+
+mod common;
+
+use common::Shell;
+use serde_json::Value;
+
+fn bench(line: &str) -> Value {
+    let report = Shell::new().json(&format!("bench {line} --scale small --seed 7"));
+    let goals = report["goals"].as_array().unwrap();
+    assert!(!goals.is_empty());
+    for goal in goals {
+        let is_whole = goal["name"].is_string() && goal["goal"].is_number();
+        assert!(is_whole && goal["value"].is_number() && goal["met"].is_boolean(), "{goal}");
+    }
+    report
+}
+
+#[test]
+fn every_child_of_every_storm_gets_ready() {
+    // Only root can mount the baseline's overlays.
+    let (flags, storms) =
+        if rustix::process::geteuid().is_root() { ("", 11) } else { ("--no-baseline", 6) };
+    let report = bench(&format!("storm {flags}"));
+    let ready = report["storms"].as_array().unwrap().iter().map(|it| &it["fork_to_ready"]["count"]);
+    assert_eq!(Vec::from_iter(ready), vec![32; storms]);
+}
+
+#[test]
+fn simulated_hosts_serve_a_storm() {
+    assert_eq!(bench("scale --stored 100")["resumes"], 800);
+}
