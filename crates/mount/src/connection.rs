@@ -12,6 +12,7 @@ use crate::abi::{self, Args, InHeader, opcode};
 use crate::device::{Answer, Device, answer_with};
 use crate::habits::Watch;
 use crate::lookups::Lookups;
+use crate::nodes::ino_of;
 use crate::operations::Operation;
 use crate::visitors::Visitors;
 use crate::waiting::Waiting;
@@ -131,8 +132,9 @@ impl Connection {
         // Held throughout, so that no lookup comes between a count's end and the inode's.
         let mut lookups = self.lookups.lock();
         for abi::ForgetOne { node, lookups: count } in references {
-            if let (true, Shown::ToAll(files)) = (lookups.remove(node, count), &shown) {
-                files.forget(node);
+            let ino = ino_of(node);
+            if let (true, Shown::ToAll(files)) = (lookups.remove(ino, count), &shown) {
+                files.forget(ino);
             }
         }
     }

@@ -10,6 +10,7 @@ use rustix::io::Errno;
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::abi::{self, Args, InHeader, feature, notice, opcode};
+use crate::nodes::node_of;
 
 /// Caps one read or write. The kernel allows no more by default.
 const TRANSFER_BYTES_MAX: usize = 1 << 20;
@@ -114,14 +115,14 @@ impl Device {
     }
 
     /// Drops what the kernel remembers of a name, be it an inode or that there is none.
-    pub fn invalidate_entry(&self, parent: u64, name: &[u8]) -> Result<(), Errno> {
-        let entry = abi::InvalEntry { parent, name_len: name.len() as u32, flags: 0 };
+    pub fn invalidate_entry(&self, dir: u64, name: &[u8]) -> Result<(), Errno> {
+        let entry = abi::InvalEntry { parent: node_of(dir), name_len: name.len() as u32, flags: 0 };
         self.notify(notice::INVAL_ENTRY, &[entry.as_bytes(), name, b"\0"])
     }
 
     /// Drops an inode's attributes and pages: a file's bytes, a link's target or a listing.
-    pub fn invalidate_inode(&self, node: u64) -> Result<(), Errno> {
-        let inode = abi::InvalInode { node, offset: 0, len: 0 };
+    pub fn invalidate_inode(&self, ino: u64) -> Result<(), Errno> {
+        let inode = abi::InvalInode { node: node_of(ino), offset: 0, len: 0 };
         self.notify(notice::INVAL_INODE, &[inode.as_bytes()])
     }
 

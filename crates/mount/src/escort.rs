@@ -5,10 +5,12 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::mpsc::TryRecvError;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use tokio::runtime::Handle;
@@ -25,6 +27,7 @@ use crate::threads::{SharedCore, yield_to_all};
 const HOLD_MAX: Duration = Duration::from_secs(1);
 /// A crawl that asks nothing for this long may be waiting for a lock that a held lookup has.
 const STALL: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+const TURN_CHECK: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
@@ -49,6 +52,21 @@ pub async fn crawl(
 }
 
 fn escort(mount: &Mount, probes: Vec<Vec<u8>>, urgency: Urgency) -> io::Result<Crawled> {
+    let connection = &mount.connection;
+    let mut holding = Holding { connection, held: Vec::new(), listed: HashSet::new() };
+    let mut buffer = vec![0; REQUEST_BYTES_MAX];
+    // A spare can wait long for an idle core, and must not hold a turn meanwhile.
+    let mut turn = pin!(mount.site.crawl_turns.acquire());
+    let _turn = match urgency {
+        Urgency::WhenIdle => None,
+        Urgency::Now => loop {
+            match turn.as_mut().now_or_never() {
+                Some(turn) => break turn.ok(),
+                None => holding.serve_next(&mut buffer, &TURN_CHECK).map(drop)?,
+            }
+        },
+    };
+
     let crawler = Crawler::new(probes, Arc::new(SharedCore::new()));
     let (report, outcome) = std::sync::mpsc::channel();
     mount.root.start_visit(move |root| {
@@ -60,18 +78,14 @@ fn escort(mount: &Mount, probes: Vec<Vec<u8>>, urgency: Urgency) -> io::Result<C
         // Wakes the escort.
         let _ = rustix::fs::fstatfs(root);
     });
-    let connection = &mount.connection;
-    let mut holding = Holding { connection, held: Vec::new(), listed: HashSet::new() };
-    let mut buffer = vec![0; REQUEST_BYTES_MAX];
     loop {
-        let stalled = poll(&mut [PollFd::new(&connection.device, PollFlags::IN)], Some(&STALL));
-        let served = connection.take_one(&mut buffer, |header, args| holding.take(header, args));
-        holding.release(|held| stalled == Ok(0) || held.since.elapsed() > HOLD_MAX);
-        match (outcome.try_recv(), served) {
-            (Ok(crawled), _) => return Ok(crawled?),
-            (Err(TryRecvError::Disconnected), _) => return Err(Errno::AGAIN.into()),
-            (_, Err(Errno::NODEV)) => return Err(Errno::NODEV.into()),
-            _ => {}
+        if !holding.serve_next(&mut buffer, &STALL)? {
+            holding.release(|_| true);
+        }
+        match outcome.try_recv() {
+            Ok(crawled) => return Ok(crawled?),
+            Err(TryRecvError::Disconnected) => return Err(Errno::AGAIN.into()),
+            Err(TryRecvError::Empty) => {}
         }
     }
 }
@@ -89,6 +103,19 @@ struct Held {
 }
 
 impl Holding<'_> {
+    /// Whether a request came in time.
+    fn serve_next(&mut self, buffer: &mut [u8], patience: &Timespec) -> io::Result<bool> {
+        let connection = self.connection;
+        let _ = poll(&mut [PollFd::new(&connection.device, PollFlags::IN)], Some(patience));
+        let taken = connection.take_one(buffer, |header, args| self.take(header, args));
+        let now = Instant::now();
+        self.release(|held| now > held.since + HOLD_MAX);
+        match taken {
+            Err(Errno::NODEV) => Err(Errno::NODEV.into()),
+            taken => Ok(taken.is_ok()),
+        }
+    }
+
     fn take(&mut self, header: InHeader, args: Args<'_>) {
         match header.opcode {
             opcode::LOOKUP

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use forklog_core::{Error, LeaseId, Result};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::connection::Connection;
 use crate::device::Device;
@@ -17,10 +18,17 @@ use crate::workers::Workers;
 /// A flush that brings fewer writes than this cannot have filled the kernel's queue.
 const FEW_PAGE_WRITES: u64 = 256;
 
+/// Each new inode takes a lock that the whole machine shares, so more crawls would only spin.
+pub const CRAWLS_MAX: usize = 3;
+pub fn knob(n: &str, d: usize) -> usize {
+    std::env::var(n).map_or(d, |v| v.parse().unwrap())
+}
+
 /// What all the mounts of a host share.
 pub struct Site {
     dir: PathBuf,
     pub workers: Workers,
+    pub crawl_turns: Semaphore,
     visitors: Visitors,
     mounts_made: AtomicU64,
 }
@@ -34,7 +42,13 @@ impl Site {
         clear_dead_mounts(&dir)?;
         let (visitors, workers) =
             (Visitors::start().map_err(failed)?, Workers::start().map_err(failed)?);
-        Ok(Arc::new(Self { dir, workers, visitors, mounts_made: AtomicU64::default() }))
+        Ok(Arc::new(Self {
+            dir,
+            workers,
+            crawl_turns: Semaphore::new(knob("CRAWLS", CRAWLS_MAX)),
+            visitors,
+            mounts_made: AtomicU64::default(),
+        }))
     }
 }
 

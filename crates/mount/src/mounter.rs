@@ -103,6 +103,11 @@ impl Mounter for Fuse {
         })
         .await
     }
+
+    async fn stop(&self) {
+        let spares = self.spares.clone();
+        blocking(move || spares.close()).await;
+    }
 }
 
 struct Leased {

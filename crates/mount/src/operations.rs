@@ -15,6 +15,7 @@ use crate::abi::{self, Args, InHeader, opcode, set};
 use crate::device::{Answer, answer_with};
 use crate::habits::Watch;
 use crate::lookups::Lookups;
+use crate::nodes::{ino_of, node_of};
 
 /// Only this mount changes its workspace, so what the kernel caches never expires.
 const FOREVER_SECONDS: u64 = 1 << 31;
@@ -35,58 +36,58 @@ pub struct Operation<'a> {
 
 impl Operation<'_> {
     pub async fn run(mut self) -> Answer {
-        let (files, node) = (self.files, self.header.node);
+        let (files, ino) = (self.files, self.ino());
         match self.header.opcode {
             opcode::LOOKUP => self.look_up().await,
-            opcode::GETATTR => attributes(files.getattr(node).await?),
-            opcode::SETATTR => attributes(files.setattr(node, change(self.args.take()?)).await?),
-            opcode::READLINK => Ok(vec![files.readlink(node).await?]),
+            opcode::GETATTR => attributes(files.getattr(ino).await?),
+            opcode::SETATTR => attributes(files.setattr(ino, change(self.args.take()?)).await?),
+            opcode::READLINK => Ok(vec![files.readlink(ino).await?]),
             opcode::READDIRPLUS => self.list().await,
 
             opcode::CREATE | opcode::TMPFILE => self.create().await,
             opcode::MKNOD => {
                 let abi::MknodIn { mode, rdev, .. } = self.args.take()?;
                 let new = NewFile { rdev, ..self.new_file(mode) };
-                let attr = files.make(node, self.args.name()?, new).await?;
+                let attr = files.make(ino, self.args.name()?, new).await?;
                 self.entry(attr)
             }
             opcode::MKDIR => {
                 let abi::MkdirIn { mode, .. } = self.args.take()?;
                 let new = self.new_file(libc::S_IFDIR | mode);
-                let attr = files.make(node, self.args.name()?, new).await?;
+                let attr = files.make(ino, self.args.name()?, new).await?;
                 self.entry(attr)
             }
             opcode::SYMLINK => {
                 let (name, target) = (self.args.name()?, self.args.name()?);
                 let new = NewFile { target, ..self.new_file(libc::S_IFLNK | 0o777) };
-                self.entry(files.make(node, name, new).await?)
+                self.entry(files.make(ino, name, new).await?)
             }
             opcode::LINK => {
-                let attr = files.link(self.args.take()?, node, self.args.name()?).await?;
+                let attr = files.link(ino_of(self.args.take()?), ino, self.args.name()?).await?;
                 self.entry(attr)
             }
-            opcode::UNLINK => files.unlink(node, self.args.name()?).await.and(DONE),
-            opcode::RMDIR => files.rmdir(node, self.args.name()?).await.and(DONE),
+            opcode::UNLINK => files.unlink(ino, self.args.name()?).await.and(DONE),
+            opcode::RMDIR => files.rmdir(ino, self.args.name()?).await.and(DONE),
             opcode::RENAME | opcode::RENAME2 => self.rename().await,
 
             opcode::READ => {
                 let abi::TransferIn { offset, size, .. } = self.args.take()?;
-                files.read(node, offset, size).await
+                files.read(ino, offset, size).await
             }
             opcode::WRITE => {
                 let abi::TransferIn { offset, size, flags, .. } = self.args.take()?;
                 let drop_privileges = flags & abi::WRITE_KILL_SUIDGID != 0;
-                files.write(node, offset, self.args.bytes(size)?, drop_privileges).await?;
+                files.write(ino, offset, self.args.bytes(size)?, drop_privileges).await?;
                 answer_with(abi::Size { size, padding: 0 })
             }
             opcode::FALLOCATE => {
                 let abi::FallocateIn { offset, len, mode, .. } = self.args.take()?;
-                files.allocate(node, offset, len, allocation(mode)?).await.and(DONE)
+                files.allocate(ino, offset, len, allocation(mode)?).await.and(DONE)
             }
             opcode::LSEEK => {
                 let abi::LseekIn { offset, whence, .. } = self.args.take()?;
                 let to = if whence == libc::SEEK_DATA { Seek::Data } else { Seek::Hole };
-                answer_with(files.seek(node, offset, to).await?)
+                answer_with(files.seek(ino, offset, to).await?)
             }
             opcode::FSYNC | opcode::FSYNCDIR | opcode::SYNCFS => {
                 files.save().await.or(Err(Errno::IO)).and(DONE)
@@ -95,19 +96,24 @@ impl Operation<'_> {
 
             opcode::GETXATTR => {
                 let room: abi::Size = self.args.take()?;
-                fit(room, vec![files.get_xattr(node, self.args.name()?).await?])
+                fit(room, vec![files.get_xattr(ino, self.args.name()?).await?])
             }
             opcode::LISTXATTR => {
-                let names = files.list_xattrs(node).await?.into_iter();
+                let names = files.list_xattrs(ino).await?.into_iter();
                 let list = names.flat_map(|name| [name, Bytes::from_static(b"\0")]);
                 fit(self.args.take()?, list.collect())
             }
             opcode::SETXATTR => self.set_xattr().await,
-            opcode::REMOVEXATTR => files.remove_xattr(node, self.args.name()?).await.and(DONE),
+            opcode::REMOVEXATTR => files.remove_xattr(ino, self.args.name()?).await.and(DONE),
             opcode::IOCTL => Err(Errno::NOTTY),
             // The kernel then stops asking, and does without or falls back on reads and writes.
             _ => Err(Errno::NOSYS),
         }
+    }
+
+    /// What the request is about, which for a name is its directory.
+    fn ino(&self) -> u64 {
+        ino_of(self.header.node)
     }
 
     fn new_file(&self, mode: u32) -> NewFile<'static> {
@@ -123,7 +129,7 @@ impl Operation<'_> {
 
     async fn look_up(mut self) -> Answer {
         let name = self.args.name()?;
-        let Some(attr) = self.files.lookup(self.header.node, name).await? else {
+        let Some(attr) = self.files.lookup(self.ino(), name).await? else {
             self.watch.lock().missed(name);
             let absent = abi::EntryOut { entry_valid: FOREVER_SECONDS, ..Default::default() };
             return answer_with(absent);
@@ -134,7 +140,7 @@ impl Operation<'_> {
 
     async fn create(mut self) -> Answer {
         let abi::CreateIn { mode, .. } = self.args.take()?;
-        let (dir, new) = (self.header.node, self.new_file(mode));
+        let (dir, new) = (self.ino(), self.new_file(mode));
         let attr = match self.header.opcode {
             opcode::TMPFILE => self.files.make_unnamed(dir, new).await?,
             _ => self.files.make(dir, self.args.name()?, new).await?,
@@ -154,7 +160,7 @@ impl Operation<'_> {
             RenameFlags::EXCHANGE => RenameMode::Exchange,
             _ => return Err(Errno::INVAL),
         };
-        let (from, to) = ((self.header.node, self.args.name()?), (new_dir, self.args.name()?));
+        let (from, to) = ((self.ino(), self.args.name()?), (ino_of(new_dir), self.args.name()?));
         self.files.rename(from, to, mode).await.and(DONE)
     }
 
@@ -178,7 +184,7 @@ impl Operation<'_> {
             }
             true
         };
-        self.files.read_dir(self.header.node, offset, take).await?;
+        self.files.read_dir(self.ino(), offset, take).await?;
         self.watch.lock().found();
         let mut lookups = self.lookups.lock();
         listed.into_iter().for_each(|ino| lookups.add(ino));
@@ -193,7 +199,7 @@ impl Operation<'_> {
             _ => XattrMode::Either,
         };
         let (name, value) = (self.args.name()?, self.args.bytes(size)?);
-        self.files.set_xattr(self.header.node, name, value, mode).await.and(DONE)
+        self.files.set_xattr(self.ino(), name, value, mode).await.and(DONE)
     }
 }
 
@@ -221,7 +227,7 @@ fn attr_out(attr: Attr) -> abi::Attr {
 
 fn entry_out(attr: Attr) -> abi::EntryOut {
     abi::EntryOut {
-        node: attr.ino,
+        node: node_of(attr.ino),
         entry_valid: FOREVER_SECONDS,
         attr_valid: FOREVER_SECONDS,
         attr: attr_out(attr),

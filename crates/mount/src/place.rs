@@ -12,9 +12,12 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use forklog_core::{Error, LeaseId, Result};
-use rustix::fs::{CWD, IFlags, RenameFlags, ioctl_getflags, ioctl_setflags, renameat_with};
+use rustix::fs::{
+    CWD, IFlags, Mode, OFlags, RenameFlags, ioctl_getflags, ioctl_setflags, renameat_with,
+};
 
 use crate::attach::{self, attach, detach};
+use crate::reaper::Reaper;
 
 const MOUNT_POINT: &str = "files";
 const HIDDEN_PREFIX: &str = ".unleased-";
@@ -77,9 +80,12 @@ pub fn clear_dead_mounts(dir: &Path) -> Result<()> {
     };
     let table = Path::new("/proc/self/mounts");
     let table = fs::read(table).map_err(|error| failed("read", table, error))?;
+    let reaper = Reaper::start().map_err(|error| failed("clear", &dir, error))?;
     for path in workspace_mounts(&table).filter(|path| path.starts_with(&dir)) {
         let Some(current) = path.parent().filter(|_| path.ends_with(MOUNT_POINT)) else { continue };
+        let reference = rustix::fs::open(&path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
         Place { hidden: current.to_owned(), current: current.to_owned() }.unmount()?;
+        reference.into_iter().for_each(|reference| reaper.close(reference.into()));
     }
     // Others were unmounted by hand, or by a restart of the machine.
     for entry in fs::read_dir(&dir).map_err(|error| failed("list", &dir, error))?.flatten() {

@@ -19,7 +19,7 @@ use crate::connection::Shown;
 use crate::demand::{Claim, Demand, allot};
 use crate::escort::{Urgency, crawl};
 use crate::habits::Habits;
-use crate::mount::{Mount, Site, blocking};
+use crate::mount::{CRAWLS_MAX, Mount, Site, blocking};
 use crate::retarget::Stale;
 
 /// Spares are made only after this long with no mount, so that a burst is not slowed.
@@ -28,7 +28,6 @@ const CALM: Duration = Duration::from_secs(1);
 const DIFF_PATIENCE: Duration = Duration::from_secs(1);
 /// What a spare is taken to cost until one has been made, and at least.
 const BYTES_EACH_MIN: u64 = 8 << 20;
-const CORES_PER_MAKER: usize = 8;
 
 type StockId = (ChunkRef, (u32, u32));
 
@@ -165,7 +164,7 @@ impl Spares {
         let mut surplus: Vec<_> = unwanted.flat_map(|(_, stock)| stock.into_mounts()).collect();
 
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut makers = cores.div_ceil(CORES_PER_MAKER);
+        let mut makers = cores.div_ceil(2).min(crate::mount::knob("MAKERS", CRAWLS_MAX));
         for stock in state.stocks.values_mut() {
             stock.making.retain(|making| making.strong_count() > 0);
             makers = makers.saturating_sub(stock.making.len());

@@ -19,12 +19,15 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use rustix::thread::gettid;
 
+use crate::reaper::Reaper;
+
 type Visit = Box<dyn FnOnce() + Send>;
 
 #[derive(Clone)]
 pub struct Visitors {
     visits: Sender<Visit>,
     threads: Arc<Mutex<HashSet<u32>>>,
+    reaper: Reaper,
 }
 
 impl Visitors {
@@ -32,16 +35,16 @@ impl Visitors {
         let (visits, queue) = mpsc::channel::<Visit>();
         let (report, started) = mpsc::channel();
         std::thread::Builder::new().name("fuse-visitors".into()).spawn(move || {
-            let left = leave_descriptors_behind();
-            let may_visit = left.is_ok();
-            let _ = report.send(left);
+            let reaper = leave_descriptors_behind().and_then(|()| Reaper::start());
+            let may_visit = reaper.is_ok();
+            let _ = report.send(reaper);
             for visit in queue.iter().take_while(|_| may_visit) {
                 // A new thread shares this one's table. If there is none, the visit's caller hears.
                 let _ = std::thread::Builder::new().name("fuse-visitor".into()).spawn(visit);
             }
         })?;
-        started.recv().map_err(io::Error::other)??;
-        Ok(Self { visits, threads: Arc::default() })
+        let reaper = started.recv().map_err(io::Error::other)??;
+        Ok(Self { visits, threads: Arc::default(), reaper })
     }
 
     pub fn include(&self, thread: u32) -> bool {
@@ -86,7 +89,7 @@ fn leave_descriptors_behind() -> io::Result<()> {
 /// The root directory of a mount, held open by the visitors.
 ///
 /// It is the mount's last reference, so the work of emptying the kernel's caches falls to the
-/// visitor that closes it, and not to whoever unmounts.
+/// reaper, and not to whoever unmounts.
 pub struct Root {
     /// Valid only in a visitor, so only a visitor may drop it.
     fd: Option<Arc<OwnedFd>>,
@@ -111,10 +114,6 @@ impl Root {
 
 impl Drop for Root {
     fn drop(&mut self) {
-        let fd = self.fd.take();
-        self.visitors.spawn(move || {
-            crate::threads::yield_to_all();
-            drop(fd);
-        });
+        self.visitors.reaper.close(self.fd.take().expect("open until dropped"));
     }
 }

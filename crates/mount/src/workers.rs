@@ -11,15 +11,18 @@ use rustix::event::{EventfdFlags, eventfd};
 use rustix::io::Errno;
 use tokio::runtime::Handle;
 
+use crate::abi::{Args, InHeader, TransferIn, opcode};
 use crate::connection::Connection;
 use crate::device::REQUEST_BYTES_MAX;
 
 /// A mount goes to the back of the queue after this many requests, so that none starves.
 const TURN_REQUESTS: usize = 64;
+/// Moving this much takes longer than waking a thread.
+const SLOW_BYTES: u32 = 64 << 10;
 const THREADS_MIN: usize = 4;
 const THREADS_MAX: usize = 32;
-/// Each request wakes one thread, so a busy mount is served by several.
-const ON_REQUEST: EventFlags = EventFlags::IN.union(EventFlags::ET);
+/// Waking a thread costs more than most requests do, so a mount that has one wakes no other.
+const ON_REQUEST: EventFlags = EventFlags::IN.union(EventFlags::ONESHOT);
 const STOP: u64 = u64::MAX;
 
 pub struct Workers {
@@ -99,14 +102,35 @@ impl Queue {
 
     fn take_turn(&self, connection: &Arc<Connection>, buffer: &mut [u8]) {
         for _ in 0..TURN_REQUESTS {
-            match connection.take_one(buffer, |header, args| connection.serve(header, args)) {
+            let mut is_given_up = false;
+            let taken = connection.take_one(buffer, |header, args| {
+                // Another thread can take the next request while this one moves data.
+                is_given_up = is_slow(header, args);
+                if is_given_up {
+                    self.give_up(connection);
+                }
+                connection.serve(header, args);
+            });
+            match taken {
+                Ok(()) if is_given_up => return,
                 Ok(()) => {}
-                Err(Errno::AGAIN | Errno::NODEV) => return,
+                Err(Errno::AGAIN) => break,
+                Err(Errno::NODEV) => return,
                 Err(errno) => tracing::error!(%errno, "could not take a request from the kernel"),
             }
         }
+        self.give_up(connection);
+    }
+
+    /// Has the mount's next request wake a thread.
+    fn give_up(&self, connection: &Connection) {
         let data = EventData::new_u64(token(connection));
         // It fails only if the connection has been removed.
         let _ = epoll::modify(&self.epoll, &connection.device, data, ON_REQUEST);
     }
+}
+
+fn is_slow(header: InHeader, mut args: Args<'_>) -> bool {
+    matches!(header.opcode, opcode::READ | opcode::WRITE)
+        && args.take().is_ok_and(|transfer: TransferIn| transfer.size >= SLOW_BYTES)
 }

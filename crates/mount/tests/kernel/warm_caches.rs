@@ -29,10 +29,10 @@ fn rig() -> Rig {
     let paths = paths();
     let mut rig = Rig::new(&Vec::from_iter(paths.iter().map(|it| (it.as_str(), it.as_bytes()))));
     let session = rig.mount_base();
-    for number in 0..5 {
+    for (number, path) in paths.iter().enumerate().take(5) {
         let dir = session.path.join(number.to_string());
         symlink(format!("target-{number}"), dir.join("soft")).unwrap();
-        fs::hard_link(session.path.join(&paths[number]), dir.join("hard")).unwrap();
+        fs::hard_link(session.path.join(path), dir.join("hard")).unwrap();
         fs::write(dir.join(number.to_string()).join(PROBE), "ignored").unwrap();
     }
     let tree = forklog_tree::Tree::open(rig.packs.chunks(), &session.save());
