@@ -5,6 +5,7 @@ mod data;
 mod growth;
 mod preempt;
 mod merge;
+mod import;
 mod report;
 mod rig;
 mod scale;
@@ -40,6 +41,8 @@ enum Benchmark {
     Growth(growth::Args),
     /// Sixteen winners with a hundred changed files each, merged into one target
     Merge,
+    /// Storing a base, beside tar | zstd
+    Import,
     /// Plays one host's sandboxes in a storm across several machines
     StormWorker(storm::WorkerArgs),
 }
@@ -82,6 +85,7 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
         Benchmark::Preempt => preempt::run(&common).await?,
         Benchmark::Growth(args) => growth::run(&args, &common).await?,
         Benchmark::Merge => merge::run(&common).await?,
+        Benchmark::Import => import::run(&common).await?,
         Benchmark::StormWorker(args) => match storm::work(&args).await? {},
     };
     report.figure("seed", common.seed);

@@ -4,6 +4,7 @@
 //! The other methods are the common calls with their defaults and a fresh key.
 
 mod config;
+mod files;
 mod import;
 mod mount;
 mod packs;

@@ -16,7 +16,7 @@ mod git;
 mod inodes;
 mod lineage;
 mod lines;
-mod path;
+pub mod path;
 mod policy;
 mod preset;
 mod resolve;
@@ -33,6 +33,8 @@ use forklog_tree::{Chunks, Tree};
 use futures::future::try_join_all;
 
 pub use ancestors::{Graph, Link, newest_common_ancestors};
+pub use changes::changed_paths;
+pub use file::{File, same};
 pub use lineage::{Ancestry, State};
 pub use lines::merge_lines;
 pub use policy::{Exclusion, Policy};

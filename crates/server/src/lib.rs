@@ -6,6 +6,7 @@
 mod cluster;
 mod collector;
 mod handlers;
+mod inspect;
 mod led;
 mod memory;
 mod node;

@@ -12,6 +12,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 
 use crate::chunk;
 use crate::map::Node;
+use crate::verify::read_from_store;
 use crate::writer::Unstored;
 
 /// Below this size, decoding a chunk takes less time than handing it to another thread.
@@ -53,11 +54,6 @@ impl Chunks {
             Some(plain) => Ok(plain),
             None => Box::pin(self.0.data.get_or_insert_async(&chunk.hash, self.load(chunk))).await,
         }
-    }
-
-    /// Checks the store's own copy of a chunk, whatever any cache holds.
-    pub async fn verify(&self, chunk: &ChunkRef) -> Result<()> {
-        decode(chunk, self.0.packs.read(chunk, Freshness::FromStore).await?).await.map(drop)
     }
 
     /// Says that these chunks will probably be read soon.
@@ -105,13 +101,13 @@ impl Chunks {
             Ok(plain) => Ok(plain),
             Err(error) => {
                 tracing::warn!(%error, "fetching a chunk again from the store");
-                decode(chunk, self.0.packs.read(chunk, Freshness::FromStore).await?).await
+                read_from_store(&*self.0.packs, chunk).await.map(|(_, plain)| plain)
             }
         }
     }
 }
 
-async fn decode(&chunk: &ChunkRef, stored: Bytes) -> Result<Bytes> {
+pub(crate) async fn decode(&chunk: &ChunkRef, stored: Bytes) -> Result<Bytes> {
     match chunk.len <= DECODE_IN_PLACE_BYTES_MAX {
         true => chunk::decode(&chunk, &stored),
         false => compute(move || chunk::decode(&chunk, &stored)).await,

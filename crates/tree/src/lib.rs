@@ -15,6 +15,7 @@ mod files;
 mod map;
 pub mod pack;
 pub mod testing;
+mod verify;
 mod writer;
 
 pub use chunks::Chunks;
@@ -23,4 +24,5 @@ pub use disk::{
 };
 pub use files::*;
 pub use map::{Difference, KEY_BYTES_MAX, KeyRange, Layered, Map, VALUE_BYTES_MAX};
-pub use writer::PackWriter;
+pub use verify::read_verified;
+pub use writer::{PackWriter, batches};

@@ -177,7 +177,7 @@ impl Unstored {
 }
 
 /// Groups neighbours, closing each group once it weighs `limit`.
-pub(crate) fn batches<T>(
+pub fn batches<T>(
     items: impl IntoIterator<Item = T>,
     limit: u64,
     weight: impl Fn(&T) -> u64,

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use forklog_client::Import;
 use forklog_core::Result;
 use forklog_protocol::api::{Imported, Owner};
-use forklog_tree::{GitOwner, Progress};
+use forklog_tree::{GitOwner, OnProgress, Progress};
+use indicatif::ProgressBar;
 
 use super::flags::{Key, own_user, owner};
 use crate::context::{Context, progress_bar};
@@ -38,18 +39,12 @@ impl ImportArgs {
     pub async fn run(self, cx: &Context) -> Result<Report> {
         let client = cx.client()?;
         let bar = progress_bar("importing {wide_bar} {bytes}/{total_bytes} {msg}");
-        let shown = bar.clone();
-        let show = move |progress: Progress| {
-            shown.set_length(progress.bytes_total);
-            shown.set_position(progress.bytes);
-            shown.set_message(format!("{}/{} files", progress.files, progress.files_total));
-        };
         let Owner { uid, gid } = self.owner.unwrap_or_else(own_user);
         let import = Import {
             name: self.name,
             from: self.from,
             refresh_git_index: self.refresh_git_index.then_some(GitOwner { uid, gid }),
-            progress: (!bar.is_hidden()).then(|| Arc::new(show) as _),
+            progress: show_progress(&bar),
             key: Some(self.key.or_fresh()),
         };
         let base = client.import(&self.dir, import).await;
@@ -64,4 +59,14 @@ impl ImportArgs {
         }
         Ok(Report::new(&Imported { base }, base))
     }
+}
+
+pub fn show_progress(bar: &ProgressBar) -> Option<OnProgress> {
+    let shown = bar.clone();
+    let show = move |progress: Progress| {
+        shown.set_length(progress.bytes_total);
+        shown.set_position(progress.bytes);
+        shown.set_message(format!("{}/{} files", progress.files, progress.files_total));
+    };
+    (!bar.is_hidden()).then(|| Arc::new(show) as _)
 }

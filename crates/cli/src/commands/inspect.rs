@@ -188,7 +188,7 @@ fn labels_of(info: &SessionInfo) -> String {
     or_dash((!labels.is_empty()).then(|| labels.join(",")))
 }
 
-fn date(seconds: i64) -> String {
+pub fn date(seconds: i64) -> String {
     /// The end of the year 9999, past which there is no way to write a date.
     const LAST: i64 = 253_402_300_799;
     let time = UNIX_EPOCH + Duration::from_secs(seconds.clamp(0, LAST) as u64);

@@ -6,6 +6,7 @@ mod delete;
 mod demo;
 mod doctor;
 mod drain;
+mod files;
 pub mod flags;
 mod graph;
 mod import;
@@ -39,6 +40,8 @@ pub enum Command {
     Run(run::RunArgs),
     #[command(flatten)]
     Inspect(inspect::Command),
+    #[command(flatten)]
+    Files(files::Command),
     /// Compact and collect now, and return when the space is free
     Gc,
     /// Run and inspect a cluster
@@ -69,6 +72,7 @@ impl Command {
             Self::Run(args) => args.run(cx).await,
             Self::Import(args) => args.run(cx).await,
             Self::Inspect(command) => command.run(cx).await,
+            Self::Files(command) => command.run(cx).await,
             Self::Gc => gc(cx).await,
             Self::Demo(args) => args.run(cx).await,
             Self::Doctor(args) => args.run(cx).await,

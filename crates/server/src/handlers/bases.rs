@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::limits::{MESSAGE_BYTES_MAX, PACK_BYTES_MAX};
+use forklog_core::limits::PACK_BYTES_MAX;
 use forklog_core::{Error, ErrorKind, Freshness, Result, Snapshot};
 use forklog_ledger::bases::{self, Base, Import};
 use forklog_ledger::keys::{Keyed, Scope};
@@ -21,7 +21,6 @@ use super::sessions::NEW_FAMILY_LOCK;
 use crate::{Led, Node, Routes};
 
 const READS_AT_ONCE: usize = 64;
-const READ_CHUNKS_MAX: usize = 1 << 16;
 const PINS_ASKED_AT_ONCE: usize = 256;
 
 pub fn register(routes: &mut Routes) {
@@ -83,16 +82,7 @@ async fn write_pack(node: Arc<Node>, WritePack { pack, bytes }: WritePack) -> Re
 }
 
 async fn read_pack(node: Arc<Node>, call: ReadPack) -> Result<Vec<Bytes>> {
-    let bytes: u64 = call.chunks.iter().map(|chunk| u64::from(chunk.stored_len)).sum();
-    if bytes > MESSAGE_BYTES_MAX as u64 || call.chunks.len() > READ_CHUNKS_MAX {
-        return Err(Error::invalid(format!(
-            "one read takes at most {READ_CHUNKS_MAX} chunks, of {MESSAGE_BYTES_MAX} bytes in all"
-        )));
-    }
-    // Family 0 has the shard's checkpoints.
-    if call.chunks.iter().any(|chunk| chunk.pack.upload.family.number == 0) {
-        return Err(Error::denied("only the packs of bases and sessions can be read"));
-    }
+    limits::check_chunks(&call.chunks)?;
     let freshness = if call.from_store { Freshness::FromStore } else { Freshness::Cached };
     let packs = &node.packs;
     let reads = stream::iter(call.chunks).map(|it| async move { packs.read(&it, freshness).await });

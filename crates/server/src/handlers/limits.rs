@@ -1,7 +1,7 @@
 //! Refusing calls that are past a limit, before they cost anything.
 
-use forklog_core::limits::FORK_COUNT_MAX;
-use forklog_core::{BaseId, Error, Result};
+use forklog_core::limits::{FORK_COUNT_MAX, MESSAGE_BYTES_MAX};
+use forklog_core::{BaseId, ChunkRef, Error, Result};
 use forklog_protocol::api::Labels;
 
 /// Labels are copied into every child of a fork, and into every record of a sync.
@@ -10,6 +10,7 @@ const LABEL_BYTES_MAX: usize = 1024;
 /// Keeps the largest fork within what one commit can take.
 const FORK_LABEL_BYTES_MAX: usize = 2 << 20;
 const NAME_BYTES_MAX: usize = 128;
+const READ_CHUNKS_MAX: usize = 1 << 16;
 const PAGE_MAX: u32 = 1000;
 
 pub fn check_labels(labels: &Labels) -> Result<()> {
@@ -53,6 +54,20 @@ pub fn check_base_name(name: &str) -> Result<()> {
     }
     if name.parse::<BaseId>().is_ok() || name.parse::<forklog_core::SessionId>().is_ok() {
         return Err(Error::invalid(format!("the name {name:?} would be mistaken for an id")));
+    }
+    Ok(())
+}
+
+pub fn check_chunks(chunks: &[ChunkRef]) -> Result<()> {
+    let bytes: u64 = chunks.iter().map(|chunk| u64::from(chunk.stored_len)).sum();
+    if bytes > MESSAGE_BYTES_MAX as u64 || chunks.len() > READ_CHUNKS_MAX {
+        return Err(Error::invalid(format!(
+            "one read takes at most {READ_CHUNKS_MAX} chunks, of {MESSAGE_BYTES_MAX} bytes in all"
+        )));
+    }
+    // Family 0 has the shard's checkpoints.
+    if chunks.iter().any(|chunk| chunk.pack.upload.family.number == 0) {
+        return Err(Error::denied("only the packs of bases and sessions can be read"));
     }
     Ok(())
 }

@@ -35,7 +35,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), show_base);
 }
 
-async fn list(node: Arc<Node>, call: ListSessions) -> Result<SessionPage> {
+pub async fn list(node: Arc<Node>, call: ListSessions) -> Result<SessionPage> {
     limits::check_labels(&call.labels)?;
     let limit = limits::page_size(call.limit)?;
     let mut shards = node.all_shards().await?;

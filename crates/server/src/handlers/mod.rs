@@ -3,8 +3,8 @@
 mod bases;
 mod drain;
 mod hosts;
-mod limits;
-mod listings;
+pub(crate) mod limits;
+pub(crate) mod listings;
 mod merges;
 mod mounting;
 pub(crate) mod pins;
@@ -18,6 +18,7 @@ pub fn register(routes: &mut Routes) {
     bases::register(routes);
     drain::register(routes);
     hosts::register(routes);
+    crate::inspect::register(routes);
     listings::register(routes);
     merges::register(routes);
     pins::register(routes);

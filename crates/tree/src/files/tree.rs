@@ -92,12 +92,16 @@ impl Tree {
 
     /// The first `limit` entries whose [`cookie`] is greater than `after`, which starts at 0.
     pub async fn entries(&self, dir: Ino, after: u64, limit: usize) -> Result<Vec<DirEntry>> {
-        let range = Key::entries_after(dir, after);
+        self.entries_in(&Key::entries_after(dir, after), limit).await
+    }
+
+    /// The first `limit` entries in `range`, which lies within [`Key::entries_of`] a directory.
+    pub async fn entries_in(&self, range: &KeyRange, limit: usize) -> Result<Vec<DirEntry>> {
         let entry = |key, value: Bytes| match key {
             Key::Entry { name, .. } => Entry::decode(&value).map(|entry| DirEntry { name, entry }),
             _ => unreachable!("the range holds only entries"),
         };
-        self.scan(&range, limit, entry).await
+        self.scan(range, limit, entry).await
     }
 
     /// As [`entries`](Self::entries), with the inode of each.

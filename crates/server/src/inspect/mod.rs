@@ -1,0 +1,161 @@
+//! Looking at files with no mount or lease. A leader only says which tree; any server reads it.
+
+mod check;
+mod diff;
+mod patch;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_core::{Error, ErrorKind, Result, ShardId, Snapshot};
+use forklog_ledger::bases;
+use forklog_merge::path::join;
+use forklog_protocol::api::*;
+use forklog_tree::{Entry, Ino, Key, Kind, Tree, read_verified};
+use futures::future::try_join_all;
+
+use crate::handlers::limits;
+use crate::{Led, Node, Routes};
+
+pub fn register(routes: &mut Routes) {
+    routes.on_leader_of(|_, call: &OpenFiles| Ok(shard_of(&call.at)), open_files);
+    routes.on_any(list_files).on_any(read_file).on_any(read_chunks).on_any(diff::diff_files);
+    check::register(routes);
+}
+
+fn shard_of(subject: &Subject) -> ShardId {
+    subject.family().map_or(BASES_SHARD, |family| family.shard)
+}
+
+async fn open_files(led: Arc<Led>, call: OpenFiles) -> Result<OpenedFiles> {
+    match call.at {
+        Subject::Session(at) => {
+            let (Point { session, position }, snapshot) = led.read(at).await?;
+            let at = Subject::Session(At { session, when: When::Exactly(position) });
+            Ok(OpenedFiles { at, snapshot })
+        }
+        Subject::Base(name) => {
+            let base = led.confirmed(bases::get(&led.shard.view(), &name).await).await?;
+            let (at, snapshot) = (Subject::Base(base.id.to_string()), Snapshot::of_root(base.root));
+            Ok(OpenedFiles { at, snapshot })
+        }
+    }
+}
+
+/// The files of an exact position or base.
+struct Files {
+    at: Subject,
+    snapshot: Snapshot,
+    tree: Tree,
+}
+
+impl Files {
+    async fn open(node: &Node, at: Subject) -> Result<Self> {
+        let OpenedFiles { at, snapshot } = node.call(shard_of(&at), &OpenFiles { at }).await?;
+        Ok(Self { at, tree: Tree::open(node.chunks.clone(), &snapshot), snapshot })
+    }
+
+    /// Nothing holds the files while they are read, so what looks like damage may only mean that
+    /// they were deleted or compacted, and then collected.
+    async fn explain<T>(&self, node: &Node, outcome: Result<T>) -> Result<T> {
+        let is_corrupt = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt);
+        if is_corrupt && Self::open(node, self.at.clone()).await?.snapshot != self.snapshot {
+            return Err(Error::unavailable(format!("{} was compacted during the read", self.at)));
+        }
+        outcome
+    }
+
+    async fn find(&self, path: &[u8]) -> Result<Entry> {
+        self.tree.resolve(path).await?.ok_or_else(|| {
+            Error::not_found(format!("{} has no {}", self.at, FilePath::new(path)))
+                .with_hint("paths start at the workspace's root, and follow no symlink")
+        })
+    }
+
+    async fn describe(&self, path: Vec<u8>, ino: Ino) -> Result<FileInfo> {
+        let inode = self.tree.named_inode(ino).await?;
+        let target = match inode.kind {
+            Kind::Symlink => Some(FilePath::new(&self.tree.target(ino).await?)),
+            _ => None,
+        };
+        let (path, kind, links) = (FilePath::new(&path), file_kind(inode.kind), inode.nlink);
+        Ok(FileInfo {
+            path,
+            kind,
+            mode: inode.mode,
+            size: inode.size,
+            links,
+            mtime: inode.mtime,
+            target,
+        })
+    }
+}
+
+async fn list_files(node: Arc<Node>, call: ListFiles) -> Result<FilePage> {
+    let (path, limit) = (normalize(&call.path)?, limits::page_size(call.limit)?);
+    let after = call.after.as_ref().map(Base64::bytes).transpose()?;
+    let files = Files::open(&node, call.at).await?;
+    let list = async {
+        let (at, Entry { ino, kind }) = (files.at.clone(), files.find(&path).await?);
+        if kind != Kind::Directory {
+            return Ok(FilePage { at, files: vec![files.describe(path, ino).await?], next: None });
+        }
+        let mut range = Key::entries_of(ino);
+        if let Some(name) = after {
+            range = range.after(&Key::Entry { dir: ino, name: name.into() }.encode());
+        }
+        let entries = files.tree.entries_in(&range, limit + 1).await?;
+        let next = (entries.len() > limit).then(|| Base64::new(&entries[limit - 1].name));
+        let page = entries.iter().take(limit);
+        let page = page.map(|named| files.describe(join(&path, &named.name), named.entry.ino));
+        Ok(FilePage { at, files: try_join_all(page).await?, next })
+    };
+    files.explain(&node, list.await).await
+}
+
+async fn read_file(node: Arc<Node>, call: ReadFile) -> Result<FileData> {
+    let (path, length) = (normalize(&call.path)?, call.length.unwrap_or(READ_BYTES_MAX));
+    if length > READ_BYTES_MAX {
+        return Err(Error::invalid(format!("one read takes at most {READ_BYTES_MAX} bytes")));
+    }
+    let files = Files::open(&node, call.at).await?;
+    let read = async {
+        let Entry { ino, kind } = files.find(&path).await?;
+        if kind != Kind::File {
+            return Err(Error::invalid(format!("{} is not a regular file", call.path))
+                .with_hint("`forklog ls` shows what it is"));
+        }
+        let size = files.tree.named_inode(ino).await?.size;
+        let data = files.tree.read(ino, call.offset, length as usize).await?;
+        Ok(FileData { at: files.at.clone(), size, data_base64: Base64::new(&data) })
+    };
+    files.explain(&node, read.await).await
+}
+
+async fn read_chunks(node: Arc<Node>, ReadChunks { chunks, .. }: ReadChunks) -> Result<Vec<Bytes>> {
+    limits::check_chunks(&chunks)?;
+    read_verified(&*node.packs, &chunks).await.into_iter().collect()
+}
+
+/// With no empty or `.` components, so the root is empty.
+fn normalize(path: &FilePath) -> Result<Vec<u8>> {
+    let bytes = path.bytes()?;
+    let names = bytes.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b"."));
+    let names: Vec<_> = names.collect();
+    match names.contains(&&b".."[..]) {
+        true => Err(Error::invalid(format!("{path} has `..` in it"))),
+        false => Ok(names.join(&b'/')),
+    }
+}
+
+fn file_kind(kind: Kind) -> FileKind {
+    match kind {
+        Kind::File => FileKind::File,
+        Kind::Directory => FileKind::Directory,
+        Kind::Symlink => FileKind::Symlink,
+        Kind::Fifo => FileKind::Fifo,
+        Kind::Socket => FileKind::Socket,
+        Kind::CharDevice => FileKind::CharDevice,
+        Kind::BlockDevice => FileKind::BlockDevice,
+    }
+}

@@ -1,0 +1,62 @@
+//! Reads many chunks from the store itself, past every cache, and checks each.
+
+use bytes::Bytes;
+use forklog_core::{ChunkRef, ErrorKind, Freshness, Packs, Result, compute};
+use futures::{StreamExt, stream};
+
+use crate::chunk;
+
+const READS_AT_ONCE: usize = 32;
+/// The network too can flip a bit, so one bad copy does not show that the store's is bad.
+const TRIES: usize = 4;
+
+/// The stored bytes of one chunk, and its plain bytes.
+pub(crate) async fn read_from_store(packs: &dyn Packs, chunk: &ChunkRef) -> Result<(Bytes, Bytes)> {
+    let mut tries = 1;
+    loop {
+        let stored = packs.read(chunk, Freshness::FromStore).await?;
+        match crate::chunks::decode(chunk, stored.clone()).await {
+            Err(_) if tries < TRIES => tries += 1,
+            plain => return plain.map(|plain| (stored, plain)),
+        }
+    }
+}
+
+/// The stored bytes of each chunk, if they match its hash. Chunks that follow one another in the
+/// list and in a pack share a read, so `packs` must read whatever range it is given.
+pub async fn read_verified(packs: &dyn Packs, chunks: &[ChunkRef]) -> Vec<Result<Bytes>> {
+    let follows = |a: &ChunkRef, b: &ChunkRef| {
+        a.pack == b.pack && a.offset.checked_add(a.stored_len) == Some(b.offset)
+    };
+    let reads: Vec<_> = chunks.chunk_by(follows).map(|run| read_run(packs, run)).collect();
+    stream::iter(reads).buffered(READS_AT_ONCE).concat().await
+}
+
+async fn read_run(packs: &dyn Packs, run: &[ChunkRef]) -> Vec<Result<Bytes>> {
+    let stored_len = run.iter().fold(0, |sum, chunk| chunk.stored_len.saturating_add(sum));
+    let span = match packs.read(&ChunkRef { stored_len, ..run[0] }, Freshness::FromStore).await {
+        Ok(span) => span,
+        Err(error) if error.kind == ErrorKind::Corrupt => Bytes::new(),
+        Err(error) => return vec![Err(error); run.len()],
+    };
+    let chunks = run.to_vec();
+    let intact: Vec<Option<Bytes>> = compute(move || {
+        let intact = |chunk: &ChunkRef| {
+            let start = (chunk.offset - chunks[0].offset) as usize;
+            let stored = span.get(start..start + chunk.stored_len as usize)?;
+            chunk::decode(chunk, stored).ok().map(|_| span.slice_ref(stored))
+        };
+        chunks.iter().map(intact).collect()
+    })
+    .await;
+    let mut outcomes = Vec::new();
+    for (chunk, intact) in run.iter().zip(intact) {
+        outcomes.push(async move {
+            match intact {
+                Some(stored) => Ok(stored),
+                None => read_from_store(packs, chunk).await.map(|(stored, _)| stored),
+            }
+        });
+    }
+    stream::iter(outcomes).buffered(READS_AT_ONCE).collect().await
+}
