@@ -31,3 +31,8 @@ fn every_child_of_every_storm_gets_ready() {
 fn simulated_hosts_serve_a_storm() {
     assert_eq!(bench("scale --stored 100")["resumes"], 800);
 }
+
+#[test]
+fn an_imported_base_exports_as_it_was() {
+    assert_eq!(bench("import")["import"]["count"], 3);
+}

@@ -129,13 +129,14 @@ fn read_xattrs(
     list: impl Fn(&mut [u8]) -> Result<usize, Errno>,
     get: impl Fn(&[u8], &mut [u8]) -> Result<usize, Errno>,
 ) -> io::Result<Vec<(Bytes, Bytes)>> {
+    /// Tries a usual size, and then the most that Linux allows.
     fn sized(call: impl Fn(&mut [u8]) -> Result<usize, Errno>) -> Result<Bytes, Errno> {
-        let mut buffer = vec![0; call(&mut [])?];
-        if !buffer.is_empty() {
-            let len = call(&mut buffer)?;
-            buffer.truncate(len);
+        let fill =
+            |buffer: &mut [u8]| call(buffer).map(|len| Bytes::copy_from_slice(&buffer[..len]));
+        match fill(&mut [0; 256]) {
+            Err(Errno::RANGE) => fill(&mut vec![0; 64 << 10]),
+            filled => filled,
         }
-        Ok(buffer.into())
     }
     let names = match sized(list) {
         Err(Errno::NOTSUP) => return Ok(Vec::new()),

@@ -1,0 +1,191 @@
+//! Stored bytes: frozen samples of each format, and decoders given anything at all.
+
+use bytes::Bytes;
+use forklog_core::{ChunkHash, ChunkRef, ErrorKind, Snapshot, Timestamp};
+use forklog_tree::testing::{MemoryPacks, store_files, upload};
+use forklog_tree::*;
+use proptest::prelude::*;
+
+fn hex(text: &str) -> Bytes {
+    let digits: Vec<_> = text.chars().filter_map(|digit| digit.to_digit(16)).collect();
+    digits.chunks(2).map(|pair| (pair[0] * 16 + pair[1]) as u8).collect()
+}
+
+fn chunk() -> ChunkRef {
+    let pack = "p-3-1a-7-2".parse().unwrap();
+    ChunkRef { pack, offset: 8, stored_len: 100, len: 300, hash: ChunkHash([0xab; 32]) }
+}
+
+#[test]
+fn keys_are_frozen() {
+    let (ino, name) = (Ino(0x102), Bytes::from("a"));
+    let samples = [
+        (Key::Inode(ino), "020102 00"),
+        (Key::Link { ino, parent: Ino::ROOT, name: name.clone() }, "020102 01 0101 61"),
+        (Key::Xattr { ino, name: name.clone() }, "020102 02 61"),
+        (Key::Target(ino), "020102 03"),
+        (Key::Entry { dir: ino, name }, "020102 04 7363195b0f4b270f 61"),
+        (Key::Extent { ino, offset: 0 }, "020102 05 00"),
+        (Key::Extent { ino, offset: 0x10000 }, "020102 05 03010000"),
+    ];
+    for (key, bytes) in samples {
+        assert_eq!(key.encode(), hex(bytes));
+        assert_eq!(Key::decode(&hex(bytes)), Ok(key));
+    }
+}
+
+#[test]
+fn values_are_frozen() {
+    let inode = Inode::new(Kind::Symlink, 0o777, Timestamp { seconds: -1, nanos: 5 });
+    let inode = Inode { gid: Some(9), size: 300, ..inode };
+    let bytes = hex("01 02 ff03 00 0109 01 ac02 00 00 0105 0105 0105");
+    assert_eq!((inode.encode(), Inode::decode(&bytes)), (bytes.clone(), Ok(inode)));
+    let newer = Inode::decode(&[&[2], &bytes[1..]].concat()).unwrap_err();
+    assert!(newer.message.contains("format version 2"), "{newer}");
+
+    let (entry, bytes) = (Entry { ino: Ino(300), kind: Kind::Directory }, hex("ac02 01"));
+    assert_eq!((entry.encode(), Entry::decode(&bytes)), (bytes, Ok(entry)));
+
+    let reference = format!("031a0702 08 64 ac02 {}", "ab".repeat(32));
+    let samples = [
+        (Extent::Inline("hi".into()), "00 6869".to_owned()),
+        (Extent::whole(chunk()), format!("01 {reference}")),
+        (Extent::whole(chunk()).slice(5..7), format!("02 {reference} 05 02")),
+    ];
+    for (extent, bytes) in samples {
+        assert_eq!((extent.encode(), Extent::decode(&hex(&bytes))), (hex(&bytes), Ok(extent)));
+    }
+}
+
+const PACK: &str = include_str!("pack-v1.hex");
+
+#[tokio::test]
+async fn a_frozen_pack_still_holds_its_tree() {
+    let (packs, id) = (MemoryPacks::new(), "p-0-1-1-0".parse().unwrap());
+    packs.packs.lock().insert(id, hex(PACK));
+    let root = pack::contents(id, &hex(PACK)).unwrap().last().unwrap().0;
+    let tree = Tree::open(packs.chunks(), &Snapshot::of_root(root));
+    for (path, bytes) in [("small", &b"hello"[..]), ("dir/large", &[b'x'; 1000])] {
+        let ino = tree.resolve(path.as_bytes()).await.unwrap().unwrap().ino;
+        assert_eq!(tree.read(ino, 0, 2000).await.unwrap(), bytes);
+    }
+    let newer = [&hex(PACK)[..7], &[2], &hex(PACK)[8..]].concat();
+    assert!(pack::contents(id, &newer).unwrap_err().message.contains("format version 2"));
+}
+
+#[tokio::test]
+async fn nodes_are_frozen() {
+    let chunks = MemoryPacks::new().chunks();
+    let writer = PackWriter::new(chunks.clone(), upload(1));
+    let leaf = writer.put(vec![hex("01 00 0102 61 3132 0100 62")]).await.unwrap()[0];
+    let branch = [&hex("01 01 0127 61")[..], &postcard::to_stdvec(&leaf).unwrap()].concat();
+    let roots = writer.put(vec![branch.into(), hex("02 00")]).await.unwrap();
+    let items = Map::open(chunks.clone(), roots[0]).scan(&KeyRange::all(), 9).await.unwrap();
+    assert_eq!(items, [("a".into(), "12".into()), ("b".into(), Bytes::new())]);
+    let newer = Map::open(chunks, roots[1]).get(b"a").await.unwrap_err();
+    assert!(newer.message.contains("format version 2"), "{newer}");
+}
+
+#[test]
+fn no_stored_name_leads_out_of_its_directory() {
+    for name in ["", ".", "..", "a/b", "/", "a\0"] {
+        let key = Key::Entry { dir: Ino::ROOT, name: name.into() }.encode();
+        assert_eq!(Key::decode(&key).unwrap_err().kind, ErrorKind::Corrupt, "{name:?}");
+    }
+}
+
+/// `bytes` with some of them overwritten, and perhaps cut short.
+fn mutated(bytes: Bytes) -> impl Strategy<Value = Bytes> {
+    let changes = prop::collection::vec((0..bytes.len(), any::<u8>()), 0..4);
+    (changes, 0..4 * bytes.len()).prop_map(move |(changes, len)| {
+        let mut bytes = bytes.to_vec();
+        changes.into_iter().for_each(|(at, byte)| bytes[at] = byte);
+        bytes.truncate(len);
+        bytes.into()
+    })
+}
+
+fn block_on<T>(work: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(work)
+}
+
+fn sample_node() -> Bytes {
+    block_on(async {
+        let writer = PackWriter::new(MemoryPacks::new().chunks(), upload(1));
+        let root = store_files(&writer, &[("a/b", &[1; 300]), ("c", b"c")]).await.unwrap();
+        writer.chunks().read(&root).await.unwrap()
+    })
+}
+
+/// Reads all that can be read of the tree with this root node.
+async fn read_everything(node: Bytes) -> forklog_core::Result<()> {
+    let writer = PackWriter::new(MemoryPacks::new().chunks(), upload(2));
+    let root = writer.put(vec![node]).await?[0];
+    let tree = Tree::open(writer.chunks().clone(), &Snapshot::of_root(root));
+    for ino in (1..5).map(Ino) {
+        let outcomes = [
+            tree.entries_plus(ino, 0, 9).await.map(drop),
+            tree.read(ino, 0, 1 << 16).await.map(drop),
+            tree.xattrs(ino).await.map(drop),
+            tree.path_of(&Link { parent: ino, name: "x".into() }).await.map(drop),
+        ];
+        assert!(
+            outcomes
+                .iter()
+                .flat_map(|it| it.as_ref().err())
+                .all(|it| it.kind == ErrorKind::Corrupt)
+        );
+    }
+    tree.reach(&mut Reached::default(), |_| true).await
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn numbers_in_keys_sort_as_numbers(a: (u64, u64), b: (u64, u64), shift in 0..64_u32) {
+        let [a, b] = [a, b].map(|(ino, offset)| (ino >> shift, offset >> (63 - shift)));
+        let key = |(ino, offset)| Key::Extent { ino: Ino(ino), offset }.encode();
+        prop_assert_eq!(key(a).cmp(&key(b)), a.cmp(&b));
+    }
+
+    #[test]
+    fn decoders_refuse_or_round_trip(bytes in prop_oneof![
+        prop::collection::vec(0..8_u8, 0..24).prop_map(Bytes::from),
+        mutated(Extent::whole(chunk()).slice(5..7).encode()),
+        mutated(Inode::new(Kind::File, 0o644, Timestamp::default()).encode()),
+    ]) {
+        if let Ok(key) = Key::decode(&bytes) {
+            prop_assert_eq!(key.encode(), bytes.clone());
+        }
+        if let Ok(it) = Inode::decode(&bytes) {
+            prop_assert_eq!(Inode::decode(&it.encode()), Ok(it));
+        }
+        if let Ok(it) = Entry::decode(&bytes) {
+            prop_assert_eq!(Entry::decode(&it.encode()), Ok(it));
+        }
+        if let Ok(it) = Extent::decode(&bytes) {
+            prop_assert_eq!(Extent::decode(&it.encode()), Ok(it));
+        }
+    }
+
+    #[test]
+    fn a_damaged_pack_is_an_error(bytes in mutated(hex(PACK))) {
+        match pack::contents(chunk().pack, &bytes) {
+            Ok(chunks) => for (chunk, stored) in chunks {
+                prop_assert_eq!(&bytes[chunk.offset as usize..][..chunk.stored_len as usize], stored);
+            },
+            Err(error) => prop_assert_eq!(error.kind, ErrorKind::Corrupt),
+        }
+    }
+
+    #[test]
+    fn a_malformed_node_is_an_error(node in prop_oneof![
+        mutated(sample_node()),
+        prop::collection::vec(0..4_u8, 0..24).prop_map(Bytes::from),
+    ]) {
+        if let Err(error) = block_on(read_everything(node)) {
+            prop_assert_eq!(error.kind, ErrorKind::Corrupt);
+        }
+    }
+}
