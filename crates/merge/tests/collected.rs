@@ -1,0 +1,138 @@
+//! The search for ancestors gives the same answers in a graph that the collector prunes as in one
+//! that keeps everything, and the collector keeps the files of every answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use forklog_core::{FamilyId, Position, Result, SessionId, ShardId, UploadId};
+use forklog_gc::ancestry::prune;
+use forklog_ledger::history::{self, Links};
+use forklog_merge::{Exclusion, Graph, Link, newest_common_ancestors};
+use forklog_protocol::api::{MergePolicy, Point};
+use futures::executor::block_on;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{RngExt, SeedableRng};
+
+#[derive(Default)]
+struct Rows(BTreeMap<Point, Links>);
+
+impl Graph for Rows {
+    async fn links(&self, session: SessionId) -> Result<Vec<Link>> {
+        let rows = self.0.iter().filter(|(at, _)| at.session == session);
+        let links = rows.flat_map(|(_, row)| row.0.clone());
+        let link = |history::Link { at, depth, to, policies, .. }| Link { at, depth, to, policies };
+        Ok(links.map(link).collect())
+    }
+}
+
+#[derive(Default)]
+struct History {
+    whole: Rows,
+    pruned: Rows,
+    /// The records that have not been collected, with their depths.
+    records: BTreeMap<Point, u64>,
+    retained: BTreeSet<Point>,
+    /// What each merge between families pinned.
+    pins: BTreeMap<UploadId, Point>,
+    made: u32,
+}
+
+impl History {
+    fn start(&mut self, family: FamilyId, position: Position) -> Point {
+        self.made += 1;
+        Point { session: SessionId { family, number: self.made.into() }, position }
+    }
+
+    fn add(
+        &mut self,
+        at: Point,
+        after: Option<Point>,
+        to: Option<Point>,
+        policies: Vec<MergePolicy>,
+    ) {
+        let depth = after.iter().chain(&to).map(|it| self.records[it] + 1).max().unwrap_or(0);
+        self.records.insert(at, depth);
+        self.retained.insert(at);
+        let Some(to) = to else { return };
+        self.made += 1;
+        let upload = UploadId { family: at.session.family, number: self.made };
+        let pin = (to.session.family != upload.family).then_some(upload);
+        self.pins.extend(pin.map(|pin| (pin, to)));
+        let to_depth = self.records[&to];
+        let row =
+            Links(vec![history::Link { at: at.position, depth, to, to_depth, policies, pin }]);
+        self.whole.0.insert(at, row.clone());
+        self.pruned.0.insert(at, row);
+    }
+
+    fn collect(&mut self, family: FamilyId) {
+        let is_own = |point: &Point| point.session.family == family;
+        let named = BTreeSet::from_iter(
+            self.pruned.0.values().flat_map(|it| &it.0).filter_map(|it| it.pin),
+        );
+        self.pins.retain(|pin, _| named.contains(pin));
+        let roots = self.retained.iter().chain(self.pins.values()).filter(|it| is_own(it));
+        let roots: BTreeMap<_, _> = roots.map(|point| (*point, self.records[point])).collect();
+        let links = self.pruned.0.clone().into_iter().filter(|(at, _)| is_own(at)).collect();
+
+        let pruned = prune(family, &links, &roots);
+        self.pruned.0.extend(pruned.rewritten);
+        self.pruned.0.retain(|at, _| !pruned.removed.contains(at));
+        self.records
+            .retain(|it, _| !is_own(it) || roots.contains_key(it) || pruned.ancestors.contains(it));
+    }
+
+    fn step(&mut self, rng: &mut StdRng, policies: &[MergePolicy]) {
+        let [point, other] = [(); 2].map(|()| *self.retained.iter().choose(rng).unwrap());
+        let head = *self.retained.iter().rfind(|it| it.session == point.session).unwrap();
+        let next = Point { position: head.position.next(), ..head };
+        match rng.random_range(0..12) {
+            0..3 => {
+                let child = self.start(point.session.family, point.position);
+                self.add(child, None, Some(point), Vec::new());
+            }
+            3..7 if other.session != point.session => {
+                let policy = policies.choose(rng).filter(|_| rng.random_bool(0.4));
+                self.add(next, Some(head), Some(other), policy.into_iter().cloned().collect());
+            }
+            7 => self.retained.retain(|it| it.session != point.session || *it >= point),
+            8..10 if other.session != point.session => {
+                self.retained.retain(|it| it.session != point.session)
+            }
+            10 => self.collect(point.session.family),
+            _ => self.add(next, Some(head), None, Vec::new()),
+        }
+    }
+}
+
+#[test]
+fn collection_changes_no_ancestor() {
+    let (mut collected, mut criss_crossed) = (0, 0);
+    for seed in 0..std::env::var("FORKLOG_MERGE_SEEDS").map_or(300, |count| count.parse().unwrap())
+    {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let policy =
+            |index| MergePolicy { exclude: vec![format!("{index}")], ..Default::default() };
+        let policies = Vec::from_iter((0..seed % 7).map(policy));
+        let mut history = History::default();
+        for number in 0..=seed % 3 {
+            let first = history.start(FamilyId { shard: ShardId(0), number }, Position(0));
+            history.add(first, None, None, Vec::new());
+        }
+        for _ in 0..150 {
+            history.step(rng, &policies);
+            let tips = [(); 2].map(|()| *history.retained.iter().choose(rng).unwrap());
+            let ignored = policies.iter().filter(|_| rng.random_bool(0.4));
+            let ignored = ignored.map(Exclusion::excluded_by).collect();
+            let [whole, pruned] = [&history.whole, &history.pruned].map(|graph| {
+                block_on(newest_common_ancestors(graph, tips, &ignored, &mut BTreeSet::new()))
+            });
+            assert_eq!(pruned, whole, "seed {seed}");
+            let ancestors = pruned.unwrap();
+            assert!(ancestors.iter().all(|it| history.records.contains_key(it)), "seed {seed}");
+            criss_crossed += usize::from(ancestors.len() > 1);
+        }
+        collected += history.whole.0.len() - history.pruned.0.len();
+    }
+    assert!(collected > 0 && criss_crossed > 0);
+}
