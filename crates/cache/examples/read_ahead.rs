@@ -26,7 +26,9 @@ const GIT_STATUS: Duration = Duration::from_millis(300);
 enum Load {
     /// 28 children on each of so many hosts read 600 files of the base and 400 of their parent's.
     Storm(usize),
-    /// The same on 4 hosts, beside a fifth that never answers.
+    /// The same on 4 hosts, but all children read the same files in the same order.
+    Lockstep,
+    /// A storm on 4 hosts, beside a fifth that never answers.
     FrozenPeer,
     /// One session reads 300 files in three places of the base.
     Light,
@@ -34,13 +36,12 @@ enum Load {
     Sequential,
 }
 
-/// The metadata at the end of the base, then the files.
 fn reads(load: Load, parent: u32, rng: &mut StdRng) -> Vec<ChunkRef> {
     let mut file = |family, packs| {
         chunk(pack(family, rng.random_range(packs)), rng.random_range(0..4 << 20), 5000)
     };
     match load {
-        Load::Storm(_) | Load::FrozenPeer => (0..1000)
+        Load::Storm(_) | Load::Lockstep | Load::FrozenPeer => (0..1000)
             .map(
                 |n| if n < 600 { file(BASE, 0..BASE_PACKS) } else { file(parent, 0..PARENT_PACKS) },
             )
@@ -69,7 +70,7 @@ async fn run(load: Load, read_ahead: ReadAhead, shares: bool, seed: u64) -> [f64
     let (world, mut rng) = (World::new(seed), StdRng::seed_from_u64(seed));
     let (readers, children) = match load {
         Load::Storm(hosts) => (hosts, 28),
-        Load::FrozenPeer => (4, 28),
+        Load::Lockstep | Load::FrozenPeer => (4, 28),
         Load::Light | Load::Sequential => (1, 1),
     };
     let count = readers + 2 + usize::from(load == Load::FrozenPeer);
@@ -92,6 +93,9 @@ async fn run(load: Load, read_ahead: ReadAhead, shares: bool, seed: u64) -> [f64
         let base = pack(BASE, BASE_PACKS - 1);
         let root = if children > 1 { pack(parent, PARENT_PACKS - 1) } else { base };
         host.expect(&files(root, base, shares.then(|| writer(parent))));
+        if load == Load::Lockstep {
+            rng = StdRng::seed_from_u64(seed);
+        }
         session(host, reads(load, parent, &mut rng))
     });
     let worst = join_all(sessions).await.into_iter().max().unwrap_or_default();
@@ -111,7 +115,7 @@ async fn main() {
     println!("|---|---|---|---|---|---|---|---|");
     let policy = |blocks_per_miss_max, on_arrival| ReadAhead { blocks_per_miss_max, on_arrival };
     let mut cases = Vec::new();
-    for load in [Load::Storm(4), Load::Light, Load::Sequential] {
+    for load in [Load::Storm(4), Load::Lockstep, Load::Light, Load::Sequential] {
         cases.extend([0, 4, 32, 128].map(|blocks| (load, policy(blocks, false), true)));
     }
     for (load, shares) in [
@@ -119,6 +123,7 @@ async fn main() {
         (Load::Storm(4), false),
         (Load::Storm(12), true),
         (Load::FrozenPeer, true),
+        (Load::Lockstep, true),
     ] {
         cases.push((load, ReadAhead::default(), shares));
     }
