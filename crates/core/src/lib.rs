@@ -18,4 +18,4 @@ pub use ids::{BaseId, Epoch, FamilyId, LeaseId, PackId, Position, SessionId, Sha
 pub use packs::{ChunkHash, ChunkRef, Freshness, Packs};
 pub use state::{Change, Edits, Snapshot};
 pub use store::{Condition, Listed, Object, PutOutcome, Store, Version};
-pub use store_packs::{StorePacks, overdue_after, thin_key};
+pub use store_packs::{Pace, StorePacks, overdue_after, thin_key};

@@ -14,7 +14,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use self::pace::Pace;
+pub use self::pace::Pace;
 use self::thin::ThinPack;
 pub use self::thin::thin_key;
 use crate::limits::PACK_BYTES_MAX;

@@ -4,6 +4,7 @@ mod apply;
 mod diff;
 mod layered;
 mod node;
+mod relocate;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
