@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use forklog_core::retry::retry;
-use forklog_core::{Error, FamilyId, Listed, PackId, Result, ShardId, Store, UploadId};
+use forklog_core::{FamilyId, Listed, PackId, Result, ShardId, Store, UploadId};
 use forklog_tree::{Map, PackWriter};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
@@ -92,6 +92,10 @@ impl Checkpointer {
             let edits = edits.into_iter().map(|(key, recent)| (key, recent.value));
             map = Map::open(map.chunks().clone(), map.apply(edits, &self.writer).await?);
         }
+        if !self.sparse.is_empty() {
+            let root = map.relocate(|node| self.sparse.contains(&node.pack), &self.writer).await?;
+            map = Map::open(map.chunks().clone(), root);
+        }
         self.writer.flush().await?;
         self.shard.reached(floor).await;
         let head = Head { floor, checkpoint: map.root(), ..self.head };
@@ -142,7 +146,7 @@ impl Checkpointer {
     }
 
     /// The shard's slots, and the packs of its checkpoints.
-    async fn list(&self) -> Result<(Vec<Listed>, Vec<Listed>), Error> {
+    async fn list(&self) -> Result<(Vec<Listed>, Vec<Listed>)> {
         let shard = self.shard.id();
         let (slots, packs) = (format::slot_prefix(shard), family(shard).pack_prefix());
         let slots = retry(STORE_PATIENCE, || self.store.list(&slots));

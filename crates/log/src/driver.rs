@@ -1,63 +1,34 @@
 //! Carries out the requests of [`crate::fencing`] against a store.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::retry::hedge;
-use forklog_core::{
-    Condition, Env, Error, ErrorKind, PutOutcome, Result, ShardId, Store, Version, overdue_after,
-};
-use futures::future::try_join_all;
-use tokio::time::{sleep, timeout};
+use forklog_core::{Condition, Env, Error, Pace, PutOutcome, Result, Version};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
 
 use crate::fencing::{
     Head, Machine, Nonce, Reply, Request, Slot, TakenOver, Takeover, Write, Written,
 };
 use crate::format::{self, Edit, SlotBody};
+use crate::reading::{Objects, Tail};
 
-/// A leader outlasts any outage: nobody else could do better.
-const PATIENCE: Duration = forklog_core::retry::FOREVER;
-/// Damage that survives this many reads is in the object, not in the reply.
-const DAMAGED_READS_MAX: u32 = 8;
 /// Keeps a store that refuses writes but serves reads from being hammered.
 const RESEND_BACKOFF_MAX: Duration = Duration::from_millis(250);
-/// Most tails are empty, and one of any usual length takes three rounds of reads.
-const READ_AHEAD_FIRST: u64 = 8;
-const READ_AHEAD_MAX: u64 = 256;
-
-/// Reads and decodes an object, trying again after failures and damaged replies.
-pub async fn read_object<T>(
-    store: &dyn Store,
-    key: &str,
-    patience: Duration,
-    decode: impl Fn(&[u8]) -> Result<T>,
-) -> Result<Option<(T, Version)>> {
-    let mut reads = 0;
-    loop {
-        let found = hedge(patience, overdue_after(0), || store.get(key)).await?;
-        let Some(object) = found else { return Ok(None) };
-        reads += 1;
-        match decode(&object.bytes) {
-            Ok(value) => return Ok(Some((value, object.version))),
-            Err(error) if error.kind == ErrorKind::Corrupt && reads < DAMAGED_READS_MAX => {}
-            Err(error) => return Err(Error { message: format!("{error} ({key})"), ..error }),
-        }
-    }
-}
+/// Two copies of a write that are both this many times overdue are read back and sent again.
+const ABANDON_AFTER: u32 = 6;
 
 #[derive(Clone)]
 pub struct Driver {
-    store: Arc<dyn Store>,
-    shard: ShardId,
+    objects: Objects,
+    pace: Arc<Pace>,
     /// The head as last read or stored, with the version that swapping it needs.
     head: Option<(Head, Version)>,
+    /// Only during the takeover.
+    tail: Option<Tail>,
     /// The body of the slot being appended.
     outgoing: Bytes,
-    /// Slots above the floor, as read during a takeover.
-    tail: BTreeMap<Slot, SlotBody>,
-    read_ahead: u64,
 }
 
 /// What a takeover leaves a leader with.
@@ -69,33 +40,17 @@ pub struct Replayed {
 }
 
 impl Driver {
-    fn new(store: Arc<dyn Store>, shard: ShardId) -> Self {
-        Self {
-            store,
-            shard,
-            head: None,
-            outgoing: Bytes::new(),
-            tail: BTreeMap::new(),
-            read_ahead: 1,
-        }
-    }
-
-    pub async fn take_over(
-        store: &Arc<dyn Store>,
-        env: &Env,
-        shard: ShardId,
-    ) -> Result<(Self, Replayed)> {
+    pub async fn take_over(objects: Objects, env: &Env) -> Result<(Self, Replayed)> {
+        let like_s3 = Arc::new(Pace::new(Duration::from_millis(35), 80e6));
+        let mut driver =
+            Self { objects, pace: like_s3, head: None, tail: None, outgoing: Bytes::new() };
         loop {
-            let nonce = (u128::from(env.random()) << 64 | u128::from(env.random())).to_le_bytes();
-            let mut driver =
-                Self { read_ahead: READ_AHEAD_FIRST, ..Self::new(store.clone(), shard) };
-            if let TakenOver::Leading { head, fence } =
-                driver.run(Takeover::new(Nonce(nonce))).await?
+            let nonce = u128::from(env.random()) << 64 | u128::from(env.random());
+            driver.tail = Some(Tail::default());
+            let outcome = driver.run(Takeover::new(Nonce(nonce.to_le_bytes()))).await?;
+            if let (TakenOver::Leading { head, fence }, Some(tail)) = (outcome, driver.tail.take())
             {
-                let tail = std::mem::take(&mut driver.tail).into_iter();
-                let replayed = tail.take_while(|(slot, _)| *slot < fence);
-                let edits = replayed.filter_map(|(_, body)| body.edits).flatten().collect();
-                return Ok((driver, Replayed { head, fence, edits }));
+                return Ok((driver, Replayed { head, fence, edits: tail.edits_before(fence) }));
             }
         }
     }
@@ -103,8 +58,7 @@ impl Driver {
     /// `Unavailable` if another leader has the slot.
     pub async fn append(&mut self, slot: Slot, nonce: Nonce, edits: Vec<Edit>) -> Result<()> {
         let body = SlotBody::new(slot, nonce, Some(edits));
-        (self.outgoing, self.read_ahead) = (body.encode(), 1);
-        self.tail.clear();
+        self.outgoing = body.encode();
         self.write(Write::slot(slot, body.stamp())).await
     }
 
@@ -114,10 +68,11 @@ impl Driver {
     }
 
     async fn write(&mut self, write: Write) -> Result<()> {
+        let shard = self.objects.shard;
         match self.run(write).await? {
             Written::Won => Ok(()),
             Written::Lost(_) => {
-                Err(Error::unavailable(format!("another server took over shard {}", self.shard)))
+                Err(Error::unavailable(format!("another server took shard {shard}")))
             }
         }
     }
@@ -141,98 +96,82 @@ impl Driver {
     }
 
     async fn carry_out(&mut self, request: Request) -> Result<Reply> {
-        let written = match request {
+        let shard = self.objects.shard;
+        let is_stored = match request {
             Request::GetHead => {
-                self.head = self.get_head().await?;
+                self.head = self.objects.head().await?;
                 return Ok(Reply::Head(self.known_head()));
             }
             Request::GetSlot(slot) => {
-                if !self.tail.contains_key(&slot) {
-                    self.fetch_from(slot).await?;
-                }
-                return Ok(Reply::Slot(self.tail.get(&slot).map(SlotBody::stamp)));
+                return Ok(Reply::Slot(match &mut self.tail {
+                    Some(tail) => tail.stamp(&self.objects, slot).await?,
+                    None => self.objects.slot(slot).await?.as_ref().map(SlotBody::stamp),
+                }));
             }
             Request::SwapHead { from, to } => {
                 assert_eq!(from, self.known_head(), "a swap starts from the head last seen");
                 let version = self.head.as_ref().map(|(_, version)| version.clone());
                 let condition = version.map_or(Condition::Absent, Condition::Matches);
-                let key = format::head_key(self.shard);
-                let version = self.put(&key, format::HEAD.seal(&to), condition).await;
-                version.map(|version| self.head = Some((to, version)))
+                let stored = self.put(format::head_key(shard), format::HEAD.seal(&to), condition);
+                stored.await.map(|version| self.head = Some((to, version))).is_some()
             }
             Request::PutSlot(slot, stamp) => {
                 let bytes = match stamp.is_fence {
                     true => SlotBody::new(slot, stamp.nonce, None).encode(),
                     false => self.outgoing.clone(),
                 };
-                self.put(&format::slot_key(self.shard, slot), bytes, Condition::Absent)
-                    .await
-                    .map(drop)
+                self.put(format::slot_key(shard, slot), bytes, Condition::Absent).await.is_some()
             }
+            // Nothing waits for it. If it is lost, the next lost race sends another.
             Request::Challenge(rival) => {
-                let (key, bytes) = (format::challenge_key(self.shard), Bytes::from_owner(rival.0));
-                self.put(&key, bytes, Condition::Always).await.map(drop)
+                drop(self.send(
+                    format::challenge_key(shard),
+                    Bytes::from_owner(rival.0),
+                    Condition::Always,
+                ));
+                false
             }
         };
-        Ok(written.map_or(Reply::Unclear, |()| Reply::Stored))
+        Ok(if is_stored { Reply::Stored } else { Reply::Unclear })
     }
 
     fn known_head(&self) -> Head {
         self.head.as_ref().map(|(head, _)| *head).unwrap_or_default()
     }
 
-    async fn get_head(&self) -> Result<Option<(Head, Version)>> {
-        let key = format::head_key(self.shard);
-        read_object(&*self.store, &key, PATIENCE, |bytes| format::HEAD.open(bytes)).await
-    }
-
-    async fn get_slot(&self, slot: Slot) -> Result<Option<(Slot, SlotBody)>> {
-        let key = format::slot_key(self.shard, slot);
-        let found =
-            read_object(&*self.store, &key, PATIENCE, |bytes| SlotBody::decode(slot, bytes));
-        Ok(found.await?.map(|(body, _)| (slot, body)))
-    }
-
-    /// Reads `first` and the slots after it at once.
-    async fn fetch_from(&mut self, first: Slot) -> Result<()> {
-        let count = self.read_ahead;
-        let slots = (first.0..first.0 + count).map(Slot);
-        let wanted = slots.filter(|slot| !self.tail.contains_key(slot));
-        let found = try_join_all(wanted.map(|slot| self.get_slot(slot))).await?;
-        self.tail.extend(found.into_iter().flatten());
-        if count > 1 {
-            let is_full = self.tail.contains_key(&Slot(first.0 + count - 1));
-            self.read_ahead =
-                if is_full { READ_AHEAD_MAX.min(count * 8) } else { READ_AHEAD_FIRST };
-        }
-        if self.tail.range(first..).next().is_some_and(|(slot, _)| *slot != first) {
-            self.explain_gap(first).await?;
-        }
-        Ok(())
-    }
-
-    /// A slot was missing although a later one exists. Either it has been written since, or it is
-    /// below a floor that has risen, which the takeover will notice. Anything else is damage, and
-    /// fencing the gap would silently drop committed writes.
-    async fn explain_gap(&mut self, missing: Slot) -> Result<()> {
-        if let Some((slot, body)) = self.get_slot(missing).await? {
-            self.tail.insert(slot, body);
-        } else if self.get_head().await?.is_none_or(|(head, _)| head.floor < missing) {
-            let key = format::slot_key(self.shard, missing);
-            return Err(Error::corrupt(format!("{key} is missing from the middle of the log")));
-        }
-        Ok(())
-    }
-
-    /// One attempt, abandoned when overdue. `None` is an unclear outcome.
-    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Option<Version> {
-        let limit = 8 * overdue_after(bytes.len());
-        match timeout(limit, self.store.put(key, bytes, condition)).await {
+    /// Sends the same bytes again if the first copy is late. `None` is an unclear outcome.
+    async fn put(&self, key: String, bytes: Bytes, condition: Condition) -> Option<Version> {
+        let overdue = self.pace.overdue_after(bytes.len() as u64);
+        let send = || self.send(key.clone(), bytes.clone(), condition.clone());
+        let second = async {
+            sleep(overdue).await;
+            send().await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = send() => outcome,
+            outcome = second => outcome,
+            () = sleep(overdue * ABANDON_AFTER) => return None,
+        };
+        match outcome {
             Ok(Ok(PutOutcome::Stored(version))) => Some(version),
             outcome => {
                 tracing::debug!(key, ?outcome, "a write is unclear");
                 None
             }
         }
+    }
+
+    /// A copy that nobody waits for runs on, which keeps its connection and times it truly.
+    fn send(
+        &self,
+        key: String,
+        bytes: Bytes,
+        condition: Condition,
+    ) -> JoinHandle<Result<PutOutcome>> {
+        let (store, pace) = (self.objects.store.clone(), self.pace.clone());
+        tokio::spawn(async move {
+            pace.time(bytes.len() as u64, store.put(&key, bytes, condition)).await
+        })
     }
 }

@@ -209,7 +209,10 @@ impl Machine for Takeover {
         match (&mut self.phase, reply) {
             (Phase::ReadingHead, Reply::Head(head)) => {
                 (self.start, self.next) = (head, head.floor.next());
-                self.phase = Phase::Replaying;
+                self.phase = match head.term {
+                    0 => Phase::Replaying,
+                    _ => Phase::Challenging(head.leader),
+                };
             }
             (Phase::Replaying, Reply::Slot(Some(_))) => self.next = self.next.next(),
             (Phase::Replaying, Reply::Slot(None)) => {

@@ -67,3 +67,78 @@ pub fn slot_key(shard: ShardId, slot: Slot) -> String {
 pub fn slot_of_key(key: &str) -> Option<Slot> {
     u64::from_str_radix(key.rsplit('/').next()?, 16).ok().map(Slot)
 }
+
+#[cfg(test)]
+mod tests {
+    use forklog_core::{ChunkHash, ChunkRef, ErrorKind};
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::fencing::Head;
+
+    fn hex(bytes: &[u8]) -> String {
+        bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
+    fn slot() -> SlotBody {
+        SlotBody::new(
+            Slot(7),
+            Nonce([1; 16]),
+            Some(vec![("a".into(), Some("b".into())), ("c".into(), None)]),
+        )
+    }
+
+    #[test]
+    fn version_1_is_frozen() {
+        let pack = "p-3-0-2-5".parse().unwrap();
+        let root = ChunkRef { pack, offset: 1, stored_len: 2, len: 3, hash: ChunkHash([9; 32]) };
+        let head =
+            Head { term: 2, leader: Nonce([1; 16]), floor: Slot(300), checkpoint: Some(root) };
+        assert_eq!(
+            hex(&HEAD.seal(&head)),
+            "464c6864010201010101010101010101010101010101ac0201030002050102030909090909090909\
+             090909090909090909090909090909090909090909090909608a9b009a9588c289b4e3f8fc76778a"
+        );
+        assert_eq!(
+            hex(&slot().encode()),
+            "464c736c0107000000000000000101010101010101010101010101010101\
+             0201610101620163007333f1a17eb74fb0695a5ea3161db837"
+        );
+    }
+
+    #[test]
+    fn only_a_fence_has_the_size_of_one() {
+        let size =
+            |slot, edits| SlotBody::new(Slot(slot), Nonce([255; 16]), edits).encode().len() as u64;
+        assert_eq!([size(1, None), size(u64::MAX, None)], [FENCE_BYTES; 2]);
+        assert!(size(1, Some(Vec::new())) > FENCE_BYTES);
+    }
+
+    #[test]
+    fn a_newer_format_and_a_misplaced_slot_are_refused() {
+        let newer = Envelope { version: 2, ..SLOT }.seal(&slot());
+        let error = SlotBody::decode(Slot(7), &newer).unwrap_err();
+        assert_eq!((error.kind, error.hint), (ErrorKind::Invalid, Some("upgrade forklog".into())));
+        assert_eq!(
+            SlotBody::decode(Slot(8), &slot().encode()).unwrap_err().kind,
+            ErrorKind::Corrupt
+        );
+    }
+
+    proptest! {
+        #[test]
+        fn any_damage_is_noticed(at: prop::sample::Index, flip in 1..=255u8, cut: bool) {
+            let mut bytes = slot().encode().to_vec();
+            let at = at.index(bytes.len());
+            if cut { bytes.truncate(at) } else { bytes[at] ^= flip }
+            assert_eq!(SlotBody::decode(Slot(7), &bytes).unwrap_err().kind, ErrorKind::Corrupt);
+        }
+
+        #[test]
+        fn no_body_panics_a_decoder(start: [u8; 24], middle in prop::array::uniform6(0..3u8), end: [u8; 32]) {
+            let body = (start, middle, end);
+            let errors = [SLOT.open::<SlotBody>(&SLOT.seal(&body)).err(), HEAD.open::<Head>(&HEAD.seal(&body)).err()];
+            assert!(errors.iter().flatten().all(|error| error.kind == ErrorKind::Corrupt));
+        }
+    }
+}

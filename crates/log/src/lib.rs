@@ -13,13 +13,14 @@ pub mod envelope;
 pub mod fencing;
 mod format;
 mod locks;
+mod reading;
 mod shard;
 mod staging;
 mod txn;
 mod view;
 
-pub use driver::read_object;
 pub use locks::{Guard, Locks};
+pub use reading::read_object;
 pub use shard::{Backend, Shard, prefix_range};
 pub use txn::{Staged, Txn};
 pub use view::View;

@@ -18,6 +18,7 @@ use crate::driver::Driver;
 use crate::fencing::{Nonce, Slot};
 use crate::format;
 use crate::locks::Locks;
+use crate::reading::Objects;
 use crate::staging::Staging;
 use crate::txn::Txn;
 use crate::view::View;
@@ -64,7 +65,8 @@ struct Inner {
 impl Shard {
     /// Fences whoever leads the shard, and leads it. Waits for as long as the store is away.
     pub async fn take_over(backend: &Backend, id: ShardId) -> Result<Self> {
-        let (driver, replayed) = Driver::take_over(&backend.store, &backend.env, id).await?;
+        let objects = Objects { store: backend.store.clone(), shard: id };
+        let (driver, replayed) = Driver::take_over(objects, &backend.env).await?;
         let (head, fence) = (replayed.head, replayed.fence);
         let checkpoint = match head.checkpoint {
             Some(root) => Map::open(backend.chunks.clone(), root),

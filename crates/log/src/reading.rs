@@ -1,0 +1,108 @@
+//! Reading a shard's head and slots, through failures and damaged replies.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::retry::{FOREVER, hedge};
+use forklog_core::{Error, ErrorKind, Result, ShardId, Store, Version, overdue_after};
+use futures::future::try_join_all;
+
+use crate::fencing::{Head, Slot, Stamp};
+use crate::format::{self, Edit, SlotBody};
+
+/// Damage that survives this many reads is in the object, not in the reply.
+const DAMAGED_READS_MAX: u32 = 8;
+/// Most tails are short, and one of the usual length takes three rounds of reads.
+const READ_AHEAD_MIN: u64 = 8;
+const READ_AHEAD_MAX: u64 = 256;
+
+/// Reads and decodes an object, trying again after failures and damaged replies.
+pub async fn read_object<T>(
+    store: &dyn Store,
+    key: &str,
+    patience: Duration,
+    decode: impl Fn(&[u8]) -> Result<T>,
+) -> Result<Option<(T, Version)>> {
+    let mut reads = 0;
+    loop {
+        let found = hedge(patience, overdue_after(0), || store.get(key)).await?;
+        let Some(object) = found else { return Ok(None) };
+        reads += 1;
+        match decode(&object.bytes) {
+            Ok(value) => return Ok(Some((value, object.version))),
+            Err(error) if error.kind == ErrorKind::Corrupt && reads < DAMAGED_READS_MAX => {}
+            Err(error) => return Err(Error { message: format!("{error} ({key})"), ..error }),
+        }
+    }
+}
+
+/// One shard's objects. Reads outlast any outage, since no other server could do better.
+#[derive(Clone)]
+pub struct Objects {
+    pub store: Arc<dyn Store>,
+    pub shard: ShardId,
+}
+
+impl Objects {
+    pub async fn head(&self) -> Result<Option<(Head, Version)>> {
+        let key = format::head_key(self.shard);
+        read_object(&*self.store, &key, FOREVER, |bytes| format::HEAD.open(bytes)).await
+    }
+
+    pub async fn slot(&self, slot: Slot) -> Result<Option<SlotBody>> {
+        let key = format::slot_key(self.shard, slot);
+        let found = read_object(&*self.store, &key, FOREVER, |bytes| SlotBody::decode(slot, bytes));
+        Ok(found.await?.map(|(body, _)| body))
+    }
+}
+
+/// The slots that a takeover replays, fetched many at a time.
+#[derive(Clone, Default)]
+pub struct Tail {
+    /// `None` where a slot was missing when last read.
+    fetched: BTreeMap<Slot, Option<SlotBody>>,
+    /// Slots found in a row. The longer the run, the further ahead it reads.
+    run: u64,
+}
+
+impl Tail {
+    /// A slot may be reported missing although it has just been written, but only once.
+    pub async fn stamp(&mut self, objects: &Objects, slot: Slot) -> Result<Option<Stamp>> {
+        if !self.fetched.contains_key(&slot) {
+            let count = (self.run * READ_AHEAD_MIN).clamp(READ_AHEAD_MIN, READ_AHEAD_MAX);
+            let slots = (slot.0..slot.0 + count).map(Slot);
+            let bodies = try_join_all(slots.clone().map(|slot| objects.slot(slot))).await?;
+            self.fetched.extend(slots.zip(bodies));
+        }
+        let mut ahead = self.fetched.range(slot..).map(|(_, body)| body.is_some());
+        if ahead.next() == Some(false) && ahead.any(|is_there| is_there) {
+            self.fetched.insert(slot, explain_gap(objects, slot).await?);
+        }
+        let stamp = self.fetched[&slot].as_ref().map(SlotBody::stamp);
+        self.run += 1;
+        if stamp.is_none() {
+            self.fetched.split_off(&slot);
+            self.run = 0;
+        }
+        Ok(stamp)
+    }
+
+    /// The edits of the slots before `fence`, oldest first.
+    pub fn edits_before(mut self, fence: Slot) -> Vec<Edit> {
+        self.fetched.split_off(&fence);
+        self.fetched.into_values().filter_map(|body| body?.edits).flatten().collect()
+    }
+}
+
+/// A slot was missing although a later one exists. Either it has been written since, or it is below
+/// a floor that has risen, which the takeover will notice. Anything else is damage, and fencing the
+/// gap would silently drop committed writes.
+async fn explain_gap(objects: &Objects, missing: Slot) -> Result<Option<SlotBody>> {
+    let body = objects.slot(missing).await?;
+    if body.is_none() && objects.head().await?.is_none_or(|(head, _)| head.floor < missing) {
+        let key = format::slot_key(objects.shard, missing);
+        return Err(Error::corrupt(format!("{key} is missing from the middle of the log")));
+    }
+    Ok(body)
+}
