@@ -1,0 +1,59 @@
+//! Measures the log alone: commit latency under S3's latencies, in simulated time, and how many
+//! transactions one shard stages for each second of CPU.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::ShardId;
+use forklog_log::{Backend, Shard};
+use forklog_sim::world::{Process, World};
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+fn main() {
+    println!("a bare PUT takes 30 ms at p50 and 88 ms at p99");
+    println!("offered/s  faults   p50 ms   p99 ms  PUTs/s  transactions per CPU second");
+    for (rate, seconds, fault_rate) in
+        [(1, 5000, 0.0), (20, 1000, 0.0), (1000, 200, 0.0), (1000, 200, 0.03), (20_000, 20, 0.0)]
+    {
+        let started = std::time::Instant::now();
+        let (mut latencies, writes) = World::run(1, async |world| {
+            world.store_weather.lock().fault_rate = fault_rate;
+            let latencies = offer(&world, rate, seconds).await;
+            (latencies, world.store_counts.lock().writes)
+        });
+        latencies.sort();
+        let millis = |percent: usize| latencies[latencies.len() * percent / 100].as_millis();
+        let speed = latencies.len() as f64 / started.elapsed().as_secs_f64();
+        let (p50, p99, puts) = (millis(50), millis(99), writes as f64 / seconds as f64);
+        println!("{rate:>9} {fault_rate:>7} {p50:>8} {p99:>8} {puts:>7.1} {speed:>10.0}");
+    }
+}
+
+/// Each transaction reads and rewrites one of 40,000 rows, and adds a row.
+async fn offer(world: &Arc<World>, rate: u64, seconds: u64) -> Vec<Duration> {
+    let process = Process::new(world, "server");
+    let backend = Backend::new(process.env(), process.store(), 1 << 30);
+    let shard = Shard::take_over(&backend, ShardId(0)).await.unwrap();
+    let (latencies, mut calls) = (Arc::new(Mutex::new(Vec::new())), JoinSet::new());
+    for millisecond in 0..seconds * 1000 {
+        sleep(Duration::from_millis(1)).await;
+        for index in 0..rate / 1000 + u64::from(world.odds((rate % 1000) as f64 / 1000.0)) {
+            let (shard, latencies, family) =
+                (shard.clone(), latencies.clone(), world.random() % 40_000);
+            calls.spawn(async move {
+                let (started, row) = (Instant::now(), family.to_be_bytes());
+                let mut txn = shard.begin(family).await.unwrap();
+                txn.get(&row).await.unwrap();
+                txn.put(row.to_vec(), vec![1; 150]);
+                txn.put([row, (millisecond * 100 + index).to_be_bytes()].concat(), vec![2; 100]);
+                txn.commit().await.unwrap();
+                latencies.lock().push(started.elapsed());
+            });
+        }
+        while calls.try_join_next().is_some() {}
+    }
+    calls.join_all().await;
+    std::mem::take(&mut latencies.lock())
+}

@@ -1,0 +1,94 @@
+//! What clients asked and were told. It holds nothing that a client could not see.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytes::Bytes;
+use forklog_core::{LeaseId, Position, SessionId};
+use forklog_protocol::api::Point;
+
+/// A workspace's files by name.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Files(pub BTreeMap<String, Bytes>);
+
+impl fmt::Debug for Files {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let entries = self.0.iter().map(|(name, bytes)| (name, crate::world::digest(bytes)));
+        f.debug_map().entries(entries).finish()
+    }
+}
+
+/// Orders the starts and ends of calls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment(u64);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Span {
+    pub began: Moment,
+    pub ended: Moment,
+}
+
+#[derive(Default)]
+pub struct History {
+    clock: Moment,
+    pub sessions: BTreeMap<SessionId, Session>,
+    pub leases: BTreeMap<LeaseId, Lease>,
+    /// Every answer that gave a session's current position.
+    pub heads: Vec<(Point, Span)>,
+    /// Files as read in a new mount.
+    pub sightings: Vec<(Point, Files)>,
+    /// Files as they must be, such as a base's or the result of a merge.
+    pub expectations: BTreeMap<Point, Files>,
+    /// The positions at which merges left their targets.
+    pub merges: Vec<Point>,
+}
+
+#[derive(Default)]
+pub struct Session {
+    pub parent: Option<Point>,
+    /// The furthest that any answer has shown it.
+    pub reached: Position,
+    /// The most that anyone has asked to trim, whether or not it happened.
+    pub trim_asked: Position,
+    pub is_delete_asked: bool,
+    pub deleted: Option<Moment>,
+    /// Refusals are not remembered, and keys go with their session. So another copy of a refused
+    /// call may have taken effect, once: a late one after `held`, an early one before `not_found`.
+    pub merges_refused: usize,
+    pub children_refused: u32,
+    /// Only the workload that made it may touch it.
+    pub is_private: bool,
+}
+
+pub struct Lease {
+    pub start: Position,
+    pub resumed: Span,
+    /// The files before the first operation, and after each.
+    pub states: Vec<Files>,
+    /// Each save that was acknowledged: the index of the state that it saved, and its position.
+    pub saves: Vec<(usize, Position)>,
+}
+
+impl History {
+    pub fn now(&mut self) -> Moment {
+        self.clock.0 += 1;
+        self.clock
+    }
+
+    pub fn session(&mut self, id: SessionId) -> &mut Session {
+        self.sessions.get_mut(&id).expect("sessions are recorded as they are made")
+    }
+
+    pub fn lease(&mut self, id: LeaseId) -> &mut Lease {
+        self.leases.get_mut(&id).expect("leases are recorded as they are granted")
+    }
+
+    /// Records an answer, to a call that `began` then, that a session is now at `point`.
+    pub fn saw_head(&mut self, point: Point, began: Moment) -> Span {
+        let span = Span { began, ended: self.now() };
+        self.heads.push((point, span));
+        let session = self.session(point.session);
+        session.reached = session.reached.max(point.position);
+        span
+    }
+}

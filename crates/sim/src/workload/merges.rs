@@ -1,0 +1,123 @@
+//! Merges that race into one target, compared with a plain three-way merge.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use forklog_core::{ErrorKind, SessionId};
+use forklog_protocol::api::{At, Merge, MergePolicy, Merged, Point, When};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::Lab;
+use super::agent::{Agent, Gone, NAMES};
+use crate::history::Files;
+
+/// Forks a target and some sources that nobody else touches, edits each, and merges all at once.
+pub async fn race(lab: &Lab, from: At) {
+    let count = 2 + lab.world().below(3) as u32;
+    let Some(forked) = lab.fork(from, count, true).await else { return };
+    let edited = join_all(forked.children.iter().map(|child| edit(lab, *child))).await;
+    // The ancestor must outlive its session.
+    if lab.world().odds(0.1) && !lab.history.lock().session(from.session).is_private {
+        lab.delete(from.session).await;
+    }
+    if let Ok(sides) = edited.into_iter().collect::<Result<Vec<_>, Gone>>() {
+        merge_all(lab, &sides[0], &sides[1..]).await;
+    }
+    for child in forked.children {
+        lab.history.lock().session(child).is_private = false;
+    }
+}
+
+struct Side {
+    head: Point,
+    ancestor: Files,
+    files: Files,
+}
+
+async fn edit(lab: &Lab, session: SessionId) -> Result<Side, Gone> {
+    let world = lab.world();
+    let mut agent = Agent::enter(lab, &lab.resume(session, true).await.ok_or(Gone)?).await?;
+    let ancestor = agent.files.clone();
+    // A file that nobody else has keeps the merge from being empty.
+    agent.write(&session.to_string()).await?;
+    let name = NAMES[world.below(NAMES.len())];
+    match agent.files.0.contains_key(name) && world.odds(0.3) {
+        true => agent.remove(name).await?,
+        false => agent.write(name).await?,
+    }
+    let (position, files) = agent.pause().await?;
+    Ok(Side { head: Point { session, position }, ancestor, files })
+}
+
+async fn merge_all(lab: &Lab, target: &Side, sources: &[Side]) {
+    let into = target.head.session;
+    let merge = async |source: &Side| loop {
+        let from = At { session: source.head.session, when: When::Latest };
+        // A pause may be answered before its release is committed.
+        match merge(lab, from, into, MergePolicy::default(), &[ErrorKind::Held]).await {
+            Some(merged) => return merged,
+            None => sleep(Duration::from_secs(1)).await,
+        }
+    };
+    let mut calls = Vec::new();
+    for source in sources {
+        calls.push(merge(source));
+    }
+    let mut outcomes = Vec::from_iter(join_all(calls).await.into_iter().zip(sources));
+    // A refusal names the position that it was computed against, so it follows what made that.
+    outcomes.sort_by_key(|(merged, _)| (merged.position, !merged.applied));
+    let (mut position, mut files) = (target.head.position, target.files.clone());
+    for (merged, source) in outcomes {
+        let (result, conflicts) = three_way(&target.ancestor, &files, &source.files);
+        let reported = Vec::from_iter(merged.conflicts.iter().map(|it| it.path.path.clone()));
+        let what = format!("the merge of {} into {into}@{position}", source.head);
+        assert_eq!(reported, conflicts, "{what} has the wrong conflicts");
+        assert_eq!(merged.applied, conflicts.is_empty(), "{what} ignored its conflicts");
+        if merged.applied {
+            (position, files) = (position.next(), result);
+            lab.history
+                .lock()
+                .expectations
+                .insert(Point { session: into, position }, files.clone());
+        }
+        assert_eq!(merged.position, position, "applied twice: {what} skipped a position");
+    }
+}
+
+/// Records a merge and its key. `None` after one of the `allowed` refusals.
+pub async fn merge(
+    lab: &Lab,
+    from: At,
+    into: SessionId,
+    policy: MergePolicy,
+    allowed: &[ErrorKind],
+) -> Option<Merged> {
+    let call = Merge { from, into, policy, dry_run: false, key: lab.fresh_key() };
+    let began = lab.now();
+    let Some(merged) = lab.call(&call, into, allowed).await else {
+        lab.history.lock().session(into).merges_refused += 1;
+        return None;
+    };
+    let point = Point { session: into, position: merged.position };
+    let mut history = lab.history.lock();
+    history.saw_head(point, began);
+    history.merges.extend(merged.applied.then_some(point));
+    lab.replay_later(call, into, merged.clone());
+    Some(merged)
+}
+
+fn three_way(ancestor: &Files, target: &Files, source: &Files) -> (Files, Vec<String>) {
+    let (mut merged, mut conflicts) = (Files::default(), Vec::new());
+    for name in
+        BTreeSet::from_iter([ancestor, target, source].iter().flat_map(|side| side.0.keys()))
+    {
+        let [was, ours, theirs] = [ancestor, target, source].map(|side| side.0.get(name));
+        if ours != was && theirs != was && ours != theirs {
+            conflicts.push(name.clone());
+        }
+        let winner = if theirs == was { ours } else { theirs };
+        merged.0.extend(winner.map(|bytes| (name.clone(), bytes.clone())));
+    }
+    (merged, conflicts)
+}

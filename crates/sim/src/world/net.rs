@@ -1,0 +1,143 @@
+//! A network that delays, loses and repeats calls, and whose links can be cut in one direction.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::{Error, Result};
+use forklog_protocol::{Address, Caller, Incoming, Net, Router, Transport};
+use tokio::time::sleep;
+
+use super::{Life, Process, digest};
+
+/// One way, as median and 99th percentile in milliseconds.
+const LATENCY: (f64, f64) = (0.5, 3.0);
+/// A caller gives up after this many keep-alives in a row go unanswered.
+const KEEP_ALIVES_MISSED_MAX: u32 = 3;
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(400);
+const LATENESS_MAX: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, Default)]
+pub struct NetWeather {
+    /// The share of calls that meet some fault.
+    pub fault_rate: f64,
+    /// Nothing goes from the first of each pair to the second.
+    pub cuts: BTreeSet<(Address, Address)>,
+}
+
+#[derive(Clone)]
+pub struct Listener {
+    process: Process,
+    router: Arc<Router>,
+}
+
+impl Process {
+    pub fn net(&self) -> Net {
+        Net(Arc::new(self.clone()))
+    }
+
+    /// Takes over the address from any earlier run.
+    pub fn listen(&self, router: Arc<Router>) {
+        let listener = Listener { process: self.clone(), router };
+        let earlier = self.world.listeners.lock().insert(self.address.clone(), listener);
+        drop(earlier);
+    }
+
+    fn is_cut_from(&self, other: &Self) -> bool {
+        let link = (self.address.clone(), other.address.clone());
+        self.world.net_weather.lock().cuts.contains(&link)
+    }
+
+    /// Carries a message to `other`, as TCP would once the link is back and `other` is awake.
+    async fn reach(&self, other: &Self) {
+        sleep(self.world.latency(LATENCY)).await;
+        while self.is_cut_from(other) {
+            sleep(RETRANSMIT_INTERVAL).await;
+        }
+        other.running().await;
+    }
+
+    async fn lose_touch_with(&self, other: &Self) {
+        let mut missed = 0;
+        while missed < KEEP_ALIVES_MISSED_MAX {
+            tokio::select! {
+                biased;
+                () = other.reaches(Life::Dead), if !other.is_cut_from(self) => return,
+                () = sleep(KEEP_ALIVE_INTERVAL) => {}
+            }
+            let is_silent =
+                other.life() != Life::Running || self.is_cut_from(other) || other.is_cut_from(self);
+            missed = if is_silent { missed + 1 } else { 0 };
+        }
+    }
+
+    async fn deliver(
+        self,
+        to: Listener,
+        name: String,
+        body: Bytes,
+        delay: Duration,
+    ) -> Result<Bytes> {
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        self.reach(&to.process).await;
+        let incoming = Incoming { caller: Caller::Admin, name: &name, body: &body };
+        let reply = to.router.answer(incoming).await;
+        to.process.running().await;
+        let said = reply.as_ref().map(|bytes| digest(bytes));
+        self.world.note(format_args!(
+            "{} answers {name} of {}: {said:?}",
+            to.process.address, self.address
+        ));
+        to.process.reach(&self).await;
+        reply
+    }
+}
+
+#[async_trait]
+impl Transport for Process {
+    async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes> {
+        self.running().await;
+        let world = &self.world;
+        world.note(format_args!("{} calls {name} on {to} {}", self.address, digest(&body)));
+        let failed = || Err(Error::unavailable(format!("cannot reach {to}")));
+        let Some(listener) = world.listeners.lock().get(to).cloned() else { return failed() };
+        let launch = |delay| {
+            tokio::spawn(self.clone().deliver(
+                listener.clone(),
+                name.to_owned(),
+                body.clone(),
+                delay,
+            ))
+        };
+        if world.odds(world.net_weather.lock().fault_rate) {
+            let (fault, delay) = match world.below(3) {
+                0 => ("network: call lost", None),
+                1 => ("network: answer lost", Some(Duration::ZERO)),
+                _ => ("network: call arrives late", Some(world.while_up_to(LATENESS_MAX))),
+            };
+            world.strike(fault);
+            drop(delay.map(launch));
+            sleep(world.latency(LATENCY)).await;
+            return failed();
+        }
+        let delivery = launch(Duration::ZERO);
+        let abandon = delivery.abort_handle();
+        tokio::select! {
+            biased;
+            reply = delivery => reply.expect("the world goes on"),
+            () = self.lose_touch_with(&listener.process) => {
+                // What is still in the kernel's buffers may yet arrive.
+                if listener.process.life() == Life::Dead || world.odds(0.5) {
+                    abandon.abort();
+                }
+                self.running().await;
+                failed()
+            }
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! The log on a store with real latencies and faults. Times here are simulated, and so exact.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use forklog_core::{ErrorKind, Result, ShardId};
+use forklog_log::{Backend, Shard};
+use forklog_sim::world::{Life, Process, World};
+use futures::future::join_all;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn lead(process: &Process) -> Shard {
+    let backend = Backend::new(process.env(), process.store(), 1 << 20);
+    Shard::take_over(&backend, ShardId(0)).await.unwrap()
+}
+
+async fn write(shard: &Shard, lock: u64, bytes: usize) -> Result<()> {
+    let mut txn = shard.begin(lock).await?;
+    txn.put(lock.to_be_bytes().to_vec(), vec![0; bytes]);
+    txn.commit().await
+}
+
+async fn increment(shard: &Shard) -> Result<u64> {
+    let mut txn = shard.begin(0).await?;
+    let count =
+        1 + txn.get(b"n").await?.map_or(0, |n| u64::from_be_bytes(n[..].try_into().unwrap()));
+    txn.put(&b"n"[..], count.to_be_bytes().to_vec());
+    txn.commit().await.map(|()| count)
+}
+
+#[test]
+fn concurrent_commits_share_puts_and_an_idle_shard_is_silent() {
+    World::run(0, async |world| {
+        let shard = lead(&Process::new(&world, "a")).await;
+        let before = world.store_counts.lock().writes;
+        let commits = join_all((0..5000).map(|lock| write(&shard, lock, 100))).await;
+        assert!(commits.iter().all(Result::is_ok));
+        assert!(world.store_counts.lock().writes - before <= 4);
+
+        sleep(SECOND).await;
+        let settled = *world.store_counts.lock();
+        sleep(3600 * SECOND).await;
+        assert_eq!(*world.store_counts.lock(), settled);
+    });
+}
+
+#[test]
+fn a_hot_family_does_not_starve_its_neighbour() {
+    World::run(0, async |world| {
+        let shard = lead(&Process::new(&world, "a")).await;
+        let hot = join_all((0..1000).map(|_| write(&shard, 1, 60_000)));
+        let neighbour = async {
+            sleep(SECOND / 10).await;
+            let started = Instant::now();
+            write(&shard, 2, 100).await.unwrap();
+            started.elapsed()
+        };
+        let started = Instant::now();
+        let (_, waited) = futures::join!(hot, neighbour);
+        assert!(started.elapsed() > 2 * SECOND && waited < SECOND / 4, "{waited:?}");
+    });
+}
+
+#[test]
+fn overload_is_refused_at_once_and_passes() {
+    World::run(0, async |world| {
+        let shard = lead(&Process::new(&world, "a")).await;
+        let timed = async |lock| {
+            let started = Instant::now();
+            write(&shard, lock, 60_000).await.map_err(|error| (error.kind, started.elapsed()))
+        };
+        let outcomes = join_all((0..2000).map(timed)).await;
+        let refusals = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.err()));
+        assert!((1000..1900).contains(&refusals.len()), "{}", refusals.len());
+        assert!(
+            refusals.iter().all(|refusal| *refusal == (ErrorKind::Unavailable, Duration::ZERO))
+        );
+        write(&shard, 0, 60_000).await.unwrap();
+    });
+}
+
+#[test]
+fn a_busy_leader_yields_through_the_store() {
+    for seed in 0..50 {
+        World::run(seed, async |world| {
+            let busy = lead(&Process::new(&world, "a")).await;
+            let mut load = JoinSet::new();
+            for lock in 0..8 {
+                let busy = busy.clone();
+                load.spawn(async move { while write(&busy, lock, 10).await.is_ok() {} });
+                sleep(SECOND / 200).await;
+            }
+            sleep(world.below(20) as u32 * SECOND).await;
+            let started = Instant::now();
+            write(&lead(&Process::new(&world, "b")).await, 0, 10).await.unwrap();
+            assert!(started.elapsed() < 3 * SECOND / 2, "seed {seed}: {:?}", started.elapsed());
+            load.join_all().await;
+        });
+    }
+}
+
+#[test]
+fn a_takeover_reads_no_more_of_a_large_shard_than_of_a_small_one() {
+    let reads = |rows: u64| {
+        World::run(0, async |world| {
+            let first = lead(&Process::new(&world, "a")).await;
+            for batch in 0..rows / 1000 {
+                join_all((0..1000).map(|row| write(&first, batch * 1000 + row, 50))).await;
+            }
+            first.checkpoint().await.unwrap();
+            let before = world.store_counts.lock().reads;
+            let second = lead(&Process::new(&world, "b")).await;
+            assert!(second.get(&777u64.to_be_bytes()).await.unwrap().is_some());
+            world.store_counts.lock().reads - before
+        })
+    };
+    assert!(reads(200_000) <= reads(1000) + 2);
+}
+
+/// Three servers seize the shard from each other, checkpoint and freeze, on a failing store.
+#[test]
+fn duelling_leaders_never_lose_or_repeat_an_increment() {
+    for seed in 0..100 {
+        World::run(seed, async |world| {
+            world.store_weather.lock().fault_rate = 0.1;
+            world.store_weather.lock().damage_rate = 0.01;
+            let highest = Arc::new(AtomicU64::new(0));
+            let processes = ["a", "b", "c"].map(|name| Process::new(&world, name));
+            for process in &processes {
+                tokio::spawn(duel(process.clone(), highest.clone()));
+            }
+            for _ in 0..30 {
+                let life = if world.odds(0.3) { Life::Frozen } else { Life::Running };
+                processes[world.below(3)].set_life(life);
+                sleep(world.while_up_to(20 * SECOND)).await;
+            }
+            processes.iter().for_each(|process| process.set_life(Life::Running));
+            sleep(20 * SECOND).await;
+            assert!(highest.load(Ordering::Relaxed) > 10, "seed {seed} did nothing");
+        });
+    }
+}
+
+async fn duel(process: Process, highest: Arc<AtomicU64>) {
+    let world = &process.world;
+    loop {
+        let shard = lead(&process).await;
+        loop {
+            let known = highest.load(Ordering::Relaxed);
+            let counted = match world.odds(0.2) {
+                true => shard.checkpoint().await.and(increment(&shard).await),
+                false => increment(&shard).await,
+            };
+            match counted {
+                Ok(count) => {
+                    assert!(count > known, "{count} was acknowledged after {known}");
+                    highest.fetch_max(count, Ordering::Relaxed);
+                }
+                Err(error) if error.is_retryable() => break,
+                Err(error) => panic!("{error:?}"),
+            }
+        }
+        shard.resign();
+        sleep(world.while_up_to(20 * SECOND)).await;
+    }
+}

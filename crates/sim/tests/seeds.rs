@@ -1,0 +1,22 @@
+//! The whole system under seeded faults.
+
+use forklog_sim::{run, run_many};
+
+#[test]
+fn every_seed_keeps_the_promises() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let (tally, failed) = run_many(0..200, threads, 5);
+    assert_eq!(failed, [0u64; 0], "RUST_LOG=debug cargo run -p forklog-sim -- --seed N shows why");
+    // Every kind of fault struck, and every kind of check had something to look at.
+    assert_eq!(tally.counts.len(), 28, "{:#?}", tally.counts);
+    assert!(tally.counts.values().all(|count| *count > 10), "{:#?}", tally.counts);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let outcomes = [0, 1, 2, 3, 4, 5].map(run);
+    for (seed, outcome) in outcomes.iter().enumerate().rev() {
+        assert_eq!(run(seed as u64), *outcome, "seed {seed}");
+    }
+    assert_ne!(outcomes[0].fingerprint, outcomes[1].fingerprint);
+}
