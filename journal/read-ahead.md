@@ -14,7 +14,7 @@ includes 0.3 s that stands for `git status`.
 | misses double up to 4 blocks | 1.12 s | 4.78 s | 0.65 s, 37 MB | 5.95 s |
 | up to 32 blocks | 1.12 s | 1.45 s | 0.59 s, 73 MB | 1.69 s |
 | up to 128 blocks | 1.12 s | 1.36 s | 0.59 s, 73 MB | 1.25 s |
-| up to 32, and fetching as sessions arrive (kept) | 0.62 s |  s | | |
+| up to 32, and fetching as sessions arrive (kept) | 0.62 s | 0.65 s | | |
 
 A storm is 28 children on each of 4 hosts. The last row changes nothing for a lone session on a
 bare base.
