@@ -1,0 +1,37 @@
+//! Frees the kernel's caches of mounts that are gone.
+//!
+//! That falls to whoever drops a mount's last reference, and takes half a second after a walk of a
+//! large tree. Each inode takes a lock that the whole machine shares, so many mounts freed at once
+//! would mostly spin, and stall every crawl.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+
+use parking_lot::Mutex;
+
+const THREADS: usize = 2;
+
+/// Its threads last until it is dropped and they have closed all that it was given.
+#[derive(Clone)]
+pub struct Reaper(Sender<Arc<OwnedFd>>);
+
+impl Reaper {
+    /// It closes descriptors in the calling thread's table.
+    pub fn start() -> io::Result<Self> {
+        let (references, queue) = mpsc::channel();
+        let queue = Arc::new(Mutex::new(queue));
+        for _ in 0..THREADS {
+            let queue = queue.clone();
+            std::thread::Builder::new().name("fuse-reaper".into()).spawn(move || {
+                std::iter::from_fn(|| queue.lock().recv().ok()).for_each(drop);
+            })?;
+        }
+        Ok(Self(references))
+    }
+
+    pub fn close(&self, reference: Arc<OwnedFd>) {
+        self.0.send(reference).expect("its threads outlast it");
+    }
+}
