@@ -160,7 +160,10 @@ async fn a_thinned_pack_reads_as_before() {
     let world = World::new(9);
     world.store_packs(1, 1).await;
     let live = [chunk(pack(1, 0), 7, 100), chunk(pack(1, 0), 3 * BLOCK_BYTES - 50, 100)];
-    StorePacks::new(world.objects.clone()).thin(pack(1, 0), &live).await.unwrap();
+    StorePacks::new(world.objects.clone())
+        .thin(pack(1, 0), &live.map(|it| it.range()))
+        .await
+        .unwrap();
     world.objects.delete(&[pack(1, 0).key()]).await.unwrap();
     for host in world.hosts(2, Config::default) {
         read_in_turn(&host, live.into_iter()).await;

@@ -1,5 +1,7 @@
 //! Where chunks are, and how to reach them.
 
+use std::ops::Range;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,13 @@ pub struct ChunkRef {
     /// Its size once decompressed.
     pub len: u32,
     pub hash: ChunkHash,
+}
+
+impl ChunkRef {
+    /// Where it is in its pack.
+    pub fn range(&self) -> Range<u32> {
+        self.offset..self.offset.saturating_add(self.stored_len)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

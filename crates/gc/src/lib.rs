@@ -11,6 +11,8 @@
 pub mod ancestry;
 mod batches;
 mod compact;
+mod marks;
+mod narrow;
 mod objects;
 mod plan;
 mod sweep;

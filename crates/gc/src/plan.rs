@@ -72,11 +72,11 @@ impl Plan {
         uses.filter(|((_, user), kind)| has_ended(user, kind)).map(|(id, _)| *id).collect()
     }
 
-    /// Nothing can be read from the family, or added to it, ever again.
+    /// No tree of the family can be read, or added, ever again.
     fn is_extinct(&self) -> bool {
-        let Inventory { base, pins, uploads, .. } = &self.inventory;
+        let Inventory { base, uploads, .. } = &self.inventory;
         let is_open = |upload: &Upload| matches!(upload, Upload::Open(_));
-        self.kept.is_empty() && base.is_none() && pins.is_empty() && !uploads.values().any(is_open)
+        self.recipes().next().is_none() && base.is_none() && !uploads.values().any(is_open)
     }
 
     /// Removes the rows that are not kept. It takes several commits, in an order that leaves

@@ -5,14 +5,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use forklog_core::retry::retry;
-use forklog_core::{ChunkRef, PackId, Result, Snapshot, UploadId};
+use forklog_core::{PackId, Result, UploadId};
 use forklog_ledger::uploads::{Closed, Upload};
 use forklog_ledger::{Reader, Writer};
-use forklog_tree::pack::INDEX_ROW_BYTES;
-use forklog_tree::{Key, Reached, Tree};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::batches::Batches;
+use crate::marks::{Live, Marks};
 use crate::objects::{Effort, Stored, Verdict};
 use crate::{Collector, Plan};
 
@@ -20,10 +19,6 @@ const DELETE_PATIENCE: Duration = Duration::from_secs(30);
 /// The most that S3 takes in one request, at two keys a pack.
 const PACKS_PER_DELETE: usize = 500;
 const THINS_AT_ONCE: usize = 4;
-const ROOTS_AT_ONCE: usize = 32;
-
-/// The live chunks of each of the family's packs.
-type Marks = BTreeMap<PackId, Vec<ChunkRef>>;
 
 /// Uploads whose unmarked chunks a commit has condemned. Only [`Collector::condemn`] makes one.
 struct Condemned {
@@ -37,33 +32,12 @@ impl Collector {
     /// deleted. False if something was left for another pass.
     pub async fn sweep(&self, plan: &Plan, effort: Effort) -> Result<bool> {
         let listed = self.list(&plan.inventory.id.pack_prefix()).await?;
-        let marks = self.mark(plan).await?;
+        let marks = Marks::of_family(&self.chunks, plan).await?;
+        self.narrow_pins(plan).await?;
         plan.apply(&self.shard).await?;
         let condemned = self.condemn(plan, &listed, &marks).await?;
         self.delete(&condemned, listed, &marks, effort).await?;
         Ok(condemned.is_whole)
-    }
-
-    /// Stops at other families' nodes. Whatever of this family those reach, they have pinned.
-    async fn mark(&self, plan: &Plan) -> Result<Marks> {
-        let is_own = |chunk: &ChunkRef| chunk.pack.upload.family == plan.inventory.id;
-        let mut reached = Reached::default();
-        for (key, value) in plan.edits()?.values().flat_map(|edits| edits.0.iter()) {
-            reached.data.extend(Key::chunk_named(key, value.as_ref())?);
-        }
-        let roots = Vec::from_iter(plan.roots().into_iter().filter(is_own));
-        for roots in roots.chunks(ROOTS_AT_ONCE) {
-            self.chunks.prefetch(roots.iter().copied());
-            for root in roots {
-                let tree = Tree::open(self.chunks.clone(), &Snapshot::of_root(*root));
-                tree.reach(&mut reached, is_own).await?;
-            }
-        }
-        let mut marks = Marks::new();
-        for chunk in reached.chunks().filter(|chunk| is_own(chunk)) {
-            marks.entry(chunk.pack).or_default().push(*chunk);
-        }
-        Ok(marks)
     }
 
     /// Condemns only under an upload that was not open in the plan's view and is unchanged since.
@@ -90,9 +64,7 @@ impl Collector {
                 condemned.is_whole &= closed.is_none();
                 continue;
             }
-            let packs = PackId { upload, index: 0 }..=PackId { upload, index: u32::MAX };
-            let spared: BTreeMap<_, _> =
-                marks.range(packs).map(|(pack, live)| (pack.index, bytes_of(live))).collect();
+            let spared = marks.of_upload(upload);
             match closed {
                 Some(_) if spared.is_empty() => txn.unset::<Upload>(upload),
                 Some(closed) if closed.spared.as_ref() != Some(&spared) => {
@@ -115,7 +87,7 @@ impl Collector {
     ) -> Result<()> {
         listed.retain(|pack, _| condemned.uploads.contains(&pack.upload));
         let judged = |verdict| {
-            let live = |pack| marks.get(pack).map(|live| bytes_of(live));
+            let live = |pack| marks.0.get(pack).map(Live::bytes);
             let chosen =
                 listed.iter().filter(|(pack, it)| it.verdict(live(pack), effort) == verdict);
             chosen.map(|(pack, stored)| (*pack, *stored)).collect::<Vec<_>>()
@@ -126,7 +98,7 @@ impl Collector {
         }
         let sparse = stream::iter(judged(Verdict::Thin)).map(Ok);
         let thinned = sparse.try_for_each_concurrent(THINS_AT_ONCE, |(pack, stored)| async move {
-            let left = self.packs.thin(pack, &marks[&pack]).await?;
+            let left = self.packs.thin(pack, &marks.0[&pack].ranges).await?;
             self.delete_keys(&[pack.key()], stored.bytes().saturating_sub(left)).await
         });
         thinned.await
@@ -137,8 +109,4 @@ impl Collector {
         self.bytes_freed.fetch_add(bytes, Ordering::Relaxed);
         Ok(())
     }
-}
-
-fn bytes_of(chunks: &[ChunkRef]) -> u64 {
-    chunks.iter().map(|chunk| u64::from(chunk.stored_len) + INDEX_ROW_BYTES as u64).sum()
 }

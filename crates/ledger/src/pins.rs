@@ -4,11 +4,15 @@
 //! leaves something that needs the pin, the commit that closes the upload adds a [`Use`]. So once
 //! the user has neither the open upload nor the use, it never will again, and the pin may go.
 
-use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Result, Snapshot, UploadId};
+use std::ops::Range;
+
+use forklog_core::{BaseId, ChunkRef, Error, FamilyId, PackId, Result, Snapshot, UploadId};
 use forklog_log::Txn;
 use forklog_protocol::api::Point;
 use serde::{Deserialize, Serialize};
 
+use crate::bases::Base;
+use crate::history::Recipe;
 use crate::layout::{Key, PIN};
 use crate::uploads::{self, Hold, Upload};
 use crate::{Reader, Row, Writer, families, history};
@@ -17,6 +21,14 @@ use crate::{Reader, Row, Writer, families, history};
 pub struct Pin {
     pub user: UploadId,
     pub holds: Vec<Hold>,
+    /// What a base shares with an earlier one, once that is known exactly.
+    pub runs: Vec<Run>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub pack: PackId,
+    pub range: Range<u32>,
 }
 
 /// How long a pin outlasts its upload.
@@ -50,28 +62,38 @@ pub struct Held {
     pub base_root: ChunkRef,
 }
 
-/// Keeps the files at `point`, and its ancestry, for `user`. `txn` is on the point's family.
-pub async fn hold(txn: &mut Txn, user: UploadId, point: Point) -> Result<Held> {
-    let owner = point.session.family;
+/// Keeps the files at `point`, and its ancestry, for an open upload of the same family.
+pub async fn hold(txn: &mut Txn, upload: UploadId, point: Point) -> Result<Held> {
+    let family = point.session.family;
+    assert_eq!(upload.family, family, "another family's point needs a pin");
     let gone = || Error::unavailable(format!("{point} was collected before it could be held"));
     let record = txn.row::<history::Record>(point).await?.ok_or_else(gone)?;
-    let snapshot = record.recipe.snapshot(txn, owner).await?;
-    let hold = Hold { point: Some(point), recipe: record.recipe };
-    if owner == user.family {
-        let mut open = uploads::opened(txn, user).await?;
-        open.holds.push(hold);
-        txn.set(user, &Upload::Open(open));
-    } else {
-        add(txn, owner, user, hold).await?;
-        // The collector must come and ask what became of the upload.
-        families::mark_dirty(txn, owner).await?;
-    }
-    let families::Family { base, base_root, .. } = families::get(txn, owner).await?;
+    let snapshot = record.recipe.snapshot(txn, family).await?;
+    let mut open = uploads::opened(txn, upload).await?;
+    open.holds.push(Hold { point: Some(point), recipe: record.recipe });
+    txn.set(upload, &Upload::Open(open));
+    let families::Family { base, base_root, .. } = families::get(txn, family).await?;
     Ok(Held { point, depth: record.depth, snapshot, base, base_root })
 }
 
+/// Hands `point`, whose files are those of `root`, from the upload that holds it to `user`.
+pub async fn pass_on(
+    txn: &mut Txn,
+    upload: UploadId,
+    user: UploadId,
+    point: Point,
+    root: ChunkRef,
+) -> Result<()> {
+    uploads::opened(txn, upload).await?;
+    add(txn, upload.family, user, Hold { point: Some(point), recipe: Recipe::of_root(root) })
+        .await?;
+    // This also has the collector come and ask what became of the user's work.
+    uploads::close(txn, upload).await
+}
+
 pub(crate) async fn add(txn: &mut Txn, owner: FamilyId, user: UploadId, hold: Hold) -> Result<()> {
-    let mut pin = txn.row((owner, user)).await?.unwrap_or(Pin { user, holds: Vec::new() });
+    let mut pin =
+        txn.row((owner, user)).await?.unwrap_or(Pin { user, holds: Vec::new(), runs: Vec::new() });
     if !pin.holds.contains(&hold) {
         pin.holds.push(hold);
         txn.set((owner, user), &pin);
@@ -94,11 +116,21 @@ pub async fn remove(txn: &mut Txn, owner: FamilyId, user: UploadId) -> Result<()
         return Ok(());
     }
     txn.unset::<Pin>((owner, user));
-    // A base that still exists keeps all that its pins did.
-    if txn.row::<crate::bases::Base>(BaseId(owner)).await?.is_none() {
-        families::mark_dirty(txn, owner).await?;
+    note_loosened(txn, owner).await
+}
+
+/// Makes a pin that keeps only `runs`, which something else has kept until now.
+pub async fn narrow(txn: &mut Txn, owner: FamilyId, user: UploadId, runs: Vec<Run>) -> Result<()> {
+    txn.set((owner, user), &Pin { user, holds: Vec::new(), runs });
+    note_loosened(txn, owner).await
+}
+
+/// A base that still exists keeps all that its pins did.
+async fn note_loosened(txn: &mut Txn, owner: FamilyId) -> Result<()> {
+    match txn.row::<Base>(BaseId(owner)).await? {
+        Some(_) => Ok(()),
+        None => families::mark_dirty(txn, owner).await,
     }
-    Ok(())
 }
 
 /// A page of the pins on a family.

@@ -70,12 +70,12 @@ impl StorePacks {
         Ok(thin.map(|thin| thin.read(range.start as usize..range.end as usize)))
     }
 
-    /// Stores the `live` chunks of a pack at [`thin_key`], and returns that object's size. The
+    /// Stores the `live` bytes of a pack at [`thin_key`], and returns that object's size. The
     /// caller may then delete the pack's own key.
     ///
     /// No other chunk of the pack may ever be needed again. An earlier thin pack is replaced; if
     /// its write lands late instead, it holds more than is needed, which is harmless.
-    pub async fn thin(&self, pack: PackId, live: &[ChunkRef]) -> Result<u64> {
+    pub async fn thin(&self, pack: PackId, live: &[Range<u32>]) -> Result<u64> {
         let read = || async {
             let whole = self.read_range(pack, 0..PACK_BYTES_MAX as u64).await?;
             ThinPack::keeping(&whole.ok_or_else(|| missing(pack))?, live)

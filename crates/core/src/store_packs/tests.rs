@@ -17,7 +17,7 @@ fn sealed(version: u8, runs: &[u8]) -> Vec<u8> {
 
 #[test]
 fn the_thin_format_is_frozen() {
-    let thin = ThinPack::keeping(&"abcdefghij".into(), &[chunk(8, 1), chunk(1, 2), chunk(3, 2)]);
+    let thin = ThinPack::keeping(&"abcdefghij".into(), &[8..9, 1..3, 3..5]);
     assert_eq!(thin.as_ref().unwrap().encode(), sealed(1, FROZEN_RUNS));
     assert_eq!(ThinPack::decode(&sealed(1, FROZEN_RUNS)), thin);
     assert_eq!(thin.unwrap().read(0..99), "\0bcde\0\0\0i");
@@ -49,7 +49,8 @@ async fn live_chunks_outlast_thinning_again_and_again() {
     packs().write(pack, bytes.clone()).await.unwrap();
     let (live, collector) = ([chunk(10, 500), chunk(70_000, 900), chunk(99_999, 1)], packs());
     for live in [&live[..], &live[1..], &live[1..2]] {
-        let size = collector.thin(pack, live).await.unwrap();
+        let size =
+            collector.thin(pack, &Vec::from_iter(live.iter().map(ChunkRef::range))).await.unwrap();
         store.delete(&[pack.key()]).await.unwrap();
         assert!(store.bytes_stored() == size && size < 1500);
         for chunk in live {

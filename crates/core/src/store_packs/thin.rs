@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use crate::limits::PACK_BYTES_MAX;
-use crate::{ChunkRef, Error, PackId, Result};
+use crate::{Error, PackId, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -35,15 +35,14 @@ pub struct ThinPack {
 }
 
 impl ThinPack {
-    pub fn keeping(pack: &Bytes, live: &[ChunkRef]) -> Result<Self> {
+    pub fn keeping(pack: &Bytes, live: &[Range<u32>]) -> Result<Self> {
         let mut live = live.to_vec();
-        live.sort_by_key(|chunk| chunk.offset);
+        live.sort_by_key(|range| range.start);
         let mut kept: Vec<Range<usize>> = Vec::new();
-        for chunk in live {
-            let start = chunk.offset as usize;
-            let end = start + chunk.stored_len as usize;
+        for range in live {
+            let (start, end) = (range.start as usize, range.end as usize);
             if end > pack.len() {
-                return Err(Error::corrupt(format!("pack {} is cut short", chunk.pack)));
+                return Err(Error::corrupt("a pack ends before its live chunks do"));
             }
             match kept.last_mut() {
                 Some(last) if start <= last.end => last.end = last.end.max(end),

@@ -38,7 +38,7 @@ struct CollectShard {
     shard: ShardId,
     step: Step,
 }
-call!(CollectShard => (Collected, usize), "server/collect", Binary, Admin);
+call!(CollectShard => (Collected, bool), "server/collect", Binary, Admin);
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), gc);
@@ -52,8 +52,8 @@ async fn gc(led: Arc<Led>, Gc {}: Gc) -> Result<Collected> {
     let mut swept = Ok(());
     for _ in 0..ROUNDS_MAX {
         match on_every_shard(&led.node, Step::Sweep, &mut total).await {
-            Ok(0) => break,
-            Ok(_) => {}
+            Ok(false) => break,
+            Ok(true) => {}
             // One damaged family must not keep the space of all the others.
             Err(error) => {
                 swept = Err(error);
@@ -65,27 +65,27 @@ async fn gc(led: Arc<Led>, Gc {}: Gc) -> Result<Collected> {
     swept.and(finished).map(|_| total)
 }
 
-/// Gives the number of pins released.
-async fn on_every_shard(node: &Node, step: Step, total: &mut Collected) -> Result<usize> {
+/// Says whether a pin was loosened.
+async fn on_every_shard(node: &Node, step: Step, total: &mut Collected) -> Result<bool> {
     let calls = node.all_shards().await?.into_iter().map(|shard| async move {
         let call = CollectShard { shard, step };
         persist(|| node.call(shard, &call)).await
     });
-    let mut unpinned = 0;
+    let mut unpinned = false;
     for answer in join_all(calls).await {
-        let (collected, pins) = answer?;
+        let (collected, loosened) = answer?;
         total.bytes_freed += collected.bytes_freed;
         total.bytes_stored += collected.bytes_stored;
         total.bytes_live += collected.bytes_live;
-        unpinned += pins;
+        unpinned |= loosened;
     }
     Ok(unpinned)
 }
 
-async fn collect_shard(led: Arc<Led>, call: CollectShard) -> Result<(Collected, usize)> {
+async fn collect_shard(led: Arc<Led>, call: CollectShard) -> Result<(Collected, bool)> {
     let freed_before = led.collector.bytes_freed();
     let mut collected = Collected::default();
-    let mut unpinned = 0;
+    let mut unpinned = false;
     match call.step {
         Step::Sweep => unpinned = collect_all(&led, dirty_families(&led).await?).await?,
         Step::Finish => {
@@ -103,9 +103,10 @@ async fn collect_shard(led: Arc<Led>, call: CollectShard) -> Result<(Collected, 
     Ok((collected, unpinned))
 }
 
-async fn collect_all(led: &Led, families: Vec<FamilyId>) -> Result<usize> {
+async fn collect_all(led: &Led, families: Vec<FamilyId>) -> Result<bool> {
     let passes = stream::iter(families).map(|family| collect(led, family, Effort::Thorough));
-    passes.buffer_unordered(PASSES_AT_ONCE).collect::<Vec<_>>().await.into_iter().sum()
+    let outcomes: Vec<_> = passes.buffer_unordered(PASSES_AT_ONCE).collect().await;
+    outcomes.into_iter().try_fold(false, |any, loosened| Ok(any | loosened?))
 }
 
 /// Unlike a retry with a deadline, this never cuts off an attempt that is making progress.

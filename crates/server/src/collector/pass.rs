@@ -17,8 +17,8 @@ use crate::handlers::pins::{AskPin, Unpin};
 
 const PIN_CALLS_AT_ONCE: usize = 64;
 
-/// Gives the number of pins that it released, each of which may leave garbage in another family.
-pub async fn collect(led: &Led, family: FamilyId, effort: Effort) -> Result<usize> {
+/// Says whether it loosened a pin, which may leave garbage in another family.
+pub async fn collect(led: &Led, family: FamilyId, effort: Effort) -> Result<bool> {
     let _alone = led.passes.acquire(family.number).await?;
     let read = || async { Plan::new(Inventory::read(&led.shard.view(), family).await?) };
     let mut plan = read().await?;
@@ -35,7 +35,8 @@ pub async fn collect(led: &Led, family: FamilyId, effort: Effort) -> Result<usiz
         compaction.run(&led.collector, work.id).await?;
         plan = read().await?;
     }
-    let is_whole = led.collector.sweep(&plan, effort).await?;
+    // A fork or a record that came during the compaction has copied an old recipe.
+    let is_whole = led.collector.sweep(&plan, effort).await? && Compaction::of(&plan).is_none();
 
     let ended = plan.ended_uses();
     let unpins = stream::iter(ended.clone()).map(Ok);
@@ -55,7 +56,7 @@ pub async fn collect(led: &Led, family: FamilyId, effort: Effort) -> Result<usiz
         txn.unset::<Dirty>(family);
     }
     txn.commit().await?;
-    Ok(ended.len())
+    Ok(!ended.is_empty() || base.as_ref().is_some_and(|base| base.import.from.is_some()))
 }
 
 /// Every family of the shard that may have garbage.

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use forklog_core::{BaseId, ChunkRef, FamilyId, Result, UploadId};
+use forklog_core::{BaseId, ChunkRef, FamilyId, Result, Snapshot, UploadId};
 use forklog_ledger::families::Family;
 use forklog_ledger::pins::{self, Held, Standing};
 use forklog_ledger::{Reader, bases, finish, sessions};
+use forklog_log::Txn;
 use forklog_protocol::api::{At, BASES_SHARD, Point};
 use forklog_protocol::call;
 use forklog_protocol::node::AfterFlush;
+use forklog_tree::{PackWriter, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::memory::Work;
@@ -65,7 +67,7 @@ pub fn register(routes: &mut Routes) {
 }
 
 impl Led {
-    /// Holds `at`, in any shard, for `work`, whose opening must be durable if that is another family.
+    /// Pins `at`, which is in another family, for `work`, whose opening must be durable.
     pub(crate) async fn hold_at(&self, work: &Work, at: At) -> Result<Held> {
         self.node.call(at.session.shard(), &HoldAt { at, user: work.id }).await
     }
@@ -84,19 +86,32 @@ async fn pin_base(led: Arc<Led>, call: PinBase) -> Result<(BaseId, ChunkRef)> {
 
 async fn hold_at(led: Arc<Led>, HoldAt { at, user }: HoldAt) -> Result<Held> {
     led.settle(at, AfterFlush::CarryOn).await?;
-    let mut txn = led.begin(at.session.family).await?;
-    let outcome = async {
-        let point = sessions::get(&txn, at.session).await?.resolve(at.when)?;
-        pins::hold(&mut txn, user, point).await
+    let txn = led.begin(at.session.family).await?;
+    match sessions::get(&txn, at.session).await.and_then(|session| session.resolve(at.when)) {
+        Ok(point) => pin_point(&led, txn, point, user).await,
+        Err(refusal) => finish(txn, Err(refusal)).await,
     }
-    .await;
-    finish(txn, outcome).await
 }
 
 async fn hold_point(led: Arc<Led>, HoldPoint { point, user }: HoldPoint) -> Result<Held> {
-    let mut txn = led.begin(point.session.family).await?;
-    let outcome = pins::hold(&mut txn, user, point).await;
-    finish(txn, outcome).await
+    pin_point(&led, led.begin(point.session.family).await?, point, user).await
+}
+
+/// A pin may last for good and can never be compacted, so any tail is folded first. Otherwise it
+/// would keep every file that the tail had removed.
+async fn pin_point(led: &Led, mut txn: Txn, point: Point, user: UploadId) -> Result<Held> {
+    let work = led.open_work(&mut txn, point.session.family).await?;
+    let mut held = pins::hold(&mut txn, work.id, point).await?;
+    if !held.snapshot.tail.is_empty() {
+        txn.commit().await?;
+        let writer = PackWriter::new(led.node.chunks.clone(), work.id);
+        let root = Tree::open(led.node.chunks.clone(), &held.snapshot).fold(&writer).await?;
+        writer.flush().await?;
+        held.snapshot = Snapshot::of_root(root);
+        txn = led.begin(point.session.family).await?;
+    }
+    pins::pass_on(&mut txn, work.id, user, point, held.snapshot.root).await?;
+    finish(txn, Ok(held)).await
 }
 
 async fn ask_pin(led: Arc<Led>, AskPin { owner, user }: AskPin) -> Result<PinReport> {

@@ -1,0 +1,115 @@
+//! Importing, naming and deleting bases.
+
+use std::time::Duration;
+
+use forklog_core::ErrorKind::*;
+use forklog_core::{ChunkRef, PackId};
+use forklog_protocol::api::*;
+use tokio::time::sleep;
+
+use crate::files::LARGE;
+use crate::rig::Rig;
+
+#[tokio::test(start_paused = true)]
+async fn of_two_imports_with_one_key_the_first_to_finish_wins() {
+    let rig = Rig::start().await;
+    let begin = rig.begin_import(Some("repo"), None);
+    let slow = rig.upload_base(begin.clone(), &[("file", LARGE)]).await;
+    let fast = rig.upload_base(begin.clone(), &[("file", LARGE)]).await;
+    let first = rig.ok(fast.clone()).await;
+    assert_eq!([&rig.ok(slow).await, &rig.ok(fast).await], [&first; 2]);
+    assert!(matches!(rig.ok(begin).await, ImportBegun::Done(done) if done == first));
+
+    sleep(Duration::from_secs(61)).await;
+    assert!(rig.ok(Gc {}).await.bytes_freed > LARGE as u64);
+    assert_eq!(rig.contents(rig.create("repo").await).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_is_spared_until_it_falls_silent() {
+    let rig = Rig::start().await;
+    let finish = rig.upload_base(rig.begin_import(None, None), &[("file", LARGE)]).await;
+    let upload = finish.upload;
+    for _ in 0..3 {
+        sleep(Duration::from_secs(40)).await;
+        rig.ok(TouchImport { upload }).await;
+        rig.ok(Gc {}).await;
+        assert!(rig.store.pack_bytes().await > LARGE as u64);
+    }
+    let unstored = ChunkRef { pack: PackId { upload, index: 99 }, ..finish.root };
+    assert_eq!(rig.refused(FinishImport { upload, root: unstored }).await, Invalid);
+
+    sleep(Duration::from_secs(61)).await;
+    rig.ok(Gc {}).await;
+    assert_eq!(rig.refused(WritePack { pack: unstored.pack, bytes: "late".into() }).await, Fenced);
+    assert_eq!(rig.refused(finish).await, Fenced);
+    assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_moves_only_to_a_base_imported_from_its_holder() {
+    let rig = Rig::start().await;
+    let old = rig.import(Some("repo"), &[("file", 10)]).await;
+    assert_eq!(rig.refused(rig.begin_import(Some("repo"), None)).await, Invalid);
+    let new = rig.ok(rig.upload_base(rig.begin_import(Some("repo"), Some(old)), &[]).await).await;
+    let bases = rig.ok(ListBases::default()).await.bases;
+    let names = Vec::from_iter(bases.iter().map(|info| (info.base, info.name.as_deref())));
+    assert_eq!(names, [(old, None), (new.base, Some("repo"))]);
+
+    for _ in 0..2 {
+        assert_eq!(
+            rig.ok(DeleteBase { base: "repo".into() }).await.deleted,
+            [new.base.to_string()]
+        );
+    }
+    assert_eq!(rig.refused(ShowBase { base: "repo".into() }).await, NotFound);
+    assert_eq!(rig.refused(DeleteBase { base: "other".into() }).await, NotFound);
+    rig.import(Some("repo"), &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_base_can_be_deleted_as_soon_as_its_last_session_is() {
+    let rig = Rig::start().await;
+    let base = rig.import(None, &[("file", LARGE)]).await;
+    let parent = rig.create(base).await;
+    let child = rig.child(parent).await;
+    let delete = DeleteBase { base: base.to_string() };
+    rig.delete(&[parent]).await;
+    assert_eq!(rig.refused(delete.clone()).await, Held);
+    rig.delete(&[child]).await;
+    rig.ok(delete).await;
+
+    let create = Create { base: base.to_string(), labels: Labels::new(), key: rig.key() };
+    assert_eq!(rig.refused(create).await, NotFound);
+    assert!(rig.ok(Gc {}).await.bytes_freed > LARGE as u64);
+    assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chain_of_imports_keeps_only_what_its_last_base_shares() {
+    let rig = Rig::start().await;
+    let mut base = rig.import(None, &[("shared", LARGE), ("changed", LARGE)]).await;
+    let shared = async |base| {
+        let session = rig.create(base).await;
+        let hash = rig.contents(session).await["shared"];
+        rig.delete(&[session]).await;
+        hash
+    };
+    let first = shared(base).await;
+    for night in 0..6 {
+        let finish =
+            rig.upload_base(rig.begin_import(None, Some(base)), &[("changed", LARGE)]).await;
+        rig.ok(DeleteBase { base: base.to_string() }).await;
+        if night % 3 == 0 {
+            rig.ok(Gc {}).await;
+        }
+        base = rig.ok(finish).await.base;
+    }
+    rig.ok(Gc {}).await;
+    assert_eq!(shared(base).await, first);
+    assert!(rig.store.pack_bytes().await < 3 * LARGE as u64);
+
+    rig.ok(DeleteBase { base: base.to_string() }).await;
+    rig.ok(Gc {}).await;
+    assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
+}

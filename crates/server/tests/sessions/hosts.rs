@@ -1,0 +1,93 @@
+//! Choosing hosts, and getting round those that fail.
+
+use std::time::Duration;
+
+use forklog_core::Epoch;
+use forklog_core::ErrorKind::*;
+use forklog_core::limits::LEASE_TERM;
+use forklog_protocol::api::*;
+use tokio::time::sleep;
+
+use crate::rig::{Health, Rig};
+
+fn hosts_of(spawned: &Spawned) -> String {
+    spawned.children.iter().map(|child| &child.host[..]).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spawn_spreads_its_children_with_one_call_to_each_host() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    assert_eq!(hosts_of(&rig.ok(rig.spawn(session, 5, &["b", "a"])).await), "babab");
+    assert_eq!(["a", "b"].map(|name| rig.host(name, |host| host.mount_calls)), [1, 1]);
+
+    // No heartbeat has told of those yet.
+    rig.ok(rig.spawn(session, 7, &[])).await;
+    assert_eq!(["a", "b"].map(|name| rig.host(name, |host| host.grants.len())), [6, 6]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_children_of_a_failed_host_move_to_another() {
+    for health in [Health::Killed, Health::Frozen, Health::Broken] {
+        let rig = Rig::start().await;
+        let session = rig.session().await;
+        rig.set_health("a", health);
+        let call = rig.spawn(session, 4, &["a", "b"]);
+        let (first, copy) = tokio::join!(rig.ok(call.clone()), rig.ok(call));
+        assert_eq!(hosts_of(&first), "bbbb");
+        assert_eq!(first, copy);
+        for child in first.children {
+            assert_eq!(rig.ok(Save { lease: child.lease }).await.session, child.session);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_mount_leaves_no_lease_and_its_key_can_try_again() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let call = rig.resume(session, Some("a"));
+    for (health, kind) in [(Health::Killed, Unavailable), (Health::Broken, Internal)] {
+        rig.set_health("a", health);
+        assert_eq!(rig.refused(call.clone()).await, kind);
+        assert_eq!(rig.ok(Show { session }).await.holder, None);
+    }
+    rig.set_health("a", Health::Well);
+    assert_eq!(rig.ok(call).await.epoch, Epoch(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mount_that_was_handed_out_is_never_moved() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let call = rig.resume(session, None);
+    let first = rig.ok(call.clone()).await;
+    sleep(Duration::from_secs(1)).await;
+    rig.restart_server().await;
+    rig.set_health(&first.host, Health::Killed);
+    assert_eq!(rig.refused(call.clone()).await, Unavailable);
+    rig.set_health(&first.host, Health::Well);
+    assert_eq!(rig.ok(call).await, first);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_host_is_named_and_changes_nothing() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let on_machine =
+        |name: &str| Resume { machine: Some(name.into()), ..rig.resume(session, None) };
+    assert_eq!(rig.refused(rig.resume(session, Some("c"))).await, Unavailable, "too soon to say");
+    rig.set_health("a", Health::Killed);
+    sleep(2 * LEASE_TERM).await;
+
+    assert_eq!(rig.refused(rig.resume(session, Some("c"))).await, NotFound);
+    assert_eq!(rig.refused(on_machine("elsewhere")).await, NotFound);
+    assert_eq!(rig.refused(rig.spawn(session, 2, &["c"])).await, NotFound);
+    assert_eq!(rig.refused(on_machine("machine-a")).await, Unavailable);
+    let sessions = rig.ok(ListSessions::default()).await.sessions;
+    assert_eq!(Vec::from_iter(sessions.iter().map(|info| info.epoch)), [Epoch(0)]);
+
+    assert_eq!(rig.ok(on_machine("machine-b")).await.host, "b");
+    let hosts = rig.ok(ListHosts {}).await.hosts;
+    assert_eq!(Vec::from_iter(hosts.iter().map(|host| host.live)), [false, true]);
+}

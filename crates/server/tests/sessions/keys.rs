@@ -1,0 +1,105 @@
+//! Calls that are sent more than once, and calls that are refused outright.
+
+use forklog_core::ErrorKind::*;
+use forklog_core::{Position, SessionId};
+use forklog_protocol::api::*;
+
+use crate::rig::{Health, Rig};
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_fork_gets_the_first_children_without_the_holder() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let call = rig.fork(session, 3);
+    let (first, copy) = tokio::join!(rig.ok(call.clone()), rig.ok(call.clone()));
+    assert_eq!(first, copy);
+
+    rig.mount(session).await.write("later", 10).await;
+    rig.set_health("a", Health::Killed);
+    rig.restart_server().await;
+    assert_eq!(rig.ok(call.clone()).await, first);
+    assert_eq!(rig.refused(Fork { count: 4, ..call.clone() }).await, KeyReused);
+    assert_eq!(rig.refused(Resume { key: call.key, ..rig.resume(session, None) }).await, KeyReused);
+    assert_eq!(rig.ok(ListSessions::default()).await.sessions.len(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_resume_holds_only_while_its_epoch_is_current() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let (call, waiting) = (rig.resume(session, None), rig.resume(session, None));
+    let first = rig.ok(call.clone()).await;
+    assert_eq!(rig.refused(waiting.clone()).await, Held);
+    rig.mounted(first.clone()).write("file", 10).await;
+    assert_eq!(rig.ok(call.clone()).await, first);
+
+    rig.ok(Pause { lease: first.lease }).await;
+    assert_eq!(rig.refused(call.clone()).await, Fenced);
+    assert_eq!(rig.ok(waiting).await.position, Position(1), "`held` is not remembered");
+    assert_eq!(rig.refused(call).await, Fenced);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_of_a_create_make_one_session() {
+    let rig = Rig::start().await;
+    rig.import(Some("repo"), &[]).await;
+    let call = Create { base: "repo".into(), labels: Labels::new(), key: "k".into() };
+    let (first, copy) = tokio::join!(rig.ok(call.clone()), rig.ok(call.clone()));
+    rig.restart_server().await;
+    assert_eq!([&copy, &rig.ok(call.clone()).await], [&first; 2]);
+    assert_eq!(rig.refused(Create { base: "other".into(), ..call }).await, KeyReused);
+    assert_eq!(rig.ok(ListSessions::default()).await.sessions.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn delete_and_trim_are_safe_to_repeat() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.write(session, &[("one", 10), ("two", 10)]).await;
+    for before in [Position(2), Position(1)] {
+        assert_eq!(rig.ok(Trim { session, before }).await.oldest, Position(2));
+    }
+    assert_eq!(rig.refused(Trim { session, before: Position(3) }).await, NotFound);
+    assert_eq!(rig.refused(rig.fork(format!("{session}@1"), 1)).await, Trimmed);
+    assert_eq!(rig.refused(rig.fork(format!("{session}@3"), 1)).await, NotFound);
+    assert_eq!(rig.refused(Delete { session: SessionId { number: 7, ..session } }).await, NotFound);
+
+    rig.delete(&[session, session]).await;
+    rig.ok(Gc {}).await;
+    rig.delete(&[session]).await;
+    assert_eq!(rig.refused(rig.fork(session, 1)).await, NotFound);
+    assert_eq!(rig.refused(Delete { session: "s-0-ff-1".parse().unwrap() }).await, NotFound);
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_past_a_limit_change_nothing() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let labelled = |name: &str, size| Labels::from([(name.to_owned(), "x".repeat(size))]);
+    let rows = rig.rows().await;
+    for call in [
+        rig.fork(session, 0),
+        rig.fork(session, 1_000_000_000),
+        Fork { key: String::new(), ..rig.fork(session, 1) },
+        Fork { key: "k".repeat(2000), ..rig.fork(session, 1) },
+        Fork { labels: labelled("", 1), ..rig.fork(session, 1) },
+        Fork { labels: labelled("name", 2000), ..rig.fork(session, 1) },
+        Fork { labels: labelled("name", 1000), ..rig.fork(session, 10_000) },
+    ] {
+        assert_eq!(rig.refused(call).await, Invalid);
+    }
+    assert_eq!(rig.refused(rig.begin_import(Some("b-0-1"), None)).await, Invalid);
+    assert_eq!(rig.refused(ListSessions { limit: Some(0), ..Default::default() }).await, Invalid);
+    assert_eq!(rig.rows().await, rows);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_largest_fork_stores_little_for_each_child() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.write(session, &[("file", 2000); 20]).await;
+    let before = rig.store.inner.bytes_stored();
+    assert_eq!(rig.ok(rig.fork(session, 10_000)).await.children.len(), 10_000);
+    let each = (rig.store.inner.bytes_stored() - before) / 10_000;
+    assert!(each < 300, "{each} bytes");
+}

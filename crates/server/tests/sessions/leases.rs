@@ -1,0 +1,144 @@
+//! The fence against old hosts.
+
+use std::time::Duration;
+
+use forklog_core::ErrorKind::*;
+use forklog_core::limits::{LEASE_TERM, TAIL_RECORDS_MAX};
+use forklog_core::{Epoch, LeaseId, Position};
+use forklog_protocol::api::*;
+use forklog_protocol::node::{Append, Release};
+use tokio::time::sleep;
+
+use crate::rig::{Health, Rig};
+
+const PAST_A_TERM: Duration = LEASE_TERM.saturating_add(Duration::from_secs(1));
+
+#[tokio::test(start_paused = true)]
+async fn a_zombie_is_fenced_for_good_but_its_repeat_gets_the_first_answer() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let mut zombie = rig.mount(session).await;
+    let saved = zombie.upload("saved", 10).await;
+    zombie.append(saved.change.clone()).await;
+    let lost = zombie.upload("lost", 10).await;
+    rig.set_health("a", Health::Frozen);
+
+    assert_eq!(rig.refused(rig.resume(session, Some("b"))).await, Held);
+    let successor = rig.ok(Resume { takeover: true, ..rig.resume(session, Some("b")) }).await;
+    assert_eq!((successor.epoch, successor.position), (Epoch(2), Position(1)));
+    rig.mounted(successor.clone()).write("new", 10).await;
+    rig.ok(Pause { lease: successor.lease }).await;
+
+    rig.set_health("a", Health::Well);
+    rig.restart_server().await;
+    let lease = zombie.lease;
+    assert_eq!(rig.refused(lost).await, Fenced);
+    assert_eq!(rig.refused(Save { lease }).await, Fenced);
+    assert_eq!(rig.refused(Pause { lease }).await, Fenced);
+    assert_eq!(rig.refused(Release { lease }).await, Fenced);
+    assert_eq!(rig.refused(zombie.folded().await).await, Fenced);
+    assert_eq!(rig.ok(saved).await, Position(1));
+    assert!(rig.host("a", |host| host.grants.is_empty()), "a heartbeat tells it");
+    assert_eq!(Vec::from_iter(rig.contents(session).await.into_keys()), ["new", "readme", "saved"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn expiry_revokes_nothing_and_only_lets_another_acquire() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let mut napper = rig.mount(session).await;
+    sleep(3 * LEASE_TERM).await;
+    assert_eq!(rig.refused(Delete { session }).await, Held);
+
+    rig.set_health("a", Health::Frozen);
+    sleep(PAST_A_TERM).await;
+    assert!(!rig.ok(Show { session }).await.holder.unwrap().live);
+    napper.write("after a nap", 10).await;
+    assert_eq!(rig.refused(rig.resume(session, Some("b"))).await, Held);
+
+    sleep(PAST_A_TERM).await;
+    assert_eq!(rig.ok(rig.resume(session, Some("b"))).await.position, Position(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_gives_a_fresh_term_and_a_restarted_host_keeps_nothing_alive() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.mount(session).await;
+    rig.host("a", |host| (host.run, host.grants) = (2, Default::default()));
+    sleep(LEASE_TERM / 2).await;
+    rig.restart_server().await;
+    sleep(LEASE_TERM * 2 / 3).await;
+    assert_eq!(rig.refused(rig.resume(session, None)).await, Held);
+    sleep(LEASE_TERM / 2).await;
+    assert_eq!(rig.ok(rig.resume(session, None)).await.epoch, Epoch(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_can_be_repeated_after_the_session_has_moved_on() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let mut mount = rig.mount(session).await;
+    mount.write("one", 10).await;
+    let lease = mount.lease;
+    let first = rig.ok(Pause { lease }).await;
+    rig.write(session, &[("two", 10)]).await;
+    rig.mount(session).await;
+    assert_eq!(rig.ok(Pause { lease }).await, first);
+    assert_eq!(rig.refused(Save { lease }).await, Fenced);
+    assert_eq!(rig.refused(Save { lease: LeaseId { epoch: Epoch(9), ..lease } }).await, NotFound);
+    assert!(rig.ok(Show { session }).await.holder.unwrap().live);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_that_its_host_has_lost_is_ended_by_a_sync() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let lease = rig.mount(session).await.lease;
+    rig.host("a", |host| host.grants.clear());
+    assert_eq!(rig.refused(Save { lease }).await, Fenced);
+    assert_eq!(rig.refused(Release { lease }).await, Fenced);
+    assert_eq!(rig.refused(Pause { lease }).await, Fenced);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_plain_fork_waits_for_the_holder_until_its_lease_lapses() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.mount(session).await.write("one", 10).await;
+    rig.child(session).await;
+    assert_eq!(rig.host("a", |host| host.flushes), 1);
+
+    rig.set_health("a", Health::Killed);
+    assert_eq!(rig.refused(rig.fork(session, 1)).await, Unavailable);
+    assert_eq!(rig.ok(rig.fork(format!("{session}@saved"), 1)).await.position, Position(1));
+    sleep(PAST_A_TERM).await;
+    assert_eq!(rig.ok(rig.fork(session, 1)).await.position, Position(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_tail_is_bounded_across_generations_and_a_fold_changes_no_answer() {
+    let rig = Rig::start().await;
+    let mut session = rig.session().await;
+    for _ in 0..TAIL_RECORDS_MAX - 2 {
+        rig.write(session, &[("file", 10)]).await;
+        session = rig.child(session).await;
+    }
+    let mut mount = rig.mount(session).await;
+    mount.write("file", 10).await;
+    let fold = mount.folded().await;
+    mount.write("other", 10).await;
+    let overflow = mount.upload("one too many", 10).await;
+    assert_eq!(rig.refused(overflow.clone()).await, Invalid);
+    assert_eq!(rig.refused(Append { after: Position(999), ..overflow.clone() }).await, Invalid);
+
+    let before = rig.everything().await;
+    rig.ok(fold.clone()).await;
+    assert_eq!(rig.everything().await, before);
+    mount.append(overflow.change).await;
+    assert_eq!(rig.snapshot(rig.head(session).await).await.tail.len(), 2);
+
+    rig.ok(mount.folded().await).await;
+    rig.ok(fold).await;
+    assert_eq!(rig.snapshot(rig.head(session).await).await.tail.len(), 0, "a late repeat");
+}

@@ -1,0 +1,12 @@
+//! A real server over a store in memory. The tests play the hosts, and time is paused.
+
+mod bases;
+mod collecting;
+mod collecting_under_faults;
+mod files;
+mod hosts;
+mod keys;
+mod leases;
+mod listings;
+mod rig;
+mod store;

@@ -1,0 +1,267 @@
+//! One server, and hosts that only heartbeat and note what they are told.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::limits::HEARTBEAT_INTERVAL;
+use forklog_core::{Env, Error, ErrorKind, LeaseId, Position, Result, SessionId, Timestamp};
+use forklog_protocol::api::*;
+use forklog_protocol::node::*;
+use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Transport};
+use forklog_server::{Collection, Config, Server};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::store::TrappedStore;
+
+pub const SHARDS: u16 = 3;
+const NEVER: Duration = Duration::from_secs(1 << 28);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Health {
+    Well,
+    /// Connections are refused.
+    Killed,
+    /// Calls are never answered.
+    Frozen,
+    /// It heartbeats, but cannot mount.
+    Broken,
+}
+
+pub struct FakeHost {
+    pub health: Health,
+    pub run: u64,
+    /// Each with the position that a flush reports.
+    pub grants: BTreeMap<LeaseId, Grant>,
+    pub mount_calls: usize,
+    pub flushes: usize,
+}
+
+#[derive(Default)]
+pub struct Wires {
+    server: Mutex<Option<Arc<Router>>>,
+    pub hosts: Mutex<BTreeMap<String, FakeHost>>,
+}
+
+pub struct Rig {
+    pub store: Arc<TrappedStore>,
+    pub wires: Arc<Wires>,
+    server: Mutex<Option<Server>>,
+    collection: Collection,
+    env: Env,
+    keys: AtomicU64,
+}
+
+impl Rig {
+    /// With hosts `a` and `b`, and no collection unless it is asked for.
+    pub async fn start() -> Self {
+        Self::collecting(Collection { delay: NEVER, retention: None }).await
+    }
+
+    pub async fn collecting(collection: Collection) -> Self {
+        let started = Instant::now();
+        let clock = move || {
+            let elapsed = started.elapsed();
+            Timestamp {
+                seconds: 1_800_000_000 + elapsed.as_secs() as i64,
+                nanos: elapsed.subsec_nanos(),
+            }
+        };
+        let (store, wires, server, keys) = Default::default();
+        let rig =
+            Self { store, wires, server, collection, env: Env::seeded(1, Arc::new(clock)), keys };
+        for name in ["a", "b"] {
+            let grants = BTreeMap::new();
+            let host =
+                FakeHost { health: Health::Well, run: 1, grants, mount_calls: 0, flushes: 0 };
+            rig.wires.hosts.lock().insert(name.into(), host);
+        }
+        rig.restart_server().await;
+        let wires = rig.wires.clone();
+        tokio::spawn(async move {
+            loop {
+                sleep(HEARTBEAT_INTERVAL).await;
+                wires.beat().await;
+            }
+        });
+        rig
+    }
+
+    /// Like a crash, and a start with empty caches.
+    pub async fn restart_server(&self) {
+        drop(self.server.lock().take());
+        let config = Config {
+            name: "server".into(),
+            address: Address("server".into()),
+            shards: SHARDS,
+            cache_bytes: 16 << 20,
+            collection: self.collection,
+        };
+        let net = Net(self.wires.clone());
+        let server =
+            Server::start(config, self.env.clone(), self.store.clone(), net).await.unwrap();
+        *self.wires.server.lock() = Some(server.router());
+        *self.server.lock() = Some(server);
+        while !self.ok(ClusterStatus {}).await.ready {
+            sleep(Duration::from_millis(50)).await;
+        }
+        self.wires.beat().await;
+    }
+
+    pub fn node(&self) -> Arc<forklog_server::Node> {
+        self.server.lock().as_ref().unwrap().node().clone()
+    }
+
+    pub async fn call<C: Call>(&self, call: C) -> Result<C::Reply> {
+        self.wires.ask(&call).await
+    }
+
+    pub async fn ok<C: Call>(&self, call: C) -> C::Reply {
+        self.call(call).await.unwrap_or_else(|error| panic!("{}: {error:?}", C::NAME))
+    }
+
+    pub async fn refused<C: Call>(&self, call: C) -> ErrorKind {
+        self.call(call).await.err().unwrap_or_else(|| panic!("{} succeeded", C::NAME)).kind
+    }
+
+    pub fn host<T>(&self, name: &str, use_it: impl FnOnce(&mut FakeHost) -> T) -> T {
+        use_it(self.wires.hosts.lock().get_mut(name).unwrap())
+    }
+
+    pub fn set_health(&self, name: &str, health: Health) {
+        self.host(name, |host| host.health = health);
+    }
+
+    pub fn key(&self) -> String {
+        format!("key-{}", self.keys.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub async fn create(&self, base: impl ToString) -> SessionId {
+        let call = Create { base: base.to_string(), labels: Labels::new(), key: self.key() };
+        self.ok(call).await.session
+    }
+
+    /// A session of a new base that has one small file.
+    pub async fn session(&self) -> SessionId {
+        self.create(self.import(None, &[("readme", 100)]).await).await
+    }
+
+    pub fn resume(&self, session: SessionId, host: Option<&str>) -> Resume {
+        let (host, key) = (host.map(str::to_owned), self.key());
+        Resume { session, host, machine: None, takeover: false, owner: None, key }
+    }
+
+    pub fn fork(&self, from: impl ToString, count: u32) -> Fork {
+        let from = from.to_string().parse().unwrap();
+        Fork { from, count, labels: Labels::new(), key: self.key() }
+    }
+
+    pub async fn child(&self, from: impl ToString) -> SessionId {
+        self.ok(self.fork(from, 1)).await.children[0]
+    }
+
+    pub fn spawn(&self, from: SessionId, count: u32, hosts: &[&str]) -> Spawn {
+        let Fork { from, labels, key, .. } = self.fork(from, count);
+        let hosts = hosts.iter().map(|host| host.to_string()).collect();
+        Spawn { from, count, hosts, owner: None, labels, key }
+    }
+
+    pub fn merge(&self, from: SessionId, into: SessionId) -> Merge {
+        let from = At { session: from, when: When::Latest };
+        Merge { from, into, policy: MergePolicy::default(), dry_run: false, key: self.key() }
+    }
+
+    pub async fn delete(&self, sessions: &[SessionId]) {
+        for &session in sessions {
+            self.ok(Delete { session }).await;
+        }
+    }
+
+    pub async fn trim_to_head(&self, session: SessionId) {
+        let before = self.ok(Show { session }).await.position;
+        self.ok(Trim { session, before }).await;
+    }
+}
+
+impl Wires {
+    async fn ask<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        C::WIRE.decode(&self.send(&Address("server".into()), C::NAME, C::WIRE.encode(call)).await?)
+    }
+
+    async fn beat(&self) {
+        let beat = |(name, host): (&String, &FakeHost)| {
+            matches!(host.health, Health::Well | Health::Broken).then(|| Heartbeat {
+                host: HostRun {
+                    name: name.clone(),
+                    run: host.run,
+                    address: Address(name[..].into()),
+                },
+                machine: format!("machine-{name}"),
+                draining: false,
+                leases: host.grants.keys().copied().collect(),
+                peers_version: 0,
+            })
+        };
+        let beats: Vec<_> = self.hosts.lock().iter().filter_map(beat).collect();
+        for beat in beats {
+            for lease in self.ask(&beat).await.map_or(Vec::new(), |reply| reply.ended) {
+                self.hosts.lock().get_mut(&beat.host.name).unwrap().grants.remove(&lease);
+            }
+        }
+    }
+
+    fn mount(&self, name: &str, call: Mount) -> Result<Vec<String>> {
+        let mut hosts = self.hosts.lock();
+        let host = hosts.get_mut(name).unwrap();
+        if host.health == Health::Broken {
+            return Err(Error::internal("there is no /dev/fuse"));
+        } else if host.run != call.host.run {
+            return Err(Error::fenced("that was another run"));
+        }
+        host.mount_calls += usize::from(!call.grants.is_empty());
+        let paths = call.grants.iter().map(|grant| format!("/{name}/{}", grant.lease)).collect();
+        for grant in call.grants {
+            host.grants.entry(grant.lease).or_insert(grant);
+        }
+        Ok(paths)
+    }
+
+    async fn flush(&self, name: &str, Flush { lease, then }: Flush) -> Result<Position> {
+        let saved = self.hosts.lock().get_mut(name).and_then(|host| {
+            host.flushes += 1;
+            let position = host.grants.get(&lease)?.position;
+            host.grants.retain(|other, _| *other != lease || then != AfterFlush::Pause);
+            Some(position)
+        });
+        match saved {
+            None => Err(Error::fenced("no such mount")),
+            Some(_) if then == AfterFlush::Pause => self.ask(&Release { lease }).await,
+            Some(position) => Ok(position),
+        }
+    }
+}
+
+#[async_trait]
+impl Transport for Wires {
+    async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes> {
+        let (health, wire) = (self.hosts.lock().get(&*to.0).map(|host| host.health), Mount::WIRE);
+        match (health, name) {
+            (None, _) => {
+                let router = self.server.lock().clone().ok_or(Error::unavailable("no server"))?;
+                router.answer(Incoming { caller: Caller::Admin, name, body: &body }).await
+            }
+            (Some(Health::Killed), _) => Err(Error::unavailable("connection refused")),
+            (Some(Health::Frozen), _) => {
+                sleep(Duration::from_secs(4)).await;
+                Err(Error::unavailable("no answer"))
+            }
+            (_, Mount::NAME) => Ok(wire.encode(&self.mount(&to.0, wire.decode(&body)?)?)),
+            (_, Flush::NAME) => Ok(wire.encode(&self.flush(&to.0, wire.decode(&body)?).await?)),
+            _ => Ok(wire.encode(&())),
+        }
+    }
+}
