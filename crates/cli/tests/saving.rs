@@ -1,0 +1,164 @@
+//! What busy writers in real mounts get when their host dies, freezes or runs short.
+
+mod common;
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::{self, JoinHandle};
+
+use common::{Cluster, Mount, eventually};
+use forklog_protocol::node::HostStatus;
+
+const JOURNALS: usize = 5;
+const MIB: u64 = 1 << 20;
+
+/// Step `n` appends an entry to journal `n % JOURNALS`, until a step fails.
+struct Writer {
+    done: Arc<AtomicUsize>,
+    /// The steps that an `fsync` has vouched for.
+    synced: Arc<AtomicUsize>,
+    thread: JoinHandle<io::Error>,
+}
+
+impl Writer {
+    fn start(mount: &Mount, sync_every: usize) -> Self {
+        let (done, synced) = (Arc::<AtomicUsize>::default(), Arc::<AtomicUsize>::default());
+        let (root, counters) = (mount.path.clone(), (done.clone(), synced.clone()));
+        let step = move |n: usize| {
+            let mut file = File::options().create(true).append(true).open(journal(&root, n))?;
+            file.write_all(&entry(n))?;
+            counters.0.store(n + 1, SeqCst);
+            if (n + 1).is_multiple_of(sync_every) {
+                file.sync_data()?;
+                counters.1.store(n + 1, SeqCst);
+            }
+            Ok(())
+        };
+        let thread = thread::spawn(move || (0..).try_for_each(step).unwrap_err());
+        Self { done, synced, thread }
+    }
+
+    /// Waits for it to fail, and says how many steps were synced.
+    fn join(self) -> usize {
+        self.thread.join().unwrap();
+        self.synced.load(SeqCst)
+    }
+}
+
+fn journal(root: &Path, step: usize) -> PathBuf {
+    root.join(format!("journal-{}", step % JOURNALS))
+}
+
+/// Mostly a line, and now and then enough to need a pack.
+fn entry(step: usize) -> Vec<u8> {
+    format!("step {step}\n").repeat(if step.is_multiple_of(97) { 9000 } else { 1 }).into_bytes()
+}
+
+/// How many whole steps the journals hold. They must hold nothing else but part of the next.
+fn steps_in(mount: &Mount) -> usize {
+    let read = |step| fs::read(journal(&mount.path, step)).unwrap_or_default();
+    let journals = Vec::from_iter((0..JOURNALS).map(read));
+    let mut rest = Vec::from_iter(journals.iter().map(Vec::as_slice));
+    let mut steps = 0;
+    while let Some(after) = rest[steps % JOURNALS].strip_prefix(&entry(steps)[..]) {
+        rest[steps % JOURNALS] = after;
+        steps += 1;
+    }
+    assert!(entry(steps).starts_with(rest.remove(steps % JOURNALS)), "step {steps} is wrong");
+    assert!(rest.iter().all(|rest| rest.is_empty()), "a step after {steps} survived without it");
+    steps
+}
+
+fn saved_position(cluster: &Cluster, mount: &Mount) -> u64 {
+    cluster.json(&format!("show {}", mount.session))["position"].as_u64().unwrap()
+}
+
+fn unsaved_bytes(cluster: &Cluster, host: &str) -> u64 {
+    let (local, runtime) = (cluster.local(), tokio::runtime::Runtime::new().unwrap());
+    runtime.block_on(async {
+        let (client, address) = (local.client().unwrap(), local.address(host).unwrap());
+        client.servers().net().call(&address, &HostStatus {}).await.unwrap().unsaved_bytes
+    })
+}
+
+#[test]
+fn a_crash_loses_only_a_suffix_across_files() {
+    let cluster = Cluster::start();
+    let old = cluster.resume(&cluster.session(""), "--host host-0");
+    let writer = Writer::start(&old, usize::MAX);
+    eventually("it is saved unasked", || (saved_position(&cluster, &old) >= 2).then_some(()));
+    cluster.ok("cluster kill host-0");
+    writer.join();
+    assert!(steps_in(&cluster.resume(&old.session, "--host host-1 --takeover")) > 0);
+}
+
+#[test]
+fn a_zombie_is_never_told_that_a_lost_write_was_saved() {
+    let cluster = Cluster::start();
+    let old = cluster.resume(&cluster.session(""), "--host host-0");
+    let writer = Writer::start(&old, 20);
+    eventually("it has synced", || (writer.synced.load(SeqCst) > 200).then_some(()));
+    cluster.ok("cluster freeze host-0");
+    let new = cluster.resume(&old.session, "--host host-1 --takeover");
+    let steps = steps_in(&new);
+
+    cluster.ok("cluster thaw host-0");
+    assert!(writer.join() <= steps);
+    assert_eq!(cluster.pause(&new), new.position);
+    assert_eq!(steps_in(&cluster.resume(&old.session, "--host host-0")), steps);
+}
+
+#[test]
+fn a_pause_keeps_every_write_that_returned() {
+    let cluster = Cluster::start();
+    let old = cluster.resume(&cluster.session(""), "--host host-0");
+    let writer = Writer::start(&old, usize::MAX);
+    let done = writer.done.clone();
+    eventually("it is under way", || (done.load(SeqCst) > 500).then_some(()));
+    cluster.pause(&old);
+    writer.join();
+    assert_eq!(steps_in(&cluster.resume(&old.session, "--host host-1")), done.load(SeqCst));
+}
+
+#[test]
+fn a_writer_that_outruns_the_store_waits_alone_and_within_the_budget() {
+    let cluster = Cluster::on_stand_in("--host-arg=--unsaved-memory-mib=32");
+    let [greedy, neighbour] =
+        [(); 2].map(|()| cluster.resume(&cluster.session(""), "--host host-0"));
+    cluster.sh("head -c 100M /dev/urandom > large");
+    for mount in [&greedy, &neighbour] {
+        cluster.within(mount, "ls");
+    }
+    cluster.ok("cluster faults --outage");
+    let copy = format!("exec dd if=large of={}/large bs=1M status=none", greedy.path.display());
+    let mut copy = cluster.command(&copy).spawn().unwrap();
+    eventually("it has its share", || {
+        (unsaved_bytes(&cluster, "host-0") >= 16 * MIB).then_some(())
+    });
+
+    cluster.within(&neighbour, "head -c 2M /dev/urandom > small");
+    assert!(copy.try_wait().unwrap().is_none() && unsaved_bytes(&cluster, "host-0") < 32 * MIB);
+    cluster.ok("cluster faults");
+    assert!(copy.wait().unwrap().success());
+    cluster.pause(&greedy);
+    cluster.within(&cluster.resume(&greedy.session, "--host host-1"), "cmp large ~/large");
+}
+
+#[test]
+fn a_quota_stops_only_the_session_that_passes_it() {
+    let cluster = Cluster::with("--host-arg=--quota-mib=4 --host-arg=--quota-inodes=20");
+    let [greedy, neighbour] =
+        [(); 2].map(|()| cluster.resume(&cluster.session(""), "--host host-0"));
+    for excess in ["head -c 5M /dev/zero > large", "touch $(seq 30)"] {
+        let output = cluster.try_sh(&format!("cd {}; {excess}", greedy.path.display()));
+        assert!(output.stderr.contains("Disk quota exceeded"), "{output}");
+    }
+    cluster.within(&neighbour, "head -c 3M /dev/zero > file; sync file");
+    cluster.within(&greedy, "rm *");
+    let again = format!("cd {}; head -c 3M /dev/zero > file; sync file", greedy.path.display());
+    eventually("deleting makes room", || (cluster.try_sh(&again).code == 0).then_some(()));
+}
