@@ -102,6 +102,18 @@ fn objects_that_one_side_pruned_come_back_for_the_other() {
 }
 
 #[test]
+fn branches_and_whole_repositories_can_be_deleted() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    cluster.edit(&parent, "git branch topic/old; git clone -q . vendored; git clone -q . other");
+    let scripts =
+        ["git branch topic/new; rm -rf other", "git branch -D topic/old; rm -rf vendored"];
+    work_on_code(&cluster, &parent, &scripts);
+    let left = cluster.edit(&parent, "git branch; find . -name .git");
+    assert_eq!(left, "* main\n  topic/new\n./.git");
+}
+
+#[test]
 fn make_gives_the_merged_program_when_only_one_side_built() {
     let cluster = Cluster::start();
     let unbuilt = cluster.session(C_PROJECT);

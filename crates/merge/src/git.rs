@@ -17,7 +17,7 @@ use crate::inodes::UNNUMBERED;
 use crate::path::{Path, below, join, parents, split};
 use crate::row::{Outcome, Row, Side};
 use crate::table::Table;
-use crate::{Ancestry, in_batches, preset};
+use crate::{Ancestry, in_batches};
 
 /// Holds some 500,000 packed refs.
 const PACKED_BYTES_MAX: u64 = 64 << 20;
@@ -29,16 +29,6 @@ pub async fn merge_repositories(
     table: &mut Table<'_, impl Ancestry>,
     source: SessionId,
 ) -> Result<()> {
-    for (path, row) in table.rows.iter_mut().filter(|(_, row)| row.rule.is_none()) {
-        if preset::is_git_object(path) && !row.is_excluded {
-            match (&row.source, &row.target) {
-                (Some(_), None) => row.overrule(Side::Source),
-                (None, _) => row.overrule(Side::Target),
-                _ => {}
-            }
-        }
-    }
-
     let is_dir_on_both =
         |row: &Row| [&row.source, &row.target].into_iter().all(crate::file::is_dir);
     let dirs = table.rows.iter().filter(|(path, row)| is_dir_on_both(row) && may_be_git_dir(path));
@@ -50,6 +40,12 @@ pub async fn merge_repositories(
         }
     }
     Ok(())
+}
+
+/// Whether it may be one of the files that only ever add up.
+pub fn may_be_object(path: &[u8]) -> bool {
+    let holds_objects = |name: &[u8]| name == b"objects" || name == b"reftable";
+    parents(path).filter_map(split).any(|(dir, name)| holds_objects(name) && may_be_git_dir(dir))
 }
 
 fn may_be_git_dir(path: &[u8]) -> bool {
@@ -139,6 +135,7 @@ impl<A: Ancestry> Repository<'_, '_, A> {
         if source.values.is_empty() || target.values.is_empty() {
             return Ok(());
         }
+        self.keep_objects();
         let mut ancestors = Vec::new();
         for tree in self.table.rows[self.dir].ancestors.iter() {
             ancestors.push(Refs::read(tree, self.dir).await?);
@@ -186,6 +183,22 @@ impl<A: Ancestry> Repository<'_, '_, A> {
         Ok(())
     }
 
+    /// What either side has stays, since a commit of the other may need it. So do the directories
+    /// of reflogs, which git removes whenever they are empty.
+    fn keep_objects(&mut self) {
+        let stays = |name: &[u8], row: &Row| {
+            let is_log_dir = name.starts_with(b"logs/") && row.is_dir_on_a_side();
+            name.starts_with(b"objects/") || name.starts_with(b"reftable/") || is_log_dir
+        };
+        for row in self.undecided(stays) {
+            match (&row.source, &row.target) {
+                (Some(_), None) => row.overrule(Side::Source),
+                (None, _) => row.overrule(Side::Target),
+                _ => {}
+            }
+        }
+    }
+
     /// Its rows, by their names within it.
     fn rows(&mut self) -> impl Iterator<Item = (&[u8], &mut Row)> {
         let inside = self.table.rows.range_mut(join(self.dir, b"")..);
@@ -197,8 +210,9 @@ impl<A: Ancestry> Repository<'_, '_, A> {
         &mut self,
         is_chosen: impl Fn(&[u8], &Row) -> bool,
     ) -> impl Iterator<Item = &mut Row> {
-        let rows =
-            self.rows().filter(move |(name, row)| row.rule.is_none() && is_chosen(name, row));
+        let rows = self.rows().filter(move |(name, row)| {
+            row.rule.is_none() && !row.is_excluded && is_chosen(name, row)
+        });
         rows.map(|(_, row)| row)
     }
 

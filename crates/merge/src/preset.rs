@@ -23,7 +23,6 @@ pub const EXCLUDED: &[&str] = &[
     "*.gcno",
     "*.o.d",
     ".*.cmd",
-    ".deps/",
     ".ninja_deps",
     ".ninja_log",
     "**/target/debug/",
@@ -54,17 +53,8 @@ const OUTPUTS: &[&str] = &[
     "**/target/*-*-*/release/",
 ];
 
-/// Files that git never changes, and that either side's commits may need.
-const GIT_OBJECTS: &[&str] =
-    &["**/.git/objects/", "**/.git/modules/**/objects/", "**/.git/reftable/"];
-
 pub fn is_output(path: &[u8]) -> bool {
     static GLOBS: LazyLock<Globs> = LazyLock::new(|| Globs::new(OUTPUTS.iter().copied()));
-    GLOBS.matches(path, false)
-}
-
-pub fn is_git_object(path: &[u8]) -> bool {
-    static GLOBS: LazyLock<Globs> = LazyLock::new(|| Globs::new(GIT_OBJECTS.iter().copied()));
     GLOBS.matches(path, false)
 }
 

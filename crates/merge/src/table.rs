@@ -12,7 +12,7 @@ use crate::lineage::Lineage;
 use crate::path::{Path, split};
 use crate::row::{Outcome, Row, Rows};
 use crate::verdict::Sides;
-use crate::{Ancestry, Policy, in_batches, preset, resolve};
+use crate::{Ancestry, Policy, git, in_batches, resolve};
 
 pub struct Table<'a, A> {
     pub sides: Sides,
@@ -48,7 +48,7 @@ impl<'a, A: Ancestry> Table<'a, A> {
         }
         // Git objects that the target dropped come back, since the source's commits may need them.
         if !is_complete || self.policy.is_for_code() {
-            let is_object = |path: &[u8]| self.policy.is_for_code() && preset::is_git_object(path);
+            let is_object = |path: &[u8]| self.policy.is_for_code() && git::may_be_object(path);
             let differing = changed_paths(target, source).await?.into_iter();
             paths.extend(differing.filter(|it| self.lineage.may_be_excluded(it) || is_object(it)));
         }

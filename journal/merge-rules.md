@@ -1,0 +1,64 @@
+# Merge rules: a table of paths
+
+## The problem
+
+A tree is one ordered map keyed by inode, but the rules are about paths. A merge must also leave
+link counts, back-links and parents consistent, with no directory cycle, at a cost that follows
+the change.
+
+## Options
+
+1. **Merge the map key by key.** Cheapest, and renames of directories would cost one key. But two
+   sides that each add `src/new/` make two inodes for one path, `mv p q/` against `mv q p/` makes a
+   cycle out of two clean key merges, and an editor's save-by-rename looks like a delete. Each needs
+   a repair pass that has to be right on its own. Not built.
+2. **Walk both trees from the root.** Simple, but this map has no hash for a directory, so it reads
+   everything. Not built.
+3. **A table with a row for each path that the source may have changed** (chosen). The map's diff
+   and back-links give the rows. Every pass sees only paths, and inodes are assigned last. A set of
+   paths cannot hold a cycle, and "every path lies in a directory" is one check. The price is that
+   renaming a directory costs a row for everything below it, which the rules ask for anyway.
+
+Rows come from the diff of ancestor and source, not of source and target. The second needs no
+ancestor and looked simpler, but a rename/rename conflict is at a path that neither side has, so it
+never shows there. It would also make a one-file merge pay for all that the target has done.
+
+Bytes are compared by cutting both files at every extent boundary. Equal slices of equal chunks, and
+whole chunks with different hashes, are decided with no read. So edited files are almost never read.
+
+## Hard links
+
+The first idea was a three-way merge of the relation "these two paths are one file". It is not
+transitive: if the target breaks the link between `a` and `b` and the source links `c` to both, the
+closure carries the target's new `b` into `a`. What is built is narrower. Each path takes one side's
+file. Paths that took the same inode number are one file if their bytes agree and both sides treat
+them as linked, and a name that one side added follows the other side's edit in place. Anything else
+splits, and the loser gets a new number from the merge's upload.
+
+## Git
+
+A list of globs cannot do what `--preset code` promises:
+
+- With "the target wins in `.git`", a source that committed beside a target that only ran
+  `git status` gives the source's branch with the target's index. The next `git commit` undoes the
+  source's. So `HEAD` and the index come from the side that moved.
+- `git gc` turns loose refs into lines of `packed-refs`. By path that is an edit/delete conflict with
+  any commit, and a loose ref from one side hides a newer packed one from the other. So refs merge
+  by name.
+- `git gc --prune` deletes objects that the other side's new commit may need. So objects only add up.
+
+A bare `target/` or `build/` is not excluded: Linux has `drivers/target/` and `tools/build/`.
+
+## Bugs, and what found them
+
+| bug | found by |
+|---|---|
+| `mv a a~; cp a~ a` made the two a hard link: equal inode records from the two sides were taken for one version | the reference's link check, in an example and at seed 415 |
+| An edit reached an excluded path through a link that the target had added | an example test |
+| A rename/rename conflict among paths that an earlier merge had excluded went unseen. The case had been noticed and judged too rare to matter | random histories, seed 302 |
+| A fast-forward passed over such a conflict, since both sides lacked the path | random histories, seed 320 |
+| Git objects came back although one side had deleted the whole repository | reading the code |
+
+The first 150 seeds found none of these, so the tests run 500. With
+`FORKLOG_MERGE_SEEDS=10000 cargo test -p forklog-merge`, four kinds of policy pass on 10,000
+histories of 40 steps each, and 10,000 random line merges equal `git merge-file` 2.47.
