@@ -3,9 +3,9 @@
 mod archive;
 mod data;
 mod growth;
-mod preempt;
-mod merge;
 mod import;
+mod merge;
+mod preempt;
 mod report;
 mod rig;
 mod scale;

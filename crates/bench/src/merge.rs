@@ -1,5 +1,6 @@
 //! Sixteen winners with a hundred changed files each, merged into one target.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -122,8 +123,9 @@ fn verify(dir: &Path, changes: &[Generated]) -> Result<()> {
         check(bytes == file.bytes(), format_args!("{} is not as its winner wrote it", file.path))?;
     }
     let listed = output(git(dir).args(["ls-files", "-z", "--modified", "--others"]))?;
-    let count = listed.split_terminator('\0').count();
-    check(count == changes.len(), format_args!("git finds {count} changes, not {}", changes.len()))
+    let listed = BTreeSet::from_iter(listed.split_terminator('\0'));
+    let written = BTreeSet::from_iter(changes.iter().map(|file| &file.path[..]));
+    check(listed == written, format_args!("git disagrees about {:?}", &listed ^ &written))
 }
 
 async fn in_mount(

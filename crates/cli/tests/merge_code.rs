@@ -70,6 +70,9 @@ fn forks_that_build_and_commit_all_merge() {
         cluster.edit(&parent, "git log -1 --format=%s; git status --short; grep ! notes"),
         "one\n M b.c\n M notes\n M value.h\n?? new\n2!\n19!"
     );
+    let record = format!("git merge -s ours --no-commit merged/{}/heads/main", forks[1]);
+    cluster.edit(&parent, &format!("{record}; git commit -am winners"));
+    assert_eq!(cluster.edit(&parent, "git log --format=%s | sort"), "first\none\ntwo\nwinners");
 }
 
 #[test]
