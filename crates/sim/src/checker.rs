@@ -52,10 +52,6 @@ fn each_session_has_one_writer(history: &History) -> Result<(), String> {
                 "two tails: {id} saved {saved}, but {later_id} began at {start}"
             );
         }
-        for merge in history.merges.iter().filter(|merge| merge.session == id.session) {
-            let is_under_lease = lease.start < merge.position && merge.position < saved;
-            ensure!(!is_under_lease, "two tails: {id} saved {saved} after a merge made {merge}");
-        }
     }
     Ok(())
 }
@@ -73,7 +69,7 @@ fn each_position_has_one_content(history: &History) -> Result<(), String> {
     }
     let mut strays: BTreeMap<SessionId, usize> = BTreeMap::new();
     for (point, files) in known {
-        if history.expectations.contains_key(&point) || history.merges.contains(&point) {
+        if history.expectations.contains_key(&point) {
             continue;
         }
         let writer =
@@ -82,9 +78,9 @@ fn each_position_has_one_content(history: &History) -> Result<(), String> {
         if allowed.contains(files) {
             continue;
         }
-        // Only a merge can have written it, and none can come before a holder's last save.
+        // Only a merge can have written it, and one that writes anything fences the holder.
         let stray = strays.entry(point.session).or_default();
-        *stray += 1;
+        *stray += usize::from(!history.merges.contains(&point));
         ensure!(
             *stray <= history.sessions[&point.session].merges_refused
                 && writer.is_none_or(|(_, lease)| last_saved(lease) < point.position),

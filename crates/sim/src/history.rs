@@ -53,7 +53,8 @@ pub struct Session {
     pub is_delete_asked: bool,
     pub deleted: Option<Moment>,
     /// Refusals are not remembered, and keys go with their session. So another copy of a refused
-    /// call may have taken effect, once: a late one after `held`, an early one before `not_found`.
+    /// call may have taken effect, once: a late one after `held`, an early one before `not_found`
+    /// or `fenced`.
     pub merges_refused: usize,
     pub children_refused: u32,
     /// Only the workload that made it may touch it.

@@ -117,3 +117,65 @@ pub fn check_shard_count(shards: u16) -> Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use forklog_core::ErrorKind;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn member(name: &str) -> (String, Member) {
+        (name.to_owned(), Member { address: Address("u".into()), run: 7 })
+    }
+
+    #[test]
+    fn version_1_is_frozen_and_a_newer_one_refused() {
+        let mut roster = Roster::new(2).unwrap();
+        roster.members.extend([member("a")]);
+        roster.share_out();
+        let frozen = b"FLcl\x01\x00\x02\x01\x01a\x01u\x07\x02\x01\x01a\x01\x01a\x00";
+        assert_eq!(roster.encode()[..frozen.len()], *frozen);
+        assert_eq!(Roster::decode(&roster.encode()).as_ref(), Ok(&roster));
+
+        let error = Roster::decode(&Envelope { version: 2, ..ENVELOPE }.seal(&roster)).unwrap_err();
+        assert_eq!(
+            error.message,
+            "the stored cluster has format version 2, but this forklog reads up to 1"
+        );
+    }
+
+    proptest! {
+        #[test]
+        fn shards_are_shared_evenly_with_the_fewest_moves(
+            shards in 1..40u16,
+            changes in prop::collection::vec("[a-f]", 1..20),
+        ) {
+            let mut roster = Roster::new(shards).unwrap();
+            for name in changes {
+                let before = roster.clone();
+                if roster.members.remove(&name).is_none() {
+                    roster.members.extend([member(&name)]);
+                }
+                roster.share_out();
+                let load = |name| roster.leaders.iter().flatten().filter(|it| *it == name).count();
+                let loads = Vec::from_iter(roster.members.keys().map(load));
+                if let (Some(least), Some(most)) = (loads.iter().min(), loads.iter().max()) {
+                    assert!(most - least <= 1 && loads.iter().sum::<usize>() == usize::from(shards));
+                }
+                // Only shards of the server that came or went change hands.
+                for (old, new) in before.leaders.iter().zip(&roster.leaders) {
+                    assert!(old == new || [old, new].contains(&&Some(name.clone())));
+                }
+            }
+        }
+
+        #[test]
+        fn no_body_makes_a_roster_that_cannot_be_used(body in prop::array::uniform16(0..4u8)) {
+            match Roster::decode(&ENVELOPE.seal(&body)) {
+                Ok(mut roster) => roster.share_out(),
+                Err(error) => assert_eq!(error.kind, ErrorKind::Corrupt),
+            }
+        }
+    }
+}

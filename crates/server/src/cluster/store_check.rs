@@ -53,3 +53,66 @@ async fn race(store: &dyn Store, key: &str, first: u8, condition: Condition) -> 
             .unwrap_or_else(|| Error::unavailable("the store refuses every conditional write"))),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use async_trait::async_trait;
+    use forklog_core::memory::MemoryStore;
+    use forklog_core::{ErrorKind, Listed, Object};
+
+    use super::*;
+
+    #[derive(Clone, Copy, Debug)]
+    enum Flaw {
+        IgnoresIfNoneMatch,
+        IgnoresIfMatch,
+        ChecksAndThenWrites,
+    }
+
+    struct Flawed(MemoryStore, Flaw);
+
+    #[async_trait]
+    impl Store for Flawed {
+        async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<PutOutcome> {
+            let is_absent = self.get(key).await?.is_none();
+            tokio::task::yield_now().await;
+            let condition = match (self.1, condition) {
+                (Flaw::IgnoresIfNoneMatch, Condition::Absent) => Condition::Always,
+                (Flaw::IgnoresIfMatch, Condition::Matches(_)) => Condition::Always,
+                (Flaw::ChecksAndThenWrites, Condition::Absent) if is_absent => Condition::Always,
+                (_, condition) => condition,
+            };
+            self.0.put(key, bytes, condition).await
+        }
+
+        async fn get(&self, key: &str) -> Result<Option<Object>> {
+            self.0.get(key).await
+        }
+
+        async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+            self.0.get_range(key, range).await
+        }
+
+        async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+            self.0.list(prefix).await
+        }
+
+        async fn delete(&self, keys: &[String]) -> Result<()> {
+            self.0.delete(keys).await
+        }
+    }
+
+    #[tokio::test]
+    async fn only_a_store_with_atomic_conditions_passes() {
+        let sound = MemoryStore::default();
+        assert_eq!(require_atomic_writes(&sound, &Env::real()).await, Ok(()));
+        assert_eq!(sound.bytes_stored(), 0);
+        for flaw in [Flaw::IgnoresIfNoneMatch, Flaw::IgnoresIfMatch, Flaw::ChecksAndThenWrites] {
+            let store = Flawed(MemoryStore::default(), flaw);
+            let refusal = require_atomic_writes(&store, &Env::real()).await.unwrap_err();
+            assert_eq!(refusal.kind, ErrorKind::Invalid, "{flaw:?}");
+        }
+    }
+}

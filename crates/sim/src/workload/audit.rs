@@ -62,7 +62,7 @@ async fn list_sessions(lab: &Lab) -> BTreeSet<SessionId> {
     }
 }
 
-/// Every session is one that a call was told of, or one that a delete kept it from hearing of.
+/// Every session is one that a call was told of, or one whose answer was lost for good.
 fn recognise(lab: &Lab, info: &SessionInfo) -> SessionId {
     let (id, history) = (info.session, &mut *lab.history.lock());
     if let Some(session) = history.sessions.get(&id) {
@@ -74,7 +74,7 @@ fn recognise(lab: &Lab, info: &SessionInfo) -> SessionId {
             let parent = history.session(parent.session);
             let left = parent.children_refused.checked_sub(1);
             parent.children_refused = left.unwrap_or(0);
-            parent.is_delete_asked && left.is_some()
+            left.is_some()
         }
         // The key of a create lasts only as long as its result.
         None => history.sessions.values().any(|it| it.parent.is_none() && it.is_delete_asked),

@@ -233,11 +233,16 @@ impl Lab {
             Ok(reply) => return Some(reply),
             Err(error) => error,
         };
-        self.history.lock().session(at.session).children_refused += count;
         let trimmed = self.history.lock().session(at.session).trim_asked;
-        let may_be_trimmed = matches!(at.when, When::Exactly(position) if position < trimmed);
-        let is_explained = (error.kind == ErrorKind::Trimmed && may_be_trimmed)
-            || self.may_be_deleted(at.session, error.kind);
+        if error.kind == ErrorKind::Trimmed
+            && matches!(at.when, When::Exactly(position) if position < trimmed)
+        {
+            return None;
+        }
+        // The first answer may have been lost, and then the parent or a child's mount too.
+        self.history.lock().session(at.session).children_refused += count;
+        let is_explained = self.may_be_deleted(at.session, error.kind)
+            || (error.kind == ErrorKind::Fenced && C::NAME == Spawn::NAME && !self.is_calm);
         assert!(is_explained, "{call:?} was refused: {error:?}");
         None
     }
