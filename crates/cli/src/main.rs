@@ -10,7 +10,7 @@ mod signals;
 use std::ffi::OsString;
 use std::process::ExitCode;
 
-use clap::{CommandFactory, FromArgMatches, Parser};
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser};
 use forklog_core::{Error, Result};
 use serde_json::json;
 use tokio::runtime::Builder;
@@ -40,7 +40,7 @@ fn main() -> ExitCode {
     let mut as_json = own_words.iter().any(|word| word == "--json");
     let outcome = definition(own_words).and_then(|definition| {
         let matches = definition.try_get_matches_from(&words);
-        match matches.and_then(|matches| Cli::from_arg_matches(&matches)) {
+        match matches.and_then(|matches| interpret(&matches)) {
             Ok(cli) => {
                 as_json = cli.context.json;
                 run(cli)
@@ -56,6 +56,15 @@ fn definition(words: &[OsString]) -> Result<clap::Command> {
         Some(file) => config::apply(Cli::command(), &file),
         None => Ok(Cli::command()),
     }
+}
+
+fn interpret(matches: &ArgMatches) -> Result<Cli, clap::Error> {
+    let mut cli = Cli::from_arg_matches(matches)?;
+    // Both name the cluster, so a flag for one beats a variable for the other, and so on.
+    if matches.value_source("cluster") > matches.value_source("url") {
+        cli.context.endpoint.url = None;
+    }
+    Ok(cli)
 }
 
 fn run(Cli { command, context }: Cli) -> Result<Report> {

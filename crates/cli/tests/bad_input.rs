@@ -105,6 +105,15 @@ fn a_directory_that_cannot_be_read_is_not_imported() {
 }
 
 #[test]
+fn a_mount_is_not_taken_for_another_clusters_lease_of_the_same_id() {
+    let [one, other] = [(); 2].map(|()| Cluster::with("--servers 1 --hosts 1 --shards 1"));
+    let [mount, twin] = [&one, &other].map(|cluster| cluster.resume(&cluster.session(""), ""));
+    assert_eq!(mount.lease, twin.lease);
+    assert_refused(&other, &[(&format!("pause {}", mount.path.display()), "not_found", "another")]);
+    assert!(twin.path.exists());
+}
+
+#[test]
 fn a_port_in_use_is_named() {
     let cluster = Cluster::with("--servers 1 --hosts 1");
     let url = cluster.local().address("host-0").unwrap().to_string();

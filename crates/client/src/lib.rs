@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 pub use config::{ClusterDir, Endpoint, addresses};
 pub use import::Import;
-pub use mount::lease_of;
+pub use mount::{Found, find_mount};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Every refusal costs a commit, so a waiter does not ask much more often than one finishes.

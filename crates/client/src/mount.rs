@@ -11,10 +11,17 @@ const LEASE_XATTR: &str = "user.forklog.lease";
 /// How long a mount may stay silent before its path speaks for it. Its host may be frozen.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 
+#[derive(Debug)]
+pub struct Found {
+    pub lease: LeaseId,
+    /// The directory of its host's mounts, if the path passes through it.
+    pub mount_dir: Option<PathBuf>,
+}
+
 /// The lease that `mount` names: a lease id, or a path in a mount, even one that is gone.
-pub async fn lease_of(mount: &Path, patience: Duration) -> Result<LeaseId> {
+pub async fn find_mount(mount: &Path, patience: Duration) -> Result<Found> {
     if let Some(lease) = parse(mount.as_os_str()) {
-        return Ok(lease);
+        return Ok(Found { lease, mount_dir: None });
     }
     if let Some(session) = parse::<SessionId>(mount.as_os_str()) {
         return Err(Error::invalid(format!("{session} is a session, not a mount"))
@@ -30,7 +37,7 @@ pub async fn lease_of(mount: &Path, patience: Duration) -> Result<LeaseId> {
 
     let shown = mount.display();
     match tokio::time::timeout(patience, told).await {
-        Ok(Ok(Ok(Some(lease)))) => Ok(lease),
+        Ok(Ok(Ok(Some(found)))) => Ok(found),
         Ok(Ok(Ok(None))) => Err(Error::not_found(format!("{shown} is not in a forklog mount"))
             .with_hint("give a lease id, or a path in a mount")),
         Ok(Ok(Err(cause))) => {
@@ -43,7 +50,7 @@ pub async fn lease_of(mount: &Path, patience: Duration) -> Result<LeaseId> {
 }
 
 /// A live mount knows its lease, wherever it is bound and however it is reached.
-fn ask_file_system(path: &Path) -> std::io::Result<Option<LeaseId>> {
+fn ask_file_system(path: &Path) -> std::io::Result<Option<Found>> {
     let path = path.canonicalize()?;
     // Special and unreadable files give no attributes, but a directory above them does.
     let told = path.ancestors().find_map(|path| {
@@ -51,20 +58,23 @@ fn ask_file_system(path: &Path) -> std::io::Result<Option<LeaseId>> {
         let len = rustix::fs::getxattr(path, LEASE_XATTR, &mut value).ok()?;
         str::from_utf8(&value[..len]).ok()?.parse().ok()
     });
-    Ok(told.or_else(|| lease_in_name(&path)))
+    Ok(match (told, lease_in_name(&path)) {
+        (Some(lease), Some(spelled)) if lease == spelled.lease => Some(spelled),
+        (Some(lease), _) => Some(Found { lease, mount_dir: None }),
+        (None, spelled) => spelled,
+    })
 }
 
 /// The outermost match, since a workspace may name its own directories as it likes.
-fn lease_in_name(path: &Path) -> Option<LeaseId> {
-    let mut names = Vec::new();
+fn lease_in_name(path: &Path) -> Option<Found> {
+    let mut plain = PathBuf::new();
     for component in path.components() {
-        match component {
-            Component::Normal(name) => names.push(name),
-            Component::ParentDir => drop(names.pop()),
-            _ => {}
-        }
+        if component == Component::ParentDir { _ = plain.pop() } else { plain.push(component) }
     }
-    names.into_iter().find_map(parse)
+    let found = plain.ancestors().filter_map(|dir| {
+        Some(Found { lease: parse(dir.file_name()?)?, mount_dir: dir.parent().map(Path::to_owned) })
+    });
+    found.last()
 }
 
 /// Once the working directory is unmounted, only the shell remembers where it was.
@@ -84,8 +94,8 @@ mod tests {
     use super::*;
 
     async fn lease(path: impl AsRef<Path>) -> Result<String, ErrorKind> {
-        let found = lease_of(path.as_ref(), Duration::from_secs(60)).await;
-        found.map(|lease| lease.to_string()).map_err(|error| error.kind)
+        let found = find_mount(path.as_ref(), Duration::from_secs(60)).await;
+        found.map(|found| found.lease.to_string()).map_err(|error| error.kind)
     }
 
     #[tokio::test]

@@ -148,6 +148,14 @@ impl LocalCluster {
         Ok(self.log_of(self.layout.node(node)?))
     }
 
+    /// Whether `dir` holds the mounts of a host of some other cluster on this machine.
+    pub fn is_foreign_mount_dir(&self, dir: &Path) -> bool {
+        let name = dir.file_name().and_then(|name| name.to_str()?.parse().ok());
+        let real = |dir: &Path| dir.canonicalize().unwrap_or_else(|_| dir.to_owned());
+        matches!(name, Some(Node::Host(_)))
+            && dir.parent().map(real) != Some(real(&self.layout.mounts))
+    }
+
     /// Every node's process. It asks nothing of the nodes, so it works in any state.
     pub fn status(&self) -> Vec<NodeStatus> {
         let status = |node| {

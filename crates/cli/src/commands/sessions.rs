@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use forklog_client::{Client, lease_of};
-use forklog_core::{Position, Result, SessionId};
+use forklog_client::{Client, find_mount};
+use forklog_core::{Error, LeaseId, Position, Result, SessionId};
 use forklog_protocol::api::{At, Create, Fork, Owner, Resume, Resumed, Spawn, Trim};
 
 use super::delete::DeleteArgs;
@@ -108,12 +108,12 @@ impl Command {
                 let resumed = resume.resume(&client, key.or_fresh(), || false).await?;
                 Report::new(&resumed, &resumed.path)
             }
-            Self::Sync(MountArg { mount }) => {
-                let saved = client.sync(lease_of(&mount, cx.timeout).await?).await?;
+            Self::Sync(mount) => {
+                let saved = client.sync(mount.lease(cx).await?).await?;
                 Report::new(&saved, format!("{}@{}", saved.session, saved.position))
             }
-            Self::Pause(MountArg { mount }) => {
-                let saved = client.pause(lease_of(&mount, cx.timeout).await?).await?;
+            Self::Pause(mount) => {
+                let saved = client.pause(mount.lease(cx).await?).await?;
                 Report::new(&saved, format!("{}@{}", saved.session, saved.position))
             }
             Self::Fork(args) => args.fork(&client).await?,
@@ -123,6 +123,19 @@ impl Command {
                 Report::new(&trimmed, format!("{}@{}", trimmed.session, trimmed.oldest))
             }
         })
+    }
+}
+
+impl MountArg {
+    async fn lease(&self, cx: &Context) -> Result<LeaseId> {
+        let found = find_mount(&self.mount, cx.timeout).await?;
+        // Every cluster counts its leases from 1, so this one may have another of the same id.
+        let is_foreign = |dir| cx.local_cluster().is_ok_and(|own| own.is_foreign_mount_dir(dir));
+        if cx.endpoint.urls().is_none() && found.mount_dir.as_deref().is_some_and(is_foreign) {
+            return Err(Error::not_found(format!("{} is another cluster's", self.mount.display()))
+                .with_hint("set FORKLOG_CLUSTER to the directory of the one that mounted it"));
+        }
+        Ok(found.lease)
     }
 }
 
