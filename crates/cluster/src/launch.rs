@@ -1,6 +1,5 @@
 //! Starts and stops one node.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -16,7 +15,8 @@ use serde::Deserialize;
 use tokio::process::Command;
 
 use crate::process::{self, Process};
-use crate::{LocalCluster, NODES, Node, SECRETS, STORE_ENV, files};
+use crate::secrets::store_variables;
+use crate::{LocalCluster, NODES, Node, files};
 
 const READY_POLL: Duration = Duration::from_millis(10);
 /// A killed process may still have to finish a write to disk, or free a lot of memory.
@@ -25,13 +25,6 @@ const DEATH_MAX: Duration = Duration::from_secs(60);
 const IDENTITY: &str = "process.json";
 /// The node's standard output, where it leaves the error that ended it.
 const OUTCOME: &str = "outcome.json";
-
-/// The variables of this process that say how to reach a bucket.
-pub fn store_variables() -> impl Iterator<Item = (String, String)> {
-    std::env::vars_os()
-        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
-        .filter(|(name, _)| name.starts_with("AWS_") || name.starts_with("FORKLOG_STORE_"))
-}
 
 impl LocalCluster {
     pub(crate) fn home_of(&self, node: Node) -> PathBuf {
@@ -112,13 +105,6 @@ impl LocalCluster {
         }
         command.args(["--listen", &layout.socket(node).to_string(), "--json"]);
         Ok(command)
-    }
-
-    fn saved_store_variables(&self) -> Result<BTreeMap<String, String>> {
-        let path = self.dir().join(SECRETS).join(STORE_ENV);
-        let Some(json) = files::read(&path)? else { return Ok(BTreeMap::new()) };
-        serde_json::from_slice(&json)
-            .map_err(|_| Error::corrupt(format!("{} is damaged", path.display())))
     }
 
     /// Fails with the node's own error if it gives up first.

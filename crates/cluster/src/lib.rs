@@ -7,6 +7,7 @@ mod launch;
 mod layout;
 mod lifecycle;
 mod process;
+mod secrets;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,7 +15,6 @@ use std::time::Duration;
 use forklog_client::{Client, ClusterDir, DEFAULT_TIMEOUT};
 use forklog_core::retry::retry;
 use forklog_core::{Error, Result};
-use forklog_net::Authority;
 use forklog_protocol::Address;
 use forklog_standin::{BUCKET, Control};
 pub use forklog_standin::{Fault, Faults, Profile, Stats};
@@ -31,8 +31,6 @@ const NODES: &str = "nodes";
 /// The keys that sign tokens, and those of the store.
 const SECRETS: &str = "secrets";
 const STAND_IN_KEYS: &str = "stand-in-keys";
-/// The variables that give a real bucket's keys, as they were at the last `up` that had any.
-const STORE_ENV: &str = "store-env.json";
 
 /// Dropping it leaves the cluster running; [`Self::down`] stops it.
 #[derive(Clone)]
@@ -90,11 +88,6 @@ impl LocalCluster {
     /// A client with an admin token and connections of its own.
     pub fn client(&self) -> Result<Client> {
         Ok(self.dir.connect(None)?.with_timeout(self.timeout))
-    }
-
-    /// Makes tokens that this cluster accepts.
-    pub fn authority(&self) -> Result<Authority> {
-        Authority::open(&self.dir().join(SECRETS))
     }
 
     pub fn hosts(&self) -> Vec<String> {

@@ -1,22 +1,18 @@
 //! Brings a whole cluster up and down.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
 use forklog_client::ClusterDir;
 use forklog_core::retry::retry;
 use forklog_core::{Error, Result};
-use forklog_net::{Authority, Role};
-use forklog_protocol::Caller;
 use forklog_protocol::api::{AddShards, ClusterStatus, ListHosts};
 use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
 
 use crate::files::{self, Lock};
-use crate::launch::store_variables;
 use crate::layout::{Layout, is_free};
-use crate::{Faults, LAYOUT, LocalCluster, NODES, Node, Options, SECRETS, STORE_ENV};
+use crate::{Faults, LAYOUT, LocalCluster, NODES, Node, Options, SECRETS};
 
 /// For servers and the stand-in, which have nothing to save.
 const BRIEF_GRACE: Duration = Duration::from_secs(2);
@@ -120,30 +116,6 @@ impl LocalCluster {
         files::write_json(&self.dir().join(LAYOUT), &self.layout)?;
         files::make_dir(&self.dir().join(NODES), files::PRIVATE)?;
         files::write(&self.dir.url_file(), self.layout.server_urls())
-    }
-
-    fn make_secrets(&self) -> Result<()> {
-        let secrets = self.dir().join(SECRETS);
-        Authority::open_or_create(&secrets)?;
-        self.issue_credentials()?;
-        let store_env: BTreeMap<_, _> = store_variables().collect();
-        if self.layout.store.is_some() && !store_env.is_empty() {
-            files::write_json(&secrets.join(STORE_ENV), &store_env)?;
-        }
-        Ok(())
-    }
-
-    /// Gives the nodes and the directory's clients new tokens, as they need after a change of keys.
-    pub fn issue_credentials(&self) -> Result<()> {
-        let authority = self.authority()?;
-        for (role, nodes) in
-            [(Role::Server, self.layout.servers()), (Role::Host, self.layout.hosts())]
-        {
-            nodes
-                .iter()
-                .try_for_each(|node| authority.issue(role, &[], &self.credentials_of(*node)))?;
-        }
-        files::write(&self.dir.token_file(), authority.token(Caller::Admin, None)?)
     }
 
     /// Stops the node if it runs, starts it again, and returns when it is ready.

@@ -64,7 +64,7 @@ enum Scope {
 }
 
 impl Command {
-    pub fn run(self, cx: &Context) -> Result<Report> {
+    pub async fn run(self, cx: &Context) -> Result<Report> {
         match self {
             Self::Certs(CertsArgs { role, names, authority, out }) => {
                 let authority = Authority::open_or_create(&authority)?;
@@ -72,7 +72,7 @@ impl Command {
                 let (out, ca) = (out.to_string_lossy(), authority.ca_file());
                 Ok(Report::new(&json!({ "credentials": out, "ca": ca.to_string_lossy() }), out))
             }
-            Self::Token(args) if args.rotate_key || args.retire_keys => args.change_keys(cx),
+            Self::Token(args) if args.rotate_key || args.retire_keys => args.change_keys(cx).await,
             Self::Token(args) => {
                 let token = args.authority(cx)?.token(args.caller(), args.expires)?;
                 Ok(Report::new(&json!({ "token": token }), token))
@@ -102,12 +102,12 @@ impl TokenArgs {
         })
     }
 
-    fn change_keys(&self, cx: &Context) -> Result<Report> {
+    async fn change_keys(&self, cx: &Context) -> Result<Report> {
         let authority = self.authority(cx)?;
         if self.rotate_key { authority.rotate_token_key() } else { authority.retire_token_keys() }?;
         match self.authority {
             Some(_) => note("this takes effect on each node once `forklog certs` is run for it"),
-            None => cx.local_cluster()?.issue_credentials()?,
+            None => cx.local_cluster()?.spread_keys().await?,
         }
         Ok(Report::done())
     }

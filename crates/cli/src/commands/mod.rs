@@ -78,7 +78,7 @@ impl Command {
             Self::Doctor(args) => args.run(cx).await,
             Self::Cluster(command) => command.run(cx).await,
             Self::Node(command) => command.run(cx).await,
-            Self::Credentials(command) => command.run(cx),
+            Self::Credentials(command) => command.run(cx).await,
             Self::Bench(args) => forklog_bench::run(*args).await.map(|it| Report::new(&it, &it)),
             Self::Completions { shell } => Ok(completions(shell)),
         }

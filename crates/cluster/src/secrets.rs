@@ -1,0 +1,72 @@
+//! The tokens of a cluster's nodes, and the keys of its bucket.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use forklog_core::{Error, Result};
+use forklog_net::{Authority, Role};
+use forklog_protocol::Caller;
+
+use crate::{LocalCluster, Node, SECRETS, files};
+
+/// The variables that give a real bucket's keys, as they were at the last `up` that had any.
+const STORE_ENV: &str = "store-env.json";
+/// Nodes look for new credentials once a second.
+const RELOAD_MAX: Duration = Duration::from_millis(2500);
+
+/// The variables of this process that say how to reach a bucket.
+pub fn store_variables() -> impl Iterator<Item = (String, String)> {
+    std::env::vars_os()
+        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
+        .filter(|(name, _)| name.starts_with("AWS_") || name.starts_with("FORKLOG_STORE_"))
+}
+
+impl LocalCluster {
+    /// Makes tokens that this cluster accepts.
+    pub fn authority(&self) -> Result<Authority> {
+        Authority::open(&self.dir().join(SECRETS))
+    }
+
+    /// Brings the running nodes in line with a change of the authority's keys. Every node must
+    /// trust a new key before any shows a token of it, so this takes two rounds.
+    pub async fn spread_keys(&self) -> Result<()> {
+        let authority = self.authority()?;
+        for (node, _) in self.roles() {
+            // This role gets the trusted keys and no token.
+            authority.issue(Role::Store, &[], &self.credentials_of(node))?;
+        }
+        tokio::time::sleep(RELOAD_MAX).await;
+        self.issue_tokens(&authority)?;
+        tokio::time::sleep(RELOAD_MAX).await;
+        Ok(())
+    }
+
+    pub(crate) fn make_secrets(&self) -> Result<()> {
+        let secrets = self.dir().join(SECRETS);
+        self.issue_tokens(&Authority::open_or_create(&secrets)?)?;
+        let store_env: BTreeMap<_, _> = store_variables().collect();
+        if self.layout.store.is_some() && !store_env.is_empty() {
+            files::write_json(&secrets.join(STORE_ENV), &store_env)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn saved_store_variables(&self) -> Result<BTreeMap<String, String>> {
+        let path = self.dir().join(SECRETS).join(STORE_ENV);
+        let Some(json) = files::read(&path)? else { return Ok(BTreeMap::new()) };
+        serde_json::from_slice(&json)
+            .map_err(|_| Error::corrupt(format!("{} is damaged", path.display())))
+    }
+
+    fn issue_tokens(&self, authority: &Authority) -> Result<()> {
+        for (node, role) in self.roles() {
+            authority.issue(role, &[], &self.credentials_of(node))?;
+        }
+        files::write(&self.dir.token_file(), authority.token(Caller::Admin, None)?)
+    }
+
+    fn roles(&self) -> impl Iterator<Item = (Node, Role)> {
+        let servers = self.layout.servers().into_iter().map(|node| (node, Role::Server));
+        servers.chain(self.layout.hosts().into_iter().map(|node| (node, Role::Host)))
+    }
+}
