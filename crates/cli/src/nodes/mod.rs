@@ -30,7 +30,7 @@ pub struct Logged<A: clap::Args> {
     #[command(flatten)]
     args: A,
     /// What to log to stderr, such as `debug` or `info,forklog_log=trace`
-    #[arg(long, env = "FORKLOG_LOG", default_value = "info", value_name = "FILTER")]
+    #[arg(long, env = "FORKLOG_LOG", default_value = "info,s3s=off", value_name = "FILTER")]
     log: String,
     /// Log one JSON object to a line
     #[arg(long)]
