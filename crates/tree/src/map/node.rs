@@ -19,8 +19,6 @@ pub(crate) struct Node {
     pub children: Vec<ChunkRef>,
     bytes: Bytes,
     places: Vec<Place>,
-    /// The [`head`] of each key. A search runs through these few cache lines first.
-    heads: Vec<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -51,7 +49,7 @@ impl Node {
 
     fn parse(bytes: Bytes) -> Option<Self> {
         let (&[_, level], mut rest) = bytes.split_first_chunk()?;
-        let (mut places, mut heads, mut children) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut places, mut children) = (Vec::new(), Vec::new());
         let mut previous = None;
         while !rest.is_empty() {
             let (key_len, value_len): (u32, u32);
@@ -65,21 +63,16 @@ impl Node {
             if level > 0 {
                 children.push(postcard::from_bytes(value).ok()?);
             }
-            heads.push(head(key));
             let value = start + key_len;
             places.push(Place { key: start, value, end: value + value_len });
         }
         places.shrink_to_fit();
-        heads.shrink_to_fit();
         let is_valid = level == 0 || (level <= LEVEL_MAX && !children.is_empty());
-        is_valid.then_some(Self { level, children, bytes, places, heads })
+        is_valid.then_some(Self { level, children, bytes, places })
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.bytes.len()
-            + size_of_val(&*self.places)
-            + size_of_val(&*self.heads)
-            + size_of_val(&*self.children)
+        self.bytes.len() + size_of_val(&*self.places) + size_of_val(&*self.children)
     }
 
     pub fn len(&self) -> usize {
@@ -110,14 +103,7 @@ impl Node {
 
     /// Where `key` is, or where it would go.
     pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        let head = head(key);
-        let first = self.heads.partition_point(|&other| other < head);
-        let tied = match self.heads.get(first + 1) == Some(&head) {
-            true => self.heads[first..].partition_point(|&other| other == head),
-            false => usize::from(self.heads.get(first) == Some(&head)),
-        };
-        let found = self.places[first..][..tied].binary_search_by(|&at| self.key_at(at).cmp(key));
-        found.map(|index| first + index).map_err(|index| first + index)
+        self.places.binary_search_by(|&place| self.key_at(place).cmp(key))
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
@@ -137,10 +123,4 @@ impl Node {
     fn key_at(&self, place: Place) -> &[u8] {
         &self.bytes[place.key as usize..place.value as usize]
     }
-}
-
-/// The first eight bytes, padded with zeros. Keys with different heads sort as their heads do.
-fn head(key: &[u8]) -> u64 {
-    let padded = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
-    u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
 }
