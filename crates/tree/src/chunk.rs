@@ -41,11 +41,7 @@ pub(crate) struct Encoded {
 }
 
 impl Encoded {
-    pub fn new(plain: &Bytes) -> Self {
-        Self::with_hash(plain, hash(plain))
-    }
-
-    pub fn with_hash(plain: &Bytes, hash: ChunkHash) -> Self {
+    pub fn new(plain: &Bytes, hash: ChunkHash) -> Self {
         assert!(plain.len() <= CHUNK_BYTES_MAX, "a chunk of {} bytes", plain.len());
         let stored = match COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain)) {
             // A smaller saving is not worth decompressing on every read.

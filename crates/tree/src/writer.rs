@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::limits::PACK_BYTES_MAX;
-use forklog_core::{ChunkRef, Error, PackId, Result, UploadId, compute};
+use forklog_core::{ChunkHash, ChunkRef, Error, PackId, Result, UploadId, compute};
 use futures::future::{BoxFuture, Shared, select_all, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
@@ -23,6 +23,9 @@ const UNSTORED_PACKS_MAX: usize = 16;
 /// Enough work to be worth another thread.
 const BATCH_BYTES: u64 = 1 << 20;
 const BATCHES_AT_ONCE: usize = 8;
+/// With these, a writer remembers some 300 MB of large files in about half a megabyte.
+const REUSED_BYTES_MIN: usize = 16 << 10;
+const RECENT_CHUNKS_MAX: usize = 4096;
 
 /// The only writer of an upload's packs. Clones share it.
 ///
@@ -32,6 +35,7 @@ const BATCHES_AT_ONCE: usize = 8;
 pub struct PackWriter {
     chunks: Chunks,
     unstored: Arc<Unstored>,
+    recent: Arc<Mutex<BTreeMap<ChunkHash, ChunkRef>>>,
 }
 
 pub(crate) struct Unstored(Mutex<State>);
@@ -57,7 +61,7 @@ impl PackWriter {
         let state = State { open_id, open: Builder::default(), sealed: BTreeMap::new() };
         let unstored = Arc::new(Unstored(Mutex::new(state)));
         chunks.add_writer(upload, &unstored);
-        Self { chunks, unstored }
+        Self { chunks, unstored, recent: Arc::default() }
     }
 
     pub fn upload(&self) -> UploadId {
@@ -70,31 +74,64 @@ impl PackWriter {
 
     /// Makes one chunk of each piece, which is at most 2 MiB, keeping their order in the packs.
     pub async fn put(&self, pieces: Vec<Bytes>) -> Result<Vec<ChunkRef>> {
+        let pieces = pieces.into_iter().map(|piece| (piece, None)).collect();
+        self.put_hashed(pieces).await
+    }
+
+    /// Turns each run of file data, of any size, into extents that follow one another. Large
+    /// chunks that it has lately put are used again, since tools copy and rewrite whole files.
+    pub async fn put_data(&self, runs: Vec<Bytes>) -> Result<Vec<Vec<Extent>>> {
+        let with_hash = |piece: Bytes| {
+            let hash = (piece.len() >= REUSED_BYTES_MIN).then(|| chunk::hash(&piece));
+            (piece, hash)
+        };
+        let cut = move |run: &Bytes| chunk::cut(run).map(with_hash).collect::<Vec<_>>();
+        let runs = compute(move || runs.iter().map(cut).collect::<Vec<_>>()).await;
+
+        let (mut ready, mut new) = (Vec::new(), Vec::new());
+        for (piece, hash) in runs.iter().flatten() {
+            ready.push(match piece.len() <= INLINE_BYTES_MAX {
+                true => Some(Extent::Inline(Bytes::copy_from_slice(piece))),
+                false => {
+                    hash.and_then(|hash| self.recent.lock().get(&hash).copied()).map(Extent::whole)
+                }
+            });
+            if ready.last() == Some(&None) {
+                new.push((piece.clone(), *hash));
+            }
+        }
+        let new = self.put_hashed(new).await?;
+        self.remember(&new);
+        let mut new = new.into_iter().map(Extent::whole);
+        let mut extents = ready.into_iter().filter_map(|ready| ready.or_else(|| new.next()));
+        Ok(runs.iter().map(|run| extents.by_ref().take(run.len()).collect()).collect())
+    }
+
+    fn remember(&self, chunks: &[ChunkRef]) {
+        let mut recent = self.recent.lock();
+        for chunk in chunks.iter().filter(|chunk| chunk.len as usize >= REUSED_BYTES_MIN) {
+            if recent.len() == RECENT_CHUNKS_MAX {
+                recent.clear();
+            }
+            recent.insert(chunk.hash, *chunk);
+        }
+    }
+
+    async fn put_hashed(&self, pieces: Vec<(Bytes, Option<ChunkHash>)>) -> Result<Vec<ChunkRef>> {
         let mut chunks = Vec::with_capacity(pieces.len());
-        let encode =
-            |batch: Vec<Bytes>| compute(move || batch.iter().map(Encoded::new).collect::<Vec<_>>());
-        let batches = batches(pieces, BATCH_BYTES, |piece| piece.len() as u64);
-        let mut batches = stream::iter(batches).map(encode).buffered(BATCHES_AT_ONCE);
+        let encode = |(piece, hash): (Bytes, Option<ChunkHash>)| {
+            Encoded::new(&piece, hash.unwrap_or_else(|| chunk::hash(&piece)))
+        };
+        let encode_all =
+            |batch: Vec<_>| compute(move || batch.into_iter().map(encode).collect::<Vec<_>>());
+        let batches = batches(pieces, BATCH_BYTES, |(piece, _)| piece.len() as u64);
+        let mut batches = stream::iter(batches).map(encode_all).buffered(BATCHES_AT_ONCE);
         while let Some(batch) = batches.next().await {
             for encoded in &batch {
                 chunks.push(self.append(encoded).await?);
             }
         }
         Ok(chunks)
-    }
-
-    /// Turns each run of file data, of any size, into extents that follow one another.
-    pub async fn put_data(&self, runs: Vec<Bytes>) -> Result<Vec<Vec<Extent>>> {
-        let is_inline = |piece: &Bytes| piece.len() <= INLINE_BYTES_MAX;
-        let cut = |run: &Bytes| chunk::cut(run).collect::<Vec<_>>();
-        let runs = compute(move || runs.iter().map(cut).collect::<Vec<_>>()).await;
-        let large = runs.iter().flatten().filter(|piece| !is_inline(piece)).cloned().collect();
-        let mut chunks = self.put(large).await?.into_iter();
-        let mut extent = |piece: &Bytes| match is_inline(piece) {
-            true => Extent::Inline(Bytes::copy_from_slice(piece)),
-            false => Extent::whole(chunks.next().expect("one chunk for each large piece")),
-        };
-        Ok(runs.iter().map(|run| run.iter().map(&mut extent).collect()).collect())
     }
 
     /// Starts uploading the open pack, so that the next chunk begins a new one.

@@ -97,6 +97,24 @@ async fn an_outage_stops_a_writer_and_loses_nothing() {
 }
 
 #[tokio::test]
+async fn a_copied_file_is_stored_once() {
+    let packs = MemoryPacks::new();
+    let writer = PackWriter::new(packs.chunks(), upload(1));
+    let file = noise(0, 2_000_000);
+    writer.put_data(vec![file.clone()]).await.unwrap();
+    let runs = vec![noise(1, 5), [&noise(2, 9000)[..], &file].concat().into(), noise(3, 500)];
+    let extents = writer.put_data(runs.clone()).await.unwrap();
+    writer.flush().await.unwrap();
+    assert!(packs.packs.lock().values().map(Bytes::len).sum::<usize>() < 2_500_000);
+
+    let chunks = packs.chunks();
+    for (run, extents) in runs.iter().zip(extents) {
+        let parts = try_join_all(extents.iter().map(|extent| extent.read(&chunks))).await.unwrap();
+        assert!(parts.concat() == *run);
+    }
+}
+
+#[tokio::test]
 async fn reads_span_extents_and_holes_before_and_after_a_fold() {
     let chunks = MemoryPacks::new().chunks();
     let writer = PackWriter::new(chunks.clone(), upload(1));

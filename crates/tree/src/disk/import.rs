@@ -211,7 +211,7 @@ fn read_parts(
         let hash = chunk::hash(&plain);
         match known.get(&hash) {
             Some(chunk) => Piece::Done(Extent::whole(*chunk)),
-            None => Piece::New(Encoded::with_hash(&plain, hash)),
+            None => Piece::New(Encoded::new(&plain, hash)),
         }
     };
     let mut cursor = source.root.cursor();
