@@ -59,6 +59,12 @@ impl Generated {
         };
         write().doing(path.display())
     }
+
+    pub fn check_in(&self, dir: &Path) -> Result<()> {
+        let path = dir.join(&self.path);
+        let bytes = fs::read(&path).doing(path.display())?;
+        crate::system::check(bytes == self.bytes(), format_args!("{} is wrong", path.display()))
+    }
 }
 
 /// A size from the long-tailed spread that source trees have.

@@ -1,6 +1,8 @@
 //! Benchmarks. Each runs on a cluster of its own, and fails if any answer is wrong.
 
+mod ancestry;
 mod archive;
+mod cost;
 mod data;
 mod growth;
 mod import;
@@ -43,6 +45,10 @@ enum Benchmark {
     Merge,
     /// Storing a base, beside tar | zstd
     Import,
+    /// A cold resume after 1, 200 and 2,000 generations of forks, while garbage is collected
+    Ancestry,
+    /// Store requests, space and dollars under the rollout step
+    Cost(cost::Args),
     /// Plays one host's sandboxes in a storm across several machines
     StormWorker(storm::WorkerArgs),
 }
@@ -85,6 +91,8 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
         Benchmark::Preempt => preempt::run(&common).await?,
         Benchmark::Growth(args) => growth::run(&args, &common).await?,
         Benchmark::Merge => merge::run(&common).await?,
+        Benchmark::Ancestry => ancestry::run(&common).await?,
+        Benchmark::Cost(args) => cost::run(&args, &common).await?,
         Benchmark::Import => import::run(&common).await?,
         Benchmark::StormWorker(args) => match storm::work(&args).await? {},
     };

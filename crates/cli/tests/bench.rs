@@ -36,3 +36,16 @@ fn simulated_hosts_serve_a_storm() {
 fn an_imported_base_exports_as_it_was() {
     assert_eq!(bench("import")["import"]["count"], 3);
 }
+
+#[test]
+fn old_forks_outlive_their_collected_ancestors() {
+    assert!(bench("ancestry --profile none")["old_forks_checked"].as_u64().unwrap() > 3);
+}
+
+#[test]
+fn collection_frees_what_rollouts_leave_behind() {
+    let report = bench("cost --profile none --steps 1");
+    let goals = report["goals"].as_array().unwrap().iter();
+    let of_space = goals.filter(|goal| goal["name"].as_str().unwrap().contains("bytes"));
+    assert_eq!(Vec::from_iter(of_space.map(|goal| &goal["met"])), [true; 3], "{report}");
+}
