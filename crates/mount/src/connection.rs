@@ -1,7 +1,7 @@
 //! Serves the requests of one mount.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
 
 use forklog_workspace::Workspace;
@@ -31,11 +31,13 @@ pub struct Connection {
     pub device: Device,
     visitors: Visitors,
     shown: RwLock<Shown>,
-    lookups: Mutex<Lookups>,
+    pub lookups: Mutex<Lookups>,
     pub watch: Mutex<Watch>,
     waiting: Waiting,
     /// Shared from before a request is read until it is answered or waiting.
     intake: RwLock<()>,
+    /// While set, requests stay in the kernel.
+    is_frozen: AtomicBool,
     page_writes: AtomicU64,
 }
 
@@ -49,6 +51,7 @@ impl Connection {
             watch: Mutex::default(),
             waiting: Waiting::default(),
             intake: RwLock::default(),
+            is_frozen: AtomicBool::default(),
             page_writes: AtomicU64::default(),
         })
     }
@@ -76,7 +79,22 @@ impl Connection {
     /// Returns once every write of mapped pages that has been read from the kernel is answered.
     pub async fn page_writes_answered(&self) {
         drop(self.intake.write());
-        self.waiting.page_writes_answered().await;
+        self.waiting.answered(|waiter| waiter.writes_pages).await;
+    }
+
+    /// Returns once every request that has been read from the kernel is answered.
+    pub async fn all_answered(&self) {
+        drop(self.intake.write());
+        self.waiting.answered(|_| true).await;
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.is_frozen.load(Ordering::SeqCst)
+    }
+
+    /// Returns whether it was.
+    pub fn set_frozen(&self, is_frozen: bool) -> bool {
+        self.is_frozen.swap(is_frozen, Ordering::SeqCst)
     }
 
     pub fn is_visitor(&self, header: InHeader) -> bool {
@@ -90,6 +108,9 @@ impl Connection {
         serve: impl FnOnce(InHeader, Args<'_>),
     ) -> Result<(), Errno> {
         let _intake = self.intake.read();
+        if self.is_frozen() {
+            return Err(Errno::AGAIN);
+        }
         self.device.receive(buffer).map(|(header, args)| serve(header, args))
     }
 

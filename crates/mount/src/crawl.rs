@@ -7,11 +7,13 @@ use std::ffi::CStr;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, RawDir, ResolveFlags};
 use rustix::io::{Errno, Result};
+use rustix::process::Pid;
 
-use crate::threads::SharedCore;
+use crate::threads::share_a_core_with;
 
 /// Caps what one crawl takes of the kernel's memory, at about 600 MB.
 const ENTRIES_MAX: u64 = 500_000;
@@ -38,7 +40,9 @@ impl Crawled {
 
 pub struct Crawler {
     probes: Vec<Vec<u8>>,
-    core: Arc<SharedCore>,
+    /// The thread that answers it, which outlasts it.
+    server: Pid,
+    is_halted: Arc<AtomicBool>,
     buffer: Vec<MaybeUninit<u8>>,
     crawled: Crawled,
     move_at: u64,
@@ -47,9 +51,9 @@ pub struct Crawler {
 impl Crawler {
     /// It also looks for each of `probes` in every directory, so that the kernel knows where they
     /// are missing.
-    pub fn new(probes: Vec<Vec<u8>>, core: Arc<SharedCore>) -> Self {
+    pub fn new(probes: Vec<Vec<u8>>, server: Pid, is_halted: Arc<AtomicBool>) -> Self {
         let buffer = vec![MaybeUninit::uninit(); LISTING_BYTES];
-        Self { probes, core, buffer, crawled: Crawled::default(), move_at: 0 }
+        Self { probes, server, is_halted, buffer, crawled: Crawled::default(), move_at: 0 }
     }
 
     pub fn run(mut self, root: BorrowedFd<'_>) -> Result<Crawled> {
@@ -58,6 +62,9 @@ impl Crawler {
     }
 
     fn descend(&mut self, parent: BorrowedFd<'_>, name: &CStr, depth: usize) -> Result<()> {
+        if self.is_halted.load(Ordering::Relaxed) {
+            return Err(Errno::CANCELED);
+        }
         if depth == DEPTH_MAX || self.crawled.entries >= ENTRIES_MAX {
             return Ok(());
         }
@@ -72,7 +79,7 @@ impl Crawler {
         };
         if self.crawled.entries >= self.move_at {
             self.move_at = self.crawled.entries + ENTRIES_PER_CORE;
-            self.core.choose_again();
+            share_a_core_with(self.server);
         }
         let mut subdirectories = Vec::new();
         let mut listing = RawDir::new(&dir, &mut self.buffer);

@@ -45,6 +45,7 @@ pub fn answer_with(message: impl IntoBytes + Immutable) -> Answer {
 
 pub struct Device {
     fd: OwnedFd,
+    /// Known only to the process that greeted the kernel.
     pub hears_syncfs: bool,
 }
 
@@ -57,7 +58,7 @@ impl AsFd for Device {
 impl Device {
     /// Agrees on features with the kernel, whose first request to a new mount asks for that.
     pub fn greet(fd: OwnedFd) -> Result<Self> {
-        let mut device = Self { fd, hears_syncfs: false };
+        let mut device = Self::greeted(fd);
         let failed = |errno| Error::internal(format!("the FUSE handshake failed: {errno}"));
         let mut buffer = vec![0; 8192];
         let (header, mut args) = device.receive(&mut buffer).map_err(failed)?;
@@ -92,6 +93,10 @@ impl Device {
         device.send(0, header.unique, &[terms.as_bytes()]).map_err(failed)?;
         rustix::fs::fcntl_setfl(&device, OFlags::NONBLOCK).map_err(failed)?;
         Ok(device)
+    }
+
+    pub fn greeted(fd: OwnedFd) -> Self {
+        Self { fd, hears_syncfs: false }
     }
 
     /// `AGAIN` if no request waits, and `NODEV` once the mount is gone.

@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::TryRecvError;
 use std::time::{Duration, Instant};
 
@@ -21,7 +22,7 @@ use crate::connection::Connection;
 use crate::crawl::{Crawled, Crawler};
 use crate::device::REQUEST_BYTES_MAX;
 use crate::mount::Mount;
-use crate::threads::{SharedCore, yield_to_all};
+use crate::threads::yield_to_all;
 
 /// The longest that a lookup is held.
 const HOLD_MAX: Duration = Duration::from_secs(1);
@@ -41,9 +42,13 @@ pub async fn crawl(
     probes: Vec<Vec<u8>>,
     urgency: Urgency,
 ) -> io::Result<Crawled> {
+    let visiting = mount.visits.clone().read_owned().await;
+    if mount.halts_crawls.load(SeqCst) {
+        return Err(Errno::CANCELED.into());
+    }
     let (runtime, (report, outcome)) = (Handle::current(), oneshot::channel());
     std::thread::Builder::new().name("fuse-escort".into()).spawn(move || {
-        let _runtime = runtime.enter();
+        let (_runtime, _visiting) = (runtime.enter(), visiting);
         mount.site.workers.remove(&mount.connection);
         let crawled = escort(&mount, probes, urgency);
         let _ = report.send(mount.site.workers.add(&mount.connection).and(crawled));
@@ -62,12 +67,13 @@ fn escort(mount: &Mount, probes: Vec<Vec<u8>>, urgency: Urgency) -> io::Result<C
         Urgency::Now => loop {
             match turn.as_mut().now_or_never() {
                 Some(turn) => break turn.ok(),
+                None if mount.halts_crawls.load(SeqCst) => return Err(Errno::CANCELED.into()),
                 None => holding.serve_next(&mut buffer, &TURN_CHECK).map(drop)?,
             }
         },
     };
 
-    let crawler = Crawler::new(probes, Arc::new(SharedCore::new()));
+    let crawler = Crawler::new(probes, rustix::thread::gettid(), mount.halts_crawls.clone());
     let (report, outcome) = std::sync::mpsc::channel();
     mount.root.start_visit(move |root| {
         // The escort keeps its priority, since it takes locks that other mounts need.

@@ -5,10 +5,12 @@
 
 use std::collections::BTreeMap;
 
-/// Inode numbers come in dense runs, so counting by groups takes a quarter of a map's memory.
-const GROUP: u64 = 64;
+use serde::{Deserialize, Serialize};
 
-#[derive(Default)]
+/// Inode numbers come in dense runs, so counting by groups takes a quarter of a map's memory.
+const GROUP: u64 = 32;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Lookups {
     /// Counts wrap. A false zero would take 2^32 lookups racing with one `FORGET`.
     groups: BTreeMap<u64, Box<[u32; GROUP as usize]>>,

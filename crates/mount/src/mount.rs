@@ -3,52 +3,57 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use forklog_core::{Error, LeaseId, Result};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{RwLock, Semaphore};
 
 use crate::connection::Connection;
 use crate::device::Device;
-use crate::place::{Place, clear_dead_mounts};
+use crate::place::{Place, clear_mounts};
 use crate::visitors::{Root, Visitors};
 use crate::workers::Workers;
 
+/// Each new inode takes a lock that the whole machine shares, so more crawls would only spin.
+pub const CRAWLS_MAX: usize = 3;
 /// A flush that brings fewer writes than this cannot have filled the kernel's queue.
 const FEW_PAGE_WRITES: u64 = 256;
 
-/// Each new inode takes a lock that the whole machine shares, so more crawls would only spin.
-pub const CRAWLS_MAX: usize = 3;
 pub fn knob(n: &str, d: usize) -> usize {
     std::env::var(n).map_or(d, |v| v.parse().unwrap())
 }
 
 /// What all the mounts of a host share.
 pub struct Site {
-    dir: PathBuf,
+    pub dir: PathBuf,
     pub workers: Workers,
+    pub visitors: Visitors,
     pub crawl_turns: Semaphore,
-    visitors: Visitors,
     mounts_made: AtomicU64,
 }
 
 impl Site {
-    pub fn start(dir: PathBuf) -> Result<Arc<Self>> {
+    /// Clears every mount in `dir` but those of the leases to `keep`.
+    pub fn start(dir: PathBuf, keep: &[LeaseId]) -> Result<Arc<Self>> {
         let dir =
             std::fs::create_dir_all(&dir).and_then(|()| dir.canonicalize()).map_err(|error| {
                 Error::invalid(format!("cannot keep mounts in {}: {error}", dir.display()))
             })?;
-        clear_dead_mounts(&dir)?;
-        let (visitors, workers) =
-            (Visitors::start().map_err(failed)?, Workers::start().map_err(failed)?);
+        clear_mounts(&dir, keep)?;
         Ok(Arc::new(Self {
             dir,
-            workers,
+            visitors: Visitors::start().map_err(failed)?,
+            workers: Workers::start().map_err(failed)?,
             crawl_turns: Semaphore::new(knob("CRAWLS", CRAWLS_MAX)),
-            visitors,
             mounts_made: AtomicU64::default(),
         }))
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.mounts_made.fetch_add(1, SeqCst)
     }
 }
 
@@ -56,6 +61,9 @@ pub struct Mount {
     pub connection: Arc<Connection>,
     pub root: Root,
     pub site: Arc<Site>,
+    /// Shared by each flush and crawl, which need the mount to be served.
+    pub visits: Arc<RwLock<()>>,
+    pub halts_crawls: Arc<AtomicBool>,
     /// `None` once unmounted.
     place: Mutex<Option<Place>>,
 }
@@ -63,25 +71,35 @@ pub struct Mount {
 impl Mount {
     /// Makes a mount that is hidden and shows nothing. Blocks.
     pub fn new(site: &Arc<Site>) -> Result<Arc<Self>> {
-        let number = site.mounts_made.fetch_add(1, Ordering::Relaxed);
-        let (place, fd) = Place::mount(&site.dir, number)?;
-        let serve = || {
-            let connection = Connection::new(Device::greet(fd)?, site.visitors.clone());
-            site.workers.add(&connection).map_err(failed)?;
-            let root = site.visitors.open(place.path());
-            let root = root.inspect_err(|_| site.workers.remove(&connection)).map_err(failed)?;
-            Ok((connection, root))
-        };
-        match serve() {
-            Ok((connection, root)) => {
-                let place = Mutex::new(Some(place));
-                Ok(Arc::new(Self { connection, root, site: site.clone(), place }))
-            }
-            Err(error) => place.unmount().and(Err(error)),
-        }
+        let (place, fd) = Place::mount(&site.dir, site.next_number())?;
+        let connect = |device| Connection::new(device, site.visitors.clone());
+        Self::serve(site, place, Device::greet(fd).map(connect))
     }
 
-    /// Moves the mount to its lease's path, and returns that.
+    /// Unmounts `place` if it cannot be served. Blocks.
+    pub fn serve(
+        site: &Arc<Site>,
+        place: Place,
+        connection: Result<Arc<Connection>>,
+    ) -> Result<Arc<Self>> {
+        let served = connection.and_then(|connection| {
+            site.workers.add(&connection).map_err(failed)?;
+            let root = site.visitors.open(place.path());
+            Ok((
+                root.inspect_err(|_| site.workers.remove(&connection)).map_err(failed)?,
+                connection,
+            ))
+        });
+        let (root, connection) = match served {
+            Ok(served) => served,
+            Err(error) => return place.unmount().and(Err(error)),
+        };
+        let (site, place) = (site.clone(), Mutex::new(Some(place)));
+        let (visits, halts_crawls) = Default::default();
+        Ok(Arc::new(Self { connection, root, site, visits, halts_crawls, place }))
+    }
+
+    /// Moves the mount to its lease's path, unless it is there, and returns that.
     pub fn publish(&self, lease: LeaseId) -> Result<PathBuf> {
         let mut place = self.place.lock();
         let place = place.as_mut().ok_or_else(|| Error::internal("the mount is gone"))?;
@@ -90,9 +108,20 @@ impl Mount {
 
     /// Has the kernel write its dirty pages to the workspace, and keep them cached.
     pub async fn flush_mapped_pages(self: &Arc<Self>) -> Result<()> {
+        self.flush_holding(Arc::new(self.visits.clone().read_owned().await)).await
+    }
+
+    /// `visiting` is a guard of [`Self::visits`]. Each visit keeps it, even if this is dropped.
+    pub async fn flush_holding(self: &Arc<Self>, visiting: Arc<dyn Send + Sync>) -> Result<()> {
+        // Freezing flushed what had been stored by then, and no later change gets in.
+        if self.connection.is_frozen() {
+            return Ok(());
+        }
         for round in 0.. {
-            let (this, before) = (self.clone(), self.connection.page_writes());
+            let (this, visiting) = (self.clone(), visiting.clone());
+            let before = self.connection.page_writes();
             let flush = move || {
+                let _visiting = visiting;
                 this.root.visit(|root| {
                     // A page that the workspace refuses is for `msync` to report, as on a full disk.
                     let _ = rustix::fs::syncfs(root);
@@ -119,6 +148,8 @@ impl Mount {
         let Some(mut place) = self.place.lock().take() else { return };
         place.hide();
         self.connection.close();
+        self.thaw();
+        self.halts_crawls.store(true, SeqCst);
         if let Err(error) = place.unmount() {
             tracing::warn!(%error, "a mount was left behind");
         }
@@ -143,6 +174,13 @@ pub async fn blocking<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'stat
     }
 }
 
-fn failed(error: io::Error) -> Error {
+/// For what visitors bring about, since they cannot wake a task.
+pub async fn poll_until(is_so: impl Fn() -> bool) {
+    while !is_so() {
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+}
+
+pub fn failed(error: io::Error) -> Error {
     Error::unavailable(format!("cannot serve a mount: {error}"))
 }

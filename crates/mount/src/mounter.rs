@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, LeaseId, Result};
 use forklog_workspace::{Mounted, Mounter, Workspace};
 use parking_lot::Mutex;
@@ -12,7 +13,7 @@ use crate::attach::check;
 use crate::connection::Shown;
 use crate::escort::{Urgency, crawl};
 use crate::habits::{Habits, Watch};
-use crate::mount::{Mount, Site, blocking};
+use crate::mount::{Mount, Site, blocking, poll_until};
 use crate::spares::{Spares, Status};
 
 /// The part of a machine's memory that spare mounts may take by default.
@@ -36,8 +37,13 @@ impl Fuse {
     /// Keeps mounts in `dir`, after clearing any that an earlier run left there. It must be called
     /// in a multi-threaded Tokio runtime.
     pub fn start(dir: impl Into<PathBuf>, args: MountArgs) -> Result<Self> {
+        Self::inherit(dir, args, &[])
+    }
+
+    /// As [`start`](Self::start), but leaves the mounts of `leases` to be adopted.
+    pub fn inherit(dir: impl Into<PathBuf>, args: MountArgs, leases: &[LeaseId]) -> Result<Self> {
         check()?;
-        let site = Site::start(dir.into())?;
+        let site = Site::start(dir.into(), leases)?;
         let machine = rustix::system::sysinfo();
         let by_default = machine.totalram * u64::from(machine.mem_unit) / SPARE_SHARE;
         let budget = args.spare_mounts_mib.map_or(by_default, |mib| u64::from(mib) << 20);
@@ -97,11 +103,25 @@ impl Mounter for Fuse {
         };
         *mount.connection.watch.lock() = watch;
         mount.connection.show(Shown::ToAll(workspace));
-        blocking(move || {
-            let path = mount.publish(lease)?;
-            Ok(Arc::new(Leased { path, mount: Mutex::new(Some(mount)) }) as _)
-        })
-        .await
+        blocking(move || Leased::publish(mount, lease)).await
+    }
+
+    async fn make_way(&self) {
+        let spares = self.spares.clone();
+        blocking(move || spares.clear()).await;
+        poll_until(|| !self.spares.is_making() && self.site.visitors.reaper.is_idle()).await;
+    }
+
+    async fn adopt(
+        &self,
+        lease: LeaseId,
+        workspace: Workspace,
+        _base: ChunkRef,
+        frozen: Bytes,
+    ) -> Result<Arc<dyn Mounted>> {
+        let site = self.site.clone();
+        blocking(move || Leased::publish(Mount::adopt(&site, lease, workspace, &frozen)?, lease))
+            .await
     }
 
     async fn stop(&self) {
@@ -115,6 +135,16 @@ struct Leased {
     mount: Mutex<Option<Arc<Mount>>>,
 }
 
+impl Leased {
+    fn publish(mount: Arc<Mount>, lease: LeaseId) -> Result<Arc<dyn Mounted>> {
+        Ok(Arc::new(Self { path: mount.publish(lease)?, mount: Mutex::new(Some(mount)) }))
+    }
+
+    fn mount(&self) -> Result<Arc<Mount>> {
+        self.mount.lock().clone().ok_or_else(|| Error::fenced("the mount is gone"))
+    }
+}
+
 #[async_trait]
 impl Mounted for Leased {
     fn path(&self) -> String {
@@ -122,8 +152,15 @@ impl Mounted for Leased {
     }
 
     async fn flush_mapped_pages(&self) -> Result<()> {
-        let mount = self.mount.lock().clone();
-        mount.ok_or_else(|| Error::fenced("the mount is gone"))?.flush_mapped_pages().await
+        self.mount()?.flush_mapped_pages().await
+    }
+
+    async fn freeze(&self) -> Result<Bytes> {
+        self.mount()?.freeze().await
+    }
+
+    fn thaw(&self) {
+        self.mount().iter().for_each(|mount| mount.thaw());
     }
 
     async fn unmount(&self) {

@@ -3,6 +3,7 @@
 //! A mount is made under a hidden name, and hidden again before it goes, by renaming the directory
 //! above it. A lease's path therefore leads to its own mount or to nothing.
 
+use std::collections::HashSet;
 use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
@@ -30,7 +31,7 @@ pub struct Place {
 impl Place {
     /// Mounts in a directory that only this user may enter, and returns the mount's device.
     pub fn mount(mounts: &Path, number: u64) -> Result<(Self, OwnedFd)> {
-        let hidden = mounts.join(format!("{HIDDEN_PREFIX}{number}"));
+        let hidden = hidden(mounts, number);
         let place = Self { current: hidden.clone(), hidden };
         let made = DirBuilder::new().recursive(true).mode(0o700).create(place.path());
         let bare = made.and_then(|()| File::open(place.path()));
@@ -41,12 +42,20 @@ impl Place {
         Ok((place, device))
     }
 
+    /// Where a lease is already mounted.
+    pub fn published(mounts: &Path, number: u64, lease: LeaseId) -> Self {
+        Self { hidden: hidden(mounts, number), current: mounts.join(lease.to_string()) }
+    }
+
     pub fn path(&self) -> PathBuf {
         self.current.join(MOUNT_POINT)
     }
 
     pub fn publish(&mut self, lease: LeaseId) -> Result<()> {
         let public = self.hidden.with_file_name(lease.to_string());
+        if self.current == public {
+            return Ok(());
+        }
         fs::set_permissions(&self.hidden, Permissions::from_mode(0o755))
             .and_then(|()| {
                 Ok(renameat_with(CWD, &self.hidden, CWD, &public, RenameFlags::NOREPLACE)?)
@@ -71,18 +80,30 @@ impl Place {
     }
 }
 
+fn hidden(mounts: &Path, number: u64) -> PathBuf {
+    mounts.join(format!("{HIDDEN_PREFIX}{number}"))
+}
+
 /// Unmounts every workspace under `dir`, at any depth, and removes the directories they sat on.
 /// It never calls into a mount, so a dead or frozen host cannot hold it up.
 pub fn clear_dead_mounts(dir: &Path) -> Result<()> {
+    clear_mounts(dir, &[])
+}
+
+pub fn clear_mounts(dir: &Path, keep: &[LeaseId]) -> Result<()> {
     let dir = match dir.canonicalize() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         found => found.map_err(|error| failed("open", dir, error))?,
     };
     let table = Path::new("/proc/self/mounts");
     let table = fs::read(table).map_err(|error| failed("read", table, error))?;
+    let kept: HashSet<_> = keep.iter().map(|lease| dir.join(lease.to_string())).collect();
     let reaper = Reaper::start().map_err(|error| failed("clear", &dir, error))?;
     for path in workspace_mounts(&table).filter(|path| path.starts_with(&dir)) {
         let Some(current) = path.parent().filter(|_| path.ends_with(MOUNT_POINT)) else { continue };
+        if kept.contains(current) {
+            continue;
+        }
         let reference = rustix::fs::open(&path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
         Place { hidden: current.to_owned(), current: current.to_owned() }.unmount()?;
         reference.into_iter().for_each(|reference| reaper.close(reference.into()));
@@ -90,7 +111,8 @@ pub fn clear_dead_mounts(dir: &Path) -> Result<()> {
     // Others were unmounted by hand, or by a restart of the machine.
     for entry in fs::read_dir(&dir).map_err(|error| failed("list", &dir, error))?.flatten() {
         let name = entry.file_name().to_string_lossy().into_owned();
-        if name.starts_with(HIDDEN_PREFIX) || name.parse::<LeaseId>().is_ok() {
+        let is_place = name.starts_with(HIDDEN_PREFIX) || name.parse::<LeaseId>().is_ok();
+        if is_place && !kept.contains(&entry.path()) {
             remove_bare(&entry.path()).map_err(|error| failed("remove", &entry.path(), error))?;
         }
     }

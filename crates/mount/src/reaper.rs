@@ -7,6 +7,8 @@
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, Sender};
 
 use parking_lot::Mutex;
@@ -15,23 +17,35 @@ const THREADS: usize = 2;
 
 /// Its threads last until it is dropped and they have closed all that it was given.
 #[derive(Clone)]
-pub struct Reaper(Sender<Arc<OwnedFd>>);
+pub struct Reaper {
+    references: Sender<Arc<OwnedFd>>,
+    unclosed: Arc<AtomicUsize>,
+}
 
 impl Reaper {
     /// It closes descriptors in the calling thread's table.
     pub fn start() -> io::Result<Self> {
         let (references, queue) = mpsc::channel();
         let queue = Arc::new(Mutex::new(queue));
+        let unclosed = Arc::new(AtomicUsize::new(0));
         for _ in 0..THREADS {
-            let queue = queue.clone();
+            let (queue, unclosed) = (queue.clone(), unclosed.clone());
             std::thread::Builder::new().name("fuse-reaper".into()).spawn(move || {
-                std::iter::from_fn(|| queue.lock().recv().ok()).for_each(drop);
+                for reference in std::iter::from_fn(|| queue.lock().recv().ok()) {
+                    drop(reference);
+                    unclosed.fetch_sub(1, SeqCst);
+                }
             })?;
         }
-        Ok(Self(references))
+        Ok(Self { references, unclosed })
     }
 
     pub fn close(&self, reference: Arc<OwnedFd>) {
-        self.0.send(reference).expect("its threads outlast it");
+        self.unclosed.fetch_add(1, SeqCst);
+        self.references.send(reference).expect("its threads outlast it");
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unclosed.load(SeqCst) == 0
     }
 }

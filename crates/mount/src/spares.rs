@@ -14,6 +14,7 @@ use forklog_workspace::Workspace;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::task::TaskTracker;
 
 use crate::connection::Shown;
 use crate::demand::{Claim, Demand, allot};
@@ -45,6 +46,7 @@ pub struct Spares {
     budget_bytes: u64,
     state: Mutex<State>,
     changed: Notify,
+    makers: TaskTracker,
 }
 
 struct State {
@@ -75,8 +77,13 @@ impl Spares {
             spares_used: 0,
             crawls: 0,
         };
-        let spares =
-            Arc::new(Self { site, budget_bytes, state: Mutex::new(state), changed: Notify::new() });
+        let spares = Arc::new(Self {
+            site,
+            budget_bytes,
+            state: Mutex::new(state),
+            changed: Notify::new(),
+            makers: TaskTracker::new(),
+        });
         tokio::spawn(spares.clone().keep());
         spares
     }
@@ -132,13 +139,19 @@ impl Spares {
 
     /// Unmounts every spare, and makes no more. Blocks.
     pub fn close(&self) {
-        let stocks = {
-            let mut state = self.state.lock();
-            state.closed = true;
-            std::mem::take(&mut state.stocks)
-        };
+        self.state.lock().closed = true;
+        self.clear();
+    }
+
+    /// Unmounts every spare, and forgets all demand. Blocks.
+    pub fn clear(&self) {
+        let stocks = std::mem::take(&mut self.state.lock().stocks);
         self.changed.notify_one();
         stocks.into_values().flat_map(Stock::into_mounts).for_each(|mount| mount.unmount());
+    }
+
+    pub fn is_making(&self) -> bool {
+        !self.makers.is_empty()
     }
 
     async fn keep(self: Arc<Self>) {
@@ -179,7 +192,7 @@ impl Spares {
                 let making = Arc::default();
                 stock.making.push(Arc::downgrade(&making));
                 let (base, probes) = (stock.base.clone(), stock.habits.probes());
-                tokio::spawn(self.clone().add_spare(id, base, probes, making));
+                self.makers.spawn(self.clone().add_spare(id, base, probes, making));
             }
         }
         let expiries = state.stocks.values().filter_map(|stock| stock.demand.peak(now));

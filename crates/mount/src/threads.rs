@@ -1,40 +1,56 @@
 //! Asks things of the scheduler. A refusal costs only speed, so none is reported.
 
-use rustix::process::Pid;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
-/// From now on the calling thread runs only on a core that has nothing else to do.
+/// From now on the calling thread runs only when its core has nothing else to do.
 pub fn yield_to_all() {
+    set_policy(gettid(), libc::SCHED_IDLE);
+}
+
+/// Gives a thread the usual priority, and all of the process's cores. False if it may not have that
+/// priority back, as an ordinary user's may not.
+pub fn release(thread: Pid) -> bool {
+    let _ = sched_getaffinity(Some(getpid())).map(|cores| sched_setaffinity(Some(thread), &cores));
+    set_policy(thread, libc::SCHED_OTHER)
+}
+
+/// A host's runtime calls this as each of its threads starts. A thread that serves a mount may be
+/// tied to one core at a low priority, and a thread that it causes to start inherits both.
+pub fn release_new_thread() {
+    release(gettid());
+}
+
+pub fn pin(thread: Pid, core: usize) {
+    let mut cores = CpuSet::new();
+    cores.set(core.min(CpuSet::MAX_CPU - 1));
+    let _ = sched_setaffinity(Some(thread), &cores);
+}
+
+/// Lets the scheduler place the calling thread afresh, and ties `partner` to the same core. Most of
+/// the cost of a round trip between two cores is in waking them.
+pub fn share_a_core_with(partner: Pid) {
+    let _ = sched_getaffinity(Some(getpid())).map(|cores| sched_setaffinity(None, &cores));
+    // A core is chosen when a thread wakes.
+    std::thread::sleep(std::time::Duration::from_micros(1));
+    let core = sched_getcpu();
+    pin(gettid(), core);
+    pin(partner, core);
+}
+
+/// One field of a file under `/proc` that is a line of numbers, counted from its last `)` if any.
+pub fn proc_number(file: &File, field: usize) -> Option<usize> {
+    let mut line = [0; 1024];
+    let len = file.read_at(&mut line, 0).ok()?;
+    let numbers = line[..len].rsplit(|&byte| byte == b')').next()?;
+    str::from_utf8(numbers).ok()?.trim_start().split([' ', '/']).nth(field)?.parse().ok()
+}
+
+fn set_policy(thread: Pid, policy: i32) -> bool {
     let priority = libc::sched_param { sched_priority: 0 };
     // SAFETY: the call only reads `priority`.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &priority) };
-}
-
-/// Keeps a caller on one core with the thread that answers it. Most of the cost of a round trip
-/// between two cores is in waking them.
-pub struct SharedCore {
-    server: Pid,
-    allowed: CpuSet,
-}
-
-impl SharedCore {
-    /// The calling thread is the one that answers. It must outlive the caller's use of this, and
-    /// do no other work afterwards.
-    pub fn new() -> Self {
-        Self { server: gettid(), allowed: sched_getaffinity(None).unwrap_or_default() }
-    }
-
-    /// Lets the scheduler place the calling thread afresh, and has the server join it there.
-    pub fn choose_again(&self) {
-        if std::env::var_os("NOPIN").is_some() {
-            return;
-        }
-        let _ = sched_setaffinity(None, &self.allowed);
-        // A core is chosen when a thread wakes.
-        std::thread::sleep(std::time::Duration::from_micros(1));
-        let mut core = CpuSet::new();
-        core.set(sched_getcpu().min(CpuSet::MAX_CPU - 1));
-        let _ = sched_setaffinity(None, &core);
-        let _ = sched_setaffinity(Some(self.server), &core);
-    }
+    unsafe { libc::sched_setscheduler(thread.as_raw_pid(), policy, &priority) == 0 }
 }

@@ -27,7 +27,7 @@ type Visit = Box<dyn FnOnce() + Send>;
 pub struct Visitors {
     visits: Sender<Visit>,
     threads: Arc<Mutex<HashSet<u32>>>,
-    reaper: Reaper,
+    pub reaper: Reaper,
 }
 
 impl Visitors {
@@ -49,6 +49,10 @@ impl Visitors {
 
     pub fn include(&self, thread: u32) -> bool {
         self.threads.lock().contains(&thread)
+    }
+
+    pub fn are_idle(&self) -> bool {
+        self.threads.lock().is_empty()
     }
 
     /// Blocks until the visit is over.

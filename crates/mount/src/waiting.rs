@@ -19,7 +19,7 @@ pub struct Waiting {
 #[derive(Clone)]
 pub struct Waiter {
     thread: u32,
-    writes_pages: bool,
+    pub writes_pages: bool,
     signalled: CancellationToken,
     answered: CancellationToken,
     closed: CancellationToken,
@@ -54,12 +54,12 @@ impl Waiting {
         self.closed.is_cancelled()
     }
 
-    /// Returns once the writes of mapped pages that now wait have been answered.
-    pub async fn page_writes_answered(&self) {
-        let mut writes: Vec<_> = self.requests.lock().values().cloned().collect();
-        writes.retain(|waiter| waiter.writes_pages);
-        for write in writes {
-            write.answered.cancelled().await;
+    /// Returns once the chosen ones of the requests that now wait have been answered.
+    pub async fn answered(&self, chosen: fn(&Waiter) -> bool) {
+        let waiters: Vec<_> =
+            self.requests.lock().values().filter(|it| chosen(it)).cloned().collect();
+        for waiter in waiters {
+            waiter.answered.cancelled().await;
         }
     }
 }

@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 use crate::abi::{Args, InHeader, TransferIn, opcode};
 use crate::connection::Connection;
 use crate::device::REQUEST_BYTES_MAX;
+use crate::pace::{Pacer, Stay};
 
 /// A mount goes to the back of the queue after this many requests, so that none starves.
 const TURN_REQUESTS: usize = 64;
@@ -33,6 +34,7 @@ pub struct Workers {
 struct Queue {
     epoll: OwnedFd,
     connections: RwLock<HashMap<u64, Arc<Connection>>>,
+    pacer: Pacer,
 }
 
 impl Workers {
@@ -40,9 +42,11 @@ impl Workers {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let stop = eventfd(0, EventfdFlags::CLOEXEC)?;
         epoll::add(&epoll, &stop, EventData::new_u64(STOP), EventFlags::IN)?;
-        let queue = Arc::new(Queue { epoll, connections: RwLock::default() });
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        for _ in 0..cores.clamp(THREADS_MIN, THREADS_MAX) {
+        let threads = cores.clamp(THREADS_MIN, THREADS_MAX);
+        let pacer = Pacer::start(cores, threads)?;
+        let queue = Arc::new(Queue { epoll, connections: RwLock::default(), pacer });
+        for _ in 0..threads {
             // Each keeps the stop signal open, for as long as it needs to see it.
             let (queue, stop, runtime) = (queue.clone(), stop.try_clone()?, Handle::current());
             std::thread::Builder::new().name("fuse-worker".into()).spawn(move || {
@@ -101,25 +105,41 @@ impl Queue {
     }
 
     fn take_turn(&self, connection: &Arc<Connection>, buffer: &mut [u8]) {
-        for _ in 0..TURN_REQUESTS {
+        let mut stay = self.pacer.stay();
+        let mut requests_left = TURN_REQUESTS;
+        while requests_left > 0 {
             let mut is_given_up = false;
             let taken = connection.take_one(buffer, |header, args| {
                 // Another thread can take the next request while this one moves data.
                 is_given_up = is_slow(header, args);
                 if is_given_up {
+                    stay = None;
                     self.give_up(connection);
+                } else if let Some(stay) = stay.as_mut().filter(|_| header.thread != 0) {
+                    stay.note_request(header.thread);
                 }
                 connection.serve(header, args);
             });
             match taken {
                 Ok(()) if is_given_up => return,
                 Ok(()) => {}
+                Err(Errno::AGAIN) if stay.as_mut().is_some_and(Stay::keeps_polling) => continue,
                 Err(Errno::AGAIN) => break,
                 Err(Errno::NODEV) => return,
                 Err(errno) => tracing::error!(%errno, "could not take a request from the kernel"),
             }
+            requests_left -= 1;
+            let may_stay = || self.pacer.has_idle_cores() && self.serves(connection);
+            if requests_left == 0 && stay.is_some() && may_stay() {
+                requests_left = TURN_REQUESTS;
+            }
         }
+        drop(stay);
         self.give_up(connection);
+    }
+
+    fn serves(&self, connection: &Connection) -> bool {
+        self.connections.read().contains_key(&token(connection))
     }
 
     /// Has the mount's next request wake a thread.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use forklog_core::{ChunkRef, LeaseId, Result};
+use bytes::Bytes;
+use forklog_core::{ChunkRef, Error, LeaseId, Result};
 use forklog_protocol::api::Owner;
 use forklog_tree::Tree;
 
@@ -25,6 +26,20 @@ pub trait Mounter: Send + Sync + 'static {
 
     /// Lets go of whatever it keeps ready. Every lease's mount is gone by then.
     async fn stop(&self) {}
+
+    /// Does now, while mounts are still served, whatever would hold up an `exec`.
+    async fn make_way(&self) {}
+
+    /// Carries on with a mount that this process froze before its `exec`.
+    async fn adopt(
+        &self,
+        _lease: LeaseId,
+        _workspace: Workspace,
+        _base: ChunkRef,
+        _frozen: Bytes,
+    ) -> Result<Arc<dyn Mounted>> {
+        Err(Error::invalid("this mounter cannot adopt a mount"))
+    }
 }
 
 #[async_trait]
@@ -36,4 +51,13 @@ pub trait Mounted: Send + Sync + 'static {
 
     /// Fails whatever still uses the mount, and removes it.
     async fn unmount(&self);
+
+    /// Flushes mapped pages and stops taking requests, so that programs wait and the workspace
+    /// changes no more. Returns what [`Mounter::adopt`] needs after an `exec`.
+    async fn freeze(&self) -> Result<Bytes> {
+        Err(Error::invalid("this mount cannot be handed over"))
+    }
+
+    /// Undoes a [`freeze`](Self::freeze), whether that finished or was dropped.
+    fn thaw(&self) {}
 }

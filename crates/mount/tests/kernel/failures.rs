@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use forklog_core::Error;
 use forklog_mount::clear_dead_mounts;
@@ -101,4 +101,35 @@ fn clearing_removes_mounts_and_nothing_else() {
     clear_dead_mounts(rig.dir.path()).unwrap();
     let names = fs::read_dir(rig.dir.path()).unwrap().map(|entry| entry.unwrap().file_name());
     assert_eq!(names.collect::<Vec<_>>(), ["notes"]);
+}
+
+#[test]
+fn a_frozen_mount_changes_nothing_and_fails_nobody() {
+    let rig = Rig::new(&[]);
+    let session = rig.mount_base();
+    let path = session.path.join("log");
+    let written = AtomicUsize::new(0);
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let mut file = File::create(&path).unwrap();
+            for count in 1..=20_000 {
+                file.write_all(b".").unwrap();
+                if count % 500 == 0 {
+                    file.sync_all().unwrap();
+                }
+                written.store(count, Ordering::SeqCst);
+            }
+        });
+        while !writer.is_finished() {
+            rig.runtime.block_on(session.mounted.freeze()).unwrap();
+            let (before, frozen) = (written.load(Ordering::SeqCst), session.save());
+            assert!(session.saved_file("log").map_or(0, |saved| saved.len()) >= before);
+            assert_eq!(session.save(), frozen);
+            session.mounted.thaw();
+            wait_until("it writes", || {
+                written.load(Ordering::SeqCst) > before || writer.is_finished()
+            });
+        }
+    });
+    assert_eq!(fs::metadata(path).unwrap().len(), 20_000);
 }

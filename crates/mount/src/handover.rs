@@ -1,0 +1,138 @@
+//! Carries a mount through an `exec` of its daemon. Programs wait meanwhile, and notice nothing.
+//!
+//! The device stays open in the one process throughout, so a crash at any step still aborts the
+//! mount at once.
+
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use bytes::Bytes;
+use forklog_core::{Error, LeaseId, Result};
+use forklog_workspace::Workspace;
+use rustix::io::{FdFlags, fcntl_setfd};
+use serde::{Deserialize, Serialize};
+
+use crate::connection::{Connection, Shown};
+use crate::device::Device;
+use crate::lookups::Lookups;
+use crate::mount::{Mount, Site, failed, poll_until};
+use crate::place::Place;
+
+/// It also stands for what the kernel was told: the features agreed, and how inodes get their ids.
+const VERSION: u8 = 1;
+/// The device numbers of `/dev/fuse`.
+const FUSE_DEVICE: (u32, u32) = (10, 229);
+
+#[derive(Serialize, Deserialize)]
+struct Frozen {
+    device: RawFd,
+    lookups: Lookups,
+}
+
+impl Frozen {
+    fn encode(&self) -> Bytes {
+        postcard::to_extend(self, vec![VERSION]).expect("a Vec has room").into()
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let Some((&VERSION, rest)) = bytes.split_first() else {
+            return Err(Error::invalid("the mount was frozen by an incompatible version"));
+        };
+        postcard::from_bytes(rest)
+            .map_err(|error| Error::corrupt(format!("a frozen mount: {error}")))
+    }
+}
+
+impl Mount {
+    pub async fn freeze(self: &Arc<Self>) -> Result<Bytes> {
+        self.halts_crawls.store(true, SeqCst);
+        {
+            let no_other_visits = Arc::new(self.visits.clone().write_owned().await);
+            self.flush_holding(no_other_visits.clone()).await?;
+            self.site.workers.remove(&self.connection);
+            self.connection.set_frozen(true);
+        }
+        self.connection.all_answered().await;
+        // An `exec` waits for every thread, and a visitor for an answer that would never come.
+        poll_until(|| self.site.visitors.are_idle()).await;
+        let device = self.connection.device.as_fd();
+        fcntl_setfd(device, FdFlags::empty()).map_err(|errno| failed(errno.into()))?;
+        let lookups = self.connection.lookups.lock().clone();
+        Ok(Frozen { device: device.as_raw_fd(), lookups }.encode())
+    }
+
+    pub fn thaw(&self) {
+        self.halts_crawls.store(false, SeqCst);
+        let _ = fcntl_setfd(&self.connection.device, FdFlags::CLOEXEC);
+        if self.connection.set_frozen(false)
+            && let Err(error) = self.site.workers.add(&self.connection)
+        {
+            tracing::error!(%error, "could not serve a mount again");
+        }
+    }
+
+    /// Blocks.
+    pub fn adopt(
+        site: &Arc<Site>,
+        lease: LeaseId,
+        workspace: Workspace,
+        frozen: &[u8],
+    ) -> Result<Arc<Self>> {
+        let Frozen { device, lookups } = Frozen::decode(frozen)?;
+        let connection = Connection::new(Device::greeted(inherit(device)?), site.visitors.clone());
+        *connection.lookups.lock() = lookups;
+        connection.show(Shown::ToAll(workspace));
+        Self::serve(site, Place::published(&site.dir, site.next_number(), lease), Ok(connection))
+    }
+}
+
+fn inherit(fd: RawFd) -> Result<OwnedFd> {
+    // SAFETY: the call takes no pointer, and only fails if the descriptor is not open.
+    let is_inherited = unsafe { libc::fcntl(fd, libc::F_GETFD) } == 0;
+    // SAFETY: it is open, and nothing else in the process holds a descriptor that outlasts `exec`.
+    let stat = is_inherited.then(|| rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw(fd) }));
+    let device = stat.and_then(Result::ok).map(|stat| stat.st_rdev);
+    if device != Some(rustix::fs::makedev(FUSE_DEVICE.0, FUSE_DEVICE.1)) {
+        return Err(Error::invalid(format!("descriptor {fd} is not a frozen mount")));
+    }
+    // SAFETY: as above. Marking it keeps it from being inherited twice.
+    let fd = unsafe { OwnedFd::from_raw_fd(fd) };
+    fcntl_setfd(&fd, FdFlags::CLOEXEC).map_err(|errno| failed(errno.into()))?;
+    Ok(fd)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn sample() -> Vec<u8> {
+        [&[1, 18, 1, 1, 0, 3][..], &[0; 30]].concat()
+    }
+
+    #[test]
+    fn version_1_is_read_and_a_later_one_is_refused() {
+        let mut frozen = Frozen::decode(&sample()).unwrap();
+        assert_eq!((frozen.device, frozen.encode()), (9, sample().into()));
+        assert!(frozen.lookups.remove(33, 3));
+        assert!(Frozen::decode(&[&[2], &sample()[1..]].concat()).is_err());
+    }
+
+    #[test]
+    fn only_a_fuse_device_is_adopted() {
+        assert!([-1, 2, 1 << 20].into_iter().all(|fd| inherit(fd).is_err()));
+    }
+
+    proptest! {
+        #[test]
+        fn damage_is_an_error_or_another_state(at in 0..36usize, junk: Vec<u8>) {
+            let mut bytes = sample();
+            bytes.splice(at..(at + junk.len()).min(bytes.len()), junk);
+            if let Ok(frozen) = Frozen::decode(&bytes) {
+                prop_assert_eq!(Frozen::decode(&frozen.encode()).unwrap().encode(), frozen.encode());
+            }
+        }
+    }
+}
