@@ -17,7 +17,7 @@ version=$("$binary" --version | cut -d' ' -f2)
 architecture=$(dpkg --print-architecture)
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-root=$work/root
+root=$work/debian/forklog
 
 install -Ds "$binary" "$root/usr/bin/forklog"
 install -Dm644 -t "$root/lib/systemd/system" packaging/*.service
@@ -30,10 +30,10 @@ completions zsh zsh/vendor-completions/_forklog
 completions fish fish/vendor_completions.d/forklog.fish
 
 # dpkg-shlibdeps insists on a source package's control file, even an empty one.
-install -D /dev/null "$work/debian/control"
+touch "$work/debian/control"
+install -Dm755 -t "$root/DEBIAN" packaging/postinst packaging/prerm
 libraries=$(cd "$work" && dpkg-shlibdeps -O "$root/usr/bin/forklog" | cut -d= -f2-)
 
-install -Dm755 -t "$root/DEBIAN" packaging/postinst packaging/prerm
 echo /etc/forklog/config.toml >"$root/DEBIAN/conffiles"
 cat >"$root/DEBIAN/control" <<CONTROL
 Package: forklog

@@ -58,13 +58,13 @@ pub struct NodeArg {
 #[derive(clap::Args)]
 #[command(after_help = "On an existing directory it reopens the data, with the earlier settings.")]
 pub struct UpArgs {
-    /// [default: 2]
+    /// How many hosts [default: 2]
     #[arg(long, value_name = "N")]
     hosts: Option<u32>,
-    /// [default: 2]
+    /// How many servers [default: 2]
     #[arg(long, value_name = "N")]
     servers: Option<u32>,
-    /// [default: 4]
+    /// How many shards [default: 4]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
     /// The latency of the stand-in store [default: none]

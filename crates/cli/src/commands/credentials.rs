@@ -21,6 +21,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct CertsArgs {
+    /// The kind of node
     role: Role,
     /// The host names and addresses that the node is reached by
     #[arg(value_name = "NAME")]

@@ -15,6 +15,7 @@ const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct DrainArgs {
+    /// The host's name
     host: String,
     /// Return only when its sessions have all been paused by their users
     #[arg(long)]

@@ -18,6 +18,7 @@ const LARGE_INDEX_BYTES: u64 = 200_000;
 
 #[derive(clap::Args)]
 pub struct ImportArgs {
+    /// The directory, which is only read
     dir: PathBuf,
     /// A name to use in place of the base's id
     #[arg(long, value_name = "N")]

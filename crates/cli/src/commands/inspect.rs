@@ -36,6 +36,7 @@ pub enum Command {
     },
     /// List a session's records, newest first, or draw its family's forks and merges
     Log {
+        /// The session, and the newest position to list
         #[arg(value_name = "S[@P]")]
         at: At,
         /// Draw the whole family

@@ -39,6 +39,7 @@ pub enum Command {
     Delete(DeleteArgs),
     /// Give up a session's older positions
     Trim {
+        /// The session
         #[arg(value_name = "S")]
         session: SessionId,
         /// The oldest position to keep
@@ -49,6 +50,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct ResumeArgs {
+    /// The session
     #[arg(value_name = "S")]
     session: SessionId,
     /// The host to mount on [default: the least busy one on this machine]
