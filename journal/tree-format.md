@@ -30,6 +30,12 @@ Linux 6.1 with its git directory: 83,795 names and 1,563 MB. The packs were in m
 
 The aim for listing was a few hundred nanoseconds. A profile put the largest share in the search within a leaf, so the guess was that comparing whole keys was the cost. Searching an array of each key's first eight bytes first (the commit "Try searching nodes by the first eight bytes of each key") gave 0.8 to 0.98 µs in alternating runs, which is no gain, and was taken out. The likelier cost is cache misses, since entries come in hash order and inodes lie in name order. Numbering inodes in hash order is the next thing to try.
 
+## Import misses its goal on a busy machine
+
+`forklog bench import --scale full --seed 11`, under the `s3` profile at a load average of 65 to 90 on 32 cores, gave a median of 7.0 s (worst 7.2 s). The baseline, `tar | zstd` in up to 64 independent parts, took 3.6 s (worst 4.5 s). Export took 8.2 s.
+
+The store is not the main cause. Just afterwards, single imports took 5.2 and 5.6 s under `s3`, 4.2 s with no added latency, and 4.2 s into memory, where the best run seen was 1.7 s. The client used 12 to 16 s of CPU and 1.4 GB of memory. The likely cause, not yet tested, is waiting: the scan finishes before any file is read, batches are appended strictly in order so that one descheduled thread stalls the rest, and the map is built last.
+
 ## Bugs, and what found them
 
 - **Folding joined neighbouring inline extents into one chunk.** That removed keys which records appended meanwhile still edited, and corrupted files. The workspace's comparison with a reference tree found it. A fold now keeps every key and length.
