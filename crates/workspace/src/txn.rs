@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Timestamp, UploadId};
-use forklog_tree::{Entry, Ino, Inode, Key, KeyRange, Kind};
+use forklog_tree::{Entry, Ino, Inode, Key, Kind};
 
 use crate::fault::{Outcome, ensure};
 use crate::view::{Step, View};
-use crate::{Errno, Limits};
+use crate::{Errno, FsResult, Limits};
 
 /// Keeps what open but unlinked files take, apart from their data, to about 75 MiB.
 const ORPHAN_PIECES_MAX: usize = 1 << 18;
@@ -59,9 +59,20 @@ impl<'a> Txn<'a> {
     }
 
     pub fn new_ino(&mut self) -> Outcome<Ino> {
-        ensure(self.view.growth.inodes < self.limits.quota_inodes as i64, Errno::DQUOT)?;
+        self.check_inode_quota()?;
         self.push(Step::MadeInode);
         Ok(Ino::fresh(self.upload, self.view.inodes_made).ok_or(Errno::NOSPC)?)
+    }
+
+    pub fn check_inode_quota(&self) -> FsResult<()> {
+        ensure(self.view.growth.inodes < self.limits.quota_inodes as i64, Errno::DQUOT)
+    }
+
+    /// Counts a change in the size of an inode's data or xattrs against the quota.
+    pub fn grow(&mut self, ino: Ino, bytes: i64) -> FsResult<()> {
+        let fits = self.view.growth.bytes + bytes <= self.limits.quota_bytes as i64;
+        self.push(Step::Grew(ino, bytes));
+        ensure(fits || bytes <= 0, Errno::DQUOT)
     }
 
     /// Stores an inode whose attributes have changed.
@@ -88,13 +99,20 @@ impl<'a> Txn<'a> {
     pub async fn drop_link(&mut self, ino: Ino) -> Outcome<()> {
         let mut inode = self.inode(ino).await?;
         inode.nlink = if inode.kind == Kind::Directory { 0 } else { inode.nlink.saturating_sub(1) };
-        if inode.nlink == 0 {
-            // An inode's xattrs and target lie between its links and its entries.
-            let start = Key::xattrs_of(ino).start;
-            let range = KeyRange { start, end: Some(Key::entries_of(ino).start) };
-            let mut keys = self.view.live.tree.raw().scan(&range, usize::MAX).await?;
-            keys.push((Key::Inode(ino).encode(), inode.encode()));
-            self.push(Step::Orphan { ino, keys, allocated: inode.allocated, linkable: false });
+        if inode.nlink > 0 {
+            self.push(Step::Linked(-1));
+        } else {
+            let tree = &self.view.live.tree;
+            let mut keys = vec![(Key::Inode(ino).encode(), inode.encode())];
+            let mut bytes = inode.allocated as i64;
+            for (name, value) in tree.xattrs(ino).await? {
+                bytes += xattr_bytes(&name, &value);
+                keys.push((Key::Xattr { ino, name }.encode(), value));
+            }
+            if inode.kind == Kind::Symlink {
+                keys.push((Key::Target(ino).encode(), tree.target(ino).await?));
+            }
+            self.push(Step::Orphan { ino, keys, bytes, linkable: false });
         }
         self.put_changed(ino, &mut inode);
         Ok(())
@@ -110,9 +128,8 @@ impl<'a> Txn<'a> {
     ) -> Outcome<()> {
         let end = offset + data.len() as u64;
         let added = data.len() as u64 - self.replaced(ino, inode, offset..end).await?;
-        let growth = self.view.growth.bytes + added as i64;
-        ensure(added == 0 || growth <= self.limits.quota_bytes as i64, Errno::DQUOT)?;
-        self.set_allocated(ino, inode, inode.allocated + added);
+        self.grow(ino, added as i64)?;
+        inode.allocated += added;
         self.push(Step::Write { ino, offset, data });
         inode.size = inode.size.max(end);
         Ok(())
@@ -122,7 +139,8 @@ impl<'a> Txn<'a> {
     pub async fn punch(&mut self, ino: Ino, inode: &mut Inode, range: Range<u64>) -> Outcome<()> {
         let freed = self.replaced(ino, inode, range.clone()).await?;
         if freed > 0 {
-            self.set_allocated(ino, inode, inode.allocated.saturating_sub(freed));
+            self.grow(ino, -(freed as i64))?;
+            inode.allocated = inode.allocated.saturating_sub(freed);
             self.push(Step::Punch { ino, range });
         }
         Ok(())
@@ -135,15 +153,15 @@ impl<'a> Txn<'a> {
         Ok(self.view.files_of(ino).allocated(ino, inode, range).await?)
     }
 
-    fn set_allocated(&mut self, ino: Ino, inode: &mut Inode, new: u64) {
-        self.push(Step::Allocated { ino, old: inode.allocated, new });
-        inode.allocated = new;
-    }
-
     fn set_name(&mut self, dir: Ino, name: &[u8], ino: Ino, entry: Option<Entry>) {
         let name = Bytes::copy_from_slice(name);
         let link = Key::Link { ino, parent: dir, name: name.clone() };
         self.push(Step::Set(link, entry.map(|_| Bytes::new())));
         self.push(Step::Set(Key::Entry { dir, name }, entry.map(|entry| entry.encode())));
     }
+}
+
+/// What an extended attribute counts for, in the quota and in the limit for one inode.
+pub fn xattr_bytes(name: &[u8], value: &[u8]) -> i64 {
+    (name.len() + 1 + value.len()) as i64
 }

@@ -47,7 +47,8 @@ pub struct Growth {
 #[derive(Clone)]
 struct Orphan {
     files: Files,
-    allocated: u64,
+    /// What it counts for in the quota.
+    bytes: i64,
     /// It was made without a name, and may yet get one.
     linkable: bool,
 }
@@ -64,18 +65,16 @@ pub enum Step<'a> {
         ino: Ino,
         range: Range<u64>,
     },
-    /// The bytes of a file that are not holes went from `old` to `new`.
-    Allocated {
-        ino: Ino,
-        old: u64,
-        new: u64,
-    },
+    /// An inode's data and xattrs take this many more bytes.
+    Grew(Ino, i64),
+    /// An inode has this many more names beside its first. Each counts as an inode in the quota.
+    Linked(i64),
     MadeInode,
     /// Moves an inode out of the live files. `keys` are all of its keys but links and extents.
     Orphan {
         ino: Ino,
         keys: Vec<(Bytes, Bytes)>,
-        allocated: u64,
+        bytes: i64,
         linkable: bool,
     },
     /// Moves a linkable orphan into the live files.
@@ -131,20 +130,21 @@ impl View {
             Step::Punch { ino, range } => {
                 self.edit_data(ino, |files| files.pieces.put(ino, Piece::new(range, cut, None)));
             }
-            Step::Allocated { ino, old, new } => {
-                self.growth.bytes += new as i64 - old as i64;
+            Step::Grew(ino, bytes) => {
+                self.growth.bytes += bytes;
                 if let Some(orphan) = self.orphan_mut(ino) {
-                    orphan.allocated = new;
+                    orphan.bytes += bytes;
                 }
             }
+            Step::Linked(names) => self.growth.inodes += names,
             Step::MadeInode => {
                 self.inodes_made += 1;
                 self.growth.inodes += 1;
             }
-            Step::Orphan { ino, keys, allocated, linkable } => {
-                let files = self.detach(ino, keys, allocated);
+            Step::Orphan { ino, keys, bytes, linkable } => {
+                let files = self.detach(ino, keys, bytes > 0);
                 self.orphan_pieces += files.pieces.len();
-                self.orphans.insert(ino, Arc::new(Orphan { files, allocated, linkable }));
+                self.orphans.insert(ino, Arc::new(Orphan { files, bytes, linkable }));
             }
             Step::Adopt(ino) => self.adopt(ino),
         }
@@ -152,7 +152,7 @@ impl View {
 
     pub fn forget(&mut self, ino: Ino) {
         if let Some(orphan) = self.remove_orphan(ino) {
-            self.growth.bytes -= orphan.allocated as i64;
+            self.growth.bytes -= orphan.bytes;
             self.growth.inodes -= 1;
         }
     }
@@ -200,14 +200,14 @@ impl View {
         self.orphan_pieces = self.orphan_pieces + after - before;
     }
 
-    fn detach(&mut self, ino: Ino, keys: Vec<(Bytes, Bytes)>, allocated: u64) -> Files {
+    fn detach(&mut self, ino: Ino, keys: Vec<(Bytes, Bytes)>, has_data: bool) -> Files {
         let mut own = Layered::new(Map::empty(self.live.saved.chunks().clone()));
         for (key, value) in keys {
             own.set(key.clone(), Some(value));
             self.set_live(key, None);
         }
         let pieces = self.live.pieces.take(ino);
-        if allocated > 0 || pieces.len() > 0 {
+        if has_data || pieces.len() > 0 {
             self.live.pieces.put(ino, Piece::new(WHOLE_FILE, self.cut, None));
         }
         Files { saved: self.live.saved.clone(), tree: own.into(), pieces }

@@ -42,7 +42,7 @@ impl Workspace {
             let mut inode = Inode { nlink: 0, ..self.new_inode(&txn, &parent, new)? };
             ensure(inode.kind == Kind::File, Errno::INVAL)?;
             let ino = txn.new_ino()?;
-            txn.push(Step::Orphan { ino, keys: Vec::new(), allocated: 0, linkable: true });
+            txn.push(Step::Orphan { ino, keys: Vec::new(), bytes: 0, linkable: true });
             txn.put_changed(ino, &mut inode);
             txn.done(self.attr(ino, &inode))
         })
@@ -61,6 +61,9 @@ impl Workspace {
             if inode.nlink == 0 {
                 ensure(txn.view.is_linkable_orphan(ino), Errno::NOENT)?;
                 txn.push(Step::Adopt(ino));
+            } else {
+                txn.check_inode_quota()?;
+                txn.push(Step::Linked(1));
             }
             inode.nlink += 1;
             txn.put_changed(ino, &mut inode);

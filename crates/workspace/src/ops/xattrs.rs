@@ -6,11 +6,12 @@ use forklog_tree::{Ino, Key};
 use super::NAME_BYTES_MAX;
 use crate::fault::ensure;
 use crate::save::Touches;
+use crate::txn::xattr_bytes;
 use crate::view::Step;
 use crate::{Errno, FsResult, Workspace, XattrMode};
 
 /// For all the names and values of one inode. ext4 allows one block, and Linux one such value.
-const XATTR_BYTES_MAX: usize = 64 << 10;
+const XATTR_BYTES_MAX: i64 = 64 << 10;
 /// `system.` is left out: it holds access control lists, which nothing here would enforce.
 const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
 /// Every inode has it, so that any path leads to its mount's lease. It is never listed or saved.
@@ -64,14 +65,14 @@ impl Workspace {
         self.change(Touches::Metadata, |mut txn| async move {
             let mut inode = txn.inode(ino).await?;
             let xattrs = txn.view.files_of(ino).tree.xattrs(ino).await?;
-            let (same, others): (Vec<_>, Vec<_>) = xattrs.iter().partition(|old| old.0 == name);
-            ensure(mode != XattrMode::Create || same.is_empty(), Errno::EXIST)?;
-            ensure(mode != XattrMode::Replace || !same.is_empty(), Errno::NODATA)?;
-            if let Some(value) = value {
-                let size = |name: &[u8], value: &[u8]| name.len() + 1 + value.len();
-                let taken: usize = others.iter().map(|(name, value)| size(name, value)).sum();
-                ensure(taken + size(name, value) <= XATTR_BYTES_MAX, Errno::NOSPC)?;
-            }
+            let old = xattrs.iter().find(|old| old.0 == name);
+            ensure(mode != XattrMode::Create || old.is_none(), Errno::EXIST)?;
+            ensure(mode != XattrMode::Replace || old.is_some(), Errno::NODATA)?;
+            let size = |(name, value): &(Bytes, Bytes)| xattr_bytes(name, value);
+            let added = value.map_or(0, |value| xattr_bytes(name, value)) - old.map_or(0, size);
+            let total = xattrs.iter().map(size).sum::<i64>() + added;
+            ensure(added <= 0 || total <= XATTR_BYTES_MAX, Errno::NOSPC)?;
+            txn.grow(ino, added)?;
             let key = Key::Xattr { ino, name: Bytes::copy_from_slice(name) };
             txn.push(Step::Set(key, value.map(Bytes::copy_from_slice)));
             txn.put_changed(ino, &mut inode);

@@ -8,6 +8,7 @@ use forklog_core::{Change, ChunkRef, Error, LeaseId, Position, Result, Snapshot,
 use forklog_protocol::Servers;
 use forklog_protocol::node::{Append, Fold, Grant};
 use forklog_tree::{PackWriter, Tree};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::record::{data_fits_inline, flatten, names_chunks, net_edits};
@@ -19,6 +20,8 @@ use crate::workspace::Shared;
 
 /// A longer tail costs more to send to every child than to fold once.
 const FORK_TAIL_BYTES_MAX: usize = 64 << 10;
+/// Below this much unsaved metadata, a rebase takes less time than waking another thread.
+const REBASE_IN_PLACE_BYTES_MAX: usize = 64 << 10;
 /// How long a call goes unanswered before that is logged. It is then sent again.
 const CALL_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -53,11 +56,15 @@ impl Log {
 
     /// Saves the live files of `cut` as one record, or as none if nothing differs.
     pub async fn commit(&mut self, cut: Arc<View>, for_fork: bool) -> Result<()> {
-        let saved = &cut.live.saved;
+        let (saved, started) = (&cut.live.saved, Instant::now());
         let saved = match self.store_change(&cut, for_fork).await? {
             None => saved.clone(),
             Some(change) => {
+                let storing = started.elapsed();
                 self.append(change.clone()).await?;
+                let (lease, position, appending) =
+                    (self.lease, self.position, started.elapsed() - storing);
+                tracing::debug!(%lease, %position, ?storing, ?appending, "saved");
                 match change {
                     Change::Edits(edits) => saved.with(&edits),
                     Change::Root(_) => self.open_tree(),
@@ -165,9 +172,12 @@ impl Log {
             let rebased = shared.view().rebased(saved, &earlier, cut);
             (shared.edit(|view| view.replace_live(rebased)), earlier)
         };
+        if self.shared.view().metadata_bytes() <= REBASE_IN_PLACE_BYTES_MAX {
+            return drop(replace());
+        }
         let replaced = compute(replace).await;
         drop(turn);
-        compute(move || drop(replaced)).await;
+        tokio::spawn(compute(move || drop(replaced)));
     }
 }
 

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use super::log::Log;
+use super::record::data_fits_inline;
 use super::uploader::{AHEAD_BYTES, Uploader};
 use crate::budget::{Account, Charge};
 use crate::fault::{ensure, persist};
@@ -110,6 +111,10 @@ impl Saver {
     pub async fn save(self: &Arc<Self>, purpose: Purpose) -> Result<Position> {
         let (answer, answered) = oneshot::channel();
         if self.shared.failure.get().is_none() {
+            // The data need not wait for an earlier save, or for mapped pages.
+            if !data_fits_inline(&self.shared.view().live) {
+                self.uploader.hurry();
+            }
             self.agenda.lock().waiters.push((purpose, answer));
             self.cut_within(Duration::ZERO);
         }

@@ -61,7 +61,7 @@ impl Uploader {
         }
     }
 
-    /// Starts uploading whatever there is, to free its memory.
+    /// Starts uploading whatever there is.
     pub fn hurry(self: &Arc<Self>) {
         self.start(&mut self.queue.lock());
     }

@@ -143,6 +143,11 @@ async fn quotas_count_growth_and_open_but_unlinked_files() {
     workspace.unlink(ROOT, b"a").await.unwrap();
     assert_eq!(workspace.write(empty, 0, b"x", false).await, Err(Errno::DQUOT));
     assert_eq!(workspace.make(ROOT, b"c", FILE).await, Err(Errno::DQUOT));
+    assert_eq!(workspace.link(empty, ROOT, b"c").await, Err(Errno::DQUOT));
+    assert_eq!(
+        workspace.set_xattr(empty, b"user.a", b"", XattrMode::Either).await,
+        Err(Errno::DQUOT)
+    );
 
     workspace.forget(full);
     put(&workspace, "c", &[3; 999]).await;
