@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_protocol::Address;
+use futures::future::join_all;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fleet::Fleet;
 use crate::world::Life;
@@ -68,6 +69,10 @@ async fn strike(fleet: Arc<Fleet>, lasting: Duration) {
             count("server frozen", "host frozen");
             process.set_life(Life::Frozen);
             sleep(lasting).await;
+            // The worst moment to wake: its successors have just deleted all that they may.
+            if is_server && world.odds(0.7) {
+                let _ = timeout(Duration::from_secs(2), checkpoint_all(&fleet)).await;
+            }
             process.set_life(Life::Running);
         }
         8..=10 => partition(&fleet, &process.address, lasting).await,
@@ -87,14 +92,13 @@ async fn strike(fleet: Arc<Fleet>, lasting: Duration) {
             world.strike("clock jumped");
             process.jump_clock(world.below(2_000_000) as i64 - 1_000_000);
         }
-        // No fault in itself, but it deletes slots from under frozen leaders.
-        _ => {
-            for led in fleet.servers().iter().flat_map(|node| node.led()) {
-                let shard = led.shard.clone();
-                tokio::spawn(async move { shard.checkpoint().await });
-            }
-        }
+        _ => checkpoint_all(&fleet).await,
     }
+}
+
+async fn checkpoint_all(fleet: &Fleet) {
+    let led = Vec::from_iter(fleet.servers().iter().flat_map(|node| node.led()));
+    join_all(led.iter().map(|led| led.shard.checkpoint())).await;
 }
 
 /// Cuts `victim` off from some or all of the others, in one direction or both.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bytes::Bytes;
-use forklog_core::{LeaseId, Position, SessionId};
+use forklog_core::{BaseId, FamilyId, LeaseId, Position, SessionId};
 use forklog_protocol::api::Point;
 
 /// A workspace's files by name.
@@ -31,6 +31,8 @@ pub struct Span {
 #[derive(Default)]
 pub struct History {
     clock: Moment,
+    pub bases: BTreeMap<BaseId, Base>,
+    pub families: BTreeMap<FamilyId, BaseId>,
     pub sessions: BTreeMap<SessionId, Session>,
     pub leases: BTreeMap<LeaseId, Lease>,
     /// Every answer that gave a session's current position.
@@ -41,6 +43,11 @@ pub struct History {
     pub expectations: BTreeMap<Point, Files>,
     /// The positions at which merges left their targets.
     pub merges: Vec<Point>,
+}
+
+pub struct Base {
+    pub files: Files,
+    pub is_delete_asked: bool,
 }
 
 #[derive(Default)]
@@ -74,6 +81,18 @@ impl History {
     pub fn now(&mut self) -> Moment {
         self.clock.0 += 1;
         self.clock
+    }
+
+    pub fn add_session(&mut self, id: SessionId, session: Session) {
+        assert!(self.sessions.insert(id, session).is_none(), "lost: two calls made {id}");
+    }
+
+    /// Adds the first session of a family.
+    pub fn add_root(&mut self, session: SessionId, base: BaseId) {
+        self.add_session(session, Session::default());
+        self.families.insert(session.family, base);
+        let start = Point { session, position: Position(0) };
+        self.expectations.insert(start, self.bases[&base].files.clone());
     }
 
     pub fn session(&mut self, id: SessionId) -> &mut Session {

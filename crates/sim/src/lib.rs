@@ -49,7 +49,7 @@ pub fn run(seed: u64) -> Outcome {
             cache_bytes: [64 << 10, 8 << 20][world.below(2)],
         };
         let lab = Lab::new(&Fleet::start(&world, shape));
-        lab.import().await;
+        workload::import(&lab).await;
         storm(&lab).await;
         check(&lab);
         let audit = timeout(RECOVERY_PATIENCE, workload::audit(&lab));

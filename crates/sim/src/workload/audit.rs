@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{PackId, Position, SessionId, Store};
-use forklog_protocol::api::{At, DeleteBase, Gc, ListSessions, Point, SessionInfo, When};
+use forklog_core::{PackId, SessionId, Store};
+use forklog_protocol::api::{At, Check, Gc, ListBases, ListSessions, Point, SessionInfo, When};
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use super::Lab;
 use super::agent::Agent;
+use super::{Lab, bases};
 use crate::history::Session;
 
 /// Long enough for every late call and every late write to have landed.
@@ -20,6 +20,7 @@ pub async fn audit(lab: &Arc<Lab>) {
     lab.must(&Gc {}).await;
     // With every cache empty, whatever can be read is really stored.
     lab.fleet.names().for_each(|name| lab.fleet.restart(&name));
+    assert_eq!(lab.must(&Check::default()).await.problems, [], "lost: not all is stored");
     let replays = std::mem::take(&mut *lab.replays.lock());
     join_all(replays.iter().map(|replay| replay(lab.clone()))).await;
 
@@ -39,8 +40,11 @@ pub async fn audit(lab: &Arc<Lab>) {
     let is_emptied = async || {
         join_all(list_sessions(lab).await.into_iter().map(|session| remove(lab, session))).await;
         lab.must(&Gc {}).await;
-        // It is in use until the shards that had sessions of it have let go.
-        let _ = lab.ask(&DeleteBase { base: lab.base().0.clone() }).await;
+        // Each collection frees the bases that those deleted before it were sharing.
+        for base in lab.must(&ListBases::default()).await.bases.iter().rev() {
+            bases::delete(lab, base.base).await;
+            lab.must(&Gc {}).await;
+        }
         lab.must(&Gc {}).await;
         leaked(lab).await.is_empty()
     };
@@ -80,10 +84,9 @@ fn recognise(lab: &Lab, info: &SessionInfo) -> SessionId {
         None => history.sessions.values().any(|it| it.parent.is_none() && it.is_delete_asked),
     };
     assert!(is_explained, "applied twice: nobody was given {id}");
-    history.sessions.insert(id, Session { parent: info.parent, ..Session::default() });
-    if info.parent.is_none() {
-        let point = Point { session: id, position: Position(0) };
-        history.expectations.insert(point, lab.base().1.clone());
+    match info.parent {
+        Some(_) => history.add_session(id, Session { parent: info.parent, ..Session::default() }),
+        None => history.add_root(id, info.base),
     }
     id
 }

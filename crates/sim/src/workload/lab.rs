@@ -1,27 +1,23 @@
 //! The client side: calls that are retried to a definite answer, checked, and recorded.
 
 use std::fmt::Debug;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::retry::{FOREVER, retry};
-use forklog_core::{ErrorKind, LeaseId, Position, Result, SessionId, StorePacks};
+use forklog_core::retry::FOREVER;
+use forklog_core::{ErrorKind, LeaseId, Position, Result, SessionId};
 use forklog_protocol::api::{
-    At, BeginImport, Create, Delete, FinishImport, Fork, Forked, ImportBegun, Point, Resume,
-    Resumed, Show, Spawn, Trim, When,
+    At, Delete, Fork, Forked, Point, Resume, Resumed, Show, Spawn, Trim, When,
 };
 use forklog_protocol::{Call, Servers};
-use forklog_tree::testing::store_files;
-use forklog_tree::{Chunks, PackWriter};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::agent::NAMES;
 use crate::fleet::Fleet;
-use crate::history::{Files, History, Lease, Moment, Session};
+use crate::history::{History, Lease, Moment, Session};
 use crate::world::{Process, World};
 
 type Replay = Arc<dyn Fn(Arc<Lab>) -> BoxFuture<'static, ()> + Send + Sync>;
@@ -33,8 +29,7 @@ pub struct Lab {
     pub history: Mutex<History>,
     /// Each repeats a keyed call, and checks that the answer is the first one.
     pub replays: Mutex<Vec<Replay>>,
-    base: OnceLock<(String, Files)>,
-    client: Process,
+    pub client: Process,
     servers: Servers,
     keys: AtomicU64,
 }
@@ -42,7 +37,7 @@ pub struct Lab {
 impl Lab {
     pub fn new(fleet: &Arc<Fleet>) -> Arc<Self> {
         let client = Process::new(&fleet.world, "client");
-        let (history, replays, keys, base) = Default::default();
+        let (history, replays, keys) = Default::default();
         Arc::new(Self {
             fleet: fleet.clone(),
             is_calm: fleet.world.odds(0.1),
@@ -51,7 +46,6 @@ impl Lab {
             history,
             replays,
             keys,
-            base,
         })
     }
 
@@ -129,41 +123,6 @@ impl Lab {
     pub async fn is_over(&self, lease: LeaseId) -> bool {
         let shown = self.call(&Show { session: lease.session }, lease.session, &[]).await;
         shown.and_then(|session| session.holder).is_none_or(|holder| holder.lease != lease)
-    }
-
-    /// The base's id and files.
-    pub fn base(&self) -> &(String, Files) {
-        self.base.get().expect("the import comes first")
-    }
-
-    /// Packs go straight to the store, with no server between.
-    pub async fn import(&self) {
-        let files =
-            Files(NAMES[..3].iter().map(|name| (name.to_string(), self.fresh_bytes())).collect());
-        let begin =
-            BeginImport { source: "dir".into(), name: None, from: None, key: self.fresh_key() };
-        let ImportBegun::Open { upload, .. } = self.must(&begin).await else {
-            panic!("a fresh key had finished an import");
-        };
-        let chunks = Chunks::new(Arc::new(StorePacks::new(self.client.store())), 1 << 20);
-        let writer = PackWriter::new(chunks, upload);
-        let listed = Vec::from_iter(files.0.iter().map(|(name, bytes)| (&name[..], &bytes[..])));
-        let root = retry(FOREVER, || store_files(&writer, &listed)).await.expect("it is valid");
-        let base = self.must(&FinishImport { upload, root }).await.base;
-        self.base.get_or_init(|| (base.to_string(), files));
-    }
-
-    pub async fn create(&self) {
-        let (base, files) = self.base();
-        let create =
-            Create { base: base.clone(), labels: Default::default(), key: self.fresh_key() };
-        let created = self.must(&create).await;
-        let session = created.session;
-        self.add_session(session, Session::default());
-        self.history
-            .lock()
-            .expectations
-            .insert(Point { session, position: Position(0) }, files.clone());
     }
 
     /// `None` if it is held, gone, or taken over before the answer came.
@@ -267,13 +226,8 @@ impl Lab {
                 is_private,
                 ..Session::default()
             };
-            self.add_session(*child, session);
+            self.history.lock().add_session(*child, session);
         }
-    }
-
-    fn add_session(&self, id: SessionId, session: Session) {
-        let earlier = self.history.lock().sessions.insert(id, session);
-        assert!(earlier.is_none(), "lost: two calls made {id}");
     }
 
     fn add_lease(&self, &Resumed { session, lease, position, .. }: &Resumed, began: Moment) {

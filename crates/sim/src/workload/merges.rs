@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use forklog_core::{ErrorKind, SessionId};
-use forklog_protocol::api::{At, Merge, MergePolicy, Merged, Point, When};
+use forklog_protocol::api::{At, Gc, Merge, MergePolicy, Merged, Point, When};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -21,12 +21,26 @@ pub async fn race(lab: &Lab, from: At) {
     if lab.world().odds(0.1) && !lab.history.lock().session(from.session).is_private {
         lab.delete(from.session).await;
     }
-    if let Ok(sides) = edited.into_iter().collect::<Result<Vec<_>, Gone>>() {
-        merge_all(lab, &sides[0], &sides[1..]).await;
+    if let Ok(mut sides) = edited.into_iter().collect::<Result<Vec<_>, Gone>>() {
+        let mut target = sides.remove(0);
+        let merged = merge_all(lab, &mut target, sides).await;
+        if let Some(source) = lab.world().pick(merged).filter(|_| lab.world().odds(0.5)) {
+            let _ = merge_again(lab, &mut target, source.head.session).await;
+        }
     }
     for child in forked.children {
         lab.history.lock().session(child).is_private = false;
     }
+}
+
+/// A second merge brings only what is new, although the state that it is new against is trimmed.
+async fn merge_again(lab: &Lab, target: &mut Side, source: SessionId) -> Result<(), Gone> {
+    let side = edit(lab, source).await?;
+    lab.trim(side.head).await;
+    lab.trim(target.head).await;
+    lab.must(&Gc {}).await;
+    merge_all(lab, target, vec![side]).await;
+    Ok(())
 }
 
 struct Side {
@@ -50,7 +64,8 @@ async fn edit(lab: &Lab, session: SessionId) -> Result<Side, Gone> {
     Ok(Side { head: Point { session, position }, ancestor, files })
 }
 
-async fn merge_all(lab: &Lab, target: &Side, sources: &[Side]) {
+/// Gives the sources that were merged.
+async fn merge_all(lab: &Lab, target: &mut Side, sources: Vec<Side>) -> Vec<Side> {
     let into = target.head.session;
     let merge = async |source: &Side| loop {
         let from = At { session: source.head.session, when: When::Latest };
@@ -61,28 +76,25 @@ async fn merge_all(lab: &Lab, target: &Side, sources: &[Side]) {
         }
     };
     let mut calls = Vec::new();
-    for source in sources {
+    for source in &sources {
         calls.push(merge(source));
     }
     let mut outcomes = Vec::from_iter(join_all(calls).await.into_iter().zip(sources));
     // A refusal names the position that it was computed against, so it follows what made that.
     outcomes.sort_by_key(|(merged, _)| (merged.position, !merged.applied));
-    let (mut position, mut files) = (target.head.position, target.files.clone());
-    for (merged, source) in outcomes {
-        let (result, conflicts) = three_way(&target.ancestor, &files, &source.files);
+    for (merged, source) in &outcomes {
+        let (result, conflicts) = three_way(&source.ancestor, &target.files, &source.files);
         let reported = Vec::from_iter(merged.conflicts.iter().map(|it| it.path.path.clone()));
-        let what = format!("the merge of {} into {into}@{position}", source.head);
+        let what = format!("the merge of {} into {}", source.head, target.head);
         assert_eq!(reported, conflicts, "{what} has the wrong conflicts");
         assert_eq!(merged.applied, conflicts.is_empty(), "{what} ignored its conflicts");
         if merged.applied {
-            (position, files) = (position.next(), result);
-            lab.history
-                .lock()
-                .expectations
-                .insert(Point { session: into, position }, files.clone());
+            (target.head.position, target.files) = (target.head.position.next(), result);
+            lab.history.lock().expectations.insert(target.head, target.files.clone());
         }
-        assert_eq!(merged.position, position, "applied twice: {what} skipped a position");
+        assert_eq!(merged.position, target.head.position, "applied twice: {what} skipped one");
     }
+    outcomes.into_iter().filter(|(merged, _)| merged.applied).map(|(_, source)| source).collect()
 }
 
 /// Records a merge and its key. `None` after one of the `allowed` refusals.

@@ -2,6 +2,7 @@
 
 mod agent;
 mod audit;
+mod bases;
 mod lab;
 mod merges;
 
@@ -10,7 +11,8 @@ use std::time::Duration;
 
 use agent::{Agent, Gone};
 pub use audit::audit;
-use forklog_core::{ErrorKind, Position};
+pub use bases::import;
+use forklog_core::{ErrorKind, Position, SessionId};
 use forklog_protocol::api::{At, Gc, MergePolicy, Point, Resumed, When};
 use futures::future::join_all;
 pub use lab::Lab;
@@ -25,14 +27,14 @@ pub async fn train(lab: Arc<Lab>, end: Instant) {
     let world = lab.world();
     while Instant::now() < end {
         lab.think(Duration::from_secs(2)).await;
-        let Some(point) = some_point(&lab).filter(|_| !world.odds(0.02)) else {
-            lab.create().await;
+        let Some(point) = some_point(&lab).filter(|_| !world.odds(0.05)) else {
+            bases::create(&lab).await;
             continue;
         };
         let when = [When::Latest, When::Saved, When::Exactly(point.position)][world.below(3)];
         let (session, at) = (point.session, At { session: point.session, when });
         let is_crowded = live_points(&lab).len() > SESSIONS_ENOUGH;
-        match world.below(if is_crowded { 30 } else { 21 }) {
+        match world.below(if is_crowded { 32 } else { 23 }) {
             0..=7 => {
                 if let Some(resumed) = lab.resume(session, world.odds(0.6)).await {
                     let _ = work(&lab, &resumed).await;
@@ -53,6 +55,8 @@ pub async fn train(lab: Arc<Lab>, end: Instant) {
                     replay(lab.clone()).await;
                 }
             }
+            19 => import(&lab).await,
+            20 => bases::delete(&lab, bases::some_base(&lab).expect("one came first")).await,
             _ => drop(lab.delete(session).await),
         }
     }
@@ -88,7 +92,9 @@ async fn merge_any(lab: &Lab, from: At) {
     let Some(into) = some_point(lab).filter(|into| into.session != from.session) else { return };
     let take_source = if lab.world().odds(0.7) { vec!["*".to_owned()] } else { Vec::new() };
     let policy = MergePolicy { take_source, ..MergePolicy::default() };
-    let allowed = [ErrorKind::Held, ErrorKind::NotFound, ErrorKind::Trimmed];
+    let mut allowed = vec![ErrorKind::Held, ErrorKind::NotFound, ErrorKind::Trimmed];
+    let base_of = |session: SessionId| lab.history.lock().families[&session.family];
+    allowed.extend((base_of(from.session) != base_of(into.session)).then_some(ErrorKind::Invalid));
     merges::merge(lab, from, into.session, policy, &allowed).await;
 }
 
