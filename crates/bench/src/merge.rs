@@ -36,7 +36,8 @@ pub async fn run(common: &Common) -> Result<Report> {
     Rig::run(common, Options::default(), async |rig| {
         let repository = repository(common, &rig.scratch).await?;
         let base = rig.client.import(&repository.dir, Import::default()).await?;
-        let rng = &mut SmallRng::seed_from_u64(common.seed);
+        // With the generated base's own seed, some changes would write the bytes that are there.
+        let rng = &mut SmallRng::seed_from_u64(!common.seed);
         let put = bare_puts(rig).await?;
         let mut report = Report::default();
         report.figure("files", repository.files.len());

@@ -140,6 +140,25 @@ fn racing_merges_each_get_a_definite_answer() {
 }
 
 #[test]
+fn merges_that_race_with_writers_of_the_target_lose_nothing() {
+    let cluster = Cluster::on_stand_in("--profile s3");
+    let (target, forks) = family::<8>(&cluster);
+    for fork in &forks {
+        cluster.edit(fork, &format!("seq 50000 > from-{fork}"));
+    }
+    let forks = forks.join(" ");
+    cluster.sh(&format!(
+        "for it in $(seq 8); do forklog run {target} -- sh -c \"echo $it >> a\"; done &
+        for it in {forks}; do
+            until forklog merge $it --into {target}; do test $? = 3; done
+        done
+        wait $!"
+    ));
+    cluster.edit(&target, &format!("for it in {forks}; do seq 50000 | cmp from-$it; done"));
+    assert_eq!(cluster.edit(&target, "paste -sd' ' a"), "a 1 2 3 4 5 6 7 8");
+}
+
+#[test]
 fn cousins_merge_after_their_ancestors_are_collected() {
     let cluster = Cluster::start();
     let (root, [grandparent]) = family(&cluster);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use forklog_cache::{HostCache, ReadAhead};
 use forklog_core::{Env, Result, Store, StorePacks};
 use forklog_protocol::{Address, Net, Router};
 use forklog_tree::Chunks;
@@ -42,7 +43,7 @@ impl Server {
         let cluster = Cluster::open(&config, &env, store.clone()).await?;
         let packs = Arc::new(StorePacks::new(store.clone()));
         let node = Arc::new(Node {
-            chunks: Chunks::new(packs.clone(), config.cache_bytes),
+            chunks: tree_cache(&config, &store, &net),
             packs,
             shared: Shared::new(config.collection),
             leader_handlers: Default::default(),
@@ -76,4 +77,14 @@ impl Server {
     pub async fn stop(&self) {
         cluster::leave(&self.node).await;
     }
+}
+
+/// Reads packs in blocks, as hosts do. The nodes that one save changed lie together, so a merge gets
+/// them all in one round trip. It guesses no further blocks, which would mostly hold file data.
+fn tree_cache(config: &Config, store: &Arc<dyn Store>, net: &Net) -> Chunks {
+    let memory_bytes = config.cache_bytes / 4;
+    let read_ahead = ReadAhead { blocks_per_miss_max: 0, on_arrival: false };
+    let blocks = forklog_cache::Config { memory_bytes, disk: None, read_ahead };
+    let blocks = HostCache::new(store.clone(), net.clone(), config.address.clone(), blocks);
+    Chunks::new(Arc::new(blocks), config.cache_bytes - memory_bytes)
 }

@@ -1,6 +1,7 @@
 //! Merges of real trees, made by editing a plain file system in memory.
 
 mod conflicts;
+mod cost;
 mod fs;
 mod histories;
 mod lines;

@@ -7,11 +7,12 @@ mod lineage;
 use std::sync::Arc;
 
 use forklog_core::{Error, Result};
+use forklog_ledger::history::Record;
 use forklog_ledger::keys::{Keyed, Scope};
-use forklog_ledger::sessions;
+use forklog_ledger::{Reader, sessions};
 use forklog_log::Staged;
 use forklog_merge::Policy;
-use forklog_protocol::api::{Merge, Merged};
+use forklog_protocol::api::{At, Merge, Merged};
 use forklog_protocol::node::AfterFlush;
 
 use self::attempt::Attempt;
@@ -48,6 +49,7 @@ async fn stage(led: &Led, call: &Merge, keyed: &Keyed) -> Result<(Merged, Staged
     // Another family's holder is asked by its own shard.
     if call.from.session.family == target.family {
         led.settle(call.from, AfterFlush::CarryOn).await?;
+        prefetch(led, call.from).await?;
     }
 
     // Without turns, each of n racing merges would be computed up to n times.
@@ -61,4 +63,11 @@ async fn stage(led: &Led, call: &Merge, keyed: &Keyed) -> Result<(Merged, Staged
         }
     }
     Err(Error::unavailable(format!("session {target} keeps changing while the merge is computed")))
+}
+
+/// Starts to fetch what the source changed, so that waiting for a turn hides that round trip.
+async fn prefetch(led: &Led, source: At) -> Result<()> {
+    let point = sessions::get(&led.shard, source.session).await?.resolve(source.when)?;
+    led.node.chunks.prefetch(led.shard.row::<Record>(point).await?.map(|it| it.recipe.root));
+    Ok(())
 }

@@ -1,0 +1,62 @@
+//! A merge reads in proportion to the change.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
+use forklog_core::{Edits, Position, Result, Snapshot};
+use forklog_merge::{Action, Ancestry, Exclusion, Inputs, Policy, State};
+use forklog_protocol::api::MergePolicy;
+use forklog_tree::testing::{MemoryPacks, store_files, upload};
+use forklog_tree::{Inode, Key, PackWriter, Tree};
+
+struct Ancestor(State);
+
+impl Ancestry for Ancestor {
+    async fn ancestors(
+        &self,
+        _: &BTreeSet<Exclusion>,
+        _: &mut BTreeSet<Exclusion>,
+    ) -> Result<Vec<State>> {
+        Ok(vec![self.0.clone()])
+    }
+}
+
+async fn with_modes_changed(base: &Tree, paths: &[String], writer: &PackWriter) -> State {
+    let mut edits = Vec::new();
+    for path in paths {
+        let ino = base.resolve(path.as_bytes()).await.unwrap().unwrap().ino;
+        let inode = Inode { mode: 0o600, ..base.named_inode(ino).await.unwrap() };
+        edits.push((Key::Inode(ino).encode(), Some(inode.encode())));
+    }
+    let root = base.with(&Edits::from_iter(edits)).fold(writer).await.unwrap();
+    writer.flush().await.unwrap();
+    State { position: Position(1), snapshot: Snapshot::of_root(root) }
+}
+
+/// With an empty cache, when the source changed one file and the target all the others.
+async fn chunks_read(files: usize) -> usize {
+    let packs = MemoryPacks::new();
+    let writer = PackWriter::new(packs.chunks(), upload(1));
+    let paths = Vec::from_iter((0..files).map(|it| format!("{}/{}/{it}", it / 1000, it / 50)));
+    let contents = Vec::from_iter(paths.iter().map(|path| (&path[..], path.as_bytes())));
+    let snapshot = Snapshot::of_root(store_files(&writer, &contents).await.unwrap());
+    let base = Tree::open(writer.chunks().clone(), &snapshot);
+    let (others, last) = paths.split_at(files - 1);
+    let inputs = Inputs {
+        chunks: &packs.chunks(),
+        source: &with_modes_changed(&base, last, &writer).await,
+        target: &with_modes_changed(&base, others, &writer).await,
+        ancestry: &Ancestor(State { position: Position(0), snapshot }),
+        policy: &Policy::new(&MergePolicy::default()).unwrap(),
+        source_session: "s-0-1-2".parse().unwrap(),
+    };
+    packs.reads.store(0, Ordering::SeqCst);
+    assert!(matches!(forklog_merge::plan(inputs).await.unwrap().action, Action::Rewrite(_)));
+    packs.reads.load(Ordering::SeqCst)
+}
+
+#[tokio::test]
+async fn neither_the_tree_nor_the_targets_changes_add_to_it() {
+    let (small, large) = (chunks_read(5_000).await, chunks_read(50_000).await);
+    assert!(large <= small + 4, "{small} reads became {large}");
+}
