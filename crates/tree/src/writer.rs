@@ -44,6 +44,7 @@ struct State {
     open_id: PackId,
     open: Builder,
     sealed: BTreeMap<PackId, Sealed>,
+    stored_bytes: u64,
 }
 
 struct Sealed {
@@ -58,7 +59,8 @@ impl PackWriter {
     /// Make at most one for an upload, ever: a second would reuse the names of its packs.
     pub fn new(chunks: Chunks, upload: UploadId) -> Self {
         let open_id = PackId { upload, index: 0 };
-        let state = State { open_id, open: Builder::default(), sealed: BTreeMap::new() };
+        let state =
+            State { open_id, open: Builder::default(), sealed: BTreeMap::new(), stored_bytes: 0 };
         let unstored = Arc::new(Unstored(Mutex::new(state)));
         chunks.add_writer(upload, &unstored);
         Self { chunks, unstored, recent: Arc::default() }
@@ -66,6 +68,11 @@ impl PackWriter {
 
     pub fn upload(&self) -> UploadId {
         self.unstored.0.lock().open_id.upload
+    }
+
+    /// The size of the packs that are durable so far.
+    pub fn stored_bytes(&self) -> u64 {
+        self.unstored.0.lock().stored_bytes
     }
 
     pub fn chunks(&self) -> &Chunks {
@@ -184,9 +191,11 @@ impl PackWriter {
         let (packs, unstored) = (self.chunks.packs().clone(), self.unstored.clone());
         let task = tokio::spawn(async move {
             let outcome = packs.write(pack, bytes).await;
-            let sealed = &mut unstored.0.lock().sealed;
+            let State { sealed, stored_bytes, .. } = &mut *unstored.0.lock();
             match outcome {
-                Ok(()) => drop(sealed.remove(&pack)),
+                Ok(()) => {
+                    *stored_bytes += sealed.remove(&pack).map_or(0, |it| it.bytes.len() as u64)
+                }
                 Err(_) => drop(sealed.entry(pack).and_modify(|sealed| sealed.attempt = None)),
             }
             outcome
