@@ -61,7 +61,7 @@ fn may_mount() -> bool {
         .is_ok_and(|sets| sets.effective.contains(CapabilitySet::SYS_ADMIN))
 }
 
-fn open_device() -> Result<OwnedFd> {
+pub fn open_device() -> Result<OwnedFd> {
     rustix::fs::open(DEVICE, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).map_err(|errno| {
         let error = |new: fn(String) -> Error| new(format!("cannot open {DEVICE}: {errno}"));
         match errno {

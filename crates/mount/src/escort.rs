@@ -1,7 +1,7 @@
 //! Runs a crawl, with one thread serving the whole mount from the crawler's core meanwhile.
 //!
 //! A program that walks the tree at the same time would ask for each name by itself, and undo the
-//! gain. So its lookups are held until the crawl has reached their directory.
+//! gain. So its lookups and listings are held until the crawl has reached their directory.
 
 use std::collections::HashSet;
 use std::io;
@@ -23,19 +23,12 @@ use crate::crawl::{Crawled, Crawler};
 use crate::device::REQUEST_BYTES_MAX;
 use crate::mount::Mount;
 use crate::threads::yield_to_all;
+use crate::turns::{RETRY_PAUSE, Turn, Urgency};
 
-/// The longest that a lookup is held.
-const HOLD_MAX: Duration = Duration::from_secs(1);
-/// A crawl that asks nothing for this long may be waiting for a lock that a held lookup has.
-const STALL: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
-const TURN_CHECK: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Urgency {
-    /// A program is waiting.
-    Now,
-    WhenIdle,
-}
+/// The longest that a request is held.
+const HOLD_MAX: Duration = Duration::from_millis(250);
+/// A crawl that asks nothing for this long may be waiting for a lock that a held request has.
+const STALL: Duration = Duration::from_millis(50);
 
 pub async fn crawl(
     mount: Arc<Mount>,
@@ -60,18 +53,16 @@ fn escort(mount: &Mount, probes: Vec<Vec<u8>>, urgency: Urgency) -> io::Result<C
     let connection = &mount.connection;
     let mut holding = Holding { connection, held: Vec::new(), listed: HashSet::new() };
     let mut buffer = vec![0; REQUEST_BYTES_MAX];
-    // A spare can wait long for an idle core, and must not hold a turn meanwhile.
-    let mut turn = pin!(mount.site.crawl_turns.acquire());
-    let _turn = match urgency {
+    // Crawls that programs wait for go in the order of their asking.
+    let mut in_line = pin!(mount.site.crawl_line.acquire());
+    let _place = match urgency {
+        Urgency::Now => {
+            Some(holding.serve_until(mount, &mut buffer, || in_line.as_mut().now_or_never())?)
+        }
         Urgency::WhenIdle => None,
-        Urgency::Now => loop {
-            match turn.as_mut().now_or_never() {
-                Some(turn) => break turn.ok(),
-                None if mount.halts_crawls.load(SeqCst) => return Err(Errno::CANCELED.into()),
-                None => holding.serve_next(&mut buffer, &TURN_CHECK).map(drop)?,
-            }
-        },
     };
+    let turn = Turn::ask(urgency);
+    holding.serve_until(mount, &mut buffer, || turn.try_take().then_some(()))?;
 
     let crawler = Crawler::new(probes, rustix::thread::gettid(), mount.halts_crawls.clone());
     let (report, outcome) = std::sync::mpsc::channel();
@@ -85,7 +76,7 @@ fn escort(mount: &Mount, probes: Vec<Vec<u8>>, urgency: Urgency) -> io::Result<C
         let _ = rustix::fs::fstatfs(root);
     });
     loop {
-        if !holding.serve_next(&mut buffer, &STALL)? {
+        if !holding.serve_next(&mut buffer, STALL)? {
             holding.release(|_| true);
         }
         match outcome.try_recv() {
@@ -104,15 +95,31 @@ struct Holding<'a> {
 
 struct Held {
     header: InHeader,
-    name: Vec<u8>,
+    args: Vec<u8>,
     since: Instant,
 }
 
 impl Holding<'_> {
+    fn serve_until<T>(
+        &mut self,
+        mount: &Mount,
+        buffer: &mut [u8],
+        mut outcome: impl FnMut() -> Option<T>,
+    ) -> io::Result<T> {
+        while !mount.halts_crawls.load(SeqCst) {
+            match outcome() {
+                Some(outcome) => return Ok(outcome),
+                None => self.serve_next(buffer, RETRY_PAUSE)?,
+            };
+        }
+        Err(Errno::CANCELED.into())
+    }
+
     /// Whether a request came in time.
-    fn serve_next(&mut self, buffer: &mut [u8], patience: &Timespec) -> io::Result<bool> {
+    fn serve_next(&mut self, buffer: &mut [u8], patience: Duration) -> io::Result<bool> {
         let connection = self.connection;
-        let _ = poll(&mut [PollFd::new(&connection.device, PollFlags::IN)], Some(patience));
+        let patience = Timespec::try_from(patience).ok();
+        let _ = poll(&mut [PollFd::new(&connection.device, PollFlags::IN)], patience.as_ref());
         let taken = connection.take_one(buffer, |header, args| self.take(header, args));
         let now = Instant::now();
         self.release(|held| now > held.since + HOLD_MAX);
@@ -124,12 +131,12 @@ impl Holding<'_> {
 
     fn take(&mut self, header: InHeader, args: Args<'_>) {
         match header.opcode {
-            opcode::LOOKUP
+            opcode::LOOKUP | opcode::READDIRPLUS
                 if !self.listed.contains(&header.node) && !self.connection.is_visitor(header) =>
             {
                 return self.held.push(Held {
                     header,
-                    name: args.0.to_vec(),
+                    args: args.0.to_vec(),
                     since: Instant::now(),
                 });
             }
@@ -137,7 +144,7 @@ impl Holding<'_> {
             opcode::READDIRPLUS if self.listed.insert(header.node) => {
                 self.release(|held| held.header.node == header.node);
             }
-            // It may be for a held lookup, and would be sent again and again.
+            // It may be for a held request, and would be sent again and again.
             opcode::INTERRUPT => self.release(|_| true),
             _ => {}
         }
@@ -146,7 +153,7 @@ impl Holding<'_> {
 
     fn release(&mut self, is_due: impl Fn(&Held) -> bool) {
         for held in self.held.extract_if(.., |held| is_due(held)) {
-            self.connection.serve(held.header, Args(&held.name));
+            self.connection.serve(held.header, Args(&held.args));
         }
     }
 }

@@ -21,6 +21,7 @@ mod reaper;
 mod retarget;
 mod spares;
 mod threads;
+mod turns;
 mod visitors;
 mod waiting;
 mod workers;

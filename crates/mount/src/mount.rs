@@ -14,11 +14,10 @@ use tokio::sync::{RwLock, Semaphore};
 use crate::connection::Connection;
 use crate::device::Device;
 use crate::place::{Place, clear_mounts};
+use crate::turns::TURNS;
 use crate::visitors::{Root, Visitors};
 use crate::workers::Workers;
 
-/// Each new inode takes a lock that the whole machine shares, so more crawls would only spin.
-pub const CRAWLS_MAX: usize = 3;
 /// A flush that brings fewer writes than this cannot have filled the kernel's queue.
 const FEW_PAGE_WRITES: u64 = 256;
 
@@ -31,7 +30,8 @@ pub struct Site {
     pub dir: PathBuf,
     pub workers: Workers,
     pub visitors: Visitors,
-    pub crawl_turns: Semaphore,
+    /// It leaves one of the machine's turns to other hosts, in case this one freezes.
+    pub crawl_line: Semaphore,
     mounts_made: AtomicU64,
 }
 
@@ -47,7 +47,7 @@ impl Site {
             dir,
             visitors: Visitors::start().map_err(failed)?,
             workers: Workers::start().map_err(failed)?,
-            crawl_turns: Semaphore::new(knob("CRAWLS", CRAWLS_MAX)),
+            crawl_line: Semaphore::new(knob("CRAWLS", TURNS - 1)),
             mounts_made: AtomicU64::default(),
         }))
     }

@@ -11,18 +11,19 @@ use parking_lot::Mutex;
 
 use crate::attach::check;
 use crate::connection::Shown;
-use crate::escort::{Urgency, crawl};
+use crate::escort::crawl;
 use crate::habits::{Habits, Watch};
 use crate::mount::{Mount, Site, blocking, poll_until};
 use crate::spares::{Spares, Status};
+use crate::turns::Urgency;
 
 /// The part of a machine's memory that spare mounts may take by default.
-const SPARE_SHARE: u64 = 8;
+const SPARE_SHARE: u64 = 4;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct MountArgs {
     /// Kernel memory for spare mounts, which are kept warm for bases in demand. The kernel takes it
-    /// back when short [default: an eighth of the machine's]
+    /// back when short [default: a quarter of the machine's]
     #[arg(long, env = "FORKLOG_SPARE_MOUNTS_MIB", value_name = "MIB")]
     pub spare_mounts_mib: Option<u32>,
 }

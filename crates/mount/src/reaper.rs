@@ -1,8 +1,7 @@
 //! Frees the kernel's caches of mounts that are gone.
 //!
 //! That falls to whoever drops a mount's last reference, and takes half a second after a walk of a
-//! large tree. Each inode takes a lock that the whole machine shares, so many mounts freed at once
-//! would mostly spin, and stall every crawl.
+//! large tree.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -12,6 +11,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, Sender};
 
 use parking_lot::Mutex;
+
+use crate::turns::{Turn, Urgency};
 
 const THREADS: usize = 2;
 
@@ -32,6 +33,7 @@ impl Reaper {
             let (queue, unclosed) = (queue.clone(), unclosed.clone());
             std::thread::Builder::new().name("fuse-reaper".into()).spawn(move || {
                 for reference in std::iter::from_fn(|| queue.lock().recv().ok()) {
+                    let _turn = Turn::wait(Urgency::WhenIdle);
                     drop(reference);
                     unclosed.fetch_sub(1, SeqCst);
                 }

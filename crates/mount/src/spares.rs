@@ -18,10 +18,11 @@ use tokio_util::task::TaskTracker;
 
 use crate::connection::Shown;
 use crate::demand::{Claim, Demand, allot};
-use crate::escort::{Urgency, crawl};
+use crate::escort::crawl;
 use crate::habits::Habits;
-use crate::mount::{CRAWLS_MAX, Mount, Site, blocking};
+use crate::mount::{Mount, Site, blocking};
 use crate::retarget::Stale;
+use crate::turns::{TURNS, Urgency};
 
 /// Spares are made only after this long with no mount, so that a burst is not slowed.
 const CALM: Duration = Duration::from_secs(1);
@@ -177,7 +178,7 @@ impl Spares {
         let mut surplus: Vec<_> = unwanted.flat_map(|(_, stock)| stock.into_mounts()).collect();
 
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut makers = cores.div_ceil(2).min(crate::mount::knob("MAKERS", CRAWLS_MAX));
+        let mut makers = cores.div_ceil(2).min(crate::mount::knob("MAKERS", TURNS - 1));
         for stock in state.stocks.values_mut() {
             stock.making.retain(|making| making.strong_count() > 0);
             makers = makers.saturating_sub(stock.making.len());

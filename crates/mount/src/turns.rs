@@ -1,0 +1,80 @@
+//! Limits how many threads of a machine make or free the kernel's inodes in bulk.
+//!
+//! Each inode takes one lock that the whole kernel shares. Past a few contenders they mostly spin,
+//! and together get less done. The hosts of a machine therefore take turns, which are locks on bytes
+//! of the FUSE device: they all may open it, and the kernel frees the turns of one that dies.
+
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::time::{Duration, Instant};
+
+use crate::attach::open_device;
+
+/// Of each urgency.
+pub const TURNS: usize = 6;
+pub const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// A frozen host keeps its turns, so whoever has waited this long goes ahead without one.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// A program is waiting.
+    Now,
+    /// It starts only while nothing is more urgent.
+    WhenIdle,
+}
+
+impl Urgency {
+    fn bytes(self) -> Range<usize> {
+        let turns = crate::mount::knob("TURNS", TURNS);
+        match self {
+            Self::Now => 0..turns,
+            Self::WhenIdle => turns..2 * turns,
+        }
+    }
+}
+
+/// A wish for a turn, and once granted the turn itself.
+pub struct Turn {
+    urgency: Urgency,
+    device: Option<OwnedFd>,
+    gives_up_at: Instant,
+}
+
+impl Turn {
+    pub fn ask(urgency: Urgency) -> Self {
+        Self { urgency, device: open_device().ok(), gives_up_at: Instant::now() + PATIENCE }
+    }
+
+    /// Blocks until it is granted.
+    pub fn wait(urgency: Urgency) -> Self {
+        let turn = Self::ask(urgency);
+        while !turn.try_take() {
+            std::thread::sleep(RETRY_PAUSE);
+        }
+        turn
+    }
+
+    /// Whether the work may start.
+    pub fn try_take(&self) -> bool {
+        let Some(device) = &self.device else { return true };
+        let may_start = self.urgency == Urgency::Now
+            || lock(device, libc::F_OFD_GETLK, Urgency::Now.bytes()) == Some(libc::F_UNLCK);
+        let take = |byte| lock(device, libc::F_OFD_SETLK, byte..byte + 1).is_some();
+        (may_start && self.urgency.bytes().any(take)) || Instant::now() > self.gives_up_at
+    }
+}
+
+/// Takes or tests a write lock, and returns the kind of lock that the kernel reports.
+fn lock(device: &OwnedFd, command: i32, bytes: Range<usize>) -> Option<i32> {
+    let mut lock = libc::flock {
+        l_type: libc::F_WRLCK as _,
+        l_whence: libc::SEEK_SET as _,
+        l_start: bytes.start as _,
+        l_len: bytes.len() as _,
+        l_pid: 0,
+    };
+    // SAFETY: both commands take a pointer to one `flock`.
+    let status = unsafe { libc::fcntl(device.as_raw_fd(), command, &mut lock) };
+    (status == 0).then_some(lock.l_type.into())
+}
