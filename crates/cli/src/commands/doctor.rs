@@ -4,8 +4,10 @@ use forklog_client::machine_name;
 use forklog_cluster::LocalCluster;
 use forklog_core::retry::retry;
 use forklog_core::{Env, Error, Result};
+use forklog_mount::{Fuse, MountArgs};
 use forklog_protocol::api::{ClusterStatus, ListHosts};
 use forklog_store::StoreArgs;
+use forklog_workspace::Mounter;
 use futures::future::OptionFuture;
 use rustix::process::{Resource, getrlimit};
 use serde_json::json;
@@ -42,7 +44,7 @@ impl DoctorArgs {
             OptionFuture::from(has_cluster.then(|| check_hosts(cx, patience))),
         );
         let checks = [
-            ("mounting", Some(check_mounting())),
+            ("mounting", Some(check_mounting().await)),
             ("open files", Some(check_open_files())),
             ("store", store),
             ("servers", servers),
@@ -75,9 +77,15 @@ fn report(checks: &[(&str, Result<String>)]) -> Report {
     Report::lines(&json, checks.iter().map(line)).with_exit(exit)
 }
 
-fn check_mounting() -> Result<String> {
-    forklog_mount::check()?;
-    Ok("this user can make FUSE mounts".to_owned())
+/// Makes a real mount, since a container may allow the device and forbid the system call.
+async fn check_mounting() -> Result<String> {
+    let dir = tempfile::tempdir().map_err(|cause| Error::invalid(cause.to_string()))?;
+    let fuse = Fuse::start(dir.path(), MountArgs::default())?;
+    let saves_on_syncfs = tokio::task::block_in_place(|| fuse.saves_on_syncfs());
+    fuse.stop().await;
+    forklog_mount::clear_dead_mounts(dir.path())?;
+    let caveat = if saves_on_syncfs? { "" } else { ", but only fsync saves them, not syncfs" };
+    Ok(format!("this user can make FUSE mounts{caveat}"))
 }
 
 fn check_open_files() -> Result<String> {

@@ -73,11 +73,12 @@ impl HostArgs {
         let (address, credentials) = (listener.address().clone(), listener.credentials().clone());
         let net = forklog_net::connect(&credentials, &throttle);
         let cache = HostCache::new(store, net.clone(), address.clone(), self.cache.open()?);
+        let fuse = Arc::new(Fuse::start(self.mount_dir, self.mounts)?);
         let parts = Parts {
             env: Env::real(),
             servers: Servers::new(net, seeds),
             chunks: Chunks::new(Arc::new(cache.clone()), mebibytes(self.chunk_memory_mib)),
-            mounter: Arc::new(Fuse::start(self.mount_dir, self.mounts)?),
+            mounter: fuse.clone(),
             peers: Some(Arc::new(CachePeers(cache.clone()))),
         };
         let config = Config {
@@ -98,7 +99,7 @@ impl HostArgs {
         host.register(&mut router);
         cache.serve(&mut router);
         let routes = forklog_net::routes(router.into(), &credentials, &throttle);
-        let vitals = Arc::new(HostVitals { host: host.clone(), cache });
+        let vitals = Arc::new(HostVitals { host: host.clone(), cache, fuse });
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
         signals.next().await;
         tracing::info!("saving and releasing every mount");
@@ -125,6 +126,7 @@ impl Peers for CachePeers {
 struct HostVitals {
     host: Host,
     cache: HostCache,
+    fuse: Arc<Fuse>,
 }
 
 #[async_trait::async_trait]
@@ -139,10 +141,12 @@ impl Vitals for HostVitals {
         gauges.set("mounts", "Sessions mounted on this host", status.mounts.len());
         gauges.set("draining", "Whether it takes no new sessions", status.draining);
         gauges.set("unsaved_bytes", "Memory taken by unsaved changes", status.unsaved_bytes);
-        let cache = self.cache.stats();
+        let (cache, fuse) = (self.cache.stats(), self.fuse.status());
+        gauges.set("spare_mounts", "Mounts kept warm for coming sessions", fuse.spares_ready);
         gauges.set("cache_memory_bytes", "Memory taken by cached packs", cache.memory_bytes);
         gauges.set("cache_disk_bytes", "Disk taken by cached packs", cache.disk_bytes);
         for (name, help, total) in [
+            ("spare_mounts_used", "Resumes that got a spare mount", fuse.spares_used),
             ("cache_hits", "Reads served from this host's cache", cache.hits),
             ("cache_misses", "Reads that waited for a peer or the store", cache.misses),
             ("cache_repairs", "Blocks fetched again because a copy was wrong", cache.repairs),
