@@ -1,0 +1,145 @@
+"""The command line: `python3 -m checker --help`."""
+
+import argparse
+import multiprocessing
+import os
+import shutil
+import sys
+import traceback
+from pathlib import Path
+from random import Random
+
+from .client import Client, Refused, fresh_key
+from .faults import Faults
+from .history import History
+from .record import Broken, Recorder, load
+from .report import report
+from .sessions import Sessions
+from .workload import Worker, audit
+
+Options = argparse.Namespace
+
+
+def _client(options: Options, name: str) -> Client:
+    return Client(options.forklog, Recorder(options.out / "records", name, options.clock))
+
+
+def _worker(options: Options, host: str, number: int) -> None:
+    client = _client(options, f"{host}-{number}")
+    random = Random(f"{options.seed} {host} {number}")
+    try:
+        Worker(Sessions(client, options.run, host), random).run(options.seconds)
+    except Exception:
+        client.recorder.add(Broken(f"a worker failed: {traceback.format_exc()}"))
+        raise
+
+
+def _start_workers(options: Options, hosts: list[str]) -> list[multiprocessing.Process]:
+    """Each is a process, since a call into a frozen mount can stop all of a process's threads."""
+    workers = [
+        multiprocessing.Process(target=_worker, args=(options, host, number), daemon=True)
+        for host in hosts
+        for number in range(options.workers)
+    ]
+    for worker in workers:
+        worker.start()
+    return workers
+
+
+def _all_finish(workers: list[multiprocessing.Process]) -> bool:
+    for worker in workers:
+        worker.join()
+    return all(worker.exitcode == 0 for worker in workers)
+
+
+def _run(options: Options) -> bool:
+    if options.out.exists() and any(options.out.iterdir()):
+        sys.exit(f"{options.out} is not empty")
+    for name in [name for name in os.environ if name.startswith("FORKLOG_")]:
+        del os.environ[name]
+    cluster = options.out.resolve() / "cluster"
+    os.environ["FORKLOG_CLUSTER"] = str(cluster)
+    hosts = [f"host-{number}" for number in range(options.hosts)]
+    servers = [f"server-{number}" for number in range(options.servers)]
+    client = _client(options, "faults")
+    faults = Faults(client, options.seed, hosts, servers)
+    try:
+        sizes = ["--hosts", str(len(hosts)), "--servers", str(len(servers))]
+        up = client.attempt("cluster", "up", *sizes, "--server-arg=--gc-delay=1s", timeout=120)
+        if up.exit != 0:
+            sys.exit(f"the cluster did not start: {up.answer}")
+        workers = _start_workers(options, hosts)
+        faults.inject(options.seconds)
+        finished = _all_finish(workers)
+        # What is read from here on can only have come from the store.
+        faults.running(["store", *servers, *hosts])
+        for node in (*servers, *hosts):
+            faults.restart(node, wipe=True)
+        audit(Sessions(client, options.run, hosts[0]))
+    except Refused as refusal:
+        client.recorder.add(Broken(str(refusal)))
+        finished = False
+    finally:
+        client.attempt("cluster", "down", timeout=60)
+    print(f"seed {options.seed}")
+    passed = report(History(load([options.out / "records"]))) and finished
+    if passed:
+        client.attempt("cluster", "down", "--purge", timeout=60)
+    else:
+        print(f"the cluster's data and logs are kept in {cluster}")
+    return passed
+
+
+def _work(options: Options) -> bool:
+    return _all_finish(_start_workers(options, [options.host]))
+
+
+def _audit(options: Options) -> bool:
+    audit(Sessions(_client(options, "audit"), options.run, options.host))
+    return True
+
+
+def _check(options: Options) -> bool:
+    return report(History(load(options.directories), complete=not options.incomplete))
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python3 -m checker")
+    commands = parser.add_subparsers(required=True)
+    run = commands.add_parser("run", help="start a cluster here, break it under load, and check")
+    work = commands.add_parser("work", help="load the cluster at FORKLOG_URL, beside one host")
+    last = commands.add_parser("audit", help="reread everything, once all `work` has ended")
+    check = commands.add_parser("check", help="check the records of `work` and `audit` together")
+    for command, action in ((run, _run), (work, _work), (last, _audit), (check, _check)):
+        command.set_defaults(action=action)
+    for command in (run, work, last):
+        command.add_argument("--out", type=Path, required=True, help="a directory for records")
+        command.add_argument("--forklog", default="forklog", help="the binary")
+        command.add_argument("--run", default="run", help="a label, the same on every machine")
+    for command in (run, work):
+        command.add_argument("--seed", type=int, default=1)
+        command.add_argument("--seconds", type=float, default=120)
+        command.add_argument("--workers", type=int, default=2, help="how many for each host")
+    for command in (work, last):
+        command.add_argument("--host", required=True, help="the name of this machine's host")
+    run.add_argument("--hosts", type=int, default=3)
+    run.add_argument("--servers", type=int, default=2)
+    check.add_argument("directories", type=Path, nargs="+")
+    check.add_argument(
+        "--incomplete",
+        action="store_true",
+        help="some records were lost with their machine: skip what only they could explain",
+    )
+    return parser
+
+
+def main() -> None:
+    options = _parser().parse_args()
+    if "forklog" in options and shutil.which(options.forklog) is None:
+        sys.exit(f"{options.forklog} is not a program; name the binary with --forklog")
+    options.clock = fresh_key()[:8]
+    sys.exit(0 if options.action(options) else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,318 @@
+"""Holds a history to each promise.
+
+A check yields one verdict for each thing that it could judge. Order comes from epochs and
+positions, and from time only between processes that share a monotonic clock.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+from typing import NamedTuple
+
+from . import model
+from .client import CONFLICTS, UNAVAILABLE
+from .history import History, Tenure
+from .holder import SAVES
+from .model import GARBAGE, Tree, difference
+from .record import (
+    Answer,
+    Broken,
+    Called,
+    Counted,
+    Discarding,
+    Head,
+    Leased,
+    Merging,
+    MountFailed,
+    ReadBack,
+    Saved,
+    Seen,
+)
+from .sessions import split
+
+PROMISES = (
+    *(f"saved by {how}" for how in (*SAVES, "pause")),
+    "only a suffix is lost",
+    "one linear history",
+    "zombies are fenced",
+    "a position never changes",
+    "a fork equals its parent",
+    "a fork outlives its parent",
+    "merges are three-way",
+    "conflicts are refused",
+    "merges are deterministic",
+    "a key acts once",
+    "no stale resume",
+    "no wrong file",
+    "no false refusal",
+)
+RECOVERS = "the cluster recovers"
+
+_DEAD_MOUNT = {"EIO", "ENOTCONN", "ECONNABORTED", "ESTALE", "EFAULT"}
+_GONE_MOUNT = _DEAD_MOUNT | {"ENOENT", "ENODATA", "ENOTSUP", "EOPNOTSUPP"}
+
+
+class Verdict(NamedTuple):
+    promise: str
+    kept: bool
+    evidence: str
+
+
+Verdicts = Iterator[Verdict]
+
+
+def _written(history: History) -> dict[str, list[tuple[int, Tree]]]:
+    """For each lease, the positions of its that someone saw, in order."""
+    written = defaultdict(list)
+    for point, sightings in sorted(history.seen.items()):
+        if tenure := history.author(point):
+            written[tenure.leased.lease].append((point[1], sightings[0].tree))
+    return written
+
+
+def prefixes(history: History) -> Verdicts:
+    """Each position holds a prefix of its writer's steps, no shorter than the one before."""
+    for lease, positions in _written(history).items():
+        tenure, floor = history.leases[lease], 0.0
+        for position, tree in positions:
+            where = f"{tenure.leased.session}@{position}, written under {lease},"
+            counts = tenure.prefixes(tree)
+            if not tenure.states and tenure.leased.position < position:
+                start = history.tree((tenure.leased.session, tenure.leased.position))
+                yield Verdict("one linear history", start in (None, tree), f"{where} has no writer")
+                continue
+            if not counts:
+                nearest = min(tenure.states, key=lambda state: len(model.differing(state, tree)))
+                evidence = f"{where} is no prefix of its steps: {difference(nearest, tree)}"
+                yield Verdict("only a suffix is lost", False, evidence)
+                continue
+            yield Verdict("only a suffix is lost", True, where)
+            later = [count for count in counts if count >= floor]
+            evidence = f"{where} went back from step {floor} to step {counts[-1]}"
+            yield Verdict("one linear history", bool(later), evidence)
+            floor = later[0] if later else floor
+    for point in filter(history.is_unexplained, history.seen):
+        yield Verdict("one linear history", False, f"nobody wrote {point[0]}@{point[1]}")
+
+
+def _contains(history: History, tenure: Tenure, save: Saved, position: int) -> bool | None:
+    """Whether a position has a save's steps, or None if the record cannot tell."""
+    if save.position is not None and position < save.position:
+        return False
+    point = (tenure.leased.session, position)
+    tree = history.tree(point)
+    if position < tenure.leased.position or tree is None:
+        return None
+    if position > tenure.leased.position and history.author(point) is not tenure:
+        return None
+    counts = tenure.prefixes(tree)
+    return counts[-1] >= save.steps if counts else None
+
+
+def saves(history: History) -> Verdicts:
+    """A save is in the position that it returned, in the next resume, and in any later head."""
+    heads = defaultdict(list)
+    for head in history.all(Head):
+        heads[head.session].append(head)
+    for tenure in history.leases.values():
+        session = tenure.leased.session
+        for save in filter(lambda save: save.steps > 0, tenure.saves):
+            later = {h.position for h in heads[session] if save.ended_before(h.clock, h.began)}
+            later |= {save.position} if save.position is not None else set()
+            later |= {tenure.successor.leased.position} if tenure.successor else set()
+            found = {position: _contains(history, tenure, save, position) for position in later}
+            lacking = sorted(position for position, has in found.items() if has is False)
+            if lacking or any(found.values()):
+                evidence = f"{session} at {lacking} lacks step {save.steps} of {save.lease}"
+                yield Verdict(f"saved by {save.how}", not lacking, evidence)
+
+
+def epochs(history: History) -> Verdicts:
+    """One lease has each epoch, and starts no earlier than anything known of those before."""
+    grants = defaultdict(list)
+    for leased in history.all(Leased):
+        grants[leased.session, leased.epoch].append(leased)
+    for (session, epoch), granted in grants.items():
+        evidence = f"epoch {epoch} of {session} was granted {len(granted)} times"
+        yield Verdict("one linear history", len(granted) == 1, evidence)
+    for tenures in history.tenures.values():
+        for old, new in pairwise(tenures):
+            reached = max([old.leased.position, *(save.position or 0 for save in old.saves)])
+            evidence = f"{new.leased} starts before position {reached} of {old.leased.lease}"
+            yield Verdict("no stale resume", new.leased.position >= reached, evidence)
+
+
+def heads(history: History) -> Verdicts:
+    """The newest position never goes back."""
+    by_clock = defaultdict(list)
+    for head in history.all(Head):
+        by_clock[head.session, head.clock].append(head)
+    for group in by_clock.values():
+        for head in group:
+            if earlier := [old.position for old in group if old.at < head.began]:
+                evidence = f"{head} came after position {max(earlier)}"
+                yield Verdict("no stale resume", head.position >= max(earlier), evidence)
+
+
+def zombies(history: History) -> Verdicts:
+    """Steps taken after the lease had moved are never acknowledged, and `fenced` is final."""
+    fenced: dict[str, Called] = {}
+    for call in history.all(Called):
+        if call.args[0] in ("sync", "pause") and call.error == "fenced":
+            fenced.setdefault(call.args[1], call)
+    for lease, tenure in history.leases.items():
+        if refusal := fenced.get(lease):
+            # A paused lease is `fenced` too, and pausing it again rightly succeeds.
+            after = [save for save in tenure.saves if save.at > refusal.at and save.how != "pause"]
+            yield Verdict("zombies are fenced", not after, f"{lease} was fenced, and then {after}")
+        if tenure.successor is None or not tenure.states:
+            continue
+        moved = tenure.successor.leased
+        timely = sum(len(p.steps) for p in tenure.plans if not moved.ended_before(p.clock, p.at))
+        if timely < len(tenure.steps):
+            allowed = tenure.states[: timely + 1]
+            late = [save for save in tenure.saves if tenure.states[save.steps] not in allowed]
+            tree = history.tree((moved.session, moved.position))
+            counts = tenure.prefixes(tree) if tree is not None else []
+            shown = bool(counts) and counts[0] > timely
+            evidence = f"{lease} had moved by step {timely}; saved: {late}; seen: {counts}"
+            yield Verdict("zombies are fenced", not late and not shown, evidence)
+
+
+def positions(history: History) -> Verdicts:
+    """Everyone who sees a position sees the same, through any fork and at any time."""
+    deleted = {
+        session: call
+        for call in history.all(Called)
+        if call.args[0] == "delete" and call.exit == 0
+        for session in call.args[1:]
+    }
+    for (session, position), (first, *others) in history.seen.items():
+        for seen in others:
+            promise = "a position never changes"
+            if seen.session != first.session:
+                promise = "a fork equals its parent"
+            if session in deleted and deleted[session].ended_before(seen.clock, seen.at):
+                promise = "a fork outlives its parent"
+            evidence = f"{first.session} and {seen.session} differ at {position}: "
+            same = seen.tree == first.tree
+            yield Verdict(promise, same, evidence + difference(first.tree, seen.tree))
+
+
+def _named(conflict: Answer) -> set[str]:
+    renamed = [*conflict.get("renamed_in_source", []), *conflict.get("renamed_in_target", [])]
+    return {entry["path"] for entry in (conflict, *renamed)}
+
+
+def merges(history: History) -> Verdicts:
+    """A merge gives what the three-way rule gives, or lists every conflict and changes nothing."""
+    outcomes = defaultdict(list)
+    for merge in history.all(Merging):
+        answer = next((c.answer for c in history.keyed[merge.key] if not c.error), None)
+        ancestor, source, target = (
+            history.tree(split(at)) for at in (merge.ancestor, merge.source, merge.target)
+        )
+        if answer is None or ancestor is None or source is None or target is None:
+            continue
+        session, before = split(merge.target)
+        expected, conflicts = model.merge(ancestor, source, target)
+        result = history.tree((session, answer["position"]))
+        about = f"{merge} answered {answer}, and {sorted(conflicts)} conflict"
+        if not answer["applied"]:
+            named = set().union(*map(_named, answer["conflicts"]))
+            # Renames conflict by inode, which the record does not follow.
+            justified = all(
+                _named(conflict) & conflicts
+                or (conflict["kind"].startswith("rename/") and conflict["path"] in ancestor)
+                for conflict in answer["conflicts"]
+            )
+            listed = bool(named) and conflicts <= named and justified
+            yield Verdict("conflicts are refused", listed and answer["position"] == before, about)
+        elif conflicts:
+            yield Verdict("conflicts are refused", False, about)
+        elif result is not None:
+            right = result == expected and answer["position"] in (before, before + 1)
+            yield Verdict("merges are three-way", right, f"{about}: {difference(expected, result)}")
+        if result is not None:
+            outcomes[merge.source, history.origin((session, before))].append((answer, result))
+    for sides, (first, *others) in outcomes.items():
+        for other in others:
+            evidence = f"merging {sides} gave {first[0]} and {other[0]}"
+            yield Verdict("merges are deterministic", first == other, evidence)
+
+
+def keys(history: History) -> Verdicts:
+    """A repeated key gives the first answer and does nothing more. A misused one is refused."""
+    for key, calls in history.keyed.items():
+        answered = [call for call in calls if call.exit in (0, CONFLICTS)]
+        for call in calls if answered else []:
+            first = answered[0]
+            if call is first or call.exit == UNAVAILABLE:
+                continue
+            if call.args != first.args:
+                kept = call.error in ("key_reused", "not_found")
+            elif call.error is None:
+                kept = call.answer == first.answer
+            else:
+                # A key lasts as long as its session, and a repeated resume as long as its lease.
+                lapsed = call.args[0] != "merge" and call.error in ("fenced", "not_found")
+                kept = lapsed or call.began < first.at
+            evidence = f"key {key} gave {first.answer}, and then {call.args} gave {call.answer}"
+            yield Verdict("a key acts once", kept, evidence)
+    for counted in history.all(Counted):
+        yield Verdict("a key acts once", counted.expected == counted.found, str(counted))
+
+
+def files(history: History) -> Verdicts:
+    """No byte is wrong, a mount shows its own writes, and it fails only as a dead mount may."""
+    for seen in history.all(Seen):
+        bad = [path for path, runs in seen.tree.items() if any(tag == GARBAGE for tag, _ in runs)]
+        yield Verdict("no wrong file", not bad, f"{seen.session}@{seen.position}: garbage in {bad}")
+    for read in history.all(ReadBack):
+        expected = history.leases[read.lease].states[read.steps]
+        evidence = f"{read.lease} after step {read.steps}: {difference(expected, read.tree)}"
+        yield Verdict("no wrong file", read.tree == expected, evidence)
+    for failure in history.all(MountFailed):
+        allowed = _GONE_MOUNT if failure.doing == "enter" else _DEAD_MOUNT
+        yield Verdict("no wrong file", failure.errno in allowed, str(failure))
+
+
+def refusals(history: History) -> Verdicts:
+    """Nothing is `internal` or `corrupt`, and only what someone discarded is ever gone."""
+    kept_from: dict[str, float] = defaultdict(float)
+    for discard in history.all(Discarding):
+        before = float("inf") if discard.before is None else discard.before
+        kept_from[discard.session] = max(kept_from[discard.session], before)
+    for call in history.all(Called):
+        if call.args[0] == "cluster":
+            continue
+        if call.error in ("not_found", "trimmed") and len(call.args) > 1:
+            session, _, position = call.args[1].partition("@")
+            if session in history.origins and history.complete:
+                gone = kept_from[session] > (int(position) if position.isdigit() else 0)
+                yield Verdict("no false refusal", gone, str(call))
+        else:
+            yield Verdict(
+                "no false refusal", call.exit in (0, 3, CONFLICTS, UNAVAILABLE), str(call)
+            )
+    for broken in history.all(Broken):
+        yield Verdict(RECOVERS, False, broken.what)
+
+
+CHECKS: tuple[Callable[[History], Verdicts], ...] = (
+    prefixes,
+    saves,
+    epochs,
+    heads,
+    zombies,
+    positions,
+    merges,
+    keys,
+    files,
+    refusals,
+)
+
+
+def judge(history: History) -> Verdicts:
+    for check in CHECKS:
+        yield from check(history)

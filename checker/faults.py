@@ -1,0 +1,140 @@
+"""Breaks a cluster on this machine, and notes which faults really struck.
+
+Each host, the servers and the store have a lane of their own, so their faults overlap.
+"""
+
+import os
+import signal
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+
+from .client import PATIENCE_SECONDS, Client, Refused
+from .record import Broken, Fault
+
+LONG_FREEZE_SECONDS = 90
+
+
+class Faults:
+    def __init__(self, client: Client, seed: int, hosts: list[str], servers: list[str]) -> None:
+        self._client = client
+        self._record = client.recorder.add
+        self._seed = seed
+        self._hosts = hosts
+        self._servers = servers
+        self._deadline = 0.0
+
+    def inject(self, seconds: float) -> None:
+        """Returns after `seconds`, with every node running and the store behaving."""
+        self._deadline = time.monotonic() + seconds
+        with ThreadPoolExecutor(len(self._hosts) + 2) as pool:
+            lanes = [pool.submit(self._lane, host, 14, self._break_host) for host in self._hosts]
+            lanes.append(pool.submit(self._lane, "servers", 6, self._break_servers))
+            lanes.append(pool.submit(self._lane, "store", 4, self._break_store))
+        for lane in lanes:
+            lane.result()
+
+    def _left(self) -> float:
+        return max(0.0, self._deadline - time.monotonic())
+
+    def _lane(self, name: str, gap: float, strike: Callable[[Random, str], None]) -> None:
+        """Strikes again and again, up to `gap` seconds after the last fault was undone."""
+        random = Random(f"{self._seed} {name}")
+        while True:
+            time.sleep(min(random.uniform(0, gap), self._left()))
+            if not self._left():
+                return
+            strike(random, name)
+
+    def _break_host(self, random: Random, host: str) -> None:
+        kind = random.choice(["kill", "wipe", "term", "freeze", "freeze"])
+        seconds = random.choice([0.5, 2, 10]) if kind == "freeze" else random.uniform(0, 1)
+        # Only one host sleeps long, so that others are there to take its sessions.
+        is_long = random.random() < 0.25 and kind == "freeze" and host == self._hosts[0]
+        if is_long and self._left() > LONG_FREEZE_SECONDS:
+            kind, seconds = "long freeze", LONG_FREEZE_SECONDS
+        self._stop("host", kind, [host], seconds)
+
+    def _break_servers(self, random: Random, _: str) -> None:
+        kind = random.choice(["kill", "wipe", "term", "freeze", "freeze"])
+        if random.random() < 0.15:
+            self._stop("all servers", kind, self._servers, random.uniform(0, 3))
+            return
+        seconds = random.choice([0.5, 3, 6]) if kind == "freeze" else random.uniform(0, 2)
+        if random.random() < 0.04 and kind == "freeze" and self._left() > LONG_FREEZE_SECONDS:
+            kind, seconds = "long freeze", LONG_FREEZE_SECONDS
+        self._stop("server", kind, [random.choice(self._servers)], seconds)
+
+    def _break_store(self, random: Random, _: str) -> None:
+        flags = {
+            "errors": ["--error-rate", str(random.choice([0.03, 0.1, 0.25]))],
+            "latency": ["--latency-ms", str(random.choice([20, 100, 400]))],
+            "corrupt replies": ["--corrupt-rate", str(random.choice([0.03, 0.2]))],
+            "outage": ["--outage"],
+        }
+        [kind] = random.choices([*flags, "kill", "freeze"], [8, 3, 4, 1, 1, 1])
+        seconds = random.uniform(0.5, 3)
+        if kind not in flags:
+            self._stop("store", kind, ["store"], seconds)
+            return
+        before = self._store_count(kind)
+        self._client.ok("cluster", "faults", *flags[kind])
+        time.sleep(seconds)
+        self._client.ok("cluster", "faults")
+        self._record(Fault(f"store: {kind}", ["store"], seconds, self._store_count(kind) > before))
+
+    def _store_count(self, kind: str) -> int:
+        """A counter of the store's own that rises when a fault of this kind meets a request."""
+        stats = self._client.ok("cluster", "stats")["store"]
+        return int(stats["requests"] if kind == "latency" else sum(stats["faults"].values()))
+
+    def _stop(self, role: str, kind: str, nodes: list[str], seconds: float) -> None:
+        pids = self.running(nodes)
+        freezing = kind.endswith("freeze")
+        for node, pid in pids.items():
+            if kind == "term":
+                os.kill(pid, signal.SIGTERM)
+            else:
+                self._client.ok("cluster", "freeze" if freezing else "kill", node)
+        states = "T" if freezing else "ZX"
+        struck = bool(pids) and all(_reaches(pid, states) for pid in pids.values())
+        time.sleep(min(seconds, self._left()))
+        for node in nodes:
+            if freezing and node in pids:
+                self._client.ok("cluster", "thaw", node)
+            else:
+                self.restart(node, wipe=kind == "wipe")
+        self._record(Fault(f"{role}: {kind}", nodes, seconds, struck))
+
+    def running(self, nodes: list[str]) -> dict[str, int]:
+        """The process of each node, all of which should be running."""
+        listed = self._client.ok("cluster", "status")["nodes"]
+        pids = {node["name"]: node["pid"] for node in listed if node["name"] in nodes}
+        for node in (node for node, pid in pids.items() if pid is None):
+            self._record(Broken(f"{node} stopped by itself"))
+        return {node: pid for node, pid in pids.items() if pid is not None}
+
+    def restart(self, node: str, wipe: bool) -> None:
+        """Tries again and again, since a node may not start while another lane's fault lasts."""
+        deadline = time.monotonic() + 2 * PATIENCE_SECONDS
+        command = ["cluster", "restart", node, *(["--wipe"] if wipe else [])]
+        while (call := self._client.attempt(*command, timeout=30)).exit != 0:
+            if time.monotonic() > deadline:
+                raise Refused(f"{node} does not start: {call.answer}")
+            time.sleep(0.5)
+
+
+def _reaches(pid: int, states: str) -> bool:
+    """Whether the kernel soon shows the process in one of `states`, where X is gone."""
+    deadline = time.monotonic() + 10
+    while time.monotonic() < deadline:
+        try:
+            state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        except OSError:
+            state = "X"
+        if state in states:
+            return True
+        time.sleep(0.02)
+    return False

@@ -1,0 +1,129 @@
+"""One lease, as the program in its mount lives it."""
+
+import errno
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from random import Random
+
+from . import steps
+from .client import Client, Refused, answer_of
+from .files import Directory
+from .model import Step, Tree, apply
+from .record import Answer, Leased, Left, MountFailed, Planned, ReadBack, Saved, Seen
+
+SAVES = ("fsync", "fdatasync", "fsync-directory", "O_SYNC", "O_DSYNC", "msync", "syncfs", "sync")
+
+
+class Holder:
+    """Each method raises `Refused` once the mount has failed, and no step follows a failure."""
+
+    def __init__(self, client: Client, mount: Answer) -> None:
+        self._client = client
+        self._record = client.recorder.add
+        self._mount = mount
+        self._directory: Directory | None = None
+        self._tree: Tree = {}
+        self._finished = 0
+        self.session: str = mount["session"]
+        self.lease: str = mount["lease"]
+        self._record(Leased(self.session, self.lease, mount["epoch"], mount["position"]))
+
+    @contextmanager
+    def _files(self, doing: str) -> Iterator[Directory]:
+        try:
+            if self._directory is None:
+                self._directory = Directory(self._mount["path"])
+                if self._directory.lease() != self.lease:
+                    raise OSError(errno.EXDEV, "the path leads to another lease's mount")
+            yield self._directory
+        except OSError as error:
+            self._record(MountFailed(self.lease, doing, errno.errorcode[error.errno or 0]))
+            raise Refused(f"{doing} under {self.lease}: {error}") from error
+
+    def enter(self) -> None:
+        with self._files("enter"):
+            pass
+        with self._files("read") as files:
+            self._tree = files.read()
+        self._record(Seen(self.session, self._mount["position"], self._tree, self.lease))
+
+    def read_back(self) -> None:
+        with self._files("read") as files:
+            self._record(ReadBack(self.lease, self._finished, files.read()))
+
+    def work(self, random: Random, count: int, paths: list[str] = steps.PATHS) -> None:
+        plan, tree = [], self._tree
+        for _ in range(count):
+            plan.append(steps.choose(random, tree, paths))
+            tree = apply(tree, plan[-1])
+        self._take(plan)
+
+    def _take(self, plan: list[Step], saving: str | None = None) -> None:
+        self._record(Planned(self.lease, plan))
+        for step in plan:
+            with self._files(saving or step.op) as files:
+                files.take(step, saving)
+            self._tree = apply(self._tree, step)
+            self._finished += 1
+
+    def save(self, random: Random, how: str) -> None:
+        if how == "sync":
+            self._save_by_command("sync")
+            return
+        written = sorted(path for path, runs in self._tree.items() if runs)
+        if not written:
+            return
+        path = random.choice(written)
+        if how in ("O_SYNC", "O_DSYNC"):
+            self._take([steps.write(random, self._tree, path)], how)
+        elif how == "msync":
+            self._take([steps.store(random, self._tree, path)], how)
+        else:
+            call, _, on_directory = how.partition("-")
+            with self._files(how) as files:
+                files.save(call, random.choice(steps.DIRECTORIES) if on_directory else path)
+        self._record(Saved(self.lease, how, self._finished))
+
+    def _save_by_command(self, command: str) -> int:
+        position: int = answer_of(self._client.insist(command, self.lease))["position"]
+        self._record(Saved(self.lease, command, self._finished, position))
+        return position
+
+    def pause(self) -> int:
+        self._close()
+        return self._save_by_command("pause")
+
+    def _close(self) -> None:
+        if self._directory is not None:
+            self._directory.close()
+            self._directory = None
+
+    def leave(self) -> None:
+        """Walks away, as a preempted program does."""
+        self._close()
+        self._record(Left(self.lease))
+
+    def give_up(self) -> None:
+        """After a failure, asks in each way for a save, which must not be granted falsely."""
+        if self._directory is not None:
+            with suppress(Refused):
+                with self._files("fsync-directory") as files:
+                    files.save("fsync", ".")
+                self._record(Saved(self.lease, "fsync-directory", self._finished))
+        with suppress(Refused):
+            self._save_by_command("sync")
+        with suppress(Refused):
+            self.pause()
+
+
+@contextmanager
+def holding(client: Client, mount: Answer) -> Iterator[Holder]:
+    holder = Holder(client, mount)
+    try:
+        holder.enter()
+        yield holder
+    except Refused:
+        holder.give_up()
+        raise
+    finally:
+        holder.leave()

@@ -1,0 +1,201 @@
+"""The events of a run, and the JSON lines that keep them.
+
+A change is recorded, durably, before it is tried. So a process that loses power leaves a record
+that still explains everything it did.
+"""
+
+import json
+import os
+import time
+import uuid
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from .model import Step, Tree
+
+Answer = dict[str, Any]
+
+
+@dataclass
+class Event:
+    clock: str = field(default="", kw_only=True)
+    """Times can be compared only between events with the same clock."""
+    at: float = field(default=0.0, kw_only=True)
+
+    def ended_before(self, clock: str, moment: float) -> bool:
+        return self.clock == clock and self.at < moment
+
+
+@dataclass
+class Called(Event):
+    """A command and its answer."""
+
+    args: list[str]
+    key: str | None
+    exit: int
+    answer: Answer
+    began: float = 0.0
+
+    @property
+    def error(self) -> str | None:
+        return str(self.answer["error"]["kind"]) if "error" in self.answer else None
+
+
+@dataclass
+class Descends(Event):
+    """A session began as `parent`, a session or a base, was at `position`."""
+
+    session: str
+    parent: str
+    position: int
+
+
+@dataclass
+class Leased(Event):
+    session: str
+    lease: str
+    epoch: int
+    position: int
+
+
+@dataclass
+class Seen(Event):
+    """The files of a session or a base at a position, and the lease if a new mount showed them."""
+
+    session: str
+    position: int
+    tree: Tree
+    lease: str | None = None
+
+
+@dataclass
+class Head(Event):
+    """A resume, fork or export that asked for the newest position got this one."""
+
+    session: str
+    position: int
+    began: float
+
+
+@dataclass
+class Planned(Event):
+    """Steps that a lease's holder is about to take, in order."""
+
+    lease: str
+    steps: list[Step]
+
+    def __post_init__(self) -> None:
+        self.steps = [Step(*step) for step in self.steps]
+
+
+@dataclass
+class Saved(Event):
+    """A call said that the first `steps` steps under a lease are saved."""
+
+    lease: str
+    how: str
+    steps: int
+    position: int | None = None
+
+
+@dataclass
+class ReadBack(Event):
+    """What a holder read in its own mount after `steps` steps."""
+
+    lease: str
+    steps: int
+    tree: Tree
+
+
+@dataclass
+class MountFailed(Event):
+    lease: str
+    doing: str
+    errno: str
+
+
+@dataclass
+class Left(Event):
+    """The holder will take no more steps."""
+
+    lease: str
+
+
+@dataclass
+class Discarding(Event):
+    """A session is about to be trimmed, or deleted if `before` is None."""
+
+    session: str
+    before: int | None
+
+
+@dataclass
+class Merging(Event):
+    """A merge is about to be asked for. Each side is `S@P`. Answers are the calls with `key`."""
+
+    key: str
+    ancestor: str
+    source: str
+    target: str
+
+
+@dataclass
+class Counted(Event):
+    """Something that a repeated key must not have changed, and what it was found to be."""
+
+    what: str
+    expected: int
+    found: int
+
+
+@dataclass
+class Fault(Event):
+    kind: str
+    nodes: list[str]
+    seconds: float
+    struck: bool
+
+
+@dataclass
+class Broken(Event):
+    """A node died by itself, the cluster did not recover, or the checker itself failed."""
+
+    what: str
+
+
+_KINDS = {kind.__name__: kind for kind in Event.__subclasses__()}
+
+
+class Recorder:
+    """Appends events to a new file. Processes that share `clock` must be on one machine."""
+
+    def __init__(self, directory: Path, name: str, clock: str) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        path = directory / f"{name}-{uuid.uuid4().hex[:8]}.jsonl"
+        self._file = path.open("ab", buffering=0)
+        self._clock = clock
+        for parent in (directory, directory.parent):
+            descriptor = os.open(parent, os.O_RDONLY)
+            os.fsync(descriptor)
+            os.close(descriptor)
+
+    def add(self, event: Event) -> None:
+        event.clock, event.at = self._clock, time.monotonic()
+        line = json.dumps({"event": type(event).__name__, **vars(event)}, separators=(",", ":"))
+        self._file.write(line.encode() + b"\n")
+        if isinstance(event, Planned | Discarding | Merging):
+            os.fdatasync(self._file.fileno())
+
+
+def load(directories: list[Path]) -> list[Event]:
+    """Reads every record under the directories. Of copies of one, it takes the longest."""
+    paths = [path for directory in directories for path in directory.rglob("*.jsonl")]
+    longest = {path.name: path for path in sorted(paths, key=lambda path: path.stat().st_size)}
+    events = []
+    for _, path in sorted(longest.items()):
+        # A power loss can leave half a line, or zeros, after the last durable one.
+        for line in path.read_bytes().partition(b"\0")[0].split(b"\n")[:-1]:
+            fields = json.loads(line)
+            events.append(_KINDS[fields.pop("event")](**fields))
+    return events

@@ -1,0 +1,35 @@
+"""Sums up a history: the faults that struck, what was checked, and every breach."""
+
+from collections import Counter
+
+from .checks import PROMISES, judge
+from .history import History
+from .record import Fault
+
+_BREACHES_SHOWN = 5
+
+
+def report(history: History) -> bool:
+    """Prints the summary, and says whether every promise was both exercised and kept."""
+    faults = history.all(Fault)
+    struck = Counter(fault.kind for fault in faults if fault.struck)
+    print(f"faults that struck: {struck.total()} of {len(faults)} injected")
+    for kind, count in sorted(struck.items()):
+        print(f"  {kind:28}{count:8}")
+
+    checked: Counter[str] = Counter(dict.fromkeys(PROMISES, 0))
+    broken: Counter[str] = Counter()
+    for verdict in judge(history):
+        checked[verdict.promise] += 1
+        if not verdict.kept:
+            broken[verdict.promise] += 1
+            if broken[verdict.promise] <= _BREACHES_SHOWN:
+                print(f"BREACH of '{verdict.promise}': {verdict.evidence}")
+
+    print(f"{'promise':30}{'checked':>8}{'broken':>8}")
+    for promise, count in checked.items():
+        note = "" if count else "  NEVER EXERCISED"
+        print(f"  {promise:28}{count:8}{broken[promise]:8}{note}")
+    passed = not broken and all(checked.values())
+    print("passed" if passed else "FAILED")
+    return passed

@@ -1,0 +1,195 @@
+"""What a worker does: short scenes of a trainer and its agents, chosen at random.
+
+Workers share sessions only through the cluster, so they can be on any machines.
+"""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from random import Random
+
+from . import steps
+from .client import CONFLICTS, Refused, fresh_key
+from .holder import SAVES, holding
+from .record import Answer, Broken, Counted, Merging
+from .sessions import PRIVATE, SHARED, Sessions, split
+
+SHARED_SESSIONS = 14
+"""Few enough that workers meet, and that a frozen host's sessions soon move."""
+
+
+class Worker:
+    def __init__(self, sessions: Sessions, random: Random) -> None:
+        self._sessions = sessions
+        self._client = sessions.client
+        self._random = random
+
+    def run(self, seconds: float) -> None:
+        deadline = time.monotonic() + seconds
+        scenes: dict[Callable[[Answer], None], int] = {
+            self._work: 40,
+            self._look_back: 12,
+            self._branch: 8,
+            self._merge: 10,
+            self._storm: 3,
+            self._trim: 4,
+            self._collect: 3,
+        }
+        with suppress(Refused):
+            self._sessions.start_family(self._random)
+        while time.monotonic() < deadline:
+            try:
+                shared = self._sessions.find(SHARED)
+                if not shared:
+                    self._sessions.start_family(self._random)
+                elif lapsed := list(filter(_has_lapsed, shared)):
+                    self._work(self._random.choice(lapsed))
+                elif len(shared) > SHARED_SESSIONS:
+                    self._retire(self._random.choice(shared))
+                else:
+                    [scene] = self._random.choices(list(scenes), list(scenes.values()))
+                    scene(self._random.choice(shared))
+            except Refused:
+                time.sleep(0.1)
+
+    def _work(self, about: Answer) -> None:
+        """Resumes, writes and saves, and then pauses or just walks away."""
+        random = self._random
+        flags = ["--takeover"] if random.random() < 0.4 else []
+        with self._sessions.resume(about["session"], *flags) as holder:
+            for _ in range(random.randint(1, 10)):
+                holder.work(random, random.randint(1, 12))
+                if random.random() < 0.6:
+                    holder.save(random, random.choice(SAVES))
+                    if random.random() < 0.3:
+                        self._sessions.look(f"{holder.session}@saved")
+                time.sleep(random.expovariate(10))
+            if random.random() < 0.3:
+                holder.read_back()
+            if random.random() < 0.8:
+                holder.pause()
+
+    def _some_position(self, about: Answer) -> str:
+        old = self._random.randint(about["oldest"], about["position"])
+        return str(about["session"] + self._random.choice(["", "@saved", f"@{old}", f"@{old}"]))
+
+    def _look_back(self, about: Answer) -> None:
+        self._sessions.look(self._some_position(about))
+        self._sessions.look(f"{about['session']}@{about['oldest']}")
+
+    def _branch(self, about: Answer) -> None:
+        self._sessions.look(self._sessions.fork_one(self._some_position(about), SHARED))
+
+    def _trim(self, about: Answer) -> None:
+        before = self._random.randint(about["oldest"], about["position"])
+        self._sessions.trim(about["session"], before)
+
+    def _collect(self, _: Answer) -> None:
+        self._client.attempt("gc", timeout=3)
+
+    def _retire(self, about: Answer) -> None:
+        """Deletes a session, having seen what its last holder left."""
+        with self._sessions.resume(about["session"], "--takeover") as holder:
+            holder.pause()
+        self._sessions.delete(about["session"])
+
+    def _storm(self, about: Answer) -> None:
+        """Forks and mounts many children under one key, which is then repeated and misused."""
+        sessions, key, count = self._sessions, fresh_key(), self._random.choice([4, 8, 16])
+        at, label = self._some_position(about), f"storm={key}"
+        flags = ["--resume", "--host", sessions.host, *sessions.labelled(PRIVATE, label)]
+        children = sessions.fork(at, "-n", str(count), *flags, key=key)["children"]
+        self._client.attempt("fork", at, "-n", str(count), *flags, key=key)
+        self._client.attempt("fork", at, "-n", str(count + 1), *flags, key=key)
+        sessions.record(Counted(f"children under key {key}", count, len(sessions.find(label))))
+        for mount in children:
+            with suppress(Refused), holding(self._client, mount) as holder:
+                holder.work(self._random, 2)
+                holder.pause()
+        sessions.look(self._random.choice(children)["session"])
+        sessions.delete(*(mount["session"] for mount in children))
+
+    def _edit(self, session: str, paths: list[str], common_seed: float) -> str:
+        """Makes the edits that both sides make, and some of its own. Returns `S@P`."""
+        with self._sessions.resume(session, "--takeover") as holder:
+            holder.work(Random(common_seed), 2, steps.PATHS[:2])
+            holder.work(self._random, self._random.randint(1, 8), paths)
+            at = f"{session}@{holder.pause()}"
+        self._sessions.look(at)
+        return at
+
+    def _merge(self, about: Answer) -> None:
+        """Merges two forks twice over, and then repeats every key with the source gone."""
+        sessions, random = self._sessions, self._random
+        ancestor = sessions.fork_one(self._some_position(about), PRIVATE)
+        sessions.look(ancestor)
+        source, _ = split(ancestor)
+        target, _ = split(sessions.fork_one(ancestor, PRIVATE))
+        merges = []
+        for _ in range(2):
+            apart, seed = random.random() < 0.7, random.random()
+            theirs = self._edit(source, steps.PATHS[2:10] if apart else steps.PATHS, seed)
+            ours = self._edit(target, steps.PATHS[10:] if apart else steps.PATHS, seed)
+            twin = sessions.fork_one(ours, PRIVATE)
+            self._merge_once(Merging(fresh_key(), ancestor, theirs, twin))
+            sessions.delete(split(twin)[0])
+            merges.append(Merging(fresh_key(), ancestor, theirs, ours))
+            answer = self._merge_once(merges[-1])
+            if answer["applied"]:
+                ancestor = theirs
+        sessions.delete(source)
+        if random.random() < 0.3:
+            self._collect(about)
+        for merge in merges:
+            self._client.insist(*_merge_command(merge), key=merge.key)
+        position = self._client.ok("show", target)["position"]
+        sessions.record(Counted(f"the position of {target}", answer["position"], position))
+        sessions.look(sessions.fork_one(target, SHARED))
+        sessions.delete(target)
+
+    def _merge_once(self, merge: Merging) -> Answer:
+        """Sends two copies of a merge at once, as a caller that retries too soon would."""
+        self._sessions.record(merge)
+        command = _merge_command(merge)
+        with ThreadPoolExecutor() as pool:
+            pool.submit(self._client.attempt, *command, key=merge.key, timeout=1)
+            call = self._client.insist(*command, key=merge.key)
+        if call.exit not in (0, CONFLICTS):
+            raise Refused(f"merge {merge.key}: {call.answer}")
+        target, _ = split(merge.target)
+        self._sessions.look(target)
+        position = self._client.ok("show", target)["position"]
+        expected = call.answer["position"]
+        self._sessions.record(Counted(f"the position of {target}", expected, position))
+        return call.answer
+
+
+def _merge_command(merge: Merging) -> list[str]:
+    return ["merge", merge.source, "--into", split(merge.target)[0]]
+
+
+def _has_lapsed(about: Answer) -> bool:
+    return about["holder"] is not None and not about["holder"]["live"]
+
+
+def audit(sessions: Sessions) -> None:
+    """With the faults and the workers gone, everything left must be readable and intact."""
+
+    def release(about: Answer) -> None:
+        with sessions.resume(about["session"], "--takeover") as holder:
+            holder.pause()
+
+    def reread(about: Answer) -> None:
+        sessions.look(f"{about['session']}@{about['oldest']}")
+        release(about)
+
+    try:
+        everything = sessions.find()
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(release, [about for about in everything if about["holder"]]))
+            sessions.client.ok("gc")
+            list(pool.map(reread, everything))
+        sessions.client.ok("check")
+    except Refused as refusal:
+        sessions.record(Broken(f"after the faults had ended, {refusal}"))
