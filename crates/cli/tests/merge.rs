@@ -85,6 +85,13 @@ fn bad_requests_are_refused() {
     refused(&format!("{source}ff"), "", "not_found");
     cluster.ok(&format!("merge {source} --into {target} --key k"));
     refused(&source, "--key k --lines", "key_reused");
+
+    cluster.edit(
+        &source,
+        "name=$(printf %0250d 0); for _ in $(seq 40); do mkdir $name; cd -P $name; done",
+    );
+    cluster.edit(&target, "touch new");
+    assert!(refused(&source, "", "invalid").contains("longer than 8192 bytes"));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use forklog_tree::{Entry, Ino, Key, Kind, Link, Tree};
 use futures::future::try_join;
 
 use crate::in_batches;
-use crate::path::{Path, join};
+use crate::path::{Path, check_count, checked, join};
 
 /// Every path at which the trees may differ. It reads only what differs, the ways to it, and
 /// what lies below a renamed directory.
@@ -25,6 +25,7 @@ pub async fn changed_paths(old: &Tree, new: &Tree) -> Result<BTreeSet<Path>> {
             key => drop(edited.insert(key.ino())),
         }
     }
+    check_count(edited.len().max(removed.len()).max(added.len()))?;
     // An inode's names in `old` are either its names in `new`, or lie at or below a removed entry.
     let edited = in_batches(edited.into_iter().map(|ino| paths_of(new, ino)).collect());
     let entries = try_join(at_and_below(old, removed), at_and_below(new, added));
@@ -39,7 +40,7 @@ pub async fn paths_of(tree: &Tree, ino: Ino) -> Result<Vec<Path>> {
     }
     let mut paths = Vec::new();
     for link in tree.links(ino).await? {
-        paths.push(tree.path_of(&link).await?);
+        paths.push(path_of(tree, &link).await?);
     }
     paths.sort();
     Ok(paths)
@@ -47,16 +48,21 @@ pub async fn paths_of(tree: &Tree, ino: Ino) -> Result<Vec<Path>> {
 
 pub async fn children(tree: &Tree, dir: &[u8], ino: Ino) -> Result<Vec<(Path, Entry)>> {
     let entries = tree.entries(ino, 0, usize::MAX).await?;
-    Ok(entries.into_iter().map(|named| (join(dir, &named.name), named.entry)).collect())
+    entries.into_iter().map(|it| Ok((checked(join(dir, &it.name))?, it.entry))).collect()
+}
+
+async fn path_of(tree: &Tree, link: &Link) -> Result<Path> {
+    checked(tree.path_of(link).await?)
 }
 
 async fn at_and_below(tree: &Tree, entries: Vec<(Link, Entry)>) -> Result<BTreeSet<Path>> {
-    let paths = in_batches(entries.iter().map(|(link, _)| tree.path_of(link)).collect()).await?;
+    let paths = in_batches(entries.iter().map(|(link, _)| path_of(tree, link)).collect()).await?;
     let mut level: Vec<_> = paths.into_iter().zip(entries.iter().map(|it| it.1)).collect();
     let mut found = BTreeSet::new();
     let mut listed = BTreeSet::new();
     while !level.is_empty() {
         found.extend(level.iter().map(|(path, _)| path.clone()));
+        check_count(found.len())?;
         level.retain(|(_, entry)| entry.kind == Kind::Directory && listed.insert(entry.ino));
         let listings = level.iter().map(|(path, entry)| children(tree, path, entry.ino)).collect();
         level = in_batches(listings).await?.into_iter().flatten().collect();

@@ -27,6 +27,8 @@ mod table;
 mod verdict;
 mod write;
 
+use std::sync::Arc;
+
 use forklog_core::{Result, SessionId};
 use forklog_protocol::api::{Conflict, Decision, FilePath, Rule};
 use forklog_tree::{Chunks, Tree};
@@ -66,7 +68,7 @@ pub enum Action {
     Nothing,
     /// The target becomes the source, times and all.
     FastForward,
-    Rewrite(Rewrite),
+    Rewrite(Arc<Rewrite>),
 }
 
 impl Plan {
@@ -109,7 +111,7 @@ pub async fn plan(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
 
     let (conflicts, decided) = report(&table.rows);
     let action = match conflicts.is_empty() {
-        true => Action::Rewrite(Rewrite::new(chunks, table.rows).await?),
+        true => Action::Rewrite(Arc::new(Rewrite::new(chunks, table.rows).await?)),
         false => Action::Refuse(conflicts),
     };
     Ok(Plan { action, decided })

@@ -1,7 +1,30 @@
 //! Paths as bytes, with no leading slash. The root is empty, and a directory sorts before its
 //! contents.
 
+use forklog_core::{Error, Result};
+
 pub type Path = Vec<u8>;
+
+/// Bounds a server's memory, at a few kilobytes a path. The largest base can still be renamed.
+const PATHS_MAX: usize = 500_000;
+/// Twice what a system call takes. The work on nested directories grows as the square of this.
+const PATH_BYTES_MAX: usize = 8 << 10;
+
+pub fn check_count(paths: usize) -> Result<()> {
+    if paths <= PATHS_MAX {
+        return Ok(());
+    }
+    Err(Error::invalid(format!("the merge involves more than {PATHS_MAX} paths"))
+        .with_hint("remove generated files from the source, or merge an earlier position first"))
+}
+
+pub fn checked(path: Path) -> Result<Path> {
+    if path.len() <= PATH_BYTES_MAX {
+        return Ok(path);
+    }
+    let start = path[..80].escape_ascii();
+    Err(Error::invalid(format!("the path {start}... is longer than {PATH_BYTES_MAX} bytes")))
+}
 
 pub fn join(dir: &[u8], name: &[u8]) -> Path {
     if dir.is_empty() { name.to_vec() } else { [dir, b"/", name].concat() }

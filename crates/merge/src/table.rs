@@ -9,7 +9,7 @@ use forklog_tree::{Chunks, Ino, Tree};
 use crate::changes::{changed_paths, children, paths_of};
 use crate::file::is_dir;
 use crate::lineage::Lineage;
-use crate::path::{Path, split};
+use crate::path::{Path, check_count, split};
 use crate::row::{Outcome, Row, Rows};
 use crate::verdict::Sides;
 use crate::{Ancestry, Policy, git, in_batches, resolve};
@@ -63,6 +63,7 @@ impl<'a, A: Ancestry> Table<'a, A> {
             if batch.is_empty() {
                 return Ok(());
             }
+            check_count(self.rows.len() + batch.len())?;
             let sides = &self.sides;
             let versions = in_batches(batch.iter().map(|it| sides.versions(it)).collect()).await?;
             let mut verdicts = Vec::with_capacity(batch.len());

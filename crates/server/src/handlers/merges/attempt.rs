@@ -1,6 +1,6 @@
 //! One attempt at a merge. An attempt that is dropped leaves only an upload for the collector.
 
-use forklog_core::{Change, Edits, Epoch, Error, Result};
+use forklog_core::{Change, Edits, Epoch, Error, Result, compute};
 use forklog_ledger::history::{self, MergeRecord};
 use forklog_ledger::keys::Keyed;
 use forklog_ledger::pins::{self, Held};
@@ -75,7 +75,8 @@ impl<'a> Attempt<'a> {
             Action::FastForward => self.fast_forward().await?,
             Action::Rewrite(rewrite) => {
                 let stamp = choose_stamp(&node.env, &rewrite.seconds_to_avoid()).await;
-                self.change_by(rewrite.edits(stamp, self.work.id)?).await?
+                let (rewrite, upload) = (rewrite.clone(), self.work.id);
+                self.change_by(compute(move || rewrite.edits(stamp, upload)).await?).await?
             }
         };
         Ok(Computed { plan, change })
