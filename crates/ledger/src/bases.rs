@@ -6,7 +6,7 @@ use forklog_protocol::api::Imported;
 use serde::{Deserialize, Serialize};
 
 use crate::history::Recipe;
-use crate::keys::Keyed;
+use crate::keys::{self, Keyed, Scope};
 use crate::layout::{BASES, Key};
 use crate::pins::{self, Use};
 use crate::uploads::{self, Hold, Purpose, Upload};
@@ -131,7 +131,7 @@ pub async fn name_of(from: &impl Reader, base: &Base) -> Result<Option<String>> 
 /// Its data stays for as long as it is pinned.
 pub async fn delete(txn: &mut Txn, base: &Base) -> Result<()> {
     txn.unset::<Base>(base.id);
-    base.import.keyed.forget(txn);
+    keys::forget(txn, Scope::Shard, base.import.keyed.key);
     families::mark_dirty(txn, base.id.0).await
 }
 

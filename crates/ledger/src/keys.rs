@@ -48,7 +48,7 @@ pub(crate) struct Outcome {
 pub struct Keyed {
     pub scope: Scope,
     pub key: Digest,
-    request: Digest,
+    pub request: Digest,
 }
 
 impl Keyed {
@@ -84,8 +84,8 @@ impl Keyed {
         let row = Outcome { request: self.request, outcome: encode(outcome) };
         txn.set((self.scope, self.key), &row);
     }
+}
 
-    pub fn forget(&self, txn: &mut Txn) {
-        txn.unset::<Outcome>((self.scope, self.key));
-    }
+pub fn forget(txn: &mut Txn, scope: Scope, key: Digest) {
+    txn.unset::<Outcome>((scope, key));
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::families::{self, Family};
 use crate::history::{self, Cause, Link, Links, Recipe, Record};
-use crate::keys::{Digest, Outcome, Scope};
+use crate::keys::{self, Digest, Scope};
 use crate::layout::Key;
 use crate::leases::Holder;
 use crate::pins::Use;
@@ -185,7 +185,7 @@ pub async fn delete(txn: &mut Txn, session: &Session) -> Result<()> {
         txn.unset::<Labelled>((label, session.id));
     }
     if session.id.number == FIRST {
-        txn.unset::<Outcome>((Scope::Shard, family.key));
+        keys::forget(txn, Scope::Shard, family.key);
     }
     families::mark_dirty(txn, session.id.family).await
 }

@@ -15,9 +15,9 @@ use forklog_tree::{Ino, Tree};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::creates::NEW_FAMILY_LOCK;
 use super::limits;
 use super::pins::AskPin;
-use super::sessions::NEW_FAMILY_LOCK;
 use crate::{Led, Node, Routes};
 
 const READS_AT_ONCE: usize = 64;

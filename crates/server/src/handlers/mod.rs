@@ -1,6 +1,7 @@
 //! The answers to calls about sessions, bases and hosts.
 
 mod bases;
+mod creates;
 mod drain;
 mod hosts;
 pub(crate) mod limits;
@@ -17,6 +18,7 @@ use crate::Routes;
 pub fn register(routes: &mut Routes) {
     bases::register(routes);
     drain::register(routes);
+    creates::register(routes);
     hosts::register(routes);
     crate::inspect::register(routes);
     listings::register(routes);

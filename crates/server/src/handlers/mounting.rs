@@ -129,6 +129,12 @@ impl Request<'_> {
         Ok(Some(Plan { placement, seats, revoked: Vec::new() }))
     }
 
+    /// The first and the last of the sessions that the call has acquired, if it got that far.
+    pub async fn sessions(&self) -> Result<Option<[SessionId; 2]>> {
+        let placement = self.keyed.recall::<Placement>(&self.led.shard).await?;
+        Ok(placement.map(|it| [0, it.places.len() - 1].map(|index| it.lease(index).session)))
+    }
+
     /// Commits the plan while its hosts fetch ahead, and then mounts.
     pub async fn carry_out(
         &self,

@@ -69,6 +69,15 @@ async fn spawn(led: Arc<Led>, call: Spawn) -> Result<Spawned> {
         request.acquire(&mut txn, from, children).await
     }
     .await;
-    let (position, children) = request.carry_out(txn, plan, flight).await?;
-    Ok(Spawned { parent, position, children })
+    match request.carry_out(txn, plan, flight).await {
+        Ok((position, children)) => Ok(Spawned { parent, position, children }),
+        Err(error) if error.is_retryable() => Err(error),
+        // Only this tells the caller of children that it must now resume or delete.
+        Err(error) => Err(match request.sessions().await {
+            Ok(Some([first, last])) => {
+                error.with_hint(format!("its children are {first} to {last}"))
+            }
+            _ => error,
+        }),
+    }
 }

@@ -1,49 +1,22 @@
-//! Making, forking, trimming and deleting sessions.
+//! Forking, trimming and deleting sessions.
 
 use std::sync::Arc;
 
 use forklog_core::{Position, Result, SessionId, Snapshot};
 use forklog_ledger::keys::{Keyed, Scope};
 use forklog_ledger::sessions::{self, Session};
-use forklog_ledger::{Reader, families, finish, history};
+use forklog_ledger::{Reader, finish, history};
 use forklog_log::Txn;
-use forklog_protocol::api::{At, BASES_SHARD, Create, Created, Delete, Deleted, Fork, Forked};
+use forklog_protocol::api::{At, Delete, Deleted, Fork, Forked};
 use forklog_protocol::api::{Labels, Point, Trim, Trimmed};
 use forklog_protocol::node::AfterFlush;
 use serde::{Deserialize, Serialize};
 
 use super::limits;
-use super::pins::PinBase;
 use crate::{Led, Routes};
 
-/// Families count from 1, so this lock delays none of them.
-pub const NEW_FAMILY_LOCK: u64 = 0;
-
 pub fn register(routes: &mut Routes) {
-    routes.on_leader_of(|node, call: &Create| Ok(node.home_shard(call.key.as_bytes())), create);
     routes.on_leader(fork).on_leader(trim).on_leader(delete);
-}
-
-/// Three commits: open an upload here, pin the base under it in the bases' shard, then use it.
-async fn create(led: Arc<Led>, call: Create) -> Result<Created> {
-    limits::check_labels(&call.labels)?;
-    let keyed = Keyed::new(Scope::Shard, &call.key, &call)?;
-    let _flight = led.flights.enter(&keyed).await?;
-    if let Some(first) = keyed.recall(&led.shard).await.transpose() {
-        return led.confirmed(first).await;
-    }
-    let mut txn = led.shard.begin(NEW_FAMILY_LOCK).await?;
-    let family = families::allocate(&mut txn).await?;
-    let work = led.open_work(&mut txn, family).await?;
-    txn.commit().await?;
-
-    let base = led.node.call(BASES_SHARD, &PinBase { base: call.base, user: work.id }).await?;
-
-    let mut txn = led.begin(family).await?;
-    let now = led.node.env.now();
-    let session = sessions::create(&mut txn, work.id, base, &call.labels, keyed.key, now).await?;
-    keyed.remember(&mut txn, &Created { session });
-    finish(txn, Ok(Created { session })).await
 }
 
 /// A fork's outcome, in a few bytes however many children it made.

@@ -4,7 +4,7 @@ use forklog_core::ErrorKind::*;
 use forklog_core::{Position, SessionId};
 use forklog_protocol::api::*;
 
-use crate::rig::{Health, Rig};
+use crate::rig::{Health, Rig, SHARDS};
 
 #[tokio::test(start_paused = true)]
 async fn a_repeated_fork_gets_the_first_children_without_the_holder() {
@@ -49,6 +49,40 @@ async fn copies_of_a_create_make_one_session() {
     assert_eq!([&copy, &rig.ok(call.clone()).await], [&first; 2]);
     assert_eq!(rig.refused(Create { base: "other".into(), ..call }).await, KeyReused);
     assert_eq!(rig.ok(ListSessions::default()).await.sessions.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn added_shards_get_families_and_no_key_forgets_its_session() {
+    let rig = Rig::start().await;
+    let base = rig.import(None, &[]).await.to_string();
+    let (mut calls, mut sessions) = (Vec::new(), Vec::new());
+    for total in [SHARDS, 2 * SHARDS, 3 * SHARDS] {
+        rig.ok(AddShards { total }).await;
+        rig.restart_server().await;
+        for _ in 0..20 {
+            calls.push(Create { base: base.clone(), labels: Labels::new(), key: rig.key() });
+            sessions.push(rig.ok(calls[sessions.len()].clone()).await.session);
+        }
+    }
+    assert!(sessions.iter().any(|session| session.shard().0 >= 2 * SHARDS));
+    for (call, session) in calls.into_iter().zip(&sessions) {
+        assert_eq!(rig.ok(call).await.session, *session);
+    }
+    rig.delete(&sessions).await;
+    rig.ok(DeleteBase { base }).await;
+    rig.ok(Gc {}).await;
+    assert_eq!(rig.rows().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_spawn_that_is_fenced_names_its_children() {
+    let rig = Rig::start().await;
+    let call = rig.spawn(rig.session().await, 3, &[]);
+    let children = rig.ok(call.clone()).await.children;
+    rig.ok(Pause { lease: children[1].lease }).await;
+    let error = rig.call(call).await.unwrap_err();
+    let hint = format!("its children are {} to {}", children[0].session, children[2].session);
+    assert_eq!((error.kind, error.hint), (Fenced, Some(hint)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,150 @@
+//! The ledger's rows, byte for byte. A change here makes existing stores unreadable.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use forklog_core::{Change, ChunkHash, ChunkRef, Edits, ErrorKind, FamilyId, PackId, Result};
+use forklog_core::{Position, ShardId, Timestamp, UploadId};
+use forklog_ledger::bases::{self, Import};
+use forklog_ledger::history::{self, MergeRecord};
+use forklog_ledger::inventory::Inventory;
+use forklog_ledger::keys::{Keyed, Scope};
+use forklog_ledger::pins::{self, Run};
+use forklog_ledger::uploads::{self, Purpose};
+use forklog_ledger::{Reader, families, leases, sessions};
+use forklog_log::Shard;
+use forklog_protocol::Address;
+use forklog_protocol::api::{BeginImport, Labels, MergePolicy};
+use forklog_protocol::node::HostRun;
+use forklog_tree::{Ino, Key};
+use futures::executor::block_on;
+use proptest::prelude::*;
+
+const FROZEN: &str = include_str!("rows-v1.txt");
+const NOW: Timestamp = Timestamp { seconds: 1_800_000_000, nanos: 0 };
+
+/// Leaves a row of every kind.
+async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
+    let shard = Shard::in_memory(ShardId(0)).await;
+    let txn = &mut shard.begin(0).await?;
+    let call = BeginImport { source: "dir".into(), name: None, from: None, key: "key".into() };
+    let keyed = Keyed::new(Scope::Shard, &call.key, &call)?;
+    let import = Import { keyed, name: Some("repo".into()), from: None };
+    let upload = bases::begin_import(txn, import, None).await?;
+    let pack = PackId { upload, index: 0 };
+    let root = ChunkRef { pack, offset: 8, stored_len: 90, len: 200, hash: ChunkHash([7; 32]) };
+    bases::finish_import(txn, upload, root, NOW).await?;
+    let base = bases::get(txn, "repo").await?;
+
+    let family = families::allocate(txn).await?;
+    let work = uploads::open(txn, family, Purpose::Work).await?;
+    bases::pin(txn, &base, work).await?;
+    pins::narrow(
+        txn,
+        base.id.0,
+        UploadId { number: 300, ..work },
+        vec![Run { pack, range: 8..98 }],
+    )
+    .await?;
+    let labels = Labels::from([("task".into(), "7".into())]);
+    let id = sessions::create(txn, work, (base.id, root), &labels, keyed.key, NOW).await?;
+
+    let host = HostRun { name: "host".into(), run: 5, address: Address("http://host".into()) };
+    let (mut parent, recipe) = (sessions::get(txn, id).await?, history::Recipe::of_root(root));
+    leases::acquire(txn, &mut parent, &recipe, host.clone(), NOW).await?;
+    let edits = Edits::from_iter([(Key::Inode(Ino(2)).encode(), None)]);
+    leases::append(txn, parent.lease(), Position(0), Change::Edits(edits), NOW).await?;
+    leases::release(txn, parent.lease(), NOW).await?;
+
+    let mut parent = sessions::get(txn, id).await?;
+    let head = parent.at_head();
+    let mut child = sessions::fork(txn, &mut parent, head, 1, &Labels::new(), NOW).await?.remove(0);
+    leases::acquire(txn, &mut child, &recipe, host, NOW).await?;
+    let upload = uploads::open(txn, family, Purpose::Work).await?;
+    let policy = MergePolicy { exclude: vec!["*.o".into()], ..MergePolicy::default() };
+    let source = child.at_head();
+    let merge =
+        MergeRecord { upload, source, source_depth: 2, change: None, policy, excludes: true };
+    history::merge(txn, &mut parent, merge, NOW).await?;
+    Keyed { scope: Scope::Session(id), ..keyed }.remember(txn, &Position(2));
+    // The log keeps the counters.
+    let rows = txn.scan(Bytes::new()..Bytes::from_static(&[0xff]), usize::MAX).await?;
+    Ok(rows.into_iter().filter(|(key, _)| key[0] != b'c').collect())
+}
+
+fn frozen_rows() -> Vec<(Bytes, Bytes)> {
+    let byte = |pair| u8::from_str_radix(str::from_utf8(pair).unwrap(), 16).unwrap();
+    let bytes = |hex: &'static str| hex.as_bytes().chunks(2).map(byte).collect();
+    let lines = FROZEN.lines().map(|line| line.split_once(' ').unwrap());
+    lines.map(|(key, value)| (bytes(key), bytes(value))).collect()
+}
+
+struct Rows(Vec<(Bytes, Bytes)>);
+
+impl Reader for Rows {
+    async fn get_bytes(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        Ok(self.0.iter().find(|row| row.0 == key).map(|row| row.1.clone()))
+    }
+
+    async fn scan_bytes(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<(Bytes, Bytes)>> {
+        Ok(self.0.iter().filter(|row| range.contains(&row.0)).take(limit).cloned().collect())
+    }
+}
+
+impl Rows {
+    /// Decodes every row, and reads the files of every record. Gives the number of records.
+    fn read_all(&self) -> Result<usize> {
+        block_on(async {
+            bases::get(self, "repo").await?;
+            sessions::list(self, &Labels::new(), None, 10).await?;
+            let mut records = 0;
+            for number in [1, 2] {
+                let inventory =
+                    Inventory::read(self, FamilyId { shard: ShardId(0), number }).await?;
+                for point in inventory.retained() {
+                    history::snapshot(self, point).await?;
+                    records += 1;
+                }
+            }
+            Ok(records)
+        })
+    }
+}
+
+#[tokio::test]
+async fn rows_are_written_as_they_always_were() {
+    let hex = |bytes: &Bytes| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    let rows = write_rows().await.unwrap();
+    let text =
+        String::from_iter(rows.iter().map(|(key, row)| format!("{} {}\n", hex(key), hex(row))));
+    assert!(text == FROZEN, "now written:\n{text}");
+}
+
+#[test]
+fn old_rows_are_read_and_newer_ones_refused() {
+    assert_eq!(Rows(frozen_rows()).read_all(), Ok(4));
+    let newer = |(key, row): (Bytes, Bytes)| (key, [&[2], &row[1..]].concat().into());
+    let error = Rows(frozen_rows().into_iter().map(newer).collect()).read_all().unwrap_err();
+    assert_eq!((error.kind, error.hint.as_deref()), (ErrorKind::Corrupt, Some("upgrade forklog")));
+}
+
+proptest! {
+    #[test]
+    fn a_damaged_row_is_never_a_panic(
+        row: prop::sample::Index,
+        at: prop::sample::Index,
+        in_key: bool,
+        cut: bool,
+        junk in prop::collection::vec(any::<u8>(), 0..12),
+    ) {
+        let mut rows = frozen_rows();
+        let (key, value) = row.get_mut(&mut rows);
+        let bytes = if in_key { key } else { value };
+        let at = at.index(bytes.len());
+        let rest = bytes.get(at + junk.len()..).filter(|_| !cut).unwrap_or(&[]);
+        *bytes = [&bytes[..at], &junk, rest].concat().into();
+        if let Err(error) = Rows(rows).read_all() {
+            prop_assert!(matches!(error.kind, ErrorKind::Corrupt | ErrorKind::NotFound), "{error}");
+        }
+    }
+}
