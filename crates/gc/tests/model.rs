@@ -93,6 +93,10 @@ enum Action {
 
 struct Collection(Option<Flaw>);
 
+fn only_if(condition: bool, packs: Packs) -> Packs {
+    if condition { packs } else { 0 }
+}
+
 impl State {
     fn open_leases(&self) -> impl Iterator<Item = (Packs, &Lease)> {
         let leases = self.leases.iter().enumerate().map(|(number, lease)| (1 << number, lease));
@@ -101,8 +105,8 @@ impl State {
 
     fn needed(&self) -> Packs {
         let of_leases =
-            self.open_leases().map(|(own, it)| it.acquired | own * u8::from(it.has_uploaded));
-        let of_merge = self.merge_holds * u8::from(self.merge == Upload::Open) | self.merged;
+            self.open_leases().map(|(own, it)| it.acquired | only_if(it.has_uploaded, own));
+        let of_merge = only_if(self.merge == Upload::Open, self.merge_holds) | self.merged;
         of_leases.fold(self.session.map_or(0, |(_, retained)| retained) | of_merge, |a, b| a | b)
     }
 
@@ -130,7 +134,7 @@ impl Collection {
                 if !self.has(Flaw::ForgetsWhatALeaseAcquired) {
                     state.open_leases().for_each(|(_, lease)| marked |= lease.acquired);
                 }
-                marked |= if self.has(Flaw::ForgetsPins) { 0 } else { state.pin };
+                marked |= only_if(!self.has(Flaw::ForgetsPins), state.pin);
                 Pass::Viewed { marked, uploads: now }
             }
             Pass::Viewed { marked, uploads } => {
@@ -192,7 +196,7 @@ impl Model for Collection {
                     && (upload(number) == Upload::Open
                         || self.has(Flaw::AcceptsAnEndedLeasesRecord)) =>
             {
-                let head = 1 << number | last.leases[number].acquired * u8::from(keeps_acquired);
+                let head = 1 << number | only_if(keeps_acquired, last.leases[number].acquired);
                 state.session = Some((head, last.session?.1 | head));
             }
             Action::End(number) if upload(number) == Upload::Open => state.end_leases(),

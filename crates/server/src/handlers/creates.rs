@@ -50,7 +50,7 @@ async fn next_shard(led: &Led, key: Digest) -> Result<Option<ShardId>> {
     let first = led.node.cluster.roster().initial_shards.max(led.shard.id().0 + 1);
     let takes_it = |ShardId(number): &ShardId| {
         let draw = u128::from_le_bytes(Digest::of(&[&key.0, &number.to_le_bytes()]).0);
-        *number >= first && draw % (u128::from(*number) + 1) == 0
+        *number >= first && draw.is_multiple_of(u128::from(*number) + 1)
     };
     Ok(led.node.all_shards().await?.into_iter().find(takes_it))
 }

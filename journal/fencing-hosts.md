@@ -1,0 +1,35 @@
+# Fencing hosts
+
+A host that was paused for 90 seconds must add nothing to a session that has moved. The slot fence keeps out old servers; this is the fence against old hosts.
+
+## What decides
+
+Only the session's row: an epoch, and a holder. An acquire raises the epoch, and an append, fold or release must name the current one. Liveness is kept apart, in the leader's memory, and decides nothing but whether an acquire without `--takeover` is allowed. So no clock and no heartbeat can lose a write.
+
+`(lease, position)` is an append's request id. Each record stores the epoch that wrote it, so a repeat is recognised from the record itself, even after the lease has ended, with no table of request ids.
+
+A clean release leaves a row with its position, and a lost lease leaves none. That is how `pause` can be repeated for ever while a lost lease stays `fenced` for ever. The alternative, remembering only the last release, gives `fenced` to a retried pause as soon as a later lease has come and gone.
+
+## Heartbeats at 40,000 leases
+
+Checking each listed lease against the ledger would be 20,000 transactions a second. Instead the leader's table of live leases changes only under the family's lock, so an entry proves that the lease is current. Only a lease with no entry is looked up: once for each after a failover, and when it has ended, which is what the host needs to be told.
+
+Hosts are ranked in an ordered set by their leases at the last heartbeat plus the grants since. Choosing one is logarithmic. Ties go by a lot that each server draws for itself, since servers do not see each other's grants until the next heartbeat.
+
+## When the chosen host is dead
+
+The acquire has committed by then, so the lease must go somewhere else: a second acquire, on another host. That is safe only while no caller has the first mount's path. Three ways to know that:
+
+| | cost | gap |
+|---|---|---|
+| never move on a repeat | none | a spawn whose leader and host both die is stranded, which is the faulted storm exactly |
+| commit "answered" before answering | one more PUT on every resume: 30 ms at the median and 88 at p99 by the `s3` profile | none |
+| commit it just after answering (chosen) | none on the caller's path | see below |
+
+The gap needs the leader to die within one commit of answering, then the host to die with nothing written, then the caller to repeat the key. The repeat mounts elsewhere under a new epoch where it should have failed. The first mount is fenced as by any takeover, so no promise is broken. Copies of one call take turns in the leader, since otherwise one could return a mount that the other is moving.
+
+A timeout on the mount call cannot tell a dead host from one that is busy with a storm, and moving sessions off busy hosts adds load. So the leader waits as long as the host answers an empty mount call every 400 ms, within 800 ms.
+
+## A trap
+
+A host that is asked to flush a lease it has never seen says `fenced` and will then never mount it. A `fork S` that raced `resume S` would have killed the resume. The leader therefore skips the flush while a lease is still on its way: nobody has its path, so it has no writes.
