@@ -25,6 +25,7 @@ from .record import (
     Merging,
     MountFailed,
     ReadBack,
+    Revived,
     Saved,
     Seen,
 )
@@ -44,11 +45,23 @@ PROMISES = (
     "a key acts once",
     "no stale resume",
     "no wrong file",
+    "a live mount gives no error",
     "no false refusal",
 )
 RECOVERS = "the cluster recovers"
 
 _DEAD_MOUNT = {"EIO", "ENOTCONN", "ECONNABORTED", "ESTALE", "EFAULT"}
+_CHANGES = {
+    "create",
+    "write",
+    "store",
+    "truncate",
+    "rename",
+    "delete",
+    "O_SYNC",
+    "O_DSYNC",
+    "msync",
+}
 _GONE_MOUNT = _DEAD_MOUNT | {"ENOENT", "ENODATA", "ENOTSUP", "EOPNOTSUPP"}
 
 
@@ -274,22 +287,36 @@ def files(history: History) -> Verdicts:
         yield Verdict("no wrong file", read.tree == expected, evidence)
     for failure in history.all(MountFailed):
         allowed = _GONE_MOUNT if failure.doing == "enter" else _DEAD_MOUNT
-        yield Verdict("no wrong file", failure.errno in allowed, str(failure))
+        # A host that is stopping refuses changes while it saves its mounts.
+        ending = failure.errno == "EROFS" and failure.doing in _CHANGES
+        yield Verdict("no wrong file", ending or failure.errno in allowed, str(failure))
+
+
+def errors(history: History) -> Verdicts:
+    """Faults only delay a program, so a mount that gave it an error must have ended for good."""
+    revived = {event.lease for event in history.all(Revived)}
+    for failure in history.all(MountFailed):
+        evidence = f"{failure}, and then the mount took a change"
+        yield Verdict("a live mount gives no error", failure.lease not in revived, evidence)
 
 
 def refusals(history: History) -> Verdicts:
     """Nothing is `internal` or `corrupt`, and only what someone discarded is ever gone."""
-    kept_from: dict[str, float] = defaultdict(float)
+    deleted, trimmed = set(), defaultdict(list)
     for discard in history.all(Discarding):
-        before = float("inf") if discard.before is None else discard.before
-        kept_from[discard.session] = max(kept_from[discard.session], before)
+        if discard.before is None:
+            deleted.add(discard.session)
+        else:
+            trimmed[discard.session].append(discard.before)
     for call in history.all(Called):
         if call.args[0] == "cluster":
             continue
         if call.error in ("not_found", "trimmed") and len(call.args) > 1:
             session, _, position = call.args[1].partition("@")
             if session in history.origins and history.complete:
-                gone = kept_from[session] > (int(position) if position.isdigit() else 0)
+                gone = session in deleted
+                if call.error == "trimmed":
+                    gone = position.isdigit() and int(position) < max(trimmed[session], default=0)
                 yield Verdict("no false refusal", gone, str(call))
         else:
             yield Verdict(
@@ -309,6 +336,7 @@ CHECKS: tuple[Callable[[History], Verdicts], ...] = (
     merges,
     keys,
     files,
+    errors,
     refusals,
 )
 

@@ -23,6 +23,10 @@ class Directory:
     def lease(self) -> str:
         return os.getxattr(self._root, "user.forklog.lease").decode()
 
+    def touch(self) -> None:
+        """Makes a change that the model does not see."""
+        os.utime(self._root)
+
     @contextmanager
     def _opened(self, path: str, flags: int) -> Iterator[int]:
         descriptor = os.open(path, flags, 0o644, dir_fd=self._root)

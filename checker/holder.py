@@ -9,7 +9,7 @@ from . import steps
 from .client import Client, Refused, answer_of
 from .files import Directory
 from .model import Step, Tree, apply
-from .record import Answer, Leased, Left, MountFailed, Planned, ReadBack, Saved, Seen
+from .record import Answer, Leased, Left, MountFailed, Planned, ReadBack, Revived, Saved, Seen
 
 SAVES = ("fsync", "fdatasync", "fsync-directory", "O_SYNC", "O_DSYNC", "msync", "syncfs", "sync")
 
@@ -24,6 +24,7 @@ class Holder:
         self._directory: Directory | None = None
         self._tree: Tree = {}
         self._finished = 0
+        self._failed = False
         self.session: str = mount["session"]
         self.lease: str = mount["lease"]
         self._record(Leased(self.session, self.lease, mount["epoch"], mount["position"]))
@@ -37,6 +38,7 @@ class Holder:
                     raise OSError(errno.EXDEV, "the path leads to another lease's mount")
             yield self._directory
         except OSError as error:
+            self._failed = True
             self._record(MountFailed(self.lease, doing, errno.errorcode[error.errno or 0]))
             raise Refused(f"{doing} under {self.lease}: {error}") from error
 
@@ -112,6 +114,10 @@ class Holder:
                 self._record(Saved(self.lease, "fsync-directory", self._finished))
         with suppress(Refused):
             self._save_by_command("sync")
+        if self._failed and self._directory is not None:
+            with suppress(OSError):
+                self._directory.touch()
+                self._record(Revived(self.lease))
         with suppress(Refused):
             self.pause()
 

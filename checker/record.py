@@ -116,6 +116,13 @@ class MountFailed(Event):
 
 
 @dataclass
+class Revived(Event):
+    """A mount that had failed took a change."""
+
+    lease: str
+
+
+@dataclass
 class Left(Event):
     """The holder will take no more steps."""
 

@@ -1,0 +1,268 @@
+"""Each check passes a good hand-made history, and catches the same one with a flaw."""
+
+import pytest
+
+from checker.checks import PROMISES, RECOVERS, judge
+from checker.history import History
+from checker.holder import SAVES
+from checker.model import GARBAGE, Step, Tree
+from checker.record import (
+    Answer,
+    Broken,
+    Called,
+    Counted,
+    Descends,
+    Discarding,
+    Event,
+    Fault,
+    Head,
+    Leased,
+    Left,
+    Merging,
+    MountFailed,
+    Planned,
+    ReadBack,
+    Revived,
+    Saved,
+    Seen,
+)
+from checker.report import report
+
+START: Tree = {"a": [[1, 2]]}
+STEPS = [Step("create", "b"), Step("write", "b", 0, 16, 7), Step("delete", "a")]
+AFTER: list[Tree] = [START, START | {"b": []}, START | {"b": [[7, 16]]}, {"b": [[7, 16]]}]
+
+
+def in_order(*events: Event) -> list[Event]:
+    """Puts the events a second apart, on one machine's clock unless they name another."""
+    for second, event in enumerate(events):
+        event.clock, event.at = event.clock or "here", second
+        if isinstance(event, Head | Called):
+            event.began = second - 0.5
+    return list(events)
+
+
+def broken(*events: Event, complete: bool = True) -> set[str]:
+    verdicts = list(judge(History(in_order(*events), complete)))
+    assert verdicts
+    return {verdict.promise for verdict in verdicts if not verdict.kept}
+
+
+def resumed(epoch: int, position: int, tree: Tree, clock: str = "") -> list[Event]:
+    lease = f"l{epoch}"
+    return [Leased("s", lease, epoch, position, clock=clock), Seen("s", position, tree, lease)]
+
+
+def written() -> list[Event]:
+    return [Descends("s", "base", 0), *resumed(1, 0, START), Planned("l1", STEPS)]
+
+
+def refused(kind: str, *args: str, key: str | None = None, code: int = 3) -> Called:
+    return Called(list(args), key, code, {"error": {"kind": kind}})
+
+
+@pytest.mark.parametrize("how", [*SAVES, "pause"])
+def test_a_resume_on_another_machine_must_have_what_was_saved(how: str) -> None:
+    saved = [*written(), Saved("l1", how, 2)]
+    assert broken(*saved, *resumed(2, 1, AFTER[2], "there")) == set()
+    assert broken(*saved, *resumed(2, 1, AFTER[1], "there")) == {f"saved by {how}"}
+    assert broken(*saved, *resumed(2, 0, START, "there")) == {f"saved by {how}"}
+
+
+def test_a_fork_must_have_what_was_saved_before_it_and_no_more() -> None:
+    def fork(clock: str = "") -> list[Event]:
+        return [Head("s", 1, 0, clock=clock), Descends("child", "s", 1), Seen("child", 1, AFTER[1])]
+
+    assert broken(*written(), *fork(), Saved("l1", "fsync", 2)) == set()
+    assert broken(*written(), Saved("l1", "fsync", 2), *fork()) == {"saved by fsync"}
+    assert broken(*written(), Saved("l1", "fsync", 2), *fork("there")) == set()
+
+
+def test_the_position_that_a_sync_returns_has_its_steps() -> None:
+    synced = [*written(), Saved("l1", "sync", 3, 1)]
+    assert broken(*synced, Seen("s", 1, AFTER[3])) == set()
+    assert broken(*synced, Seen("s", 1, AFTER[2])) == {"saved by sync"}
+
+
+@pytest.mark.parametrize("tree", [*AFTER, START | {"b": [[7, 8]]}])
+def test_any_prefix_of_unsaved_steps_may_survive(tree: Tree) -> None:
+    assert broken(*written(), *resumed(2, 1, tree)) == set()
+
+
+@pytest.mark.parametrize("tree", [{}, {"b": []}, {"b": [[7, 8]]}, START | {"b": [[0, 8], [7, 8]]}])
+def test_a_later_step_may_not_survive_an_earlier_one(tree: Tree) -> None:
+    assert broken(*written(), *resumed(2, 1, tree)) == {"only a suffix is lost"}
+
+
+def test_history_never_goes_back() -> None:
+    assert broken(*written(), Seen("s", 1, AFTER[1]), Seen("s", 2, AFTER[2])) == set()
+    assert broken(*written(), Seen("s", 1, AFTER[2]), Seen("s", 2, AFTER[1])) == {
+        "one linear history"
+    }
+
+
+def test_an_epoch_has_one_holder() -> None:
+    assert broken(*written(), Leased("s", "l1", 1, 0)) == {"one linear history"}
+
+
+def test_a_position_needs_a_writer() -> None:
+    assert broken(Descends("s", "base", 0), Seen("s", 1, START)) == {"one linear history"}
+
+
+def test_an_old_holder_cannot_append_after_a_takeover() -> None:
+    taken = [*written(), *resumed(2, 1, AFTER[1], "there")]
+    assert broken(*taken, Seen("s", 2, AFTER[3])) == {"only a suffix is lost"}
+
+
+def test_a_zombie_is_never_acknowledged() -> None:
+    zombie = [*resumed(1, 0, START), *resumed(2, 0, START), Planned("l1", STEPS)]
+    assert broken(*zombie, refused("fenced", "sync", "l1")) == set()
+    assert "zombies are fenced" in broken(*zombie, Saved("l1", "fsync", 3))
+
+
+def test_a_zombie_is_never_seen() -> None:
+    moved = [*resumed(1, 0, START), Leased("s", "l2", 2, 1), Planned("l1", STEPS)]
+    assert broken(*moved, Seen("s", 1, AFTER[2], "l2")) == {"zombies are fenced"}
+
+
+def test_fenced_is_final() -> None:
+    fenced = [*written(), refused("fenced", "sync", "l1")]
+    assert broken(*fenced, Saved("l1", "sync", 0, 0)) == {"zombies are fenced"}
+
+
+def test_a_resume_never_starts_before_an_earlier_one() -> None:
+    first = Leased("s", "l1", 1, 4)
+    assert broken(first, Leased("s", "l2", 2, 4, clock="there")) == set()
+    assert broken(first, Leased("s", "l2", 2, 3, clock="there")) == {"no stale resume"}
+
+
+def test_the_newest_position_never_goes_back() -> None:
+    assert broken(Head("s", 3, 0), Head("s", 4, 0)) == set()
+    assert broken(Head("s", 4, 0), Head("s", 3, 0)) == {"no stale resume"}
+
+
+@pytest.mark.parametrize(
+    ("between", "session", "promise"),
+    [
+        ([], "s", "a position never changes"),
+        ([], "grandchild", "a fork equals its parent"),
+        ([Called(["delete", "s"], None, 0, {})], "child", "a fork outlives its parent"),
+    ],
+)
+def test_a_position_is_the_same_for_ever(between: list[Event], session: str, promise: str) -> None:
+    family = [Seen("s", 5, START), Descends("child", "s", 5), Descends("grandchild", "child", 5)]
+    assert broken(*family, *between, Seen(session, 5, START)) == set()
+    assert broken(*family, *between, Seen(session, 5, AFTER[1])) == {promise}
+
+
+ANCESTOR: Tree = {"a": [[1, 1]], "b": [[2, 1]], "c": [[3, 1]]}
+SOURCE: Tree = {"a": [[4, 1]], "b": [[2, 1]]}
+APART: Tree = ANCESTOR | {"b": [[5, 1]]}
+MERGED: Tree = {"a": [[4, 1]], "b": [[5, 1]]}
+CLASHING: Tree = ANCESTOR | {"a": [[6, 1]], "c": [[7, 1]]}
+
+
+def merged(target: Tree, result: Tree, *conflicts: str, into: str = "t") -> list[Event]:
+    position = 1 if conflicts else 2
+    listed = [{"path": path, "kind": "edit/edit"} for path in conflicts]
+    answer = {"applied": not conflicts, "position": position, "conflicts": listed}
+    return [
+        Seen("s", 0, ANCESTOR),
+        Seen("s", 1, SOURCE),
+        Seen(into, 1, target),
+        Merging(into, "s@0", "s@1", f"{into}@1"),
+        Called(["merge", "s@1", "--into", into], into, 4 if conflicts else 0, answer),
+        Seen(into, position, result),
+    ]
+
+
+def test_a_merge_has_the_changes_of_both_sides() -> None:
+    assert broken(*merged(APART, MERGED)) == set()
+    for wrong in (SOURCE, APART, MERGED | {"c": [[3, 1]]}):
+        assert broken(*merged(APART, wrong)) == {"merges are three-way"}
+
+
+def test_a_merge_lists_exactly_its_conflicts() -> None:
+    assert broken(*merged(CLASHING, CLASHING, "a", "c")) == set()
+    assert broken(*merged(CLASHING, SOURCE)) == {"conflicts are refused"}
+    assert broken(*merged(CLASHING, CLASHING, "a")) == {"conflicts are refused"}
+    assert broken(*merged(CLASHING, CLASHING, "a", "b", "c")) == {"conflicts are refused"}
+    assert broken(*merged(CLASHING, SOURCE, "a", "c")) == {"a position never changes"}
+
+
+def test_the_same_merge_gives_the_same_answer() -> None:
+    first = [*merged(CLASHING, CLASHING, "a", "c"), Descends("twin", "t", 1)]
+    assert broken(*first, *merged(CLASHING, CLASHING, "a", "c", into="twin")) == set()
+    assert broken(*first, *merged(CLASHING, CLASHING, "c", "a", into="twin")) == {
+        "merges are deterministic"
+    }
+
+
+def test_a_repeated_key_gives_the_first_answer() -> None:
+    def answered(answer: Answer, *args: str) -> Called:
+        return Called(list(args), "k", 0, answer)
+
+    fork = answered({"children": ["c"]}, "fork", "s")
+    assert broken(fork, answered({"children": ["c"]}, "fork", "s")) == set()
+    assert broken(fork, refused("key_reused", "fork", "s", "-n", "2", key="k")) == set()
+    assert broken(fork, answered({"children": ["d"]}, "fork", "s")) == {"a key acts once"}
+    assert broken(fork, answered({"children": ["c"]}, "fork", "t")) == {"a key acts once"}
+    merge = answered({"position": 2}, "merge", "s")
+    assert broken(merge, refused("not_found", "merge", "s", key="k")) == {"a key acts once"}
+    assert broken(Counted("children", 4, 8)) == {"a key acts once"}
+
+
+@pytest.mark.parametrize(
+    "flaw",
+    [
+        Seen("other", 0, {"a": [[1, 1], [GARBAGE, 1]]}),
+        ReadBack("l1", 3, AFTER[2]),
+        ReadBack("l1", 3, {"b": []}),
+        MountFailed("l1", "write", "ENOENT"),
+        MountFailed("l1", "read", "EROFS"),
+        MountFailed("l1", "enter", "EXDEV"),
+    ],
+)
+def test_no_file_is_wrong_missing_or_empty(flaw: Event) -> None:
+    sound = [*written(), ReadBack("l1", 3, AFTER[3]), MountFailed("l1", "write", "EIO")]
+    assert broken(*sound) == set()
+    assert broken(*sound, flaw) == {"no wrong file"}
+
+
+@pytest.mark.parametrize("errno", ["EIO", "EROFS"])
+def test_only_a_mount_that_has_ended_gives_errors(errno: str) -> None:
+    failed = [*written(), MountFailed("l1", "write", errno)]
+    assert broken(*failed) == set()
+    assert broken(*failed, Revived("l1")) == {"a live mount gives no error"}
+
+
+def test_only_what_was_discarded_is_gone() -> None:
+    trimmed = [Descends("s", "base", 0), Discarding("s", 4)]
+    assert broken(*trimmed, refused("trimmed", "fork", "s@3")) == set()
+    assert broken(*trimmed, Discarding("s", None), refused("not_found", "fork", "s")) == set()
+    assert broken(*trimmed, refused("trimmed", "fork", "s@4")) == {"no false refusal"}
+    assert broken(*trimmed, refused("not_found", "resume", "s")) == {"no false refusal"}
+    assert broken(refused("corrupt", "check", code=1)) == {"no false refusal"}
+
+
+def test_a_node_that_dies_by_itself_fails_the_run() -> None:
+    assert broken(Broken("host-0 stopped by itself")) == {RECOVERS}
+
+
+def test_lost_records_excuse_only_what_they_could_explain() -> None:
+    stranger: Tree = {"z": []}
+    left = [*written(), Left("l1")]
+    assert broken(*left, *resumed(3, 2, stranger), complete=False) == set()
+    assert broken(*left, *resumed(3, 2, stranger)) == {"only a suffix is lost"}
+    assert broken(*left, *resumed(2, 2, stranger), complete=False) == {"only a suffix is lost"}
+
+
+def test_a_promise_that_was_never_exercised_fails_the_run(
+    capsys: pytest.CaptureFixture[str],
+) -> None:
+    faults = [Fault("host: kill", ["host-0"], 1, struck) for struck in (True, False)]
+    assert not report(History(in_order(*faults, Seen("s", 0, START))))
+    printed = capsys.readouterr().out
+    assert printed.count("NEVER EXERCISED") == len(PROMISES) - 1
+    assert "BREACH" not in printed
+    assert "faults that struck: 1 of 2" in printed
