@@ -162,3 +162,31 @@ fn a_quota_stops_only_the_session_that_passes_it() {
     let again = format!("cd {}; head -c 3M /dev/zero > file; sync file", greedy.path.display());
     eventually("deleting makes room", || (cluster.try_sh(&again).code == 0).then_some(()));
 }
+
+#[test]
+fn programs_carry_on_through_an_upgrade_of_their_host() {
+    let cluster = Cluster::start();
+    let [mount, paused] = [(); 2].map(|()| cluster.resume(&cluster.session(""), "--host host-0"));
+    let paused_at = cluster.pause(&paused);
+    let writer = Writer::start(&mount, 500);
+    let path = mount.path.join("unlinked");
+    let data = entry(0).repeat(80);
+    fs::write(&path, &data).unwrap();
+    let mut unlinked = File::open(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+
+    for _ in 0..3 {
+        cluster.ok("cluster restart host-0 --keep-mounts");
+        let before = writer.synced.load(SeqCst);
+        eventually("it syncs again", || (writer.synced.load(SeqCst) > before).then_some(()));
+    }
+    rustix::fs::fadvise(&unlinked, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    assert!(io::read_to_string(&mut unlinked).unwrap().as_bytes() == data);
+    assert_eq!(cluster.pause(&paused), paused_at);
+
+    let done = writer.done.clone();
+    cluster.pause(&mount);
+    writer.join();
+    assert_eq!(steps_in(&cluster.resume(&mount.session, "--host host-1")), done.load(SeqCst));
+    cluster.ok("check");
+}

@@ -147,7 +147,7 @@ impl LocalCluster {
         }
     }
 
-    fn last_words(&self, node: Node) -> String {
+    pub(crate) fn last_words(&self, node: Node) -> String {
         let log = std::fs::read_to_string(self.log_of(node)).unwrap_or_default();
         let last: Vec<_> = log.lines().rev().take(3).collect();
         last.iter().rfold("its log ends with:".to_owned(), |text, line| text + "\n" + line)

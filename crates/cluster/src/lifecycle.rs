@@ -7,6 +7,7 @@ use forklog_client::ClusterDir;
 use forklog_core::retry::retry;
 use forklog_core::{Error, Result};
 use forklog_protocol::api::{AddShards, ClusterStatus, ListHosts};
+use forklog_protocol::node::HostStatus;
 use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
 
@@ -134,6 +135,28 @@ impl LocalCluster {
         // It may be waiting for another node, whose restart must be able to go ahead.
         drop(lock);
         self.ready(node).await
+    }
+
+    /// Has a host start its program afresh, keeping its mounts, and returns when it is ready.
+    pub async fn upgrade(&self, host: &str) -> Result<()> {
+        let node @ Node::Host(_) = self.layout.node(host)? else {
+            return Err(Error::invalid(format!(
+                "{host} is not a host, so it has no mounts to keep"
+            )));
+        };
+        let not_running = || Error::invalid(format!("{host} is not running"));
+        let process = self.process(node).ok_or_else(not_running)?;
+        let (client, address) = (self.client()?, self.layout.address(node));
+        let status = || client.servers().net().call(&address, &HostStatus {});
+        let before = retry(self.timeout, status).await?.hand_overs;
+        process.signal(Signal::USR2)?;
+        retry(self.timeout, || async {
+            let now = status().await?;
+            let waiting = || Error::unavailable(format!("{host} has not handed over"));
+            let is_done = now.hand_overs > before && now.ready;
+            is_done.then_some(()).ok_or_else(|| waiting().with_hint(self.last_words(node)))
+        })
+        .await
     }
 
     /// Pauses what it can, unmounts and stops everything. `purge` removes the directory's data

@@ -12,11 +12,12 @@ use forklog_protocol::{Address, Router, Servers};
 use forklog_tree::{Chunks, Tree};
 use forklog_workspace::{Limits, Mounter, Resources};
 use futures::future::join_all;
-use tokio::sync::watch;
+use tokio::sync::{RwLock, RwLockReadGuard, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::hand_over::{self, Legacy, Standstill};
 use crate::heartbeat;
 use crate::hints::{Hints, Peers};
 use crate::lease::Lease;
@@ -61,26 +62,43 @@ pub(crate) struct Shared {
     /// Cancelled once a server has answered a heartbeat, and the others have been tried.
     pub known: CancellationToken,
     pub stopped: CancellationToken,
+    /// Shared by whatever starts, saves or ends a lease. A hand-over takes it whole.
+    pub calls: Arc<RwLock<()>>,
+    pub hand_overs: u32,
     /// One task for each lease, which ends once it is unmounted.
     pub tenures: TaskTracker,
 }
 
 impl Host {
     pub fn start(config: Config, parts: Parts) -> Self {
+        let (hand_overs, draining, held, ended) = Default::default();
+        let legacy = Legacy { run: parts.env.random(), hand_overs, draining, held, ended };
+        Self::inherit(config, parts, legacy)
+    }
+
+    /// Carries on where [`hand_over`](Self::hand_over) stopped.
+    pub fn inherit(config: Config, parts: Parts, legacy: Legacy) -> Self {
+        let Legacy { run, hand_overs, draining, held, ended } = legacy;
         let Parts { env, servers, chunks, mounter, peers } = parts;
         let (name, address) = (config.name.clone(), config.address.clone());
         let shared = Arc::new(Shared {
-            run: HostRun { name, run: env.random(), address },
+            run: HostRun { name, run, address },
             resources: Resources::new(env, chunks, servers, config.limits),
             config,
             mounter,
             hints: Hints::new(peers),
             table: Table::default(),
-            draining: watch::Sender::new(false),
+            draining: watch::Sender::new(draining),
+            calls: Arc::default(),
+            hand_overs,
             known: CancellationToken::new(),
             stopped: CancellationToken::new(),
             tenures: TaskTracker::new(),
         });
+        ended.into_iter().for_each(|(id, ending)| shared.table.end(id, ending));
+        for (grant, frozen) in held {
+            let _ = shared.table.get_or_start(grant, |it| Lease::start(&shared, it, Some(frozen)));
+        }
         tokio::spawn(heartbeat::run(shared.clone()));
         Self(shared)
     }
@@ -122,6 +140,7 @@ impl Host {
             name: shared.run.name.clone(),
             ready: self.is_ready(),
             draining: *shared.draining.borrow(),
+            hand_overs: shared.hand_overs,
             unsaved_bytes: shared.resources.unsaved_bytes(),
             mounts: shared.table.leases().iter().filter_map(|lease| lease.report()).collect(),
         }
@@ -130,6 +149,11 @@ impl Host {
     /// A draining host is given no new sessions, and keeps those that it has.
     pub fn set_draining(&self, draining: bool) {
         self.0.draining.send_replace(draining);
+    }
+
+    /// Saves and freezes every mount, for a successor in this process to [`inherit`](Self::inherit).
+    pub async fn hand_over(&self, patience: Duration) -> Result<(Legacy, Standstill)> {
+        hand_over::prepare(&self.0, patience).await
     }
 
     /// Saves, releases and unmounts every lease. Whatever is not saved within `patience` is
@@ -167,15 +191,17 @@ impl Host {
         if host != self.0.run {
             return Err(Error::fenced(format!("{} has restarted since the resume", host.name)));
         }
+        // With no grants it only asks whether this run is alive.
+        let _call = grants.first().map(|_| self.0.admit()).transpose()?;
         let mounts = grants.into_iter().map(|grant| async {
-            let start = |grant| Lease::start(&self.0, grant);
+            let start = |grant| Lease::start(&self.0, grant, None);
             self.0.table.get_or_start(grant, start)?.path().await
         });
         join_all(mounts).await.into_iter().collect()
     }
 
     async fn flush(self, Flush { lease, then }: Flush) -> Result<Position> {
-        let table = &self.0.table;
+        let (table, _call) = (&self.0.table, self.0.admit()?);
         let _ = timeout(MOUNT_IN_TRANSIT, table.heard_of(lease)).await;
         let never_held = || Error::fenced(format!("this host does not hold lease {lease}"));
         match table.get_or_end(lease, never_held) {
@@ -188,6 +214,8 @@ impl Host {
 impl Shared {
     /// Acts on word that a lease is durably over.
     pub fn revoke(&self, id: LeaseId) {
+        // After a hand-over, the next heartbeat brings the same word.
+        let Ok(_call) = self.admit() else { return };
         let lost = || {
             Error::fenced(format!("lease {id} was lost"))
                 .with_hint(format!("resume {} again for its last saved state", id.session))
@@ -195,6 +223,10 @@ impl Shared {
         if let Ok(lease) = self.table.get_or_end(id, lost) {
             lease.revoke(lost());
         }
+    }
+
+    fn admit(&self) -> Result<RwLockReadGuard<'_, ()>> {
+        self.calls.try_read().map_err(|_| Error::unavailable("the host is being upgraded"))
     }
 
     pub fn owner_of(&self, files: &Files) -> Owner {

@@ -10,6 +10,7 @@ use forklog_workspace::{Mounted, Workspace};
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
+use crate::hand_over::Frozen;
 use crate::host::Shared;
 use crate::table::Ending;
 
@@ -18,6 +19,7 @@ const GIVE_BACK_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Lease {
     pub id: LeaseId,
+    grant: Grant,
     open: SetOnce<Open>,
     pause_wanted: CancellationToken,
     revoked: SetOnce<Error>,
@@ -30,15 +32,16 @@ struct Open {
 }
 
 impl Lease {
-    pub fn start(host: &Arc<Shared>, grant: Grant) -> Arc<Self> {
+    pub fn start(host: &Arc<Shared>, grant: Grant, inherited: Option<Frozen>) -> Arc<Self> {
         let lease = Arc::new(Self {
             id: grant.lease,
+            grant,
             open: SetOnce::new(),
             pause_wanted: CancellationToken::new(),
             revoked: SetOnce::new(),
             ending: SetOnce::new(),
         });
-        host.tenures.spawn(lease.clone().tenure(host.clone(), grant));
+        host.tenures.spawn(lease.clone().tenure(host.clone(), inherited));
         lease
     }
 
@@ -77,6 +80,29 @@ impl Lease {
         let _ = self.revoked.set(cause);
     }
 
+    /// What a successor needs to carry on with it, unless it has ended.
+    pub async fn freeze(&self) -> Result<Option<(Grant, Frozen)>> {
+        let Ok(Open { workspace, mount }) = self.opened().await else { return Ok(None) };
+        let freeze = async {
+            // Programs carry on while most of the saving is done.
+            workspace.save().await?;
+            let mount = mount.freeze().await?;
+            Ok(Frozen { mount, workspace: workspace.hand_over().await? })
+        };
+        let mut grant = self.grant.clone();
+        grant.files.owner = Some(workspace.owner());
+        match freeze.await {
+            Err(Error { kind: ErrorKind::Fenced, .. }) => Ok(None),
+            frozen => Ok(Some((grant, frozen?))),
+        }
+    }
+
+    pub fn thaw(&self) {
+        if let Some(open) = self.open.get() {
+            open.mount.thaw();
+        }
+    }
+
     pub fn report(&self) -> Option<MountReport> {
         let Open { workspace, mount } = self.open.get()?;
         Some(MountReport {
@@ -95,8 +121,8 @@ impl Lease {
         }
     }
 
-    async fn tenure(self: Arc<Self>, host: Arc<Shared>, grant: Grant) {
-        let open = match self.mount(&host, grant).await {
+    async fn tenure(self: Arc<Self>, host: Arc<Shared>, inherited: Option<Frozen>) {
+        let open = match self.mount(&host, inherited).await {
             Ok(open) => open,
             Err(cause) => {
                 tracing::warn!(lease = %self.id, %cause, "could not mount; giving the lease back");
@@ -120,10 +146,17 @@ impl Lease {
         mount.unmount().await;
     }
 
-    async fn mount(&self, host: &Shared, grant: Grant) -> Result<Open> {
-        host.hints.mounting(&grant.files);
-        let workspace = Workspace::open(&host.resources, &grant, host.owner_of(&grant.files));
-        let mount = host.mounter.mount(self.id, workspace.clone(), grant.files.base).await?;
+    async fn mount(&self, host: &Shared, inherited: Option<Frozen>) -> Result<Open> {
+        let (grant, files) = (&self.grant, &self.grant.files);
+        let owner = host.owner_of(files);
+        let (workspace, mount) = if let Some(Frozen { workspace, mount }) = inherited {
+            let workspace = Workspace::inherit(&host.resources, grant, owner, workspace)?;
+            (workspace.clone(), host.mounter.adopt(self.id, workspace, files.base, mount).await?)
+        } else {
+            host.hints.mounting(files);
+            let workspace = Workspace::open(&host.resources, grant, owner);
+            (workspace.clone(), host.mounter.mount(self.id, workspace, files.base).await?)
+        };
         workspace.attach(&mount);
         Ok(Open { workspace, mount })
     }

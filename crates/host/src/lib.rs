@@ -2,6 +2,7 @@
 //!
 //! It knows nothing of sockets, object stores or kernels: those come in through [`Parts`].
 
+mod hand_over;
 mod heartbeat;
 mod hints;
 mod host;
@@ -9,5 +10,6 @@ mod lease;
 mod table;
 
 pub use forklog_workspace::Limits;
+pub use hand_over::{Legacy, Standstill};
 pub use hints::Peers;
 pub use host::{Config, Host, Parts};

@@ -85,6 +85,12 @@ impl Table {
         self.entries.lock().end(id, ending);
     }
 
+    /// Oldest first.
+    pub fn endings(&self) -> Vec<(LeaseId, Ending)> {
+        let Entries { ended, ended_order, .. } = &*self.entries.lock();
+        ended_order.iter().filter_map(|id| Some((*id, ended.get(id)?.clone()))).collect()
+    }
+
     /// Returns once the lease is held or has ended.
     pub async fn heard_of(&self, id: LeaseId) {
         loop {

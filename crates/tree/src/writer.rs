@@ -58,12 +58,21 @@ type Attempt = Shared<BoxFuture<'static, Result<()>>>;
 impl PackWriter {
     /// Make at most one for an upload, ever: a second would reuse the names of its packs.
     pub fn new(chunks: Chunks, upload: UploadId) -> Self {
-        let open_id = PackId { upload, index: 0 };
+        Self::starting_at(chunks, PackId { upload, index: 0 })
+    }
+
+    /// Follows a writer that is gone for good, from its [`next_pack`](Self::next_pack).
+    pub fn starting_at(chunks: Chunks, open_id: PackId) -> Self {
         let state =
             State { open_id, open: Builder::default(), sealed: BTreeMap::new(), stored_bytes: 0 };
         let unstored = Arc::new(Unstored(Mutex::new(state)));
-        chunks.add_writer(upload, &unstored);
+        chunks.add_writer(open_id.upload, &unstored);
         Self { chunks, unstored, recent: Arc::default() }
+    }
+
+    /// The first pack that it has not sealed.
+    pub fn next_pack(&self) -> PackId {
+        self.unstored.0.lock().open_id
     }
 
     pub fn upload(&self) -> UploadId {

@@ -32,6 +32,10 @@ impl Blob {
         Arc::new(Self(RwLock::new(Stage::Open(data.to_vec(), charge))))
     }
 
+    pub fn chunked(extent: Extent) -> Arc<Self> {
+        Arc::new(Self(RwLock::new(Stage::Chunked(vec![extent]))))
+    }
+
     /// Adds `data` at `at`, if that is where it ends and it has room.
     pub fn append(&self, at: u64, data: &[u8]) -> bool {
         let Stage::Open(bytes, charge) = &mut *self.0.write() else { return false };

@@ -12,6 +12,7 @@ mod files;
 mod mounter;
 mod ops;
 mod pieces;
+mod remains;
 mod resources;
 mod save;
 pub mod testing;
@@ -21,6 +22,7 @@ mod view;
 mod workspace;
 
 pub use mounter::{Mounted, Mounter};
+pub use remains::Remains;
 pub use resources::{Limits, Resources};
 pub use types::*;
 pub use workspace::Workspace;

@@ -71,8 +71,12 @@ impl FakeSession {
     }
 
     pub fn resume_with(self: &Arc<Self>, limits: Limits, owner: Owner) -> Workspace {
-        let resources = Resources::new(Env::real(), self.packs.chunks(), self.servers(), limits);
-        Workspace::open(&resources, &self.acquire(), owner)
+        Workspace::open(&self.host(limits), &self.acquire(), owner)
+    }
+
+    /// What a host with an empty cache gives its workspaces.
+    pub fn host(self: &Arc<Self>, limits: Limits) -> Arc<Resources> {
+        Resources::new(Env::real(), self.packs.chunks(), self.servers(), limits)
     }
 
     pub fn is_held(&self) -> bool {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_tree::{Ino, Key, Layered, Map, Tree};
 use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
 
 use crate::blob::Blob;
 use crate::files::{Files, edits_since};
@@ -37,7 +38,7 @@ pub struct View {
     edit_bytes: usize,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Growth {
     pub bytes: i64,
     pub inodes: i64,
@@ -45,12 +46,12 @@ pub struct Growth {
 
 /// An inode with no name, which lives until the kernel forgets it.
 #[derive(Clone)]
-struct Orphan {
-    files: Files,
+pub struct Orphan {
+    pub files: Files,
     /// What it counts for in the quota.
-    bytes: i64,
+    pub bytes: i64,
     /// It was made without a name, and may yet get one.
-    linkable: bool,
+    pub linkable: bool,
 }
 
 /// One part of a change. A change that has been planned cannot fail.
@@ -143,11 +144,19 @@ impl View {
             }
             Step::Orphan { ino, keys, bytes, linkable } => {
                 let files = self.detach(ino, keys, bytes > 0);
-                self.orphan_pieces += files.pieces.len();
-                self.orphans.insert(ino, Arc::new(Orphan { files, bytes, linkable }));
+                self.add_orphan(ino, Orphan { files, bytes, linkable });
             }
             Step::Adopt(ino) => self.adopt(ino),
         }
+    }
+
+    pub fn orphans(&self) -> Vec<(Ino, Arc<Orphan>)> {
+        self.orphans.clone().into_iter().collect()
+    }
+
+    pub fn add_orphan(&mut self, ino: Ino, orphan: Orphan) {
+        self.orphan_pieces += orphan.files.pieces.len();
+        self.orphans.insert(ino, Arc::new(orphan));
     }
 
     pub fn forget(&mut self, ino: Ino) {

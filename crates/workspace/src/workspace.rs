@@ -14,7 +14,7 @@ use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing};
 use crate::save::{Purpose, Saver, Touches};
 use crate::txn::{Plan, Txn};
 use crate::view::View;
-use crate::{Errno, FsResult, Limits, Mounted, Resources, Space};
+use crate::{Errno, FsResult, Limits, Mounted, Remains, Resources, Space};
 
 /// The files of one lease. Clones share them.
 ///
@@ -38,8 +38,8 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    fn new(tree: Tree, owner: Owner) -> Arc<Self> {
-        let view = RwLock::new(Arc::new(View::new(tree)));
+    fn new(view: View, owner: Owner) -> Arc<Self> {
+        let view = RwLock::new(Arc::new(view));
         Arc::new(Self { view, turn: tokio::sync::Mutex::new(()), failure: SetOnce::new(), owner })
     }
 
@@ -68,14 +68,25 @@ impl Shared {
 impl Workspace {
     /// It starts no task and sets no timer until something is written.
     pub fn open(resources: &Arc<Resources>, grant: &Grant, owner: Owner) -> Self {
-        let shared =
-            Shared::new(Tree::open(resources.chunks().clone(), &grant.files.snapshot), owner);
-        Self { saver: Some(Saver::new(shared.clone(), resources.clone(), grant)), shared }
+        let remains = Remains::at(grant.position, grant.files.snapshot.clone());
+        Self::inherit(resources, grant, owner, remains).expect("only orphans can be damaged")
+    }
+
+    /// Carries on with what another workspace of the same grant handed over.
+    pub fn inherit(
+        resources: &Arc<Resources>,
+        grant: &Grant,
+        owner: Owner,
+        remains: Remains,
+    ) -> Result<Self> {
+        let shared = Shared::new(remains.view(resources.chunks())?, owner);
+        let saver = Saver::new(shared.clone(), resources.clone(), grant, remains);
+        Ok(Self { shared, saver: Some(saver) })
     }
 
     /// Every change fails with `EROFS`.
     pub fn read_only(tree: Tree, owner: Owner) -> Self {
-        Self { shared: Shared::new(tree, owner), saver: None }
+        Self { shared: Shared::new(View::new(tree), owner), saver: None }
     }
 
     /// Has `mount` flush its mapped pages before every cut.
@@ -133,6 +144,12 @@ impl Workspace {
         self.save_for(Purpose::Close).await
     }
 
+    /// Saves, and stores the data of open but unlinked files too. The remains are good only as long
+    /// as nothing more is asked of this workspace.
+    pub async fn hand_over(&self) -> Result<Remains> {
+        self.leased()?.hand_over().await
+    }
+
     /// Makes every later operation fail with `EIO`, and every save with `cause`.
     pub fn fail(&self, cause: Error) {
         let _ = self.shared.failure.set(cause);
@@ -151,8 +168,11 @@ impl Workspace {
     }
 
     async fn save_for(&self, purpose: Purpose) -> Result<Position> {
-        let saver = self.saver.as_ref().ok_or_else(|| Error::fenced("this mount has no lease"))?;
-        saver.save(purpose).await
+        Ok(self.leased()?.save(purpose).await?.0)
+    }
+
+    fn leased(&self) -> Result<&Arc<Saver>> {
+        self.saver.as_ref().ok_or_else(|| Error::fenced("this mount has no lease"))
     }
 
     /// Answers from the current view.

@@ -35,6 +35,9 @@ pub enum Command {
         /// Give it an empty disk
         #[arg(long)]
         wipe: bool,
+        /// Replace a host's program in place. Programs in its mounts only pause
+        #[arg(long, conflicts_with = "wipe")]
+        keep_mounts: bool,
     },
     /// Replace the behaviour of the stand-in store
     Faults(Faults),
@@ -99,7 +102,12 @@ impl Command {
             Self::Kill(NodeArg { node }) => cx.local_cluster()?.kill(&node).await?,
             Self::Freeze(NodeArg { node }) => cx.local_cluster()?.freeze(&node).await?,
             Self::Thaw(NodeArg { node }) => cx.local_cluster()?.thaw(&node).await?,
-            Self::Restart { node, wipe } => cx.local_cluster()?.restart(&node.node, wipe).await?,
+            Self::Restart { node, keep_mounts: true, .. } => {
+                cx.local_cluster()?.upgrade(&node.node).await?
+            }
+            Self::Restart { node, wipe, .. } => {
+                cx.local_cluster()?.restart(&node.node, wipe).await?
+            }
             Self::Faults(faults) => cx.local_cluster()?.set_faults(&faults).await?,
             Self::Stats => {
                 let stats = json!({ "store": cx.local_cluster()?.stats().await? });

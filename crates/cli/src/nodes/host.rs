@@ -7,7 +7,7 @@ use std::time::Duration;
 use forklog_cache::{CacheArgs, HostCache};
 use forklog_client::{addresses, machine_name};
 use forklog_core::{Env, Result};
-use forklog_host::{Config, Host, Limits, Parts, Peers};
+use forklog_host::{Config, Host, Legacy, Limits, Parts, Peers};
 use forklog_mount::{Fuse, MountArgs};
 use forklog_net::{ListenArgs, Listener, Throttle};
 use forklog_protocol::api::Owner;
@@ -19,11 +19,13 @@ use forklog_tree::Chunks;
 use super::mebibytes;
 use super::metrics::{Gauges, Metrics};
 use super::monitor::{Vitals, monitored};
+use super::succession::Succession;
 use crate::commands::flags::{own_user, owner};
 use crate::signals::Signals;
 
 #[derive(clap::Args)]
-#[command(after_help = "On SIGTERM it saves and releases every mount, for at most --timeout.")]
+#[command(after_help = "On SIGTERM it saves and releases every mount, for at most --timeout.
+On SIGUSR2 it starts its program file afresh and keeps every mount, which is how to upgrade it.")]
 pub struct HostArgs {
     /// Unique among the hosts [default: this machine's name]
     #[arg(long)]
@@ -65,6 +67,8 @@ pub struct HostArgs {
 
 impl HostArgs {
     pub async fn run(self, signals: &mut Signals, patience: Duration) -> Result<()> {
+        let (succession, legacy) = (Succession::listen()?, Succession::legacy()?);
+        let inherited = legacy.as_ref().map(Legacy::leases).unwrap_or_default();
         let (metrics, throttle) = (Metrics::default(), Throttle::new(self.gbit_max));
         let store = throttle.store(metrics.measure(self.store.open()?));
         let seeds = addresses(&self.servers.join(","))?;
@@ -73,7 +77,7 @@ impl HostArgs {
         let (address, credentials) = (listener.address().clone(), listener.credentials().clone());
         let net = forklog_net::connect(&credentials, &throttle);
         let cache = HostCache::new(store, net.clone(), address.clone(), self.cache.open()?);
-        let fuse = Arc::new(Fuse::start(self.mount_dir, self.mounts)?);
+        let fuse = Arc::new(Fuse::inherit(self.mount_dir, self.mounts, &inherited)?);
         let parts = Parts {
             env: Env::real(),
             servers: Servers::new(net, seeds),
@@ -93,7 +97,10 @@ impl HostArgs {
             },
         };
         tracing::info!(name = config.name, address = %config.address, "starting a host");
-        let host = Host::start(config, parts);
+        let host = match legacy {
+            Some(legacy) => Host::inherit(config, parts, legacy),
+            None => Host::start(config, parts),
+        };
 
         let mut router = Router::default();
         host.register(&mut router);
@@ -101,7 +108,7 @@ impl HostArgs {
         let routes = forklog_net::routes(router.into(), &credentials, &throttle);
         let vitals = Arc::new(HostVitals { host: host.clone(), cache, fuse });
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
-        signals.next().await;
+        signals.unless_stopped(succession.serve(&host, patience)).await;
         tracing::info!("saving and releasing every mount");
         host.shutdown(patience).await
     }

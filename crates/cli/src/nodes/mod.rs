@@ -4,6 +4,7 @@ mod host;
 mod metrics;
 mod monitor;
 mod server;
+mod succession;
 
 use std::io::IsTerminal;
 

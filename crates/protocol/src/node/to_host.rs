@@ -86,6 +86,8 @@ pub struct HostReport {
     /// Whether a server has answered a heartbeat yet.
     pub ready: bool,
     pub draining: bool,
+    /// How often this run has replaced its program while keeping its mounts.
+    pub hand_overs: u32,
     /// The memory taken by changes that are not yet saved.
     pub unsaved_bytes: u64,
     pub mounts: Vec<MountReport>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_core::limits::{TAIL_BYTES_MAX, TAIL_RECORDS_MAX};
 use forklog_core::{Change, ChunkRef, Error, LeaseId, Position, Result, Snapshot, compute};
 use forklog_protocol::Servers;
-use forklog_protocol::node::{Append, Fold, Grant};
+use forklog_protocol::node::{Append, Fold};
 use forklog_tree::{PackWriter, Tree};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -29,7 +29,7 @@ pub struct Log {
     lease: LeaseId,
     pub position: Position,
     /// The server's tail is never longer than this one, so what fits here fits there.
-    snapshot: Snapshot,
+    pub snapshot: Snapshot,
     folding: Option<Folding>,
     shared: Arc<Shared>,
     uploader: Arc<Uploader>,
@@ -44,13 +44,13 @@ struct Folding {
 
 impl Log {
     pub fn new(
-        grant: &Grant,
+        lease: LeaseId,
+        position: Position,
+        snapshot: Snapshot,
         shared: Arc<Shared>,
         uploader: Arc<Uploader>,
         servers: Servers,
     ) -> Self {
-        let Grant { lease, position, .. } = *grant;
-        let snapshot = grant.files.snapshot.clone();
         Self { lease, position, snapshot, folding: None, shared, uploader, servers }
     }
 
@@ -93,6 +93,18 @@ impl Log {
             self.finish_fold(root).await;
         }
         Ok(())
+    }
+
+    /// Returns once no fold is running or due.
+    pub async fn come_to_rest(&mut self) -> Result<()> {
+        loop {
+            self.fold_if_long();
+            if !self.is_folding() {
+                return Ok(());
+            }
+            let root = self.folded().await?;
+            self.finish_fold(root).await;
+        }
     }
 
     pub fn is_folding(&self) -> bool {

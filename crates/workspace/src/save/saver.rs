@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use forklog_core::{LeaseId, Position, Result, UploadId};
+use forklog_core::{Error, LeaseId, PackId, Position, Result, Snapshot, UploadId};
 use forklog_protocol::node::Grant;
 use forklog_tree::PackWriter;
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use crate::budget::{Account, Charge};
 use crate::fault::{ensure, persist};
 use crate::view::{Step, View};
 use crate::workspace::Shared;
-use crate::{Errno, FsResult, Mounted, Resources};
+use crate::{Errno, FsResult, Mounted, Remains, Resources};
 
 /// Bounds what a crash loses, together with the time that one save takes.
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -36,6 +36,7 @@ pub enum Purpose {
     Sync,
     Fork,
     Close,
+    HandOver,
 }
 
 /// What a change holds up while it waits for memory.
@@ -64,18 +65,26 @@ struct Agenda {
     position: Position,
     /// When the next cut is due, if anything needs one.
     due: Option<Instant>,
-    waiters: Vec<(Purpose, oneshot::Sender<Position>)>,
+    waiters: Vec<(Purpose, oneshot::Sender<(Position, Snapshot)>)>,
     /// The saving task takes it, and puts it back when it has nothing left to do.
     idle_log: Option<Log>,
 }
 
 impl Saver {
-    pub fn new(shared: Arc<Shared>, resources: Arc<Resources>, grant: &Grant) -> Arc<Self> {
+    pub fn new(
+        shared: Arc<Shared>,
+        resources: Arc<Resources>,
+        grant: &Grant,
+        remains: Remains,
+    ) -> Arc<Self> {
         let account = resources.budget.account();
-        let writer = PackWriter::new(resources.chunks().clone(), grant.upload);
+        let Remains { position, snapshot, next_pack, .. } = remains;
+        let first_pack = PackId { upload: grant.upload, index: next_pack };
+        let writer = PackWriter::starting_at(resources.chunks().clone(), first_pack);
         let uploader = Uploader::new(shared.clone(), writer, account.clone());
-        let log = Log::new(grant, shared.clone(), uploader.clone(), resources.servers().clone());
-        let position = grant.position;
+        let servers = resources.servers().clone();
+        let log =
+            Log::new(grant.lease, position, snapshot, shared.clone(), uploader.clone(), servers);
         Arc::new(Self {
             resources,
             lease: grant.lease,
@@ -108,7 +117,7 @@ impl Saver {
         self.account.held()
     }
 
-    pub async fn save(self: &Arc<Self>, purpose: Purpose) -> Result<Position> {
+    pub async fn save(self: &Arc<Self>, purpose: Purpose) -> Result<(Position, Snapshot)> {
         let (answer, answered) = oneshot::channel();
         if self.shared.failure.get().is_none() {
             // The data need not wait for an earlier save, or for mapped pages.
@@ -120,9 +129,20 @@ impl Saver {
         }
         tokio::select! {
             biased;
-            Ok(position) = answered => Ok(position),
+            Ok(saved) = answered => Ok(saved),
             cause = self.shared.failure.wait() => Err(cause.clone()),
         }
+    }
+
+    pub async fn hand_over(self: &Arc<Self>) -> Result<Remains> {
+        let (position, snapshot) = self.save(Purpose::HandOver).await?;
+        let (view, writer) = (self.shared.view(), &self.uploader.writer);
+        // Dropping this half way would leave blobs that nobody goes on to chunk.
+        let (uploader, cut) = (self.uploader.clone(), view.cut);
+        let chunked = tokio::spawn(async move { uploader.chunk_through(cut).await }).await;
+        chunked.map_err(|cause| Error::internal(format!("uploading: {cause}")))??;
+        persist(|| writer.flush()).await?;
+        Remains::of(&view, position, snapshot, writer.next_pack().index).await
     }
 
     /// Applies the steps of one change. The caller has the turn.
@@ -232,11 +252,14 @@ impl Saver {
         self.agenda.lock().position = log.position;
         if is_for(Purpose::Fork) {
             log.shorten_for_fork().await?;
+        }
+        if is_for(Purpose::HandOver) {
+            log.come_to_rest().await?;
         } else if !self.shared.view().closed {
             log.fold_if_long();
         }
         for (_, answer) in waiters {
-            let _ = answer.send(log.position);
+            let _ = answer.send((log.position, log.snapshot.clone()));
         }
         Ok(())
     }

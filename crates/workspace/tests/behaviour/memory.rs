@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use forklog_core::Env;
 use forklog_workspace::testing::FakeSession;
 use forklog_workspace::{Limits, Resources};
 use tokio::time::{sleep, timeout};
@@ -14,8 +13,7 @@ use crate::*;
 const BUDGET: u64 = 16 << 20;
 
 fn host(session: &Arc<FakeSession>) -> Arc<Resources> {
-    let limits = Limits { memory_bytes: BUDGET, ..Limits::default() };
-    Resources::new(Env::real(), session.packs.chunks(), session.servers(), limits)
+    session.host(Limits { memory_bytes: BUDGET, ..Limits::default() })
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Error, Position};
+use forklog_protocol::node::Grant;
 use forklog_workspace::testing::{FakeSession, OWNER};
 use forklog_workspace::{
-    Allocation, Errno, NewFile, RenameMode, Seek, SetAttr, Workspace, XattrMode,
+    Allocation, Errno, Limits, NewFile, RenameMode, Seek, SetAttr, Workspace, XattrMode,
 };
 use picture::Picture;
 use plain::{DIRECTORY, FIFO, FILE, Node, Plain, SYMLINK, TYPE};
@@ -43,6 +44,7 @@ enum Op {
     StallAndCut,
     Wait,
     Crash,
+    HandOver,
 }
 
 fn op() -> impl Strategy<Value = Op> {
@@ -68,11 +70,13 @@ fn op() -> impl Strategy<Value = Op> {
         2 => Just(Op::StallAndCut),
         1 => Just(Op::Wait),
         1 => Just(Op::Crash),
+        1 => Just(Op::HandOver),
     ]
 }
 
 struct Harness {
     session: Arc<FakeSession>,
+    grant: Grant,
     real: Workspace,
     plain: Plain,
     /// The states that a later record may still hold, oldest first.
@@ -85,7 +89,9 @@ impl Harness {
     async fn new() -> Self {
         let (session, plain) = (FakeSession::new(&[]).await, Plain::new());
         let history = vec![(picture::of_plain(&plain), plain.clone())];
-        Self { real: session.resume(), session, plain, history, checked: Position(0), writes: 0 }
+        let grant = session.acquire();
+        let real = Workspace::open(&session.host(Limits::default()), &grant, OWNER);
+        Self { real, grant, session, plain, history, checked: Position(0), writes: 0 }
     }
 
     fn pick(&self, pick: Pick, kind: u32) -> u64 {
@@ -143,9 +149,18 @@ impl Harness {
                 self.session.stall(false);
                 tokio::time::sleep(Duration::from_millis(1500)).await;
             }
+            Op::HandOver => {
+                self.session.stall(false);
+                let (remains, space) = (self.real.hand_over().await.unwrap(), self.real.space());
+                let host = self.session.host(Limits::default());
+                self.real = Workspace::inherit(&host, &self.grant, OWNER, remains).unwrap();
+                assert_eq!(self.real.space(), space);
+            }
             Op::Crash => {
                 self.real.fail(Error::internal("crashed"));
-                self.real = self.session.resume();
+                self.grant = self.session.acquire();
+                self.real =
+                    Workspace::open(&self.session.host(Limits::default()), &self.grant, OWNER);
                 self.check_new_records().await;
                 self.history.truncate(1);
                 self.plain = self.history[0].1.clone();

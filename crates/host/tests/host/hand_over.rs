@@ -1,0 +1,79 @@
+//! Passing leases to a successor.
+
+use proptest::prelude::*;
+
+use crate::*;
+
+/// One held lease with an unlinked file, and one that was paused.
+const VERSION_1: &str = "\
+    01dedf8cc292bd9dcbf101010001000101020001030000010100082323f4f5fc7251e17e82957e36cb807a5f1688\
+    1cb4df5cb23762af8e56e0c97b692b0001e807e80700010100082323f4f5fc7251e17e82957e36cb807a5f16881c\
+    b4df5cb23762af8e56e0c97b692b000100010100082323f4f5fc7251e17e82957e36cb807a5f16881cb4df5cb237\
+    62af8e56e0c97b692b01010301010001220101ed0300000200000080c49fd50c00f089e2b30dfb8ab83ff089e2b3\
+    0dfb8ab83f000110020180808018010604030000000001250100a403000000080800f089e2b30deeb0b13ff089e2\
+    b30d81adb63ff089e2b30dfb8ab83f01000900756e6c696e6b656410000666726f7a656e01000101010000";
+
+fn version_1() -> Vec<u8> {
+    let byte = |at| u8::from_str_radix(&VERSION_1[at..at + 2], 16).unwrap();
+    (0..VERSION_1.len()).step_by(2).map(byte).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_is_the_same_run_with_the_same_leases() {
+    let old = Rig::start().await;
+    let paused = old.session.acquire();
+    old.mount(&paused).await.unwrap();
+    old.flush(&paused, AfterFlush::Pause).await.unwrap();
+    let (grant, workspace) = old.resume_and_write().await;
+    let ino = workspace.lookup(1, b"file").await.unwrap().unwrap().ino;
+    workspace.write(ino, 0, b"unlinked", false).await.unwrap();
+    workspace.unlink(1, b"file").await.unwrap();
+
+    let (legacy, _standstill) = old.host.hand_over(LEASE_TERM).await.unwrap();
+    assert_eq!(kind(old.flush(&grant, AfterFlush::Fork).await), ErrorKind::Unavailable);
+    let legacy = Legacy::decode(&legacy.encode()).unwrap();
+    let new = Rig::inherit(old.session.clone(), Some(legacy)).await;
+
+    let beat = new.last_beat("seed").1;
+    assert_eq!((beat.host, beat.leases), (old.last_beat("seed").1.host, vec![grant.lease]));
+    let workspace = new.kernel.mounts.lock()[&grant.lease].clone();
+    assert_eq!(workspace.read(ino, 0, 99).await.unwrap().concat(), b"unlinked");
+    touch(&workspace, b"after").await.unwrap();
+    assert_eq!(new.flush(&grant, AfterFlush::Pause).await, Ok(Position(2)));
+    assert_eq!(new.flush(&paused, AfterFlush::Pause).await, Ok(Position(0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_carries_on_if_it_cannot_hand_over() {
+    let rig = Rig::start().await;
+    let (grant, _) = rig.resume_and_write().await;
+    rig.session.stall(true);
+    assert_eq!(kind(rig.host.hand_over(LEASE_TERM).await.map(drop)), ErrorKind::Unavailable);
+
+    rig.session.stall(false);
+    let standstill = rig.host.hand_over(LEASE_TERM).await.unwrap();
+    assert!(rig.kernel.is_frozen.load(SeqCst));
+    drop(standstill);
+    assert!(!rig.kernel.is_frozen.load(SeqCst));
+    assert_eq!(rig.flush(&grant, AfterFlush::Pause).await, Ok(Position(1)));
+}
+
+#[test]
+fn version_1_is_read_and_a_later_one_is_refused() {
+    let legacy = Legacy::decode(&version_1()).unwrap();
+    assert_eq!(legacy.leases(), ["l-0-1-1-2".parse().unwrap()]);
+    assert_eq!(legacy.encode(), version_1());
+    assert!(Legacy::decode(&[2]).unwrap_err().message.contains("format 2"));
+}
+
+proptest! {
+    #[test]
+    fn damage_is_an_error_or_another_legacy(at: prop::sample::Index, junk: Vec<u8>) {
+        let mut bytes = version_1();
+        let at = at.index(bytes.len());
+        bytes.splice(at..=at, junk);
+        if let Ok(legacy) = Legacy::decode(&bytes) {
+            prop_assert_eq!(Legacy::decode(&legacy.encode()).unwrap().leases(), legacy.leases());
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! A host between fake servers and a fake kernel.
+
+mod hand_over;
+mod leases;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
+use forklog_core::{ChunkRef, Env, Error, ErrorKind, LeaseId, Position, Result};
+use forklog_host::{Config, Host, Legacy, Limits, Parts};
+use forklog_protocol::node::{
+    AfterFlush, Drain, Flush, Grant, Heartbeat, HeartbeatReply, HostRun, Mount, Revoke,
+};
+use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Servers, Transport};
+use forklog_workspace::testing::{FakeSession, OWNER};
+use forklog_workspace::{Errno, FsResult, Mounted, Mounter, NewFile, Workspace};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+const MOMENT: Duration = Duration::from_millis(100);
+
+/// Three servers, of which the host is told one, and of which `silent` never answers.
+struct Cluster {
+    session: Arc<FakeSession>,
+    beats: Mutex<BTreeMap<String, (Instant, Heartbeat)>>,
+    ended: Mutex<Vec<LeaseId>>,
+}
+
+#[async_trait]
+impl Transport for Cluster {
+    async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes> {
+        if &*to.0 == "silent" {
+            std::future::pending().await
+        }
+        if name != Heartbeat::NAME {
+            return self.session.send(to, name, body).await;
+        }
+        self.beats.lock().insert(to.to_string(), (Instant::now(), Heartbeat::WIRE.decode(&body)?));
+        Ok(Heartbeat::WIRE.encode(&HeartbeatReply {
+            servers: ["seed", "silent", "other"].map(|name| Address(name.into())).into(),
+            leads: Vec::new(),
+            ended: self.ended.lock().clone(),
+            peers_version: 0,
+            peers: None,
+        }))
+    }
+}
+
+#[derive(Clone, Default)]
+struct Kernel {
+    mounts: Arc<Mutex<BTreeMap<LeaseId, Workspace>>>,
+    is_broken: Arc<AtomicBool>,
+    is_frozen: Arc<AtomicBool>,
+}
+
+#[async_trait]
+impl Mounter for Kernel {
+    async fn mount(&self, id: LeaseId, files: Workspace, _: ChunkRef) -> Result<Arc<dyn Mounted>> {
+        sleep(MOMENT).await;
+        if self.is_broken.load(SeqCst) {
+            return Err(Error::invalid("there is no /dev/fuse"));
+        }
+        assert!(self.mounts.lock().insert(id, files).is_none(), "{id} was mounted twice");
+        Ok(Arc::new(KernelMount(self.clone(), id)))
+    }
+
+    async fn adopt(
+        &self,
+        id: LeaseId,
+        files: Workspace,
+        _: ChunkRef,
+        frozen: Bytes,
+    ) -> Result<Arc<dyn Mounted>> {
+        assert_eq!(frozen, "frozen");
+        self.is_frozen.store(false, SeqCst);
+        self.mounts.lock().insert(id, files);
+        Ok(Arc::new(KernelMount(self.clone(), id)))
+    }
+}
+
+struct KernelMount(Kernel, LeaseId);
+
+#[async_trait]
+impl Mounted for KernelMount {
+    fn path(&self) -> String {
+        format!("/mounts/{}", self.1)
+    }
+
+    async fn flush_mapped_pages(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn freeze(&self) -> Result<Bytes> {
+        self.0.is_frozen.store(true, SeqCst);
+        Ok("frozen".into())
+    }
+
+    fn thaw(&self) {
+        self.0.is_frozen.store(false, SeqCst);
+    }
+
+    async fn unmount(&self) {
+        sleep(MOMENT / 2).await;
+        self.0.mounts.lock().remove(&self.1);
+    }
+}
+
+struct Rig {
+    cluster: Arc<Cluster>,
+    session: Arc<FakeSession>,
+    kernel: Kernel,
+    host: Host,
+    router: Router,
+}
+
+impl Rig {
+    async fn start() -> Self {
+        Self::inherit(FakeSession::new(&[]).await, None).await
+    }
+
+    async fn inherit(session: Arc<FakeSession>, legacy: Option<Legacy>) -> Self {
+        let (kernel, mut router) = (Kernel::default(), Router::default());
+        let (beats, ended) = Default::default();
+        let cluster = Arc::new(Cluster { session: session.clone(), beats, ended });
+        let config = Config {
+            name: "host-0".into(),
+            machine: "machine".into(),
+            address: Address("host-0".into()),
+            owner: OWNER,
+            limits: Limits::default(),
+        };
+        let parts = Parts {
+            env: Env::real(),
+            servers: Servers::new(Net(cluster.clone()), vec![Address("seed".into())]),
+            chunks: session.packs.chunks(),
+            mounter: Arc::new(kernel.clone()),
+            peers: None,
+        };
+        let host = match legacy {
+            Some(legacy) => Host::inherit(config, parts, legacy),
+            None => Host::start(config, parts),
+        };
+        host.register(&mut router);
+        host.ready().await;
+        Self { cluster, session, kernel, host, router }
+    }
+
+    async fn call<C: Call>(&self, call: C) -> Result<C::Reply> {
+        let body = C::WIRE.encode(&call);
+        let incoming = Incoming { caller: Caller::Admin, name: C::NAME, body: &body };
+        C::WIRE.decode(&self.router.answer(incoming).await?)
+    }
+
+    fn last_beat(&self, server: &str) -> (Instant, Heartbeat) {
+        self.cluster.beats.lock()[server].clone()
+    }
+
+    async fn mount(&self, grant: &Grant) -> Result<Vec<String>> {
+        self.call(Mount { host: self.last_beat("seed").1.host, grants: vec![grant.clone()] }).await
+    }
+
+    /// Mounts the session and leaves a change unsaved in it.
+    async fn resume_and_write(&self) -> (Grant, Workspace) {
+        let grant = self.session.acquire();
+        self.mount(&grant).await.unwrap();
+        let workspace = self.kernel.mounts.lock()[&grant.lease].clone();
+        touch(&workspace, b"file").await.unwrap();
+        (grant, workspace)
+    }
+
+    async fn flush(&self, grant: &Grant, then: AfterFlush) -> Result<Position> {
+        self.call(Flush { lease: grant.lease, then }).await
+    }
+
+    async fn assert_gone(&self, grant: &Grant) {
+        sleep(MOMENT).await;
+        assert!(self.kernel.mounts.lock().is_empty() && self.host.status().mounts.is_empty());
+        assert_eq!(kind(self.mount(grant).await), ErrorKind::Fenced);
+    }
+}
+
+async fn touch(workspace: &Workspace, name: &[u8]) -> FsResult<()> {
+    let new = NewFile { mode: 0o100_644, rdev: 0, target: b"", creator: OWNER };
+    workspace.make(1, name, new).await.map(drop)
+}
+
+fn kind<T: std::fmt::Debug>(outcome: Result<T>) -> ErrorKind {
+    outcome.unwrap_err().kind
+}

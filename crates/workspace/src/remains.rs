@@ -1,0 +1,76 @@
+//! What a saved workspace still holds in memory, for the next process to carry on with.
+
+use bytes::Bytes;
+use forklog_core::{Error, Position, Result, Snapshot};
+use forklog_tree::{Chunks, Extent, Ino, Layered, Map, Tree};
+use serde::{Deserialize, Serialize};
+
+use crate::blob::Blob;
+use crate::files::Files;
+use crate::pieces::{Piece, WHOLE_FILE};
+use crate::view::{Growth, Orphan, View};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Remains {
+    pub(crate) position: Position,
+    pub(crate) snapshot: Snapshot,
+    /// The names of packs and the numbers of inodes are never used twice.
+    pub(crate) next_pack: u32,
+    inodes_made: u32,
+    growth: Growth,
+    orphans: Vec<StoredOrphan>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct StoredOrphan {
+    ino: Ino,
+    keys: Vec<(Bytes, Option<Bytes>)>,
+    extents: Vec<(u64, Bytes)>,
+    bytes: i64,
+    linkable: bool,
+}
+
+impl Remains {
+    /// The live files of `view` are `snapshot`, and its orphans' data is in stored packs.
+    pub(crate) async fn of(
+        view: &View,
+        position: Position,
+        snapshot: Snapshot,
+        next_pack: u32,
+    ) -> Result<Self> {
+        let mut orphans = Vec::new();
+        for (ino, orphan) in view.orphans() {
+            let Orphan { files, bytes, linkable } = &*orphan;
+            let extents = files.extents(ino, WHOLE_FILE).await?;
+            let extents = extents.iter().map(|(at, extent)| (*at, extent.encode())).collect();
+            let keys = files.tree.raw().edits().map(|(k, v)| (k.clone(), v.clone())).collect();
+            orphans.push(StoredOrphan { ino, keys, extents, bytes: *bytes, linkable: *linkable });
+        }
+        let View { inodes_made, growth, .. } = *view;
+        Ok(Self { position, snapshot, next_pack, inodes_made, growth, orphans })
+    }
+
+    /// Those of a workspace that nobody has used yet.
+    pub(crate) fn at(position: Position, snapshot: Snapshot) -> Self {
+        let (next_pack, inodes_made, growth, orphans) = Default::default();
+        Self { position, snapshot, next_pack, inodes_made, growth, orphans }
+    }
+
+    pub(crate) fn view(&self, chunks: &Chunks) -> Result<View> {
+        let mut view = View::new(Tree::open(chunks.clone(), &self.snapshot));
+        (view.inodes_made, view.growth) = (self.inodes_made, self.growth);
+        for StoredOrphan { ino, keys, extents, bytes, linkable } in self.orphans.iter().cloned() {
+            let mut files = Files::new(Layered::new(Map::empty(chunks.clone())).into());
+            files.tree.raw_mut().extend(keys);
+            for (offset, extent) in extents {
+                let extent = Extent::decode(&extent)?;
+                let end = offset.checked_add(extent.len()).filter(|end| *end > offset);
+                let range =
+                    offset..end.ok_or_else(|| Error::corrupt("an extent is out of range"))?;
+                files.pieces.put(ino, Piece::new(range, view.cut, Some(Blob::chunked(extent))));
+            }
+            view.add_orphan(ino, Orphan { files, bytes, linkable });
+        }
+        Ok(view)
+    }
+}
