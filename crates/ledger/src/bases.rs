@@ -37,6 +37,7 @@ pub(crate) struct BaseName(BaseId);
 pub async fn identify(from: &impl Reader, text: &str) -> Result<BaseId> {
     let found = match text.parse::<BaseId>() {
         Ok(id) if id.0.shard != forklog_protocol::api::BASES_SHARD => None,
+        Ok(id) if from.row::<families::Family>(id.0).await?.is_some() => None,
         Ok(id) => families::was_allocated(from, id.0).await?.then_some(id),
         Err(_) => from.row::<BaseName>(text.to_owned()).await?.map(|name| name.0),
     };

@@ -5,6 +5,7 @@ use forklog_core::{Timestamp, UploadId};
 use forklog_log::Txn;
 use forklog_protocol::Address;
 use forklog_protocol::api::{Labels, Point, When};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::families::{self, Family};
@@ -212,13 +213,11 @@ pub async fn list(
     let label = *index_labels(labels).last().expect("every session has a label");
     let range = Key::of_label(label).range_after(after.map(|after| Labelled::key((label, after))));
     let entries = from.rows::<Labelled>(range, limit).await?;
-    let mut found = Vec::new();
-    for Labelled(id) in &entries {
-        let has_all = |session: &Session| {
-            labels.iter().all(|(name, value)| session.labels.get(name) == Some(value))
-        };
-        found.extend(from.row(*id).await?.filter(has_all));
-    }
+    let has_all = |session: &Session| {
+        labels.iter().all(|(name, value)| session.labels.get(name) == Some(value))
+    };
+    let rows = try_join_all(entries.iter().map(|Labelled(id)| from.row(*id))).await?;
+    let found = rows.into_iter().flatten().filter(has_all).collect();
     Ok((found, entries.last().filter(|_| entries.len() == limit).map(|last| last.0)))
 }
 
@@ -236,9 +235,6 @@ pub async fn of_family(
 ) -> Result<Vec<Session>> {
     let key = |number| Labelled::key((EVERY, SessionId { family, number }));
     let range = key(after.map_or(0, |after| after.number)).tag(0).into()..key(u64::MAX).into();
-    let mut sessions = Vec::new();
-    for Labelled(id) in from.rows(range, limit).await? {
-        sessions.push(get(from, id).await?);
-    }
-    Ok(sessions)
+    let entries = from.rows::<Labelled>(range, limit).await?;
+    try_join_all(entries.iter().map(|Labelled(id)| get(from, *id))).await
 }

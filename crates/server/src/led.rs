@@ -44,6 +44,8 @@ impl Led {
             merge_turns: Locks::default(),
         });
         led.shard.spawn(collector::run(led.clone(), led.node.shared.collection));
+        let timed = led.clone();
+        led.shard.spawn(async move { timed.holders.keep_time().await });
         Ok(led)
     }
 

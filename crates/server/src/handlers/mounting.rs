@@ -3,10 +3,10 @@
 //! A session may be moved only while no caller has been told of its mount. So copies of a call take
 //! turns, and the outcome under its key records that an answer has gone out.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_core::limits::MESSAGE_BYTES_MAX;
 use forklog_core::{Epoch, Error, ErrorKind, LeaseId, Position, Result, SessionId};
 use forklog_ledger::history::{self, Recipe};
 use forklog_ledger::keys::Keyed;
@@ -30,6 +30,7 @@ const PING_INTERVAL: Duration = Duration::from_millis(400);
 const PING_PATIENCE: Duration = Duration::from_millis(800);
 /// A session that this many hosts have failed to mount probably fails on all of them.
 const TRIES_MAX: u32 = 3;
+const CALL_TAIL_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
 
 /// One `resume` or `spawn`.
 pub struct Request<'a> {
@@ -182,9 +183,9 @@ impl Request<'_> {
         let mut calls: FuturesUnordered<_> = groups.into_iter().map(start).collect();
         let (mut mounts, mut failed, mut first_error) = (Vec::new(), Vec::new(), None);
         while let Some((group, answer)) = calls.next().await {
+            group.iter().for_each(|seat| self.led.holders.offered(seat.grant.lease));
             let error = match answer {
                 Ok(paths) => {
-                    group.iter().for_each(|seat| self.led.holders.mounted(seat.grant.lease));
                     mounts.extend(group.into_iter().zip(paths).map(|(seat, at)| seat.mounted(at)));
                     continue;
                 }
@@ -314,12 +315,23 @@ async fn session_of(txn: &Txn, lease: LeaseId) -> Result<Session> {
     session.filter(|session| session.lease() == lease).ok_or_else(|| leases::fenced(lease))
 }
 
-fn by_host(seats: Vec<Seat>) -> Vec<Vec<Seat>> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
+/// One group for each host, unless the tails in its grants would not fit one call.
+fn by_host(mut seats: Vec<Seat>) -> Vec<Vec<Seat>> {
+    seats.sort_by(|a, b| a.host.cmp(&b.host));
+    let (mut groups, mut bytes) = (Vec::<Vec<Seat>>::new(), 0);
     for seat in seats {
-        groups.entry((seat.host.run, seat.host.address.clone())).or_default().push(seat);
+        bytes += seat.grant.files.snapshot.tail_bytes();
+        match groups.last_mut() {
+            Some(group) if group[0].host == seat.host && bytes < CALL_TAIL_BYTES_MAX => {
+                group.push(seat)
+            }
+            _ => {
+                bytes = 0;
+                groups.push(vec![seat]);
+            }
+        }
     }
-    groups.into_values().collect()
+    groups
 }
 
 /// One call for all the seats of one host. With nowhere else to go, it waits as long as it can.

@@ -4,20 +4,25 @@
 //! lease is current, and a heartbeat needs no look at the ledger.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use forklog_core::limits::LEASE_TERM;
 use forklog_core::{Epoch, LeaseId, SessionId};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+
+const TICK: Duration = Duration::from_secs(1);
+const TICKS_PER_PRUNING: u64 = 60;
 
 pub struct Holders {
-    started: Instant,
     state: Mutex<State>,
 }
 
 struct State {
     entries: HashMap<SessionId, Entry>,
-    pruned: Instant,
+    /// Since when this leader could have heard heartbeats, without a break.
+    listening_since: Instant,
+    ticked: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -28,21 +33,35 @@ struct Entry {
     mounting: bool,
 }
 
+impl State {
+    fn listening_since(&self) -> Instant {
+        if self.ticked.elapsed() > LEASE_TERM / 2 { Instant::now() } else { self.listening_since }
+    }
+}
+
 impl Holders {
     pub fn new() -> Self {
-        let started = Instant::now();
-        Self { started, state: Mutex::new(State { entries: HashMap::new(), pruned: started }) }
+        let now = Instant::now();
+        Self {
+            state: Mutex::new(State { entries: HashMap::new(), listening_since: now, ticked: now }),
+        }
+    }
+
+    /// Notices when this process has been frozen, and drops the entries of dead hosts.
+    pub async fn keep_time(&self) {
+        for tick in 1_u64.. {
+            sleep(TICK).await;
+            let mut state = self.state.lock();
+            (state.listening_since, state.ticked) = (state.listening_since(), Instant::now());
+            if tick.is_multiple_of(TICKS_PER_PRUNING) {
+                state.entries.retain(|_, entry| entry.seen.elapsed() < LEASE_TERM);
+            }
+        }
     }
 
     pub fn granted(&self, lease: LeaseId) {
-        let (now, mut state) = (Instant::now(), self.state.lock());
-        if now > state.pruned + 10 * LEASE_TERM {
-            state.entries.retain(|_, entry| now < entry.seen + LEASE_TERM);
-            state.pruned = now;
-        }
-        state
-            .entries
-            .insert(lease.session, Entry { epoch: lease.epoch, seen: now, mounting: true });
+        let entry = Entry { epoch: lease.epoch, seen: Instant::now(), mounting: true };
+        self.state.lock().entries.insert(lease.session, entry);
     }
 
     /// Notes a lease that was just found to be current, and whose holder has been heard from.
@@ -58,7 +77,8 @@ impl Holders {
         self.with(lease, |entry| entry.seen = Instant::now()).is_some()
     }
 
-    pub fn mounted(&self, lease: LeaseId) {
+    /// The call to mount has returned, so the host has the lease or never will.
+    pub fn offered(&self, lease: LeaseId) {
         self.with(lease, |entry| (entry.mounting, entry.seen) = (false, Instant::now()));
     }
 
@@ -69,13 +89,14 @@ impl Holders {
         }
     }
 
-    /// A new leader gives every holder a fresh term.
+    /// A leader that is new, or has just woken, gives every holder a fresh term.
     pub fn is_live(&self, lease: LeaseId) -> bool {
-        self.with(lease, |entry| entry.seen).unwrap_or(self.started).elapsed() < LEASE_TERM
+        let since = self.state.lock().listening_since();
+        self.with(lease, |entry| entry.seen.max(since)).unwrap_or(since).elapsed() < LEASE_TERM
     }
 
     pub fn is_mounting(&self, lease: LeaseId) -> bool {
-        self.with(lease, |entry| entry.mounting) == Some(true)
+        self.with(lease, |entry| entry.mounting) == Some(true) && self.is_live(lease)
     }
 
     /// Asking a host to flush a lease that has not reached it would end that lease.

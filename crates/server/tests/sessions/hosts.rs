@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use forklog_core::Epoch;
 use forklog_core::ErrorKind::*;
-use forklog_core::limits::LEASE_TERM;
+use forklog_core::limits::{LEASE_TERM, MESSAGE_BYTES_MAX};
 use forklog_protocol::api::*;
 use tokio::time::sleep;
 
@@ -24,6 +24,17 @@ async fn a_spawn_spreads_its_children_with_one_call_to_each_host() {
     // No heartbeat has told of those yet.
     rig.ok(rig.spawn(session, 7, &[])).await;
     assert_eq!(["a", "b"].map(|name| rig.host(name, |host| host.grants.len())), [6, 6]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_tail_never_makes_a_call_too_large() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let name = "n".repeat(250);
+    rig.write(session, &[(&name[..], 10); 60]).await;
+    let tail_bytes = rig.snapshot(rig.head(session).await).await.tail_bytes();
+    let count = MESSAGE_BYTES_MAX / tail_bytes + 1;
+    assert_eq!(rig.ok(rig.spawn(session, count as u32, &["b"])).await.children.len(), count);
 }
 
 #[tokio::test(start_paused = true)]

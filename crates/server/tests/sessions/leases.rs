@@ -75,6 +75,19 @@ async fn a_new_leader_gives_a_fresh_term_and_a_restarted_host_keeps_nothing_aliv
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_that_was_frozen_does_not_blame_the_hosts() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.mount(session).await;
+    // Its heartbeats are still on their way when the leader wakes.
+    rig.set_health("a", Health::Frozen);
+    tokio::time::advance(3 * LEASE_TERM).await;
+    assert_eq!(rig.refused(Delete { session }).await, Held);
+    sleep(PAST_A_TERM).await;
+    rig.delete(&[session]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pause_can_be_repeated_after_the_session_has_moved_on() {
     let rig = Rig::start().await;
     let session = rig.session().await;

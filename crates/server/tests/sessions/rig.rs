@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::limits::HEARTBEAT_INTERVAL;
+use forklog_core::limits::{HEARTBEAT_INTERVAL, MESSAGE_BYTES_MAX};
 use forklog_core::{Env, Error, ErrorKind, LeaseId, Position, Result, SessionId, Timestamp};
 use forklog_protocol::api::*;
 use forklog_protocol::node::*;
@@ -248,6 +248,7 @@ impl Wires {
 #[async_trait]
 impl Transport for Wires {
     async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes> {
+        assert!(body.len() <= MESSAGE_BYTES_MAX);
         let (health, wire) = (self.hosts.lock().get(&*to.0).map(|host| host.health), Mount::WIRE);
         match (health, name) {
             (None, _) => {
