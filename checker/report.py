@@ -1,12 +1,14 @@
 """Sums up a history: the faults that struck, what was checked, and every breach."""
 
+import re
 from collections import Counter
 
 from .checks import PROMISES, judge
 from .history import History
 from .record import Fault
 
-_BREACHES_SHOWN = 5
+_SHOWN_OF_A_KIND = 2
+"""So that a frequent breach does not bury a rare one. Those of a kind differ only in numbers."""
 
 
 def report(history: History) -> bool:
@@ -19,11 +21,14 @@ def report(history: History) -> bool:
 
     checked: Counter[str] = Counter(dict.fromkeys(PROMISES, 0))
     broken: Counter[str] = Counter()
+    shown: Counter[str] = Counter()
     for verdict in judge(history):
         checked[verdict.promise] += 1
         if not verdict.kept:
             broken[verdict.promise] += 1
-            if broken[verdict.promise] <= _BREACHES_SHOWN:
+            kind = verdict.promise + re.sub(r"[0-9a-f\W]", "", verdict.evidence)
+            shown[kind] += 1
+            if shown[kind] <= _SHOWN_OF_A_KIND:
                 print(f"BREACH of '{verdict.promise}': {verdict.evidence}")
 
     print(f"{'promise':30}{'checked':>8}{'broken':>8}")

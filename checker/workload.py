@@ -28,14 +28,18 @@ class Worker:
     def run(self, seconds: float) -> None:
         deadline = time.monotonic() + seconds
         scenes: dict[Callable[[Answer], None], int] = {
+            self._save_in_every_way: 2,
+            self._outstay: 4,
+            self._merge: 10,
             self._work: 40,
             self._look_back: 12,
             self._branch: 8,
-            self._merge: 10,
             self._storm: 3,
             self._trim: 4,
             self._collect: 3,
         }
+        # Each scene comes once at first, so that even a short run exercises every promise.
+        opening = list(scenes)
         with suppress(Refused):
             self._sessions.start_family(self._random)
         while time.monotonic() < deadline:
@@ -43,6 +47,8 @@ class Worker:
                 shared = self._sessions.find(SHARED)
                 if not shared:
                     self._sessions.start_family(self._random)
+                elif opening:
+                    opening.pop(0)(self._random.choice(shared))
                 elif lapsed := list(filter(_has_lapsed, shared)):
                     self._work(self._random.choice(lapsed))
                 elif len(shared) > SHARED_SESSIONS:
@@ -69,6 +75,28 @@ class Worker:
                 holder.read_back()
             if random.random() < 0.8:
                 holder.pause()
+
+    def _save_in_every_way(self, about: Answer) -> None:
+        """Looks at once after each save, before a background one can cover for it."""
+        session, _ = split(self._sessions.fork_one(self._some_position(about), PRIVATE))
+        with self._sessions.resume(session, "--takeover") as holder:
+            for how in self._random.sample(SAVES, len(SAVES)):
+                holder.work(self._random, 3)
+                holder.save(self._random, how)
+                self._sessions.look(f"{session}@saved")
+            holder.pause()
+        self._sessions.delete(session)
+
+    def _outstay(self, about: Answer) -> None:
+        """Goes on writing and saving in a mount whose lease has been taken over."""
+        with self._sessions.resume(about["session"], "--takeover") as zombie:
+            zombie.work(self._random, 4)
+            with self._sessions.resume(about["session"], "--takeover") as holder:
+                holder.work(self._random, 4)
+                holder.save(self._random, "fsync")
+            zombie.work(self._random, 4)
+            zombie.save(self._random, self._random.choice(SAVES))
+            zombie.pause()
 
     def _some_position(self, about: Answer) -> str:
         old = self._random.randint(about["oldest"], about["position"])
