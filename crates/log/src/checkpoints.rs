@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use forklog_core::retry::retry;
-use forklog_core::{FamilyId, Listed, PackId, Result, ShardId, Store, UploadId};
+use forklog_core::{FamilyId, Listed, PackId, Result, ShardId, Store, UploadId, compute};
 use forklog_tree::{Map, PackWriter};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
@@ -90,6 +90,7 @@ impl Checkpointer {
         let mut map = Map::clone(&old);
         if !edits.is_empty() {
             let edits = edits.into_iter().map(|(key, recent)| (key, recent.value));
+            let edits = compute(move || Vec::from_iter(edits)).await;
             map = Map::open(map.chunks().clone(), map.apply(edits, &self.writer).await?);
         }
         if !self.sparse.is_empty() {
@@ -105,7 +106,8 @@ impl Checkpointer {
             self.head = head;
         }
         self.replaced.push(Arc::downgrade(&old));
-        self.shard.staging().thaw(map);
+        let folded = self.shard.staging().thaw(map);
+        compute(move || drop(folded)).await;
         Ok(())
     }
 

@@ -179,11 +179,12 @@ impl Staging {
         (self.layers.frozen.clone(), floor, self.layers.checkpoint.clone())
     }
 
-    /// Replaces the frozen layer with the checkpoint that has it.
-    pub fn thaw(&mut self, checkpoint: Map) {
+    /// Replaces the frozen layer with the checkpoint that has it. Freeing the layer takes a while,
+    /// so it is handed back, to be dropped with no lock held.
+    pub fn thaw(&mut self, checkpoint: Map) -> Layer {
         self.floor = self.frozen_to.take().expect("a checkpoint starts by freezing");
-        (self.layers.frozen, self.frozen_bytes) = Default::default();
-        self.layers.checkpoint = Arc::new(checkpoint);
+        (self.layers.checkpoint, self.frozen_bytes) = (Arc::new(checkpoint), 0);
+        take(&mut self.layers.frozen)
     }
 }
 

@@ -3,7 +3,10 @@
 //! A server may stop between any two requests for any length of time, which covers crashes and
 //! pauses. A write may be answered `Unclear` and land at any later time, or never. So may a delete.
 
-#![expect(clippy::large_enum_variant, reason = "states are copied and hashed, which boxes would slow")]
+#![expect(
+    clippy::large_enum_variant,
+    reason = "states are copied and hashed, which boxes would slow"
+)]
 
 use std::collections::{BTreeMap, BTreeSet};
 

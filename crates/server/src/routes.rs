@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, Result, ShardId};
@@ -9,8 +10,12 @@ use forklog_protocol::{Call, Router, call};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use crate::{Led, Node};
+
+/// When a leader cannot be reached, waiting for its successor beats the caller's backing off.
+const SUCCESSOR_PATIENCE: Duration = Duration::from_millis(1200);
 
 pub type LeaderHandler =
     Box<dyn Fn(Arc<Led>, &[u8]) -> Result<BoxFuture<'static, Result<Bytes>>> + Send + Sync>;
@@ -24,7 +29,8 @@ struct Forward {
     name: String,
     body: Bytes,
 }
-call!(Forward => Bytes, "server/forward", Binary, Admin);
+// The inner error is the handler's. The outer one means that no leader was reached.
+call!(Forward => Result<Bytes>, "server/forward", Binary, Admin);
 
 /// Where handlers are registered.
 pub struct Routes {
@@ -99,7 +105,7 @@ impl Routes {
             let led = node.cluster.term_of(shard).await?.ok_or_else(|| {
                 Error::unavailable(format!("shard {shard} is moving to another server"))
             })?;
-            answer_here(&node, led, &name, &body).await
+            Ok(answer_here(&node, led, &name, &body).await)
         });
         let first = self.node.leader_handlers.set(self.leader_handlers).is_ok();
         assert!(first, "a node has one set of routes");
@@ -148,12 +154,19 @@ async fn reach_leader<C: Call>(node: &Node, shard: ShardId, call: &C) -> Result<
             .ok_or_else(|| Error::unavailable(format!("shard {shard} has no leader")))?;
         let (name, body) = (C::NAME.to_owned(), C::WIRE.encode(call));
         let forward = Forward { shard, revision: roster.revision, name, body };
+        let send = async {
+            let reply = node.net.call(&leader.address, &forward).await;
+            if reply.as_ref().is_err_and(Error::is_retryable) {
+                sleep(SUCCESSOR_PATIENCE).await;
+            }
+            reply?
+        };
         tokio::select! {
             biased;
-            reply = node.net.call(&leader.address, &forward) => {
+            reply = send => {
                 return Ok(Reached::Answered(C::WIRE.decode(&reply?)?));
             }
-            // A frozen leader never answers, so the call follows the shard.
+            // A failed leader never answers, so the call follows the shard.
             () = cluster.until(|now| now.leader_of(shard) != Some(leader)) => {}
         }
     }

@@ -90,13 +90,19 @@ async fn ping_members(node: Arc<Node>) {
     let is_member = cluster.watchman.lock().is_member(&roster);
     let call_back = (!is_member).then(|| cluster.me.address.clone());
     let ping = Ping { revision: roster.revision, call_back };
-    let ping_one = async |(name, member): (&String, &Member)| {
-        if let Ok(Ok(report)) = timeout(PING_PATIENCE, node.net.call(&member.address, &ping)).await
-        {
+    let ping_one = async |(name, member): (&String, &Member)| match timeout(
+        PING_PATIENCE,
+        node.net.call(&member.address, &ping),
+    )
+    .await
+    {
+        Ok(Ok(report)) => {
             let revision = report.revision;
             cluster.watchman.lock().heard_peer(name, report);
             cluster.catch_up(revision).await;
         }
+        Ok(Err(_)) => cluster.watchman.lock().refused_by(name),
+        Err(_) => {}
     };
     let mut pings = Vec::new();
     for peer in roster.members.iter().filter(|(_, member)| **member != cluster.me) {

@@ -64,6 +64,8 @@ impl Link {
 struct Peer {
     run: u64,
     link: Link,
+    /// Pings in a row that failed outright, as they do when nothing listens.
+    refusals: u32,
     report: Option<Report>,
 }
 
@@ -90,8 +92,12 @@ impl Watchman {
     pub fn heard_peer(&mut self, name: &str, report: Report) {
         if let Some(peer) = self.peers.get_mut(name).filter(|peer| peer.run == report.run) {
             peer.link.heard();
-            peer.report = Some(report);
+            (peer.report, peer.refusals) = (Some(report), 0);
         }
+    }
+
+    pub fn refused_by(&mut self, name: &str) {
+        self.peers.get_mut(name).into_iter().for_each(|peer| peer.refusals += 1);
     }
 
     pub fn heard_store(&mut self) {
@@ -126,7 +132,7 @@ impl Watchman {
         self.peers
             .retain(|name, peer| roster.members.get(name).is_some_and(|now| now.run == peer.run));
         for (name, member) in roster.members.iter().filter(|(_, member)| **member != self.me) {
-            let new = Peer { run: member.run, link: Link::default(), report: None };
+            let new = Peer { run: member.run, link: Link::default(), refusals: 0, report: None };
             self.peers.entry(name.clone()).or_insert(new).link.tick();
         }
         self.store.tick();
@@ -155,10 +161,16 @@ impl Watchman {
     fn judge_as_member(&self, roster: &Roster) -> Option<Verdict> {
         // With no host and no third server to ask, there is no telling who is cut off.
         let is_untestable = self.hosts.is_none() && self.peers.len() == 1;
-        let limit = if self.is_in_touch() || is_untestable { FAILED } else { FAILED_IF_ALONE };
+        let is_trusted = self.is_in_touch() || is_untestable;
         // After an outage everyone has lost the store, and the first to get it back must wait.
         let is_failed = |peer: &Peer| {
             let has_lost_store = peer.report.as_ref().is_some_and(|said| said.has_lost_store);
+            let limit = match (is_trusted, peer.refusals >= WORRYING) {
+                (false, _) => FAILED_IF_ALONE,
+                (true, false) => FAILED,
+                // A server that is only starved of CPU never refuses.
+                (true, true) => WORRYING,
+            };
             peer.link.silent > limit || (has_lost_store && self.store.sound > FAILED)
         };
         let failed = self.peers.iter().filter(|(_, peer)| is_failed(peer));
