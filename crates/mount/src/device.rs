@@ -43,22 +43,25 @@ pub fn answer_with(message: impl IntoBytes + Immutable) -> Answer {
     Ok(vec![Bytes::copy_from_slice(message.as_bytes())])
 }
 
-pub struct Device {
-    fd: OwnedFd,
-    /// Known only to the process that greeted the kernel.
-    pub hears_syncfs: bool,
+pub struct Device(pub OwnedFd);
+
+/// Which kinds of mount the kernel would pass `syncfs` on to, for this user.
+#[derive(Clone, Copy)]
+pub struct SyncfsReaches {
+    pub plain: bool,
+    pub block: bool,
 }
 
 impl AsFd for Device {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.fd.as_fd()
+        self.0.as_fd()
     }
 }
 
 impl Device {
     /// Agrees on features with the kernel, whose first request to a new mount asks for that.
-    pub fn greet(fd: OwnedFd) -> Result<Self> {
-        let mut device = Self::greeted(fd);
+    pub fn greet(fd: OwnedFd) -> Result<(Self, SyncfsReaches)> {
+        let device = Self(fd);
         let failed = |errno| Error::internal(format!("the FUSE handshake failed: {errno}"));
         let mut buffer = vec![0; 8192];
         let (header, mut args) = device.receive(&mut buffer).map_err(failed)?;
@@ -75,7 +78,6 @@ impl Device {
             return Err(Error::invalid(message).with_hint("use Linux 5.15 or later"));
         }
         let agreed = offered & FEATURES_WANTED;
-        device.hears_syncfs = agreed & feature::HAS_SYNCFS != 0;
         let terms = abi::InitOut {
             major: abi::MAJOR,
             minor: abi::MINOR.min(init.minor),
@@ -92,11 +94,8 @@ impl Device {
         };
         device.send(0, header.unique, &[terms.as_bytes()]).map_err(failed)?;
         rustix::fs::fcntl_setfl(&device, OFlags::NONBLOCK).map_err(failed)?;
-        Ok(device)
-    }
-
-    pub fn greeted(fd: OwnedFd) -> Self {
-        Self { fd, hears_syncfs: false }
+        let plain = agreed & feature::HAS_SYNCFS != 0;
+        Ok((device, SyncfsReaches { plain, block: init.minor >= abi::MINOR_BLOCK_SYNCFS }))
     }
 
     /// `AGAIN` if no request waits, and `NODEV` once the mount is gone.

@@ -80,7 +80,7 @@ impl Mount {
         frozen: &[u8],
     ) -> Result<Arc<Self>> {
         let Frozen { device, lookups } = Frozen::decode(frozen)?;
-        let connection = Connection::new(Device::greeted(inherit(device)?), site.visitors.clone());
+        let connection = Connection::new(Device(inherit(device)?), site.visitors.clone());
         *connection.lookups.lock() = lookups;
         connection.show(Shown::ToAll(workspace));
         Self::serve(site, Place::published(&site.dir, site.next_number(), lease), Ok(connection))

@@ -11,6 +11,7 @@ mod follow;
 mod habits;
 mod handover;
 mod lookups;
+mod loop_device;
 mod mount;
 mod mounter;
 mod nodes;

@@ -1,7 +1,7 @@
 //! One mount, from its making to its removal.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -11,6 +11,7 @@ use forklog_core::{Error, LeaseId, Result};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, Semaphore};
 
+use crate::attach::Kind;
 use crate::connection::Connection;
 use crate::device::Device;
 use crate::place::{Place, clear_mounts};
@@ -28,6 +29,8 @@ pub fn knob(n: &str, d: usize) -> usize {
 /// What all the mounts of a host share.
 pub struct Site {
     pub dir: PathBuf,
+    kind: Kind,
+    pub saves_on_syncfs: bool,
     pub workers: Workers,
     pub visitors: Visitors,
     /// It leaves one of the machine's turns to other hosts, in case this one freezes.
@@ -43,8 +46,11 @@ impl Site {
                 Error::invalid(format!("cannot keep mounts in {}: {error}", dir.display()))
             })?;
         clear_mounts(&dir, keep)?;
+        let hearing = kind_that_hears_syncfs(&dir)?;
         Ok(Arc::new(Self {
             dir,
+            kind: hearing.unwrap_or(Kind::Plain),
+            saves_on_syncfs: hearing.is_some(),
             visitors: Visitors::start().map_err(failed)?,
             workers: Workers::start().map_err(failed)?,
             crawl_line: Semaphore::new(knob("CRAWLS", TURNS - 1)),
@@ -55,6 +61,20 @@ impl Site {
     pub fn next_number(&self) -> u64 {
         self.mounts_made.fetch_add(1, SeqCst)
     }
+}
+
+/// The kernel tells only a new mount what it offers.
+fn kind_that_hears_syncfs(dir: &Path) -> Result<Option<Kind>> {
+    let try_out = |kind| {
+        let (place, fd) = Place::mount(dir, 0, kind)?;
+        let reaches = Device::greet(fd).map(|(_, reaches)| reaches);
+        place.unmount().and(reaches)
+    };
+    let reaches = try_out(Kind::Plain)?;
+    if reaches.plain {
+        return Ok(Some(Kind::Plain));
+    }
+    Ok((reaches.block && try_out(Kind::Block).is_ok()).then_some(Kind::Block))
 }
 
 pub struct Mount {
@@ -71,8 +91,8 @@ pub struct Mount {
 impl Mount {
     /// Makes a mount that is hidden and shows nothing. Blocks.
     pub fn new(site: &Arc<Site>) -> Result<Arc<Self>> {
-        let (place, fd) = Place::mount(&site.dir, site.next_number())?;
-        let connect = |device| Connection::new(device, site.visitors.clone());
+        let (place, fd) = Place::mount(&site.dir, site.next_number(), site.kind)?;
+        let connect = |(device, _)| Connection::new(device, site.visitors.clone());
         Self::serve(site, place, Device::greet(fd).map(connect))
     }
 

@@ -45,6 +45,11 @@ impl Fuse {
     pub fn inherit(dir: impl Into<PathBuf>, args: MountArgs, leases: &[LeaseId]) -> Result<Self> {
         check()?;
         let site = Site::start(dir.into(), leases)?;
+        if !site.saves_on_syncfs {
+            tracing::warn!(
+                "syncfs and `sync -f` will not save: this kernel keeps them from this user's mounts"
+            );
+        }
         let machine = rustix::system::sysinfo();
         let by_default = machine.totalram * u64::from(machine.mem_unit) / SPARE_SHARE;
         let budget = args.spare_mounts_mib.map_or(by_default, |mib| u64::from(mib) << 20);
@@ -55,9 +60,9 @@ impl Fuse {
         self.spares.status()
     }
 
-    /// Whether the kernel passes `syncfs` on, which it tells only to a new mount. Blocks.
-    pub fn saves_on_syncfs(&self) -> Result<bool> {
-        Ok(Mount::new(&self.site)?.connection.device.hears_syncfs)
+    /// Whether the kernel passes `syncfs` on. That takes root, and Linux 6.18 or later.
+    pub fn saves_on_syncfs(&self) -> bool {
+        self.site.saves_on_syncfs
     }
 
     /// Watches a mount, and crawls it once a program starts to walk it.

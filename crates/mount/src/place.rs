@@ -17,7 +17,7 @@ use rustix::fs::{
     CWD, IFlags, Mode, OFlags, RenameFlags, ioctl_getflags, ioctl_setflags, renameat_with,
 };
 
-use crate::attach::{self, attach, detach};
+use crate::attach::{Kind, attach, detach};
 use crate::reaper::Reaper;
 
 const MOUNT_POINT: &str = "files";
@@ -30,13 +30,14 @@ pub struct Place {
 
 impl Place {
     /// Mounts in a directory that only this user may enter, and returns the mount's device.
-    pub fn mount(mounts: &Path, number: u64) -> Result<(Self, OwnedFd)> {
+    pub fn mount(mounts: &Path, number: u64, kind: Kind) -> Result<(Self, OwnedFd)> {
         let hidden = hidden(mounts, number);
         let place = Self { current: hidden.clone(), hidden };
         let made = DirBuilder::new().recursive(true).mode(0o700).create(place.path());
         let bare = made.and_then(|()| File::open(place.path()));
         let bare = bare.map_err(|error| failed("make", &place.path(), error))?;
-        let device = attach(&place.path()).inspect_err(|_| drop(remove_bare(&place.current)))?;
+        let device =
+            attach(&place.path(), kind).inspect_err(|_| drop(remove_bare(&place.current)))?;
         // Only now, since `fusermount3` wants to be able to write there.
         seal(&bare);
         Ok((place, device))
@@ -123,7 +124,10 @@ fn workspace_mounts(table: &[u8]) -> impl Iterator<Item = PathBuf> {
     table.split(|&byte| byte == b'\n').filter_map(|line| {
         let mut fields = line.split(|&byte| byte == b' ').skip(1);
         let (path, kind) = (fields.next()?, fields.next()?);
-        (kind == attach::TYPE.as_bytes()).then(|| unescape(path))
+        [Kind::Plain, Kind::Block]
+            .iter()
+            .any(|ours| ours.name().as_bytes() == kind)
+            .then(|| unescape(path))
     })
 }
 

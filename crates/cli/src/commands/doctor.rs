@@ -81,10 +81,10 @@ fn report(checks: &[(&str, Result<String>)]) -> Report {
 async fn check_mounting() -> Result<String> {
     let dir = tempfile::tempdir().map_err(|cause| Error::invalid(cause.to_string()))?;
     let fuse = Fuse::start(dir.path(), MountArgs::default())?;
-    let saves_on_syncfs = tokio::task::block_in_place(|| fuse.saves_on_syncfs());
+    let saves_on_syncfs = fuse.saves_on_syncfs();
     fuse.stop().await;
     forklog_mount::clear_dead_mounts(dir.path())?;
-    let caveat = if saves_on_syncfs? { "" } else { ", but only fsync saves them, not syncfs" };
+    let caveat = if saves_on_syncfs { "" } else { ", but only fsync saves them, not syncfs" };
     Ok(format!("this user can make FUSE mounts{caveat}"))
 }
 

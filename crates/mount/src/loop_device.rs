@@ -1,0 +1,61 @@
+//! An empty loop device, for a mount of type `fuseblk` to stand on.
+//!
+//! Nothing is ever read from it. Some kernels pass `syncfs` on only to mounts that have one.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+
+use rustix::fs::{MemfdFlags, memfd_create};
+use zerocopy::{FromZeros, IntoBytes};
+
+const GET_FREE: libc::Ioctl = 0x4C82;
+const CONFIGURE: libc::Ioctl = 0x4C0A;
+/// The device is free again once nothing has it open or mounted, even after a crash.
+const AUTOCLEAR: u32 = 4;
+/// Everyone who asks at once is offered the same device, and all but one lose it.
+const ATTEMPTS: usize = 1000;
+
+/// The kernel's `loop_config`.
+#[derive(FromZeros, IntoBytes)]
+#[repr(C)]
+struct Config {
+    backing_file: u32,
+    before_flags: [u32; 14],
+    flags: u32,
+    after_flags: [u32; 60],
+}
+const _: () = assert!(size_of::<Config>() == 304);
+
+pub struct LoopDevice {
+    pub path: String,
+    _open: File,
+}
+
+impl LoopDevice {
+    pub fn claim() -> io::Result<Self> {
+        let open = |path: &str| File::options().read(true).write(true).open(path);
+        let (control, empty) = (open("/dev/loop-control")?, memfd_create("", MemfdFlags::CLOEXEC)?);
+        let backing_file = empty.as_raw_fd() as u32;
+        let config = Config { backing_file, flags: AUTOCLEAR, ..Config::new_zeroed() };
+        for _ in 0..ATTEMPTS {
+            // SAFETY: this request takes no argument.
+            let number = checked(unsafe { libc::ioctl(control.as_raw_fd(), GET_FREE) })?;
+            let path = format!("/dev/loop{number}");
+            let configured = open(&path).and_then(|device| {
+                // SAFETY: this request reads one `loop_config`.
+                checked(unsafe { libc::ioctl(device.as_raw_fd(), CONFIGURE, &raw const config) })?;
+                Ok(device)
+            });
+            match configured {
+                Err(error) if matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENXIO)) => {}
+                configured => return Ok(Self { path, _open: configured? }),
+            }
+        }
+        Err(io::Error::other("others took every free loop device"))
+    }
+}
+
+fn checked(status: i32) -> io::Result<i32> {
+    if status < 0 { Err(io::Error::last_os_error()) } else { Ok(status) }
+}
