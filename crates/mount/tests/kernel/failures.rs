@@ -1,7 +1,7 @@
 //! What programs see when the store is away, the lease is lost or the host is gone.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -15,9 +15,11 @@ use crate::rig::{Rig, wait_until};
 /// Starts a script that handles `SIGUSR1`, and waits until it is blocked on the store.
 fn blocked_reader(rig: &Rig, path: &std::path::Path) -> Child {
     rig.packs.down.store(true, Ordering::SeqCst);
-    let script = r#"trap : USR1; test -s "$0" && echo found"#;
+    let script = r#"trap : USR1; printf .; test -s "$0" && echo found"#;
     let child = Command::new("sh").args(["-c", script]).arg(path).stdout(Stdio::piped()).spawn();
-    let child = child.unwrap();
+    let mut child = child.unwrap();
+    // Its `exec` also waits in FUSE, to close other tests' files, and it has no handler by then.
+    child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     let waits_in = || fs::read_to_string(format!("/proc/{}/wchan", child.id())).unwrap();
     wait_until("it blocks", || ["request_wait", "fuse_"].iter().any(|it| waits_in().contains(it)));
     child
