@@ -109,10 +109,7 @@ impl Repository {
             seed: rng.random(),
             compressible: true,
         }));
-        // Git rereads every file that is no older than its index.
-        let yesterday = SystemTime::now() - Duration::from_secs(24 * 3600);
-        let write =
-            |file: &Generated| file.write_in(dir)?.set_modified(yesterday).doing(&file.path);
+        let write = |file: &Generated| backdate(file.write_in(dir)?).doing(&file.path);
         plan.par_iter().try_for_each(write)?;
         Self::commit(dir)
     }
@@ -130,6 +127,10 @@ impl Repository {
         fs::create_dir_all(dir).doing(dir.display())?;
         let mut tar = Command::new("tar");
         output(tar.args(["--strip-components=1", "-xf"]).arg(archive).arg("-C").arg(dir))?;
+        // Debian adds a rule that ignores everything, which would spare `git status` its search.
+        let rules = fs::read_to_string(dir.join(".gitignore")).doing(".gitignore")?;
+        fs::write(dir.join(".gitignore"), rules.replace("\n/*\n", "\n")).doing(".gitignore")?;
+        File::open(dir.join(".gitignore")).and_then(backdate).doing(".gitignore")?;
         Self::commit(dir)
     }
 
@@ -141,4 +142,9 @@ impl Repository {
         output(git(dir).args(["repack", "-d", "-q"]))?;
         Self::open(dir)
     }
+}
+
+/// Git rereads every file that is no older than its index.
+fn backdate(file: File) -> std::io::Result<()> {
+    file.set_modified(SystemTime::now() - Duration::from_secs(24 * 3600))
 }

@@ -7,6 +7,8 @@ use forklog_cluster::{LocalCluster, Options};
 use forklog_core::{Result, compute};
 use forklog_store::StoreArgs;
 
+use tokio::signal::unix::{SignalKind, signal};
+
 use crate::data::Repository;
 use crate::system::Context;
 use crate::{Common, Scale};
@@ -28,6 +30,7 @@ impl Rig {
         benchmark: impl AsyncFnOnce(&Self) -> Result<T>,
     ) -> Result<T> {
         let scratch = tempfile::tempdir().doing("making a scratch directory")?;
+        let mut terminated = signal(SignalKind::terminate()).doing("listening for SIGTERM")?;
         let own_args = options.host_args.iter().flatten();
         let options = Options {
             profile: Some(common.profile),
@@ -39,6 +42,7 @@ impl Rig {
         let rig = Self { client: cluster.client()?, cluster, scratch: scratch.path().to_owned() };
         let outcome = tokio::select! {
             outcome = benchmark(&rig) => outcome,
+            _ = terminated.recv() => Err("terminated").doing("running the benchmark"),
             _ = tokio::signal::ctrl_c() => Err("interrupted").doing("running the benchmark"),
         };
         let stopped = rig.cluster.down(true).await;
