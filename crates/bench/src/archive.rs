@@ -92,8 +92,19 @@ fn split(root: &Path) -> std::io::Result<Vec<Vec<PathBuf>>> {
 
 fn pack(root: &Path, files: &[PathBuf]) -> std::io::Result<Bytes> {
     let mut tar = tar::Builder::new(zstd::Encoder::new(Vec::new(), 1)?);
-    tar.follow_symlinks(false);
-    files.iter().try_for_each(|path| tar.append_path_with_name(root.join(path), path))?;
+    for path in files {
+        let source = root.join(path);
+        let metadata = source.symlink_metadata()?;
+        if metadata.is_symlink() {
+            // The library would tidy a target such as `.././x`, which git then sees as an edit.
+            let mut header = tar::Header::new_gnu();
+            header.set_metadata(&metadata);
+            header.set_link_name_literal(fs::read_link(source)?.as_os_str().as_encoded_bytes())?;
+            tar.append_data(&mut header, path, std::io::empty())?;
+        } else {
+            tar.append_path_with_name(source, path)?;
+        }
+    }
     Ok(tar.into_inner()?.finish()?.into())
 }
 

@@ -213,11 +213,14 @@ fn verify<S: Side>(
 ) -> Result<()> {
     for (Family { plan, working_sets, .. }, answers) in families.iter().zip(answers) {
         for (paths, (_, ready)) in working_sets.iter().zip(answers) {
-            let is_right = match case {
-                Case::Find => ready.output.len() == plan.source_files(),
-                _ => BTreeSet::from_iter(ready.output.lines().map(String::from)) == plan.status,
-            };
-            check(is_right, format_args!("a child of {} printed {:.2000}", S::NAME, ready.output))?;
+            if case == Case::Find {
+                let found = ready.output.len();
+                check(found == plan.source_files(), format_args!("{}: {found} files", S::NAME))?;
+            } else {
+                let status = BTreeSet::from_iter(ready.output.lines().map(String::from));
+                let odd = Vec::from_iter(status.symmetric_difference(&plan.status).take(10));
+                check(odd.is_empty(), format_args!("{}: git status on {odd:?}", S::NAME))?;
+            }
             let has_the_bytes = ready.checksum == plan.checksum(paths)?;
             check(has_the_bytes, format_args!("a child of {} read other bytes", S::NAME))?;
         }
