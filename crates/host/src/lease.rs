@@ -110,6 +110,7 @@ impl Lease {
             path: mount.path(),
             position: workspace.position(),
             unsaved_bytes: workspace.unsaved_bytes(),
+            uploaded_bytes: workspace.uploaded_bytes(),
         })
     }
 

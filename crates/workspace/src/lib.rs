@@ -12,6 +12,7 @@ mod files;
 mod mounter;
 mod ops;
 mod pieces;
+mod read_ahead;
 mod remains;
 mod resources;
 mod save;

@@ -6,11 +6,12 @@ use forklog_core::{Error, LeaseId, Position, Result};
 use forklog_protocol::api::Owner;
 use forklog_protocol::node::Grant;
 use forklog_tree::{Ino, Tree};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing};
+use crate::read_ahead::Streams;
 use crate::save::{Purpose, Saver, Touches};
 use crate::txn::{Plan, Txn};
 use crate::view::View;
@@ -22,7 +23,7 @@ use crate::{Errno, FsResult, Limits, Mounted, Remains, Resources, Space};
 /// store makes operations wait, not fail. Permissions are the caller's to check.
 #[derive(Clone)]
 pub struct Workspace {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     /// `None` if it is read-only.
     saver: Option<Arc<Saver>>,
 }
@@ -34,13 +35,15 @@ pub(crate) struct Shared {
     pub turn: tokio::sync::Mutex<()>,
     /// Once set, every operation and every save fails.
     pub failure: SetOnce<Error>,
+    pub streams: Mutex<Streams>,
     owner: Owner,
 }
 
 impl Shared {
     fn new(view: View, owner: Owner) -> Arc<Self> {
         let view = RwLock::new(Arc::new(view));
-        Arc::new(Self { view, turn: tokio::sync::Mutex::new(()), failure: SetOnce::new(), owner })
+        let (turn, failure, streams) = Default::default();
+        Arc::new(Self { view, turn, failure, streams, owner })
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -117,6 +120,11 @@ impl Workspace {
     /// The memory that its unsaved changes take.
     pub fn unsaved_bytes(&self) -> u64 {
         self.saver.as_ref().map_or(0, |saver| saver.unsaved_bytes())
+    }
+
+    /// How much it has sent to the store, which shows that a long save is advancing.
+    pub fn uploaded_bytes(&self) -> u64 {
+        self.saver.as_ref().map_or(0, |saver| saver.uploaded_bytes())
     }
 
     /// The quota, and how much of it is left.

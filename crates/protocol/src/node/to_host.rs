@@ -100,4 +100,6 @@ pub struct MountReport {
     /// The last one saved.
     pub position: Position,
     pub unsaved_bytes: u64,
+    /// Under this lease. It grows while a long save advances.
+    pub uploaded_bytes: u64,
 }

@@ -1,5 +1,7 @@
 //! Reading and writing the contents of files.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use forklog_core::Result;
 use forklog_tree::{Ino, Inode, Kind};
@@ -8,6 +10,7 @@ use super::FILE_BYTES_MAX;
 use super::attrs::drop_privileges;
 use crate::fault::ensure;
 use crate::files::{Files, Run};
+use crate::read_ahead::RUN_BYTES_MIN;
 use crate::save::Touches;
 use crate::{Allocation, Errno, FsResult, Seek, Workspace};
 
@@ -24,6 +27,9 @@ impl Workspace {
             check_is_file(&inode)?;
             let end = offset.saturating_add(len.into()).min(inode.size);
             let range = offset.min(end)..end;
+            if inode.size > RUN_BYTES_MIN {
+                self.read_ahead(files, ino, range.clone());
+            }
             let extents = files.extents(ino, range.clone()).await?;
             Ok(vec![files.saved.chunks().read_extents(&extents, range).await?])
         })
@@ -89,6 +95,15 @@ impl Workspace {
             Ok(found)
         })
         .await
+    }
+
+    fn read_ahead(&self, files: &Files, ino: Ino, read: Range<u64>) {
+        let Some(wanted) = self.shared.streams.lock().read(ino, read) else { return };
+        let tree = files.saved.clone();
+        tokio::spawn(async move {
+            let extents = tree.extents(ino, wanted).await.unwrap_or_default();
+            tree.chunks().prefetch(extents.iter().filter_map(|(_, extent)| extent.chunk()));
+        });
     }
 }
 

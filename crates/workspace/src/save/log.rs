@@ -7,7 +7,7 @@ use forklog_core::limits::{TAIL_BYTES_MAX, TAIL_RECORDS_MAX};
 use forklog_core::{Change, ChunkRef, Error, LeaseId, Position, Result, Snapshot, compute};
 use forklog_protocol::Servers;
 use forklog_protocol::node::{Append, Fold};
-use forklog_tree::{PackWriter, Tree};
+use forklog_tree::Tree;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -22,6 +22,11 @@ use crate::workspace::Shared;
 const FORK_TAIL_BYTES_MAX: usize = 64 << 10;
 /// Below this much unsaved metadata, a rebase takes less time than waking another thread.
 const REBASE_IN_PLACE_BYTES_MAX: usize = 64 << 10;
+/// A new entry anywhere in a huge directory rewrites a whole leaf, so saving it often would cost
+/// the square of its size. Resting in proportion to each fold keeps that a share of the time.
+const REST_PER_FOLD: u32 = 10;
+/// Bounds what resting adds to the loss in a crash.
+const REST_MAX: Duration = Duration::from_secs(8);
 /// How long a call goes unanswered before that is logged. It is then sent again.
 const CALL_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -30,6 +35,8 @@ pub struct Log {
     pub position: Position,
     /// The server's tail is never longer than this one, so what fits here fits there.
     pub snapshot: Snapshot,
+    /// When a save that nobody waits for may next start.
+    pub rested_at: Option<Instant>,
     folding: Option<Folding>,
     shared: Arc<Shared>,
     uploader: Arc<Uploader>,
@@ -51,7 +58,16 @@ impl Log {
         uploader: Arc<Uploader>,
         servers: Servers,
     ) -> Self {
-        Self { lease, position, snapshot, folding: None, shared, uploader, servers }
+        Self {
+            lease,
+            position,
+            snapshot,
+            rested_at: None,
+            folding: None,
+            shared,
+            uploader,
+            servers,
+        }
     }
 
     /// Saves the live files of `cut` as one record, or as none if nothing differs.
@@ -126,7 +142,7 @@ impl Log {
     }
 
     /// Stores every pack that the record of `cut` needs, and returns what the record says.
-    async fn store_change(&self, cut: &View, for_fork: bool) -> Result<Option<Change>> {
+    async fn store_change(&mut self, cut: &View, for_fork: bool) -> Result<Option<Change>> {
         if !data_fits_inline(&cut.live) {
             self.uploader.chunk_through(cut.cut).await?;
         }
@@ -144,7 +160,11 @@ impl Log {
                 return Ok(Some(Change::Edits(edits)));
             }
         }
-        Ok(Some(Change::Root(store_root(&next, writer).await?)))
+        let started = Instant::now();
+        let root = persist(|| next.fold(writer)).await?;
+        self.rested_at = Some(Instant::now() + REST_MAX.min(started.elapsed() * REST_PER_FOLD));
+        persist(|| writer.flush()).await?;
+        Ok(Some(Change::Root(root)))
     }
 
     async fn append(&mut self, change: Change) -> Result<()> {
@@ -164,7 +184,8 @@ impl Log {
         let (lease, position, servers) = (self.lease, self.position, self.servers.clone());
         let (tree, writer) = (self.shared.view().live.saved.clone(), self.uploader.writer.clone());
         let task = tokio::spawn(async move {
-            let fold = Fold { lease, position, root: store_root(&tree, &writer).await? };
+            let fold = Fold { lease, position, root: persist(|| tree.fold(&writer)).await? };
+            persist(|| writer.flush()).await?;
             persist(|| servers.call(&fold, CALL_PATIENCE)).await?;
             Ok(fold.root)
         });
@@ -191,10 +212,4 @@ impl Log {
         drop(turn);
         tokio::spawn(compute(move || drop(replaced)));
     }
-}
-
-async fn store_root(tree: &Tree, writer: &PackWriter) -> Result<ChunkRef> {
-    let root = persist(|| tree.fold(writer)).await?;
-    persist(|| writer.flush()).await?;
-    Ok(root)
 }

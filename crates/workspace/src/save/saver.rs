@@ -65,6 +65,8 @@ struct Agenda {
     position: Position,
     /// When the next cut is due, if anything needs one.
     due: Option<Instant>,
+    /// Whether somebody waits for it, so that it is not put off.
+    is_urgent: bool,
     waiters: Vec<(Purpose, oneshot::Sender<(Position, Snapshot)>)>,
     /// The saving task takes it, and puts it back when it has nothing left to do.
     idle_log: Option<Log>,
@@ -98,6 +100,7 @@ impl Saver {
             agenda: Mutex::new(Agenda {
                 position,
                 due: None,
+                is_urgent: false,
                 waiters: vec![],
                 idle_log: Some(log),
             }),
@@ -117,6 +120,10 @@ impl Saver {
         self.account.held()
     }
 
+    pub fn uploaded_bytes(&self) -> u64 {
+        self.uploader.writer.stored_bytes()
+    }
+
     pub async fn save(self: &Arc<Self>, purpose: Purpose) -> Result<(Position, Snapshot)> {
         let (answer, answered) = oneshot::channel();
         if self.shared.failure.get().is_none() {
@@ -125,7 +132,7 @@ impl Saver {
                 self.uploader.hurry();
             }
             self.agenda.lock().waiters.push((purpose, answer));
-            self.cut_within(Duration::ZERO);
+            self.cut_now();
         }
         tokio::select! {
             biased;
@@ -182,7 +189,7 @@ impl Saver {
 
     async fn make_room(self: &Arc<Self>, touches: Touches) {
         self.uploader.hurry();
-        self.cut_within(Duration::ZERO);
+        self.cut_now();
         loop {
             let budget_changed = pin!(self.resources.budget.changed.notified());
             if self.has_room(touches) {
@@ -207,6 +214,11 @@ impl Saver {
                 < FLUSHING_DATA_BYTES
     }
 
+    fn cut_now(self: &Arc<Self>) {
+        self.agenda.lock().is_urgent = true;
+        self.cut_within(Duration::ZERO);
+    }
+
     fn cut_within(self: &Arc<Self>, delay: Duration) {
         let due = Instant::now() + delay;
         let agenda = &mut *self.agenda.lock();
@@ -225,7 +237,8 @@ impl Saver {
                     agenda.idle_log = Some(log);
                     return Ok(());
                 }
-                agenda.due
+                let earliest = log.rested_at.filter(|_| !agenda.is_urgent);
+                agenda.due.map(|due| due.max(earliest.unwrap_or(due)))
             };
             tokio::select! {
                 biased;
@@ -240,7 +253,7 @@ impl Saver {
     async fn save_once(&self, log: &mut Log) -> Result<()> {
         let waiters = {
             let agenda = &mut *self.agenda.lock();
-            agenda.due = None;
+            (agenda.due, agenda.is_urgent) = (None, false);
             mem::take(&mut agenda.waiters)
         };
         let is_for = |purpose| waiters.iter().any(|waiter| waiter.0 == purpose);
