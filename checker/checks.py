@@ -32,7 +32,7 @@ from .record import (
 from .sessions import split
 
 PROMISES = (
-    *(f"saved by {how}" for how in (*SAVES, "pause")),
+    *(f"saved by {how}" for how in (*SAVES, "pause", "fork")),
     "only a suffix is lost",
     "one linear history",
     "zombies are fenced",

@@ -4,7 +4,7 @@ import ctypes
 import mmap
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 from .model import BLOCK, Step, Tree, decode, encode
 
@@ -16,6 +16,7 @@ class Directory:
 
     def __init__(self, path: str) -> None:
         self._root = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+        self._kept: ExitStack | None = None
 
     def close(self) -> None:
         os.close(self._root)
@@ -34,6 +35,15 @@ class Directory:
             yield descriptor
         finally:
             os.close(descriptor)
+
+    @contextmanager
+    def keeping_files_open(self) -> Iterator[None]:
+        """Puts off closing written files, since a close could be what keeps writes in order."""
+        with ExitStack() as self._kept:
+            try:
+                yield
+            finally:
+                self._kept = None
 
     def read(self, under: str = "") -> Tree:
         tree: Tree = {}
@@ -67,7 +77,9 @@ class Directory:
 
     def _write(self, step: Step, flags: int) -> None:
         data = memoryview(encode(step.tag, step.offset, step.blocks))
-        with self._opened(step.path, os.O_WRONLY | flags) as file:
+        with ExitStack() as briefly:
+            opening = self._opened(step.path, os.O_WRONLY | flags)
+            file = (self._kept or briefly).enter_context(opening)
             done = 0
             while done < len(data):
                 done += os.pwrite(file, data[done:], step.offset * BLOCK + done)

@@ -106,7 +106,8 @@ class History:
             return tenure
         successor = tenure.successor
         unbroken = successor and successor.leased.epoch == tenure.leased.epoch + 1
-        return tenure if tenure.left and unbroken else None
+        paused = any(save.how == "pause" for save in tenure.saves)
+        return tenure if tenure.left and unbroken and not paused else None
 
     def is_unexplained(self, point: Point) -> bool:
         """Whether a session reached a position although nobody had written to it."""

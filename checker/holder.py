@@ -2,8 +2,10 @@
 
 import errno
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from random import Random
+from threading import Event
 
 from . import steps
 from .client import Client, Refused, answer_of
@@ -58,7 +60,28 @@ class Holder:
         for _ in range(count):
             plan.append(steps.choose(random, tree, paths))
             tree = apply(tree, plan[-1])
-        self._take(plan)
+        if random.random() < 0.5:
+            self._take(plan)
+        else:
+            with self._files("close") as files, files.keeping_files_open():
+                self._take(plan)
+
+    def work_while_saving(self, random: Random, count: int) -> None:
+        """Has another thread save all the time, so that cuts fall between and inside steps."""
+        done = Event()
+
+        def save_until_done() -> None:
+            while not done.is_set():
+                with self._files("fsync-directory") as files:
+                    files.save("fsync", ".")
+
+        with ThreadPoolExecutor() as pool:
+            saver = pool.submit(save_until_done)
+            try:
+                self.work(random, count)
+            finally:
+                done.set()
+            saver.result()
 
     def _take(self, plan: list[Step], saving: str | None = None) -> None:
         self._record(Planned(self.lease, plan))
@@ -85,6 +108,11 @@ class Holder:
             with self._files(how) as files:
                 files.save(call, random.choice(steps.DIRECTORIES) if on_directory else path)
         self._record(Saved(self.lease, how, self._finished))
+
+    def vouch_for_fork(self, position: int) -> None:
+        """Notes that a fork of the bare session has every step, if the lease is still this one."""
+        self._save_by_command("sync")
+        self._record(Saved(self.lease, "fork", self._finished, position))
 
     def _save_by_command(self, command: str) -> int:
         position: int = answer_of(self._client.insist(command, self.lease))["position"]

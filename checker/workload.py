@@ -17,6 +17,8 @@ from .sessions import PRIVATE, SHARED, Sessions, split
 
 SHARED_SESSIONS = 14
 """Few enough that workers meet, and that a frozen host's sessions soon move."""
+SURELY_LIVE_SECONDS = 5
+"""A lease lapses 7 s after its holder was last heard from."""
 
 
 class Worker:
@@ -30,6 +32,8 @@ class Worker:
         scenes: dict[Callable[[Answer], None], int] = {
             self._save_in_every_way: 2,
             self._outstay: 4,
+            self._fork_unsaved: 4,
+            self._cut_often: 6,
             self._merge: 10,
             self._work: 40,
             self._look_back: 12,
@@ -85,6 +89,26 @@ class Worker:
                 holder.save(self._random, how)
                 self._sessions.look(f"{session}@saved")
             holder.pause()
+        self._sessions.delete(session)
+
+    def _fork_unsaved(self, about: Answer) -> None:
+        """Forks a session whose holder has not saved, before its lease can have lapsed."""
+        began = time.monotonic()
+        with self._sessions.resume(about["session"], "--takeover") as holder:
+            holder.work(self._random, 6)
+            child = self._sessions.fork_one(holder.session, SHARED)
+            if time.monotonic() - began < SURELY_LIVE_SECONDS:
+                holder.vouch_for_fork(split(child)[1])
+            holder.pause()
+        self._sessions.look(child)
+
+    def _cut_often(self, about: Answer) -> None:
+        session, first = split(self._sessions.fork_one(self._some_position(about), PRIVATE))
+        with self._sessions.resume(session, "--takeover") as holder:
+            holder.work_while_saving(self._random, 120)
+            last = holder.pause()
+        for position in self._random.sample(range(first, last + 1), min(8, last + 1 - first)):
+            self._sessions.look(f"{session}@{position}")
         self._sessions.delete(session)
 
     def _outstay(self, about: Answer) -> None:

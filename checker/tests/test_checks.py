@@ -61,7 +61,7 @@ def refused(kind: str, *args: str, key: str | None = None, code: int = 3) -> Cal
     return Called(list(args), key, code, {"error": {"kind": kind}})
 
 
-@pytest.mark.parametrize("how", [*SAVES, "pause"])
+@pytest.mark.parametrize("how", [*SAVES, "pause", "fork"])
 def test_a_resume_on_another_machine_must_have_what_was_saved(how: str) -> None:
     saved = [*written(), Saved("l1", how, 2)]
     assert broken(*saved, *resumed(2, 1, AFTER[2], "there")) == set()
