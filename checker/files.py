@@ -97,6 +97,10 @@ class Directory:
                 os.preadv(source.fileno(), [part], 0)
             if msync:
                 mapping.flush()
+        if not msync:
+            # Nothing can refuse a store, even in a mount that is being paused. It has finished
+            # only if the mount still took changes once the page was written back.
+            self.touch()
 
     def save(self, how: str, path: str) -> None:
         """Calls `fsync`, `fdatasync` or `syncfs` on a file or a directory."""
