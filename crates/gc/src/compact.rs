@@ -10,9 +10,12 @@ use forklog_ledger::history::{Recipe, Record};
 use forklog_ledger::{Reader, Writer, uploads};
 use forklog_protocol::api::Point;
 use forklog_tree::{PackWriter, Tree};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::batches::Batches;
 use crate::{Collector, Plan};
+
+const FOLDS_AT_ONCE: usize = 32;
 
 /// A root, and the last record of the tail on it.
 type State = (ChunkRef, Option<Point>);
@@ -45,12 +48,14 @@ impl<'a> Compaction<'a> {
     pub async fn run(self, collector: &Collector, upload: UploadId) -> Result<()> {
         let (family, edits) = (self.plan.inventory.id, self.plan.edits()?);
         let writer = PackWriter::new(collector.chunks.clone(), upload);
-        let mut roots = BTreeMap::new();
-        for (state, recipe) in self.folds {
+        let folds = Vec::from_iter(self.folds.into_iter().map(|(state, recipe)| {
             let tail = recipe.points(family).map(|point| edits[&point].clone()).collect();
             let tree = Tree::open(collector.chunks.clone(), &Snapshot { root: recipe.root, tail });
-            roots.insert(state, tree.fold(&writer).await?);
-        }
+            let writer = &writer;
+            async move { tree.fold(writer).await.map(|root| (state, root)) }
+        }));
+        let roots: BTreeMap<_, _> =
+            stream::iter(folds).buffer_unordered(FOLDS_AT_ONCE).try_collect().await?;
         writer.flush().await?;
 
         let mut batches = Batches::new(&collector.shard, family);

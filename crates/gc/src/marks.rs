@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use forklog_core::{ChunkRef, PackId, Result, Snapshot, UploadId};
+use forklog_core::{ChunkRef, PackId, Result, UploadId};
 use forklog_ledger::pins::Run;
 use forklog_tree::pack::INDEX_ROW_BYTES;
-use forklog_tree::{Chunks, Key, Reached, Tree};
+use forklog_tree::{Chunks, Key, Reached};
 
 use crate::Plan;
 
-const ROOTS_AT_ONCE: usize = 32;
+/// Each root is usually in a pack of its own, so this is about the number of GETs in flight.
+const ROOTS_AT_ONCE: usize = 128;
 
 #[derive(Default)]
 pub struct Marks(pub BTreeMap<PackId, Live>);
@@ -32,10 +33,7 @@ impl Marks {
         }
         let roots = Vec::from_iter(plan.roots().into_iter().filter(is_own));
         for roots in roots.chunks(ROOTS_AT_ONCE) {
-            chunks.prefetch(roots.iter().copied());
-            for root in roots {
-                open(chunks, *root).reach(&mut reached, is_own).await?;
-            }
+            reached.add_roots(chunks, roots, is_own).await?;
         }
         let pinned = plan.inventory.pins.iter().flat_map(|pin| &pin.runs);
         Ok(Self::new(reached.chunks().filter(|chunk| is_own(chunk)), pinned))
@@ -44,7 +42,7 @@ impl Marks {
     /// All that one tree needs, in any family.
     pub async fn of_tree(chunks: &Chunks, root: ChunkRef) -> Result<Self> {
         let mut reached = Reached::default();
-        open(chunks, root).reach(&mut reached, |_| true).await?;
+        reached.add_roots(chunks, &[root], |_| true).await?;
         Ok(Self::new(reached.chunks(), std::iter::empty()))
     }
 
@@ -89,8 +87,4 @@ impl Live {
             is_near
         });
     }
-}
-
-fn open(chunks: &Chunks, root: ChunkRef) -> Tree {
-    Tree::open(chunks.clone(), &Snapshot::of_root(root))
 }

@@ -15,6 +15,7 @@ use crate::Row;
 use crate::bases::{Base, BaseName};
 use crate::families::{Dirty, Family};
 use crate::history::{Links, Record};
+use crate::hosts::{Heard, Name};
 use crate::keys::{Digest, Outcome, Scope};
 use crate::leases::Released;
 use crate::pins::{Pin, Use};
@@ -29,7 +30,9 @@ pub const CHANGE_COUNTER: &[u8] = b"cc";
 pub const BASES: u8 = b'b';
 pub const DIRTY: u8 = b'd';
 const FAMILIES: u8 = b'f';
+const HOSTS: u8 = b'h';
 const SHARD_KEYS: u8 = b'k';
+const MACHINES: u8 = b'm';
 const NAMES: u8 = b'n';
 const LABELS: u8 = b'x';
 
@@ -156,6 +159,10 @@ rows! {
     Base: |base: BaseId| Key::new(BASES).number(base.0.number);
     BaseName: |name: String| Key::new(NAMES).bytes(name.as_bytes());
     Dirty: |family: FamilyId| Key::new(DIRTY).number(family.number);
+    Heard: |name: Name| match name {
+        Name::Host(name) => Key::new(HOSTS).bytes(name.as_bytes()),
+        Name::Machine(name) => Key::new(MACHINES).bytes(name.as_bytes()),
+    };
     Labelled: |(label, session): (Digest, SessionId)|
         Key::of_label(label).number(session.family.number).number(session.number);
 

@@ -6,6 +6,7 @@
 pub mod bases;
 pub mod families;
 pub mod history;
+pub mod hosts;
 pub mod inventory;
 pub mod keys;
 mod layout;

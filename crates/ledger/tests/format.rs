@@ -7,11 +7,12 @@ use forklog_core::{Change, ChunkHash, ChunkRef, Edits, ErrorKind, FamilyId, Pack
 use forklog_core::{Position, ShardId, Timestamp, UploadId};
 use forklog_ledger::bases::{self, Import};
 use forklog_ledger::history::{self, MergeRecord};
+use forklog_ledger::hosts::{Heard, Name};
 use forklog_ledger::inventory::Inventory;
 use forklog_ledger::keys::{Keyed, Scope};
 use forklog_ledger::pins::{self, Run};
 use forklog_ledger::uploads::{self, Purpose};
-use forklog_ledger::{Reader, families, leases, sessions};
+use forklog_ledger::{Reader, Writer, families, leases, sessions};
 use forklog_log::Shard;
 use forklog_protocol::Address;
 use forklog_protocol::api::{BeginImport, Labels, MergePolicy};
@@ -67,6 +68,8 @@ async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
         MergeRecord { upload, source, source_depth: 2, change: None, policy, excludes: true };
     history::merge(txn, &mut parent, merge, NOW).await?;
     Keyed { scope: Scope::Session(id), ..keyed }.remember(txn, &Position(2));
+    txn.set(Name::Host("host".into()), &Heard);
+    txn.set(Name::Machine("machine".into()), &Heard);
     // The log keeps the counters.
     let rows = txn.scan(Bytes::new()..Bytes::from_static(&[0xff]), usize::MAX).await?;
     Ok(rows.into_iter().filter(|(key, _)| key[0] != b'c').collect())

@@ -12,7 +12,7 @@ use forklog_protocol::Address;
 use forklog_protocol::api::{At, When};
 use forklog_protocol::node::{AfterFlush, Flush};
 
-use crate::memory::{Flights, Holders, Hosts, Work, Workers};
+use crate::memory::{Flights, Holders, Hosts, Mounts, Work, Workers};
 use crate::{Collection, Node, collector};
 
 /// A shard that this server leads. It is dropped when the term ends.
@@ -117,11 +117,12 @@ impl Led {
 pub struct Shared {
     collection: Collection,
     pub(crate) hosts: Hosts,
+    pub(crate) mounts: Mounts,
 }
 
 impl Shared {
     pub(crate) fn new(collection: Collection) -> Self {
-        Self { collection, hosts: Hosts::default() }
+        Self { collection, hosts: Hosts::default(), mounts: Mounts::default() }
     }
 
     /// A few hosts that were heard from lately. A server that has lost its peers asks them whether

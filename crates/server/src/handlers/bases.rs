@@ -15,7 +15,7 @@ use forklog_tree::{Ino, Tree};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::creates::NEW_FAMILY_LOCK;
+use super::creates::NO_FAMILY_LOCK;
 use super::limits;
 use super::pins::AskPin;
 use crate::{Led, Node, Routes};
@@ -53,7 +53,7 @@ async fn begin_import(led: Arc<Led>, call: BeginImport) -> Result<ImportBegun> {
     }
     let (mut txn, from) = match &call.from {
         Some(from) => led.begin_on_base(from).await.map(|(txn, base)| (txn, Some(base)))?,
-        None => (led.shard.begin(NEW_FAMILY_LOCK).await?, None),
+        None => (led.shard.begin(NO_FAMILY_LOCK).await?, None),
     };
     let import = Import { keyed, name: call.name, from: from.as_ref().map(|from| from.id) };
     let upload = bases::begin_import(&mut txn, import, from.as_ref()).await;

@@ -18,7 +18,7 @@ use super::pins::PinBase;
 use crate::{Led, Routes};
 
 /// Families count from 1, so this lock delays none of them.
-pub const NEW_FAMILY_LOCK: u64 = 0;
+pub const NO_FAMILY_LOCK: u64 = 0;
 
 #[derive(Serialize, Deserialize)]
 struct CreateIn(ShardId, Create);
@@ -57,7 +57,7 @@ async fn next_shard(led: &Led, key: Digest) -> Result<Option<ShardId>> {
 
 /// Three commits: open an upload here, pin the base under it in the bases' shard, then use it.
 async fn create_here(led: &Led, call: Create, keyed: Keyed) -> Result<Created> {
-    let mut txn = led.shard.begin(NEW_FAMILY_LOCK).await?;
+    let mut txn = led.shard.begin(NO_FAMILY_LOCK).await?;
     let family = families::allocate(&mut txn).await?;
     let work = led.open_work(&mut txn, family).await?;
     txn.commit().await?;

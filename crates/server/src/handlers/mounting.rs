@@ -4,7 +4,6 @@
 //! turns, and the outcome under its key records that an answer has gone out.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use forklog_core::limits::MESSAGE_BYTES_MAX;
 use forklog_core::{Epoch, Error, ErrorKind, LeaseId, Position, Result, SessionId};
@@ -14,20 +13,17 @@ use forklog_ledger::leases::{self, Holder};
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, families, finish, uploads};
 use forklog_log::Txn;
-use forklog_protocol::api::{Owner, Point, Resumed};
+use forklog_protocol::api::{BASES_SHARD, Owner, Point, Resumed};
 use forklog_protocol::node::{Files, Grant, HostRun, Mount, Prepare, Revoke};
-use forklog_protocol::{Address, Call, Net};
+use forklog_protocol::{Address, Call};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
 
-use crate::Led;
+use super::hosts::WasHeard;
 use crate::memory::{Flight, Wanted};
+use crate::{Led, Node};
 
-/// A slow mount is waited for, as long as its host answers a ping this quickly, this often.
-const PING_INTERVAL: Duration = Duration::from_millis(400);
-const PING_PATIENCE: Duration = Duration::from_millis(800);
 /// A session that this many hosts have failed to mount probably fails on all of them.
 const TRIES_MAX: u32 = 3;
 const CALL_TAIL_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
@@ -35,9 +31,11 @@ const CALL_TAIL_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
 /// One `resume` or `spawn`.
 pub struct Request<'a> {
     pub led: &'a Arc<Led>,
-    pub keyed: Keyed,
-    pub wanted: Wanted<'a>,
-    pub owner: Option<Owner>,
+    keyed: Keyed,
+    wanted: Wanted<'a>,
+    owner: Option<Owner>,
+    /// This server has not heard the wanted hosts, but they may well exist.
+    are_away: bool,
 }
 
 /// What is stored under the call's key.
@@ -83,7 +81,20 @@ impl Placement {
     }
 }
 
-impl Request<'_> {
+impl<'a> Request<'a> {
+    pub async fn new(
+        led: &'a Arc<Led>,
+        keyed: Keyed,
+        wanted: Wanted<'a>,
+        owner: Option<Owner>,
+    ) -> Self {
+        let are_away = match led.node.shared.hosts.strangers(wanted) {
+            Some(names) => led.node.call(BASES_SHARD, &WasHeard(names)).await != Ok(false),
+            None => false,
+        };
+        Self { led, keyed, wanted, owner, are_away }
+    }
+
     /// Acquires consecutive sessions whose heads all have the files of `from`.
     pub async fn acquire(&self, txn: &mut Txn, from: Point, all: Vec<Session>) -> Result<Plan> {
         let hosts =
@@ -149,7 +160,9 @@ impl Request<'_> {
         };
         let staged = txn.stage()?;
         let groups = by_host(seats);
-        for group in &groups {
+        let traffic = &self.led.node.shared.mounts;
+        let _counted = traffic.count(groups.len());
+        for group in groups.iter().filter(|_| !traffic.is_heavy()) {
             self.tell(&group[0].host.address, Prepare { files: group[0].grant.files.clone() });
         }
         staged.durable().await?;
@@ -179,7 +192,7 @@ impl Request<'_> {
         groups: Vec<Vec<Seat>>,
     ) -> Result<Vec<Resumed>> {
         let is_fixed = placement.answered || matches!(self.wanted, Wanted::Named([_]));
-        let start = |group| mount(&self.led.node.net, group, is_fixed);
+        let start = |group| mount(&self.led.node, group, is_fixed);
         let mut calls: FuturesUnordered<_> = groups.into_iter().map(start).collect();
         let (mut mounts, mut failed, mut first_error) = (Vec::new(), Vec::new(), None);
         while let Some((group, answer)) = calls.next().await {
@@ -262,7 +275,12 @@ impl Request<'_> {
     }
 
     fn choose(&self, turn: usize, except: &[HostRun]) -> Result<HostRun> {
-        self.led.node.shared.hosts.choose(self.wanted, turn, except)
+        self.led.node.shared.hosts.choose(self.wanted, turn, except).map_err(|error| {
+            match self.are_away {
+                true => Error::unavailable("the host that was asked for is out of reach"),
+                false => error,
+            }
+        })
     }
 
     async fn reseat(&self, txn: &mut Txn, session: &mut Session, host: HostRun) -> Result<Seat> {
@@ -335,28 +353,19 @@ fn by_host(mut seats: Vec<Seat>) -> Vec<Vec<Seat>> {
 }
 
 /// One call for all the seats of one host. With nowhere else to go, it waits as long as it can.
-async fn mount(net: &Net, group: Vec<Seat>, is_fixed: bool) -> (Vec<Seat>, Result<Vec<String>>) {
+async fn mount(node: &Node, group: Vec<Seat>, is_fixed: bool) -> (Vec<Seat>, Result<Vec<String>>) {
     let host = &group[0].host;
     let grants = group.iter().map(|seat| seat.grant.clone()).collect();
     let call = Mount { host: host.clone(), grants };
     let answer = tokio::select! {
         biased;
-        answer = net.call(&host.address, &call) => answer,
-        error = falls_silent(net, host), if !is_fixed => Err(error),
+        answer = node.net.call(&host.address, &call) => answer,
+        () = node.shared.mounts.falls_silent(&node.net, host), if !is_fixed => {
+            Err(Error::unavailable("it does not answer"))
+        }
     };
     let miscounted = || Error::internal("the host gave the wrong number of paths");
     let is_whole = |paths: &Vec<_>| paths.len() == group.len();
     let answer = answer.and_then(|paths| Some(paths).filter(is_whole).ok_or_else(miscounted));
     (group, answer)
-}
-
-async fn falls_silent(net: &Net, host: &HostRun) -> Error {
-    loop {
-        sleep(PING_INTERVAL).await;
-        let ping = Mount { host: host.clone(), grants: Vec::new() };
-        // An error is an answer too, and the mount itself will bring the same one if it matters.
-        if timeout(PING_PATIENCE, net.call(&host.address, &ping)).await.is_err() {
-            return Error::unavailable("it does not answer");
-        }
-    }
 }

@@ -25,7 +25,7 @@ async fn resume(led: Arc<Led>, call: Resume) -> Result<Resumed> {
         (None, Some(machine)) => Wanted::Machine(machine),
         (None, None) => Wanted::Anywhere,
     };
-    let request = Request { led: &led, keyed, wanted, owner: call.owner };
+    let request = Request::new(&led, keyed, wanted, call.owner).await;
     let flight = led.flights.enter(&keyed).await?;
 
     let mut txn = led.begin(call.session.family).await?;
@@ -56,7 +56,7 @@ async fn spawn(led: Arc<Led>, call: Spawn) -> Result<Spawned> {
     let parent = call.from.session;
     let keyed = Keyed::new(Scope::Session(parent), &call.key, &call)?;
     let wanted = if call.hosts.is_empty() { Wanted::Anywhere } else { Wanted::Named(&call.hosts) };
-    let request = Request { led: &led, keyed, wanted, owner: call.owner };
+    let request = Request::new(&led, keyed, wanted, call.owner).await;
     let flight = led.flights.enter(&keyed).await?;
     led.settle_unless_repeated(&keyed, call.from).await?;
 

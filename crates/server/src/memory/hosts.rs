@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::{Error, LeaseId, Result};
+use forklog_ledger::hosts::Name;
 use forklog_protocol::Address;
 use forklog_protocol::api::HostInfo;
 use forklog_protocol::node::{Heartbeat, HostRun};
@@ -119,6 +120,22 @@ impl Hosts {
         let run = best.ok_or_else(|| self.why_none(&state, wanted))?.run.clone();
         state.rerank(&run, |rank| rank.load += 1);
         Ok(run)
+    }
+
+    /// The names in `wanted`, if this server has heard none of them.
+    pub fn strangers(&self, wanted: Wanted<'_>) -> Option<Vec<Name>> {
+        let state = self.state.lock();
+        match wanted {
+            Wanted::Machine(name) if !state.by_machine.contains_key(name) => {
+                Some(vec![Name::Machine(name.to_owned())])
+            }
+            Wanted::Named(names)
+                if !names.iter().any(|name| state.by_name.contains_key(&name[..])) =>
+            {
+                Some(names.iter().cloned().map(Name::Host).collect())
+            }
+            _ => None,
+        }
     }
 
     /// Puts a host last in line until it is heard from again.

@@ -3,9 +3,11 @@
 mod flights;
 mod holders;
 mod hosts;
+mod mounts;
 mod workers;
 
 pub use flights::{Flight, Flights};
 pub use holders::Holders;
 pub use hosts::{Hosts, Wanted};
+pub use mounts::Mounts;
 pub use workers::{Work, Workers};

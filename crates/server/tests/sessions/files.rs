@@ -209,7 +209,7 @@ impl Rig {
         for led in self.node().led() {
             let all = Bytes::from_static(&[0])..Bytes::from_static(&[0xff]);
             let found = led.shard.scan(all, usize::MAX).await.unwrap();
-            rows += found.iter().filter(|(key, _)| !b"cn".contains(&key[0])).count();
+            rows += found.iter().filter(|(key, _)| !b"chmn".contains(&key[0])).count();
         }
         rows
     }

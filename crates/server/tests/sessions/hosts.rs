@@ -101,4 +101,12 @@ async fn a_missing_host_is_named_and_changes_nothing() {
     assert_eq!(rig.ok(on_machine("machine-b")).await.host, "b");
     let hosts = rig.ok(ListHosts {}).await.hosts;
     assert_eq!(Vec::from_iter(hosts.iter().map(|host| host.live)), [false, true]);
+
+    rig.restart_server().await;
+    sleep(2 * LEASE_TERM).await;
+    let session = rig.child(session).await;
+    let on_machine = Resume { machine: Some("machine-a".into()), ..rig.resume(session, None) };
+    assert_eq!(rig.refused(on_machine).await, Unavailable);
+    assert_eq!(rig.refused(rig.resume(session, Some("a"))).await, Unavailable);
+    assert_eq!(rig.refused(rig.resume(session, Some("c"))).await, NotFound);
 }

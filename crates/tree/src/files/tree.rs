@@ -36,6 +36,18 @@ impl Reached {
     pub fn chunks(&self) -> impl Iterator<Item = &ChunkRef> {
         self.nodes.union(&self.data)
     }
+
+    /// As [`Tree::reach`], for the trees with these roots, all at once.
+    pub async fn add_roots(
+        &mut self,
+        chunks: &Chunks,
+        roots: &[ChunkRef],
+        enter: impl Fn(&ChunkRef) -> bool,
+    ) -> Result<()> {
+        let Self { nodes, data } = self;
+        let visit = |key, value| Key::chunk_named(&key, Some(&value)).map(|it| data.extend(it));
+        Map::empty(chunks.clone()).walk_from(roots.to_vec(), nodes, enter, visit).await
+    }
 }
 
 /// The files of one snapshot. It never changes, and cloning is cheap.
@@ -241,9 +253,7 @@ impl Tree {
         for (key, value) in self.0.edits() {
             reached.data.extend(Key::chunk_named(key, value.as_ref())?);
         }
-        let Reached { nodes, data } = reached;
-        let visit = |key, value| Key::chunk_named(&key, Some(&value)).map(|it| data.extend(it));
-        self.0.map().walk(nodes, enter, visit).await
+        reached.add_roots(self.chunks(), self.0.map().root().as_slice(), enter).await
     }
 
     /// Loads all metadata into the cache.

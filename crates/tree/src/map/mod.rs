@@ -154,9 +154,19 @@ impl Map {
         &self,
         seen: &mut BTreeSet<ChunkRef>,
         enter: impl Fn(&ChunkRef) -> bool,
+        visit: impl FnMut(Bytes, Bytes) -> Result<()>,
+    ) -> Result<()> {
+        self.walk_from(Vec::from_iter(self.root), seen, enter, visit).await
+    }
+
+    /// As [`Self::walk`], for the maps with these roots, which share each level's round trip.
+    pub(crate) async fn walk_from(
+        &self,
+        mut level: Vec<ChunkRef>,
+        seen: &mut BTreeSet<ChunkRef>,
+        enter: impl Fn(&ChunkRef) -> bool,
         mut visit: impl FnMut(Bytes, Bytes) -> Result<()>,
     ) -> Result<()> {
-        let mut level = Vec::from_iter(self.root);
         while !level.is_empty() {
             level.retain(|chunk| seen.insert(*chunk) && enter(chunk));
             let mut below = Vec::new();
