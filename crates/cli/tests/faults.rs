@@ -99,6 +99,8 @@ fn nothing_is_lost_with_every_server_and_every_disk() {
     let nodes = ["server-0", "server-1", "host-0", "host-1"];
     cluster.sh(&nodes.map(|node| format!("forklog cluster kill {node}\n")).concat());
     cluster.refused("list --timeout 1", "unavailable");
+    let doubtful = cluster.forklog(&format!("fork {} --timeout 1", mount.session));
+    assert!(doubtful.code == 5 && doubtful.stderr.contains("with --key "), "{doubtful}");
     cluster.sh(&nodes.map(|node| format!("forklog cluster restart {node} --wipe\n")).concat());
 
     assert_eq!(cluster.ok(&fork), forked);
@@ -175,6 +177,23 @@ fn down_works_from_any_state_and_up_reopens_the_data() {
     }
     cluster.sh("forklog cluster down --purge; forklog cluster down --purge");
     assert!(!cluster.cluster_dir().exists());
+}
+
+#[test]
+fn down_saves_through_an_injected_outage_and_says_when_it_cannot_save() {
+    let cluster = Cluster::on_stand_in("--servers 1 --hosts 1");
+    let mount = cluster.resume(&cluster.session(""), "");
+    assert_eq!(cluster.status()["mounts"][0]["path"], mount.path.to_str().unwrap());
+    cluster
+        .within(&mount, "touch file; sync file; forklog cluster faults --outage; echo kept > file");
+    assert_eq!(cluster.forklog("cluster down").stderr, "");
+
+    cluster.ok("cluster up");
+    let mount = cluster.resume(&mount.session, "");
+    assert_eq!(cluster.within(&mount, "cat file"), "kept");
+    cluster.within(&mount, "forklog cluster kill server-0; echo lost > file");
+    let down = cluster.forklog("cluster down");
+    assert!(down.code == 0 && down.stderr.contains("may be lost"), "{down}");
 }
 
 fn mounts() -> String {

@@ -8,23 +8,21 @@ mod files;
 mod import;
 mod mount;
 mod packs;
+mod patience;
 
 use std::time::Duration;
 
-use forklog_core::{ErrorKind, LeaseId, Result, SessionId};
+use forklog_core::{LeaseId, Result, SessionId};
 use forklog_protocol::api::{
     At, Create, Delete, Fork, Forked, Merge, Merged, Pause, Resume, Resumed, Save, Saved, When,
 };
 use forklog_protocol::{Address, Call, Servers};
-use tokio::time::Instant;
 
 pub use config::{ClusterDir, Endpoint, addresses};
 pub use import::Import;
 pub use mount::{Found, find_mount};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
-/// Every refusal costs a commit, so a waiter does not ask much more often than one finishes.
-const POLL: Duration = Duration::from_millis(100);
 
 /// A key that no other call has had.
 pub fn fresh_key() -> String {
@@ -82,46 +80,6 @@ impl Client {
         self.servers.call(call, self.timeout).await
     }
 
-    /// For work of any length. An attempt lasts as long as its server stays alive, and gets no
-    /// rival. The timeout counts from the first failure.
-    pub async fn call_long<C: Call>(&self, call: &C) -> Result<C::Reply> {
-        let mut first_failure = None;
-        let mut servers = self.servers.addresses().into_iter().cycle();
-        loop {
-            let server = servers.next().expect("there is always a server");
-            match self.servers.net().call(&server, call).await {
-                Err(error) if error.is_retryable() => {
-                    if first_failure.get_or_insert_with(Instant::now).elapsed() >= self.timeout {
-                        return Err(error);
-                    }
-                    tokio::time::sleep(POLL).await;
-                }
-                answer => return answer,
-            }
-        }
-    }
-
-    /// As [`Self::call`], but waits for a live holder to leave. `Held` if it stays for
-    /// the whole timeout, or until the caller `gives_up`.
-    pub async fn call_when_free<C: Call>(
-        &self,
-        call: &C,
-        gives_up: impl Fn() -> bool,
-    ) -> Result<C::Reply> {
-        let started = Instant::now();
-        loop {
-            match self.call(call).await {
-                Err(error) if error.kind == ErrorKind::Held && started.elapsed() < self.timeout => {
-                    if gives_up() {
-                        return Err(error);
-                    }
-                    tokio::time::sleep(POLL).await;
-                }
-                answer => return answer,
-            }
-        }
-    }
-
     /// `base` is an id or a name.
     pub async fn create(&self, base: impl ToString) -> Result<SessionId> {
         let call = Create { base: base.to_string(), labels: Default::default(), key: fresh_key() };
@@ -157,21 +115,23 @@ impl Client {
     }
 
     pub async fn sync(&self, lease: LeaseId) -> Result<Saved> {
-        self.call(&Save { lease }).await
+        self.call_saving(&Save { lease }, lease.session).await
     }
 
     pub async fn pause(&self, lease: LeaseId) -> Result<Saved> {
-        self.call(&Pause { lease }).await
+        self.call_saving(&Pause { lease }, lease.session).await
     }
 
     pub async fn fork(&self, from: At, count: u32) -> Result<Forked> {
-        self.call(&Fork { from, count, labels: Default::default(), key: fresh_key() }).await
+        let call = Fork { from, count, labels: Default::default(), key: fresh_key() };
+        self.call_saving(&call, from.session).await
     }
 
     /// A strict merge. Conflicts are in the answer, not an error.
     pub async fn merge(&self, from: At, into: SessionId) -> Result<Merged> {
         let policy = Default::default();
-        self.call(&Merge { from, into, policy, dry_run: false, key: fresh_key() }).await
+        let call = Merge { from, into, policy, dry_run: false, key: fresh_key() };
+        self.call_saving(&call, from.session).await
     }
 
     pub async fn delete(&self, session: SessionId) -> Result<()> {

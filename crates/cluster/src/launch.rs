@@ -135,6 +135,12 @@ impl LocalCluster {
         http.get(url).await.is_ok_and(|response| response.status().is_success())
     }
 
+    /// Why a node that no longer runs did not stop in good order, if it did not.
+    pub fn failure_of(&self, node: Node) -> Option<Error> {
+        let outcome = std::fs::read_to_string(self.home_of(node).join(OUTCOME));
+        (outcome.unwrap_or_default().trim() != "{}").then(|| self.cause_of_end(node))
+    }
+
     fn cause_of_end(&self, node: Node) -> Error {
         #[derive(Deserialize)]
         struct Outcome {
@@ -143,7 +149,9 @@ impl LocalCluster {
         let outcome = std::fs::read(self.home_of(node).join(OUTCOME)).unwrap_or_default();
         match serde_json::from_slice(&outcome) {
             Ok(Outcome { error }) => Error { message: format!("{node}: {error}"), ..error },
-            Err(_) => Error::internal(format!("{node} stopped")).with_hint(self.last_words(node)),
+            Err(_) => {
+                Error::internal(format!("{node} was killed")).with_hint(self.last_words(node))
+            }
         }
     }
 

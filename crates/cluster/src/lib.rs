@@ -16,9 +16,11 @@ use forklog_client::{Client, ClusterDir, DEFAULT_TIMEOUT};
 use forklog_core::retry::retry;
 use forklog_core::{Error, Result};
 use forklog_protocol::Address;
+use forklog_protocol::node::{HostReport, HostStatus};
 use forklog_standin::{BUCKET, Control};
 pub use forklog_standin::{Fault, Faults, Profile, Stats};
 use forklog_store::StoreArgs;
+use futures::future::join_all;
 use rustix::process::Signal;
 use serde::Serialize;
 
@@ -162,6 +164,17 @@ impl LocalCluster {
             NodeStatus { name: node, state, pid: process.map(|it| it.pid()), address }
         };
         self.layout.nodes().into_iter().map(status).collect()
+    }
+
+    /// What each running host has mounted at this moment. A server hears of it only later.
+    pub async fn mounts(&self) -> Result<Vec<HostReport>> {
+        let client = self.client()?;
+        let is_awake = |host: &Node| self.process(*host).is_some_and(|it| !it.is_frozen());
+        let ask = async |host| {
+            client.servers().net().call(&self.layout.address(host), &HostStatus {}).await
+        };
+        let reports = join_all(self.layout.hosts().into_iter().filter(is_awake).map(ask)).await;
+        Ok(reports.into_iter().flatten().collect())
     }
 
     /// `None` if the node is not running.

@@ -169,6 +169,10 @@ impl LocalCluster {
             for process in nodes.iter().filter_map(|node| self.process(*node)) {
                 process.signal(Signal::CONT)?;
             }
+            if self.process(Node::Store).is_some() {
+                // An outage that was asked for must not cost the mounts their writes.
+                let _ = self.clone().with_timeout(BRIEF_GRACE).set_faults(&Faults::default()).await;
+            }
         }
         self.stop_all(&nodes, if is_worth_saving { self.timeout } else { Duration::ZERO }).await?;
         let _ = std::fs::remove_dir(&self.layout.mounts);

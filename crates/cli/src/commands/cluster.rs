@@ -1,6 +1,6 @@
 //! `cluster`: start, stop, break and inspect a cluster on this machine.
 
-use forklog_cluster::{Faults, LocalCluster, Options, Profile};
+use forklog_cluster::{Faults, LocalCluster, Node, Options, Profile};
 use forklog_core::Result;
 use forklog_protocol::api::AddShards;
 use serde_json::json;
@@ -96,7 +96,7 @@ impl Command {
             }
             Self::Down { purge } => {
                 if LocalCluster::exists(cx.endpoint.cluster_dir()?.path()) {
-                    cx.local_cluster()?.down(purge).await?;
+                    down(&cx.local_cluster()?, purge).await?;
                 }
             }
             Self::Kill(NodeArg { node }) => cx.local_cluster()?.kill(&node).await?,
@@ -139,4 +139,15 @@ impl UpArgs {
         let dir = cluster.dir().to_string_lossy();
         Ok(Report::new(&json!({ "cluster": dir, "nodes": cluster.status() }), dir))
     }
+}
+
+async fn down(cluster: &LocalCluster, purge: bool) -> Result<()> {
+    let before = cluster.status();
+    cluster.down(purge).await?;
+    let hosts =
+        before.iter().filter(|node| matches!(node.name, Node::Host(_)) && node.pid.is_some());
+    for failure in hosts.filter(|_| !purge).filter_map(|host| cluster.failure_of(host.name)) {
+        note(format_args!("warning: {failure}; writes that were not synced may be lost"));
+    }
+    Ok(())
 }

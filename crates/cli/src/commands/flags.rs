@@ -13,8 +13,15 @@ pub struct Key {
 }
 
 impl Key {
-    pub fn or_fresh(&self) -> String {
-        self.key.clone().unwrap_or_else(forklog_client::fresh_key)
+    /// Gives `work` the user's key or a fresh one, which they need to know if it ends in doubt.
+    pub async fn with<T>(&self, work: impl AsyncFnOnce(String) -> Result<T>) -> Result<T> {
+        let key = self.key.clone().unwrap_or_else(forklog_client::fresh_key);
+        let retry = format!("it may have happened; to be sure, repeat it with --key {key}");
+        work(key).await.map_err(|error| match &error.hint {
+            _ if !error.is_retryable() => error,
+            Some(hint) => Error { hint: Some(format!("{hint}; {retry}")), ..error },
+            None => error.with_hint(retry),
+        })
     }
 }
 

@@ -46,9 +46,11 @@ impl ImportArgs {
             from: self.from,
             refresh_git_index: self.refresh_git_index.then_some(GitOwner { uid, gid }),
             progress: show_progress(&bar),
-            key: Some(self.key.or_fresh()),
+            key: None,
         };
-        let base = client.import(&self.dir, import).await;
+        let import =
+            async |key| client.import(&self.dir, Import { key: Some(key), ..import }).await;
+        let base = self.key.with(import).await;
         bar.finish_and_clear();
         let base = base?;
 

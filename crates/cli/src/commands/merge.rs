@@ -43,8 +43,11 @@ impl MergeArgs {
         let Self { from, into, dry_run, exclude, keep_target, take_source, lines, .. } = self;
         let preset = self.preset.map(|_| Preset::Code);
         let policy = MergePolicy { exclude, keep_target, take_source, lines, preset };
-        let call = Merge { from, into, policy, dry_run, key: self.key.or_fresh() };
-        let merged = cx.client()?.call(&call).await?;
+        let client = cx.client()?;
+        let merge = async |key| {
+            client.call_saving(&Merge { from, into, policy, dry_run, key }, from.session).await
+        };
+        let merged = self.key.with(merge).await?;
 
         if !cx.json {
             merged.decided.iter().for_each(|it| note(format_args!("{}: {}", it.rule, it.path)));

@@ -9,7 +9,8 @@ use forklog_client::fresh_key;
 use forklog_core::{Error, Result};
 use forklog_protocol::api::Resumed;
 use futures::future::OptionFuture;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, getpgrp, kill_process};
+use rustix::termios::tcgetpgrp;
 use serde_json::json;
 use tokio::process::Command;
 
@@ -83,7 +84,9 @@ async fn run_in(
                 return status.map(exit_of).map_err(|cause| Error::internal(cause.to_string()));
             }
             signal = signals.next() => {
-                if let Some(pid) = child.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+                let pid = child.id().and_then(|pid| Pid::from_raw(pid as i32));
+                // A terminal sends Ctrl-C to the command too, and a second often means "hurry".
+                if let Some(pid) = pid.filter(|_| signal != Signal::INT || !is_in_foreground()) {
                     let _ = kill_process(pid, signal);
                 }
                 // An interactive program may take Ctrl-C and carry on. Preemption is not a request.
@@ -97,6 +100,11 @@ async fn run_in(
             }
         }
     }
+}
+
+fn is_in_foreground() -> bool {
+    let terminal = std::fs::File::open("/dev/tty");
+    terminal.is_ok_and(|terminal| tcgetpgrp(terminal) == Ok(getpgrp()))
 }
 
 fn exit_of(status: ExitStatus) -> u8 {

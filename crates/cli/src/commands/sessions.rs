@@ -102,12 +102,14 @@ impl Command {
         let client = cx.client()?;
         Ok(match self {
             Self::Create { base, labels, key } => {
-                let call = Create { base, labels: labels.into_map()?, key: key.or_fresh() };
-                let created = client.call(&call).await?;
+                let labels = labels.into_map()?;
+                let create = async |key| client.call(&Create { base, labels, key }).await;
+                let created = key.with(create).await?;
                 Report::new(&created, created.session)
             }
             Self::Resume { resume, key } => {
-                let resumed = resume.resume(&client, key.or_fresh(), || false).await?;
+                let resumed =
+                    key.with(async |key| resume.resume(&client, key, || false).await).await?;
                 Report::new(&resumed, &resumed.path)
             }
             Self::Sync(mount) => {
@@ -157,14 +159,19 @@ impl ResumeArgs {
 
 impl ForkArgs {
     async fn fork(self, client: &Client) -> Result<Report> {
-        let Self { from, count, host: hosts, owner, .. } = self;
-        let (labels, key) = (self.labels.into_map()?, self.key.or_fresh());
-        if !self.resume {
-            let forked = client.call(&Fork { from, count, labels, key }).await?;
-            return Ok(Report::lines(&forked, &forked.children));
-        }
-        let spawned = client.call(&Spawn { from, count, hosts, owner, labels, key }).await?;
-        let line = |child: &Resumed| format!("{} {} {}", child.session, child.host, child.path);
-        Ok(Report::lines(&spawned, spawned.children.iter().map(line)))
+        let Self { from, count, resume, host: hosts, owner, labels, key } = self;
+        let labels = labels.into_map()?;
+        let fork = async |key| {
+            if !resume {
+                let call = Fork { from, count, labels, key };
+                let forked = client.call_saving(&call, from.session).await?;
+                return Ok(Report::lines(&forked, &forked.children));
+            }
+            let call = Spawn { from, count, hosts, owner, labels, key };
+            let spawned = client.call_saving(&call, from.session).await?;
+            let line = |it: &Resumed| format!("{} {} {}", it.session, it.host, it.path);
+            Ok(Report::lines(&spawned, spawned.children.iter().map(line)))
+        };
+        key.with(fork).await
     }
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use forklog_client::Client;
-use forklog_cluster::{NodeStatus, State};
-use forklog_core::Result;
-use forklog_protocol::api::{ClusterState, ClusterStatus, HostInfo, ListHosts};
-use serde_json::json;
+use forklog_cluster::{LocalCluster, Node, NodeStatus, State};
+use forklog_core::{LeaseId, Result, SessionId};
+use forklog_protocol::api::{ClusterStatus, HostInfo, ListHosts, ServerState, ShardState};
+use forklog_protocol::node::MountReport;
+use serde::Serialize;
 
 use crate::context::Context;
 use crate::report::{Report, note, or_dash, table, word};
@@ -15,81 +16,112 @@ use crate::report::{Report, note, or_dash, table, word};
 /// The processes are worth seeing at once when the servers are in trouble.
 const LOCAL_PATIENCE: Duration = Duration::from_secs(3);
 
+#[derive(Default, Serialize)]
+struct Status {
+    ready: bool,
+    nodes: Vec<NodeStatus>,
+    servers: Vec<ServerState>,
+    shards: Vec<ShardState>,
+    hosts: Vec<HostInfo>,
+    mounts: Vec<Mount>,
+}
+
+#[derive(Serialize)]
+struct Mount {
+    lease: LeaseId,
+    session: SessionId,
+    host: String,
+    /// Known only for a cluster on this machine.
+    path: Option<String>,
+}
+
 pub async fn status(cx: &Context) -> Result<Report> {
-    if cx.endpoint.urls().is_some() {
-        return Ok(report(&[], Some(ask(&cx.client()?).await?)));
-    }
-    let cluster = cx.local_cluster()?;
-    let nodes = cluster.status();
-    let running = nodes.iter().filter(|node| node.state == State::Running);
-    let servers = running.filter(|node| cluster.servers().contains(&node.name.to_string()));
-    let servers: Vec<_> = servers.map(|node| node.address.clone()).collect();
-    if servers.is_empty() {
-        return Ok(report(&nodes, None));
-    }
-    let client = cx.client()?.only(servers).with_timeout(cx.timeout.min(LOCAL_PATIENCE));
-    let view =
-        ask(&client).await.inspect_err(|error| note(format_args!("no server answers: {error}")));
-    Ok(report(&nodes, view.ok()))
+    let status = match cx.endpoint.urls() {
+        Some(_) => Status::of_servers(&cx.client()?).await?,
+        None => Status::of_local(cx, &cx.local_cluster()?).await?,
+    };
+    Ok(Report::new(&status, status.tables()))
 }
 
-async fn ask(client: &Client) -> Result<(ClusterState, Vec<HostInfo>)> {
-    let (state, list) =
-        tokio::try_join!(client.call(&ClusterStatus {}), client.call(&ListHosts {}))?;
-    Ok((state, list.hosts))
-}
+impl Status {
+    async fn of_servers(client: &Client) -> Result<Self> {
+        let (state, list) =
+            tokio::try_join!(client.call(&ClusterStatus {}), client.call(&ListHosts {}))?;
+        let mounts =
+            list.hosts.iter().filter(|host| host.live).flat_map(|host| {
+                host.leases.iter().map(|lease| Mount::new(*lease, &host.name, None))
+            });
+        Ok(Self {
+            ready: state.ready,
+            nodes: Vec::new(),
+            servers: state.servers,
+            shards: state.shards,
+            mounts: mounts.collect(),
+            hosts: list.hosts,
+        })
+    }
 
-fn report(nodes: &[NodeStatus], view: Option<(ClusterState, Vec<HostInfo>)>) -> Report {
-    let is_ready = view.as_ref().is_some_and(|(state, _)| state.ready);
-    let (servers, shards, hosts) =
-        view.map(|(state, hosts)| (state.servers, state.shards, hosts)).unwrap_or_default();
-    let mounts = hosts.iter().flat_map(|host| host.leases.iter().map(move |lease| (host, lease)));
-    let mounts: Vec<_> = mounts.filter(|(host, _)| host.live).collect();
+    async fn of_local(cx: &Context, cluster: &LocalCluster) -> Result<Self> {
+        let nodes = cluster.status();
+        let can_answer =
+            |it: &&NodeStatus| matches!(it.name, Node::Server(_)) && it.state == State::Running;
+        let servers: Vec<_> =
+            nodes.iter().filter(can_answer).map(|it| it.address.clone()).collect();
+        let mut status = Self::default();
+        if !servers.is_empty() {
+            let client = cx.client()?.only(servers).with_timeout(cx.timeout.min(LOCAL_PATIENCE));
+            match Self::of_servers(&client).await {
+                Ok(theirs) => status = theirs,
+                Err(error) => note(format_args!("no server answers: {error}")),
+            }
+        }
+        for host in cluster.mounts().await? {
+            status.mounts.retain(|mount| mount.host != host.name);
+            let mount = |it: MountReport| Mount::new(it.lease, &host.name, Some(it.path));
+            status.mounts.extend(host.mounts.into_iter().map(mount));
+        }
+        Ok(Self { nodes, ..status })
+    }
 
-    let mut sections = Vec::new();
-    if !nodes.is_empty() {
-        let row = |it: &NodeStatus| {
+    fn tables(&self) -> String {
+        let nodes = self.nodes.iter().map(|it| {
             [it.name.to_string(), word(&it.state), or_dash(it.pid), it.address.to_string()]
-        };
-        sections.push(table(["NODE", "STATE", "PID", "ADDRESS"], nodes.iter().map(row)));
-    }
-    if !shards.is_empty() {
-        let mut led: BTreeMap<_, Vec<_>> =
-            servers.iter().map(|it| (Some(&it.name), vec![])).collect();
-        for shard in &shards {
+        });
+        let mut led: BTreeMap<_, _> =
+            self.servers.iter().map(|it| (Some(&it.name), vec![])).collect();
+        for shard in &self.shards {
             led.entry(shard.leader.as_ref()).or_default().push(shard.shard.to_string());
         }
-        let rows = led.into_iter().map(|(server, shards)| [or_dash(server), shards.join(" ")]);
-        sections.push(table(["SERVER", "SHARDS"], rows));
+        let servers = led.into_iter().map(|(server, shards)| [or_dash(server), shards.join(" ")]);
+        let hosts = self.hosts.iter().map(|host| {
+            let state = match (host.live, host.draining) {
+                (false, _) => "down",
+                (true, true) => "draining",
+                (true, false) => "up",
+            };
+            [host.name.clone(), state.to_owned(), host.machine.clone()]
+        });
+        let mounts = self.mounts.iter().map(|it| {
+            [
+                it.session.to_string(),
+                it.lease.to_string(),
+                it.host.clone(),
+                or_dash(it.path.as_ref()),
+            ]
+        });
+        let mut tables = vec![
+            table(["NODE", "STATE", "PID", "ADDRESS"], nodes),
+            table(["SERVER", "SHARDS"], servers),
+            table(["HOST", "STATE", "MACHINE"], hosts),
+            table(["SESSION", "LEASE", "HOST", "PATH"], mounts),
+        ];
+        tables.retain(|table| table.lines().count() > 1);
+        tables.join("\n")
     }
-    if !hosts.is_empty() {
-        sections.push(table(["HOST", "STATE", "MACHINE", "MOUNTS"], hosts.iter().map(host_row)));
-    }
-    if !mounts.is_empty() {
-        let rows = mounts
-            .iter()
-            .map(|(host, lease)| [lease.to_string(), lease.session.to_string(), host.name.clone()]);
-        sections.push(table(["LEASE", "SESSION", "HOST"], rows));
-    }
-    let mounts = mounts.iter().map(
-        |(host, lease)| json!({ "lease": lease, "session": lease.session, "host": host.name }),
-    );
-    let json = json!({
-        "ready": is_ready,
-        "nodes": nodes,
-        "servers": servers,
-        "shards": shards,
-        "hosts": hosts,
-        "mounts": mounts.collect::<Vec<_>>(),
-    });
-    Report::new(&json, sections.join("\n"))
 }
 
-fn host_row(host: &HostInfo) -> [String; 4] {
-    let state = match (host.live, host.draining) {
-        (false, _) => "down",
-        (true, true) => "draining",
-        (true, false) => "up",
-    };
-    [host.name.clone(), state.to_owned(), host.machine.clone(), host.leases.len().to_string()]
+impl Mount {
+    fn new(lease: LeaseId, host: &str, path: Option<String>) -> Self {
+        Self { lease, session: lease.session, host: host.to_owned(), path }
+    }
 }

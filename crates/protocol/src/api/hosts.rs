@@ -1,6 +1,6 @@
-//! Operating hosts.
+//! What a client asks of a host, through a server.
 
-use forklog_core::LeaseId;
+use forklog_core::{LeaseId, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -22,4 +22,20 @@ pub struct Draining {
     pub draining: bool,
     /// The mounts that it still has.
     pub leases: Vec<LeaseId>,
+}
+
+/// Asks a session's holder how much it has yet to save, which shows whether a slow sync advances.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ShowUnsaved {
+    pub session: SessionId,
+}
+call!(ShowUnsaved => Unsaved, "unsaved", Json, Read, |c| [c.session.family]);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unsaved {
+    /// The memory that unsaved changes take; 0 if nobody holds the session.
+    pub bytes: u64,
+    /// What the holder has uploaded since it resumed the session.
+    pub uploaded_bytes: u64,
 }

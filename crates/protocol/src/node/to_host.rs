@@ -71,7 +71,7 @@ call!(Revoke => (), "mount/revoke", Binary, Host);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HostStatus {}
-call!(HostStatus => HostReport, "mount/status", Binary, Admin);
+call!(HostStatus => HostReport, "mount/status", Binary, Host);
 
 /// Starts or stops draining. A draining host is given no new sessions, and keeps those it has.
 #[derive(Clone, Debug, Serialize, Deserialize)]

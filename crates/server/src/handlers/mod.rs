@@ -2,13 +2,13 @@
 
 mod bases;
 mod creates;
-mod drain;
 mod hosts;
 pub(crate) mod limits;
 pub(crate) mod listings;
 mod merges;
 mod mounting;
 pub(crate) mod pins;
+mod relayed;
 mod resumes;
 mod saves;
 mod sessions;
@@ -17,13 +17,13 @@ use crate::Routes;
 
 pub fn register(routes: &mut Routes) {
     bases::register(routes);
-    drain::register(routes);
     creates::register(routes);
     hosts::register(routes);
     crate::inspect::register(routes);
     listings::register(routes);
     merges::register(routes);
     pins::register(routes);
+    relayed::register(routes);
     resumes::register(routes);
     saves::register(routes);
     sessions::register(routes);

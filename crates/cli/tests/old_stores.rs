@@ -1,0 +1,135 @@
+//! Every later version must open the stores in `stores/`, and find in them what their writer did.
+//!
+//! `KEEP_STORE=NAME cargo test --test old_stores` adds one, written by this version. Do that when
+//! a stored format changes, and leave the others as they are.
+
+mod common;
+
+use std::fs;
+use std::path::Path;
+
+use common::{LISTING, Shell};
+use forklog_core::Condition;
+use forklog_standin::{Args, StandIn};
+use tokio::runtime::Runtime;
+
+const KEPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stores");
+
+/// Leaves some of everything: small and folded records, a merge, a trim, a deleted ancestor, a
+/// checkpoint with slots after it, remembered keys, and a lease that was never released.
+const HISTORY: &str = r#"
+    mkdir -p tree/dir; cd tree; seq 9000 > large; echo small > dir/small; chmod 750 dir/small
+    ln -s large link; ln dir/small twin; truncate -s 1M sparse; cd
+    forklog import tree --name base --key import
+    parent=$(forklog create base --label role=parent --key create)
+    forklog run $parent -- sh -c 'echo 1 >> dir/small; sync .; seq 30000 > folded'
+    middle=$(forklog fork $parent)
+    forklog run $middle -- sh -c 'mv large dir/moved; rm link'
+    child=$(forklog fork $middle --label role=child)
+    forklog run $child -- sh -c 'echo child > answer'
+    forklog merge $child --into $parent --key merge
+    forklog delete $middle
+    forklog trim $parent --before 1
+    forklog gc
+    cd "$(forklog resume $child)"; echo later >> answer; forklog sync; cd
+    forklog cluster kill host-0
+    forklog cluster down"#;
+
+/// A one-node cluster on a stand-in that the test itself can fill and read.
+struct Rig {
+    shell: Shell,
+    stand_in: StandIn,
+    runtime: Runtime,
+    _data: tempfile::TempDir,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let (runtime, data) = (Runtime::new().unwrap(), tempfile::tempdir().unwrap());
+        let stand_in = runtime.block_on(StandIn::start(&Args::in_dir(data.path()))).unwrap();
+        Self { shell: Shell::new(), stand_in, runtime, _data: data }
+    }
+
+    fn up(&self) {
+        let args = self.stand_in.store_args();
+        let keys = args.store_credentials.unwrap();
+        let up =
+            format!("forklog cluster up --servers 1 --hosts 1 --shards 2 --store {}", args.store);
+        self.shell.sh(&format!("FORKLOG_STORE_CREDENTIALS={} {up}", keys.display()));
+    }
+
+    fn download(&self, to: &Path) {
+        let store = self.stand_in.store_args().open().unwrap();
+        for listed in self.runtime.block_on(store.list("")).unwrap() {
+            let object = self.runtime.block_on(store.get(&listed.key)).unwrap().unwrap();
+            let path = to.join(listed.key);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, object.bytes).unwrap();
+        }
+    }
+
+    fn upload(&self, from: &Path) {
+        let store = self.stand_in.store_args().open().unwrap();
+        for key in
+            self.shell.sh(&format!("find '{}' -type f -printf '%P\\n'", from.display())).lines()
+        {
+            let bytes = fs::read(from.join(key)).unwrap().into();
+            self.runtime.block_on(store.put(key, bytes, Condition::Absent)).unwrap();
+        }
+    }
+
+    fn labelled(&self, role: &str) -> String {
+        let found = self.shell.json(&format!("list --label role={role}"));
+        found["sessions"][0]["session"].as_str().unwrap().to_owned()
+    }
+
+    /// The files at each retained position, through a mount.
+    fn contents(&self) -> String {
+        let mut seen = String::new();
+        for session in ["parent", "child"].map(|role| self.labelled(role)) {
+            let info = self.shell.json(&format!("show {session}"));
+            for position in info["oldest"].as_u64().unwrap()..=info["position"].as_u64().unwrap() {
+                let fork = self.shell.ok(&format!("fork {session}@{position}"));
+                let files =
+                    format!("cd \"$(forklog resume {fork})\"; {LISTING}; stat -c '%n %i %h' *");
+                seen += &format!("== {session}@{position}\n{}\n", self.shell.sh(&files));
+            }
+        }
+        seen
+    }
+}
+
+fn write_store(dir: &Path) {
+    let rig = Rig::new();
+    rig.up();
+    rig.shell.sh(HISTORY);
+    rig.download(&dir.join("objects"));
+    rig.up();
+    fs::write(dir.join("contents.txt"), rig.contents()).unwrap();
+}
+
+fn check_store(dir: &Path) {
+    let rig = Rig::new();
+    rig.upload(&dir.join("objects"));
+    rig.up();
+    let (shell, parent, child) = (&rig.shell, rig.labelled("parent"), rig.labelled("child"));
+    assert_eq!(rig.contents(), fs::read_to_string(dir.join("contents.txt")).unwrap());
+
+    let head = shell.json(&format!("show {parent}"))["position"].clone();
+    assert_eq!(shell.ok("create base --label role=parent --key create"), parent);
+    assert_eq!(shell.json(&format!("merge {child} --into {parent} --key merge"))["position"], head);
+
+    shell.ok(&format!("run {child} --takeover -- sh -c 'echo now >> answer'"));
+    shell.sh(&format!("forklog merge {child} --into {parent}; forklog gc; forklog check"));
+    assert_eq!(shell.ok(&format!("cat {parent} answer")), "child\nlater\nnow");
+}
+
+#[test]
+fn a_store_written_now_opens_from_a_copy_of_its_objects() {
+    let scratch = tempfile::tempdir().unwrap();
+    let kept = std::env::var("KEEP_STORE").map(|name| Path::new(KEPT).join(name));
+    let dir = kept.unwrap_or(scratch.path().join("store"));
+    fs::create_dir(&dir).unwrap();
+    write_store(&dir);
+    check_store(&dir);
+}

@@ -1,0 +1,94 @@
+//! Calls that may outlast the timeout, which bounds waiting and not work that is making progress.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use forklog_core::{ErrorKind, Result, SessionId};
+use forklog_protocol::Call;
+use forklog_protocol::api::ShowUnsaved;
+use tokio::time::{Instant, sleep};
+
+use crate::Client;
+
+/// Every refusal costs a commit, so a waiter does not ask much more often than one finishes.
+const POLL: Duration = Duration::from_millis(100);
+/// A call that takes its usual time is over before the first look.
+const LOOKS_PER_TIMEOUT: u32 = 5;
+
+impl Client {
+    /// For work of any length. An attempt lasts as long as its server stays alive, and gets no
+    /// rival. The timeout counts from the first failure.
+    pub async fn call_long<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        let mut first_failure = None;
+        let mut servers = self.servers.addresses().into_iter().cycle();
+        loop {
+            let server = servers.next().expect("there is always a server");
+            match self.servers.net().call(&server, call).await {
+                Err(error) if error.is_retryable() => {
+                    if first_failure.get_or_insert_with(Instant::now).elapsed() >= self.timeout {
+                        return Err(error);
+                    }
+                    sleep(POLL).await;
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    /// As [`Self::call`], but waits for a live holder to leave. `Held` if it stays for
+    /// the whole timeout, or until the caller `gives_up`.
+    pub async fn call_when_free<C: Call>(
+        &self,
+        call: &C,
+        gives_up: impl Fn() -> bool,
+    ) -> Result<C::Reply> {
+        let started = Instant::now();
+        loop {
+            match self.call(call).await {
+                Err(error) if error.kind == ErrorKind::Held && started.elapsed() < self.timeout => {
+                    if gives_up() {
+                        return Err(error);
+                    }
+                    sleep(POLL).await;
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    /// For a call that first has the holder of `session` save. It gets the timeout afresh for as
+    /// long as the holder keeps uploading its backlog.
+    pub async fn call_saving<C: Call>(&self, call: &C, session: SessionId) -> Result<C::Reply> {
+        let has_advanced = AtomicBool::new(false);
+        let answer = async {
+            loop {
+                match self.call(call).await {
+                    Err(error)
+                        if error.is_retryable() && has_advanced.swap(false, Ordering::Relaxed) => {}
+                    answer => return answer,
+                }
+            }
+        };
+        let watch = async {
+            let look = async || loop {
+                sleep(self.timeout / LOOKS_PER_TIMEOUT).await;
+                if let Ok(unsaved) = self.call(&ShowUnsaved { session }).await {
+                    return unsaved;
+                }
+            };
+            let mut last = look().await;
+            // What is written later does not count, or a busy writer could keep this going for ever.
+            let backlog_end = last.uploaded_bytes.saturating_add(last.bytes);
+            while last.uploaded_bytes < backlog_end {
+                let now = look().await;
+                has_advanced.fetch_or(now.uploaded_bytes > last.uploaded_bytes, Ordering::Relaxed);
+                last = now;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            answer = answer => answer,
+            never = watch => never,
+        }
+    }
+}
