@@ -23,7 +23,7 @@ durable, which is safe because slots go out in staging order and nobody is answe
 slot. Holding the lock through the PUT would have capped a family at 30 transactions a second.
 
 The slot number is known at staging time. That made several things one comparison: waiting for a
-commit, asking whether a row is durable, and cutting a checkpoint exactly at a slot's end.
+commit, waiting for what one has read to be durable, and cutting a checkpoint exactly at a slot's end.
 
 My first idea for fairness was a queue for each family, drained in turn. It cannot work: a later
 transaction may have read an earlier one's edit or counter, so slots must keep staging order.

@@ -20,6 +20,16 @@ pub trait Peers: Send + Sync + 'static {
     fn expect(&self, files: &Files);
 }
 
+impl Peers for forklog_cache::HostCache {
+    fn set_hosts(&self, hosts: Vec<Address>) {
+        self.set_peers(hosts);
+    }
+
+    fn expect(&self, files: &Files) {
+        Self::expect(self, files);
+    }
+}
+
 pub struct Hints {
     peers: Option<Arc<dyn Peers>>,
     /// The roots of sessions that were announced and are not yet mounted, so that each counts once.

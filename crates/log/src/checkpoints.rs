@@ -89,7 +89,6 @@ impl Checkpointer {
         let (edits, floor, old) = self.shard.staging().freeze();
         let mut map = Map::clone(&old);
         if !edits.is_empty() {
-            let edits = edits.into_iter().map(|(key, recent)| (key, recent.value));
             let edits = compute(move || Vec::from_iter(edits)).await;
             map = Map::open(map.chunks().clone(), map.apply(edits, &self.writer).await?);
         }

@@ -126,7 +126,7 @@ impl Shard {
         let checkpoint = {
             let layers = &self.staging().layers;
             match layers.recent(key) {
-                Some(recent) => return Ok(recent.value.clone()),
+                Some(recent) => return Ok(recent.clone()),
                 None => layers.checkpoint.clone(),
             }
         };
@@ -146,12 +146,6 @@ impl Shard {
     pub async fn confirm(&self) -> Result<()> {
         let slot = self.stage(|staging| Ok(staging.barrier()))?;
         self.wait_for(slot).await
-    }
-
-    /// Whether every value of `key` read so far is durable. It may still be out of date.
-    pub fn is_durable(&self, key: &[u8]) -> bool {
-        let slot = self.staging().layers.recent(key).map(|recent| recent.slot);
-        slot.is_none_or(|slot| slot <= *self.0.durable.borrow())
     }
 
     /// Waits until everything staged so far is durable. Unlike [`Self::confirm`] it costs no

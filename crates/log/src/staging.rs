@@ -13,7 +13,7 @@ use forklog_tree::{KEY_BYTES_MAX, Map, VALUE_BYTES_MAX};
 
 use crate::fencing::Slot;
 use crate::format::Edit;
-use crate::view::{Layer, Layers, Recent};
+use crate::view::{Layer, Layers};
 
 /// A slot takes no further transaction past this. Sending it adds about 20 ms to a PUT.
 const SLOT_BYTES_FULL: usize = 2 << 20;
@@ -152,7 +152,7 @@ impl Staging {
 
     fn apply(&mut self, (key, value): Edit) {
         self.active_bytes += edit_bytes(&key, &value);
-        self.layers.active.insert(key, Recent { value, slot: self.last });
+        self.layers.active.insert(key, value);
     }
 
     /// The next slot to send.

@@ -9,17 +9,10 @@ use forklog_tree::{KeyRange, Map};
 use imbl::OrdMap;
 
 use crate::Shard;
-use crate::fencing::Slot;
 use crate::format::Edit;
 
-/// The latest edit of a key, and the slot that carries it.
-#[derive(Clone)]
-pub struct Recent {
-    pub value: Option<Bytes>,
-    pub slot: Slot,
-}
-
-pub type Layer = OrdMap<Bytes, Recent>;
+/// The latest edit of each key.
+pub type Layer = OrdMap<Bytes, Option<Bytes>>;
 
 /// Lookups go from `active` to `frozen` to `checkpoint`.
 #[derive(Clone)]
@@ -33,7 +26,7 @@ pub struct Layers {
 
 impl Layers {
     /// `None` means that the checkpoint has the answer.
-    pub fn recent(&self, key: &[u8]) -> Option<&Recent> {
+    pub fn recent(&self, key: &[u8]) -> Option<&Option<Bytes>> {
         self.active.get(key).or_else(|| self.frozen.get(key))
     }
 }
@@ -49,7 +42,7 @@ pub struct View {
 impl View {
     pub async fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         match self.layers.recent(key) {
-            Some(recent) => Ok(recent.value.clone()),
+            Some(recent) => Ok(recent.clone()),
             None => self.shard.read_checkpoint(self.layers.checkpoint.get(key)).await,
         }
     }
@@ -106,7 +99,7 @@ impl Shard {
 }
 
 fn edits_in<'a>(layer: &'a Layer, range: &Range<Bytes>) -> impl Iterator<Item = Edit> + use<'a> {
-    layer.range(range.clone()).map(|(key, recent)| (key.clone(), recent.value.clone()))
+    layer.range(range.clone()).map(|(key, recent)| (key.clone(), recent.clone()))
 }
 
 /// Merges two runs in key order. Of two edits of one key, it keeps the one from `newer`.

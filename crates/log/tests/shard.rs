@@ -126,14 +126,18 @@ async fn a_deposed_leader_deletes_nothing_of_its_successor() -> Result<()> {
 }
 
 #[tokio::test]
-async fn an_edit_is_durable_only_after_its_commit() -> Result<()> {
-    let shard = Shard::in_memory(ShardId(0)).await;
+async fn a_staged_edit_is_seen_at_once_and_stored_when_settled() -> Result<()> {
+    let store = Arc::default();
+    let shard = lead(&store).await?;
     let mut txn = shard.begin(0).await?;
     txn.put("k", "v");
-    let staged = txn.stage()?;
-    assert!(shard.get(b"k").await?.is_some() && !shard.is_durable(b"k"));
-    staged.durable().await?;
-    assert!(shard.is_durable(b"k"));
+    drop(txn.stage()?);
+    assert!(shard.get(b"k").await?.is_some());
+    assert_eq!(store.list("log/0/slots/").await?.len(), 1);
+    for _ in 0..2 {
+        shard.settled().await?;
+        assert_eq!(store.list("log/0/slots/").await?.len(), 2);
+    }
     Ok(())
 }
 

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_protocol::Address;
+use forklog_protocol::api::AddShards;
 use futures::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fleet::Fleet;
-use crate::world::Life;
+use crate::world::{Life, Process};
 
 /// Long enough for a zombie to sleep through many leases, failovers and collections.
 const FAULT_TIME_MAX: Duration = Duration::from_secs(100);
@@ -47,7 +48,7 @@ async fn strike(fleet: Arc<Fleet>, lasting: Duration) {
     let name = name.expect("there is a node of each kind");
     let process = fleet.process(&name);
     let count = |on_server, on_host| world.strike(if is_server { on_server } else { on_host });
-    match world.below(16) {
+    match world.below(17) {
         0..=2 => {
             count("server killed", "host killed");
             fleet.kill(&name);
@@ -91,6 +92,11 @@ async fn strike(fleet: Arc<Fleet>, lasting: Duration) {
         13 => {
             world.strike("clock jumped");
             process.jump_clock(world.below(2_000_000) as i64 - 1_000_000);
+        }
+        14 => {
+            world.strike("shards added");
+            let call = AddShards { total: fleet.shape.shards + 1 + world.below(2) as u16 };
+            let _ = fleet.connect(&Process::new(world, "client")).call(&call, lasting).await;
         }
         _ => checkpoint_all(&fleet).await,
     }

@@ -8,9 +8,8 @@ use async_trait::async_trait;
 use forklog_cache::HostCache;
 use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{ChunkRef, LeaseId, Result};
-use forklog_host::{Host, Limits, Parts, Peers};
+use forklog_host::{Host, Limits, Parts};
 use forklog_protocol::api::Owner;
-use forklog_protocol::node::Files;
 use forklog_protocol::{Address, Router, Servers};
 use forklog_server::{Collection, Node, Server};
 use forklog_tree::Chunks;
@@ -177,7 +176,7 @@ impl Fleet {
             servers: self.connect(process),
             chunks: Chunks::new(Arc::new(cache.clone()), cache_bytes),
             mounter: Arc::new(NoKernel { mounts: self.mounts.clone(), process: process.clone() }),
-            peers: Some(Arc::new(CachePeers(cache.clone()))),
+            peers: Some(Arc::new(cache.clone())),
         };
         let (name, machine, limits) = (name.to_owned(), name.to_owned(), Limits::default());
         let host = Host::start(
@@ -189,18 +188,6 @@ impl Fleet {
         cache.serve(&mut router);
         process.listen(Arc::new(router));
         host
-    }
-}
-
-struct CachePeers(HostCache);
-
-impl Peers for CachePeers {
-    fn set_hosts(&self, hosts: Vec<Address>) {
-        self.0.set_peers(hosts);
-    }
-
-    fn expect(&self, files: &Files) {
-        self.0.expect(files);
     }
 }
 

@@ -7,12 +7,11 @@ use std::time::Duration;
 use forklog_cache::{CacheArgs, HostCache};
 use forklog_client::{addresses, machine_name};
 use forklog_core::{Env, Result};
-use forklog_host::{Config, Host, Legacy, Limits, Parts, Peers};
+use forklog_host::{Config, Host, Legacy, Limits, Parts};
 use forklog_mount::{Fuse, MountArgs};
 use forklog_net::{ListenArgs, Listener, Throttle};
 use forklog_protocol::api::Owner;
-use forklog_protocol::node::Files;
-use forklog_protocol::{Address, Router, Servers};
+use forklog_protocol::{Router, Servers};
 use forklog_store::StoreArgs;
 use forklog_tree::Chunks;
 
@@ -83,7 +82,7 @@ impl HostArgs {
             servers: Servers::new(net, seeds),
             chunks: Chunks::new(Arc::new(cache.clone()), mebibytes(self.chunk_memory_mib)),
             mounter: fuse.clone(),
-            peers: Some(Arc::new(CachePeers(cache.clone()))),
+            peers: Some(Arc::new(cache.clone())),
         };
         let config = Config {
             name: self.name.unwrap_or_else(machine_name),
@@ -116,18 +115,6 @@ impl HostArgs {
 
 fn gigabits(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|rate| *rate >= 0.001).ok_or("it must be a number from 0.001 up")
-}
-
-struct CachePeers(HostCache);
-
-impl Peers for CachePeers {
-    fn set_hosts(&self, hosts: Vec<Address>) {
-        self.0.set_peers(hosts);
-    }
-
-    fn expect(&self, files: &Files) {
-        self.0.expect(files);
-    }
 }
 
 struct HostVitals {
