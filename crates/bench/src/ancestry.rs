@@ -8,10 +8,11 @@ use forklog_client::{Client, Import, fresh_key, latest};
 use forklog_cluster::Options;
 use forklog_core::{Position, Result, SessionId, compute};
 use forklog_protocol::api::{At, Gc, Labels, Resumed, Spawn, Trim, When};
-use futures::future::try_join;
+use futures::future::{try_join, try_join_all};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt, SeedableRng};
+use tokio::task::JoinSet;
 
 use crate::Common;
 use crate::data::{Generated, Repository, file_size};
@@ -21,7 +22,7 @@ use crate::system::{Context, check};
 
 const WRITER: &str = "host-0";
 const READER: &str = "host-1";
-/// Each generation overwrites two of this many files from all over the base.
+/// Each generation overwrites one of this many files from all over the base.
 const FILES_IN_PLAY: usize = 200;
 const OLD_FORKS: u32 = 12;
 
@@ -35,6 +36,8 @@ struct Chain<'a> {
     rng: SmallRng,
     mount: Resumed,
     model: Model,
+    /// Parents that are being put away while their children work.
+    retiring: JoinSet<Result<()>>,
 }
 
 pub async fn run(common: &Common) -> Result<Report> {
@@ -49,26 +52,34 @@ pub async fn run(common: &Common) -> Result<Report> {
 
         let (mut tops, mut old_forks) = (Vec::new(), Vec::new());
         for generation in 1..=depths[2] {
-            let earlier = (chain.write().await?, chain.model.clone());
-            chain.write().await?;
+            let position = chain.write().await?;
+            if rng.random_ratio(OLD_FORKS, depths[2]) {
+                let model = chain.model.clone();
+                chain.write().await?;
+                old_forks.push((chain.branch(When::Exactly(position)).await?, model));
+            }
             if depths.contains(&generation) {
                 tops.push((chain.branch(When::Latest).await?, chain.model.clone()));
-            }
-            if rng.random_ratio(OLD_FORKS, depths[2]) {
-                old_forks.push((chain.branch(When::Exactly(earlier.0)).await?, earlier.1));
             }
             chain.descend().await?;
         }
 
+        let samples = common.scale.pick(2, 30);
+        let forks =
+            try_join_all(tops.iter().map(|top| rig.client.fork(latest(top.0), samples))).await?;
+        // The checkpoint leaves nothing of those in the slots that a new leader reads anyway.
+        rig.client.call_long(&Gc {}).await?;
         let mut times = [const { Vec::new() }; 3];
-        for _ in 0..common.scale.pick(2, 40) {
+        for sample in 0..samples as usize {
             let (path, _) = repository.files.choose(rng).expect("a base has files");
-            for ((top, model), times) in tops.iter().zip(&mut times) {
-                let expected = expected(&repository.dir, model, path)?;
-                times.push(cold_resume(rig, &mut chain, *top, path, &expected).await?);
+            for ((forked, (_, model)), times) in forks.iter().zip(&tops).zip(&mut times) {
+                let (child, expected) =
+                    (forked.children[sample], expected(&repository.dir, model, path)?);
+                times.push(cold_resume(rig, &mut chain, child, path, &expected).await?);
             }
         }
 
+        chain.retiring.join_all().await.into_iter().collect::<Result<()>>()?;
         rig.client.call_long(&Gc {}).await?;
         rig.cluster.restart(READER, true).await?;
         let checked = tops.len() + old_forks.len();
@@ -102,13 +113,10 @@ fn report(depths: [u32; 3], times: [Latencies; 3], checked: usize) -> Report {
 async fn cold_resume(
     rig: &Rig,
     chain: &mut Chain<'_>,
-    top: SessionId,
+    child: SessionId,
     path: &str,
     expected: &[u8],
 ) -> Result<Duration> {
-    let child = rig.client.fork(latest(top), 1).await?.children[0];
-    // The checkpoint leaves nothing of the child in the slots that a new leader reads anyway.
-    rig.client.call_long(&Gc {}).await?;
     rig.cluster.restart("server-0", true).await?;
     rig.cluster.restart(READER, true).await?;
 
@@ -118,7 +126,7 @@ async fn cold_resume(
         let file = Path::new(&mount.path).join(path);
         let bytes = compute(move || std::fs::read(file)).await.doing(path)?;
         let time = started.elapsed();
-        check(bytes == expected, format_args!("{path} is wrong in a fork of {top}"))?;
+        check(bytes == expected, format_args!("{path} is wrong in {child}"))?;
         rig.client.pause(mount.lease).await?;
         rig.client.delete(child).await.map(|()| time)
     };
@@ -126,7 +134,15 @@ async fn cold_resume(
         chain.write().await?;
         chain.descend().await
     };
-    Ok(try_join(timed, try_join(churn, rig.client.call_long(&Gc {}))).await?.0)
+    let collecting = async {
+        loop {
+            rig.client.call_long(&Gc {}).await?;
+        }
+    };
+    tokio::select! {
+        both = try_join(timed, churn) => Ok(both?.0),
+        failed = collecting => failed,
+    }
 }
 
 impl<'a> Chain<'a> {
@@ -138,7 +154,14 @@ impl<'a> Chain<'a> {
     ) -> Result<Self> {
         let paths = repository.files.sample(rng, FILES_IN_PLAY).map(|it| it.0.clone()).collect();
         let mount = client.resume(session, Some(WRITER)).await?;
-        Ok(Self { client, paths, rng: SmallRng::from_rng(rng), mount, model: Model::new() })
+        Ok(Self {
+            client,
+            paths,
+            rng: SmallRng::from_rng(rng),
+            mount,
+            model: Model::new(),
+            retiring: JoinSet::new(),
+        })
     }
 
     async fn write(&mut self) -> Result<Position> {
@@ -158,19 +181,21 @@ impl<'a> Chain<'a> {
     /// Moves to a fork. Half of the parents are deleted and the rest trimmed, so that the chain
     /// both stays deep and gives the collector work.
     async fn descend(&mut self) -> Result<()> {
-        let (client, parent) = (self.client, self.mount.session);
+        let (client, parent) = (self.client.clone(), self.mount.session);
         let (from, hosts) = (latest(parent), vec![WRITER.to_owned()]);
         let spawn =
             Spawn { from, count: 1, hosts, owner: None, labels: Labels::new(), key: fresh_key() };
-        let (mut spawned, paused) =
-            try_join(client.call(&spawn), client.pause(self.mount.lease)).await?;
-        self.mount = spawned.children.remove(0);
-        match self.rng.random() {
-            true => client.delete(parent).await,
-            false => {
-                client.call(&Trim { session: parent, before: paused.position }).await.map(drop)
+        let child = client.call(&spawn).await?.children.remove(0);
+        let (lease, delete) = (std::mem::replace(&mut self.mount, child).lease, self.rng.random());
+        self.retiring.try_join_next().transpose().doing("retiring a parent")?.transpose()?;
+        self.retiring.spawn(async move {
+            let before = client.pause(lease).await?.position;
+            match delete {
+                true => client.delete(parent).await,
+                false => client.call(&Trim { session: parent, before }).await.map(drop),
             }
-        }
+        });
+        Ok(())
     }
 }
 
