@@ -134,11 +134,16 @@ impl Layout {
             version: u32,
         }
         let damaged = |cause| Error::corrupt(format!("the cluster's layout is damaged: {cause}"));
-        match serde_json::from_slice::<Versioned>(json).map_err(damaged)?.version {
-            VERSION => serde_json::from_slice(json).map_err(damaged),
-            other => Err(Error::invalid(format!("the cluster has layout version {other}"))
-                .with_hint("use the newer forklog that made it")),
+        let Versioned { version } = serde_json::from_slice(json).map_err(damaged)?;
+        if version != VERSION {
+            return Err(Error::invalid(format!("the cluster has layout version {version}"))
+                .with_hint("use the newer forklog that made it"));
         }
+        let layout: Self = serde_json::from_slice(json).map_err(damaged)?;
+        if layout.store.is_some() == layout.ports.contains_key(&Node::Store) {
+            return Err(Error::corrupt("the cluster's layout must have one store"));
+        }
+        Ok(layout)
     }
 
     /// This layout with `options` applied. Nodes that stay keep their addresses.
@@ -227,3 +232,6 @@ pub fn is_free(address: SocketAddr) -> bool {
     TcpStream::connect_timeout(&address, Duration::from_secs(1))
         .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
 }
+
+#[cfg(test)]
+mod tests;
