@@ -1,0 +1,194 @@
+//! `tools`: coding tools in a mount, beside the local disk and overlayfs.
+
+mod places;
+mod steps;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use forklog_cluster::Options;
+use forklog_core::{Error, Result};
+use futures::future::try_join_all;
+
+use self::places::{Place, Places, Side};
+use self::steps::{TOOLS, TURN, Tool, UNDO_EPISODE};
+use crate::report::Latencies;
+use crate::rig::Rig;
+use crate::system::check;
+use crate::{Common, Report};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Run only the rows whose names contain this, such as "git" or "episode"
+    #[arg(long, value_name = "TEXT")]
+    only: Vec<String>,
+    /// How many times each side runs each row [default: 3 at full scale, else 1]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    rounds: Option<u8>,
+    /// Leave out overlayfs, which needs root
+    #[arg(long)]
+    no_baseline: bool,
+}
+
+/// The times of each side.
+#[derive(Default)]
+struct Row(BTreeMap<Side, Vec<Duration>>);
+
+impl Row {
+    fn add(&mut self, side: Side, time: Duration) {
+        self.0.entry(side).or_default().push(time);
+    }
+
+    fn of(&self, side: Side) -> Latencies {
+        self.0.get(&side).into_iter().flatten().copied().collect()
+    }
+
+    fn over_local(&self, side: Side) -> f64 {
+        self.of(side).p50 / self.of(Side::Local).p50
+    }
+
+    fn report(&self, name: &str, report: &mut Report) {
+        let (local, ours) = (self.of(Side::Local).p50, self.of(Side::Forklog));
+        let [overlay, forklog] = [Side::Overlay, Side::Forklog].map(|side| self.over_local(side));
+        let worst = ours.worst / local;
+        report.line(format!("{name:26}{local:8.3}{overlay:8.2}{forklog:8.2}{worst:7.2}"));
+        report.figure(name, BTreeMap::from_iter(self.0.keys().map(|&side| (side, self.of(side)))));
+    }
+}
+
+/// What one session's episode printed, and its time by kind of step.
+#[derive(Default)]
+struct Episode {
+    printed: String,
+    times: BTreeMap<&'static str, Duration>,
+}
+
+struct Bench<'a> {
+    places: Places<'a>,
+    /// The local disk is first, since its answers are the right ones.
+    sides: Vec<Side>,
+    rounds: u8,
+    turns: usize,
+    report: Report,
+}
+
+pub async fn run(args: &Args, common: &Common) -> Result<Report> {
+    let is_wanted =
+        |name: &str| args.only.is_empty() || args.only.iter().any(|text| name.contains(text));
+    let tools = Vec::from_iter(TOOLS.iter().filter(|tool| is_wanted(tool.name)));
+    let mut crowds = common.scale.pick(vec![1, 3], vec![1, 13, 40]);
+    crowds.retain(|&sessions| is_wanted(&episode_name(sessions)));
+    if tools.is_empty() && crowds.is_empty() {
+        return Err(Error::invalid("--only matches no tool and no episode"));
+    }
+    let mut sides = vec![Side::Local, Side::Overlay, Side::Forklog];
+    sides.retain(|&side| side != Side::Overlay || !args.no_baseline);
+
+    Rig::run(common, Options { hosts: Some(1), ..Options::default() }, async |rig| {
+        let mut bench = Bench {
+            places: Places::prepare(rig, common).await?,
+            sides,
+            rounds: args.rounds.unwrap_or(common.scale.pick(1, 3)),
+            turns: common.scale.pick(2, 3),
+            report: Report::default(),
+        };
+        bench.report.line(format!("{:26} local s overlay forklog  worst", "medians, over local"));
+        for tool in tools {
+            bench.tool(tool).await?;
+        }
+        for sessions in crowds {
+            bench.episodes(sessions).await?;
+        }
+        Ok(bench.report)
+    })
+    .await
+}
+
+fn episode_name(sessions: usize) -> String {
+    if sessions == 1 { "episode alone".into() } else { format!("episode, {sessions} at once") }
+}
+
+impl Bench<'_> {
+    async fn tool(&mut self, tool: &Tool) -> Result<()> {
+        let (mut fresh, mut again, mut expected) = (Row::default(), Row::default(), None);
+        for &side in (0..self.rounds).flat_map(|_| &self.sides) {
+            let place = self.places.open(side, 1).await?.remove(0);
+            for row in [&mut fresh, &mut again] {
+                let (time, printed) = self.places.shell.run(place.path(), tool.run).await?;
+                self.places.sync(&place).await?;
+                let answer = printed + &self.places.shell.run(place.path(), tool.finish).await?.1;
+                let is_right = *expected.get_or_insert_with(|| answer.clone()) == answer;
+                check(is_right, format_args!("{} on {side:?}", tool.name))?;
+                row.add(side, time);
+            }
+            self.places.close(place).await?;
+        }
+        fresh.report(tool.name, &mut self.report);
+        again.report(&format!("{}, again", tool.name), &mut self.report);
+        let ratio = fresh.over_local(Side::Forklog).max(again.over_local(Side::Forklog));
+        self.report.at_most(format!("{} over the local disk's", tool.name), ratio, 3.0);
+        Ok(())
+    }
+
+    async fn episodes(&mut self, sessions: usize) -> Result<()> {
+        let name = episode_name(sessions);
+        let (mut whole, mut by_kind) = (Row::default(), BTreeMap::<_, Row>::new());
+        for round in 0..self.rounds {
+            let mut expected = None;
+            for &side in &self.sides {
+                let places = self.places.open(side, sessions).await?;
+                let episodes = places.iter().enumerate().map(|(number, place)| {
+                    self.episode(place, usize::from(round) * sessions + number)
+                });
+                let mut answers = Vec::new();
+                for Episode { printed, times } in try_join_all(episodes).await? {
+                    answers.push(printed);
+                    whole.add(side, times.values().sum());
+                    for (kind, time) in times {
+                        by_kind.entry(kind).or_default().add(side, time);
+                    }
+                }
+                let is_right = *expected.get_or_insert_with(|| answers.clone()) == answers;
+                check(is_right, format_args!("{name} on {side:?}"))?;
+                try_join_all(places.into_iter().map(async |place| {
+                    self.places.shell.run(place.path(), UNDO_EPISODE).await?;
+                    self.places.close(place).await
+                }))
+                .await?;
+            }
+        }
+
+        let report = &mut self.report;
+        whole.report(&name, report);
+        let seconds = |kind, side| by_kind[kind].of(side).p50;
+        report.line(format!("{:26}{:7.2} s", "  forklog's syncs", seconds("sync", Side::Forklog)));
+        if sessions == 1 {
+            for step in &TURN {
+                by_kind[step.kind].report(&format!("  {}", step.kind), report);
+            }
+            let share = (seconds("build", Side::Local) + seconds("test", Side::Local))
+                / whole.of(Side::Local).p50;
+            report.at_most("building and testing's share of a local episode", share, 0.333);
+        }
+        let ratio = whole.over_local(Side::Forklog);
+        report.at_most(format!("{name} over the local disk's"), ratio, 1.3);
+        Ok(())
+    }
+
+    /// Episodes with different `seed`s make different edits.
+    async fn episode(&self, place: &Place, seed: usize) -> Result<Episode> {
+        let mut episode = Episode::default();
+        for turn in 1..=self.turns {
+            for step in &TURN {
+                let script = format!("SEED={seed} TURN={turn}\n{}", step.run);
+                let (time, printed) = self.places.shell.run(place.path(), &script).await?;
+                episode.printed += &printed;
+                *episode.times.entry(step.kind).or_default() += time;
+                let started = Instant::now();
+                self.places.sync(place).await?;
+                *episode.times.entry("sync").or_default() += started.elapsed();
+            }
+        }
+        Ok(episode)
+    }
+}

@@ -1,0 +1,164 @@
+//! The file systems that are compared, and running commands in them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use forklog_client::latest;
+use forklog_core::{LeaseId, Result, SessionId, compute};
+use futures::future::try_join_all;
+use rustix::mount::{UnmountFlags, unmount};
+use serde::Serialize;
+
+use super::steps::PRELUDE;
+use crate::data::Generated;
+use crate::rig::Rig;
+use crate::storm::mount_overlay;
+use crate::system::{Context, output};
+use crate::{Common, Scale};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Side {
+    Local,
+    Overlay,
+    Forklog,
+}
+
+/// One copy of the workspace.
+pub enum Place {
+    /// It is used again, so whatever is done in it must be undone.
+    Local(PathBuf),
+    Overlay(PathBuf),
+    Forklog(PathBuf, LeaseId),
+}
+
+impl Place {
+    pub fn path(&self) -> &Path {
+        let (Self::Local(path) | Self::Overlay(path) | Self::Forklog(path, _)) = self;
+        path
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        if let Self::Overlay(path) = self
+            && let Err(error) = unmount(&*path, UnmountFlags::DETACH)
+        {
+            eprintln!("{} is still mounted: {error}", path.display());
+        }
+    }
+}
+
+/// The same surroundings for every command on every side.
+pub struct Shell(Vec<(&'static str, String)>);
+
+impl Shell {
+    fn new(common: &Common, inputs: &Path) -> Result<Self> {
+        // A launcher in front of Python would add the same time to both sides of each ratio.
+        let python = ["-c", "import sys; print(sys.executable, end='')"];
+        let inputs = inputs.display();
+        Ok(Self(vec![
+            ("APPENDS", common.scale.pick("1000", "100000").into()),
+            ("GIT_CONFIG_GLOBAL", "/dev/null".into()),
+            ("GIT_CONFIG_NOSYSTEM", "1".into()),
+            ("INPUTS", inputs.to_string()),
+            ("LC_ALL", "C".into()),
+            ("PYTHON", output(Command::new("python3").args(python))?),
+            ("PYTHONDONTWRITEBYTECODE", String::new()),
+            ("PYTHONPATH", "python:site".into()),
+            ("PIP_DISABLE_PIP_VERSION_CHECK", "1".into()),
+            ("npm_config_audit", "false".into()),
+            ("npm_config_cache", format!("{inputs}/npm")),
+            ("npm_config_update_notifier", "false".into()),
+        ]))
+    }
+
+    /// How long `script` took, and what it printed.
+    pub async fn run(&self, dir: &Path, script: &str) -> Result<(Duration, String)> {
+        self.bash(dir, &["-c", &format!("{PRELUDE}{script}")]).await
+    }
+
+    async fn bash(&self, dir: &Path, args: &[&str]) -> Result<(Duration, String)> {
+        let mut bash = Command::new("bash");
+        bash.args(args).current_dir(dir).envs(self.0.iter().cloned());
+        let timed = move || {
+            let started = Instant::now();
+            output(&mut bash).map(|printed| (started.elapsed(), printed))
+        };
+        tokio::task::spawn_blocking(timed).await.doing("running bash")?
+    }
+}
+
+pub struct Places<'a> {
+    rig: &'a Rig,
+    pub shell: Shell,
+    projects: PathBuf,
+    parent: SessionId,
+}
+
+impl<'a> Places<'a> {
+    pub async fn prepare(rig: &'a Rig, common: &Common) -> Result<Self> {
+        let [projects, inputs] = ["projects", "inputs"].map(|name| rig.scratch.join(name));
+        [&projects, &inputs].into_iter().try_for_each(fs::create_dir).doing("mkdir")?;
+        let shell = Shell::new(common, &inputs)?;
+        let script = format!("SEED={}\n{}", common.seed % 1000, include_str!("projects.sh"));
+        let kind = if common.scale == Scale::Full { "real" } else { "tiny" };
+        shell.bash(&projects, &["-c", &script, "projects.sh", kind]).await?;
+
+        let len = common.scale.pick(4 << 20, 1 << 30);
+        let large = Generated { path: "large".into(), len, seed: common.seed, compressible: false };
+        compute(move || large.write_in(&inputs)).await?;
+        shell.run(&projects, r#"echo /large >>.git/info/exclude; ln "$INPUTS/large" large"#).await?;
+
+        let base = rig.client.import(&projects, Default::default()).await?;
+        Ok(Self { rig, shell, projects, parent: rig.client.create(base).await? })
+    }
+
+    pub async fn open(&self, side: Side, count: usize) -> Result<Vec<Place>> {
+        match side {
+            Side::Local => try_join_all((0..count).map(|number| self.copy(number))).await,
+            Side::Overlay => (0..count).map(|_| self.overlay()).collect(),
+            Side::Forklog => {
+                let client = &self.rig.client;
+                let children = client.fork(latest(self.parent), count as u32).await?.children;
+                try_join_all(children.into_iter().map(async |child| {
+                    let mount = client.resume(child, None).await?;
+                    Ok(Place::Forklog(mount.path.into(), mount.lease))
+                }))
+                .await
+            }
+        }
+    }
+
+    async fn copy(&self, number: usize) -> Result<Place> {
+        let dir = self.rig.scratch.join(format!("copy-{number}"));
+        if !dir.exists() {
+            fs::create_dir(&dir).doing(dir.display())?;
+            let copy = r#"cd ../projects; cp -a $(ls -A | grep -vx large) "$OLDPWD"; ln large "$OLDPWD""#;
+            self.shell.run(&dir, copy).await?;
+        }
+        Ok(Place::Local(dir))
+    }
+
+    fn overlay(&self) -> Result<Place> {
+        let dir = tempfile::tempdir_in(&self.rig.scratch).doing("mkdir")?.keep();
+        mount_overlay(&self.projects.to_string_lossy(), &dir).map(Place::Overlay)
+    }
+
+    /// Only forklog is made to save: the other sides are timed at their fastest.
+    pub async fn sync(&self, place: &Place) -> Result<()> {
+        if let Place::Forklog(_, lease) = place {
+            self.rig.client.sync(*lease).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn close(&self, place: Place) -> Result<()> {
+        if let Place::Forklog(_, lease) = &place {
+            self.rig.client.pause(*lease).await?;
+        }
+        Ok(())
+    }
+}
