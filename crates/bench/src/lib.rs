@@ -14,6 +14,7 @@ mod scale;
 mod storm;
 mod sync;
 mod system;
+mod tools;
 
 use std::path::PathBuf;
 
@@ -43,6 +44,8 @@ enum Benchmark {
     Growth(growth::Args),
     /// Sixteen winners with a hundred changed files each, merged into one target
     Merge,
+    /// Coding tools and a mixed agent episode, beside the local disk and overlayfs
+    Tools(tools::Args),
     /// Storing a base, beside tar | zstd
     Import,
     /// A cold resume after 1, 200 and 2,000 generations of forks, while garbage is collected
@@ -93,6 +96,7 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
         Benchmark::Merge => merge::run(&common).await?,
         Benchmark::Ancestry => ancestry::run(&common).await?,
         Benchmark::Cost(args) => cost::run(&args, &common).await?,
+        Benchmark::Tools(args) => tools::run(&args, &common).await?,
         Benchmark::Import => import::run(&common).await?,
         Benchmark::StormWorker(args) => match storm::work(&args).await? {},
     };

@@ -49,3 +49,11 @@ fn collection_frees_what_rollouts_leave_behind() {
     let of_space = goals.filter(|goal| goal["name"].as_str().unwrap().contains("bytes"));
     assert_eq!(Vec::from_iter(of_space.map(|goal| &goal["met"])), [true; 3], "{report}");
 }
+
+#[test]
+fn tools_give_the_local_disks_answers() {
+    let flags = if rustix::process::geteuid().is_root() { "" } else { "--no-baseline" };
+    let report = bench(&format!("tools --profile none {flags}"));
+    assert_eq!(report["cargo build, again"]["forklog"]["count"], 1);
+    assert_eq!(report["episode, 3 at once"]["forklog"]["count"], 3);
+}

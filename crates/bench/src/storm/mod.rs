@@ -24,6 +24,7 @@ use serde::Serialize;
 
 use self::crew::Crew;
 use self::drive::Stage;
+pub use self::overlay::mount_overlay;
 use self::sides::{Baseline, Forklog, Side};
 pub use self::worker::{WorkerArgs, work};
 use self::workload::{Base, Sizes};

@@ -66,14 +66,7 @@ impl Host {
         let dir =
             self.dir.join(format!("mount-{}", self.next_mount.fetch_add(1, Ordering::Relaxed)));
         compute(move || {
-            let [upper, work, files] = ["upper", "work", "files"].map(|name| dir.join(name));
-            [&upper, &work, &files].into_iter().try_for_each(fs::create_dir_all).doing("mkdir")?;
-            // The store is what lasts, so `volatile` spares it every sync of the local disk.
-            let (upper, work) = (upper.display(), work.display());
-            let options = format!("lowerdir={lower},upperdir={upper},workdir={work},volatile");
-            let options = CString::new(options).doing("naming the layers")?;
-            mount("overlay", &files, "overlay", MountFlags::NOATIME, options.as_c_str())
-                .doing("mounting overlayfs for the baseline, which needs root")?;
+            let files = mount_overlay(&lower, &dir)?;
             self.mounts.lock().push(files.clone());
             Ok(files)
         })
@@ -103,6 +96,19 @@ impl Host {
             entries.par_iter().filter(|entry| !keep.iter().any(|k| entry.file_name() == **k));
         unwanted.try_for_each(|entry| fs::remove_dir_all(entry.path())).doing("removing layers")
     }
+}
+
+/// Mounts a new upper directory in `dir` over `lower`, and returns where.
+pub fn mount_overlay(lower: &str, dir: &Path) -> Result<PathBuf> {
+    let [upper, work, files] = ["upper", "work", "files"].map(|name| dir.join(name));
+    [&upper, &work, &files].into_iter().try_for_each(fs::create_dir_all).doing("mkdir")?;
+    // The store is what lasts, so `volatile` spares it every sync of the local disk.
+    let (upper, work) = (upper.display(), work.display());
+    let options = format!("lowerdir={lower},upperdir={upper},workdir={work},volatile");
+    let options = CString::new(options).doing("naming the layers")?;
+    mount("overlay", &files, "overlay", MountFlags::NOATIME, options.as_c_str())
+        .doing("mounting overlayfs for the baseline, which needs root")?;
+    Ok(files)
 }
 
 impl Drop for Host {

@@ -108,6 +108,14 @@ fn episode_name(sessions: usize) -> String {
     if sessions == 1 { "episode alone".into() } else { format!("episode, {sessions} at once") }
 }
 
+/// The first answer is the one that all later ones must equal.
+fn compare(first: &mut Option<String>, answer: String, name: &str, side: Side) -> Result<()> {
+    let expected = first.get_or_insert_with(|| answer.clone());
+    let (right, wrong) =
+        expected.lines().zip(answer.lines()).find(|(a, b)| a != b).unwrap_or_default();
+    check(*expected == answer, format_args!("{name} on {side:?}: {wrong:?} instead of {right:?}"))
+}
+
 impl Bench<'_> {
     async fn tool(&mut self, tool: &Tool) -> Result<()> {
         let (mut fresh, mut again, mut expected) = (Row::default(), Row::default(), None);
@@ -117,8 +125,7 @@ impl Bench<'_> {
                 let (time, printed) = self.places.shell.run(place.path(), tool.run).await?;
                 self.places.sync(&place).await?;
                 let answer = printed + &self.places.shell.run(place.path(), tool.finish).await?.1;
-                let is_right = *expected.get_or_insert_with(|| answer.clone()) == answer;
-                check(is_right, format_args!("{} on {side:?}", tool.name))?;
+                compare(&mut expected, answer, tool.name, side)?;
                 row.add(side, time);
             }
             self.places.close(place).await?;
@@ -140,16 +147,15 @@ impl Bench<'_> {
                 let episodes = places.iter().enumerate().map(|(number, place)| {
                     self.episode(place, usize::from(round) * sessions + number)
                 });
-                let mut answers = Vec::new();
+                let mut answers = String::new();
                 for Episode { printed, times } in try_join_all(episodes).await? {
-                    answers.push(printed);
+                    answers += &printed;
                     whole.add(side, times.values().sum());
                     for (kind, time) in times {
                         by_kind.entry(kind).or_default().add(side, time);
                     }
                 }
-                let is_right = *expected.get_or_insert_with(|| answers.clone()) == answers;
-                check(is_right, format_args!("{name} on {side:?}"))?;
+                compare(&mut expected, answers, &name, side)?;
                 try_join_all(places.into_iter().map(async |place| {
                     self.places.shell.run(place.path(), UNDO_EPISODE).await?;
                     self.places.close(place).await

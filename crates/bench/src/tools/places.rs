@@ -87,7 +87,7 @@ impl Shell {
             let started = Instant::now();
             output(&mut bash).map(|printed| (started.elapsed(), printed))
         };
-        tokio::task::spawn_blocking(timed).await.doing("running bash")?
+        compute(timed).await
     }
 }
 
@@ -110,7 +110,9 @@ impl<'a> Places<'a> {
         let len = common.scale.pick(4 << 20, 1 << 30);
         let large = Generated { path: "large".into(), len, seed: common.seed, compressible: false };
         compute(move || large.write_in(&inputs)).await?;
-        shell.run(&projects, r#"echo /large >>.git/info/exclude; ln "$INPUTS/large" large"#).await?;
+        shell
+            .run(&projects, r#"echo /large >>.git/info/exclude; ln "$INPUTS/large" large"#)
+            .await?;
 
         let base = rig.client.import(&projects, Default::default()).await?;
         Ok(Self { rig, shell, projects, parent: rig.client.create(base).await? })
@@ -136,7 +138,8 @@ impl<'a> Places<'a> {
         let dir = self.rig.scratch.join(format!("copy-{number}"));
         if !dir.exists() {
             fs::create_dir(&dir).doing(dir.display())?;
-            let copy = r#"cd ../projects; cp -a $(ls -A | grep -vx large) "$OLDPWD"; ln large "$OLDPWD""#;
+            let copy =
+                r#"cd ../projects; cp -a $(ls -A | grep -vx large) "$OLDPWD"; ln large "$OLDPWD""#;
             self.shell.run(&dir, copy).await?;
         }
         Ok(Place::Local(dir))

@@ -27,8 +27,8 @@ real() {
     "$PYTHON" -m compileall -q python/django
     cat >"$INPUTS/settings" <<'END'
 IMPORTS='django.contrib.admin, django.db.models, django.test, networkx, pytest'
-ALL_TESTS='pytest -q site/networkx/classes site/networkx/utils'
-ONE_TEST='pytest -q --noconftest site/networkx/utils/tests/test_heaps.py'
+ALL_TESTS='pytest -q -p no:cacheprovider site/networkx/classes site/networkx/utils'
+ONE_TEST='pytest -q -p no:cacheprovider --noconftest site/networkx/utils/tests/test_heaps.py'
 END
 }
 

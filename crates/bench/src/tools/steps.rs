@@ -82,7 +82,7 @@ const READ: Step = Step {
     run: r#"
         git log --format=%s --stat -3 -- c | cksum
         git ls-files '*.py' | awk "NR % 29 == $TURN" | while read -r file; do
-            ls "$(dirname "$file")"; cat "$file"
+            ls -I __pycache__ "$(dirname "$file")"; cat "$file"
         done | cksum"#,
 };
 const EDIT: Step = Step {
