@@ -4,6 +4,8 @@ mod ancestry;
 mod archive;
 mod cost;
 mod data;
+mod density;
+mod fairness;
 mod growth;
 mod import;
 mod merge;
@@ -46,6 +48,10 @@ enum Benchmark {
     Merge,
     /// Coding tools and a mixed agent episode, beside the local disk and overlayfs
     Tools(tools::Args),
+    /// The memory and CPU of a thousand idle mounts on one host
+    Density(density::Args),
+    /// A session's latency beside one that writes, reads or makes files without pause
+    Fairness,
     /// Storing a base, beside tar | zstd
     Import,
     /// A cold resume after 1, 200 and 2,000 generations of forks, while garbage is collected
@@ -97,6 +103,8 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
         Benchmark::Ancestry => ancestry::run(&common).await?,
         Benchmark::Cost(args) => cost::run(&args, &common).await?,
         Benchmark::Tools(args) => tools::run(&args, &common).await?,
+        Benchmark::Density(args) => density::run(&args, &common).await?,
+        Benchmark::Fairness => fairness::run(&common).await?,
         Benchmark::Import => import::run(&common).await?,
         Benchmark::StormWorker(args) => match storm::work(&args).await? {},
     };

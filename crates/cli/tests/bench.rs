@@ -57,3 +57,13 @@ fn tools_give_the_local_disks_answers() {
     assert_eq!(report["cargo build, again"]["forklog"]["count"], 1);
     assert_eq!(report["episode, 3 at once"]["forklog"]["count"], 3);
 }
+
+#[test]
+fn idle_mounts_keep_their_own_files() {
+    assert_eq!(bench("density --profile none")["mounts"], 30);
+}
+
+#[test]
+fn a_neighbour_works_beside_sessions_that_never_pause() {
+    assert_eq!(bench("fairness --profile none")["their fsync, beside a writer"]["count"], 5);
+}
