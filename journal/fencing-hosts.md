@@ -30,6 +30,14 @@ The gap needs the leader to die within one commit of answering, then the host to
 
 A timeout on the mount call cannot tell a dead host from one that is busy with a storm, and moving sessions off busy hosts adds load. So the leader waits as long as the host answers an empty mount call every 400 ms, within 800 ms.
 
+That was not enough. At a quarter of `bench scale` on a busy machine, pings waited in the same queues as the mounts, every host looked dead, and the moves fed the overload until calls failed. A server with more than 1,024 mounts under way now sends no pings and no hints.
+
+## A lapse is weak evidence
+
+`fork S` may use the saved head once the holder's lease has lapsed, and at first it then did not ask the holder at all. `bench scale`, on a machine at three times its cores in load, caught a fork that lacked its parent's last write. The run kept no logs; a lapse is the only way found to that result. A lapsed holder is now asked too and given 2 s, a busy server does not trust a lapse, and the fallback is logged. A leader that was itself frozen gives every holder a fresh term, as a new one does.
+
+The history checker found a related mistake: after a server restarted, a host that was away was `not_found`, a definite no. The names of hosts and machines are now stored, so only a name that was never heard is.
+
 ## A trap
 
 A host that is asked to flush a lease it has never seen says `fenced` and will then never mount it. A `fork S` that raced `resume S` would have killed the resume. The leader therefore skips the flush while a lease is still on its way: nobody has its path, so it has no writes.

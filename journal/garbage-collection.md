@@ -26,6 +26,10 @@ A pin is made under an upload that the user has already committed, so a user wit
 
 A chunk's reference names its pack and offset, so moving it would rewrite every tree above it, in every retained position, and could never touch what an open lease or a pin holds. A sparse pack is *thinned* instead: its live ranges are stored under a second key that readers fall back on. No reference changes.
 
+## Marking many roots
+
+Each retained position may have a root of its own, in a pack of its own. Walking them one after another was fine in tests over memory. In `bench ancestry` at 2,000 generations, a sample with a `gc` on a cold server took about two minutes. Roots are now walked 128 at a time, sharing each level's round trip.
+
 ## Checks
 
 | check | found |

@@ -1,8 +1,9 @@
 //! What handlers keep in memory, for each shard led and for the whole server.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use forklog_core::{Error, FamilyId, Result};
+use forklog_core::{Error, ErrorKind, FamilyId, Result};
 use forklog_gc::Collector;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::uploads::{self, Purpose};
@@ -11,9 +12,13 @@ use forklog_log::{Locks, Shard, Txn};
 use forklog_protocol::Address;
 use forklog_protocol::api::{At, When};
 use forklog_protocol::node::{AfterFlush, Flush};
+use tokio::time::sleep;
 
 use crate::memory::{Flights, Holders, Hosts, Mounts, Work, Workers};
 use crate::{Collection, Node, collector};
+
+/// A holder whose lease has lapsed is still asked to save, since it may only be late.
+const LAPSED_HOLDER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A shard that this server leads. It is dropped when the term ends.
 pub struct Led {
@@ -84,7 +89,7 @@ impl Led {
         leases::end(txn, session).await
     }
 
-    /// For a plain `S`, has a live holder save, so that the head then misses no finished write.
+    /// For a plain `S`, has the holder save, so that the head then misses no finished write.
     /// Call it with no lock held. The transaction that follows shows that this server still leads.
     pub(crate) async fn settle(&self, at: At, then: AfterFlush) -> Result<()> {
         if at.when != When::Latest {
@@ -92,12 +97,31 @@ impl Led {
         }
         let Some(session) = self.shard.row::<Session>(at.session).await? else { return Ok(()) };
         let lease = session.lease();
-        let Some(holder) = session.holder.filter(|_| self.holders.may_have_writes(lease)) else {
+        // Asking a host to flush a lease that has not reached it would end that lease.
+        let Some(holder) = session.holder.filter(|_| !self.holders.is_mounting(lease)) else {
             return Ok(());
         };
-        match self.node.net.call(&holder.host.address, &Flush { lease, then }).await {
-            Err(error) if error.kind == forklog_core::ErrorKind::Fenced => Ok(()),
-            Err(_) if !self.holders.is_live(lease) => Ok(()),
+        // Heartbeats may be stuck in this server's own queues.
+        let is_gone = || !self.holders.is_live(lease) && !self.node.shared.mounts.is_heavy();
+        let flush = Flush { lease, then };
+        let given_up = async {
+            sleep(LAPSED_HOLDER_PATIENCE).await;
+            while !is_gone() {
+                sleep(LAPSED_HOLDER_PATIENCE).await;
+            }
+            Err(Error::unavailable("it does not answer"))
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = self.node.net.call(&holder.host.address, &flush) => answer,
+            silence = given_up => silence,
+        };
+        match answer {
+            Err(error) if error.kind == ErrorKind::Fenced => Ok(()),
+            Err(error) if is_gone() => {
+                tracing::warn!(%lease, %error, "the holder is gone, so the saved head is used");
+                Ok(())
+            }
             Err(error) => {
                 let (id, host) = (at.session, holder.host.name);
                 Err(Error::new(error.kind, format!("{host} could not save {id}: {error}"))

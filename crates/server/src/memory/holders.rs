@@ -99,11 +99,6 @@ impl Holders {
         self.with(lease, |entry| entry.mounting) == Some(true) && self.is_live(lease)
     }
 
-    /// Asking a host to flush a lease that has not reached it would end that lease.
-    pub fn may_have_writes(&self, lease: LeaseId) -> bool {
-        self.is_live(lease) && !self.is_mounting(lease)
-    }
-
     fn with<T>(&self, lease: LeaseId, use_it: impl FnOnce(&mut Entry) -> T) -> Option<T> {
         let entries = &mut self.state.lock().entries;
         entries.get_mut(&lease.session).filter(|entry| entry.epoch == lease.epoch).map(use_it)

@@ -130,6 +130,20 @@ async fn a_plain_fork_waits_for_the_holder_until_its_lease_lapses() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_plain_fork_still_asks_a_holder_whose_heartbeats_are_late() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.mount(session).await;
+    rig.set_health("a", Health::Late);
+    sleep(PAST_A_TERM).await;
+    rig.child(session).await;
+    assert_eq!(rig.host("a", |host| host.flushes), 1);
+
+    rig.set_health("a", Health::Frozen);
+    rig.child(session).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_tail_is_bounded_across_generations_and_a_fold_changes_no_answer() {
     let rig = Rig::start().await;
     let mut session = rig.session().await;

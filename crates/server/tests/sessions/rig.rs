@@ -28,6 +28,8 @@ pub enum Health {
     Killed,
     /// Calls are never answered.
     Frozen,
+    /// It answers, but its heartbeats do not arrive.
+    Late,
     /// It heartbeats, but cannot mount.
     Broken,
 }
