@@ -86,6 +86,7 @@ pub mod notice {
 }
 
 pub const FOPEN_KEEP_CACHE: u32 = 1 << 1;
+pub const FOPEN_NOFLUSH: u32 = 1 << 5;
 /// The write is of pages that were dirtied through `mmap`.
 pub const WRITE_CACHE: u32 = 1 << 0;
 pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;

@@ -74,7 +74,9 @@ pub fn attach(path: &Path, kind: Kind) -> Result<OwnedFd> {
 /// Takes the mount off `path` at once, even if it is in use or its daemon is dead.
 pub fn detach(path: &Path) -> io::Result<()> {
     if may_mount() {
-        return Ok(rustix::mount::unmount(path, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW)?);
+        // Forcing fails its callers, even while a frozen daemon or its child has the device open.
+        let flags = UnmountFlags::DETACH | UnmountFlags::FORCE | UnmountFlags::NOFOLLOW;
+        return Ok(rustix::mount::unmount(path, flags)?);
     }
     run_helper(Command::new(HELPER).args(["-u", "-z", "--"]).arg(path))
 }

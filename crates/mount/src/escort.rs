@@ -35,13 +35,16 @@ pub async fn crawl(
     probes: Vec<Vec<u8>>,
     urgency: Urgency,
 ) -> io::Result<Crawled> {
+    let Ok(sole_crawl) = mount.crawling.clone().try_lock_owned() else {
+        return Err(Errno::ALREADY.into());
+    };
     let visiting = mount.visits.clone().read_owned().await;
     if mount.halts_crawls.load(SeqCst) {
         return Err(Errno::CANCELED.into());
     }
     let (runtime, (report, outcome)) = (Handle::current(), oneshot::channel());
     std::thread::Builder::new().name("fuse-escort".into()).spawn(move || {
-        let (_runtime, _visiting) = (runtime.enter(), visiting);
+        let _held = (runtime.enter(), visiting, sole_crawl);
         mount.site.workers.remove(&mount.connection);
         let crawled = escort(&mount, probes, urgency);
         let _ = report.send(mount.site.workers.add(&mount.connection).and(crawled));

@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 /// This many round trips for names make a walk. They cost about a tenth of what a crawl of a
 /// large tree does, which bounds both the time lost before a crawl and the odds of a needless one.
 const WALK_ROUND_TRIPS: u32 = 1024;
+/// A mount that was warm may have lost its caches to a want of memory, but more likely has new files.
+const WARM_DOUBT: u32 = 8;
 /// A pause this long ends a run of round trips.
 const WALK_PAUSE: Duration = Duration::from_millis(500);
 /// A name that is missed in this many directories is taken to be sought in all of them.
@@ -40,29 +42,38 @@ impl Habits {
 /// Watches the requests of one mount.
 pub struct Watch {
     habits: Arc<Habits>,
-    on_walk: Option<Box<dyn FnOnce() + Send>>,
+    on_walk: Box<dyn Fn() + Send>,
+    walk_round_trips: u32,
     run: u32,
     run_ends: Instant,
     misses: HashMap<Vec<u8>, u32>,
 }
 
 impl Watch {
-    pub fn new(habits: Arc<Habits>, on_walk: impl FnOnce() + Send + 'static) -> Self {
-        let on_walk = Some(Box::new(on_walk) as _);
-        Self { habits, on_walk, run: 0, run_ends: Instant::now(), misses: HashMap::new() }
+    pub fn new(habits: Arc<Habits>, is_warm: bool, on_walk: impl Fn() + Send + 'static) -> Self {
+        let walk_round_trips = WALK_ROUND_TRIPS * if is_warm { WARM_DOUBT } else { 1 };
+        Self {
+            habits,
+            on_walk: Box::new(on_walk),
+            walk_round_trips,
+            run: 0,
+            run_ends: Instant::now(),
+            misses: HashMap::new(),
+        }
     }
 
     /// The kernel had to ask for a listing, or for a name that exists.
     pub fn found(&mut self) {
-        if self.on_walk.is_none() {
-            return;
-        }
         let now = Instant::now();
-        self.run = if now < self.run_ends { self.run + 1 } else { 1 };
+        self.run = if now < self.run_ends { self.run.saturating_add(1) } else { 1 };
         self.run_ends = now + WALK_PAUSE;
-        if let Some(on_walk) = self.on_walk.take_if(|_| self.run == WALK_ROUND_TRIPS) {
+        if self.run == self.walk_round_trips {
+            self.walk_round_trips = WALK_ROUND_TRIPS * WARM_DOUBT;
             self.habits.walks.store(true, Ordering::Relaxed);
-            on_walk();
+            // The crawl's own listings must not count as another walk, so this run is over only
+            // when it pauses.
+            self.run = u32::MAX;
+            (self.on_walk)();
         }
     }
 
@@ -89,7 +100,7 @@ impl Watch {
 
 impl Default for Watch {
     fn default() -> Self {
-        Self::new(Arc::default(), || ())
+        Self::new(Arc::default(), false, || ())
     }
 }
 
@@ -100,7 +111,7 @@ mod tests {
     #[test]
     fn only_a_name_missed_again_and_again_becomes_a_probe() {
         let habits = Arc::new(Habits::default());
-        let mut watch = Watch::new(habits.clone(), || ());
+        let mut watch = Watch::new(habits.clone(), false, || ());
         for directory in 0..2 * PROBE_MISSES {
             watch.missed(b".gitignore");
             if directory % 16 == 0 {

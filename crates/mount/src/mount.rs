@@ -22,10 +22,6 @@ use crate::workers::Workers;
 /// A flush that brings fewer writes than this cannot have filled the kernel's queue.
 const FEW_PAGE_WRITES: u64 = 256;
 
-pub fn knob(n: &str, d: usize) -> usize {
-    std::env::var(n).map_or(d, |v| v.parse().unwrap())
-}
-
 /// What all the mounts of a host share.
 pub struct Site {
     pub dir: PathBuf,
@@ -53,7 +49,7 @@ impl Site {
             saves_on_syncfs: hearing.is_some(),
             visitors: Visitors::start().map_err(failed)?,
             workers: Workers::start().map_err(failed)?,
-            crawl_line: Semaphore::new(knob("CRAWLS", TURNS - 1)),
+            crawl_line: Semaphore::new(TURNS - 1),
             mounts_made: AtomicU64::default(),
         }))
     }
@@ -83,6 +79,7 @@ pub struct Mount {
     pub site: Arc<Site>,
     /// Shared by each flush and crawl, which need the mount to be served.
     pub visits: Arc<RwLock<()>>,
+    pub crawling: Arc<tokio::sync::Mutex<()>>,
     pub halts_crawls: Arc<AtomicBool>,
     /// `None` once unmounted.
     place: Mutex<Option<Place>>,
@@ -115,8 +112,8 @@ impl Mount {
             Err(error) => return place.unmount().and(Err(error)),
         };
         let (site, place) = (site.clone(), Mutex::new(Some(place)));
-        let (visits, halts_crawls) = Default::default();
-        Ok(Arc::new(Self { connection, root, site, visits, halts_crawls, place }))
+        let (visits, crawling, halts_crawls) = Default::default();
+        Ok(Arc::new(Self { connection, root, site, visits, crawling, halts_crawls, place }))
     }
 
     /// Moves the mount to its lease's path, unless it is there, and returns that.

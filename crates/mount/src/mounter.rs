@@ -1,7 +1,7 @@
 //! Gives each lease a mount.
 
 use std::path::PathBuf;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -66,20 +66,19 @@ impl Fuse {
     }
 
     /// Watches a mount, and crawls it once a program starts to walk it.
-    fn watch(&self, mount: Weak<Mount>, workspace: &Workspace, habits: Arc<Habits>) -> Watch {
-        let (spares, tree) = (self.spares.clone(), workspace.tree());
-        Watch::new(habits.clone(), move || {
-            if std::env::var_os("NOCRAWL").is_some() {
-                return;
-            }
-            let Some(mount) = mount.upgrade() else { return };
+    fn watch(&self, mount: &Arc<Mount>, workspace: &Workspace, habits: Arc<Habits>, is_warm: bool) {
+        let (spares, watched, workspace) =
+            (self.spares.clone(), Arc::downgrade(mount), workspace.clone());
+        *mount.connection.watch.lock() = Watch::new(habits.clone(), is_warm, move || {
+            let Some(mount) = watched.upgrade() else { return };
+            let (spares, tree) = (spares.clone(), workspace.tree());
+            let crawled = crawl(mount, habits.probes(), Urgency::Now);
             tokio::spawn(async move {
-                let crawled = crawl(mount, habits.probes(), Urgency::Now);
                 let (crawled, _) = tokio::join!(crawled, tree.prefetch());
                 tracing::debug!(?crawled, "crawled ahead of a walk");
                 spares.note_crawl();
             });
-        })
+        });
     }
 }
 
@@ -98,16 +97,13 @@ impl Mounter for Fuse {
         base: ChunkRef,
     ) -> Result<Arc<dyn Mounted>> {
         let habits = self.spares.note_mount(&workspace, base);
-        let (mount, watch) = match self.spares.take(&workspace, base).await {
-            Some(spare) => (spare, self.watch(Weak::new(), &workspace, habits)),
-            None => {
-                let site = self.site.clone();
-                let mount = blocking(move || Mount::new(&site)).await?;
-                let watch = self.watch(Arc::downgrade(&mount), &workspace, habits);
-                (mount, watch)
-            }
+        let (site, spare) = (self.site.clone(), self.spares.take(&workspace, base).await);
+        let is_warm = spare.is_some();
+        let mount = match spare {
+            Some(spare) => spare,
+            None => blocking(move || Mount::new(&site)).await?,
         };
-        *mount.connection.watch.lock() = watch;
+        self.watch(&mount, &workspace, habits, is_warm);
         mount.connection.show(Shown::ToAll(workspace));
         blocking(move || Leased::publish(mount, lease)).await
     }

@@ -145,7 +145,8 @@ impl Operation<'_> {
             opcode::TMPFILE => self.files.make_unnamed(dir, new).await?,
             _ => self.files.make(dir, self.args.name()?, new).await?,
         };
-        let opened = abi::OpenOut { flags: abi::FOPEN_KEEP_CACHE, ..Default::default() };
+        let flags = abi::FOPEN_KEEP_CACHE | abi::FOPEN_NOFLUSH;
+        let opened = abi::OpenOut { flags, ..Default::default() };
         Ok([self.entry(attr)?, answer_with(opened)?].concat())
     }
 

@@ -62,9 +62,6 @@ impl Pacer {
     }
 
     pub fn has_idle_cores(&self) -> bool {
-        if let Some(v) = *MODE {
-            return v > 0;
-        }
         let now = self.started.elapsed().as_millis() as u64;
         if self.load_read_at.load(Relaxed) != now {
             self.load_read_at.store(now, Relaxed);
@@ -74,8 +71,6 @@ impl Pacer {
         self.had_idle_cores.load(Relaxed)
     }
 }
-static MODE: std::sync::LazyLock<Option<u32>> =
-    std::sync::LazyLock::new(|| std::env::var("PACE").ok().map(|v| v.parse().unwrap()));
 
 /// One worker's time with one mount.
 pub struct Stay<'a> {
@@ -93,6 +88,10 @@ impl Stay<'_> {
         self.polling_since.get_or_insert_with(Instant::now).elapsed() < POLL_TIME
     }
 
+    pub fn is_following(&self) -> bool {
+        self.follower.is_some()
+    }
+
     /// `caller` has sent a request, which is not answered yet.
     pub fn note_request(&mut self, caller: u32) {
         let had_to_poll = self.polling_since.take().is_some();
@@ -106,7 +105,7 @@ impl Stay<'_> {
                     if is_setback { STREAK_AFTER_SETBACK } else { STREAK_TO_FOLLOW };
                 (self.follower, self.streak) = (None, 0);
             }
-            None if self.streak == self.streak_needed && *MODE != Some(1) => {
+            None if self.streak == self.streak_needed => {
                 self.follower = self.pacer.minder.as_ref().and_then(|minder| minder.follow(caller));
             }
             None => {}

@@ -4,12 +4,17 @@
 //! its `Entry` key, and an inode's attributes, listing, target and pages from keys filed under that
 //! inode. Dropping what stands on each key that differs therefore leaves nothing stale.
 
+use std::collections::HashSet;
+
 use bytes::Bytes;
 use forklog_core::{Error, Result};
-use forklog_tree::{Difference, Inode, Key, Tree};
+use forklog_tree::{Difference, Inode, Key, Kind, Tree};
 use rustix::io::Errno;
 
 use crate::device::Device;
+
+/// Caps the time and memory that a resume spends on comparing: about 300,000 files' worth.
+const CHANGED_NODES_MAX: usize = 2048;
 
 /// What the kernel may remember of the old tree, and is not so in the new.
 #[derive(Default)]
@@ -20,6 +25,11 @@ pub struct Stale {
 
 impl Stale {
     pub async fn between(old: &Tree, new: &Tree) -> Result<Self> {
+        let old_nodes = HashSet::<_>::from_iter(old.raw().map().nodes().await?);
+        let new_nodes = HashSet::from_iter(new.raw().map().nodes().await?);
+        if old_nodes.symmetric_difference(&new_nodes).count() > CHANGED_NODES_MAX {
+            return Err(Error::invalid("the trees are too far apart"));
+        }
         let mut stale = Self::default();
         let mut added = None;
         for Difference { key, old, new } in old.diff(new).await? {
@@ -53,6 +63,6 @@ impl Stale {
 /// The kernel reads these fields only when it first meets an inode. No file operation changes them.
 fn is_same_sort(old: &[u8], new: &[u8]) -> Result<bool> {
     let (old, new) = (Inode::decode(old)?, Inode::decode(new)?);
-    let is_link = old.kind == forklog_tree::Kind::Symlink;
+    let is_link = old.kind == Kind::Symlink;
     Ok((old.kind, old.rdev) == (new.kind, new.rdev) && (!is_link || old.size == new.size))
 }

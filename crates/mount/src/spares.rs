@@ -171,14 +171,14 @@ impl Spares {
     /// Starts on spares that are lacking. Returns those to unmount, and when to look again.
     fn restock(self: &Arc<Self>) -> (Vec<Arc<Mount>>, Option<Instant>) {
         let (now, mut state) = (Instant::now(), self.state.lock());
-        if now < state.calm_at {
-            return (Vec::new(), Some(state.calm_at));
-        }
         let unwanted = state.stocks.extract_if(|_, stock| stock.demand.peak(now).is_none());
         let mut surplus: Vec<_> = unwanted.flat_map(|(_, stock)| stock.into_mounts()).collect();
+        if now < state.calm_at {
+            return (surplus, Some(state.calm_at));
+        }
 
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut makers = cores.div_ceil(2).min(crate::mount::knob("MAKERS", TURNS - 1));
+        let mut makers = cores.div_ceil(2).min(TURNS - 1);
         for stock in state.stocks.values_mut() {
             stock.making.retain(|making| making.strong_count() > 0);
             makers = makers.saturating_sub(stock.making.len());

@@ -26,10 +26,9 @@ pub enum Urgency {
 
 impl Urgency {
     fn bytes(self) -> Range<usize> {
-        let turns = crate::mount::knob("TURNS", TURNS);
         match self {
-            Self::Now => 0..turns,
-            Self::WhenIdle => turns..2 * turns,
+            Self::Now => 0..TURNS,
+            Self::WhenIdle => TURNS..2 * TURNS,
         }
     }
 }

@@ -20,6 +20,8 @@ use crate::pace::{Pacer, Stay};
 const TURN_REQUESTS: usize = 64;
 /// Moving this much takes longer than waking a thread.
 const SLOW_BYTES: u32 = 64 << 10;
+/// Only a file this long is worth leaving a caller's core for.
+const LARGE_FILE_BYTES: u64 = 512 << 10;
 const THREADS_MIN: usize = 4;
 const THREADS_MAX: usize = 32;
 /// Waking a thread costs more than most requests do, so a mount that has one wakes no other.
@@ -111,7 +113,7 @@ impl Queue {
             let mut is_given_up = false;
             let taken = connection.take_one(buffer, |header, args| {
                 // Another thread can take the next request while this one moves data.
-                is_given_up = is_slow(header, args);
+                is_given_up = is_slow(header, args, stay.as_ref().is_some_and(Stay::is_following));
                 if is_given_up {
                     stay = None;
                     self.give_up(connection);
@@ -150,7 +152,8 @@ impl Queue {
     }
 }
 
-fn is_slow(header: InHeader, mut args: Args<'_>) -> bool {
+fn is_slow(header: InHeader, mut args: Args<'_>, is_following: bool) -> bool {
+    let from = if is_following { LARGE_FILE_BYTES } else { 0 };
     matches!(header.opcode, opcode::READ | opcode::WRITE)
-        && args.take().is_ok_and(|transfer: TransferIn| transfer.size >= SLOW_BYTES)
+        && args.take().is_ok_and(|it: TransferIn| it.size >= SLOW_BYTES && it.offset >= from)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Env, Epoch, LeaseId, Position, Result, SessionId, Snapshot};
-use forklog_mount::{Fuse, MountArgs};
+use forklog_mount::{Fuse, MountArgs, release_new_thread};
 use forklog_protocol::api::Owner;
 use forklog_protocol::node::{Append, Files, Fold, Grant};
 use forklog_protocol::{Address, Caller, Incoming, Net, Router, Servers, Transport};
@@ -19,7 +19,7 @@ use forklog_workspace::{Limits, Mounted, Mounter, Resources, Workspace};
 use parking_lot::Mutex;
 use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync, munmap};
 use tempfile::TempDir;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 
 pub struct Rig {
     pub fuse: Fuse,
@@ -40,7 +40,9 @@ pub struct Session<'a> {
 
 impl Rig {
     pub fn new(files: &[(&str, &[u8])]) -> Self {
-        let (runtime, dir) = (Runtime::new().unwrap(), tempfile::tempdir().unwrap());
+        let runtime =
+            Builder::new_multi_thread().enable_all().on_thread_start(release_new_thread).build();
+        let (runtime, dir) = (runtime.unwrap(), tempfile::tempdir().unwrap());
         let packs = MemoryPacks::new();
         let (base, fuse) = runtime.block_on(async {
             let base = store_files(&PackWriter::new(packs.chunks(), upload(1)), files).await;
