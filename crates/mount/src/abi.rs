@@ -83,6 +83,7 @@ pub mod set {
 pub mod notice {
     pub const INVAL_INODE: i32 = 2;
     pub const INVAL_ENTRY: i32 = 3;
+    pub const INC_EPOCH: i32 = 8;
 }
 
 pub const FOPEN_KEEP_CACHE: u32 = 1 << 1;

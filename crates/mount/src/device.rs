@@ -130,6 +130,11 @@ impl Device {
         self.notify(notice::INVAL_INODE, &[inode.as_bytes()])
     }
 
+    /// Drops every name at once. Kernels before 6.16 cannot, and keep them.
+    pub fn invalidate_all_entries(&self) {
+        let _ = self.notify(notice::INC_EPOCH, &[]);
+    }
+
     fn notify(&self, notice: i32, pieces: &[&[u8]]) -> Result<(), Errno> {
         match self.send(notice, 0, pieces) {
             // The kernel remembered nothing of it.

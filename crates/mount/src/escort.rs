@@ -121,9 +121,13 @@ impl Holding<'_> {
     /// Whether a request came in time.
     fn serve_next(&mut self, buffer: &mut [u8], patience: Duration) -> io::Result<bool> {
         let connection = self.connection;
-        let patience = Timespec::try_from(patience).ok();
-        let _ = poll(&mut [PollFd::new(&connection.device, PollFlags::IN)], patience.as_ref());
-        let taken = connection.take_one(buffer, |header, args| self.take(header, args));
+        let mut take = || connection.take_one(buffer, |header, args| self.take(header, args));
+        // The crawler has often run, and asked again, before the last answer's call returned.
+        let taken = take().or_else(|_| {
+            let patience = Timespec::try_from(patience).ok();
+            let _ = poll(&mut [PollFd::new(&connection.device, PollFlags::IN)], patience.as_ref());
+            take()
+        });
         let now = Instant::now();
         self.release(|held| now > held.since + HOLD_MAX);
         match taken {

@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 /// large tree does, which bounds both the time lost before a crawl and the odds of a needless one.
 const WALK_ROUND_TRIPS: u32 = 1024;
 /// A mount that was warm may have lost its caches to a want of memory, but more likely has new files.
-const WARM_DOUBT: u32 = 8;
+const WALK_ROUND_TRIPS_WHEN_WARM: u32 = 8192;
+/// Other sessions of the base have walked, so less evidence will do.
+const WALK_ROUND_TRIPS_WHEN_USUAL: u32 = 128;
 /// A pause this long ends a run of round trips.
 const WALK_PAUSE: Duration = Duration::from_millis(500);
 /// A name that is missed in this many directories is taken to be sought in all of them.
@@ -51,7 +53,11 @@ pub struct Watch {
 
 impl Watch {
     pub fn new(habits: Arc<Habits>, is_warm: bool, on_walk: impl Fn() + Send + 'static) -> Self {
-        let walk_round_trips = WALK_ROUND_TRIPS * if is_warm { WARM_DOUBT } else { 1 };
+        let walk_round_trips = match (is_warm, habits.walks()) {
+            (true, _) => WALK_ROUND_TRIPS_WHEN_WARM,
+            (false, true) => WALK_ROUND_TRIPS_WHEN_USUAL,
+            (false, false) => WALK_ROUND_TRIPS,
+        };
         Self {
             habits,
             on_walk: Box::new(on_walk),
@@ -68,7 +74,7 @@ impl Watch {
         self.run = if now < self.run_ends { self.run.saturating_add(1) } else { 1 };
         self.run_ends = now + WALK_PAUSE;
         if self.run == self.walk_round_trips {
-            self.walk_round_trips = WALK_ROUND_TRIPS * WARM_DOUBT;
+            self.walk_round_trips = WALK_ROUND_TRIPS_WHEN_WARM;
             self.habits.walks.store(true, Ordering::Relaxed);
             // The crawl's own listings must not count as another walk, so this run is over only
             // when it pauses.

@@ -29,7 +29,6 @@ pub struct Site {
     pub saves_on_syncfs: bool,
     pub workers: Workers,
     pub visitors: Visitors,
-    /// It leaves one of the machine's turns to other hosts, in case this one freezes.
     pub crawl_line: Semaphore,
     mounts_made: AtomicU64,
 }
@@ -165,6 +164,7 @@ impl Mount {
         let Some(mut place) = self.place.lock().take() else { return };
         place.hide();
         self.connection.close();
+        self.connection.device.invalidate_all_entries();
         self.thaw();
         self.halts_crawls.store(true, SeqCst);
         if let Err(error) = place.unmount() {

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, LeaseId, Result};
+use forklog_protocol::api::Owner;
+use forklog_tree::Tree;
 use forklog_workspace::{Mounted, Mounter, Workspace};
 use parking_lot::Mutex;
 
@@ -106,6 +108,10 @@ impl Mounter for Fuse {
         self.watch(&mount, &workspace, habits, is_warm);
         mount.connection.show(Shown::ToAll(workspace));
         blocking(move || Leased::publish(mount, lease)).await
+    }
+
+    fn prepare(&self, tree: &Tree, base: ChunkRef, owner: Owner) {
+        self.spares.prepare(tree.clone(), base, owner);
     }
 
     async fn make_way(&self) {

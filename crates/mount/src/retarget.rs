@@ -4,17 +4,25 @@
 //! its `Entry` key, and an inode's attributes, listing, target and pages from keys filed under that
 //! inode. Dropping what stands on each key that differs therefore leaves nothing stale.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, Result};
 use forklog_tree::{Difference, Inode, Key, Kind, Tree};
+use parking_lot::Mutex;
 use rustix::io::Errno;
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
 
 use crate::device::Device;
 
 /// Caps the time and memory that a resume spends on comparing: about 300,000 files' worth.
 const CHANGED_NODES_MAX: usize = 2048;
+/// A session that takes longer to compare with its base starts sooner in a fresh mount.
+const PATIENCE: Duration = Duration::from_secs(2);
+const COMPARISONS_MAX: usize = 32;
 
 /// What the kernel may remember of the old tree, and is not so in the new.
 #[derive(Default)]
@@ -23,8 +31,57 @@ pub struct Stale {
     inodes: Vec<u64>,
 }
 
+/// Compares each of the latest trees with one base only once, however many siblings mount it.
+pub struct Comparisons {
+    base: Tree,
+    latest: Mutex<VecDeque<Arc<Comparison>>>,
+}
+
+struct Comparison {
+    tree: Tree,
+    stale: OnceCell<Option<Arc<Stale>>>,
+}
+
+impl Comparisons {
+    pub fn new(base: Tree) -> Self {
+        Self { base, latest: Mutex::default() }
+    }
+
+    /// `None` if a mount of the base cannot be made to show `tree`, or not soon.
+    pub async fn stale_for(&self, tree: &Tree) -> Option<Arc<Stale>> {
+        let comparison = {
+            let mut latest = self.latest.lock();
+            latest.iter().find(|known| is_same(&known.tree, tree)).cloned().unwrap_or_else(|| {
+                latest.truncate(COMPARISONS_MAX - 1);
+                latest.push_front(Arc::new(Comparison {
+                    tree: tree.clone(),
+                    stale: OnceCell::new(),
+                }));
+                latest[0].clone()
+            })
+        };
+        let compare = async || {
+            let stale = Stale::between(&self.base, tree).await;
+            stale
+                .inspect_err(|error| tracing::debug!(%error, "cannot use a spare"))
+                .ok()
+                .map(Arc::new)
+        };
+        timeout(PATIENCE, comparison.stale.get_or_init(compare)).await.ok()?.clone()
+    }
+
+    pub fn clear(&self) {
+        self.latest.lock().clear();
+    }
+}
+
+fn is_same(one: &Tree, other: &Tree) -> bool {
+    let (one, other) = (one.raw(), other.raw());
+    one.map().root() == other.map().root() && one.edits().eq(other.edits())
+}
+
 impl Stale {
-    pub async fn between(old: &Tree, new: &Tree) -> Result<Self> {
+    async fn between(old: &Tree, new: &Tree) -> Result<Self> {
         let old_nodes = HashSet::<_>::from_iter(old.raw().map().nodes().await?);
         let new_nodes = HashSet::from_iter(new.raw().map().nodes().await?);
         if old_nodes.symmetric_difference(&new_nodes).count() > CHANGED_NODES_MAX {

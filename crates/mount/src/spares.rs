@@ -13,7 +13,7 @@ use forklog_tree::Tree;
 use forklog_workspace::Workspace;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 use tokio_util::task::TaskTracker;
 
 use crate::connection::Shown;
@@ -21,15 +21,15 @@ use crate::demand::{Claim, Demand, allot};
 use crate::escort::crawl;
 use crate::habits::Habits;
 use crate::mount::{Mount, Site, blocking};
-use crate::retarget::Stale;
+use crate::retarget::Comparisons;
 use crate::turns::{TURNS, Urgency};
 
 /// Spares are made only after this long with no mount, so that a burst is not slowed.
 const CALM: Duration = Duration::from_secs(1);
-/// A session that takes longer to compare with its base starts sooner in a fresh mount.
-const DIFF_PATIENCE: Duration = Duration::from_secs(1);
-/// What a spare is taken to cost until one has been made, and at least.
-const BYTES_EACH_MIN: u64 = 8 << 20;
+/// What a spare is taken to cost until one has been made: a tree of 100,000 files.
+const BYTES_EACH_GUESS: u64 = 128 << 20;
+/// Each also takes a descriptor and a line of the mount table.
+const BYTES_EACH_MIN: u64 = 32 << 20;
 
 type StockId = (ChunkRef, (u32, u32));
 
@@ -61,9 +61,10 @@ struct State {
 /// The spares of one base, as one owner sees it.
 struct Stock {
     base: Workspace,
+    comparisons: Arc<Comparisons>,
     habits: Arc<Habits>,
     demand: Demand,
-    bytes_each: Option<u64>,
+    bytes_each: u64,
     ready: Vec<Arc<Mount>>,
     /// One for each spare being made, which has a mount once it is far enough along.
     making: Vec<Weak<Mutex<Weak<Mount>>>>,
@@ -96,10 +97,11 @@ impl Spares {
         let stock = state.stocks.entry(stock_id(base, workspace.owner())).or_insert_with(|| {
             let tree = Tree::open(workspace.tree().chunks().clone(), &Snapshot::of_root(base));
             Stock {
+                comparisons: Arc::new(Comparisons::new(tree.clone())),
                 base: Workspace::read_only(tree, workspace.owner()),
                 habits: Arc::default(),
                 demand: Demand::default(),
-                bytes_each: None,
+                bytes_each: BYTES_EACH_GUESS.min(self.budget_bytes).max(1),
                 ready: Vec::new(),
                 making: Vec::new(),
             }
@@ -127,15 +129,25 @@ impl Spares {
     /// `workspace`.
     pub async fn take(&self, workspace: &Workspace, base: ChunkRef) -> Option<Arc<Mount>> {
         let id = stock_id(base, workspace.owner());
-        let shown =
-            self.state.lock().stocks.get(&id).filter(|it| !it.ready.is_empty())?.base.tree();
-        let tree = workspace.tree();
-        let stale = timeout(DIFF_PATIENCE, Stale::between(&shown, &tree)).await.ok()?;
-        let stale =
-            stale.inspect_err(|error| tracing::debug!(%error, "cannot use a spare")).ok()?;
+        let stale = self.comparisons(id)?.stale_for(&workspace.tree()).await?;
         let spare = self.state.lock().stocks.get_mut(&id)?.ready.pop()?;
         let spare = blocking(move || stale.forget(&spare.connection.device).ok().map(|()| spare));
         spare.await.inspect(|_| self.state.lock().spares_used += 1)
+    }
+
+    /// Starts the comparison that [`take`](Self::take) will need.
+    pub fn prepare(&self, tree: Tree, base: ChunkRef, owner: Owner) {
+        if let Some(comparisons) = self.comparisons(stock_id(base, owner)) {
+            tokio::spawn(async move { comparisons.stale_for(&tree).await });
+        }
+    }
+
+    /// `None` if there is no spare to compare for.
+    fn comparisons(&self, id: StockId) -> Option<Arc<Comparisons>> {
+        let mut state = self.state.lock();
+        state.calm_at = Instant::now() + CALM;
+        let stock = state.stocks.get(&id).filter(|stock| !stock.ready.is_empty())?;
+        Some(stock.comparisons.clone())
     }
 
     /// Unmounts every spare, and makes no more. Blocks.
@@ -178,8 +190,9 @@ impl Spares {
         }
 
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut makers = cores.div_ceil(2).min(TURNS - 1);
+        let mut makers = cores.min(TURNS - 1);
         for stock in state.stocks.values_mut() {
+            stock.comparisons.clear();
             stock.making.retain(|making| making.strong_count() > 0);
             makers = makers.saturating_sub(stock.making.len());
         }
@@ -214,7 +227,7 @@ impl Spares {
             self.changed.notify_one();
             match (state.stocks.get_mut(&id), &made) {
                 (Some(stock), Ok((spare, bytes))) => {
-                    stock.bytes_each = Some(*bytes);
+                    stock.bytes_each = BYTES_EACH_MIN.max(*bytes);
                     stock.ready.push(spare.clone());
                 }
                 // The base may have been collected. Another mount of it will say that it was not.
@@ -252,11 +265,8 @@ impl Stock {
     fn claim(&self, now: Instant) -> Claim {
         let peak =
             self.demand.peak(now).filter(|_| self.habits.walks()).map_or(0, |(_, size)| size);
-        match self.bytes_each {
-            // Bursts are spread unevenly over hosts, so the next may be somewhat larger.
-            Some(bytes) => Claim { wanted: peak + peak / 4, bytes_each: bytes.max(BYTES_EACH_MIN) },
-            None => Claim { wanted: peak.min(1), bytes_each: BYTES_EACH_MIN },
-        }
+        // Bursts are spread unevenly over hosts, so the next may be somewhat larger.
+        Claim { wanted: peak + peak / 4, bytes_each: self.bytes_each }
     }
 
     fn into_mounts(self) -> impl Iterator<Item = Arc<Mount>> {

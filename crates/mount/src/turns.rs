@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use crate::attach::open_device;
 
-/// Of each urgency.
-pub const TURNS: usize = 6;
+/// Of each urgency. A host takes at most all but one, in case it freezes with them.
+pub const TURNS: usize = 9;
 pub const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// A frozen host keeps its turns, so whoever has waited this long goes ahead without one.
 const PATIENCE: Duration = Duration::from_secs(10);

@@ -8,9 +8,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use forklog_core::Error;
 use forklog_mount::clear_dead_mounts;
+use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::rig::{Rig, wait_until};
+use crate::rig::{Rig, is_kernel_older_than, wait_until};
 
 /// Starts a script that handles `SIGUSR1`, and waits until it is blocked on the store.
 fn blocked_reader(rig: &Rig, path: &std::path::Path) -> Child {
@@ -76,6 +77,18 @@ fn a_fenced_mount_fails_and_leaves_no_path_behind() {
     assert!(file.write_all(b"lost").is_err() && file.sync_all().is_err());
     assert!(fs::write(path.join("new"), "lost").is_err());
     assert_eq!(fs::read_dir(rig.dir.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn a_program_inside_an_ended_mount_opens_nothing_from_the_cache() {
+    let rig = Rig::new(&[("file", b"data")]);
+    let session = rig.mount_base();
+    let inside = File::open(&session.path).unwrap();
+    let open =
+        || rustix::fs::openat(&inside, "file", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
+    open().unwrap();
+    drop(session);
+    assert!(open().is_err() || is_kernel_older_than([6, 16]));
 }
 
 #[test]

@@ -119,6 +119,11 @@ pub fn me() -> Owner {
     Owner { uid: rustix::process::geteuid().as_raw(), gid: rustix::process::getegid().as_raw() }
 }
 
+pub fn is_kernel_older_than(version: [u32; 2]) -> bool {
+    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    release.split(['.', '-']).map_while(|part| part.parse::<u32>().ok()).lt(version)
+}
+
 /// Fails, rather than hang, if it never comes to be so.
 pub fn wait_until(what: &str, mut is_so: impl FnMut() -> bool) {
     for _ in 0..12_000 {

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use crate::rig::{Mapping, Rig, me, wait_until};
+use crate::rig::{Mapping, Rig, is_kernel_older_than, me, wait_until};
 
 const PAGE: usize = 4096;
 
@@ -53,10 +53,8 @@ fn syncfs_saves_wherever_the_kernel_allows() {
     let saves = is_saved_by(|other| rustix::fs::syncfs(File::open(other).unwrap()).unwrap());
     assert_eq!(saves, rig.fuse.saves_on_syncfs());
 
-    let kernel = rustix::system::uname().release().to_string_lossy().into_owned();
-    let version: Vec<u32> = kernel.split(['.', '-']).map_while(|part| part.parse().ok()).collect();
     let has_loop_devices = File::open("/dev/loop-control").is_ok();
-    assert!(saves || version < vec![6, 18] || me().uid != 0 || !has_loop_devices, "on {kernel}");
+    assert!(saves || is_kernel_older_than([6, 18]) || me().uid != 0 || !has_loop_devices);
 }
 
 #[test]
