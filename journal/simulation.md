@@ -40,7 +40,9 @@ through any fork, must then equal a state in the range that those saves allow.
 | 3 of 300 | Sessions that no caller was told of. A fork's parent, or a create's result, was deleted while a copy of the call was unanswered. | By design: a key lasts as long as its session. `list` shows them. |
 | 1 of 1,500 | The same for the children of a `spawn` whose retry was `fenced`, because a child's host had restarted. | As above. |
 
-No seed has shown a lost write, a second tail or a changed fork.
+No seed has shown a lost write, a second tail or a changed fork. Seeds 0 to 9,999 all pass at
+2b76f04: 208 simulated hours, 125,000 faults of nodes and links, 1.9 million acknowledged saves, 1.3
+million mounts read and 92,000 merges. Seeds 10,000 to 11,999 pass with shards being added too.
 
 ## Where the checker was wrong
 
