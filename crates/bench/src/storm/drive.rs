@@ -59,7 +59,8 @@ impl Stage<'_> {
                 Case::BackToBack => self.raise(side, case, rng).await?,
                 _ => Vec::new(),
             };
-            sleep(self.gap).await;
+            // Cold hosts have nothing to do ahead, so only the parents' uploads need time.
+            sleep(if case == Case::Cold { self.gap / 6 } else { self.gap }).await;
             self.finish_writing(&earlier, case).await?;
             let first_answers = self.fire(side, &earlier, case).await?;
             self.finish_writing(&families, case).await?;

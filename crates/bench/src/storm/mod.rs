@@ -52,6 +52,9 @@ pub struct Args {
     /// How many parents fork at once [default: 2 small, 7 full]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     parents: Option<u16>,
+    /// How long parents live before they fork [default: 1 small, 30 full]
+    #[arg(long, value_name = "SECONDS")]
+    gap: Option<u64>,
     /// With --store: the `storm-worker` beside each host. They run one round, on fresh hosts
     #[arg(
         long,
@@ -166,7 +169,7 @@ async fn compare(args: &Args, common: &Common, venue: Venue<'_>) -> Result<Repor
         } else {
             crew.hosts.len().div_ceil(9)
         },
-        gap: Duration::from_secs(scale.pick(1, 10)),
+        gap: Duration::from_secs(args.gap.unwrap_or(scale.pick(1, 30))),
     };
 
     let possible =
