@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use forklog_core::retry::hedge;
 use forklog_core::{Result, ShardId};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{Address, Call, Net};
 
@@ -26,12 +27,14 @@ struct Known {
     /// The one that answered last comes first.
     addresses: Vec<Address>,
     leaders: BTreeMap<ShardId, Address>,
+    last_answers: BTreeMap<Address, Instant>,
 }
 
 impl Servers {
     pub fn new(net: Net, seeds: Vec<Address>) -> Self {
         assert!(!seeds.is_empty(), "no server to call");
-        let known = Known { addresses: seeds.clone(), leaders: BTreeMap::new() };
+        let (leaders, last_answers) = Default::default();
+        let known = Known { addresses: seeds.clone(), leaders, last_answers };
         Self { net, seeds: seeds.into(), known: Arc::new(RwLock::new(known)) }
     }
 
@@ -45,7 +48,8 @@ impl Servers {
 
     /// Replaces the list of servers. The seeds always stay on it.
     pub fn learn_members(&self, members: &[Address]) {
-        let addresses = &mut self.known.write().addresses;
+        let Known { addresses, last_answers, .. } = &mut *self.known.write();
+        last_answers.retain(|address, _| addresses.contains(address));
         addresses.retain(|address| members.contains(address) || self.seeds.contains(address));
         for member in members {
             if !addresses.contains(member) {
@@ -62,13 +66,21 @@ impl Servers {
     pub async fn call<C: Call>(&self, call: &C, patience: Duration) -> Result<C::Reply> {
         let body = C::WIRE.encode(call);
         let shard = call.shard();
-        let mut attempts = 0;
+        let (mut attempts, waiting_for) = (0, &Mutex::new(None));
         let reply = hedge(patience, HEDGE_AFTER, || {
             let (to, body, is_first) =
                 (self.candidate(shard, attempts), body.clone(), attempts == 0);
             attempts += 1;
             async move {
-                let reply = self.net.0.send(&to, C::NAME, body).await?;
+                // A server that is answering other calls is busy, and a copy would only add to that.
+                while let Some(until) = self.trusted_until(waiting_for) {
+                    sleep_until(until).await;
+                }
+                *waiting_for.lock() = Some(to.clone());
+                let reply = self.net.0.send(&to, C::NAME, body).await;
+                waiting_for.lock().take_if(|server| *server == to);
+                let reply = reply?;
+                self.known.write().last_answers.insert(to.clone(), Instant::now());
                 if !is_first {
                     self.prefer(shard, to);
                 }
@@ -76,6 +88,11 @@ impl Servers {
             }
         });
         C::WIRE.decode(&reply.await?)
+    }
+
+    fn trusted_until(&self, server: &Mutex<Option<Address>>) -> Option<Instant> {
+        let answered = *self.known.read().last_answers.get(server.lock().as_ref()?)?;
+        Some(answered + HEDGE_AFTER).filter(|until| *until > Instant::now())
     }
 
     fn candidate(&self, shard: Option<ShardId>, attempt: usize) -> Address {

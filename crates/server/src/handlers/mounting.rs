@@ -61,6 +61,8 @@ pub struct Plan {
     seats: Vec<Seat>,
     /// Leases that the commit takes from their hosts.
     revoked: Vec<(Address, LeaseId)>,
+    /// An earlier leader may have answered without living to record it.
+    is_repeat: bool,
 }
 
 /// A lease on its way to a host.
@@ -103,8 +105,12 @@ impl<'a> Request<'a> {
         let files = self.files(txn, &all[0], &recipe).await?;
         let placement =
             Placement { from, first: all[0].id.number, places: Vec::new(), answered: false };
-        let mut plan =
-            Plan { placement, seats: Vec::with_capacity(all.len()), revoked: Vec::new() };
+        let mut plan = Plan {
+            placement,
+            seats: Vec::with_capacity(all.len()),
+            revoked: Vec::new(),
+            is_repeat: false,
+        };
         for (mut session, host) in all.into_iter().zip(hosts) {
             let old = session.holder.as_ref();
             plan.revoked.extend(old.map(|old| (old.host.address.clone(), session.lease())));
@@ -138,7 +144,7 @@ impl<'a> Request<'a> {
             placement.places[index] = Place { epoch: session.epoch, given_up: false };
         }
         self.keyed.remember(txn, &placement);
-        Ok(Some(Plan { placement, seats, revoked: Vec::new() }))
+        Ok(Some(Plan { placement, seats, revoked: Vec::new(), is_repeat: true }))
     }
 
     /// The first and the last of the sessions that the call has acquired, if it got that far.
@@ -154,15 +160,13 @@ impl<'a> Request<'a> {
         plan: Result<Plan>,
         flight: Flight,
     ) -> Result<(Position, Vec<Resumed>)> {
-        let Plan { mut placement, seats, revoked } = match plan {
+        let Plan { mut placement, seats, revoked, is_repeat } = match plan {
             Ok(plan) => plan,
             Err(refusal) => return finish(txn, Err(refusal)).await,
         };
         let staged = txn.stage()?;
         let groups = by_host(seats);
-        let traffic = &self.led.node.shared.mounts;
-        let _counted = traffic.count(groups.len());
-        for group in groups.iter().filter(|_| !traffic.is_heavy()) {
+        for group in groups.iter().filter(|_| !self.led.node.shared.mounts.is_heavy()) {
             self.tell(&group[0].host.address, Prepare { files: group[0].grant.files.clone() });
         }
         staged.durable().await?;
@@ -170,7 +174,7 @@ impl<'a> Request<'a> {
             self.tell(&address, Revoke { lease });
         }
 
-        let mounts = self.mount_all(&mut placement, groups).await?;
+        let mounts = self.mount_all(&mut placement, groups, is_repeat).await?;
         let position = placement.from.position;
         if !std::mem::replace(&mut placement.answered, true) {
             // Not waited for: it would add a commit to every resume, to tell a repeat that comes
@@ -190,8 +194,9 @@ impl<'a> Request<'a> {
         &self,
         placement: &mut Placement,
         groups: Vec<Vec<Seat>>,
+        is_repeat: bool,
     ) -> Result<Vec<Resumed>> {
-        let is_fixed = placement.answered || matches!(self.wanted, Wanted::Named([_]));
+        let is_fixed = is_repeat || matches!(self.wanted, Wanted::Named([_]));
         let start = |group| mount(&self.led.node, group, is_fixed);
         let mut calls: FuturesUnordered<_> = groups.into_iter().map(start).collect();
         let (mut mounts, mut failed, mut first_error) = (Vec::new(), Vec::new(), None);

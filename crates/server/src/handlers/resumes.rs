@@ -27,6 +27,7 @@ async fn resume(led: Arc<Led>, call: Resume) -> Result<Resumed> {
     };
     let request = Request::new(&led, keyed, wanted, call.owner).await;
     let flight = led.flights.enter(&keyed).await?;
+    let _admitted = led.node.shared.mounts.admit(1).await?;
 
     let mut txn = led.begin(call.session.family).await?;
     let plan = match request.recall(&mut txn).await.transpose() {
@@ -59,6 +60,7 @@ async fn spawn(led: Arc<Led>, call: Spawn) -> Result<Spawned> {
     let request = Request::new(&led, keyed, wanted, call.owner).await;
     let flight = led.flights.enter(&keyed).await?;
     led.settle_unless_repeated(&keyed, call.from).await?;
+    let _admitted = led.node.shared.mounts.admit(call.count).await?;
 
     let mut txn = led.begin(parent.family).await?;
     let plan = async {
