@@ -1,11 +1,13 @@
 //! How operations reach a workspace's files: reads with no lock held, and changes one at a time.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use forklog_core::{Error, LeaseId, Position, Result};
 use forklog_protocol::api::Owner;
 use forklog_protocol::node::Grant;
 use forklog_tree::{Ino, Tree};
+use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::SetOnce;
 use tokio::time::sleep;
@@ -58,6 +60,9 @@ impl Shared {
     /// Runs background work until the workspace fails. If the work fails, so does the workspace.
     pub fn spawn(self: &Arc<Self>, work: impl Future<Output = Result<()>> + Send + 'static) {
         let shared = self.clone();
+        // Where a panic does not end the process, it must not leave every later save waiting.
+        let panicked = |_| Err(Error::internal("a bug stopped this workspace from saving"));
+        let work = AssertUnwindSafe(work).catch_unwind().map(move |it| it.unwrap_or_else(panicked));
         tokio::spawn(async move {
             tokio::select! {
                 biased;
