@@ -138,6 +138,7 @@ fn work_waits_out_an_outage_of_the_store() {
         cluster.within(&mount, "echo written >> file");
         cluster.refused(&format!("sync {} --timeout 1", mount.lease), "unavailable");
         cluster.refused(&format!("resume {idle} --key again --timeout 1"), "unavailable");
+        cluster.refused("gc --timeout 1", "unavailable");
         cluster.ok(&format!("cluster {repair}"));
         cluster.sync(&mount);
         assert_eq!(waiter.wait_with_output().unwrap().stdout, b"cold\nmore\n");

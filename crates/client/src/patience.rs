@@ -3,9 +3,9 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use forklog_core::{ErrorKind, Result, SessionId};
+use forklog_core::{Error, ErrorKind, Result, SessionId};
 use forklog_protocol::Call;
-use forklog_protocol::api::ShowUnsaved;
+use forklog_protocol::api::{ListBases, ShowUnsaved};
 use tokio::time::{Instant, sleep};
 
 use crate::Client;
@@ -16,9 +16,28 @@ const POLL: Duration = Duration::from_millis(100);
 const LOOKS_PER_TIMEOUT: u32 = 5;
 
 impl Client {
-    /// For work of any length. An attempt lasts as long as its server stays alive, and gets no
-    /// rival. The timeout counts from the first failure.
+    /// For work of any length. An attempt gets no rival, and lasts for as long as the cluster can
+    /// still answer other calls within the timeout.
     pub async fn call_long<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        tokio::select! {
+            answer = self.take_turns(call) => answer,
+            error = self.stalled() => Err(error),
+        }
+    }
+
+    /// A server waits for its store longer than a caller may want to. Any read needs the store too.
+    async fn stalled(&self) -> Error {
+        loop {
+            sleep(self.timeout / LOOKS_PER_TIMEOUT).await;
+            match self.call(&ListBases { after: None, limit: Some(1) }).await {
+                Err(error) if error.is_retryable() => return error,
+                _ => {}
+            }
+        }
+    }
+
+    /// Tries the servers one at a time. The timeout counts from the first failure.
+    async fn take_turns<C: Call>(&self, call: &C) -> Result<C::Reply> {
         let mut first_failure = None;
         let mut servers = self.servers.addresses().into_iter().cycle();
         loop {
