@@ -27,7 +27,7 @@ store is down and when it is slow. We considered streaming progress in the reply
 one request and one reply, which the simulation and the HTTP API rely on. So the client asks with a
 second call, five times per timeout. A call that takes its usual time never asks.
 
-The test caps a host at 120 Mbit/s, writes 200 MB and syncs with a timeout of 6 s. It failed twice
+The test caps a host's bandwidth, writes 200 MB and syncs with a timeout of half the time that takes. It failed twice
 before it passed:
 
 1. The first measure of progress was the memory held by unsaved changes, on the guess that it falls

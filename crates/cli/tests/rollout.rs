@@ -157,6 +157,16 @@ fn resume_can_wait_for_the_holder() {
 }
 
 #[test]
+fn the_timeout_does_not_cut_off_work_that_advances() {
+    // At this cap, saving 200 MB takes at least twice the timeout.
+    let cluster = Cluster::with("--hosts 1 --host-arg=--gbit-max=0.16");
+    let mount = cluster.resume(&cluster.session(""), "");
+    cluster.within(&mount, "head -c 200000000 /dev/urandom > large; forklog sync --timeout 5");
+    cluster.ok("cluster kill host-0");
+    assert_eq!(cluster.ok(&format!("cat {}@saved large | wc -c", mount.session)), "200000000");
+}
+
+#[test]
 fn run_saves_and_exits_as_its_command_did() {
     let cluster = Cluster::start();
     let session = cluster.session("");

@@ -12,6 +12,8 @@ use tokio::time::Instant;
 
 /// Timers tick once a millisecond, so shorter waits are carried over to the next transfer.
 const WAIT_MIN: Duration = Duration::from_millis(1);
+/// A card interleaves its flows, so a heartbeat does not wait for the packs queued before it.
+const INTERLEAVED_BYTES_MAX: usize = 4 << 10;
 
 /// The default has no cap.
 #[derive(Clone, Default)]
@@ -61,7 +63,7 @@ impl Link {
                 + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
             *busy_until
         };
-        if done > now + WAIT_MIN {
+        if done > now + WAIT_MIN && bytes > INTERLEAVED_BYTES_MAX {
             tokio::time::sleep_until(done).await;
         }
     }
