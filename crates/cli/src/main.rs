@@ -78,7 +78,10 @@ fn run(Cli { command, context }: Cli) -> Result<Report> {
     let runtime = runtime.map_err(|cause| Error::internal(format!("cannot start: {cause}")))?;
     let outcome = runtime.block_on(command.run(&context));
     runtime.shutdown_background();
-    outcome
+    outcome.map_err(|error| match error.is_retryable() && error.hint.is_none() {
+        true => error.with_hint("`forklog doctor` says what is out of reach"),
+        false => error,
+    })
 }
 
 /// Clap stops for `--help` and `--version` as well as for mistakes.
