@@ -74,7 +74,8 @@ pub fn attach(path: &Path, kind: Kind) -> Result<OwnedFd> {
 /// Takes the mount off `path` at once, even if it is in use or its daemon is dead.
 pub fn detach(path: &Path) -> io::Result<()> {
     if may_mount() {
-        // Forcing fails its callers, even while a frozen daemon or its child has the device open.
+        // Forcing aborts it first, whoever has the device open. Else its callers could hang, and so
+        // could this one: the last reference to a `fuseblk` mount waits for the daemon's goodbye.
         let flags = UnmountFlags::DETACH | UnmountFlags::FORCE | UnmountFlags::NOFOLLOW;
         return Ok(rustix::mount::unmount(path, flags)?);
     }

@@ -160,6 +160,8 @@ impl Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
+        // Unmapping dirty pages holds a lock of this process that the mount's threads need.
+        self.sync();
         // SAFETY: nothing borrows the range any more.
         unsafe { munmap(self.0.as_mut_ptr().cast(), self.0.len()).unwrap() }
     }

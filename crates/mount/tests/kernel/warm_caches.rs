@@ -108,7 +108,7 @@ fn change_at_random(root: &Path, rng: &mut SmallRng) {
     for _ in 0..rng.random_range(1..200) {
         let [path, other] = [(); 2].map(|()| root.join(paths.choose(rng).unwrap()));
         let open = || File::options().write(true).open(&path);
-        let _ = match rng.random_range(0..13) {
+        let _ = match rng.random_range(0..14) {
             0 => fs::write(&path, rng.random::<u64>().to_string()),
             // The same size and the same mtime, with other bytes.
             1 => open().and_then(|file| {
@@ -129,6 +129,11 @@ fn change_at_random(root: &Path, rng: &mut SmallRng) {
                 &path,
                 Permissions::from_mode(0o700 | rng.random_range(0..0o100)),
             ),
+            // A new name in a directory that keeps its mtime.
+            12 => File::open(path.parent().unwrap()).and_then(|dir| {
+                let times = FileTimes::new().set_modified(dir.metadata()?.modified()?);
+                fs::write(path.with_file_name("added"), "").and_then(|()| dir.set_times(times))
+            }),
             _ => rustix::fs::lsetxattr(&path, "user.tag", b"set", XattrFlags::empty())
                 .map_err(Into::into),
         };
