@@ -50,6 +50,10 @@ They gain nothing. The copies race for one key, the loser's refusal often comes 
 refusal says nothing until a read of 26 ms has followed it. Hedging only pays against requests that
 hang, so it comes late. To try another delay, scale `overdue` in `Driver::put`.
 
+The same command offers one shard 20,000 transactions a second, each a read and two writes. They
+commit at 52 / 143 ms, and one core does 31,000 of them a second, checkpoints and the simulated store
+included. That is the dev build, in CPU time on a shared machine.
+
 ## What falls short
 
 The goal was p50 within 1.5× and p99 within 2× of a bare PUT. A quiet shard gives 1.0× and 1.0×, and

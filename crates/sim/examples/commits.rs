@@ -8,6 +8,7 @@ use forklog_core::ShardId;
 use forklog_log::{Backend, Shard};
 use forklog_sim::world::{Process, World};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -17,7 +18,7 @@ fn main() {
     for (rate, seconds, fault_rate) in
         [(1, 5000, 0.0), (20, 1000, 0.0), (1000, 200, 0.0), (1000, 200, 0.03), (20_000, 20, 0.0)]
     {
-        let started = std::time::Instant::now();
+        let started = cpu_seconds();
         let (mut latencies, writes) = World::run(1, async |world| {
             world.store_weather.lock().fault_rate = fault_rate;
             let latencies = offer(&world, rate, seconds).await;
@@ -25,10 +26,15 @@ fn main() {
         });
         latencies.sort();
         let millis = |percent: usize| latencies[latencies.len() * percent / 100].as_millis();
-        let speed = latencies.len() as f64 / started.elapsed().as_secs_f64();
+        let speed = latencies.len() as f64 / (cpu_seconds() - started);
         let (p50, p99, puts) = (millis(50), millis(99), writes as f64 / seconds as f64);
         println!("{rate:>9} {fault_rate:>7} {p50:>8} {p99:>8} {puts:>7.1} {speed:>10.0}");
     }
+}
+
+fn cpu_seconds() -> f64 {
+    let used = clock_gettime(ClockId::ProcessCPUTime);
+    used.tv_sec as f64 + used.tv_nsec as f64 / 1e9
 }
 
 /// Each transaction reads and rewrites one of 40,000 rows, and adds a row.
