@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, FamilyId, Freshness, PackId, Packs, Result};
+use forklog_core::{ChunkRef, Error, Freshness, PackId, Packs, Result};
 use forklog_protocol::api::{OpenFiles, OpenedFiles, READ_BYTES_MAX, ReadChunks, Subject};
 use forklog_tree::{Chunks, Tree, batches};
 use tokio::sync::{mpsc, oneshot};
@@ -22,7 +22,7 @@ impl Client {
     pub async fn open_files(&self, at: Subject) -> Result<(Subject, Tree)> {
         let OpenedFiles { at, snapshot } = self.call(&OpenFiles { at }).await?;
         let (reads, queue) = mpsc::unbounded_channel();
-        tokio::spawn(gather(self.clone(), at.family(), queue));
+        tokio::spawn(gather(self.clone(), at.clone(), queue));
         Ok((at, Tree::open(Chunks::new(Arc::new(Gathering(reads)), CACHE_BYTES), &snapshot)))
     }
 }
@@ -44,11 +44,7 @@ impl Packs for Gathering {
     }
 }
 
-async fn gather(
-    client: Client,
-    family: Option<FamilyId>,
-    mut queue: mpsc::UnboundedReceiver<Read>,
-) {
+async fn gather(client: Client, at: Subject, mut queue: mpsc::UnboundedReceiver<Read>) {
     while let Some(first) = queue.recv().await {
         tokio::time::sleep(GATHER).await;
         let more = std::iter::from_fn(|| queue.try_recv().ok());
@@ -57,8 +53,9 @@ async fn gather(
         for batch in batches(reads, READ_BYTES_MAX, |(chunk, _)| chunk.stored_len.into()) {
             let (client, (chunks, replies)): (_, (_, Vec<_>)) =
                 (client.clone(), batch.into_iter().unzip());
+            let call = ReadChunks { at: at.clone(), chunks };
             tokio::spawn(async move {
-                match client.call_long(&ReadChunks { family, chunks }).await {
+                match client.call_long(&call).await {
                     Ok(all) => {
                         replies.into_iter().zip(all).for_each(|(to, it)| _ = to.send(Ok(it)))
                     }

@@ -4,10 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{BaseId, Error, Result, UploadId};
+use forklog_core::{BaseId, ChunkRef, Error, Result};
 use forklog_protocol::api::{BeginImport, FinishImport, ImportBegun, TouchImport};
 use forklog_tree::{Chunks, GitOwner, ImportOptions, PackWriter, Progress};
 
+use crate::packs::ImportPacks;
 use crate::{Client, fresh_key};
 
 /// Holds the tree of the base that an import shares data with.
@@ -37,24 +38,39 @@ impl Client {
         let owner = refresh_git_index.as_ref().map(|owner| (owner.uid, owner.gid));
         let source = format!("{dir:?} {owner:?}");
         let begin = BeginImport { source, name, from, key: key.unwrap_or_else(fresh_key) };
+        let build = async |writer, from| {
+            let options = ImportOptions { from, refresh_git_index, progress };
+            forklog_tree::import(&dir, &writer, options).await
+        };
+        self.import_with(begin, build).await
+    }
+
+    /// `build` stores a tree, given the root of `begin.from`. It is not run for a key's repeat.
+    pub async fn import_with<F: Future<Output = Result<ChunkRef>>>(
+        &self,
+        begin: BeginImport,
+        build: impl FnOnce(PackWriter, Option<ChunkRef>) -> F,
+    ) -> Result<BaseId> {
         let (upload, from) = match self.call(&begin).await? {
             ImportBegun::Done(imported) => return Ok(imported.base),
             ImportBegun::Open { upload, from } => (upload, from),
         };
-        let writer = PackWriter::new(Chunks::new(Arc::new(self.clone()), CACHE_BYTES), upload);
-        let options = ImportOptions { from, refresh_git_index, progress };
+        let key = begin.key;
+        let packs = ImportPacks { client: self.clone(), key: key.clone() };
+        let writer = PackWriter::new(Chunks::new(Arc::new(packs), CACHE_BYTES), upload);
         let root = tokio::select! {
-            root = forklog_tree::import(&dir, &writer, options) => root?,
-            refusal = self.keep_open(upload) => return Err(refusal),
+            root = build(writer, from) => root?,
+            refusal = self.keep_open(TouchImport { upload, key: key.clone() }) => return Err(refusal),
         };
-        Ok(self.call(&FinishImport { upload, root }).await?.base)
+        // The server walks the whole tree.
+        Ok(self.call_long(&FinishImport { upload, root, key }).await?.base)
     }
 
     /// An import can go a long time without a pack to write. Ends only if it was given up.
-    async fn keep_open(&self, upload: UploadId) -> Error {
+    async fn keep_open(&self, touch: TouchImport) -> Error {
         loop {
             tokio::time::sleep(TOUCH_INTERVAL).await;
-            match self.call(&TouchImport { upload }).await {
+            match self.call(&touch).await {
                 Err(error) if !error.is_retryable() => return error,
                 _ => {}
             }

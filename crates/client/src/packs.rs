@@ -7,14 +7,24 @@ use forklog_protocol::api::{ReadPack, WritePack};
 
 use crate::Client;
 
+pub struct ImportPacks {
+    pub client: Client,
+    /// The one that the import began with.
+    pub key: String,
+}
+
 #[async_trait]
-impl Packs for Client {
+impl Packs for ImportPacks {
     async fn read(&self, chunk: &ChunkRef, freshness: Freshness) -> Result<Bytes> {
         let call = ReadPack { chunks: vec![*chunk], from_store: freshness == Freshness::FromStore };
-        self.call(&call).await?.pop().ok_or_else(|| Error::internal("the server sent no chunk"))
+        self.client
+            .call(&call)
+            .await?
+            .pop()
+            .ok_or_else(|| Error::internal("the server sent no chunk"))
     }
 
     async fn write(&self, pack: PackId, bytes: Bytes) -> Result<()> {
-        self.call_long(&WritePack { pack, bytes }).await
+        self.client.call_long(&WritePack { pack, bytes, key: self.key.clone() }).await
     }
 }

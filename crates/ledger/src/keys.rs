@@ -52,6 +52,10 @@ pub struct Keyed {
 }
 
 impl Keyed {
+    pub fn has_key(&self, key: &str) -> bool {
+        self.key == Digest::of(&[key.as_bytes()])
+    }
+
     pub fn new<C: Call>(scope: Scope, key: &str, call: &C) -> Result<Self> {
         if key.is_empty() || key.len() > KEY_BYTES_MAX {
             let length = key.len();

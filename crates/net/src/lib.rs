@@ -5,6 +5,7 @@
 
 mod authority;
 mod credentials;
+mod lingering;
 mod listener;
 mod routes;
 mod throttle;
@@ -14,7 +15,7 @@ mod transport;
 pub use authority::{Authority, Role};
 pub use credentials::Credentials;
 pub use listener::{ListenArgs, Listener, listen_on};
-pub use routes::{authenticate, error_response, routes};
+pub use routes::{authenticate, authorize, error_response, routes};
 pub use throttle::Throttle;
 pub use transport::connect;
 

@@ -79,6 +79,7 @@ impl Listener {
 
     /// Accepts connections until it is dropped.
     pub async fn serve(self, routes: axum::Router) -> Infallible {
+        let routes = routes.layer(axum::middleware::map_request(crate::lingering::linger));
         loop {
             match self.socket.accept().await {
                 Ok((stream, _)) => {

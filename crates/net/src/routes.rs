@@ -1,16 +1,17 @@
-//! Serves each call at `POST /v1/NAME`.
+//! Serves each call at `POST /v1/NAME`, and their list at `GET /calls`.
 
 use std::sync::Arc;
 
+use axum::body::HttpBody;
 use axum::extract::Request;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use axum::routing::post;
+use axum::routing::{get, post};
 use bytes::Bytes;
 use forklog_core::limits::MESSAGE_BYTES_MAX;
 use forklog_core::{Error, ErrorKind, Result};
-use forklog_protocol::{Caller, Incoming, Router, Wire};
+use forklog_protocol::{Access, Caller, Incoming, Router, Served, Wire, not_allowed};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -29,6 +30,7 @@ pub(crate) struct Failure {
 struct Endpoint {
     name: &'static str,
     wire: Wire,
+    access: Access,
     router: Arc<Router>,
     credentials: Credentials,
     throttle: Throttle,
@@ -37,10 +39,11 @@ struct Endpoint {
 
 pub fn routes(router: Arc<Router>, credentials: &Credentials, throttle: &Throttle) -> axum::Router {
     let mut routes = axum::Router::new();
-    for (name, wire) in router.calls() {
+    for Served { name, wire, access } in router.calls() {
         let endpoint = Arc::new(Endpoint {
             name,
             wire,
+            access,
             router: router.clone(),
             credentials: credentials.clone(),
             throttle: throttle.clone(),
@@ -58,12 +61,19 @@ pub fn routes(router: Arc<Router>, credentials: &Credentials, throttle: &Throttl
         };
         routes = routes.route(&format!("/v1/{name}"), post(handler));
     }
-    routes.fallback(async || error_response(Error::invalid("this node has no such call")))
+    let (calls, credentials) = (Vec::from_iter(router.calls()), credentials.clone());
+    let list = async move |headers: HeaderMap| {
+        let allowed = authorize(&credentials, &headers, Access::Admin, "calls");
+        allowed.map(|_| axum::Json(calls)).map_err(error_response)
+    };
+    routes
+        .route("/calls", get(list))
+        .fallback(async || error_response(Error::invalid("this node has no such call")))
 }
 
 impl Endpoint {
     async fn answer(&self, request: Request) -> Result<Bytes> {
-        let caller = authenticate(&self.credentials, request.headers())?;
+        let caller = authorize(&self.credentials, request.headers(), self.access, self.name)?;
         let _admitted = self.in_flight.try_acquire().map_err(|_| {
             Error::unavailable(format!("too many `{}` calls at once", self.name))
                 .with_hint("retry later with the same key")
@@ -80,14 +90,27 @@ impl Endpoint {
             Wire::Json => JSON_BYTES_MAX,
             Wire::Binary => MESSAGE_BYTES_MAX,
         };
+        let too_large = || Error::invalid(format!("the request is larger than {limit} bytes"));
+        if request.body().size_hint().lower() > limit as u64 {
+            return Err(too_large());
+        }
         match Limited::new(request.into_body(), limit).collect().await {
             Ok(body) => Ok(body.to_bytes()),
-            Err(error) if error.is::<LengthLimitError>() => {
-                Err(Error::invalid(format!("the request is larger than {limit} bytes")))
-            }
+            Err(error) if error.is::<LengthLimitError>() => Err(too_large()),
             Err(error) => Err(Error::unavailable(format!("the request was cut short: {error}"))),
         }
     }
+}
+
+/// Refuses the wrong scope before the request is read. Its families are checked afterwards.
+pub fn authorize(
+    credentials: &Credentials,
+    headers: &HeaderMap,
+    access: Access,
+    name: &str,
+) -> Result<Caller> {
+    let caller = authenticate(credentials, headers)?;
+    if caller.has(access) { Ok(caller) } else { Err(not_allowed(name)) }
 }
 
 /// Who the bearer token says is calling.

@@ -47,7 +47,8 @@ macro_rules! call {
     };
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Wire {
     Json,
     Binary,
@@ -71,7 +72,8 @@ impl Wire {
 }
 
 /// What a call needs of its caller.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Access {
     /// Look at sessions and files.
     Read,
@@ -96,16 +98,22 @@ pub enum Caller {
 
 impl Caller {
     pub fn may(self, access: Access, families: &[FamilyId]) -> bool {
-        let as_client = matches!(access, Access::Read | Access::Write);
+        let is_within = |own| !families.is_empty() && families.iter().all(|it| *it == own);
+        self.has(access) && self.family().is_none_or(is_within)
+    }
+
+    /// Whether it may make any call of this kind, which is known before the call is read.
+    pub fn has(self, access: Access) -> bool {
         match self {
             Self::Admin => true,
             Self::Host => access == Access::Host,
-            Self::Client => as_client,
+            Self::Client | Self::Family(_) => matches!(access, Access::Read | Access::Write),
             Self::ReadOnly => access == Access::Read,
-            Self::Family(own) => {
-                as_client && !families.is_empty() && families.iter().all(|family| *family == own)
-            }
         }
+    }
+
+    fn family(self) -> Option<FamilyId> {
+        if let Self::Family(own) = self { Some(own) } else { None }
     }
 }
 

@@ -10,5 +10,5 @@ mod router;
 mod servers;
 
 pub use call::{Access, Address, Call, Caller, Net, Transport, Wire};
-pub use router::{Incoming, Router};
+pub use router::{Incoming, Router, Served, not_allowed};
 pub use servers::Servers;

@@ -7,7 +7,20 @@ use forklog_core::{Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use crate::{Call, Caller, Wire};
+use crate::{Access, Call, Caller, Wire};
+
+/// A call that a router answers.
+#[derive(Clone, Copy, Debug, serde::Serialize)]
+pub struct Served {
+    pub name: &'static str,
+    pub wire: Wire,
+    pub access: Access,
+}
+
+/// The refusal of a valid token with the wrong scope.
+pub fn not_allowed(name: &str) -> Error {
+    Error::denied(format!("this token does not allow `{name}`"))
+}
 
 pub struct Incoming<'a> {
     pub caller: Caller,
@@ -20,7 +33,7 @@ type Handler = Box<dyn Fn(Caller, &[u8]) -> Result<Answer> + Send + Sync>;
 
 #[derive(Default)]
 pub struct Router {
-    handlers: BTreeMap<&'static str, (Wire, Handler)>,
+    handlers: BTreeMap<&'static str, (Served, Handler)>,
 }
 
 impl Router {
@@ -32,18 +45,19 @@ impl Router {
         let checked: Handler = Box::new(move |caller, body| {
             let call: C = C::WIRE.decode(body)?;
             if !caller.may(C::ACCESS, &call.families()) {
-                return Err(Error::denied(format!("this token does not allow `{}`", C::NAME)));
+                return Err(not_allowed(C::NAME));
             }
             Ok(handler(call).map(|reply| Ok(C::WIRE.encode(&reply?))).boxed())
         });
-        let earlier = self.handlers.insert(C::NAME, (C::WIRE, checked));
+        let served = Served { name: C::NAME, wire: C::WIRE, access: C::ACCESS };
+        let earlier = self.handlers.insert(C::NAME, (served, checked));
         assert!(earlier.is_none(), "two handlers for {}", C::NAME);
         self
     }
 
     /// Every call that it answers.
-    pub fn calls(&self) -> impl Iterator<Item = (&'static str, Wire)> {
-        self.handlers.iter().map(|(name, (wire, _))| (*name, *wire))
+    pub fn calls(&self) -> impl Iterator<Item = Served> {
+        self.handlers.values().map(|(served, _)| *served)
     }
 
     /// The handler runs to its end even if the caller goes away, so none is cut off halfway.

@@ -1,4 +1,5 @@
-//! Bases. An import begins, writes its packs through a server, and finishes.
+//! Bases. An import begins, writes its packs through a server, and finishes. Upload ids are easy
+//! to guess, so each later call shows the key that the import began with.
 
 use bytes::Bytes;
 use forklog_core::{BaseId, ChunkRef, PackId, ShardId, UploadId};
@@ -35,6 +36,7 @@ pub enum ImportBegun {
 pub struct WritePack {
     pub pack: PackId,
     pub bytes: Bytes,
+    pub key: String,
 }
 call!(WritePack => (), "import/write", Binary, Write, |c| [c.pack.upload.family]);
 
@@ -42,6 +44,7 @@ call!(WritePack => (), "import/write", Binary, Write, |c| [c.pack.upload.family]
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TouchImport {
     pub upload: UploadId,
+    pub key: String,
 }
 call!(TouchImport => (), "import/touch", Binary, Write, |c| [c.upload.family]);
 
@@ -53,10 +56,12 @@ pub struct ReadPack {
 }
 call!(ReadPack => Vec<Bytes>, "pack/read", Binary, Read);
 
+/// The tree may name only the upload's own packs, and chunks of the base that it began from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FinishImport {
     pub upload: UploadId,
     pub root: ChunkRef,
+    pub key: String,
 }
 call!(FinishImport => Imported, "import/finish", Binary, Write, |c| [c.upload.family]);
 

@@ -228,16 +228,15 @@ pub struct OpenedFiles {
     pub snapshot: Snapshot,
 }
 
-/// The stored bytes of chunks in an opened tree, which may lie in other families' packs. The
-/// server sends only bytes that match the hash given, so a caller gets nothing that its own trees
-/// do not name.
+/// The stored bytes of chunks in an opened tree. Those in other families' packs are sent only if
+/// `at` or its family's base has them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadChunks {
-    /// The family of the caller's token, if it has one.
-    pub family: Option<FamilyId>,
+    /// As [`OpenedFiles`] gave it.
+    pub at: Subject,
     pub chunks: Vec<ChunkRef>,
 }
-call!(ReadChunks => Vec<Bytes>, "files/chunks", Binary, Read, |c| c.family);
+call!(ReadChunks => Vec<Bytes>, "files/chunks", Binary, Read, |c| c.at.family());
 
 /// Reads from the store everything that a retained position or a base needs, and checks its hash.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

@@ -26,6 +26,7 @@ pub struct SessionPage {
     pub next: Option<SessionId>,
 }
 
+/// A session's position, holder, parent and labels.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Show {
@@ -59,6 +60,7 @@ pub struct HolderInfo {
     pub live: bool,
 }
 
+/// A page of the bases.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ListBases {
@@ -76,6 +78,7 @@ pub struct BasePage {
     pub next: Option<BaseId>,
 }
 
+/// A base's id and name.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ShowBase {

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::limits::PACK_BYTES_MAX;
-use forklog_core::{Error, ErrorKind, Freshness, Result, Snapshot};
+use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Freshness, Result, Snapshot, UploadId};
 use forklog_ledger::bases::{self, Base, Import};
 use forklog_ledger::keys::{Keyed, Scope};
 use forklog_ledger::{Reader, finish, pins};
 use forklog_log::Txn;
 use forklog_protocol::api::{BASES_SHARD, BeginImport, DeleteBase, Deleted, FinishImport};
 use forklog_protocol::api::{ImportBegun, Imported, ReadPack, TouchImport, WritePack};
-use forklog_tree::{Ino, Tree};
+use forklog_tree::{Ino, Reached, Tree};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -62,22 +62,29 @@ async fn begin_import(led: Arc<Led>, call: BeginImport) -> Result<ImportBegun> {
     finish(txn, upload.map(|upload| ImportBegun::Open { upload, from })).await
 }
 
+/// The open import `upload`, if `key` is the one that it began with.
+async fn own_import(led: &Led, upload: UploadId, key: &str) -> Result<Import> {
+    let import = bases::importing(&led.shard, upload).await?;
+    if !import.keyed.has_key(key) {
+        return Err(Error::denied(format!("import {upload} began with another key")));
+    }
+    led.workers.touch(upload);
+    Ok(import)
+}
+
 /// A yes needs no commit: it only lets a pack be written, and a stray pack is collected.
-async fn touch_import(led: Arc<Led>, TouchImport { upload }: TouchImport) -> Result<()> {
-    match bases::importing(&led.shard, upload).await {
-        Ok(_) => {
-            led.workers.touch(upload);
-            Ok(())
-        }
+async fn touch_import(led: Arc<Led>, TouchImport { upload, key }: TouchImport) -> Result<()> {
+    match own_import(&led, upload, &key).await {
+        Ok(_) => Ok(()),
         Err(refusal) => led.confirmed(Err(refusal)).await,
     }
 }
 
-async fn write_pack(node: Arc<Node>, WritePack { pack, bytes }: WritePack) -> Result<()> {
+async fn write_pack(node: Arc<Node>, WritePack { pack, bytes, key }: WritePack) -> Result<()> {
     if bytes.len() > PACK_BYTES_MAX {
         return Err(Error::invalid(format!("a pack has at most {PACK_BYTES_MAX} bytes")));
     }
-    node.call(pack.upload.family.shard, &TouchImport { upload: pack.upload }).await?;
+    node.call(pack.upload.family.shard, &TouchImport { upload: pack.upload, key }).await?;
     node.packs.write(pack, bytes).await
 }
 
@@ -90,16 +97,13 @@ async fn read_pack(node: Arc<Node>, call: ReadPack) -> Result<Vec<Bytes>> {
 }
 
 async fn finish_import(led: Arc<Led>, call: FinishImport) -> Result<Imported> {
-    let FinishImport { upload, root } = call;
-    if bases::importing(&led.shard, upload).await.is_ok() {
-        led.workers.touch(upload);
-        let read = async {
-            Tree::open(led.node.chunks.clone(), &Snapshot::of_root(root)).inode(Ino::ROOT).await
-        };
-        match read.await {
-            Ok(Some(_)) => {}
-            Err(error) if error.kind != ErrorKind::Corrupt => return Err(error),
-            _ => return Err(Error::invalid("the import's root is not a stored tree")),
+    let FinishImport { upload, root, key } = call;
+    let checked =
+        async { check_tree(&led, upload, &own_import(&led, upload, &key).await?, root).await };
+    if let Err(refusal) = checked.await {
+        // Unless a copy of this call has finished it.
+        if led.shard.row::<Base>(BaseId(upload.family)).await?.is_none() {
+            return led.confirmed(Err(refusal)).await;
         }
     }
     let _catalog = led.flights.enter_catalog().await?;
@@ -107,6 +111,36 @@ async fn finish_import(led: Arc<Led>, call: FinishImport) -> Result<Imported> {
     let outcome = bases::finish_import(&mut txn, upload, root, led.node.env.now()).await;
     led.workers.forget(upload);
     finish(txn, outcome).await
+}
+
+/// The client built the tree. Nothing would keep a chunk of any other family alive for it, and
+/// whoever is given a session of the base could read that chunk.
+async fn check_tree(led: &Led, upload: UploadId, import: &Import, root: ChunkRef) -> Result<()> {
+    let open = |root| Tree::open(led.node.chunks.clone(), &Snapshot::of_root(root));
+    let mut shared = Reached::default();
+    if let Some(from) = import.from {
+        let pin = led.shard.row::<pins::Pin>((from.0, upload)).await?;
+        for hold in pin.into_iter().flat_map(|pin| pin.holds) {
+            open(hold.recipe.root).reach(&mut shared, |_| true).await?;
+        }
+    }
+    let is_allowed = |chunk: &ChunkRef| chunk.pack.upload == upload || shared.has(chunk);
+    let (tree, mut reached) = (open(root), Reached::default());
+    let read = async {
+        tree.reach(&mut reached, is_allowed).await?;
+        if let Some(ChunkRef { pack, .. }) = reached.chunks().find(|chunk| !is_allowed(chunk)) {
+            return Err(Error::invalid(format!(
+                "the tree names pack {pack}, which is not its own"
+            )));
+        }
+        tree.named_inode(Ino::ROOT).await
+    };
+    read.await.map(drop).map_err(|error| match error.kind {
+        ErrorKind::Corrupt => {
+            Error::invalid(format!("the import's root is not a stored tree: {error}"))
+        }
+        _ => error,
+    })
 }
 
 /// A `create` that races it either fails or gets a pin, which keeps the data regardless.

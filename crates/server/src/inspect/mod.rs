@@ -1,17 +1,17 @@
 //! Looking at files with no mount or lease. A leader only says which tree; any server reads it.
 
 mod check;
+mod chunks;
 mod diff;
 mod patch;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use forklog_core::{Error, ErrorKind, Result, ShardId, Snapshot};
 use forklog_ledger::bases;
 use forklog_merge::path::join;
 use forklog_protocol::api::*;
-use forklog_tree::{Entry, Ino, Key, Kind, Tree, read_verified};
+use forklog_tree::{Entry, Ino, Key, Kind, Tree};
 use futures::future::try_join_all;
 
 use crate::handlers::limits;
@@ -19,8 +19,9 @@ use crate::{Led, Node, Routes};
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, call: &OpenFiles| Ok(shard_of(&call.at)), open_files);
-    routes.on_any(list_files).on_any(read_file).on_any(read_chunks).on_any(diff::diff_files);
+    routes.on_any(list_files).on_any(read_file).on_any(diff::diff_files);
     check::register(routes);
+    chunks::register(routes);
 }
 
 fn shard_of(subject: &Subject) -> ShardId {
@@ -130,11 +131,6 @@ async fn read_file(node: Arc<Node>, call: ReadFile) -> Result<FileData> {
         Ok(FileData { at: files.at.clone(), size, data_base64: Base64::new(&data) })
     };
     files.explain(&node, read.await).await
-}
-
-async fn read_chunks(node: Arc<Node>, ReadChunks { chunks, .. }: ReadChunks) -> Result<Vec<Bytes>> {
-    limits::check_chunks(&chunks)?;
-    read_verified(&*node.packs, &chunks).await.into_iter().collect()
 }
 
 /// With no empty or `.` components, so the root is empty.

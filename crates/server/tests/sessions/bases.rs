@@ -32,16 +32,17 @@ async fn an_import_is_spared_until_it_falls_silent() {
     let upload = finish.upload;
     for _ in 0..3 {
         sleep(Duration::from_secs(40)).await;
-        rig.ok(TouchImport { upload }).await;
+        rig.ok(TouchImport { upload, key: finish.key.clone() }).await;
         rig.ok(Gc {}).await;
         assert!(rig.store.pack_bytes().await > LARGE as u64);
     }
     let unstored = ChunkRef { pack: PackId { upload, index: 99 }, ..finish.root };
-    assert_eq!(rig.refused(FinishImport { upload, root: unstored }).await, Invalid);
+    assert_eq!(rig.refused(FinishImport { root: unstored, ..finish.clone() }).await, Invalid);
 
     sleep(Duration::from_secs(61)).await;
     rig.ok(Gc {}).await;
-    assert_eq!(rig.refused(WritePack { pack: unstored.pack, bytes: "late".into() }).await, Fenced);
+    let late = WritePack { pack: unstored.pack, bytes: "late".into(), key: finish.key.clone() };
+    assert_eq!(rig.refused(late).await, Fenced);
     assert_eq!(rig.refused(finish).await, Fenced);
     assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
 }

@@ -131,6 +131,7 @@ impl Rig {
 
     /// `files` replace those of the same names in the base that the import follows on from.
     pub async fn upload_base(&self, begin: BeginImport, files: &[(&str, usize)]) -> FinishImport {
+        let key = begin.key.clone();
         let ImportBegun::Open { upload, from } = self.ok(begin).await else { panic!("a repeat") };
         let tree = match from {
             Some(root) => Tree::open(self.chunks(), &Snapshot::of_root(root)),
@@ -141,7 +142,7 @@ impl Rig {
         for (name, size) in files {
             editor.set(name, Some(*size)).await;
         }
-        FinishImport { upload, root: editor.fold().await }
+        FinishImport { upload, root: editor.fold().await, key }
     }
 
     pub async fn mount(&self, session: SessionId) -> Mounted<'_> {

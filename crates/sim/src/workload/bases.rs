@@ -34,7 +34,7 @@ pub async fn import(lab: &Lab) {
             (retry(FOREVER, || store_files(&writer, &listed)).await.expect("they are valid"), files)
         }
     };
-    match lab.ask(&FinishImport { upload, root }).await {
+    match lab.ask(&FinishImport { upload, root, key: begin.key }).await {
         Ok(imported) => {
             lab.history.lock().bases.insert(imported.base, Base { files, is_delete_asked: false });
         }

@@ -33,6 +33,10 @@ pub struct Reached {
 }
 
 impl Reached {
+    pub fn has(&self, chunk: &ChunkRef) -> bool {
+        self.nodes.contains(chunk) || self.data.contains(chunk)
+    }
+
     pub fn chunks(&self) -> impl Iterator<Item = &ChunkRef> {
         self.nodes.union(&self.data)
     }
