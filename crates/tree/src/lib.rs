@@ -20,7 +20,8 @@ mod writer;
 
 pub use chunks::Chunks;
 pub use disk::{
-    ExportOptions, Exported, GitOwner, ImportOptions, OnProgress, Progress, export, import,
+    ExportOptions, Exported, GitOwner, ImportOptions, OnProgress, Progress, export, export_archive,
+    import, import_archive,
 };
 pub use files::*;
 pub use map::{Difference, KEY_BYTES_MAX, KeyRange, Layered, Map, VALUE_BYTES_MAX};

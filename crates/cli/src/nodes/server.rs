@@ -72,6 +72,7 @@ impl ServerArgs {
         };
 
         let routes = forklog_net::routes(server.router(), &credentials, &throttle);
+        let routes = routes.merge(forklog_web::routes(server.router(), &credentials));
         let vitals = Arc::new(ServerVitals(server.router()));
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
         signals.next().await;

@@ -38,14 +38,14 @@ pub struct Exported {
 }
 
 /// One name to make.
-struct Planned {
-    path: Bytes,
-    inode: Inode,
-    xattrs: Vec<(Bytes, Bytes)>,
-    target: Bytes,
-    extents: Vec<(u64, Extent)>,
+pub(super) struct Planned {
+    pub path: Bytes,
+    pub inode: Inode,
+    pub xattrs: Vec<(Bytes, Bytes)>,
+    pub target: Bytes,
+    pub extents: Vec<(u64, Extent)>,
     /// An earlier name of the same inode.
-    same_as: Option<Bytes>,
+    pub same_as: Option<Bytes>,
 }
 
 /// Makes `dir`, which must be absent or empty, a copy of the directory `top` of `tree`.
@@ -82,7 +82,7 @@ pub async fn export(tree: &Tree, top: Ino, dir: &Path, options: ExportOptions) -
 }
 
 /// The names at each depth, starting with `top` alone.
-async fn plan(
+pub(super) async fn plan(
     tree: &Tree,
     top: Ino,
     privileged: bool,

@@ -1,22 +1,20 @@
 //! Stores a directory as a tree.
 
-use std::collections::{BTreeMap, HashMap, hash_map};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::{ChunkHash, ChunkRef, Result, Snapshot, compute};
+use forklog_core::{ChunkRef, Result, compute};
 use futures::TryStreamExt;
 
+use super::build::{Items, Known, Piece, chunks_of, store_map};
 use super::git_index::{self, GitOwner};
 use super::root::Root;
 use super::scan::{Found, scan};
-use super::{BATCH_BYTES, OnProgress, Progress, batches, in_parallel, split};
-use crate::chunk::{self, Encoded};
-use crate::{
-    Entry, Extent, INLINE_BYTES_MAX, Ino, Inode, Key, Kind, Map, PackWriter, Reached, Tree,
-};
+use super::{BATCH_BYTES, OnProgress, Progress, batches, in_parallel};
+use crate::{Entry, Ino, Inode, Key, Kind, PackWriter};
 
 #[derive(Clone, Default)]
 pub struct ImportOptions {
@@ -56,22 +54,7 @@ pub async fn import(dir: &Path, writer: &PackWriter, options: ImportOptions) -> 
     let store = store_data(&source, &replacements, known, writer, options.progress);
     let (extents, items) = futures::try_join!(store, describe)?;
 
-    writer.seal();
-    let items = items.into_iter().chain(extents).map(|(key, value)| (key, Some(value)));
-    let root = Map::empty(writer.chunks().clone()).apply(items, writer).await?;
-    writer.flush().await?;
-    Ok(root)
-}
-
-type Known = HashMap<ChunkHash, ChunkRef>;
-
-async fn chunks_of(root: Option<ChunkRef>, writer: &PackWriter) -> Result<Known> {
-    let mut reached = Reached::default();
-    if let Some(root) = root {
-        let tree = Tree::open(writer.chunks().clone(), &Snapshot::of_root(root));
-        tree.reach(&mut reached, |_| true).await?;
-    }
-    Ok(reached.data.into_iter().map(|chunk| (chunk.hash, chunk)).collect())
+    store_map(items.into_iter().chain(extents), writer).await
 }
 
 fn number(found: &[Found]) -> Vec<Ino> {
@@ -101,36 +84,16 @@ impl Source {
 
     /// Everything but the extents, encoded.
     fn items(&self, replacements: &Replacements) -> Vec<(Bytes, Bytes)> {
-        let mut items = Vec::new();
-        let mut put = |key: Key, value| items.push((key.encode(), value));
-        let mut dirs = HashMap::from([(&[][..], Ino::ROOT)]);
-        let mut nlinks = HashMap::from([(Ino::ROOT, 2)]);
+        let mut items = Items::new();
         for (found, &ino) in self.found.iter().zip(&self.inos).skip(1) {
-            let (dir, name) = split(&found.path);
-            let (parent, name) = (dirs[dir], found.path.slice_ref(name));
-            put(Key::Link { ino, parent, name: name.clone() }, Bytes::new());
-            put(Key::Entry { dir: parent, name }, Entry { ino, kind: found.kind }.encode());
-            let mut count = |ino| *nlinks.entry(ino).or_default() += 1;
-            count(ino);
-            if found.kind == Kind::Directory {
-                dirs.insert(&found.path, ino);
-                count(ino);
-                count(parent);
-            }
+            items.add_name(&found.path, Entry { ino, kind: found.kind });
         }
         for (index, found) in self.inodes() {
             let ino = self.inos[index];
             let inode = replacements.get(&ino).map_or_else(|| found.inode(), |(inode, _)| *inode);
-            put(Key::Inode(ino), Inode { nlink: nlinks[&ino], ..inode }.encode());
-            for (name, value) in found.xattrs.iter().cloned() {
-                put(Key::Xattr { ino, name }, value);
-            }
-            if let Some(target) = found.target.clone() {
-                put(Key::Target(ino), target);
-            }
+            items.add_inode(ino, inode, &found.xattrs, found.target.clone());
         }
-        items.sort_unstable();
-        items
+        items.sorted()
     }
 }
 
@@ -139,11 +102,6 @@ struct Part {
     index: usize,
     range: Range<u64>,
     is_last: bool,
-}
-
-enum Piece {
-    Done(Extent),
-    New(Encoded),
 }
 
 /// Puts the bytes of every file, and returns their extents, encoded.
@@ -180,13 +138,7 @@ async fn store_data(
         for (part, pieces) in batch {
             let (ino, mut offset) = (source.inos[part.index], part.range.start);
             for piece in pieces {
-                let extent = match piece {
-                    Piece::Done(extent) => extent,
-                    Piece::New(encoded) => Extent::whole(match written.entry(encoded.hash) {
-                        hash_map::Entry::Occupied(same) => *same.get(),
-                        hash_map::Entry::Vacant(new) => *new.insert(writer.append(&encoded).await?),
-                    }),
-                };
+                let extent = piece.store(&mut written, writer).await?;
                 extents.push((Key::Extent { ino, offset }.encode(), extent.encode()));
                 offset += extent.len();
             }
@@ -204,16 +156,6 @@ fn read_parts(
     known: &Known,
     parts: Vec<Part>,
 ) -> Result<Vec<(Part, Vec<Piece>)>> {
-    let piece = |plain: Bytes| {
-        if plain.len() <= INLINE_BYTES_MAX {
-            return Piece::Done(Extent::Inline(plain));
-        }
-        let hash = chunk::hash(&plain);
-        match known.get(&hash) {
-            Some(chunk) => Piece::Done(Extent::whole(*chunk)),
-            None => Piece::New(Encoded::new(&plain, hash)),
-        }
-    };
     let mut cursor = source.root.cursor();
     let read = |part: Part| {
         let (found, Range { start, end }) = (&source.found[part.index], part.range.clone());
@@ -222,7 +164,7 @@ fn read_parts(
             None => (cursor.place(&found.path).and_then(|place| found.read(place, start..end)))
                 .map_err(|cause| source.root.error(&found.path, cause))?,
         };
-        Ok((part, chunk::cut(&data).map(piece).collect()))
+        Ok((part, Piece::cut(&data, known)))
     };
     parts.into_iter().map(read).collect()
 }

@@ -1,5 +1,7 @@
-//! Moves trees to and from real directories.
+//! Moves trees to and from real directories, and tar archives.
 
+mod archive;
+mod build;
 mod export;
 mod git_index;
 mod import;
@@ -12,6 +14,7 @@ use std::sync::Arc;
 use forklog_core::{Result, compute};
 use futures::{Stream, StreamExt, stream};
 
+pub use archive::{export_archive, import_archive};
 pub use export::{ExportOptions, Exported, export};
 pub use git_index::GitOwner;
 pub use import::{ImportOptions, import};

@@ -1,0 +1,123 @@
+// Asks the server for its view of the cluster every two seconds, and shows it.
+
+import { call, forgetToken, hasToken, metrics, setToken } from "./api.js";
+import { byId, holderOf, html, labelsOf, show, span, table } from "./dom.js";
+import { drawFamily } from "./graph.js";
+import { addScrape, latencyTable } from "./latencies.js";
+
+const INTERVAL_MS = 2000;
+const SESSIONS_LISTED = 50;
+const SESSIONS_DRAWN = 300;
+
+/** The cluster drops a dead server, so the page remembers those that it has seen. */
+const serversSeen = new Map();
+
+function showServers({ servers, shards }) {
+  for (const { name, address } of servers) serversSeen.set(name, address);
+  const ledBy = (name) => shards.filter((it) => it.leader === name).map((it) => it.shard).join(" ");
+  const rows = [...serversSeen].sort().map(([name, address]) => {
+    const isUp = servers.some((server) => server.name === name);
+    return [name, isUp ? span("good", "up") : span("bad", "gone"), address, ledBy(name)];
+  });
+  if (ledBy(null)) rows.push([span("bad", "no leader"), "", "", ledBy(null)]);
+  show("servers", table(["Server", "State", "Address", "Shards"], rows, "No server is a member."));
+}
+
+function showHosts(hosts) {
+  const state = ({ live, draining }) => {
+    if (!live) return span("bad", "down");
+    return draining ? span("warn", "draining") : span("good", "up");
+  };
+  // Among thousands, those in trouble must be on top.
+  const ordered = hosts.toSorted((a, b) => a.live - b.live || b.draining - a.draining);
+  const rows = ordered.map((it) => [it.name, state(it), it.machine, it.address, it.leases.length]);
+  show("hosts", table(["Host", "State", "Machine", "Address", "Mounts"], rows, "No host is heard."));
+}
+
+async function refreshCluster() {
+  const [cluster, { hosts }, scrape] =
+    await Promise.all([call("cluster/status"), call("hosts"), metrics()]);
+  showServers(cluster);
+  showHosts(hosts);
+  addScrape(scrape);
+  show("calls", latencyTable("call"));
+  show("store", latencyTable("store_request"));
+  const live = hosts.filter((host) => host.live).length;
+  const [members, seen] = [cluster.servers.length, serversSeen.size];
+  show(
+    "summary",
+    cluster.ready ? span("good", "Ready. ") : span("bad", "Not ready. "),
+    span(members < seen ? "bad" : "", `${members} of ${seen} servers up, `),
+    span(live < hosts.length ? "bad" : "", `${live} of ${hosts.length} hosts up. `),
+    span("note", `As ${cluster.server} sees it.`),
+  );
+}
+
+async function refreshGraph() {
+  const session = location.hash.slice(1);
+  if (!session) return show("graph");
+  const drawn = await call("graph", { session, limit: SESSIONS_DRAWN })
+    .then((page) => drawFamily(page, session))
+    .catch((error) => [span("bad", error.message)]);
+  if (session === location.hash.slice(1)) show("graph", ...drawn);
+}
+
+async function listSessions(labels) {
+  try {
+    const { sessions, next } = await call("list", { labels, limit: SESSIONS_LISTED });
+    const link = ({ session }) => html("a", { href: `#${session}` }, session);
+    const rows = sessions.map((it) => [link(it), it.base, it.position, holderOf(it), labelsOf(it)]);
+    const found = table(["Session", "Base", "Position", "State", "Labels"], rows, "No sessions.");
+    show("sessions", found, span("note", next ? "There are more. Find them by a label." : ""));
+  } catch (error) {
+    show("sessions", span("bad", error.message));
+  }
+}
+
+function showParts() {
+  byId("sign-in").hidden = hasToken();
+  byId("forget").hidden = document.querySelector("main").hidden = !hasToken();
+}
+
+async function refresh() {
+  if (!hasToken()) return;
+  try {
+    await refreshCluster();
+    await refreshGraph();
+  } catch (error) {
+    if (error.kind === "denied") forgetToken();
+    const stale = hasToken() ? "; what is below is out of date" : "";
+    show("summary", span("bad", `Error: ${error.message}${stale}.`));
+    showParts();
+  }
+}
+
+function onSubmit(id, action) {
+  byId(id).addEventListener("submit", (event) => {
+    event.preventDefault();
+    action();
+  });
+}
+
+onSubmit("sign-in", () => {
+  setToken(byId("token").value.trim());
+  location.reload();
+});
+onSubmit("find", () => {
+  const [name, ...value] = byId("query").value.trim().split("=");
+  if (value.length) listSessions({ [name]: value.join("=") });
+  else if (name) location.hash = name;
+  else listSessions({});
+});
+byId("forget").addEventListener("click", () => {
+  forgetToken();
+  location.reload();
+});
+addEventListener("hashchange", refreshGraph);
+
+showParts();
+if (hasToken()) listSessions({});
+for (;;) {
+  if (!document.hidden) await refresh();
+  await new Promise((wake) => setTimeout(wake, INTERVAL_MS));
+}
