@@ -1,0 +1,33 @@
+# The Python SDK
+
+## Blocking and asyncio, written once
+
+Generators that yield requests to two drivers would have made every concurrent step (watching a server while a call waits, pausing 16 forks) a thing to write twice. Generating one file from the other puts a copy in the repository. Instead the asyncio client is the only implementation, and the blocking one runs it on a background thread: `fork = _blocking(AsyncClient.fork)`. `ParamSpec` carries each signature over, so mypy checks both. The price is that a client does not survive `os.fork`; it says so and does not hang.
+
+Answers are hand-written pydantic models, and a test compares their fields with the OpenAPI schemas. Generated ones would have exposed `allOf` wrappers and `path_base64`.
+
+## Connections
+
+A storm makes hundreds of calls at once. CPU time of the client for each `cluster/status` call, three runs each, on a shared machine:
+
+| | 16 at once | 500 at once |
+|---|---|---|
+| one httpx client, HTTP/1.1 | 1.7 to 2.6 ms | 4 to 24 ms |
+| one httpx client, HTTP/2 | 1.1 to 1.6 ms | 1.4 to 1.7 ms |
+| a stack of one-connection transports (chosen) | 0.9 to 1.0 ms, after 6.1 ms cold | 1.3 to 2.2 ms |
+
+httpx's pool looks at every connection for every request. HTTP/2 is as cheap as the stack, but needs another dependency, and abandoning a call would share a connection's fate with all the others.
+
+## Failover
+
+The Rust client starts a rival call after a second. In Python that would triple the work of a loop that is already behind. So a call that takes over a second asks for its server's `/healthz`, with one probe shared by all waiting calls, and moves on after 3 s of silence. The same rule serves calls with no deadline, such as `gc`, which HTTP/2 pings cover in Rust.
+
+A workspace object never changes its lease. `take_over` returns a new one, so a thread that still has the old one gets `Fenced` and not a sync of somebody else's mount.
+
+## Import and export
+
+These were binary calls that need the tree format. Writing that again in Python was out, and calling the binary is not HTTP. Unpacking an upload to a temporary directory would have reused everything, but servers have no disk, and would be extracting strangers' archives. So a server turns a tar stream straight into a tree. It runs the Rust client in process with the caller's rights, so there is no second path for authorization, and shares chunking, map building and the export plan with the directory code.
+
+The `tar` crate's reader could not be used: its source splits pax records at line breaks, which names may contain, and reads an extension of any size into memory. Exports use sparse pax, or one `truncate -s 1T` in a workspace would fill the trainer's disk.
+
+Comparing with GNU tar found a bug: the plan is breadth first, and GNU tar sets a directory's time when it first leaves it, so directories came out with the time of extraction. Comparing with the original directory found that `tarfile` restores no xattrs.

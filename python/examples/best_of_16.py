@@ -1,0 +1,110 @@
+"""A best-of-16 search. Run it after `forklog cluster up --hosts 4`.
+
+A small project has a failing test. Sixteen candidate fixes are tried at once, each in its own fork,
+across the hosts. One is preempted and carries on elsewhere. The best is merged into the parent.
+
+The hosts must be on this machine. A trainer would give each path to a sandbox on its host instead.
+"""
+
+import asyncio
+import itertools
+import re
+import sys
+import tempfile
+from pathlib import Path
+
+import forklog
+
+MEDIAN = """\
+def median(values):
+    ordered = {ordered}
+    middle = len(ordered) // 2
+    if len(ordered) % 2:
+        return ordered[middle]
+    return {even}
+"""
+
+TESTS = """\
+import unittest
+from stats import median
+
+class Median(unittest.TestCase):
+    def test_odd(self): self.assertEqual(median([1, 2, 9]), 2)
+    def test_even(self): self.assertEqual(median([1, 2, 3, 9]), 2.5)
+    def test_unsorted(self): self.assertEqual(median([9, 1, 2]), 2)
+    def test_repeats(self): self.assertEqual(median([1, 1, 1, 5, 9]), 1)
+    def test_text_order(self): self.assertEqual(median([10, 9, 100]), 10)
+"""
+
+ORDERINGS = ["list(values)", "sorted(set(values))", "sorted(values)", "sorted(values, key=str)"]
+EVEN_CASES = [
+    "ordered[middle]",
+    "(ordered[middle - 1] + ordered[middle]) // 2",
+    "(ordered[middle - 1] + ordered[middle]) / 2",
+    "sum(ordered) / len(ordered)",
+]
+CANDIDATES = [MEDIAN.format(ordered=o, even=e) for o, e in itertools.product(ORDERINGS, EVEN_CASES)]
+PREEMPTED = 10
+
+
+async def failures(workspace: forklog.AsyncWorkspace) -> int:
+    """Runs the project's tests, with none of this process's variables and so no token."""
+    tests = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "unittest", cwd=workspace.path, env={}, stderr=asyncio.subprocess.PIPE
+    )
+    report = (await tests.communicate())[1].decode()
+    if "Ran 5 tests" not in report:
+        raise RuntimeError(f"the tests did not run:\n{report}")
+    return len(re.findall("^(FAIL|ERROR): ", report, re.MULTILINE))
+
+
+async def attempt(forks: forklog.AsyncWorkspaces, index: int, hosts: list[str]) -> int:
+    fork = forks[index]
+    await asyncio.to_thread((fork.path / "stats.py").write_text, CANDIDATES[index])
+    await fork.sync()
+    if index == PREEMPTED:
+        # The scheduler takes the sandbox away, and nobody tells its host.
+        lost, elsewhere = fork, next(host for host in hosts if host != fork.host)
+        fork = await forks.take_over(index, host=elsewhere)
+        print(f"candidate {index} was preempted on {lost.host}, and carries on at {fork.host}")
+    return await failures(fork)
+
+
+async def search(client: forklog.AsyncClient, project: Path) -> None:
+    hosts = [host.name for host in await client.hosts() if host.live]
+    if len(hosts) < 2:
+        sys.exit("this needs two hosts or more: forklog cluster up --hosts 4")
+    base = await client.import_dir(project)
+    parent = await client.create(base, labels={"task": "median"})
+
+    async with await client.resume(parent) as workspace:
+        print(f"{parent} starts with {await failures(workspace)} failing tests")
+        checkpoint = await workspace.sync()
+
+    async with await client.spawn(checkpoint, len(CANDIDATES), hosts=hosts) as forks:
+        scores = await asyncio.gather(*(attempt(forks, it, hosts) for it in range(len(forks))))
+    for index, (fork, score) in enumerate(zip(forks, scores, strict=True)):
+        print(f"candidate {index:2} in {fork.session} on {fork.host}: {score} failing")
+
+    best = scores.index(min(scores))
+    merged = await client.merge(forks[best].session, into=parent, exclude=["__pycache__/"])
+    if merged.conflicts:
+        sys.exit(f"the merge was refused: {merged.conflicts}")
+    print(f"merged candidate {best}:")
+    async for change in client.diff(parent, since=checkpoint, patch=True):
+        print(change.patch)
+    async with await client.resume(parent) as workspace:
+        print(f"{parent} ends with {await failures(workspace)} failing tests")
+    await asyncio.gather(*(client.delete(fork.session) for fork in forks))
+
+
+async def main(project: Path) -> None:
+    async with forklog.AsyncClient() as client:
+        await search(client, project)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory, "stats.py").write_text(CANDIDATES[0])
+        Path(directory, "test_stats.py").write_text(TESTS)
+        asyncio.run(main(Path(directory)))

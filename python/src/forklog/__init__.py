@@ -1,0 +1,43 @@
+"""Pause, resume, fork and merge forklog workspaces.
+
+`Client` blocks, and `AsyncClient` has the same methods for asyncio. Their answers are in `models`.
+"""
+
+from . import models
+from .blocking import Client, Workspace, Workspaces
+from .client import AsyncClient
+from .errors import (
+    Corrupt,
+    Denied,
+    Fenced,
+    ForklogError,
+    Held,
+    Internal,
+    Invalid,
+    KeyReused,
+    NotFound,
+    Trimmed,
+    Unavailable,
+)
+from .workspace import AsyncWorkspace, AsyncWorkspaces
+
+__all__ = [
+    "AsyncClient",
+    "AsyncWorkspace",
+    "AsyncWorkspaces",
+    "Client",
+    "Corrupt",
+    "Denied",
+    "Fenced",
+    "ForklogError",
+    "Held",
+    "Internal",
+    "Invalid",
+    "KeyReused",
+    "NotFound",
+    "Trimmed",
+    "Unavailable",
+    "Workspace",
+    "Workspaces",
+    "models",
+]

@@ -1,0 +1,106 @@
+"""Directories as tar archives, which is how the API imports and exports them."""
+
+import errno
+import io
+import os
+import tarfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import IO, Any
+
+from .errors import Invalid, NotFound
+
+PART_BYTES = 1 << 20
+XATTR_PREFIX = "SCHILY.xattr."
+
+
+def pack(top: Path) -> Iterator[bytes]:
+    """The archive, in parts of about a megabyte. It follows no symlink under `top`."""
+    pending = bytearray()
+    try:
+        with tarfile.TarFile(fileobj=io.BytesIO(), mode="w") as describer:
+            for part in _members(describer, top.resolve(strict=True)):
+                pending += part
+                if len(pending) >= PART_BYTES:
+                    yield bytes(pending)
+                    pending.clear()
+    except OSError as cause:
+        kind = NotFound if cause.errno == errno.ENOENT else Invalid
+        raise kind(f"cannot import {top}: {cause}") from None
+    yield bytes(pending) + bytes(2 * tarfile.BLOCKSIZE)
+
+
+def _members(describer: tarfile.TarFile, top: Path) -> Iterator[bytes]:
+    if not top.is_dir():
+        raise Invalid(f"cannot import {top}: it is not a directory")
+    paths = [top]
+    while paths:
+        path = paths.pop()
+        info = describer.gettarinfo(path, str(path.relative_to(top)))
+        if info is None:
+            continue  # A socket, which tar has no type for.
+        before = path.lstat()
+        seconds, nanos = divmod(abs(before.st_mtime_ns), 10**9)
+        sign = "-" if before.st_mtime_ns < 0 else ""
+        info.pax_headers = {"mtime": f"{sign}{seconds}.{nanos:09}", **_xattrs(path)}
+        yield info.tobuf(tarfile.PAX_FORMAT)
+        if info.isdir():
+            paths += sorted(path.iterdir(), reverse=True)
+        elif info.isfile():
+            yield from _contents(path, info.size, before)
+
+
+def _xattrs(path: Path) -> dict[str, str]:
+    try:
+        names = os.listxattr(path, follow_symlinks=False)
+    except OSError as cause:
+        if cause.errno != errno.ENOTSUP:
+            raise
+        return {}
+    read = {name: os.getxattr(path, name, follow_symlinks=False) for name in names}
+    return {XATTR_PREFIX + name: os.fsdecode(value) for name, value in read.items()}
+
+
+def _contents(path: Path, size: int, before: os.stat_result) -> Iterator[bytes]:
+    with os.fdopen(os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK), "rb") as file:
+        left = size
+        while left and (part := file.read(min(left, PART_BYTES))):
+            left -= len(part)
+            yield part
+        after = os.fstat(file.fileno())
+    same = os.path.samestat(before, after) and before.st_mtime_ns == after.st_mtime_ns
+    if left or not same or after.st_size != size:
+        raise Invalid(f"cannot import {path}: it changed while it was read")
+    yield bytes(-size % tarfile.BLOCKSIZE)
+
+
+def check_empty(directory: Path) -> None:
+    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
+        raise Invalid(f"{directory} is not an empty directory", "an export overwrites nothing")
+
+
+def unpack(archive: IO[bytes], directory: Path) -> None:
+    archive.seek(0)
+    with tarfile.open(fileobj=archive, mode="r:", errorlevel=2) as members:
+        members.extractall(directory, filter=_confined)
+        # tarfile sets no xattrs, and times only as floats. Modes may shut us out, so go upwards.
+        for member in reversed(members.getmembers()):
+            if not member.islnk():
+                _set_attributes(directory / member.name, member)
+
+
+def _confined(member: tarfile.TarInfo, directory: str) -> tarfile.TarInfo:
+    """Refuses to leave `directory`. Unlike `data_filter`, it keeps absolute symlinks."""
+    unset: dict[str, Any] = dict.fromkeys(["uid", "gid", "uname", "gname", "mtime"])
+    return tarfile.tar_filter(member, directory).replace(mode=0o700, deep=False, **unset)
+
+
+def _set_attributes(path: Path, member: tarfile.TarInfo) -> None:
+    for key, value in member.pax_headers.items():
+        if key.startswith(XATTR_PREFIX):
+            name = key.removeprefix(XATTR_PREFIX)
+            os.setxattr(path, name, os.fsencode(value), follow_symlinks=False)
+    mtime = int(member.pax_headers["mtime"].replace(".", ""))
+    os.utime(path, ns=(mtime, mtime), follow_symlinks=False)
+    if not member.issym():
+        path.chmod(member.mode)

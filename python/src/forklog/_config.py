@@ -1,0 +1,84 @@
+"""Finds a cluster from arguments, or from the variables that the command line uses."""
+
+import ipaddress
+import os
+import ssl
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from .errors import Denied, Invalid, Unavailable
+
+StrPath = str | os.PathLike[str]
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    urls: list[str]
+    token: str = field(repr=False)
+    tls: ssl.SSLContext
+
+
+def find_endpoint(
+    url: str | Sequence[str] | None, token: str | None, ca: StrPath | None, cluster: StrPath | None
+) -> Endpoint:
+    token = token or os.environ.get("FORKLOG_TOKEN")
+    if not token and (file := os.environ.get("FORKLOG_TOKEN_FILE")):
+        token = _read(Path(file))
+    if url is None and cluster is None:
+        url = os.environ.get("FORKLOG_URL") or None
+    if url is None:
+        directory = _cluster_directory(cluster)
+        url, token = _read(directory / "url"), token or _read(directory / "token")
+
+    listed = url.split(",") if isinstance(url, str) else url
+    urls = [_checked(one.strip().rstrip("/")) for one in listed if one.strip()]
+    if not urls:
+        raise Invalid("the list of servers is empty")
+    if not (token := (token or "").strip()):
+        raise Denied(f"there is no token for {urls[0]}", "set FORKLOG_TOKEN, or pass `token`")
+    if not (token.isascii() and token.isprintable()):
+        raise Invalid("the token has a line break or a control character in it")
+    return Endpoint(urls, token, _trusting(ca or os.environ.get("FORKLOG_CA") or None))
+
+
+def _cluster_directory(given: StrPath | None) -> Path:
+    state = Path(os.environ.get("XDG_STATE_HOME") or "~/.local/state").expanduser()
+    directory = Path(given or os.environ.get("FORKLOG_CLUSTER") or state / "forklog")
+    if not (directory / "url").exists():
+        raise Unavailable(
+            f"there is no cluster in {directory}",
+            "start one with `forklog cluster up`, or set FORKLOG_URL and FORKLOG_TOKEN",
+        )
+    return directory
+
+
+def _checked(url: str) -> str:
+    parts = urlsplit(url)
+    if parts.scheme not in ("http", "https") or not parts.hostname:
+        raise Invalid(f"{url!r} is not a server's URL", "write https://HOST:PORT")
+    if parts.scheme == "http" and not _is_loopback(parts.hostname):
+        raise Invalid(f"{url} would carry the token in the clear", "use https")
+    return url
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _trusting(ca: StrPath | None) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca)
+    except OSError as cause:
+        raise Invalid(f"cannot read the certificate in {ca}: {cause}") from None
+
+
+def _read(path: Path) -> str:
+    try:
+        return path.read_text()
+    except OSError as cause:
+        raise Invalid(f"cannot read {path}: {cause.strerror}") from None

@@ -1,0 +1,168 @@
+"""The blocking API. It runs the asyncio one on a thread of its own, and adds no logic."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import os
+import threading
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
+
+from ._config import StrPath
+from .client import AsyncClient
+from .errors import Invalid
+from .workspace import AsyncWorkspace, AsyncWorkspaces, Mount
+
+A = TypeVar("A")
+T = TypeVar("T")
+U = TypeVar("U")
+P = ParamSpec("P")
+
+
+@functools.cache
+def _loop_of(pid: int) -> asyncio.AbstractEventLoop:
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, name="forklog", daemon=True).start()
+    return loop
+
+
+class _Facade(Generic[A]):
+    def __init__(self, inner: A, maker: _Facade[Any] | None = None) -> None:
+        self._inner = inner
+        self._pid = os.getpid()
+        self._loop: asyncio.AbstractEventLoop = maker._loop if maker else _loop_of(self._pid)
+
+    def _run(self, work: Coroutine[Any, Any, T]) -> T:
+        if os.getpid() != self._pid:
+            work.close()
+            raise Invalid("this client belongs to the parent process", "make one in each process")
+        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()  # After Ctrl-C.
+
+
+def _making(
+    convert: Callable[[T, _Facade[Any]], U],
+    method: Callable[Concatenate[A, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate[_Facade[A], P], U]:
+    @functools.wraps(method, assigned=["__name__", "__doc__"])
+    def call(self: _Facade[A], /, *args: P.args, **kwargs: P.kwargs) -> U:
+        return convert(self._run(method(self._inner, *args, **kwargs)), self)
+
+    return call
+
+
+def _blocking(
+    method: Callable[Concatenate[A, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate[_Facade[A], P], T]:
+    return _making(lambda answer, _: answer, method)
+
+
+def _iterating(
+    method: Callable[Concatenate[A, P], AsyncIterator[T]],
+) -> Callable[Concatenate[_Facade[A], P], Iterator[T]]:
+    @functools.wraps(method, assigned=["__name__", "__doc__"])
+    def call(self: _Facade[A], /, *args: P.args, **kwargs: P.kwargs) -> Iterator[T]:
+        items = method(self._inner, *args, **kwargs)
+
+        async def advance() -> T | None:
+            return await anext(items, None)
+
+        while (item := self._run(advance())) is not None:
+            yield item
+
+    return call
+
+
+class Workspace(Mount, _Facade[AsyncWorkspace]):
+    """A mounted session, which pauses when its `with` block ends."""
+
+    def __init__(self, inner: AsyncWorkspace, maker: _Facade[Any]) -> None:
+        Mount.__init__(self, inner.resumed)
+        _Facade.__init__(self, inner, maker)
+
+    sync = _blocking(AsyncWorkspace.sync)
+    pause = _blocking(AsyncWorkspace.pause)
+    __exit__ = _blocking(AsyncWorkspace.__aexit__)
+
+    def __enter__(self) -> Self:
+        return self
+
+
+class Workspaces(_Facade[AsyncWorkspaces]):
+    """The children of one `spawn`, in order. All pause when its `with` block ends."""
+
+    def __init__(self, inner: AsyncWorkspaces, maker: _Facade[Any]) -> None:
+        super().__init__(inner, maker)
+        self.parent = inner.parent
+
+    take_over = _making(Workspace, AsyncWorkspaces.take_over)
+    pause = _blocking(AsyncWorkspaces.pause)
+    __exit__ = _blocking(AsyncWorkspaces.__aexit__)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __len__(self) -> int:
+        return len(self._inner)
+
+    def __getitem__(self, index: int) -> Workspace:
+        return Workspace(self._inner[index], self)
+
+    def __iter__(self) -> Iterator[Workspace]:
+        return (Workspace(child, self) for child in self._inner)
+
+
+class Client(_Facade[AsyncClient]):
+    """As `AsyncClient`, but each method blocks. Any number of threads may share one."""
+
+    def __init__(
+        self,
+        url: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca: StrPath | None = None,
+        cluster: StrPath | None = None,
+        timeout: float = 30,
+    ) -> None:
+        super().__init__(AsyncClient(url, token=token, ca=ca, cluster=cluster, timeout=timeout))
+
+    def __enter__(self) -> Self:
+        return self
+
+    __exit__ = _blocking(AsyncClient.__aexit__)
+    close = _blocking(AsyncClient.close)
+
+    import_dir = _blocking(AsyncClient.import_dir)
+    export = _blocking(AsyncClient.export)
+    create = _blocking(AsyncClient.create)
+    resume = _making(Workspace, AsyncClient.resume)
+    sync = _blocking(AsyncClient.sync)
+    pause = _blocking(AsyncClient.pause)
+    unsaved = _blocking(AsyncClient.unsaved)
+    fork = _blocking(AsyncClient.fork)
+    spawn = _making(Workspaces, AsyncClient.spawn)
+    merge = _blocking(AsyncClient.merge)
+    delete = _blocking(AsyncClient.delete)
+    delete_base = _blocking(AsyncClient.delete_base)
+    trim = _blocking(AsyncClient.trim)
+
+    show = _blocking(AsyncClient.show)
+    show_base = _blocking(AsyncClient.show_base)
+    sessions = _iterating(AsyncClient.sessions)
+    bases = _iterating(AsyncClient.bases)
+    log = _iterating(AsyncClient.log)
+    graph = _blocking(AsyncClient.graph)
+    ls = _iterating(AsyncClient.ls)
+    diff = _iterating(AsyncClient.diff)
+    read = _blocking(AsyncClient.read)
+
+    check = _blocking(AsyncClient.check)
+    gc = _blocking(AsyncClient.gc)
+    status = _blocking(AsyncClient.status)
+    hosts = _blocking(AsyncClient.hosts)
+    drain = _blocking(AsyncClient.drain)
+    add_shards = _blocking(AsyncClient.add_shards)

@@ -1,0 +1,376 @@
+"""The calls, for asyncio. `blocking` derives its methods from these."""
+
+import asyncio
+import base64
+import json
+import os
+import socket
+import tempfile
+import time
+import uuid
+from collections.abc import AsyncIterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Literal, Self
+
+from . import _archives, models
+from ._config import StrPath, find_endpoint
+from ._servers import Servers
+from .errors import ForklogError, Held, Invalid, Unavailable
+from .models import Point
+from .workspace import AsyncWorkspace, AsyncWorkspaces
+
+At = str | Point
+"""`S`, `S@saved`, `S@POSITION` or a `Point`. Where files are only read, also a base."""
+Labels = Mapping[str, str]
+
+HELD_POLL = 0.1
+# Long enough for a slow link to finish a pack.
+PROGRESS_LOOK = 5.0
+READ_BYTES_MAX = 8 << 20
+# A workspace can make a sparse file of any size.
+READ_WHOLE_BYTES_MAX = 256 << 20
+
+
+class AsyncClient:
+    """Calls a cluster, from one event loop.
+
+    With no arguments it finds the cluster as the command line does. `timeout` bounds how long a
+    call waits and retries. A call that takes a `key` happens once however often it is made with
+    that key, and makes its own for its retries.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca: StrPath | None = None,
+        cluster: StrPath | None = None,
+        timeout: float = 30,
+    ) -> None:
+        self._servers = Servers(find_endpoint(url, token, ca, cluster), timeout)
+        self._call = self._servers.call
+
+    async def close(self) -> None:
+        """Closes the connections. Workspaces stay mounted."""
+        await self._servers.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def import_dir(
+        self,
+        directory: StrPath,
+        *,
+        name: str | None = None,
+        from_base: str | None = None,
+        key: str | None = None,
+    ) -> str:
+        """Snapshots a directory as a base, which shares unchanged data with `from_base`."""
+        top, key = Path.cwd() / directory, _or_fresh(key)
+        query = {"key": key, "source": ascii(str(top)), "name": name, "from": from_base}
+        given = {field: value for field, value in query.items() if value is not None}
+
+        async def archive() -> AsyncIterator[bytes]:
+            parts = _archives.pack(top)
+            while part := await asyncio.to_thread(next, parts, b""):
+                yield part
+
+        async def attempt(url: str) -> str:
+            request = self._servers.post(f"{url}/v1/import", params=given, content=archive())
+            async with request as response:
+                return str(json.loads(await response.aread())["base"])
+
+        return await self._servers.persist(attempt, key=key, long=True)
+
+    async def export(self, at: At, directory: StrPath, *, path: StrPath = "") -> None:
+        """Copies a session, a base, or the directory `path` in one, into a new directory."""
+        await asyncio.to_thread(_archives.check_empty, Path(directory))
+        body = {"at": str(at), **_file(path)}
+        with tempfile.TemporaryFile() as archive:
+
+            async def attempt(url: str) -> None:
+                archive.seek(0)
+                archive.truncate()
+                async with self._servers.post(f"{url}/v1/export", json=body) as response:
+                    async for part in response.aiter_bytes(_archives.PART_BYTES):
+                        await asyncio.to_thread(archive.write, part)
+
+            await self._servers.persist(attempt, long=True)
+            await asyncio.to_thread(_archives.unpack, archive, Path(directory))
+
+    async def create(
+        self, base: str, *, labels: Labels | None = None, key: str | None = None
+    ) -> str:
+        """Makes a session that nobody holds."""
+        body = {"base": base, "labels": dict(labels or {}), "key": _or_fresh(key)}
+        return str((await self._call("create", body))["session"])
+
+    async def resume(
+        self,
+        session: str,
+        *,
+        host: str | None = None,
+        takeover: bool = False,
+        wait: bool = False,
+        owner: tuple[int, int] | None = None,
+        key: str | None = None,
+    ) -> AsyncWorkspace:
+        """Takes the lease and mounts on `host`, or else on this machine.
+
+        Raises `Held` while a live holder exists, unless told to `wait` for it or to fence it with
+        `takeover`. `owner` is the user and group that the files appear to belong to.
+        """
+        body = {
+            "session": session,
+            "host": host,
+            "machine": None if host else socket.gethostname(),
+            "takeover": takeover,
+            "owner": _owner(owner),
+            "key": _or_fresh(key),
+        }
+        deadline = time.monotonic() + self._servers.timeout
+        while True:
+            try:
+                resumed = models.Resumed(**await self._call("resume", body))
+                return AsyncWorkspace(self, resumed, owner)
+            except Held:
+                if not wait or time.monotonic() >= deadline:
+                    raise
+            await asyncio.sleep(HELD_POLL)
+
+    async def sync(self, lease: str) -> Point:
+        """Saves every finished write of a mount."""
+        return Point(**await self._call_saving("sync", {"lease": lease}, _session_of(lease)))
+
+    async def pause(self, lease: str) -> Point:
+        """Saves, releases the lease and unmounts. Safe to repeat."""
+        return Point(**await self._call_saving("pause", {"lease": lease}, _session_of(lease)))
+
+    async def unsaved(self, session: str) -> models.Unsaved:
+        """How much the holder has yet to save."""
+        return models.Unsaved(**await self._call("unsaved", {"session": session}))
+
+    async def fork(
+        self, at: At, count: int = 1, *, labels: Labels | None = None, key: str | None = None
+    ) -> models.Forked:
+        """Makes children that nobody holds. Given no position, it has the holder save first."""
+        body = _forking(at, count, labels, key)
+        return models.Forked(**await self._call_saving("fork", body, at))
+
+    async def spawn(
+        self,
+        at: At,
+        count: int,
+        *,
+        hosts: Sequence[str] = (),
+        owner: tuple[int, int] | None = None,
+        labels: Labels | None = None,
+        key: str | None = None,
+    ) -> AsyncWorkspaces:
+        """Forks and mounts in one call: on `hosts` in turn, or else on the least busy anywhere."""
+        body = {**_forking(at, count, labels, key), "hosts": _list(hosts), "owner": _owner(owner)}
+        reply = await self._call_saving("spawn", body, at)
+        children = [AsyncWorkspace(self, models.Resumed(**it), owner) for it in reply["children"]]
+        parent = Point(session=reply["parent"], position=reply["position"])
+        return AsyncWorkspaces(self, parent, children)
+
+    async def merge(
+        self,
+        source: At,
+        into: str,
+        *,
+        exclude: Sequence[str] = (),
+        keep_target: Sequence[str] = (),
+        take_source: Sequence[str] = (),
+        lines: bool = False,
+        preset: Literal["code"] | None = None,
+        dry_run: bool = False,
+        key: str | None = None,
+    ) -> models.Merged:
+        """A three-way merge. Conflicts are in the answer, and then nothing was changed."""
+        policy = {
+            "exclude": _list(exclude),
+            "keep_target": _list(keep_target),
+            "take_source": _list(take_source),
+            "lines": lines,
+            "preset": preset,
+        }
+        body = {"from": str(source), "into": into, "policy": policy, "dry_run": dry_run}
+        reply = await self._call_saving("merge", {**body, "key": _or_fresh(key)}, source)
+        return models.Merged(**reply)
+
+    async def delete(self, session: str) -> None:
+        """Deletes a session that nobody holds. Its forks live on."""
+        await self._call("delete", {"session": session})
+
+    async def delete_base(self, base: str) -> None:
+        """Deletes a base that no session uses."""
+        await self._call("delete-base", {"base": base})
+
+    async def trim(self, session: str, *, before: int) -> int:
+        """Gives up the positions before `before`, and returns the oldest that is left."""
+        return int((await self._call("trim", {"session": session, "before": before}))["oldest"])
+
+    async def show(self, session: str) -> models.SessionInfo:
+        return models.SessionInfo(**await self._call("show", {"session": session}))
+
+    async def show_base(self, base: str) -> models.BaseInfo:
+        return models.BaseInfo(**await self._call("show-base", {"base": base}))
+
+    async def sessions(
+        self, labels: Labels | None = None, *, page_size: int | None = None
+    ) -> AsyncIterator[models.SessionInfo]:
+        """The sessions that have all of `labels`."""
+        async for page in self._pages("list", {"labels": dict(labels or {})}, page_size):
+            for session in page["sessions"]:
+                yield models.SessionInfo(**session)
+
+    async def bases(self, *, page_size: int | None = None) -> AsyncIterator[models.BaseInfo]:
+        async for page in self._pages("list-bases", {}, page_size):
+            for base in page["bases"]:
+                yield models.BaseInfo(**base)
+
+    async def log(
+        self, session: str, *, page_size: int | None = None
+    ) -> AsyncIterator[models.RecordInfo]:
+        """A session's retained records, newest first."""
+        async for page in self._pages("log", {"session": session}, page_size, cursor="from"):
+            for record in page["records"]:
+                yield models.RecordInfo(**record)
+
+    async def graph(self, session: str, *, page_size: int | None = None) -> models.Family:
+        """Every session of a family, with the forks and merges between them."""
+        pages = [page async for page in self._pages("graph", {"session": session}, page_size)]
+        sessions = [info for page in pages for info in page["sessions"]]
+        return models.Family(
+            sessions=sessions, edges=[it for page in pages for it in page["edges"]]
+        )
+
+    async def ls(
+        self, at: At, path: StrPath = "", *, page_size: int | None = None
+    ) -> AsyncIterator[models.FileInfo]:
+        """A directory's files, in no useful order."""
+        async for page in self._pages("ls", {"at": str(at), **_file(path)}, page_size, "at"):
+            for file in page["files"]:
+                yield models.FileInfo(**file)
+
+    async def diff(
+        self,
+        at: At,
+        *,
+        since: At | None = None,
+        paths: Sequence[str] = (),
+        patch: bool = False,
+        page_size: int | None = None,
+    ) -> AsyncIterator[models.FileChange]:
+        """The paths that changed `since`, or else since the session was created or forked."""
+        body = {
+            "from": None if since is None else str(since),
+            "to": str(at),
+            "paths": [_file(path) for path in _list(paths)],
+            "patch": patch,
+        }
+        async for page in self._pages("diff", body, page_size, "from", "to"):
+            for change in page["changes"]:
+                yield models.FileChange(**change)
+
+    async def read(
+        self, at: At, path: StrPath, *, offset: int = 0, length: int | None = None
+    ) -> bytes:
+        """A file's bytes, all from one position. More than 256 MiB takes a `length`."""
+        data, wanted = bytearray(), READ_WHOLE_BYTES_MAX if length is None else length
+        while True:
+            part = {"offset": offset + len(data), "length": min(wanted - len(data), READ_BYTES_MAX)}
+            reply = await self._call("cat", {"at": str(at), **_file(path), **part})
+            at, left = reply["at"], reply["size"] - offset
+            if length is None and left > wanted:
+                raise Invalid(f"{path} has {left} bytes", "read it with `offset` and `length`")
+            data += base64.b64decode(reply["data_base64"])
+            if len(data) >= min(wanted, left):
+                return bytes(data)
+
+    async def check(self, session: str | None = None) -> models.Checked:
+        """Verifies everything that is stored, or one session's family."""
+        return models.Checked(**await self._call("check", {"session": session}, long=True))
+
+    async def gc(self) -> models.Collected:
+        """Compacts and collects now, and returns when the space is free."""
+        return models.Collected(**await self._call("gc", {}, long=True))
+
+    async def status(self) -> models.ClusterState:
+        return models.ClusterState(**await self._call("cluster/status", {}))
+
+    async def hosts(self) -> list[models.HostInfo]:
+        return [models.HostInfo(**host) for host in (await self._call("hosts", {}))["hosts"]]
+
+    async def drain(self, host: str, *, draining: bool = True) -> models.Draining:
+        """Gives a host no new sessions. It needs an admin token."""
+        body = {"host": host, "draining": draining}
+        return models.Draining(**await self._call("cluster/drain", body))
+
+    async def add_shards(self, total: int) -> models.ClusterState:
+        """Raises the number of shards. It needs an admin token."""
+        return models.ClusterState(**await self._call("cluster/add-shards", {"total": total}))
+
+    async def _call_saving(self, name: str, body: dict[str, Any], at: At) -> Any:
+        """Gets the timeout afresh for as long as the holder keeps uploading its backlog."""
+        session, backlog_end = str(at).partition("@")[0], None
+        while True:
+            try:
+                return await self._call(name, body)
+            except Unavailable as failure:
+                try:
+                    async with asyncio.timeout(2 * PROGRESS_LOOK):
+                        before = await self.unsaved(session)
+                        await asyncio.sleep(PROGRESS_LOOK)
+                        after = await self.unsaved(session)
+                except (TimeoutError, ForklogError):
+                    raise failure from None
+                # Later writes do not count, or a busy writer could keep this going for ever.
+                backlog_end = backlog_end or before.uploaded_bytes + before.bytes
+                if not before.uploaded_bytes < min(after.uploaded_bytes, backlog_end):
+                    raise
+
+    async def _pages(
+        self, name: str, body: dict[str, Any], size: int | None, *pinned: str, cursor: str = "after"
+    ) -> AsyncIterator[Any]:
+        """The first page resolves the `pinned` fields to exact positions, which the rest use."""
+        body = {**body, "limit": size}
+        while True:
+            page = await self._call(name, body)
+            yield page
+            if page["next"] is None:
+                return
+            body = {**body, **{field: page[field] for field in pinned}, cursor: page["next"]}
+
+
+def _or_fresh(key: str | None) -> str:
+    return uuid.uuid4().hex if key is None else key
+
+
+def _session_of(lease: str) -> str:
+    return "s" + lease[1:].rpartition("-")[0]
+
+
+def _forking(at: At, count: int, labels: Labels | None, key: str | None) -> dict[str, Any]:
+    return {"from": str(at), "count": count, "labels": dict(labels or {}), "key": _or_fresh(key)}
+
+
+def _owner(owner: tuple[int, int] | None) -> dict[str, int] | None:
+    return None if owner is None else {"uid": owner[0], "gid": owner[1]}
+
+
+def _list(texts: Sequence[str]) -> list[str]:
+    # As a list of characters, "*.o" would hold the glob "*".
+    if isinstance(texts, str):
+        raise Invalid(f"expected a list, and got the string {texts!r}")
+    return list(texts)
+
+
+def _file(path: StrPath) -> dict[str, str]:
+    exact = os.fspath(path).encode(errors="surrogateescape")
+    return {"path": exact.decode(errors="replace"), "path_base64": base64.b64encode(exact).decode()}

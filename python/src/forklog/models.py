@@ -1,0 +1,200 @@
+"""The API's answers. `docs/openapi.json` describes each field.
+
+Fields that a newer server adds are ignored, and kinds are plain strings for the same reason.
+"""
+
+import base64
+from typing import Any
+
+from pydantic import BaseModel, ConfigDict, model_validator
+
+
+class Model(BaseModel):
+    # `from_` stands for `from`.
+    model_config = ConfigDict(frozen=True, alias_generator=lambda name: name.rstrip("_"))
+
+
+class FilePath(Model):
+    path: str
+    """From the workspace's root. Bytes that are not UTF-8 are escaped as `os` escapes them."""
+
+    @model_validator(mode="before")
+    @classmethod
+    def _with_exact_path(cls, fields: Any) -> Any:
+        if isinstance(fields, dict) and (exact := fields.get("path_base64")):
+            return {**fields, "path": base64.b64decode(exact).decode(errors="surrogateescape")}
+        return fields
+
+
+class Point(Model):
+    """A session at one position. As a string, it is what `at` and `source` arguments take."""
+
+    session: str
+    position: int
+
+    def __str__(self) -> str:
+        return f"{self.session}@{self.position}"
+
+
+class Resumed(Model):
+    session: str
+    host: str
+    path: str
+    lease: str
+    epoch: int
+    position: int
+
+
+class Unsaved(Model):
+    bytes: int
+    uploaded_bytes: int
+
+
+class Forked(Model):
+    parent: str
+    position: int
+    children: list[str]
+
+
+class Conflict(FilePath):
+    kind: str
+    renamed_in_source: list[FilePath] = []
+    renamed_in_target: list[FilePath] = []
+
+
+class Decision(FilePath):
+    rule: str
+
+
+class Merged(Model):
+    applied: bool
+    position: int
+    conflicts: list[Conflict]
+    decided: list[Decision]
+
+
+class MergePolicy(Model):
+    exclude: list[str]
+    keep_target: list[str]
+    take_source: list[str]
+    lines: bool
+    preset: str | None
+
+
+class HolderInfo(Model):
+    host: str
+    lease: str
+    live: bool
+
+
+class SessionInfo(Model):
+    session: str
+    base: str
+    parent: Point | None
+    position: int
+    oldest: int
+    epoch: int
+    holder: HolderInfo | None
+    labels: dict[str, str]
+    created: int
+    touched: int
+
+
+class BaseInfo(Model):
+    base: str
+    name: str | None
+    from_: str | None
+    created: int
+
+
+class RecordInfo(Model):
+    position: int
+    kind: str
+    time: int
+    from_: Point | None
+    epoch: int | None
+    policy: MergePolicy | None
+
+
+class Edge(Model):
+    from_: Point
+    to: Point
+    kind: str
+
+
+class Family(Model):
+    sessions: list[SessionInfo]
+    edges: list[Edge]
+
+
+class Timestamp(Model):
+    seconds: int
+    nanos: int
+
+
+class FileInfo(FilePath):
+    kind: str
+    mode: int
+    size: int
+    links: int
+    mtime: Timestamp
+    target: FilePath | None
+
+
+class FileChange(FilePath):
+    change: str
+    kind: str
+    patch: str | None = None
+    patch_base64: str | None = None
+
+
+class Problem(Model):
+    at: str
+    file: FilePath | None
+    message: str
+
+
+class Checked(Model):
+    families: int
+    chunks: int
+    bytes: int
+    problems: list[Problem]
+
+
+class Collected(Model):
+    bytes_freed: int
+    bytes_stored: int
+    bytes_live: int
+
+
+class ServerState(Model):
+    name: str
+    address: str
+
+
+class ShardState(Model):
+    shard: int
+    leader: str | None
+
+
+class ClusterState(Model):
+    server: str
+    ready: bool
+    servers: list[ServerState]
+    shards: list[ShardState]
+
+
+class HostInfo(Model):
+    name: str
+    machine: str
+    address: str
+    run: int
+    live: bool
+    draining: bool
+    leases: list[str]
+
+
+class Draining(Model):
+    host: str
+    draining: bool
+    leases: list[str]

@@ -1,0 +1,97 @@
+"""The OpenAPI description, against the running server and against the SDK's types."""
+
+import inspect
+import json
+
+import jsonschema
+import openapi_spec_validator
+from rig import REPOSITORY, kind_of, sh
+
+from forklog import errors, models
+
+DOCUMENT = json.loads((REPOSITORY / "docs/openapi.json").read_text())
+SCHEMAS = DOCUMENT["components"]["schemas"]
+
+
+def validate(value, described):
+    schema = described["content"]["application/json"]["schema"]
+    jsonschema.validate(value, {**schema, "components": DOCUMENT["components"]})
+
+
+def test_the_server_has_exactly_the_calls_that_it_describes(cluster):
+    openapi_spec_validator.validate(DOCUMENT)
+    assert cluster.get("/openapi.json").json() == DOCUMENT
+    calls = [call for call in cluster.get("/calls").json() if call["wire"] == "json"]
+    served = {f"/v1/{call['name']}": call["access"] for call in calls}
+    described = {path: item["post"]["x-access"] for path, item in DOCUMENT["paths"].items()}
+    assert described == {**served, "/v1/import": "write", "/v1/export": "read"}
+
+
+def test_every_call_answers_as_described(own_cluster, tree):
+    made = set()
+
+    def call(name, body):
+        operation = DOCUMENT["paths"][f"/v1/{name}"]["post"]
+        validate(body, operation["requestBody"])
+        refusal = own_cluster.post(name, json={**body, "misspelt": 1})
+        validate(refusal.json(), DOCUMENT["components"]["responses"]["Failure"])
+        assert kind_of(refusal) == "invalid", name
+        reply = own_cluster.post(name, json=body)
+        assert reply.is_success, reply.text
+        made.add(f"/v1/{name}")
+        described = operation["responses"]["200"]
+        assert [reply.headers["content-type"]] == list(described["content"])
+        if name != "export":
+            validate(reply.json(), described)
+            return reply.json()
+
+    imported = own_cluster.post("import", params={"key": "i"}, content=sh("tar c .", tree)).json()
+    validate(imported, DOCUMENT["paths"]["/v1/import"]["post"]["responses"]["200"])
+    base = imported["base"]
+    parent = call("create", {"base": base, "labels": {"a": "b"}, "key": "c"})["session"]
+    mounts = call("spawn", {"from": parent, "count": 1, "key": "s"})["children"]
+    mounts.append(call("resume", {"session": parent, "key": "r"}))
+    call("hosts", {})
+    call("list", {"limit": 1})
+    for mount in mounts:
+        sh(f"echo {mount['session']} > file; ln -s file link", mount["path"])
+        call("unsaved", {"session": mount["session"]})
+        call("sync", {"lease": mount["lease"]})
+        call("pause", {"lease": mount["lease"]})
+    merge = {"from": mounts[0]["session"], "into": parent}
+    assert call("merge", {**merge, "key": "m"})["conflicts"]
+    assert call("merge", {**merge, "policy": {"take_source": ["*"]}, "key": "n"})["decided"]
+    for name in "show", "log", "graph", "check":
+        call(name, {"session": parent})
+    for name, path in ("ls", ""), ("cat", "file"), ("export", ""):
+        call(name, {"at": parent, "path": path})
+    call("diff", {"to": parent, "patch": True})
+    call("list-bases", {})
+    call("show-base", {"base": base})
+    call("trim", {"session": parent, "before": 1})
+    children = call("fork", {"from": parent, "count": 1, "key": "f"})["children"]
+    for session in parent, merge["from"], *children:
+        call("delete", {"session": session})
+    call("delete-base", {"base": base})
+    call("gc", {})
+    call("cluster/status", {})
+    call("cluster/add-shards", {"total": 9})
+    call("cluster/drain", {"host": "host-0", "draining": True})
+    assert made | {"/v1/import"} == set(DOCUMENT["paths"])
+
+
+def fields_of(schema):
+    if "$ref" in schema:
+        return fields_of(SCHEMAS[schema["$ref"].rpartition("/")[2]])
+    return set(schema.get("properties", {})).union(*map(fields_of, schema.get("allOf", [])))
+
+
+def test_the_sdk_knows_every_field_kind_and_call():
+    for name, model in inspect.getmembers(models, inspect.isclass):
+        if issubclass(model, models.Model) and model not in (models.Model, models.Family):
+            ours = {field.alias for field in model.model_fields.values()}
+            assert ours == fields_of(SCHEMAS[name]) - {"path_base64"}, name
+    assert set(errors.BY_KIND) == set(SCHEMAS["ErrorKind"]["enum"])
+    source = (REPOSITORY / "python/src/forklog/client.py").read_text()
+    for path in DOCUMENT["paths"]:
+        assert f'("{path.removeprefix("/v1/")}"' in source or f'{path}"' in source, path
