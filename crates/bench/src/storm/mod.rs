@@ -164,11 +164,7 @@ async fn compare(args: &Args, common: &Common, venue: Venue<'_>) -> Result<Repor
             read_bytes: 20_000_000 / share,
         },
         parents: args.parents.unwrap_or(scale.pick(2, 7)).into(),
-        parent_hosts: if cluster.is_some() {
-            scale.pick(1, 2)
-        } else {
-            crew.hosts.len().div_ceil(9)
-        },
+        parent_hosts: crew.hosts.len().div_ceil(3),
         gap: Duration::from_secs(args.gap.unwrap_or(scale.pick(1, 30))),
     };
 
