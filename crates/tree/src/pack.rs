@@ -40,6 +40,10 @@ impl Builder {
         &self.body
     }
 
+    pub fn reserve(&mut self, bytes: usize) {
+        self.body.reserve_exact(bytes);
+    }
+
     pub fn push(&mut self, pack: PackId, Encoded { hash, len, stored }: &Encoded) -> ChunkRef {
         let (offset, stored_len) = (self.body.len() as u32, stored.len() as u32);
         let chunk = ChunkRef { pack, offset, stored_len, len: *len, hash: *hash };

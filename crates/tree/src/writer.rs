@@ -13,13 +13,16 @@ use parking_lot::Mutex;
 
 use crate::chunk::{self, CHUNK_BYTES_MAX, Encoded};
 use crate::pack::{Builder, INDEX_ROW_BYTES};
-use crate::{Chunks, Extent, INLINE_BYTES_MAX};
+use crate::{Chunks, EXTENT_BYTES_MAX, Extent, INLINE_BYTES_MAX};
 
 /// Sending this much takes about as long as a round trip, so large saves go out in parallel.
 const PACK_BYTES_TARGET: usize = 4 << 20;
 const _: () = assert!(PACK_BYTES_TARGET + CHUNK_BYTES_MAX + INDEX_ROW_BYTES <= PACK_BYTES_MAX);
+const FULL_PACK_BYTES: usize = PACK_BYTES_TARGET + EXTENT_BYTES_MAX + INDEX_ROW_BYTES;
 /// Bounds a writer's memory. One that outruns the store waits.
 const UNSTORED_PACKS_MAX: usize = 16;
+/// A pack takes some 100 ms to store, so sixteen at a time would hold an import to 600 MB/s.
+const UNSTORED_PACKS_MAX_IN_BULK: usize = 64;
 /// Enough work to be worth another thread.
 const BATCH_BYTES: u64 = 1 << 20;
 const BATCHES_AT_ONCE: usize = 8;
@@ -36,6 +39,7 @@ pub struct PackWriter {
     chunks: Chunks,
     unstored: Arc<Unstored>,
     recent: Arc<Mutex<BTreeMap<ChunkHash, ChunkRef>>>,
+    is_bulk: bool,
 }
 
 pub(crate) struct Unstored(Mutex<State>);
@@ -67,7 +71,12 @@ impl PackWriter {
             State { open_id, open: Builder::default(), sealed: BTreeMap::new(), stored_bytes: 0 };
         let unstored = Arc::new(Unstored(Mutex::new(state)));
         chunks.add_writer(open_id.upload, &unstored);
-        Self { chunks, unstored, recent: Arc::default() }
+        Self { chunks, unstored, recent: Arc::default(), is_bulk: false }
+    }
+
+    /// A clone that runs further ahead of the store, for work that has a process to itself.
+    pub(crate) fn in_bulk(&self) -> Self {
+        Self { is_bulk: true, ..self.clone() }
     }
 
     /// The first pack that it has not sealed.
@@ -163,10 +172,16 @@ impl PackWriter {
     }
 
     pub(crate) async fn append(&self, encoded: &Encoded) -> Result<ChunkRef> {
+        let unstored_max =
+            if self.is_bulk { UNSTORED_PACKS_MAX_IN_BULK } else { UNSTORED_PACKS_MAX };
         loop {
             let attempts = {
                 let state = &mut *self.unstored.0.lock();
-                if state.sealed.len() < UNSTORED_PACKS_MAX {
+                if state.sealed.len() < unstored_max {
+                    if self.is_bulk && state.open.is_empty() {
+                        // One thread fills every pack, and growing them would double its copying.
+                        state.open.reserve(FULL_PACK_BYTES);
+                    }
                     let chunk = state.open.push(state.open_id, encoded);
                     if state.open.size() >= PACK_BYTES_TARGET {
                         self.seal_locked(state);

@@ -41,7 +41,7 @@ pub(super) type Replacements = BTreeMap<Ino, (Inode, Bytes)>;
 ///
 /// The packs hold file data in directory order, and then the map in packs of its own.
 pub async fn import(dir: &Path, writer: &PackWriter, options: ImportOptions) -> Result<ChunkRef> {
-    let root = Root::open(dir, "import")?;
+    let (root, writer) = (Root::open(dir, "import")?, &writer.in_bulk());
     let (found, known) = futures::try_join!(scan(&root), chunks_of(options.from, writer))?;
     let source = Arc::new(Source { root, inos: number(&found), found });
     let replacements = match options.refresh_git_index {
