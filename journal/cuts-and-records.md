@@ -41,3 +41,5 @@ A successor process gets each workspace saved, and only what no record holds: th
 | **A fold corrupted files.** It joined neighbouring inline extents into one chunk, which is the same file. But a record appended during the fold removes and adds extents *by key*, and over the new root those keys meant other bytes. "The same files" is too weak: a fold must keep every key and every extent's length | the reference test, on its second run, with a commit stalled behind a fold. The first run of 150 cases had passed |
 | A panic while saving left every later save waiting, in builds that unwind | removing the flush before an append, to see the tests fail. They hung instead |
 | Xattrs and extra hard links were outside the quotas | reading the code |
+
+To see that the tests can fail, three faults were put in, one at a time: no flush before an append, writing into an earlier cut's blob, and the old fold. The reference test caught the first two. The third slipped past both it and its own regression test, whose last change was too large for a record and so became a root. With a smaller change that test fails on the old fold.

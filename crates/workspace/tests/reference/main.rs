@@ -302,9 +302,10 @@ fn a_long_tail_is_folded_beside_further_changes() {
 #[test]
 fn a_record_made_during_a_fold_means_the_same_after_it() {
     let mut ops = vec![Op::Make(0, "a", FILE)];
-    for _ in 0..3 {
-        ops.extend([Op::Write(0, None, 45_000), Op::Save]);
+    // The third record fills half the tail, so its answer starts a fold just as the next cut is due.
+    for save in [Op::Save, Op::Save, Op::StallAndCut] {
+        ops.extend([Op::Write(0, None, 45_000), save]);
     }
-    ops.extend([Op::Write(0, Some(50_000), 10), Op::Punch(0, 100_000, 10), Op::StallAndCut]);
+    ops.extend([Op::Punch(0, 100_000, 10), Op::StallAndCut]);
     check(ops);
 }
