@@ -24,3 +24,15 @@ Two leaks were found there by freezing the collector at each of its requests whi
 
 - A fork taken during that fold copied the old recipe, and the pass then declared the family clean. A pass now leaves the family dirty if anything is still worth folding.
 - A merge from another family pinned a recipe with its tail, for good. The tail is now folded before it is pinned, at the price of a PUT and a commit on such merges.
+
+## Measured
+
+`forklog bench ancestry --scale full --seed 12` on Linux in git, `s3` profile, 30 cold resumes at each depth beside a running `gc`. The machine was shared, with a load of about 90 on 32 cores.
+
+| generation | p50 | p99 (the worst of 30) |
+|---|---|---|
+| 1 | 297 ms | 469 ms |
+| 200 | 272 ms | 565 ms |
+| 2,000 | 297 ms | 624 ms |
+
+The medians are flat. The worst cases miss the goal of 1.2 times generation 1 (1.20 and 1.33); one sample decides each, and whether depth or noise caused that is not known.

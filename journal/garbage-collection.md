@@ -30,6 +30,10 @@ A chunk's reference names its pack and offset, so moving it would rewrite every 
 
 Each retained position may have a root of its own, in a pack of its own. Walking them one after another was fine in tests over memory. In `bench ancestry` at 2,000 generations, a sample with a `gc` on a cold server took about two minutes. Roots are now walked 128 at a time, sharing each level's round trip.
 
+## How often
+
+A family rested 20 times as long as its last sweep, to cap the work. But a longer rest leaves more garbage, and so a longer sweep. In `forklog bench cost --steps 100 --seed 13`, where a step adds 57 MB, the second peak of stored bytes was 3.3 GB against a first of about 1.3. With a rest of three times the sweep, the peaks stay at or under 1.7 GB, which is about the 30 s delay's worth of writes. One run of each, on a shared machine. Server memory rose from about 210 to 360 MB over that run, more slowly towards the end; it was too short to fill the caches, so it does not show memory levelling off.
+
 ## Checks
 
 | check | found |

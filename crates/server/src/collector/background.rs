@@ -16,8 +16,9 @@ use super::pass::{collect, dirty_families};
 use super::{Collection, PAGE_ROWS, PASSES_AT_ONCE};
 use crate::Led;
 
-/// A family that never stops changing is swept for at most this fraction of the time.
-const REST_PER_SWEEP: u32 = 20;
+/// A family that never stops changing rests this many times as long as its last sweep took. More
+/// would feed on itself, since a longer rest leaves more garbage and so a longer sweep.
+const REST_PER_SWEEP: u32 = 3;
 /// Late packs are rare and a survey lists the whole shard: by default, one an hour.
 const DELAYS_PER_SURVEY: u32 = 120;
 /// Looking for forgotten sessions reads them all, so it is done this often per retention period.
