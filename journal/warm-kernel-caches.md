@@ -38,6 +38,21 @@ The test makes up to 200 random changes and compares a retargeted spare with a f
 
 Preloading popular pages was not built: the shared part of a working set is a few hundred reads, against 0.3 s for git.
 
+Reading a listing's inodes in their own order, in larger batches, did not cut the daemon's 0.2 s a crawl, and was dropped.
+
+### Git's `fsmonitor` hook: not kept
+
+A hook could tell git what changed, so that it looks at nothing else. Its best case is a hook that always says "nothing". In a fresh mount with no spares, on 8 quiet cores, three runs each:
+
+| `git status` | Wall | CPU |
+|---|---|---|
+| with the crawl alone | 0.77–0.80 s | 1.0–1.3 s |
+| hook | 0.91–1.07 s | 1.2–1.6 s |
+| hook and untracked cache | 1.03–1.49 s | 1.6–2.1 s |
+| hook, not looking for untracked files | 0.07–0.09 s | 0.13–0.14 s |
+
+Git still lists every directory to find new files. Its untracked cache did not help, probably because that is tied to the work tree's path, which differs for each lease.
+
 ## The lock that we did not expect
 
 One crawl took 1 s. Twenty at once took 8.6 s and 7.9 CPU-seconds each, and `perf` put two thirds of all time in waiting for `inode_hash_lock`. Every new or freed inode takes it, for the whole kernel. This machine has 524,288 hash chains for the 9 million inodes of a storm, and its waiters halt, so handing the lock on is slow. Overlayfs takes the same lock.
@@ -54,7 +69,7 @@ Seconds of wall time for each mount crawled, as the table fills:
 
 We choose the ids that the kernel hashes, so neighbours now share a chain and only the first misses the cache (`nodes.rs`). Sixty-four neighbours were no better, in a noisier run.
 
-Past about six crawls nothing is gained, so they take turns. A limit of three for each host failed when four hosts shared a kernel: a cold storm of 112 children took 125 s on the loaded machine. Turns are now machine-wide, as locks on `/dev/fuse`. Freeing a mount takes a turn too, off the caller's path.
+Past about six crawls nothing is gained, so they take turns. A limit of three for each host failed when four hosts shared a kernel: a cold storm of 112 children took 125 s on the loaded machine. Turns are now machine-wide, as locks on `/dev/fuse`. Freeing a mount takes a turn too, off the caller's path. Nothing waits for a turn for more than 10 s, since a frozen host keeps its turns.
 
 ## In a storm
 
@@ -66,6 +81,6 @@ Quiet separate 8-core machines, 28 children a host, at about commit `cb14f2e`:
 | warm | 7.0 s | 3.1 s | 0.70 s |
 | back to back | 8.3 s | 12.9 s | 1.7–2.0 s |
 
-A fifth of the cores idled while five crawls ran, and some warm children found no spare. So a host now runs eight crawls, makes eight spares at once, and compares siblings with the base once, starting before the lease is granted. [docs/performance.md](../docs/performance.md) has the current figures.
+A fifth of the cores idled while five crawls ran, and some warm children found no spare. So a host now runs eight crawls, makes eight spares at once, and compares siblings with the base once, starting before the lease is granted. At `0c13838`, with 30 s between storms, p99 was 9.0 s cold, 4.4 s warm and 9.2 s back to back. The warm figure rose because some hosts ran out of spares: a margin of a quarter did not cover a share that went from 22 children to 30. The margin is now three times the square root. [docs/performance.md](../docs/performance.md) has the current figures.
 
 **What is still lost.** A storm straight after another finds no spares, and a crawl costs more than overlayfs's lookups do: both make an inode for each file, and we also cross to the daemon four times for each directory.

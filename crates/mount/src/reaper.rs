@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, Sender};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
@@ -19,7 +20,7 @@ const THREADS: usize = 2;
 /// Its threads last until it is dropped and they have closed all that it was given.
 #[derive(Clone)]
 pub struct Reaper {
-    references: Sender<Arc<OwnedFd>>,
+    references: Sender<(Arc<OwnedFd>, Instant)>,
     unclosed: Arc<AtomicUsize>,
 }
 
@@ -32,8 +33,8 @@ impl Reaper {
         for _ in 0..THREADS {
             let (queue, unclosed) = (queue.clone(), unclosed.clone());
             std::thread::Builder::new().name("fuse-reaper".into()).spawn(move || {
-                for reference in std::iter::from_fn(|| queue.lock().recv().ok()) {
-                    let _turn = Turn::wait(Urgency::WhenIdle);
+                for (reference, since) in std::iter::from_fn(|| queue.lock().recv().ok()) {
+                    let _turn = Turn::wait(Urgency::WhenIdle, since);
                     drop(reference);
                     unclosed.fetch_sub(1, SeqCst);
                 }
@@ -44,7 +45,7 @@ impl Reaper {
 
     pub fn close(&self, reference: Arc<OwnedFd>) {
         self.unclosed.fetch_add(1, SeqCst);
-        self.references.send(reference).expect("its threads outlast it");
+        self.references.send((reference, Instant::now())).expect("its threads outlast it");
     }
 
     pub fn is_idle(&self) -> bool {

@@ -265,8 +265,8 @@ impl Stock {
     fn claim(&self, now: Instant) -> Claim {
         let peak =
             self.demand.peak(now).filter(|_| self.habits.walks()).map_or(0, |(_, size)| size);
-        // Bursts are spread unevenly over hosts, so the next may be somewhat larger.
-        Claim { wanted: peak + peak / 4, bytes_each: self.bytes_each }
+        // A host's share of a burst varies by about its square root.
+        Claim { wanted: peak + peak.min((9 * peak).isqrt()), bytes_each: self.bytes_each }
     }
 
     fn into_mounts(self) -> impl Iterator<Item = Arc<Mount>> {

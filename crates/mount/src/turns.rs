@@ -45,9 +45,9 @@ impl Turn {
         Self { urgency, device: open_device().ok(), gives_up_at: Instant::now() + PATIENCE }
     }
 
-    /// Blocks until it is granted.
-    pub fn wait(urgency: Urgency) -> Self {
-        let turn = Self::ask(urgency);
+    /// Blocks until it is granted. The work has been waiting `since` then.
+    pub fn wait(urgency: Urgency, since: Instant) -> Self {
+        let turn = Self { gives_up_at: since + PATIENCE, ..Self::ask(urgency) };
         while !turn.try_take() {
             std::thread::sleep(RETRY_PAUSE);
         }

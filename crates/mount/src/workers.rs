@@ -68,7 +68,13 @@ impl Workers {
             EventData::new_u64(token),
             ON_REQUEST,
         );
-        Ok(added.inspect_err(|_| self.remove(connection))?)
+        match added {
+            Ok(()) | Err(Errno::EXIST) => Ok(()),
+            Err(errno) => {
+                self.remove(connection);
+                Err(errno.into())
+            }
+        }
     }
 
     pub fn remove(&self, connection: &Connection) {
