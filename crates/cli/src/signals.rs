@@ -11,7 +11,8 @@ pub struct Signals(watch::Receiver<Option<Signal>>);
 impl Signals {
     pub fn catch() -> Result<Self> {
         let (tell, told) = watch::channel(None);
-        for stop in [Signal::TERM, Signal::INT, Signal::HUP] {
+        let hang_up = (!is_under_nohup()).then_some(Signal::HUP);
+        for stop in [Signal::TERM, Signal::INT].into_iter().chain(hang_up) {
             let mut arrivals = signal(SignalKind::from_raw(stop.as_raw()))
                 .map_err(|cause| Error::internal(format!("cannot catch signals: {cause}")))?;
             let tell = tell.clone();
@@ -41,4 +42,12 @@ impl Signals {
         let _ = self.0.changed().await;
         self.caught().unwrap_or(Signal::TERM)
     }
+}
+
+/// Catching SIGHUP would undo what `nohup` asked for.
+fn is_under_nohup() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let ignored = ignored.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    ignored.is_some_and(|mask| mask & (1 << (Signal::HUP.as_raw() - 1)) != 0)
 }

@@ -133,3 +133,10 @@ fn a_store_written_now_opens_from_a_copy_of_its_objects() {
     write_store(&dir);
     check_store(&dir);
 }
+
+#[test]
+fn the_stores_of_earlier_versions_open() {
+    let stores: Vec<_> = fs::read_dir(KEPT).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!stores.is_empty());
+    stores.iter().for_each(|dir| check_store(dir));
+}

@@ -180,6 +180,15 @@ fn run_saves_and_exits_as_its_command_did() {
 }
 
 #[test]
+fn a_hang_up_does_not_stop_what_runs_under_nohup() {
+    let cluster = Cluster::start();
+    // Longer than a command is given to stop.
+    let work = "kill -HUP $PPID; sleep 6; echo finished";
+    let script = format!("nohup forklog run {} -- sh -c '{work}'", cluster.session(""));
+    assert_eq!(cluster.sh(&script), "finished");
+}
+
+#[test]
 fn run_pauses_when_it_is_preempted() {
     let cluster = Cluster::start();
     let session = cluster.session("");
