@@ -114,6 +114,21 @@ fn a_mount_is_not_taken_for_another_clusters_lease_of_the_same_id() {
 }
 
 #[test]
+fn a_second_host_leaves_the_first_ones_mounts_alone() {
+    let cluster = Cluster::on_stand_in("--servers 1 --hosts 1");
+    let mount = cluster.resume(&cluster.session("echo here > file"), "");
+    let twin = format!(
+        "host --name twin --listen 127.0.0.1:0 --servers $(cat cluster/url) --store {} \
+            --store-credentials cluster/secrets/stand-in-keys \
+            --credentials cluster/nodes/host-0/credentials --mount-dir {}",
+        cluster.local().store_args().store,
+        mount.path.ancestors().nth(2).unwrap().display(),
+    );
+    assert_refused(&cluster, &[(&twin, "invalid", "another host")]);
+    assert_eq!(cluster.within(&mount, "cat file"), "here");
+}
+
+#[test]
 fn a_port_in_use_is_named() {
     let cluster = Cluster::with("--servers 1 --hosts 1");
     let url = cluster.local().address("host-0").unwrap().to_string();

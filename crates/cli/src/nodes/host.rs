@@ -1,12 +1,14 @@
 //! `forklog host`.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_cache::{CacheArgs, HostCache};
 use forklog_client::{addresses, machine_name};
-use forklog_core::{Env, Result};
+use forklog_core::retry::retry;
+use forklog_core::{Env, Error, Result};
 use forklog_host::{Config, Host, Legacy, Limits, Parts};
 use forklog_mount::{Fuse, MountArgs};
 use forklog_net::{ListenArgs, Listener, Throttle};
@@ -21,6 +23,9 @@ use super::monitor::{Vitals, monitored};
 use super::succession::Succession;
 use crate::commands::flags::{own_user, owner};
 use crate::signals::Signals;
+
+/// A program that the last host was just starting may share its lock for a moment.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(after_help = "On SIGTERM it saves and releases every mount, for at most --timeout.
@@ -71,8 +76,8 @@ impl HostArgs {
         let (metrics, throttle) = (Metrics::default(), Throttle::new(self.gbit_max));
         let store = throttle.store(metrics.measure(self.store.open()?));
         let seeds = addresses(&self.servers.join(","))?;
-        // Binding comes first, so that starting a host twice cannot clear the first one's mounts.
         let listener = Listener::bind(&self.listen)?;
+        let _claim = claim(&self.mount_dir).await?;
         let (address, credentials) = (listener.address().clone(), listener.credentials().clone());
         let net = forklog_net::connect(&credentials, &throttle);
         let cache = HostCache::new(store, net.clone(), address.clone(), self.cache.open()?);
@@ -111,6 +116,20 @@ impl HostArgs {
         tracing::info!("saving and releasing every mount");
         host.shutdown(patience).await
     }
+}
+
+/// A host clears the mounts that it finds in its directory, so it must be the only one there.
+async fn claim(dir: &Path) -> Result<File> {
+    let opened = std::fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let unusable =
+        |cause| Error::invalid(format!("cannot keep mounts in {}: {cause}", dir.display()));
+    let file = opened.map_err(unusable)?;
+    let lock = || async { file.try_lock().map_err(|cause| Error::unavailable(cause.to_string())) };
+    retry(CLAIM_PATIENCE, lock).await.map_err(|_| {
+        Error::invalid(format!("another host keeps its mounts in {}", dir.display()))
+            .with_hint("give each host a --mount-dir of its own")
+    })?;
+    Ok(file)
 }
 
 fn gigabits(text: &str) -> Result<f64, &'static str> {
