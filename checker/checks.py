@@ -167,6 +167,19 @@ def heads(history: History) -> Verdicts:
                 yield Verdict("no stale resume", head.position >= max(earlier), evidence)
 
 
+def _defies_fence(history: History, save: Saved) -> bool:
+    """Whether a save was wrong to succeed after a command had said `fenced`."""
+    if save.how in ("pause", "sync"):
+        # A paused lease is `fenced` too, and pausing it again rightly succeeds.
+        return save.how == "sync"
+    # A host that has just woken may not know yet, and is right if it had nothing left to save.
+    tenure = history.leases[save.lease]
+    knew = any(f.lease == save.lease and f.at < save.at for f in history.all(MountFailed))
+    if knew or tenure.successor is None:
+        return knew
+    return _contains(history, tenure, save, tenure.successor.leased.position) is False
+
+
 def zombies(history: History) -> Verdicts:
     """Steps taken after the lease had moved are never acknowledged, and `fenced` is final."""
     fenced: dict[str, Called] = {}
@@ -175,8 +188,7 @@ def zombies(history: History) -> Verdicts:
             fenced.setdefault(call.args[1], call)
     for lease, tenure in history.leases.items():
         if refusal := fenced.get(lease):
-            # A paused lease is `fenced` too, and pausing it again rightly succeeds.
-            after = [save for save in tenure.saves if save.at > refusal.at and save.how != "pause"]
+            after = [s for s in tenure.saves if s.at > refusal.at and _defies_fence(history, s)]
             yield Verdict("zombies are fenced", not after, f"{lease} was fenced, and then {after}")
         if tenure.successor is None or not tenure.states:
             continue

@@ -130,6 +130,16 @@ def test_fenced_is_final() -> None:
     assert broken(*fenced, Saved("l1", "sync", 0, 0)) == {"zombies are fenced"}
 
 
+def test_a_host_that_wakes_fenced_may_confirm_only_what_was_saved() -> None:
+    def fenced(tree: Tree) -> list[Event]:
+        return [*written(), *resumed(2, 1, tree), refused("fenced", "sync", "l1")]
+
+    fsync, failed = Saved("l1", "fsync", 3), MountFailed("l1", "write", "EIO")
+    assert broken(*fenced(AFTER[3]), fsync) == set()
+    assert broken(*fenced(AFTER[3]), failed, fsync) == {"zombies are fenced"}
+    assert broken(*fenced(AFTER[2]), fsync) == {"zombies are fenced", "saved by fsync"}
+
+
 def test_a_resume_never_starts_before_an_earlier_one() -> None:
     first = Leased("s", "l1", 1, 4)
     assert broken(first, Leased("s", "l2", 2, 4, clock="there")) == set()
