@@ -27,6 +27,8 @@ Sync after 50 MB in 2,000 files written at full speed, eight samples each, with 
 
 The counts include the cluster's start. A first run of this comparison was wrong: it wrote the same bytes in every round, and the writer reuses its own recent chunks. Of a sync of 120 ms, about 30 go on flattening and folding, 45 on the PUTs and 35 on the commit.
 
+Beside the archive baseline that is a tie: 207 against 248 ms in one run of `forklog bench sync`, and 123 against 118 ms at full scale. The archive needs no commit, and packs on all cores, while flattening and folding use one.
+
 A file that is deleted before its turn is never uploaded. Not built: uploading whenever the writer idles. It could take one PUT off a sync, but would make a pack of every object file of a build.
 
 ## A million entries in one directory
@@ -38,7 +40,7 @@ Entries are in hash order, so two seconds of new names touch every leaf, and eac
 | every 2 s (commit e29af14) | 1,499 MiB | 65, 97, 114, 109 s |
 | resting | 123 MiB | 16, 11, 34, 27 s |
 
-The load differed between the runs and within them, so only the bytes can be compared. The last quarter took 1.7 times the first in both, which misses the benchmark's 1.5. Past the cap of 8 s the bytes grow with the square of the size again; curing that needs a second level of unfolded edits in the stored format. Two million files in directories of a thousand were linear (113, 110, 97, 115 s) and stored 157 MiB.
+The load differed between the runs and within them, so only the bytes can be compared. The last quarter took 1.7 times the first in both, which misses the benchmark's 1.5; a later run of the resting version took 22, 14, 20 and 25 s, which meets it. Past the cap of 8 s the bytes grow with the square of the size again; curing that needs a second level of unfolded edits in the stored format. Two million files in directories of a thousand were linear (113, 110, 97, 115 s) and stored 157 MiB.
 
 ## Reading a large file back
 
