@@ -6,15 +6,15 @@ Writes go through to the daemon, so `tar x` makes about eight round trips a file
 
 ## Options
 
-Commit `cc9570a` has a switch for each. The 32-core machine was shared, and quiet only for the first row, so the other two are flattered: a busy machine has no sleeping cores to wake.
+Commit `cc9570a` has a switch for each. The 32-core machine was shared, with some cores idle, and these are the ranges of three runs. Ext4's own time for `tar x` varied from 0.6 to 4.7 s, and was mostly about 1 s.
 
-| | One `statfs` | `tar x` of `include` and `Documentation` (ext4: 0.9 s) |
-|---|---|---|
-| Sleep between requests | 65 µs | 9.0 s |
-| Poll for 150 µs | 8 µs | 3.0 s |
-| Poll, and follow the caller | 7 µs | 1.7 s |
+| | One `statfs` | One append of 100 bytes | `tar x` of Linux's `include` and `Documentation` |
+|---|---|---|---|
+| Sleep between requests | 46–68 µs | 34–78 µs | 6.2–9.7 s |
+| Poll for 150 µs | 8–20 µs | 7–28 µs | 3.0–8.9 s |
+| **Poll, and follow the caller** | 4–7 µs | 6–9 µs | 1.7–3.2 s |
 
-Under heavy load, sleeping took 6 µs too. So a worker polls and follows only while fewer threads are runnable than there are cores, and at most half of the workers do.
+Under heavy load no core sleeps, and a `statfs` took 6 µs with no help. So a worker polls and follows only while fewer threads are runnable than there are cores, and at most half of the workers do.
 
 ## Following
 
@@ -28,6 +28,14 @@ Threads inherit from a follower too, so the host's runtime resets each thread th
 
 At first every request woke a worker. With git's 20 threads that cost 10 CPU-seconds for about 85,000 lookups. Now a mount that has a worker wakes no other, unless that worker is about to move 64 KiB or more. After 64 requests a worker goes to the back of the queue, unless cores are idle, so one mount cannot starve the others.
 
+## First reads
+
+| Idea | Outcome |
+|---|---|
+| Read-ahead of 1 MiB for 128 KiB | No gain: 640–760 MB/s against 630–760 MB/s on a 300 MiB file. |
+| Pushing pages with `FUSE_NOTIFY_STORE` | Not built. It can overwrite a page that a program has just written, and waits for page locks while it holds the device. |
+| Sparing the `getattr` that follows a read | Not possible. The kernel doubts the access time after each read unless the mount is read-only. |
+
 ## What is left
 
-A small append takes about 9 µs against ext4's 0.5 µs. Only the write-back cache would close that gap, and it reorders writes between files.
+A small append takes 6 to 9 µs against ext4's 0.5 µs. Only the write-back cache would close that gap, and it reorders writes between files.
