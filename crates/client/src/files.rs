@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, Freshness, PackId, Packs, Result};
+use forklog_core::{ChunkRef, Error, ErrorKind, Freshness, PackId, Packs, Result};
 use forklog_protocol::api::{OpenFiles, OpenedFiles, READ_BYTES_MAX, ReadChunks, Subject};
 use forklog_tree::{Chunks, Tree, batches};
 use tokio::sync::{mpsc, oneshot};
@@ -22,8 +22,23 @@ impl Client {
     pub async fn open_files(&self, at: Subject) -> Result<(Subject, Tree)> {
         let OpenedFiles { at, snapshot } = self.call(&OpenFiles { at }).await?;
         let (reads, queue) = mpsc::unbounded_channel();
-        tokio::spawn(gather(self.clone(), at.clone(), queue));
+        tokio::spawn(gather(self.clone(), at.clone(), snapshot.root, queue));
         Ok((at, Tree::open(Chunks::new(Arc::new(Gathering(reads)), CACHE_BYTES), &snapshot)))
+    }
+
+    /// Nothing holds the files that were opened on `root`, so a chunk that is missing or refused
+    /// may only mean that they were deleted, trimmed or compacted, and then collected.
+    async fn read_chunks(&self, call: ReadChunks, root: ChunkRef) -> Result<Vec<Bytes>> {
+        match self.call_long(&call).await {
+            Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Denied) => {
+                let OpenedFiles { at, snapshot } = self.call(&OpenFiles { at: call.at }).await?;
+                Err(match snapshot.root == root {
+                    true => error,
+                    false => Error::unavailable(format!("{at} was compacted during the read")),
+                })
+            }
+            answer => answer,
+        }
     }
 }
 
@@ -44,7 +59,12 @@ impl Packs for Gathering {
     }
 }
 
-async fn gather(client: Client, at: Subject, mut queue: mpsc::UnboundedReceiver<Read>) {
+async fn gather(
+    client: Client,
+    at: Subject,
+    root: ChunkRef,
+    mut queue: mpsc::UnboundedReceiver<Read>,
+) {
     while let Some(first) = queue.recv().await {
         tokio::time::sleep(GATHER).await;
         let more = std::iter::from_fn(|| queue.try_recv().ok());
@@ -55,7 +75,7 @@ async fn gather(client: Client, at: Subject, mut queue: mpsc::UnboundedReceiver<
                 (client.clone(), batch.into_iter().unzip());
             let call = ReadChunks { at: at.clone(), chunks };
             tokio::spawn(async move {
-                match client.call_long(&call).await {
+                match client.read_chunks(call, root).await {
                     Ok(all) => {
                         replies.into_iter().zip(all).for_each(|(to, it)| _ = to.send(Ok(it)))
                     }

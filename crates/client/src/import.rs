@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{BaseId, ChunkRef, Error, Result};
+use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Result};
 use forklog_protocol::api::{BeginImport, FinishImport, ImportBegun, TouchImport};
 use forklog_tree::{Chunks, GitOwner, ImportOptions, PackWriter, Progress};
 
@@ -58,19 +58,26 @@ impl Client {
         let key = begin.key;
         let packs = ImportPacks { client: self.clone(), key: key.clone() };
         let writer = PackWriter::new(Chunks::new(Arc::new(packs), CACHE_BYTES), upload);
-        let root = tokio::select! {
-            root = build(writer, from) => root?,
-            refusal = self.keep_open(TouchImport { upload, key: key.clone() }) => return Err(refusal),
+        let touch = TouchImport { upload, key: key.clone() };
+        let built = tokio::select! {
+            biased;
+            built = build(writer, from) => built,
+            refusal = self.keep_open(&touch) => return Err(refusal),
         };
+        if built.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
+            // An import that was given up no longer holds `from`, which may then be collected.
+            self.call(&touch).await?;
+        }
+        let root = built?;
         // The server walks the whole tree.
         Ok(self.call_long(&FinishImport { upload, root, key }).await?.base)
     }
 
     /// An import can go a long time without a pack to write. Ends only if it was given up.
-    async fn keep_open(&self, touch: TouchImport) -> Error {
+    async fn keep_open(&self, touch: &TouchImport) -> Error {
         loop {
             tokio::time::sleep(TOUCH_INTERVAL).await;
-            match self.call(&touch).await {
+            match self.call(touch).await {
                 Err(error) if !error.is_retryable() => return error,
                 _ => {}
             }

@@ -8,5 +8,6 @@ mod hosts;
 mod keys;
 mod leases;
 mod listings;
+mod reading;
 mod rig;
 mod store;

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use forklog_client::Client;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, MESSAGE_BYTES_MAX};
 use forklog_core::{Env, Error, ErrorKind, LeaseId, Position, Result, SessionId, Timestamp};
 use forklog_protocol::api::*;
 use forklog_protocol::node::*;
-use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Transport};
+use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Servers, Transport};
 use forklog_server::{Collection, Config, Server};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -116,6 +117,10 @@ impl Rig {
 
     pub fn node(&self) -> Arc<forklog_server::Node> {
         self.server.lock().as_ref().unwrap().node().clone()
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(Servers::new(Net(self.wires.clone()), vec![Address("server".into())]))
     }
 
     pub async fn call<C: Call>(&self, call: C) -> Result<C::Reply> {
