@@ -69,6 +69,8 @@ Seconds of wall time for each mount crawled, as the table fills:
 
 We choose the ids that the kernel hashes, so neighbours now share a chain and only the first misses the cache (`nodes.rs`). Sixty-four neighbours were no better, in a noisier run.
 
+That first had a bug. The hash multiplies the id by the mount's address, and inodes 2 to 15 got ids whose low bits were 0, so those of every mount shared one chain. A profile taken beside `bench density` showed it. With about 2,000 mounts on the machine, listing 14 files in a new one took 110 ms, and 6 to 11 ms once the ids were shifted.
+
 Past about six crawls nothing is gained, so they take turns. A limit of three for each host failed when four hosts shared a kernel: a cold storm of 112 children took 125 s on the loaded machine. Turns are now machine-wide, as locks on `/dev/fuse`. Freeing a mount takes a turn too, off the caller's path. Nothing waits for a turn for more than 10 s, since a frozen host keeps its turns.
 
 ## In a storm
