@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{Condition, Listed, Object, PutOutcome, Result, Store};
-use parking_lot::Mutex;
+use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 /// Timers tick once a millisecond, so shorter waits are carried over to the next transfer.
@@ -20,21 +21,28 @@ const INTERLEAVED_BYTES_MAX: usize = 4 << 10;
 pub struct Throttle(Option<Arc<Link>>);
 
 struct Link {
+    sending: Lane,
+    receiving: Lane,
+}
+
+struct Lane {
     bytes_per_second: f64,
-    sending_until: Mutex<Instant>,
-    receiving_until: Mutex<Instant>,
+    /// Held for the length of a transfer, so that one given up while it waits costs nothing.
+    busy_until: Mutex<Instant>,
+    /// The next large transfer pays for these.
+    interleaved_bytes: AtomicUsize,
 }
 
 impl Throttle {
     /// The cap holds for each direction.
     pub fn new(gigabits_per_second: Option<f64>) -> Self {
-        Self(gigabits_per_second.map(|gigabits| {
-            Arc::new(Link {
-                bytes_per_second: gigabits * 1e9 / 8.0,
-                sending_until: Mutex::new(Instant::now()),
-                receiving_until: Mutex::new(Instant::now()),
-            })
-        }))
+        let lane = |gigabits: f64| Lane {
+            bytes_per_second: gigabits * 1e9 / 8.0,
+            busy_until: Mutex::new(Instant::now()),
+            interleaved_bytes: AtomicUsize::new(0),
+        };
+        let link = |gigabits| Link { sending: lane(gigabits), receiving: lane(gigabits) };
+        Self(gigabits_per_second.map(link).map(Arc::new))
     }
 
     pub fn store(&self, store: Arc<dyn Store>) -> Arc<dyn Store> {
@@ -43,28 +51,31 @@ impl Throttle {
 
     pub(crate) async fn sent(&self, bytes: usize) {
         if let Some(link) = &self.0 {
-            link.occupy(&link.sending_until, bytes).await;
+            link.sending.occupy(bytes).await;
         }
     }
 
     pub(crate) async fn received(&self, bytes: usize) {
         if let Some(link) = &self.0 {
-            link.occupy(&link.receiving_until, bytes).await;
+            link.receiving.occupy(bytes).await;
         }
     }
 }
 
-impl Link {
-    async fn occupy(&self, busy_until: &Mutex<Instant>, bytes: usize) {
-        let now = Instant::now();
-        let done = {
-            let mut busy_until = busy_until.lock();
-            *busy_until = now.max(*busy_until)
-                + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
-            *busy_until
-        };
-        if done > now + WAIT_MIN && bytes > INTERLEAVED_BYTES_MAX {
-            tokio::time::sleep_until(done).await;
+impl Lane {
+    async fn occupy(&self, bytes: usize) {
+        if bytes <= INTERLEAVED_BYTES_MAX {
+            self.interleaved_bytes.fetch_add(bytes, Ordering::Relaxed);
+            return;
+        }
+        let arrived = Instant::now();
+        let mut busy_until = self.busy_until.lock().await;
+        // Small calls over a long quiet spell must not add up to a stall.
+        let owed = self.interleaved_bytes.swap(0, Ordering::Relaxed).min(bytes);
+        let takes = Duration::from_secs_f64((bytes + owed) as f64 / self.bytes_per_second);
+        *busy_until = arrived.max(*busy_until) + takes;
+        if *busy_until > Instant::now() + WAIT_MIN {
+            tokio::time::sleep_until(*busy_until).await;
         }
     }
 }
@@ -111,6 +122,17 @@ mod tests {
         let (throttle, started) = (Throttle::new(Some(8.0)), Instant::now());
         let gigabyte = 1_000_000_000;
         tokio::join!(throttle.sent(gigabyte), throttle.sent(gigabyte), throttle.received(gigabyte));
+        assert_eq!(started.elapsed(), Duration::from_secs(2));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_transfer_given_up_in_the_queue_takes_no_time() {
+        let (throttle, started) = (Throttle::new(Some(8.0)), Instant::now());
+        let gigabyte = 1_000_000_000;
+        let hedge = tokio::time::timeout(Duration::from_millis(500), throttle.sent(gigabyte));
+        let ((), hedge, ()) =
+            tokio::join!(biased; throttle.sent(gigabyte), hedge, throttle.sent(gigabyte));
+        assert!(hedge.is_err());
         assert_eq!(started.elapsed(), Duration::from_secs(2));
     }
 }
