@@ -51,7 +51,10 @@ impl Row {
         let (local, ours) = (self.of(Side::Local).p50, self.of(Side::Forklog));
         let [overlay, forklog] = [Side::Overlay, Side::Forklog].map(|side| self.over_local(side));
         let worst = ours.worst / local;
-        report.line(format!("{name:26}{local:8.3}{overlay:8.2}{forklog:8.2}{worst:7.2}"));
+        let line = format!("{name:26}{local:8.3}{overlay:8.2}{forklog:8.2}{worst:7.2}");
+        // A full run is long, so each row is shown as soon as it is known.
+        eprintln!("{line}");
+        report.line(line);
         report.figure(name, BTreeMap::from_iter(self.0.keys().map(|&side| (side, self.of(side)))));
     }
 }
