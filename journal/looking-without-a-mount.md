@@ -4,7 +4,7 @@
 
 `ls`, `cat` and `diff` run on a server, so that any HTTP client has them. The shard's leader only says which snapshot; whichever server got the call reads it.
 
-`export` reads the tree in the client, so that file data travels compressed and the code that is tested as import's inverse is the code that runs. But a token for one family has to reach chunks in its base's packs, and in those of families that it merged from. Allowing whole packs would leak their other contents, and proving that a chunk is reachable costs a walk. Instead the server returns stored bytes only if they match the hash in the request. A reference is then a capability, which a caller gets only from a tree that it may read. What remains is that a caller who guesses a chunk's whole content and its exact place can confirm the guess.
+`export` reads the tree in the client, so that file data travels compressed and the code that is tested as import's inverse is the code that runs. But a token for one family has to reach chunks in its base's packs, and in those of families that it merged from. Allowing whole packs would leak their other contents, and proving that a chunk is reachable costs a walk. Instead the server returns stored bytes only if they match the hash in the request. A reference is then a capability, which a caller gets only from a tree that it may read. That still let a caller confirm a guess of a chunk's content and place, so the walk was added after all: see [security-review.md](security-review.md).
 
 The client gathers reads for 2 ms into one call, and the server joins neighbours into one ranged GET. Otherwise Linux would take some 90,000 GETs.
 

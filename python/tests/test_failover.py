@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from rig import BINARY, PATIENCE
+from rig import BINARY, PATIENCE, running
 
 import forklog
 
@@ -83,6 +83,16 @@ def test_a_child_of_a_killed_host_carries_on_elsewhere(own_cluster, tree):
             forks[0].sync()
             own_cluster.cli("cluster", "kill", "host-0")
             assert (forks.take_over(0, host="host-1").path / "file").read_text() == "saved"
+
+
+def test_a_save_that_advances_outlasts_the_timeout(tree):
+    with running("--host-arg=--gbit-max=0.02") as cluster, cluster.client() as patient:
+        workspace = patient.resume(patient.create(patient.import_dir(tree)))
+        # That link takes 16 seconds to carry this.
+        (workspace.path / "large").write_bytes(random.randbytes(40 << 20))
+        with cluster.client(timeout=3) as hasty:
+            saved = hasty.pause(workspace.lease)
+        assert next(patient.ls(saved, "large")).size == 40 << 20
 
 
 def test_tls_trusts_only_the_given_authority(own_cluster, tmp_path, tree, monkeypatch):

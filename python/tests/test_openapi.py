@@ -80,6 +80,18 @@ def test_every_call_answers_as_described(own_cluster, tree):
     assert made | {"/v1/import"} == set(DOCUMENT["paths"])
 
 
+def test_the_guide_runs_as_written(own_cluster, tree):
+    guide = (REPOSITORY / "docs/http-api.md").read_text()
+    script = guide.split("```sh\n")[1].split("```")[0]
+    tree.rename(tree.with_name("project"))
+    ca = own_cluster.directory / "secrets/ca.pem"
+    settings = f"FORKLOG_URL={own_cluster.url} FORKLOG_CA={ca} no_proxy='*'"
+    token = f"FORKLOG_TOKEN=$(cat {own_cluster.directory}/token)"
+    output = sh(f"export {settings} {token}\n{script}", tree.parent).decode()
+    assert output.count('"lease"') == 16
+    assert output.endswith("\nfile\n")
+
+
 def fields_of(schema):
     if "$ref" in schema:
         return fields_of(SCHEMAS[schema["$ref"].rpartition("/")[2]])

@@ -103,6 +103,8 @@ async fn finish_import(led: Arc<Led>, call: FinishImport) -> Result<Imported> {
     if let Err(refusal) = checked.await {
         // Unless a copy of this call has finished it.
         if led.shard.row::<Base>(BaseId(upload.family)).await?.is_none() {
+            // An import that was given up meanwhile has lost its packs and its pin.
+            let refusal = own_import(&led, upload, &key).await.err().unwrap_or(refusal);
             return led.confirmed(Err(refusal)).await;
         }
     }
