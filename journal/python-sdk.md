@@ -22,6 +22,8 @@ httpx's pool looks at every connection for every request. HTTP/2 is as cheap as 
 
 The Rust client starts a rival call after a second. In Python that would triple the work of a loop that is already behind. So a call that takes over a second asks for its server's `/healthz`, with one probe shared by all waiting calls, and moves on after 3 s of silence. The same rule serves calls with no deadline, such as `gc`, which HTTP/2 pings cover in Rust.
 
+A sync that outlasts the timeout goes on while the host's upload advances. The first version slept between two looks at that progress, and its test, on a 20 Mbit/s link, caught it giving up when the save finished during the sleep: the second look saw nothing uploading. It now keeps calling between looks.
+
 A workspace object never changes its lease. `take_over` returns a new one, so a thread that still has the old one gets `Fenced` and not a sync of somebody else's mount.
 
 ## Import and export
@@ -31,3 +33,16 @@ These were binary calls that need the tree format. Writing that again in Python 
 The `tar` crate's reader could not be used: its source splits pax records at line breaks, which names may contain, and reads an extension of any size into memory. Exports use sparse pax, or one `truncate -s 1T` in a workspace would fill the trainer's disk.
 
 Comparing with GNU tar found a bug: the plan is breadth first, and GNU tar sets a directory's time when it first leaves it, so directories came out with the time of extraction. Comparing with the original directory found that `tarfile` restores no xattrs.
+
+## A storm through it
+
+The goal was within 10% of `bench storm`. `python/benchmarks/storm.py` makes the same two calls from each client in turns: 4 parents, 64 children, a 563-file repository, 4 hosts, profile `s3`, a debug build. The machine had a load of 50 to 90 on 32 cores. Medians over the rounds of each round's p99, with their range, in ms:
+
+| run | until | SDK | Rust |
+|---|---|---|---|
+| 15 rounds | mounted | 258 (178 to 361) | 215 (155 to 311) |
+| | ready | 876 (500 to 1,406) | 753 (539 to 1,322) |
+| 11 rounds, threads started beforehand | mounted | 444 (190 to 1,070) | 379 (194 to 1,451) |
+| | ready | 1,845 (720 to 4,944) | 1,691 (786 to 5,172) |
+
+That is 16% and 9% behind, with noise far larger than either, so the goal is neither shown nor ruled out. I guessed that the benchmark's own thread starts were delaying the loop, but the gap until mounted stayed at 17 to 20%. The SDK opens a connection for each concurrent call inside the timed part, where Rust has one open already; that is the next thing to measure, on a quiet machine.

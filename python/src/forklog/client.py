@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import json
 import os
 import socket
@@ -317,23 +318,36 @@ class AsyncClient:
         return models.ClusterState(**await self._call("cluster/add-shards", {"total": total}))
 
     async def _call_saving(self, name: str, body: dict[str, Any], at: At) -> Any:
-        """Gets the timeout afresh for as long as the holder keeps uploading its backlog."""
-        session, backlog_end = str(at).partition("@")[0], None
-        while True:
+        """Goes on past the timeout for as long as the holder keeps uploading its backlog."""
+        try:
+            return await self._call(name, body)
+        except Unavailable as error:
+            failure = error
+        try:
+            return await self._call_while_advancing(name, body, str(at).partition("@")[0])
+        except TimeoutError:
+            raise failure from None
+
+    async def _call_while_advancing(self, name: str, body: dict[str, Any], session: str) -> Any:
+        async def look() -> models.Unsaved:
             try:
-                return await self._call(name, body)
-            except Unavailable as failure:
-                try:
-                    async with asyncio.timeout(2 * PROGRESS_LOOK):
-                        before = await self.unsaved(session)
-                        await asyncio.sleep(PROGRESS_LOOK)
-                        after = await self.unsaved(session)
-                except (TimeoutError, ForklogError):
-                    raise failure from None
-                # Later writes do not count, or a busy writer could keep this going for ever.
-                backlog_end = backlog_end or before.uploaded_bytes + before.bytes
-                if not before.uploaded_bytes < min(after.uploaded_bytes, backlog_end):
-                    raise
+                return await asyncio.wait_for(self.unsaved(session), PROGRESS_LOOK)
+            except ForklogError:
+                raise TimeoutError from None
+
+        last = await look()
+        # Later writes do not count, or a busy writer could keep this going for ever.
+        backlog_end = last.uploaded_bytes + last.bytes
+        while True:
+            with contextlib.suppress(TimeoutError):
+                return await asyncio.wait_for(self._call(name, body, long=True), PROGRESS_LOOK)
+            now = await look()
+            has_just_finished = last.bytes > 0 and now.bytes == 0
+            if not has_just_finished and last.uploaded_bytes >= min(
+                now.uploaded_bytes, backlog_end
+            ):
+                raise TimeoutError
+            last = now
 
     async def _pages(
         self, name: str, body: dict[str, Any], size: int | None, *pinned: str, cursor: str = "after"
