@@ -22,7 +22,7 @@ httpx's pool looks at every connection for every request. HTTP/2 is as cheap as 
 
 The Rust client starts a rival call after a second. In Python that would triple the work of a loop that is already behind. So a call that takes over a second asks for its server's `/healthz`, with one probe shared by all waiting calls, and moves on after 3 s of silence. The same rule serves calls with no deadline, such as `gc`, which HTTP/2 pings cover in Rust.
 
-A sync that outlasts the timeout goes on while the host's upload advances. The first version slept between two looks at that progress, and its test, on a 20 Mbit/s link, caught it giving up when the save finished during the sleep: the second look saw nothing uploading. It now keeps calling between looks.
+A sync that outlasts the timeout goes on while the host's upload advances. The first version slept between two looks at that progress, and its test, on a 20 Mbit/s link, failed. I guessed that the save had finished during the sleep, which the code did mistake for a stall. It now keeps calling between looks. The test then failed again, and a trace of the looks showed a real stall with 13 KB left: the bandwidth cap had booked the link for every hedged copy of a pack, even those abandoned before their turn.
 
 A workspace object never changes its lease. `take_over` returns a new one, so a thread that still has the old one gets `Fenced` and not a sync of somebody else's mount.
 
