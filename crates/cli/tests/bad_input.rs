@@ -18,6 +18,7 @@ fn assert_refused(shell: &Shell, cases: &[(&str, &str, &str)]) {
 fn bad_requests_change_nothing() {
     let cluster = Cluster::start();
     let base = cluster.base("echo 1 > file");
+    let unused = cluster.base("echo 2 > file");
     let [free, held] = [(); 2].map(|()| cluster.ok(&format!("create {base}")));
     cluster.resume(&held, "--host host-0");
     cluster.sh("touch file");
@@ -55,6 +56,8 @@ fn bad_requests_change_nothing() {
             (&format!("delete {free} {held}"), "held", "host-0"),
             (&format!("delete {free} nonsense"), "not_found", "nonsense"),
             (&format!("delete {base}"), "held", &base),
+            (&format!("delete {free} {base}"), "held", &base),
+            (&format!("delete {unused} {base}"), "held", &base),
             ("cluster kill host-9", "not_found", "host-9"),
             ("cluster restart database", "not_found", "database"),
             ("cluster up --shards 1", "invalid", "cannot lose any"),
@@ -62,6 +65,19 @@ fn bad_requests_change_nothing() {
         ],
     );
     assert_eq!(state(), before);
+}
+
+#[test]
+fn a_base_can_be_deleted_together_with_its_last_sessions() {
+    let cluster = Cluster::start();
+    let base = cluster.base("echo 1 > file");
+    let session = cluster.ok(&format!("create {base}"));
+    let other = cluster.session("echo 2 > file");
+    for _ in 0..2 {
+        assert_eq!(cluster.ok(&format!("delete {base} {session}")), format!("{base}\n{session}"));
+    }
+    cluster.refused(&format!("show {base}"), "not_found");
+    cluster.ok(&format!("show {other}"));
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! `delete`.
 
+use std::collections::HashSet;
+
 use forklog_client::Client;
-use forklog_core::{ErrorKind, Result, SessionId};
-use forklog_protocol::api::{Delete, DeleteBase, Deleted, Show, ShowBase};
+use forklog_core::{BaseId, ErrorKind, Result, SessionId};
+use forklog_protocol::api::{Delete, DeleteBase, Deleted, ListSessions, Show, ShowBase};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::report::Report;
@@ -24,15 +26,23 @@ enum Turn {
     Doubtful,
     Session,
     /// After the sessions, which may be the last to use it.
-    Base,
+    Base(BaseId),
 }
 
 impl DeleteArgs {
     pub async fn delete(self, client: &Client) -> Result<Report> {
-        let turns = match self.names.len() {
+        let mut turns = match self.names.len() {
             1 => vec![Turn::Doubtful],
             _ => each(&self.names, |name| turn_of(client, name)).await?,
         };
+        if turns.iter().any(|turn| matches!(turn, Turn::Base(_))) {
+            let kept = bases_in_use_without(client, &self.names).await?;
+            for turn in &mut turns {
+                if matches!(turn, Turn::Base(base) if kept.contains(base)) {
+                    *turn = Turn::Doubtful;
+                }
+            }
+        }
         let mut order: Vec<_> = turns.into_iter().zip(self.names.iter().enumerate()).collect();
         order.sort();
 
@@ -40,7 +50,8 @@ impl DeleteArgs {
         for group in order.chunk_by(|a, b| a.0 == b.0) {
             let ids =
                 each(group, |(_, (_, name))| delete(client, name)).await.map_err(|error| {
-                    match group[0].0 == Turn::Base && order.iter().any(|it| it.0 == Turn::Session) {
+                    match group[0].0 > Turn::Session && order.iter().any(|it| it.0 == Turn::Session)
+                    {
                         true => error.with_hint("the sessions that were named are deleted"),
                         false => error,
                     }
@@ -64,12 +75,29 @@ async fn turn_of(client: &Client, name: &str) -> Result<Turn> {
             Some(holder) if holder.live => Turn::Doubtful,
             _ => Turn::Session,
         }),
-        Err(_) => client.call(&ShowBase { base: name.to_owned() }).await.map(|_| Turn::Base),
+        Err(_) => {
+            client.call(&ShowBase { base: name.to_owned() }).await.map(|it| Turn::Base(it.base))
+        }
     };
     // Only a deletion tells what is already deleted from what never was.
     turn.or_else(
         |error| if error.kind == ErrorKind::NotFound { Ok(Turn::Doubtful) } else { Err(error) },
     )
+}
+
+/// The bases that will still have sessions once those among `names` are deleted.
+async fn bases_in_use_without(client: &Client, names: &[String]) -> Result<HashSet<BaseId>> {
+    let named: HashSet<SessionId> = names.iter().filter_map(|name| name.parse().ok()).collect();
+    let (mut bases, mut after) = (HashSet::new(), None);
+    loop {
+        let page = client.call(&ListSessions { after, ..Default::default() }).await?;
+        let staying = page.sessions.iter().filter(|it| !named.contains(&it.session));
+        bases.extend(staying.map(|it| it.base));
+        after = page.next;
+        if after.is_none() {
+            return Ok(bases);
+        }
+    }
 }
 
 async fn delete(client: &Client, name: &str) -> Result<String> {
