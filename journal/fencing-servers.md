@@ -12,7 +12,7 @@ won again.
 wins the next slot with a fence, and then swaps the head for one that names itself. Fences are never
 deleted. Other slots go once the head's floor has passed them.
 
-Two things differ from the design that I started with.
+Two things differ from the first sketch.
 
 - **The floor and the checkpoint are one field of one object.** The floor then cannot pass a stored
   checkpoint, and there is one compare-and-swap instead of two writes in an order that matters.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Git's index records each file's inode number and owner. An import changes both, so `git status` rereads the whole tree in every session: 12 s for Linux, measured before the design.
+Git's index records each file's inode number and owner. An import changes both, so `git status` rereads the whole tree in every session: 12 s for Linux, in an early experiment.
 
 ## Options
 

@@ -4,7 +4,7 @@
 
 The simulation runs the real logic, but not FUSE, the kernel's caches, signals, sockets or the
 command line, and it was written with the code in view. So a second check was written from the
-brief, the interface and `docs/`, without reading `crates/`. It is in Python so that it cannot
+promises, the command line's contract and `docs/`, without reading `crates/`. It is in Python so that it cannot
 share a line, or a misunderstanding, with the system.
 
 ## Design

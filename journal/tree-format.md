@@ -2,7 +2,7 @@
 
 ## The problem
 
-A fresh mount lists 79,000 files with their attributes, a cold host must have all metadata within a few round trips, and a sync, diff or merge must cost what changed. The peers measured before the design lost by paying a round trip for each file.
+A fresh mount lists 79,000 files with their attributes, a cold host must have all metadata within a few round trips, and a sync, diff or merge must cost what changed. The other file systems tried in early experiments lost by paying a round trip for each file.
 
 ## What was chosen
 

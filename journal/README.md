@@ -1,0 +1,63 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, what failed, and
+the bugs that checks found. Entries describe the code as it was when they were written;
+[docs/](../docs) describes it as it is. Commit `41cd7a3` (tag `baseline`) is the first working version.
+
+## The log and its servers
+
+- [log-on-the-store](log-on-the-store.md): group commits as create-only objects, and what a slot holds
+- [fencing-servers](fencing-servers.md): stopping an old leader although slots are deleted, and the model that checks it
+- [leadership](leadership.md): who leads which shard, and why two servers do not duel
+- [checkpoints](checkpoints.md): starting a new leader quickly at any size
+
+## Sessions
+
+- [fencing-hosts](fencing-hosts.md): epochs, heartbeats, and a host that dies during a resume
+- [compaction-and-the-tail](compaction-and-the-tail.md): a resume that costs the same at any depth
+- [keys](keys.md): making a repeated call act once
+- [garbage-collection](garbage-collection.md): freeing space with no clock and no grace period
+
+## Fork storms
+
+- [storm](storm.md): the storm from fork to ready, and what made it faster
+- [storm-admission](storm-admission.md): why a storm queues in the server and not in the network
+- [warm-kernel-caches](warm-kernel-caches.md): crawls and spare mounts, so that `git status` pays no round trips
+- [host-cache](host-cache.md): fetching each block from the store once for all hosts
+- [read-ahead](read-ahead.md): guessing the next reads, with a bound on the waste
+
+## Stored files
+
+- [tree-format](tree-format.md): one Merkle map keyed by inode, in packs
+- [git-index-refresh](git-index-refresh.md): keeping git's index valid across an import
+- [looking-without-a-mount](looking-without-a-mount.md): who reads the tree for `ls`, `cat`, `diff`, `export` and `check`
+
+## Mounts and saving
+
+- [kind-of-mount](kind-of-mount.md): one write-through FUSE mount for each lease
+- [fuse-latency](fuse-latency.md): cutting the cost of a round trip to the host
+- [syncfs](syncfs.md): making `syncfs` reach the host
+- [cuts-and-records](cuts-and-records.md): turning a live mount into records
+- [saving-and-upload-ahead](saving-and-upload-ahead.md): three sizes of save, and uploading before the sync
+- [memory-budget](memory-budget.md): bounding unsaved changes, fairly
+
+## Merging
+
+- [merge-rules](merge-rules.md): rules about paths, on a tree of inodes
+- [merge-ancestors](merge-ancestors.md): finding common ancestors, deleted ones too
+- [merge-round-trips](merge-round-trips.md): a merge in four round trips to the store
+- [merge-times](merge-times.md): file times after a merge, so that builds stay right
+
+## Interfaces
+
+- [calls-and-tokens](calls-and-tokens.md): one type for each call; tokens and TLS
+- [timeouts](timeouts.md): what `--timeout` bounds
+- [python-sdk](python-sdk.md): blocking and asyncio clients, written once
+- [security-review](security-review.md): what a client's token could reach, and the fixes
+
+## Testing
+
+- [simulation](simulation.md): the real logic under seeded faults, and what it found
+- [history-checker](history-checker.md): real processes and mounts under faults, and what that found
+- [stand-in](stand-in.md): an S3 service that is as slow as asked, and fails as real ones do
+- [local-cluster](local-cluster.md): many clusters of real processes on one machine
