@@ -10,7 +10,7 @@ A resume must cost the same at generation 2,000 as at generation 1, and a fork m
 | copy the tail into the child | one read | up to 256 KiB a child | nothing |
 | each record has a *recipe* (chosen) | the record, then the edits that it names | a root and a few spans | edits stay while a recipe names them |
 
-Only the last was built; the others fail a stated bound on paper. A recipe is a root and spans of `(session, first, last)`. The server refuses edits that would take a tail past 64 records or 256 KiB, inherited ones included, so the bound does not rest on hosts behaving. A fork stores 167 bytes a child (`forklog bench cost`).
+Only the last was built; the others were ruled out on paper. A recipe is a root and spans of `(session, first, last)`. The server refuses edits that would take a tail past 64 records or 256 KiB, inherited ones included, so the bound does not rest on hosts behaving. A fork stores 167 bytes a child (`forklog bench cost`).
 
 Rows are ordered by family and then by session, so the session, its head record, its edits and its keys are usually one leaf of the shard's map.
 

@@ -63,7 +63,7 @@ a `rename/…` conflict is accepted on any file of the ancestor. That is the one
   `fsync` with nothing left to save returned 0 although `forklog sync` had said `fenced`. All six
   steps were in the next lease's start, so it told the truth. That is now allowed only if the steps
   were saved and the mount had not yet failed.
-- **A trim excused any `not_found`.** A hand-made history caught that one.
+- **A trim excused any `not_found`.** A made-up history in its tests caught that one.
 
 ## Runs
 

@@ -10,6 +10,6 @@ The simulation also showed that a `spawn` whose answer was lost, and one of whos
 
 ## Where `create` and `import` keep theirs
 
-The first idea was to send both to a shard by the key's hash. A `create` goes that way, but an import does not: all bases are in shard 0. A name and its base then change in one commit, where otherwise they would need a reservation across shards, and a base's pins on earlier bases are all local. Shard 0 gets one small commit for each `create` (133 a second at the stated load), and packs do not pass through it.
+The first idea was to send both to a shard by the key's hash. A `create` goes that way, but an import does not: all bases are in shard 0. A name and its base then change in one commit, where otherwise they would need a reservation across shards, and a base's pins on earlier bases are all local. Shard 0 gets one small commit for each `create` (about 133 a second with 40,000 live sessions), and packs do not pass through it.
 
 Adding shards must not move a key. The first version had the key's home commit a pointer to a shard drawn at random, and a message to remove the pointer when the session was deleted: a second kind of outcome, an extra commit, and a leak if that message was lost. The version kept has no rows. Shard `n` takes one new key in `n + 1` from the shards before it, by a hash of both, so a call passes every shard that could have answered it earlier. It costs each `create` a read of the roster.

@@ -58,7 +58,7 @@ by every test. After ten minutes it cleans up regardless, which turns a hang in 
 | `cluster up` took the stand-in for ready once its port accepted connections, but it binds before it writes its keys. It passed on a quiet machine, and failed two times in three at a load of 70 | the end-to-end tests and `bench storm`, at the same moment |
 | `token --rotate-key` gave each node the new public key and a token of it together. Nodes reload at different moments, so for up to a second a server showed hosts a token that they refused, and a resume was `denied`. Keys now go out a round before tokens | `a_url_and_a_token_stand_for_the_directory_until_the_key_is_retired`, on its second run |
 | Nodes and `run` caught SIGHUP even under `nohup`, so closing a terminal would have stopped them | rereading the signal code |
-| A second host started on another port with the same `--mount-dir` unmounted the first one's live sessions, taking them for dead. A host now locks the directory | trying it by hand |
+| A second host started on another port with the same `--mount-dir` unmounted the first one's live sessions, taking them for dead. A host now locks the directory | trying it from a shell |
 | After `add-shards`, no new session ever landed on a new shard | `servers_and_shards_are_added_and_removed_under_load` |
 
 One wrong guess was in a test. It wrote to a fresh mount during an outage of the store and expected

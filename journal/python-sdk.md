@@ -4,7 +4,7 @@
 
 Generators that yield requests to two drivers would have made every concurrent step (watching a server while a call waits, pausing 16 forks) a thing to write twice. Generating one file from the other puts a copy in the repository. Instead the asyncio client is the only implementation, and the blocking one runs it on a background thread: `fork = _blocking(AsyncClient.fork)`. `ParamSpec` carries each signature over, so mypy checks both. The price is that a client does not survive `os.fork`; it says so and does not hang.
 
-Answers are hand-written pydantic models, and a test compares their fields with the OpenAPI schemas. Generated ones would have exposed `allOf` wrappers and `path_base64`.
+Answers are pydantic models that are written out, and a test compares their fields with the OpenAPI schemas. Generated ones would have exposed `allOf` wrappers and `path_base64`.
 
 ## Connections
 

@@ -15,7 +15,7 @@ large jobs is a wrong default.
 | `gc` | one attempt for as long as its server answers pings; the timeout counts from the first failure | with rivals, three collections would run and the first to end would report only its share of the bytes |
 | `sync`, `pause`, `fork`, `merge` | the timeout starts afresh if the holder uploaded part of its backlog meanwhile | see below |
 
-At first a long call trusted the server to give up. Trying `--timeout 2` by hand during an outage of
+At first a long call trusted the server to give up. Trying `--timeout 2` from a shell during an outage of
 the store showed how wrong that was: `check` took 10 s, `gc` 20 s and `import` 61 s, each the
 server's own patience, once or twice over. Now a long call makes a small read beside it, five times
 per timeout, and ends if that read does not get through.
