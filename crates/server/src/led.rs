@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{Error, ErrorKind, FamilyId, Result};
+use forklog_core::{Error, ErrorKind, FamilyId, LeaseId, Result};
 use forklog_gc::Collector;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::uploads::{self, Purpose};
@@ -11,8 +11,9 @@ use forklog_ledger::{Reader, leases};
 use forklog_log::{Locks, Shard, Txn};
 use forklog_protocol::Address;
 use forklog_protocol::api::{At, When};
-use forklog_protocol::node::{AfterFlush, Flush};
-use tokio::time::sleep;
+use forklog_protocol::node::{AfterFlush, Flush, HostRun, Mount};
+use futures::future::join;
+use tokio::time::{sleep, timeout};
 
 use crate::memory::{Flights, Holders, Hosts, Mounts, Work, Workers};
 use crate::{Collection, Node, collector};
@@ -101,34 +102,38 @@ impl Led {
         let Some(holder) = session.holder.filter(|_| !self.holders.is_mounting(lease)) else {
             return Ok(());
         };
-        // Heartbeats may be stuck in this server's own queues.
-        let is_gone = || !self.holders.is_live(lease) && !self.node.shared.mounts.is_heavy();
         let flush = Flush { lease, then };
         let given_up = async {
-            sleep(LAPSED_HOLDER_PATIENCE).await;
-            while !is_gone() {
-                sleep(LAPSED_HOLDER_PATIENCE).await;
-            }
-            Err(Error::unavailable("it does not answer"))
+            while !join(sleep(LAPSED_HOLDER_PATIENCE), self.is_gone(lease, &holder.host)).await.1 {}
         };
         let answer = tokio::select! {
             biased;
-            answer = self.node.net.call(&holder.host.address, &flush) => answer,
-            silence = given_up => silence,
+            answer = self.node.net.call(&holder.host.address, &flush) => Some(answer),
+            () = given_up => None,
         };
         match answer {
-            Err(error) if error.kind == ErrorKind::Fenced => Ok(()),
-            Err(error) if is_gone() => {
-                tracing::warn!(%lease, %error, "the holder is gone, so the saved head is used");
-                Ok(())
-            }
-            Err(error) => {
+            Some(Ok(_) | Err(Error { kind: ErrorKind::Fenced, .. })) => Ok(()),
+            Some(Err(error)) if !self.is_gone(lease, &holder.host).await => {
                 let (id, host) = (at.session, holder.host.name);
                 Err(Error::new(error.kind, format!("{host} could not save {id}: {error}"))
                     .with_hint(format!("{id}@saved does not wait for it")))
             }
-            Ok(_) => Ok(()),
+            answer => {
+                tracing::warn!(%lease, ?answer, "the holder is gone, so the saved head is used");
+                Ok(())
+            }
         }
+    }
+
+    /// A lapse alone does not show it, since heartbeats may be stuck in this server's own queues.
+    async fn is_gone(&self, lease: LeaseId, host: &HostRun) -> bool {
+        let has_lapsed = || !self.holders.is_live(lease) && !self.node.shared.mounts.is_heavy();
+        if !has_lapsed() {
+            return false;
+        }
+        let ping = Mount { host: host.clone(), grants: Vec::new() };
+        let answer = timeout(LAPSED_HOLDER_PATIENCE, self.node.net.call(&host.address, &ping));
+        !matches!(answer.await, Ok(Ok(_))) && has_lapsed()
     }
 
     /// Opens an upload for a create or a merge. Close it in the commit that ends the work; if it

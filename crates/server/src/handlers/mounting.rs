@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use forklog_core::limits::MESSAGE_BYTES_MAX;
+use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{Epoch, Error, ErrorKind, LeaseId, Position, Result, SessionId};
 use forklog_ledger::history::{self, Recipe};
 use forklog_ledger::keys::Keyed;
@@ -181,10 +182,13 @@ impl<'a> Request<'a> {
             // after both the leader and the host have died that the session must not be moved.
             let (led, keyed) = (self.led.clone(), self.keyed);
             self.led.shard.spawn(async move {
-                if let Ok(mut txn) = led.begin(placement.from.session.family).await {
+                // An overloaded shard refuses it just when hedged copies wait behind the flight.
+                let record = || async {
+                    let mut txn = led.begin(placement.from.session.family).await?;
                     keyed.remember(&mut txn, &placement);
-                    drop((txn.stage(), flight));
-                }
+                    txn.stage()
+                };
+                drop((retry(FOREVER, record).await, flight));
             });
         }
         Ok((position, mounts))
@@ -201,13 +205,17 @@ impl<'a> Request<'a> {
         let mut calls: FuturesUnordered<_> = groups.into_iter().map(start).collect();
         let (mut mounts, mut failed, mut first_error) = (Vec::new(), Vec::new(), None);
         while let Some((group, answer)) = calls.next().await {
+            // An earlier leader's answer may be in use, on a host that is only slow.
+            let may_be_in_use = is_repeat
+                && group.iter().any(|seat| !self.led.holders.is_mounting(seat.grant.lease))
+                && self.led.node.shared.hosts.is_live(&group[0].host);
             group.iter().for_each(|seat| self.led.holders.offered(seat.grant.lease));
             let error = match answer {
                 Ok(paths) => {
                     mounts.extend(group.into_iter().zip(paths).map(|(seat, at)| seat.mounted(at)));
                     continue;
                 }
-                Err(error) if placement.answered => error,
+                Err(error) if placement.answered || may_be_in_use && error.is_retryable() => error,
                 Err(error) => {
                     failed.push(group[0].host.clone());
                     match self.relocate(placement, group, &failed, error).await {

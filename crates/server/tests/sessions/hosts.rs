@@ -5,6 +5,7 @@ use std::time::Duration;
 use forklog_core::Epoch;
 use forklog_core::ErrorKind::*;
 use forklog_core::limits::{LEASE_TERM, MESSAGE_BYTES_MAX};
+use forklog_log::Txn;
 use forklog_protocol::api::*;
 use tokio::time::sleep;
 
@@ -79,6 +80,47 @@ async fn a_mount_that_was_handed_out_is_never_moved() {
     assert_eq!(rig.refused(call.clone()).await, Unavailable);
     rig.set_health(&first.host, Health::Well);
     assert_eq!(rig.ok(call).await, first);
+}
+
+/// Resumes, and takes the family's lock before the server can record that it has answered.
+async fn resume_then_lock(rig: &Rig, call: &Resume) -> (Resumed, Txn) {
+    let id = call.session;
+    let led = rig.node().led().into_iter().find(|led| led.shard.id() == id.shard()).unwrap();
+    for name in ["a", "b"] {
+        rig.host(name, |host| host.mount_time = Duration::from_millis(200));
+    }
+    let lock = async {
+        sleep(Duration::from_millis(100)).await;
+        forklog_ledger::begin(&led.shard, id.family).await.unwrap()
+    };
+    tokio::join!(rig.ok(call.clone()), lock)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mount_that_an_overloaded_leader_handed_out_is_never_moved() {
+    let rig = Rig::start().await;
+    let call = rig.resume(rig.session().await, None);
+    let (first, lock) = resume_then_lock(&rig, &call).await;
+    sleep(Duration::from_secs(12)).await;
+    drop(lock);
+    rig.set_health(&first.host, Health::Frozen);
+    sleep(2 * LEASE_TERM).await;
+    assert_eq!(rig.refused(call.clone()).await, Unavailable);
+    rig.set_health(&first.host, Health::Well);
+    assert_eq!(rig.ok(call).await, first);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mount_that_a_dead_leader_may_have_handed_out_is_moved_only_from_a_dead_host() {
+    let rig = Rig::start().await;
+    let call = rig.resume(rig.session().await, None);
+    let (first, _lock) = resume_then_lock(&rig, &call).await;
+    rig.restart_server().await;
+    rig.set_health(&first.host, Health::Killed);
+    assert_eq!(rig.refused(call.clone()).await, Unavailable);
+    assert_eq!(rig.ok(Show { session: call.session }).await.epoch, first.epoch);
+    sleep(2 * LEASE_TERM).await;
+    assert_ne!(rig.ok(call).await.host, first.host);
 }
 
 #[tokio::test(start_paused = true)]

@@ -144,6 +144,17 @@ async fn a_plain_fork_still_asks_a_holder_whose_heartbeats_are_late() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_plain_fork_waits_out_the_long_save_of_a_late_holder_that_answers() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.mount(session).await;
+    rig.host("a", |host| (host.health, host.flush_time) = (Health::Late, 2 * LEASE_TERM));
+    sleep(PAST_A_TERM).await;
+    rig.child(session).await;
+    assert_eq!(rig.host("a", |host| host.flushes), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_tail_is_bounded_across_generations_and_a_fold_changes_no_answer() {
     let rig = Rig::start().await;
     let mut session = rig.session().await;

@@ -41,7 +41,10 @@ pub struct FakeHost {
     /// Each with the position that a flush reports.
     pub grants: BTreeMap<LeaseId, Grant>,
     pub mount_calls: usize,
+    /// Those that have finished.
     pub flushes: usize,
+    pub flush_time: Duration,
+    pub mount_time: Duration,
 }
 
 #[derive(Default)]
@@ -78,9 +81,10 @@ impl Rig {
         let rig =
             Self { store, wires, server, collection, env: Env::seeded(1, Arc::new(clock)), keys };
         for name in ["a", "b"] {
-            let grants = BTreeMap::new();
+            let (grants, mount_calls, flushes, flush_time, mount_time) = Default::default();
+            let (health, run) = (Health::Well, 1);
             let host =
-                FakeHost { health: Health::Well, run: 1, grants, mount_calls: 0, flushes: 0 };
+                FakeHost { health, run, grants, mount_calls, flushes, flush_time, mount_time };
             rig.wires.hosts.lock().insert(name.into(), host);
         }
         rig.restart_server().await;
@@ -221,7 +225,9 @@ impl Wires {
         }
     }
 
-    fn mount(&self, name: &str, call: Mount) -> Result<Vec<String>> {
+    async fn mount(&self, name: &str, call: Mount) -> Result<Vec<String>> {
+        let mount_time = self.hosts.lock()[name].mount_time;
+        take(mount_time).await;
         let mut hosts = self.hosts.lock();
         let host = hosts.get_mut(name).unwrap();
         if host.health == Health::Broken {
@@ -238,6 +244,8 @@ impl Wires {
     }
 
     async fn flush(&self, name: &str, Flush { lease, then }: Flush) -> Result<Position> {
+        let flush_time = self.hosts.lock()[name].flush_time;
+        take(flush_time).await;
         let saved = self.hosts.lock().get_mut(name).and_then(|host| {
             host.flushes += 1;
             let position = host.grants.get(&lease)?.position;
@@ -249,6 +257,12 @@ impl Wires {
             Some(_) if then == AfterFlush::Pause => self.ask(&Release { lease }).await,
             Some(position) => Ok(position),
         }
+    }
+}
+
+async fn take(time: Duration) {
+    if !time.is_zero() {
+        sleep(time).await;
     }
 }
 
@@ -267,7 +281,7 @@ impl Transport for Wires {
                 sleep(Duration::from_secs(4)).await;
                 Err(Error::unavailable("no answer"))
             }
-            (_, Mount::NAME) => Ok(wire.encode(&self.mount(&to.0, wire.decode(&body)?)?)),
+            (_, Mount::NAME) => Ok(wire.encode(&self.mount(&to.0, wire.decode(&body)?).await?)),
             (_, Flush::NAME) => Ok(wire.encode(&self.flush(&to.0, wire.decode(&body)?).await?)),
             _ => Ok(wire.encode(&())),
         }
