@@ -152,7 +152,8 @@ impl Store for S3Store {
                 let key = object.location.as_ref().strip_prefix(root)?.to_owned();
                 Some(Listed { key, size: object.size })
             }));
-            page_token = page.page_token;
+            // An empty token ends a listing too. Sending it back could start it over.
+            page_token = page.page_token.filter(|token| !token.is_empty());
             if page_token.is_none() {
                 // Directory buckets list in no particular order.
                 listed.sort_by(|a, b| a.key.cmp(&b.key));

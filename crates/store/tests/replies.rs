@@ -1,0 +1,63 @@
+//! Replies that real stores give and the stand-in does not.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use forklog_core::{Condition, ErrorKind, Listed, PutOutcome, Store, Version};
+use forklog_store::{Keys, StoreArgs};
+use tempfile::TempDir;
+
+/// A store that gives these statuses and bodies in turn, and then refuses connections.
+fn scripted(replies: Vec<(u16, String)>) -> Arc<dyn Store> {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}/bucket", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for (status, body) in replies {
+            let mut stream = BufReader::new(listener.accept().unwrap().0);
+            let lines = stream.by_ref().lines().map(|line| line.unwrap().to_lowercase());
+            let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+            let sent = head.iter().find_map(|line| line.strip_prefix("content-length: "));
+            stream.read_exact(&mut vec![0; sent.map_or(0, |len| len.parse().unwrap())]).unwrap();
+            let headers = format!("connection: close\r\ncontent-length: {}", body.len());
+            write!(stream.get_mut(), "HTTP/1.1 {status} \r\n{headers}\r\n\r\n{body}").unwrap();
+        }
+    });
+    let dir = TempDir::new().unwrap();
+    let keys = dir.path().join("keys");
+    Keys::generate().write(&keys).unwrap();
+    StoreArgs::new(url, Some(keys)).open().unwrap()
+}
+
+fn page(keys: &[&str], token: &str) -> (u16, String) {
+    let details = "<Size>1</Size><LastModified>2020-01-01T00:00:00Z</LastModified>";
+    let entry = |key| format!("<Contents><Key>{key}</Key>{details}</Contents>");
+    let entries: String = keys.iter().map(entry).collect();
+    let token = format!("<NextContinuationToken>{token}</NextContinuationToken>");
+    (200, format!("<ListBucketResult>{entries}{token}</ListBucketResult>"))
+}
+
+#[tokio::test]
+async fn a_listing_goes_past_an_empty_page_and_ends_at_an_empty_token() {
+    let store = scripted(vec![page(&["b"], "more"), page(&[], "more"), page(&["a"], "")]);
+    let expected = ["a", "b"].map(|key| Listed { key: key.into(), size: 1 });
+    assert_eq!(store.list("").await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn a_delete_that_fails_for_one_key_fails() {
+    let failed = "<Error><Key>b</Key><Code>InternalError</Code><Message>sorry</Message></Error>";
+    let partly = format!("<DeleteResult><Deleted><Key>a</Key></Deleted>{failed}</DeleteResult>");
+    let error = scripted(vec![(200, partly)]).delete(&["a".into(), "b".into()]).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable);
+    assert!(error.message.contains("InternalError"), "{error}");
+}
+
+#[tokio::test]
+async fn a_conflict_between_conditional_writes_is_a_refusal_and_is_not_sent_again() {
+    for condition in [Condition::Absent, Condition::Matches(Version("\"tag\"".into()))] {
+        let conflict = "<Error><Code>ConditionalRequestConflict</Code></Error>";
+        let store = scripted(vec![(409, conflict.into())]);
+        assert_eq!(store.put("key", "1".into(), condition).await, Ok(PutOutcome::Refused));
+    }
+}
