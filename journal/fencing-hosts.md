@@ -34,7 +34,7 @@ That was not enough. At a quarter of `bench scale` on a busy machine, pings wait
 
 ## A lapse is weak evidence
 
-`fork S` may use the saved head once the holder's lease has lapsed, and at first it then did not ask the holder at all. `bench scale`, on a machine at three times its cores in load, caught a fork that lacked its parent's last write. The run kept no logs; a lapse is the only way found to that result. A lapsed holder is now asked too and given 2 s, a busy server does not trust a lapse, and the fallback is logged. A leader that was itself frozen gives every holder a fresh term, as a new one does.
+`fork S` may use the saved head once the holder's lease has lapsed, and at first it then did not ask the holder at all. `bench scale`, on a machine at three times its cores in load, caught a fork that lacked its parent's last write. The run kept no logs; a lapse is the only way found to that result. A lapsed holder is now asked too and given 2 s, a busy server does not trust a lapse, and the fallback is logged. A [later review](late-review.md) added a ping, and closed two ways to move a mount that was in use. A leader that was itself frozen gives every holder a fresh term, as a new one does.
 
 The history checker found a related mistake: after a server restarted, a host that was away was `not_found`, a definite no. The names of hosts and machines are now stored, so only a name that was never heard is.
 
