@@ -8,13 +8,18 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+
 use crate::attach::open_device;
 
 /// Of each urgency. A host takes at most all but one, in case it freezes with them.
 pub const TURNS: usize = 9;
 pub const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// A frozen host keeps its turns, so whoever has waited this long goes ahead without one.
+/// A frozen host keeps its turns, so a host that gets none for this long goes ahead without.
 const PATIENCE: Duration = Duration::from_secs(10);
+
+/// A long queue that is moving is no reason to jump it.
+static LAST_GRANTED: Mutex<Option<Instant>> = Mutex::new(None);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
@@ -37,18 +42,18 @@ impl Urgency {
 pub struct Turn {
     urgency: Urgency,
     device: Option<OwnedFd>,
-    gives_up_at: Instant,
+    asked: Instant,
 }
 
 impl Turn {
     pub fn ask(urgency: Urgency) -> Self {
-        Self { urgency, device: open_device().ok(), gives_up_at: Instant::now() + PATIENCE }
+        Self { urgency, device: open_device().ok(), asked: Instant::now() }
     }
 
     /// Blocks until it is granted. The work has been waiting `since` then.
     pub fn wait(urgency: Urgency, since: Instant) -> Self {
-        let turn = Self { gives_up_at: since + PATIENCE, ..Self::ask(urgency) };
-        while !turn.try_take() {
+        let turn = Self::ask(urgency);
+        while !turn.try_take() && since.elapsed() < PATIENCE {
             std::thread::sleep(RETRY_PAUSE);
         }
         turn
@@ -60,7 +65,11 @@ impl Turn {
         let may_start = self.urgency == Urgency::Now
             || lock(device, libc::F_OFD_GETLK, Urgency::Now.bytes()) == Some(libc::F_UNLCK);
         let take = |byte| lock(device, libc::F_OFD_SETLK, byte..byte + 1).is_some();
-        (may_start && self.urgency.bytes().any(take)) || Instant::now() > self.gives_up_at
+        if may_start && self.urgency.bytes().any(take) {
+            *LAST_GRANTED.lock() = Some(Instant::now());
+            return true;
+        }
+        LAST_GRANTED.lock().map_or(self.asked, |last| last.max(self.asked)).elapsed() > PATIENCE
     }
 }
 
