@@ -1,4 +1,4 @@
-//! `scale`: the whole customer, at the protocol level. Nothing is mounted.
+//! `scale`: a whole lab, at the protocol level. Nothing is mounted.
 
 mod fleet;
 mod resident;
@@ -41,7 +41,7 @@ const SET_UP_IN_FLIGHT: usize = 1000;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Play one part in this many of the customer [default: 100 small, 1 full]
+    /// Play one part in this many of the whole load [default: 100 small, 1 full]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1000))]
     share: Option<u16>,
     #[arg(long, default_value_t = 2)]
