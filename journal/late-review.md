@@ -87,6 +87,17 @@ leader's sweep of checkpoints.
 It rose from 210 to 360 MB over 100 steps of `bench cost`. Every table in a server was read for a
 bound. Lease entries, locks, hosts, connections, replaced checkpoints and read-ahead histories are
 pruned, staged edits are refused past 256 MiB, metrics are labelled by route, and cached chunks are
-copied out of their blocks. What remains is the cache of nodes and blocks, which may take 1 GiB by
-default and keeps what each merge, sweep and checkpoint reads. That is the likely cause, but it was
-not measured: a run with a small `--cache-memory-mib` would show it.
+copied out of their blocks. Nothing was found that grows without one.
+
+The guess was then the cache of nodes and blocks, which may take 1 GiB. It was wrong: with the default
+cut to 16 MiB, memory was no lower. These are the servers' resident MB, summed, in
+`forklog bench cost --steps 100 --seed 13`, from one run each of a dev build on a shared machine:
+
+| 16 MiB cache, after step | 1 | 20 | 40 | 60 | 80 | 100 |
+|---|---|---|---|---|---|---|
+| the allocator's defaults | 236 | 317 | 366 | 329 | 355 | 384 |
+| `MIMALLOC_PURGE_DELAY=0 MIMALLOC_ALLOW_THP=0` | 88 | 144 | 155 | 154 | 161 | 168 |
+
+So over half of it is pages that the allocator keeps. The settings were left alone, since their cost
+in time was not measured. A rise of about 0.3 MB a step remains, and is not explained: it may be
+fragmentation, and only a longer run with a heap profile would rule out a slow leak.
