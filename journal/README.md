@@ -59,5 +59,6 @@ the bugs that checks found. Entries describe the code as it was when they were w
 
 - [simulation](simulation.md): the real logic under seeded faults, and what it found
 - [history-checker](history-checker.md): real processes and mounts under faults, and what that found
+- [flaky-tests](flaky-tests.md): hunting tests that fail by chance, and the race that it found
 - [stand-in](stand-in.md): an S3 service that is as slow as asked, and fails as real ones do
 - [local-cluster](local-cluster.md): many clusters of real processes on one machine

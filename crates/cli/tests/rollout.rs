@@ -3,6 +3,7 @@
 mod common;
 
 use common::{Cluster, LISTING, Shell, eventually};
+use forklog_protocol::UNLEASED_PREFIX;
 use serde_json::json;
 
 const PROJECT: &str = "
@@ -139,6 +140,21 @@ fn a_mount_is_named_by_any_path_in_it() {
     assert_eq!(from_inside, format!("{saved}\n{saved}"));
     assert_eq!(cluster.ok(&format!("pause {path}/dir")), saved);
     assert!(!mount.path.exists());
+}
+
+#[test]
+fn a_pause_can_be_repeated_from_a_mount_that_is_renamed_but_not_yet_gone() {
+    let cluster = Cluster::start();
+    let mount = cluster.resume(&cluster.session(""), "");
+    let saved = format!("{}@{}", mount.session, cluster.pause(&mount));
+    // A host leaves this state too briefly to be caught in it, so it is staged.
+    let staged = format!(
+        "cd cluster/mounts/{host}; mkdir -p {lease}/files; cd {lease}/files
+        mv ../../{lease} ../../{UNLEASED_PREFIX}staged; forklog pause",
+        host = mount.host,
+        lease = mount.lease
+    );
+    assert_eq!(cluster.sh(&staged), saved);
 }
 
 #[test]

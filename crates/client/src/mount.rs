@@ -5,6 +5,7 @@ use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
 use forklog_core::{Error, LeaseId, Result, SessionId};
+use forklog_protocol::UNLEASED_PREFIX;
 use tokio::sync::oneshot;
 
 const LEASE_XATTR: &str = "user.forklog.lease";
@@ -61,6 +62,7 @@ fn ask_file_system(path: &Path) -> std::io::Result<Option<Found>> {
     Ok(match (told, lease_in_name(&path)) {
         (Some(lease), Some(spelled)) if lease == spelled.lease => Some(spelled),
         (Some(lease), _) => Some(Found { lease, mount_dir: None }),
+        (None, None) if is_unleased(&path) => return Err(std::io::Error::other("it has ended")),
         (None, spelled) => spelled,
     })
 }
@@ -77,10 +79,16 @@ fn lease_in_name(path: &Path) -> Option<Found> {
     found.last()
 }
 
-/// Once the working directory is unmounted, only the shell remembers where it was.
+/// A mount that has ended is first renamed, and unmounted a moment later.
+fn is_unleased(path: &Path) -> bool {
+    path.iter().any(|name| name.as_encoded_bytes().starts_with(UNLEASED_PREFIX.as_bytes()))
+}
+
+/// Once the working directory's mount has ended, only the shell remembers where it was.
 fn absolute(path: &Path) -> PathBuf {
-    let remembered = |_| PathBuf::from(std::env::var_os("PWD").unwrap_or_default());
-    std::env::current_dir().unwrap_or_else(remembered).join(path)
+    let remembered = || PathBuf::from(std::env::var_os("PWD").unwrap_or_default());
+    let current = std::env::current_dir().ok().filter(|dir| !is_unleased(dir));
+    current.unwrap_or_else(remembered).join(path)
 }
 
 fn parse<T: std::str::FromStr>(name: &OsStr) -> Option<T> {

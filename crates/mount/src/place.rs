@@ -13,6 +13,7 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use forklog_core::{Error, LeaseId, Result};
+use forklog_protocol::UNLEASED_PREFIX;
 use rustix::fs::{
     CWD, IFlags, Mode, OFlags, RenameFlags, ioctl_getflags, ioctl_setflags, renameat_with,
 };
@@ -21,7 +22,6 @@ use crate::attach::{Kind, attach, detach};
 use crate::reaper::Reaper;
 
 const MOUNT_POINT: &str = "files";
-const HIDDEN_PREFIX: &str = ".unleased-";
 
 pub struct Place {
     hidden: PathBuf,
@@ -82,7 +82,7 @@ impl Place {
 }
 
 fn hidden(mounts: &Path, number: u64) -> PathBuf {
-    mounts.join(format!("{HIDDEN_PREFIX}{number}"))
+    mounts.join(format!("{UNLEASED_PREFIX}{number}"))
 }
 
 /// Unmounts every workspace under `dir`, at any depth, and removes the directories they sat on.
@@ -112,7 +112,7 @@ pub fn clear_mounts(dir: &Path, keep: &[LeaseId]) -> Result<()> {
     // Others were unmounted by hand, or by a restart of the machine.
     for entry in fs::read_dir(&dir).map_err(|error| failed("list", &dir, error))?.flatten() {
         let name = entry.file_name().to_string_lossy().into_owned();
-        let is_place = name.starts_with(HIDDEN_PREFIX) || name.parse::<LeaseId>().is_ok();
+        let is_place = name.starts_with(UNLEASED_PREFIX) || name.parse::<LeaseId>().is_ok();
         if is_place && !kept.contains(&entry.path()) {
             remove_bare(&entry.path()).map_err(|error| failed("remove", &entry.path(), error))?;
         }

@@ -12,3 +12,6 @@ mod servers;
 pub use call::{Access, Address, Call, Caller, Net, Transport, Wire};
 pub use router::{Incoming, Router, Served, not_allowed};
 pub use servers::Servers;
+
+/// Starts the name of the directory above a mount that has no lease yet, or has none any more.
+pub const UNLEASED_PREFIX: &str = ".unleased-";
