@@ -80,3 +80,14 @@ a `rename/…` conflict is accepted on any file of the ancestor. That is the one
 
 The runs on edccb3e checked 5,556 saves, 4,816 positions as prefixes, 640 zombies, 3,634 sightings
 through forks, 1,063 merges and 3,487 repeats of keys, and broke none of the five promises.
+
+At `93a0303`, after the last fixes to servers and hosts, eleven runs of 300 or 420 s on quiet 8-core
+machines, with a release build, all passed: 2,628 faults struck, and they checked 33,323 saves,
+29,202 positions as prefixes, 3,194 zombies, 13,751 sightings through forks and 4,436 merges.
+
+The same build passed on eight separate machines with TLS: a store, three servers and four hosts,
+for 260 s. They went through three partitions, three one-way partitions, a host paused for 90 s and
+a server for 15 s, power cuts to the store, a server and two hosts, two clocks set ten minutes wrong,
+and a server's machine destroyed and replaced. That run checked 1,257 saves, 110 zombies and 142
+merges. In an earlier one a host's clock was three hours fast, and it did almost no work, presumably
+because S3 refuses a signature that far from its own time. No promise broke then either.

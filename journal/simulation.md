@@ -70,3 +70,7 @@ Each of these was a failing seed that turned out to be allowed.
 
 One seed in 140 was too near to none. A frozen leader is hurt only if its successor has swept before
 it wakes, and sweeps were rare. Most frozen servers now wake just after everyone else has checkpointed.
+
+## The last run
+
+Seeds 20,000 to 30,009, none used before, all kept the promises at `93a0303`.

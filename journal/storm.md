@@ -1,0 +1,76 @@
+# Measuring the storm
+
+The headline is the time from a parent's sync until each of 112 children has run `git status` on
+the Linux tree and read 20 MB, beside overlayfs with `tar | zstd`. This entry is about how that is
+measured and what each measurement changed. [performance.md](../docs/performance.md) has the
+current figures.
+
+## Making the baseline strong
+
+A single `tar | zstd` stream would have made any lazy file system look good. So the baseline packs,
+moves and unpacks up to 64 parts at once, in process; unpacks each layer once for each host; skips
+the tar library's checks on each path; mounts with `volatile`; forks with one PUT that no host has
+to read back; and runs git with `core.checkStat=minimal`, so that it rehashes nothing. Both sides
+use those git settings.
+
+## Mistakes in the benchmark itself
+
+| mistake | how it showed | whom it helped |
+|---|---|---|
+| In back-to-back storms, the second storm's last megabyte was written before the first. | Our sync took 4 ms: the background had saved it. | us |
+| Debian's `.gitignore` for Linux ends in `/*`, so git never looked for new files. | The expected `git status` did not match. | both, us more |
+| The tar library tidies a link target such as `.././x`. | The baseline's `git status` showed an edit. | nobody; it failed the check |
+| Across machines, all seven parents were on one host. | The baseline's sync took 2 s on that one slow link, and 1 s on two. | us |
+
+Checking every answer found the middle two. Only reading the split by stage found the others.
+
+## The gap between storms
+
+Spare mounts are made between storms, so the gap decides the warm case. It began at 10 s, an
+arbitrary choice, at which hosts had not finished their spares. It is now 30 s, the life of the
+shortest session that forklog is sized for. That change favours us, so `back-to-back` always runs
+too, with no gap at all, and the CPU spent between storms is printed beside each result.
+
+## What moved the figure
+
+p99 in seconds on separate 8-core machines, one run each, with all parents on one host:
+
+| build | change | cold | warm | back to back |
+|---|---|---|---|---|
+| overlayfs | | 19.6 | 7.0 | 8.3 |
+| first measured | crawls and spares, 10 s gap | 10.6 | 3.4 | 12.9 |
+| `0c13838` | 8 crawls at once, one diff for all siblings, 30 s gap | 9.0 | 4.4 | 9.2 |
+
+The warm figure got worse because p99 is decided by the one host that runs out of spares. With a
+wider margin of them, and parents on two hosts, three runs at `66c52ea` gave 7.5–9.6 s cold,
+2.6–3.4 s warm and 5.7–7.7 s back to back, against 20.5–26.6, 5.9–7.6 and 7.2–9.1 for overlayfs.
+[warm-kernel-caches.md](warm-kernel-caches.md) has the designs.
+
+## What limits it
+
+We expected the store's latency to matter, and planned to overlap the commits of sync, fork and
+resume. They are about a tenth of a warm storm. The rest is CPU on the children's hosts.
+
+- **Warm.** In a profile of one host, `git status` itself was 55% of all cores, and would be about
+  the same on ext4. With 30 children on 8 cores that is over a second that no file system can save.
+- **Cold.** The kernel must make an inode and a name for each of 84,000 entries in each mount. The
+  crawl's thread was 28% of all cores, nearly all in the kernel, and our answers to it 13%.
+  Overlayfs pays a like cost, so our lead is in not moving and unpacking the base first. That is
+  why 5× is out of reach, and why back to back we only about match it.
+
+Two designs would avoid those inodes, and neither was built. One superblock for all the sessions of
+a base could share them, but a write names only an inode, so it could not be told which session it
+belongs to. Handing a used mount to the next session needs proof that no process still reaches it,
+and a bind mount of a subdirectory in another namespace cannot be seen.
+
+## One machine is a different benchmark
+
+With six hosts on one kernel, 112 mounts fight for the kernel's one inode lock. Overlayfs then
+takes a minute, warm or cold, at 16 CPU-seconds a child where a machine of its own takes 1.1. Our
+9× to 12× there in the warm case says more about that lock than about either design.
+
+Our crawls take turns at that lock, but one that had waited 10 s used to go ahead regardless, in
+case a frozen host had the turns. A cold storm on one kernel queues for longer than that, and we
+watched the crawls that were running grow from 6 to 54. A host now jumps the queue only if it has had
+no turn at all for 10 s. On one 8-core machine that took the cold p99 from 34.2, 36.5 and 49.8 s
+to 31.9, 29.1 and 34.9 s. It has not been measured again on 32 cores, where the pile-up was worst.
