@@ -36,6 +36,8 @@ The aim for listing was a few hundred nanoseconds. A profile put the largest sha
 
 The store is not the main cause. Just afterwards, single imports took 5.2 and 5.6 s under `s3`, 4.2 s with no added latency, and 4.2 s into memory, where the best run seen was 1.7 s. The client used 12 to 16 s of CPU and 1.4 GB of memory. The likely cause, not yet tested, is waiting: the scan finishes before any file is read, batches are appended strictly in order so that one descheduled thread stalls the rest, and the map is built last.
 
+A profile then showed the client mostly waiting, and its one appending thread mostly copying. An import now keeps 64 packs in flight instead of 16, and reserves each pack whole. In three alternating runs on 32 idle cores, with the store's disk in memory, medians went from 2.88, 1.48 and 1.75 s (a376e44) to 1.32, 1.18 and 1.64 s (2bae4fe). Over the baseline of the same run, that is from 1.45, 1.87 and 1.71× to 1.59, 1.45 and 1.64×: a small gain beside the noise, and still a miss. Of one 1.65 s import, the scan took 0.35 s, the data 0.8 s, the map 0.25 s, and the last round trips 0.25 s. Overlapping the first three is what is left to try.
+
 ## Bugs, and what found them
 
 - **Folding joined neighbouring inline extents into one chunk.** That removed keys which records appended meanwhile still edited, and corrupted files. The workspace's comparison with a reference tree found it. A fold now keeps every key and length.
