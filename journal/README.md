@@ -36,6 +36,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 
 - [kind-of-mount](kind-of-mount.md): one write-through FUSE mount for each lease
 - [fuse-latency](fuse-latency.md): cutting the cost of a round trip to the host
+- [tool-speed](tool-speed.md): coding tools beside ext4, many mounts, and fairness
 - [syncfs](syncfs.md): making `syncfs` reach the host
 - [cuts-and-records](cuts-and-records.md): turning a live mount into records
 - [saving-and-upload-ahead](saving-and-upload-ahead.md): three sizes of save, and uploading before the sync

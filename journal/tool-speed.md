@@ -16,29 +16,7 @@ A session spends minutes in git, compilers and package managers, and each call t
 
 Commit 2bae4fe, seed 31, the `s3` profile, on 32 otherwise idle virtual AMD EPYC cores. `TMPDIR` was ext4 on a loop device in memory. Ratios are over ext4.
 
-| | ext4, s | overlayfs | fresh fork | again | rounds |
-|---|---|---|---|---|---|
-| `git status` | 0.048 | 1.59 | **8.2** | 0.91 | 3 |
-| `git checkout` | 0.30 | 1.24 | **3.5** | **4.4** | 3 |
-| `grep -r` | 0.24 | 1.39 | **3.9** | **3.1** | 3 |
-| Python imports | 0.57 | 0.95 | 1.20 | 1.26 | 3 |
-| `tar x` | 0.42 | 1.41 | **9.6** | **11.6** | 3 |
-| 100,000 small appends | 0.21 | 1.28 | **24** | **22** | 3 |
-| pytest | 10.4 | 0.82 | 0.85 | 1.17 | 1 |
-| `make` | 1.3 | 1.01 | 1.04 | 0.95 | 1 |
-| `cargo build` | 11.2 | 0.92 | 1.26 | 1.05 | 1 |
-| `pip install` | 6.2 | 1.02 | 2.4 | 2.0 | 1 |
-| episode, 13 at once | 8.4 | 1.15 | **1.47** | | 1 |
-| episode, 40 at once | 12.8 | 1.14 | **1.66** | | 1 |
-
-That run's time limits cut off four rows. These are one round each, with seed 32, on a shared machine at a load average of 20 to 35:
-
-| | ext4, s | overlayfs | fresh fork | again |
-|---|---|---|---|---|
-| `npm ci` | 4.4 | 1.20 | 1.36 | 1.00 |
-| writing 1 GiB | 0.72 | 1.29 | **5.0** | **3.3** |
-| reading 1 GiB | 0.17 | 1.58 | **19** | 1.58 |
-| episode, alone | 7.6 | 1.04 | **1.47** | |
+The tables are in [performance.md](../docs/performance.md#coding-tools). At this commit the episode took 1.47× ext4, `tar x` 9.6× and small appends 24×, while pytest, `make` and `cargo build` were within 1.3×.
 
 The first read of the large file comes from the store, against ext4's page cache. An earlier episode alone, at a load of 60, gave 1.12: load slows ext4's side too, and hides the fixed second that the syncs take.
 
