@@ -85,7 +85,9 @@ At `93a0303`, after the last fixes to servers and hosts, eleven runs of 300 or 4
 machines, with a release build, all passed: 2,628 faults struck, and they checked 33,323 saves,
 29,202 positions as prefixes, 3,194 zombies, 13,751 sightings through forks and 4,436 merges.
 
-The same build passed on eight separate machines with TLS: a store, three servers and four hosts,
+One run of 25 minutes at `fda0690` passed too.
+
+The build of the eleven runs passed on eight separate machines with TLS: a store, three servers and four hosts,
 for 260 s. They went through three partitions, three one-way partitions, a host paused for 90 s and
 a server for 15 s, power cuts to the store, a server and two hosts, two clocks set ten minutes wrong,
 and a server's machine destroyed and replaced. That run checked 1,257 saves, 110 zombies and 142

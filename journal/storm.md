@@ -46,6 +46,10 @@ wider margin of them, and parents on two hosts, three runs at `66c52ea` gave 7.5
 2.6–3.4 s warm and 5.7–7.7 s back to back, against 20.5–26.6, 5.9–7.6 and 7.2–9.1 for overlayfs.
 [warm-kernel-caches.md](warm-kernel-caches.md) has the designs.
 
+Three runs had put the cold speed-up at a steady 2.7× to 3.1×, and we took it as settled. In a fifth,
+forklog was as before, but the baseline took 9.7 s instead of 20 to 33, which is 1.28×. Much of our
+cold lead is therefore in how badly some of these machines fetch and unpack 1.6 GB, and not a constant.
+
 ## What limits it
 
 We expected the store's latency to matter, and planned to overlap the commits of sync, fork and
