@@ -30,10 +30,19 @@ whole chunks with different hashes, are decided with no read. So edited files ar
 
 The first idea was a three-way merge of the relation "these two paths are one file". It is not
 transitive: if the target breaks the link between `a` and `b` and the source links `c` to both, the
-closure carries the target's new `b` into `a`. What is built is narrower. Each path takes one side's
-file. Paths that took the same inode number are one file if their bytes agree and both sides treat
-them as linked, and a name that one side added follows the other side's edit in place. Anything else
-splits, and the loser gets a new number from the merge's upload.
+closure carries the target's new `b` into `a`. So bytes are decided first, by path.
+
+The second idea let each path take one side's inode, and made one file of paths that took the same
+number. Its test excused pairs that the two sides link through different inodes, on the guess that
+those always end with different bytes, and skipped histories with exclusions or several ancestors.
+The guess was wrong: with `a` and `b` linked, `cp b x; mv x b; ln b c` against `ln b c` parted `b`
+from `c`, which both sides link. A test of every pair also showed that `ln -f a b` missed the other
+side's edit of `a`, since only a name that had been free counted as new.
+
+What is built groups paths by their inode on each side and their resulting bytes, and then joins
+groups along each side's new links, unless two groups were one file in an ancestor. It reads nothing.
+The reference states the rules for every pair of paths, and leaves a pair open only where they
+contradict each other, as above, or where the ancestors disagree.
 
 ## Git
 

@@ -1,15 +1,17 @@
 //! Gathers the paths of a result into inodes, so that hard links survive and no others appear.
+//!
+//! Paths that name the same inode on each side and end with the same bytes form a [`Group`]. A new
+//! name joins the group of the file that it was given to, and then each side's new links join groups.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::sync::Arc;
 
-use forklog_core::Result;
-use forklog_protocol::api::Rule;
-use forklog_tree::{Chunks, Ino};
+use forklog_tree::Ino;
 
 use crate::file::File;
 use crate::path::Path;
-use crate::row::{Row, Rows};
+use crate::row::{Outcome, Row, Rows, Side};
 
 /// What the merge itself creates has this number, which no tree uses, until it gets its own.
 pub const UNNUMBERED: Ino = Ino(0);
@@ -24,89 +26,154 @@ pub struct Placed {
     pub is_changed: bool,
 }
 
-type Named<'a> = (&'a Path, &'a Row, &'a Arc<File>);
+type Named<'a> = (&'a Path, &'a Row);
 
-pub async fn place(rows: &Rows, chunks: &Chunks) -> Result<Vec<Placed>> {
-    let mut placed = Vec::new();
-    let mut by_number: BTreeMap<Ino, Vec<Named>> = BTreeMap::new();
-    for (path, row) in rows {
-        let Some(file) = row.result() else { continue };
-        if file.is_dir() || file.ino == UNNUMBERED {
-            let mut alone = gather(file, &[(path, row, file)]);
-            // A directory that stays keeps its number, so that what is in it need not move.
-            if let Some(dir) = row.target.as_ref().filter(|old| old.is_dir() && file.is_dir()) {
-                alone.ino = Some(dir.ino);
+/// Paths that will be one inode. The first decides what it holds.
+#[derive(Default)]
+struct Group<'a> {
+    named: Vec<Named<'a>>,
+    /// The inodes that they named in the ancestors. Two groups that share one were once linked,
+    /// and a side has broken that link.
+    origins: BTreeSet<Ino>,
+}
+
+pub fn place(rows: &Rows) -> Vec<Placed> {
+    let (alone, linkable): (Vec<Named>, Vec<Named>) = rows
+        .iter()
+        .filter(|(_, row)| row.result().is_some())
+        .partition(|(_, row)| row.result().is_some_and(|it| it.is_dir() || it.ino == UNNUMBERED));
+    let mut groups = group(linkable);
+    join_new_links(&mut groups);
+    groups.extend(alone.into_iter().map(|it| Group { named: vec![it], ..Group::default() }));
+    groups.retain(|group| !group.named.is_empty());
+    number(groups)
+}
+
+/// Those that are one inode on both sides come first.
+fn group(mut named: Vec<Named>) -> Vec<Group> {
+    named.sort_by_key(|(_, row)| shared_ino(row).is_none());
+    let mut groups: Vec<Group> = Vec::new();
+    let mut by_inodes: BTreeMap<_, Vec<usize>> = BTreeMap::new();
+    // For each inode that both sides have at one path, the group of the first such path.
+    let mut leaders = BTreeMap::new();
+    for (path, row) in named {
+        let leader = newly_named(row).and_then(|ino| leaders.get(&ino).copied());
+        let index = leader.unwrap_or_else(|| {
+            let alike = by_inodes.entry(Side::BOTH.map(|side| ino_in(row, side))).or_default();
+            let ends_alike = |other: &Row| !row.differs || row.outcome == other.outcome;
+            alike.iter().copied().find(|&it| ends_alike(groups[it].row())).unwrap_or_else(|| {
+                alike.push(groups.len());
+                groups.push(Group::default());
+                groups.len() - 1
+            })
+        });
+        if let Some(ino) = shared_ino(row) {
+            leaders.entry(ino).or_insert(index);
+        }
+        groups[index].named.push((path, row));
+        groups[index].origins.extend(row.ancestor_inos.iter().filter(|_| owner(row).is_none()));
+    }
+    groups
+}
+
+/// Joins the groups that hold one side's version of one inode, unless that would mend a broken
+/// link. A group that joins another is left empty.
+fn join_new_links(groups: &mut [Group]) {
+    let rows = Vec::from_iter(groups.iter().map(Group::row));
+    let mut joined_to = Vec::from_iter(0..groups.len());
+    for side in Side::BOTH {
+        let mut firsts = BTreeMap::new();
+        for (index, row) in rows.iter().enumerate().filter(|(_, row)| row.ends_as(side)) {
+            let Some(ino) = ino_in(row, side) else { continue };
+            let first = *firsts.entry(ino).or_insert(index);
+            let [a, b] = [first, index].map(|it| find_root(&mut joined_to, it));
+            let (into, from) = (a.min(b), a.max(b));
+            if into != from && groups[into].origins.is_disjoint(&groups[from].origins) {
+                let Group { named, origins } = mem::take(&mut groups[from]);
+                groups[into].named.extend(named);
+                groups[into].origins.extend(origins);
+                joined_to[from] = into;
             }
-            placed.push(alone);
-        } else {
-            by_number.entry(file.ino).or_default().push((path, row, file));
         }
     }
-    for named in by_number.values() {
-        placed.extend(split_versions(named, chunks).await?);
-    }
+}
 
-    // Where two want one number, it stays with the one that has it at the same path in the target.
-    let stays = |it: &Placed| it.paths.iter().any(|path| ino_in_target(&rows[path]) == it.ino);
-    placed.sort_by_cached_key(|it| !stays(it));
+fn find_root(joined_to: &mut [usize], mut index: usize) -> usize {
+    while joined_to[index] != index {
+        joined_to[index] = joined_to[joined_to[index]];
+        index = joined_to[index];
+    }
+    index
+}
+
+/// Where several want one number, it stays with the one that has it at the same path in the target.
+fn number(mut groups: Vec<Group>) -> Vec<Placed> {
+    groups.sort_by_cached_key(|group| {
+        let wanted = group.wanted_numbers()[0];
+        !group.named.iter().any(|(_, row)| row.target.as_ref().map(|it| it.ino) == wanted)
+    });
+    let mut placed = Vec::from_iter(groups.iter().map(Group::placed));
     let mut taken = BTreeSet::from([UNNUMBERED]);
-    for it in &mut placed {
-        it.ino = it.ino.filter(|ino| taken.insert(*ino));
-    }
-    Ok(placed)
-}
-
-/// The paths whose results came from one inode number, in its source, target or merged version.
-async fn split_versions(named: &[Named<'_>], chunks: &Chunks) -> Result<Vec<Placed>> {
-    let mut versions: Vec<(&Arc<File>, Vec<Named>)> = Vec::new();
-    for it in named {
-        match versions.iter_mut().find(|(_, paths)| paths[0].1.outcome == it.1.outcome) {
-            Some((_, paths)) => paths.push(*it),
-            None => versions.push((it.2, vec![*it])),
+    for choice in 0..2 {
+        for (group, it) in groups.iter().zip(&mut placed).filter(|(_, it)| it.ino.is_none()) {
+            it.ino = group.wanted_numbers()[choice].filter(|ino| taken.insert(*ino));
         }
     }
-    if let Some(file) = common_version(named, &versions, chunks).await? {
-        return Ok(vec![gather(file, named)]);
-    }
-    Ok(versions.iter().map(|(file, named)| gather(file, named)).collect())
+    placed
 }
 
-/// The one file that all these paths name, if both sides take them for names of one file.
-async fn common_version<'a>(
-    named: &[Named<'a>],
-    versions: &[(&'a Arc<File>, Vec<Named<'a>>)],
-    chunks: &Chunks,
-) -> Result<Option<&'a Arc<File>>> {
-    let is_on_both_sides = |(_, row, file): &Named| {
-        [&row.source, &row.target].iter().all(|it| it.as_ref().is_some_and(|it| it.ino == file.ino))
-    };
-    let shared = named.iter().find(|it| is_on_both_sides(it));
-    if shared.is_none() && !versions.iter().all(|(file, _)| file.has_other_names()) {
-        return Ok(None);
+impl<'a> Group<'a> {
+    fn row(&self) -> &'a Row {
+        self.named[0].1
     }
-    let (_, _, file) = *shared.unwrap_or(&named[0]);
-    // A name that one side added for a file follows the other side's edit of that file.
-    let is_free = |row: &Row| !row.is_excluded && matches!(row.rule, None | Some(Rule::Lines));
-    let is_new_name = |(_, row, _): &Named| row.source.is_none() || row.target.is_none();
-    let may_follow = shared.is_some() && named.iter().all(|(_, row, _)| is_free(row));
-    for (other, paths) in versions {
-        let follows = may_follow && paths.iter().all(is_new_name);
-        if !follows && !other.same_as(file, chunks).await? {
-            return Ok(None);
+
+    /// What does not change keeps the target's times and chunks.
+    fn file(&self) -> &'a Arc<File> {
+        let row = self.row();
+        let kept = row.target.as_ref().filter(|_| !row.changes_target());
+        kept.or(row.result()).expect("only paths with a result are grouped")
+    }
+
+    /// Best first.
+    fn wanted_numbers(&self) -> [Option<Ino>; 2] {
+        let (row, file) = (self.row(), self.file());
+        match row.target.as_ref().filter(|old| old.is_dir() && file.is_dir()) {
+            // A directory that stays keeps its number, so that what is in it need not move.
+            Some(dir) => [Some(dir.ino), None],
+            None => [Some(file.ino), ino_in(row, Side::Source).filter(|_| !row.differs)],
         }
     }
-    Ok(Some(file))
-}
 
-fn gather(file: &Arc<File>, named: &[Named]) -> Placed {
-    Placed {
-        file: file.clone(),
-        ino: Some(file.ino),
-        paths: named.iter().map(|(path, _, _)| (*path).clone()).collect(),
-        is_changed: named.iter().any(|(_, row, _)| row.changes_target()),
+    fn placed(&self) -> Placed {
+        Placed {
+            file: self.file().clone(),
+            ino: None,
+            paths: self.named.iter().map(|(path, _)| (*path).clone()).collect(),
+            is_changed: self.named.iter().any(|(_, row)| row.changes_target()),
+        }
     }
 }
 
-fn ino_in_target(row: &Row) -> Option<Ino> {
-    row.target.as_ref().map(|file| file.ino)
+/// The side whose bytes the policy chose for a path. Only that side's links count for it.
+fn owner(row: &Row) -> Option<Side> {
+    match row.outcome {
+        Outcome::Take(side) if row.differs && (row.is_excluded || row.rule.is_some()) => Some(side),
+        _ => None,
+    }
+}
+
+fn ino_in(row: &Row, side: Side) -> Option<Ino> {
+    let counts = owner(row).is_none_or(|owner| owner == side);
+    row.version(side).as_ref().filter(|_| counts).map(|file| file.ino)
+}
+
+fn shared_ino(row: &Row) -> Option<Ino> {
+    ino_in(row, Side::Source).filter(|ino| Some(*ino) == ino_in(row, Side::Target))
+}
+
+/// The inode that one side gave this name to, in place of nothing or of other bytes.
+fn newly_named(row: &Row) -> Option<Ino> {
+    let Outcome::Take(side) = row.outcome else { return None };
+    let is_new = row.differs && owner(row).is_none() && shared_ino(row).is_none();
+    ino_in(row, side).filter(|ino| is_new && !row.ancestor_inos.contains(ino))
 }

@@ -95,7 +95,8 @@ pub async fn plan(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
     let open = |state: &State| Tree::open(chunks.clone(), &state.snapshot);
     let mut table = Table::new(open(source), open(target), lineage, policy);
     table.add_changes().await?;
-    if target_is_ancestor && table.rows.values().all(Row::ends_as_source) {
+    let ends_as_source = |row: &Row| row.rule.is_none() && row.ends_as(Side::Source);
+    if target_is_ancestor && table.rows.values().all(ends_as_source) {
         return Ok(fast_forward);
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use forklog_protocol::api::{ConflictKind, Rule};
-use forklog_tree::Tree;
+use forklog_tree::{Ino, Tree};
 
 use crate::file::{File, Version, is_dir};
 use crate::path::Path;
@@ -22,6 +22,8 @@ pub struct Row {
     pub is_excluded: bool,
     /// The trees that this path is merged against.
     pub ancestors: Arc<[Tree]>,
+    /// What the path named in those of them that have it.
+    pub ancestor_inos: Vec<Ino>,
     pub outcome: Outcome,
     /// Set if the policy decided the outcome.
     pub rule: Option<Rule>,
@@ -50,6 +52,8 @@ pub struct Clash {
 }
 
 impl Side {
+    pub const BOTH: [Self; 2] = [Self::Source, Self::Target];
+
     pub fn other(self) -> Self {
         match self {
             Self::Source => Self::Target,
@@ -111,10 +115,9 @@ impl Row {
         }
     }
 
-    /// Whether the strict rule leaves the path as the source has it.
-    pub fn ends_as_source(&self) -> bool {
-        let is_same = |side| side == Side::Source || !self.differs;
-        self.rule.is_none() && matches!(self.outcome, Outcome::Take(side) if is_same(side))
+    /// Whether the path will hold what that side has.
+    pub fn ends_as(&self, side: Side) -> bool {
+        matches!(self.outcome, Outcome::Take(taken) if taken == side || !self.differs)
     }
 
     /// Whether globs that end in a slash can match it.

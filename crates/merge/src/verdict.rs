@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use forklog_core::Result;
 use forklog_protocol::api::ConflictKind;
-use forklog_tree::{Ino, Tree};
+use forklog_tree::Tree;
 use futures::future::try_join;
 
 use crate::changes::paths_of;
@@ -31,12 +31,21 @@ impl Sides {
         ancestors: Arc<[Tree]>,
     ) -> Result<Row> {
         let differs = !same(&source, &target, self.target.chunks()).await?;
-        let outcome = Outcome::Take(Side::Target);
-        let mut row =
-            Row { source, target, differs, is_excluded: false, ancestors, outcome, rule: None };
+        let mut row = Row {
+            source,
+            target,
+            differs,
+            is_excluded: false,
+            ancestors: ancestors.clone(),
+            ancestor_inos: Vec::new(),
+            outcome: Outcome::Take(Side::Target),
+            rule: None,
+        };
         let mut outcomes = Vec::new();
-        for ancestor in row.ancestors.iter() {
-            outcomes.push(self.decide_against(ancestor, path, &row).await?);
+        for ancestor in ancestors.iter() {
+            let base = File::at(ancestor, path).await?;
+            row.ancestor_inos.extend(base.as_ref().map(|file| file.ino));
+            outcomes.push(self.decide_against(ancestor, base, &row).await?);
         }
         outcomes.dedup();
         let conflict = outcomes.iter().position(|it| matches!(it, Outcome::Conflict(_)));
@@ -48,9 +57,8 @@ impl Sides {
         Ok(row)
     }
 
-    async fn decide_against(&self, ancestor: &Tree, path: &[u8], row: &Row) -> Result<Outcome> {
+    async fn decide_against(&self, ancestor: &Tree, base: Version, row: &Row) -> Result<Outcome> {
         let (source, target, chunks) = (&row.source, &row.target, ancestor.chunks());
-        let base = File::at(ancestor, path).await?;
         if row.differs {
             if same(&base, source, chunks).await? {
                 return Ok(Outcome::Take(Side::Target));
@@ -59,9 +67,7 @@ impl Sides {
                 return Ok(Outcome::Take(Side::Source));
             }
         } else if source.is_some() {
-            // The bytes are the same either way, but only one side may have changed hard links.
-            let only_source = shared(source) != shared(&base) && shared(target) == shared(&base);
-            return Ok(Outcome::Take(if only_source { Side::Source } else { Side::Target }));
+            return Ok(Outcome::Take(Side::Target));
         }
 
         let renamed_in_source = new_names(ancestor, &base, &self.source, source).await?;
@@ -81,11 +87,6 @@ impl Sides {
         };
         Ok(Outcome::Conflict(Clash { kind, renamed_in_source, renamed_in_target }))
     }
-}
-
-/// The inode that a path shares with other paths, if it shares one.
-fn shared(version: &Version) -> Option<Ino> {
-    version.as_ref().filter(|file| file.has_other_names()).map(|file| file.ino)
 }
 
 fn kind_of_edits(existed: bool, row: &Row) -> ConflictKind {

@@ -27,7 +27,7 @@ type Names<'a> = BTreeMap<&'a [u8], Entry>;
 
 impl Rewrite {
     pub(crate) async fn new(chunks: &Chunks, rows: Rows) -> Result<Self> {
-        let placed = place(&rows, chunks).await?;
+        let placed = place(&rows);
         let outputs = placed.iter().map(|it| is_brought_output(it, chunks)).collect();
         let outputs = in_batches(outputs).await?;
         Ok(Self { rows, placed: placed.into_iter().zip(outputs).collect() })
@@ -67,9 +67,7 @@ impl Rewrite {
         for (placed, is_output) in &self.placed {
             let ino = new_names[&placed.paths[0][..]].ino;
             let before = old_files.get(&ino).copied();
-            // What does not change keeps the target's times and chunks.
-            let kept = self.rows[&placed.paths[0]].target.as_ref().filter(|_| !placed.is_changed);
-            let file = kept.unwrap_or(&placed.file);
+            let file = &placed.file;
             let mut inode = file.inode;
             inode.nlink = match file.is_dir() {
                 true => directories.link_count(ino, before),

@@ -69,3 +69,44 @@ async fn linked_files_stay_linked_through_a_line_merge() {
     assert_eq!(world.fs(TARGET).listing(), ["a=x\n2\ny\n", "b=x\n2\ny\n"]);
     assert!(world.fs(TARGET).are_linked("a", "b"));
 }
+
+#[tokio::test]
+async fn names_that_both_sides_link_stay_linked() {
+    let copy_and_link = |fs: &mut Fs| {
+        fs.replace("b", Body::File("old".into()));
+        fs.link("b", "c");
+    };
+    for (from, into) in [(SOURCE, TARGET), (TARGET, SOURCE)] {
+        let mut world =
+            World::diverged_from(linked_pair, copy_and_link, |fs| fs.link("b", "c")).await;
+        world.merge(from, into).await;
+        assert!(world.fs(into).are_linked("b", "c") && !world.fs(into).are_linked("a", "b"));
+    }
+}
+
+#[tokio::test]
+async fn a_link_over_another_file_follows_the_other_sides_edit() {
+    for (from, into) in [(SOURCE, TARGET), (TARGET, SOURCE)] {
+        let mut world = World::diverged(|fs| fs.link("a", "b"), |fs| fs.write("a", "new")).await;
+        world.merge(from, into).await;
+        assert_eq!(world.fs(into).listing()[..2], ["a=new", "b=new"]);
+        assert!(world.fs(into).are_linked("a", "b"));
+    }
+}
+
+#[tokio::test]
+async fn a_link_survives_a_copy_of_the_same_bytes_on_the_other_side() {
+    let copy = |fs: &mut Fs| fs.replace("a", Body::File("a".into()));
+    for (from, into) in [(SOURCE, TARGET), (TARGET, SOURCE)] {
+        let mut world = World::diverged(|fs| fs.link("a", "c"), copy).await;
+        world.merge(from, into).await;
+        assert!(world.fs(into).are_linked("a", "c"));
+    }
+}
+
+#[tokio::test]
+async fn names_that_end_with_different_bytes_are_separate_files() {
+    let mut world = World::diverged(|fs| fs.link("a", "b"), |fs| fs.link("b", "a")).await;
+    world.merge(SOURCE, TARGET).await;
+    assert_eq!(world.fs(TARGET).listing()[..2], ["a=b", "b=a"]);
+}

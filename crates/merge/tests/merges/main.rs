@@ -9,6 +9,7 @@ mod links;
 mod policies;
 mod random;
 mod reference;
+mod reference_links;
 mod stored;
 mod times;
 mod world;

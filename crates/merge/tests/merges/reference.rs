@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use forklog_protocol::api::MergePolicy;
 
 use crate::fs::{Body, Fs, Value, is_within, parent};
+use crate::reference_links::Names;
 use crate::world::Record;
 
-fn is_excluded(policy: &MergePolicy, path: &str) -> bool {
+pub fn is_excluded(policy: &MergePolicy, path: &str) -> bool {
     policy.exclude.iter().any(|glob| is_within(path, glob.trim_start_matches('/')))
 }
 
@@ -109,54 +110,10 @@ pub fn check(
         Err(actual) if is_modelled => assert_eq!(actual, conflicts),
         Ok(actual) if is_modelled => {
             assert_eq!(conflicts, BTreeSet::new(), "conflicts were missed");
-            follow_new_names(&mut merged, source, target, actual);
-            assert_eq!(actual.values(), merged);
-            check_links(records, tips, policy, actual);
+            let names = Names::new(records, tips, policy, merged);
+            assert_eq!(actual.values(), names.values());
+            names.check_links(actual);
         }
         _ => {}
-    }
-}
-
-/// A name that one side added for a file may show the other side's edit, but only as a hard link.
-fn follow_new_names(merged: &mut BTreeMap<String, Value>, source: &Fs, target: &Fs, actual: &Fs) {
-    for (side, other) in [(source, target), (target, source)] {
-        for (path, &ino) in side.names.iter().filter(|(path, _)| other.value(path).is_none()) {
-            let shared = &side.names_of(ino) & &other.names_of(ino);
-            if let Some(old) = shared.into_iter().find(|old| actual.are_linked(path, old)) {
-                merged.insert(path.clone(), merged[old].clone());
-            }
-        }
-    }
-}
-
-fn check_links(records: &[Record], tips: [usize; 2], policy: &MergePolicy, actual: &Fs) {
-    let [source, target] = tips.map(|tip| &records[tip].fs);
-    let files = || actual.names.keys().filter(|path| !actual.is_dir(path));
-    for (left, right) in files().flat_map(|left| files().map(move |right| (left, right))) {
-        let [in_source, in_target, in_result] =
-            [source, target, actual].map(|fs| fs.are_linked(left, right));
-        let inodes =
-            |path| BTreeSet::from_iter([source, target].iter().filter_map(|fs| fs.names.get(path)));
-        assert!(!in_result || !inodes(left).is_disjoint(&inodes(right)), "{left} became {right}");
-
-        let ancestors = newest_common(records, tips, left);
-        if ancestors.len() > 1
-            || !policy.exclude.is_empty()
-            || records.iter().flat_map(|it| &it.parents).any(|it| it.1.is_some())
-        {
-            continue;
-        }
-        let is_untouched = |fs: &Fs| {
-            let state = |fs: &Fs, path: &str| {
-                let ino = fs.names.get(path).copied();
-                (ino, ino.map(|ino| fs.names_of(ino).len()), fs.value(path).cloned())
-            };
-            [left, right].iter().all(|path| state(fs, path) == state(ancestors[0], path))
-        };
-        if is_untouched(target) {
-            assert_eq!(in_result, in_source, "{left} and {right}");
-        } else if is_untouched(source) || (in_source && in_target && inodes(left).len() == 1) {
-            assert_eq!(in_result, in_target, "{left} and {right}");
-        }
     }
 }
