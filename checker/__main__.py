@@ -6,9 +6,11 @@ import os
 import shutil
 import sys
 import traceback
+from contextlib import nullcontext
 from pathlib import Path
 from random import Random
 
+from . import soak
 from .client import Client, Refused, fresh_key
 from .faults import Faults
 from .history import History
@@ -62,14 +64,17 @@ def _run(options: Options) -> bool:
     hosts = [f"host-{number}" for number in range(options.hosts)]
     servers = [f"server-{number}" for number in range(options.servers)]
     client = _client(options, "faults")
-    faults = Faults(client, options.seed, hosts, servers)
+    lasting = [hosts[-1], servers[-1]] if options.soak else []
+    faults = Faults(client, options.seed, hosts, servers, lasting)
     try:
         sizes = ["--hosts", str(len(hosts)), "--servers", str(len(servers))]
-        up = client.attempt("cluster", "up", *sizes, "--server-arg=--gc-delay=1s", timeout=120)
+        flags = ["--server-arg=--gc-delay=1s", *(soak.NODE_FLAGS if options.soak else ())]
+        up = client.attempt("cluster", "up", *sizes, *flags, timeout=120)
         if up.exit != 0:
             sys.exit(f"the cluster did not start: {up.answer}")
         workers = _start_workers(options, hosts)
-        faults.inject(options.seconds)
+        with soak.sampling(client, cluster, options.seconds) if options.soak else nullcontext():
+            faults.inject(options.seconds)
         finished = _all_finish(workers)
         # What is read from here on can only have come from the store.
         faults.running(["store", *servers, *hosts])
@@ -124,6 +129,11 @@ def _parser() -> argparse.ArgumentParser:
         command.add_argument("--host", required=True, help="the name of this machine's host")
     run.add_argument("--hosts", type=int, default=3)
     run.add_argument("--servers", type=int, default=2)
+    run.add_argument(
+        "--soak",
+        action="store_true",
+        help="keep one host and one server alive, and check that what nodes use levels off",
+    )
     check.add_argument("directories", type=Path, nargs="+")
     check.add_argument(
         "--incomplete",

@@ -18,12 +18,16 @@ LONG_FREEZE_SECONDS = 90
 
 
 class Faults:
-    def __init__(self, client: Client, seed: int, hosts: list[str], servers: list[str]) -> None:
+    def __init__(
+        self, client: Client, seed: int, hosts: list[str], servers: list[str], lasting: list[str]
+    ) -> None:
+        """The nodes in `lasting` may be frozen, but keep their process."""
         self._client = client
         self._record = client.recorder.add
         self._seed = seed
         self._hosts = hosts
         self._servers = servers
+        self._lasting = lasting
         self._deadline = 0.0
 
     def inject(self, seconds: float) -> None:
@@ -91,8 +95,11 @@ class Faults:
         return int(stats["requests"] if kind == "latency" else sum(stats["faults"].values()))
 
     def _stop(self, role: str, kind: str, nodes: list[str], seconds: float) -> None:
-        pids = self.running(nodes)
         freezing = kind.endswith("freeze")
+        nodes = [node for node in nodes if freezing or node not in self._lasting]
+        if not nodes:
+            return
+        pids = self.running(nodes)
         for node, pid in pids.items():
             if kind == "term":
                 os.kill(pid, signal.SIGTERM)

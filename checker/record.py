@@ -165,6 +165,15 @@ class Fault(Event):
 
 
 @dataclass
+class Sampled(Event):
+    """What a node was using at one moment of a soak."""
+
+    node: str
+    values: dict[str, float]
+    pid: int | None = None
+
+
+@dataclass
 class Broken(Event):
     """A node died by itself, the cluster did not recover, or the checker itself failed."""
 

@@ -5,7 +5,8 @@ from collections import Counter
 
 from .checks import PROMISES, judge
 from .history import History
-from .record import Fault
+from .record import Fault, Sampled
+from .soak import levels_off
 
 _SHOWN_OF_A_KIND = 2
 """So that a frequent breach does not bury a rare one. Those of a kind differ only in numbers."""
@@ -36,5 +37,7 @@ def report(history: History) -> bool:
         note = "" if count else "  NEVER EXERCISED"
         print(f"  {promise:28}{count:8}{broken[promise]:8}{note}")
     passed = not broken and all(checked.values())
+    if samples := history.all(Sampled):
+        passed &= levels_off(samples)
     print("passed" if passed else "FAILED")
     return passed

@@ -14,7 +14,6 @@ from .record import Answer, Called, Descends, Discarding, Head, Seen
 
 SHARED = "role=shared"
 """Any worker on any machine may take a session with this label."""
-PRIVATE = "role=private"
 
 
 class Sessions:
@@ -25,7 +24,10 @@ class Sessions:
         self.record = client.recorder.add
         self.host = host
         self._label = f"checker={run}"
+        self.private = f"role={fresh_key()}"
+        """The label of sessions that only this worker uses."""
         self._listed: set[str] = set()
+        self._bases: list[str] = []
 
     def labelled(self, *labels: str) -> list[str]:
         return [word for label in (self._label, *labels) for word in ("--label", label)]
@@ -51,9 +53,13 @@ class Sessions:
                 tree = apply(tree, step)
             base = self.twice("import", path)["base"]
         self.record(Seen(base, 0, tree))
+        self._bases.append(base)
         self.record(
             Descends(self.twice("create", base, *self.labelled(SHARED))["session"], base, 0)
         )
+
+    def delete_unused_bases(self) -> None:
+        self._bases = [base for base in self._bases if self.client.attempt("delete", base).exit]
 
     def twice(self, *args: str) -> Answer:
         key = fresh_key()

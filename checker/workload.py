@@ -13,7 +13,7 @@ from . import steps
 from .client import CONFLICTS, Refused, fresh_key
 from .holder import SAVES, holding
 from .record import Answer, Broken, Counted, Merging
-from .sessions import PRIVATE, SHARED, Sessions, split
+from .sessions import SHARED, Sessions, split
 
 SHARED_SESSIONS = 14
 """Few enough that workers meet, and that a frozen host's sessions soon move."""
@@ -25,6 +25,7 @@ class Worker:
     def __init__(self, sessions: Sessions, random: Random) -> None:
         self._sessions = sessions
         self._client = sessions.client
+        self._private = sessions.private
         self._random = random
 
     def run(self, seconds: float) -> None:
@@ -41,6 +42,7 @@ class Worker:
             self._storm: 3,
             self._trim: 4,
             self._collect: 3,
+            self._renew: 3,
         }
         # Each scene comes once at first, so that even a short run exercises every promise.
         opening = list(scenes)
@@ -82,7 +84,7 @@ class Worker:
 
     def _save_in_every_way(self, about: Answer) -> None:
         """Looks at once after each save, before a background one can cover for it."""
-        session, _ = split(self._sessions.fork_one(self._some_position(about), PRIVATE))
+        session, _ = split(self._sessions.fork_one(self._some_position(about), self._private))
         with self._sessions.resume(session, "--takeover") as holder:
             for how in self._random.sample(SAVES, len(SAVES)):
                 holder.work(self._random, 3)
@@ -103,7 +105,7 @@ class Worker:
         self._sessions.look(child)
 
     def _cut_often(self, about: Answer) -> None:
-        session, first = split(self._sessions.fork_one(self._some_position(about), PRIVATE))
+        session, first = split(self._sessions.fork_one(self._some_position(about), self._private))
         with self._sessions.resume(session, "--takeover") as holder:
             holder.work_while_saving(self._random, 120)
             last = holder.pause()
@@ -140,6 +142,13 @@ class Worker:
     def _collect(self, _: Answer) -> None:
         self._client.attempt("gc", timeout=3)
 
+    def _renew(self, _: Answer) -> None:
+        """Clears away what failed scenes left, and starts a family, so the population is steady."""
+        for about in self._sessions.find(self._private):
+            self._retire(about)
+        self._sessions.delete_unused_bases()
+        self._sessions.start_family(self._random)
+
     def _retire(self, about: Answer) -> None:
         """Deletes a session, having seen what its last holder left."""
         with self._sessions.resume(about["session"], "--takeover") as holder:
@@ -150,7 +159,7 @@ class Worker:
         """Forks and mounts many children under one key, which is then repeated and misused."""
         sessions, key, count = self._sessions, fresh_key(), self._random.choice([4, 8, 16])
         at, label = self._some_position(about), f"storm={key}"
-        flags = ["--resume", "--host", sessions.host, *sessions.labelled(PRIVATE, label)]
+        flags = ["--resume", "--host", sessions.host, *sessions.labelled(self._private, label)]
         children = sessions.fork(at, "-n", str(count), *flags, key=key)["children"]
         self._client.attempt("fork", at, "-n", str(count), *flags, key=key)
         self._client.attempt("fork", at, "-n", str(count + 1), *flags, key=key)
@@ -174,16 +183,16 @@ class Worker:
     def _merge(self, about: Answer) -> None:
         """Merges two forks twice over, and then repeats every key with the source gone."""
         sessions, random = self._sessions, self._random
-        ancestor = sessions.fork_one(self._some_position(about), PRIVATE)
+        ancestor = sessions.fork_one(self._some_position(about), self._private)
         sessions.look(ancestor)
         source, _ = split(ancestor)
-        target, _ = split(sessions.fork_one(ancestor, PRIVATE))
+        target, _ = split(sessions.fork_one(ancestor, self._private))
         merges = []
         for _ in range(2):
             apart, seed = random.random() < 0.7, random.random()
             theirs = self._edit(source, steps.PATHS[2:10] if apart else steps.PATHS, seed)
             ours = self._edit(target, steps.PATHS[10:] if apart else steps.PATHS, seed)
-            twin = sessions.fork_one(ours, PRIVATE)
+            twin = sessions.fork_one(ours, self._private)
             self._merge_once(Merging(fresh_key(), ancestor, theirs, twin))
             sessions.delete(split(twin)[0])
             merges.append(Merging(fresh_key(), ancestor, theirs, ours))

@@ -1,0 +1,142 @@
+"""Samples what each node of a cluster on this machine uses, and judges whether it levels off."""
+
+import os
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from statistics import median
+from threading import Event, Thread
+
+from .client import Client
+from .record import Sampled
+
+CACHE_DISK_MIB = 128
+NODE_FLAGS = (
+    f"--host-arg=--cache-disk-mib={CACHE_DISK_MIB}",
+    "--host-arg=--cache-memory-mib=16",
+    "--host-arg=--chunk-memory-mib=16",
+    "--host-arg=--spare-mounts-mib=256",
+    "--server-arg=--cache-memory-mib=16",
+)
+"""Caches that fill early, since one that is still filling looks like a leak."""
+
+GROWTH = 1.10
+SLACK = {
+    "memory MiB": 16,
+    "descriptors": 16,
+    "threads": 8,
+    "mounts": 8,
+    "mount directories": 8,
+    "unmounted loop devices": 8,
+    "cache MiB": 8,
+    "stored MiB": 32,
+    "objects": 200,
+    "sessions": 8,
+}
+"""The last quarter's median may be `GROWTH` times the second quarter's, plus this."""
+
+_MIB = 1 << 20
+_SAMPLE_SECONDS = 5
+
+
+def _process(pid: int) -> dict[str, float]:
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    status = dict(line.split(":", 1) for line in lines)
+    return {
+        "memory MiB": int(status["RssAnon"].split()[0]) / 1024,
+        "descriptors": len(os.listdir(f"/proc/{pid}/fd")),
+        "threads": int(status["Threads"]),
+    }
+
+
+def _host(cluster: Path, name: str, mounted: list[list[str]]) -> dict[str, float]:
+    mounts = cluster / "mounts" / name
+    cached = [path.stat().st_blocks for path in (cluster / "nodes" / name / "disk").rglob("*")]
+    return {
+        "mounts": sum(point.startswith(f"{mounts}/") for _, point in mounted),
+        "mount directories": len(os.listdir(mounts)),
+        "cache MiB": sum(cached) * 512 / _MIB,
+    }
+
+
+def _sample(client: Client, cluster: Path) -> None:
+    """Leaves out what a fault hides at this moment."""
+    record = client.recorder.add
+    mounted = [line.split()[:2] for line in Path("/proc/mounts").read_text().splitlines()]
+    attached = {f"/dev/{path.parent.name}" for path in Path("/sys/block").glob("loop*/loop")}
+    record(Sampled("machine", {"unmounted loop devices": len(attached - dict(mounted).keys())}))
+    for node in client.attempt("cluster", "status", timeout=2).answer.get("nodes", []):
+        with suppress(OSError, KeyError):
+            values = _process(node["pid"])
+            if node["name"].startswith("host"):
+                values |= _host(cluster, node["name"], mounted)
+            record(Sampled(node["name"], values, node["pid"]))
+    if store := client.attempt("cluster", "stats", timeout=2).answer.get("store"):
+        stored = {"stored MiB": store["bytes_stored"] / _MIB, "objects": store["objects"]}
+        record(Sampled("bucket", stored))
+    if sessions := client.attempt("list", timeout=2).answer.get("sessions"):
+        record(Sampled("bucket", {"sessions": len(sessions)}))
+
+
+@contextmanager
+def sampling(client: Client, cluster: Path, seconds: float) -> Iterator[None]:
+    deadline, done = time.monotonic() + seconds, Event()
+
+    def sample_until_done() -> None:
+        while not done.wait(_SAMPLE_SECONDS) and time.monotonic() < deadline:
+            _sample(client, cluster)
+
+    sampler = Thread(target=sample_until_done)
+    sampler.start()
+    try:
+        yield
+    finally:
+        done.set()
+        sampler.join()
+
+
+def _quarters(samples: list[Sampled]) -> dict[tuple[str, str], list[list[float]]]:
+    """The values of each node's measures, by the quarter of the run that they fell in."""
+    start, end = min(s.at for s in samples), max(s.at for s in samples)
+    quarters: dict[tuple[str, str], list[list[float]]] = defaultdict(lambda: [[], [], [], []])
+    for sample in samples:
+        quarter = min(3, int(4 * (sample.at - start) / (end - start or 1)))
+        for measure, value in sample.values.items():
+            quarters[sample.node, measure][quarter].append(value)
+    return quarters
+
+
+def _flaw(measure: str, medians: list[float]) -> str | None:
+    if len(medians) < 4:
+        return "TOO FEW SAMPLES"
+    if medians[3] > GROWTH * medians[1] + SLACK[measure]:
+        return "GROWS"
+    return None
+
+
+def levels_off(samples: list[Sampled]) -> bool:
+    """Prints each quarter's median, and says whether the run shows that all of them level off."""
+    quarters, flaws = _quarters(samples), []
+    pids = defaultdict(set)
+    for sample in samples:
+        pids[sample.node].add(sample.pid)
+    print(f"{'node':10}{'starts':>6}  {'median by quarter':24}{1:8}{2:8}{3:8}{4:8}{'peak':>8}")
+    for (node, measure), values in sorted(quarters.items()):
+        medians = [median(quarter) for quarter in values if quarter]
+        flaws.append(_flaw(measure, medians))
+        peak = max(value for quarter in values for value in quarter)
+        figures = "".join(f"{figure:8.0f}" for figure in (*medians, peak))
+        print(f"{node:10}{len(pids[node]):6}  {measure:24}{figures}  {flaws[-1] or ''}".rstrip())
+
+    lasting = {node for node, started in pids.items() if len(started) == 1}
+    filled = [
+        max(values[1], default=0) >= 0.75 * CACHE_DISK_MIB
+        for (node, measure), values in quarters.items()
+        if node in lasting and measure == "cache MiB"
+    ]
+    meaningful = any(filled) and any(node.startswith("server") for node in lasting)
+    if not meaningful:
+        print("INCONCLUSIVE: it takes a server that lasts, and a host that lasts with a full cache")
+    return meaningful and not any(flaws)
