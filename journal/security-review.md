@@ -26,4 +26,4 @@ A family token gets nothing through a merge in either direction, a dry run, a di
 
 ## Left open
 
-There are no rate limits for each token, and no cap on connections. Chunk caches are keyed by hash, so a client token that knows a hash can plant it under its own pack and have a host serve the cached bytes. Such a token may read everything already.
+There is no cap on connections. Chunk caches are keyed by hash, so a client token that knows a hash can plant it under its own pack and have a host serve the cached bytes. Such a token may read everything already.

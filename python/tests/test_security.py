@@ -168,6 +168,22 @@ def test_requests_past_a_limit_are_refused_and_change_nothing(cluster, client, s
     assert len(client.graph(session).sessions) == 1
 
 
+def test_a_token_past_its_rate_is_told_to_wait_and_the_client_does(cluster, client, session):
+    token = cluster.token("--rate", "1")
+
+    def until_refused(name):
+        replies = (cluster.request("POST", f"{cluster.url}/v1/{name}", token) for _ in range(1000))
+        return next(reply for reply in replies if reply.status_code == 429)
+
+    with cluster.client(cluster.url, token=token) as slow:
+        for name in "hosts", "import", "export":
+            refusal = until_refused(name)
+            assert kind_of(refusal) == "unavailable"
+            assert refusal.headers["retry-after"] == "1"
+        children = [slow.fork(session).children[0] for _ in range(3)]
+    assert [it.session for it in client.graph(session).sessions] == [session, *children]
+
+
 @pytest.mark.parametrize(
     ("name", "scope", "size", "status"),
     [

@@ -54,6 +54,27 @@ fn metrics_count_calls_and_show_a_killed_host() {
 }
 
 #[test]
+fn a_client_past_its_rate_waits_while_hosts_keep_saving() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let mount = cluster.resume(&cluster.session(""), "");
+    let (slow, watcher) = (cluster.ok("token --rate 1"), cluster.ok("token --scope read-only"));
+    let refused =
+        || metric(&get(&cluster, "server-0", "/metrics", &watcher).1, "rate_limited_total");
+    assert_eq!(refused(), Some(0.0));
+
+    // The commands ride out the refusals, and each happens once.
+    let forks = format!("seq 16 | xargs -P 16 -I _ forklog fork {}@saved", mount.session);
+    let is_spent = || get(&cluster, "server-0", "/openapi.json", &slow).0 == 429;
+    eventually("the token is spent", || (0..20).any(|_| is_spent()).then_some(()));
+    let forking = format!("export FORKLOG_TOKEN={slow}; {forks} --timeout 120 > \"$HOME/forks\" &");
+    cluster.within(&mount, &format!("{forking} echo 1 > file; sync file; wait $!"));
+    assert_eq!(cluster.sh("sort -u forks | wc -l"), "16");
+    assert_eq!(cluster.json("list")["sessions"].as_array().unwrap().len(), 17);
+    assert_eq!(cluster.ok(&format!("cat {}@saved file", mount.session)), "1");
+    assert!(refused() > Some(1.0));
+}
+
+#[test]
 fn a_server_without_its_store_is_healthy_but_not_ready() {
     let cluster = Cluster::on_stand_in("--servers 1 --hosts 1");
     let answers = |page, status| (get(&cluster, "server-0", page, "").0 == status).then_some(());

@@ -1,11 +1,12 @@
 //! The files of a cluster directory.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use forklog_core::{Error, Result};
+use forklog_net::write_private;
 
 pub const PRIVATE: u32 = 0o700;
 /// Lets a sandbox's user pass through to a mount.
@@ -26,20 +27,9 @@ pub fn make_dir(path: &Path, mode: u32) -> Result<()> {
         .map_err(failed("create", path))
 }
 
-/// Replaces a file in one step. Only its owner can read it, at any moment.
-pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
-    let replace = || {
-        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-        file.write_all(contents.as_ref())?;
-        file.as_file().sync_data()?;
-        file.persist(path).map(drop).map_err(|error| error.error)
-    };
-    replace().map_err(failed("write", path))
-}
-
 pub fn write_json(path: &Path, value: &impl serde::Serialize) -> Result<()> {
     let unwritable = |cause: serde_json::Error| failed("write", path)(cause.into());
-    write(path, serde_json::to_vec_pretty(value).map_err(unwritable)?)
+    write_private(path, serde_json::to_vec_pretty(value).map_err(unwritable)?)
 }
 
 pub fn read(path: &Path) -> Result<Option<Vec<u8>>> {

@@ -116,7 +116,7 @@ impl LocalCluster {
     fn save(&self) -> Result<()> {
         files::write_json(&self.dir().join(LAYOUT), &self.layout)?;
         files::make_dir(&self.dir().join(NODES), files::PRIVATE)?;
-        files::write(&self.dir.url_file(), self.layout.server_urls())
+        forklog_net::write_private(&self.dir.url_file(), self.layout.server_urls())
     }
 
     /// Stops the node if it runs, starts it again, and returns when it is ready.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
-use forklog_net::{Authority, Role};
+use forklog_net::{Authority, Role, write_private};
 use forklog_protocol::Caller;
 
 use crate::{LocalCluster, Node, SECRETS, files};
@@ -62,7 +62,7 @@ impl LocalCluster {
         for (node, role) in self.roles() {
             authority.issue(role, &[], &self.credentials_of(node))?;
         }
-        files::write(&self.dir.token_file(), authority.token(Caller::Admin, None)?)
+        write_private(&self.dir.token_file(), authority.token(Caller::Admin)?)
     }
 
     fn roles(&self) -> impl Iterator<Item = (Node, Role)> {

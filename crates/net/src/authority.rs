@@ -1,10 +1,7 @@
 //! The private keys that make tokens and certificates. No running node needs them.
 
 use std::fs;
-use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
@@ -16,7 +13,7 @@ use rcgen::{
 };
 
 use crate::credentials::{CA, HOST_TOKEN, TLS, TOKEN, TOKEN_KEYS};
-use crate::tokens;
+use crate::{Grant, tokens, write_private};
 
 const CA_KEY: &str = "ca.key";
 const SIGNING_KEY: &str = "token.key";
@@ -44,8 +41,8 @@ impl Authority {
         let authority = Self { dir: dir.to_owned() };
         if !dir.join(CA).exists() {
             let key = KeyPair::generate().map_err(key_error)?;
-            write_private(dir, CA_KEY, &key.serialize_pem())?;
-            write_private(dir, CA, &ca_params().self_signed(&key).map_err(key_error)?.pem())?;
+            write_private(&dir.join(CA_KEY), key.serialize_pem())?;
+            write_private(&dir.join(CA), ca_params().self_signed(&key).map_err(key_error)?.pem())?;
         }
         if !dir.join(SIGNING_KEY).exists() {
             authority.rotate_token_key()?;
@@ -58,8 +55,8 @@ impl Authority {
         self.dir.join(CA)
     }
 
-    pub fn token(&self, scope: Caller, lifetime: Option<Duration>) -> Result<String> {
-        tokens::sign(&self.key(SIGNING_KEY)?.serialize_der(), scope, lifetime)
+    pub fn token(&self, grant: impl Into<Grant>) -> Result<String> {
+        tokens::sign(&self.key(SIGNING_KEY)?.serialize_der(), grant.into())
     }
 
     /// Signs with a new key from now on. Older tokens work until [`Self::retire_token_keys`].
@@ -67,23 +64,23 @@ impl Authority {
         let key = KeyPair::generate_for(&PKCS_ED25519).map_err(key_error)?;
         let is_first = !self.dir.join(TOKEN_KEYS).exists();
         let older = if is_first { String::new() } else { self.read(TOKEN_KEYS)? };
-        write_private(&self.dir, TOKEN_KEYS, &(older + &public_line(&key)))?;
-        write_private(&self.dir, SIGNING_KEY, &key.serialize_pem())
+        write_private(&self.dir.join(TOKEN_KEYS), older + &public_line(&key))?;
+        write_private(&self.dir.join(SIGNING_KEY), key.serialize_pem())
     }
 
     /// Stops accepting tokens of earlier keys, on each node once it is issued credentials again.
     pub fn retire_token_keys(&self) -> Result<()> {
-        write_private(&self.dir, TOKEN_KEYS, &public_line(&self.key(SIGNING_KEY)?))
+        write_private(&self.dir.join(TOKEN_KEYS), public_line(&self.key(SIGNING_KEY)?))
     }
 
     /// Writes a node's credentials to `out`, where a running node picks them up. `names` are the
     /// host names and addresses that it is reached by; with none it can only listen on loopback.
     pub fn issue(&self, role: Role, names: &[String], out: &Path) -> Result<()> {
         if !names.is_empty() {
-            write_private(out, TLS, &self.certificate(names)?)?;
+            write_private(&out.join(TLS), self.certificate(names)?)?;
         }
-        write_private(out, CA, &self.read(CA)?)?;
-        write_private(out, TOKEN_KEYS, &self.read(TOKEN_KEYS)?)?;
+        write_private(&out.join(CA), self.read(CA)?)?;
+        write_private(&out.join(TOKEN_KEYS), self.read(TOKEN_KEYS)?)?;
         let tokens: &[_] = match role {
             Role::Server => &[(TOKEN, Caller::Admin), (HOST_TOKEN, Caller::Host)],
             Role::Host => &[(TOKEN, Caller::Host)],
@@ -91,7 +88,7 @@ impl Authority {
         };
         tokens
             .iter()
-            .try_for_each(|(file, scope)| write_private(out, file, &self.token(*scope, None)?))
+            .try_for_each(|(file, scope)| write_private(&out.join(file), self.token(*scope)?))
     }
 
     /// The certificate and its key share a file, so that both are replaced in one step.
@@ -130,18 +127,4 @@ fn public_line(key: &KeyPair) -> String {
 
 fn key_error(error: rcgen::Error) -> Error {
     Error::invalid(format!("bad key or certificate name: {error}"))
-}
-
-/// Replaces the file in one step. Temporary files are made with mode 0600.
-fn write_private(dir: &Path, file: &str, text: &str) -> Result<()> {
-    let path = dir.join(file);
-    let write = || {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-        let mut temporary = tempfile::NamedTempFile::new_in(dir)?;
-        temporary.write_all(text.as_bytes())?;
-        temporary.as_file().sync_all()?;
-        temporary.persist(&path)?;
-        std::io::Result::Ok(())
-    };
-    write().map_err(|error| Error::invalid(format!("cannot write {}: {error}", path.display())))
 }

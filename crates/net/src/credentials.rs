@@ -6,7 +6,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
-use forklog_protocol::Caller;
 use hyper::header::HeaderValue;
 use parking_lot::RwLock;
 use rustls::crypto::aws_lc_rs;
@@ -39,7 +38,7 @@ struct Texts {
 
 pub(crate) struct Loaded {
     texts: Texts,
-    verifier: Verifier,
+    pub verifier: Verifier,
     pub token: Option<HeaderValue>,
     pub host_token: Option<HeaderValue>,
     pub client_tls: Option<Arc<ClientConfig>>,
@@ -60,10 +59,6 @@ impl Credentials {
         let credentials = Self::new(Texts::read(dir)?)?;
         tokio::spawn(keep_fresh(Arc::downgrade(&credentials.0), dir.to_owned()));
         Ok(credentials)
-    }
-
-    pub fn verify(&self, token: &str) -> Result<Caller> {
-        self.current().verifier.verify(token)
     }
 
     pub(crate) fn current(&self) -> Arc<Loaded> {
@@ -131,7 +126,12 @@ impl Loaded {
 }
 
 fn bearer(token: &str) -> Result<HeaderValue> {
-    let mut header = HeaderValue::try_from(format!("Bearer {}", token.trim()))
+    // Some editors start a file with a byte order mark.
+    let token = token.trim_start_matches('\u{feff}').trim();
+    if token.is_empty() {
+        return Err(Error::denied("the token is empty").with_hint("`forklog token` makes one"));
+    }
+    let mut header = HeaderValue::try_from(format!("Bearer {token}"))
         .map_err(|_| Error::invalid("the token has a line break or a control character in it"))?;
     header.set_sensitive(true);
     Ok(header)

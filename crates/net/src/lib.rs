@@ -7,6 +7,9 @@ mod authority;
 mod credentials;
 mod lingering;
 mod listener;
+mod private_file;
+mod rate;
+mod refusal;
 mod routes;
 mod throttle;
 mod tokens;
@@ -15,8 +18,11 @@ mod transport;
 pub use authority::{Authority, Role};
 pub use credentials::Credentials;
 pub use listener::{ListenArgs, Listener, listen_on};
-pub use routes::{authenticate, authorize, error_response, routes};
+pub use private_file::write_private;
+pub use refusal::Refusal;
+pub use routes::{authenticate, authorize, routes};
 pub use throttle::Throttle;
+pub use tokens::Grant;
 pub use transport::connect;
 
 /// Room for a few packs in flight, so that one large call does not hold up the small ones.

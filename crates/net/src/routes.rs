@@ -4,28 +4,21 @@ use std::sync::Arc;
 
 use axum::body::HttpBody;
 use axum::extract::Request;
+use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
-use axum::http::{HeaderMap, StatusCode};
-use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
 use forklog_core::limits::MESSAGE_BYTES_MAX;
-use forklog_core::{Error, ErrorKind, Result};
+use forklog_core::{Error, Result};
 use forklog_protocol::{Access, Caller, Incoming, Router, Served, Wire, not_allowed};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use crate::{Credentials, Throttle};
+use crate::{Credentials, Refusal, Throttle};
 
 /// For each kind of call, so that a flood of one kind cannot shut out heartbeats and appends.
 const CALLS_IN_FLIGHT_MAX: usize = 20_000;
 const JSON_BYTES_MAX: usize = 1 << 20;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Failure {
-    pub error: Error,
-}
 
 struct Endpoint {
     name: &'static str,
@@ -54,25 +47,21 @@ pub fn routes(router: Arc<Router>, credentials: &Credentials, throttle: &Throttl
             Wire::Binary => "application/octet-stream",
         };
         let handler = move |request| async move {
-            match endpoint.answer(request).await {
-                Ok(reply) => ([(CONTENT_TYPE, content_type)], reply).into_response(),
-                Err(error) => error_response(error),
-            }
+            endpoint.answer(request).await.map(|reply| ([(CONTENT_TYPE, content_type)], reply))
         };
         routes = routes.route(&format!("/v1/{name}"), post(handler));
     }
     let (calls, credentials) = (Vec::from_iter(router.calls()), credentials.clone());
     let list = async move |headers: HeaderMap| {
-        let allowed = authorize(&credentials, &headers, Access::Admin, "calls");
-        allowed.map(|_| axum::Json(calls)).map_err(error_response)
+        authorize(&credentials, &headers, Access::Admin, "calls").map(|_| axum::Json(calls))
     };
     routes
         .route("/calls", get(list))
-        .fallback(async || error_response(Error::invalid("this node has no such call")))
+        .fallback(async || Refusal::from(Error::invalid("this node has no such call")))
 }
 
 impl Endpoint {
-    async fn answer(&self, request: Request) -> Result<Bytes> {
+    async fn answer(&self, request: Request) -> Result<Bytes, Refusal> {
         let caller = authorize(&self.credentials, request.headers(), self.access, self.name)?;
         let _admitted = self.in_flight.try_acquire().map_err(|_| {
             Error::unavailable(format!("too many `{}` calls at once", self.name))
@@ -108,30 +97,19 @@ pub fn authorize(
     headers: &HeaderMap,
     access: Access,
     name: &str,
-) -> Result<Caller> {
+) -> Result<Caller, Refusal> {
     let caller = authenticate(credentials, headers)?;
-    if caller.has(access) { Ok(caller) } else { Err(not_allowed(name)) }
+    if caller.has(access) { Ok(caller) } else { Err(not_allowed(name).into()) }
 }
 
-/// Who the bearer token says is calling.
-pub fn authenticate(credentials: &Credentials, headers: &HeaderMap) -> Result<Caller> {
+/// Who the bearer token says is calling. The call counts against the token's rate.
+pub fn authenticate(credentials: &Credentials, headers: &HeaderMap) -> Result<Caller, Refusal> {
     match headers.get(AUTHORIZATION).and_then(|header| header.to_str().ok()?.split_once(' ')) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => credentials.verify(token),
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
+            credentials.current().verifier.admit(token)
+        }
         _ => Err(Error::denied("this call needs a token")
-            .with_hint("set FORKLOG_TOKEN, or send `Authorization: Bearer TOKEN`")),
+            .with_hint("set FORKLOG_TOKEN, or send `Authorization: Bearer TOKEN`")
+            .into()),
     }
-}
-
-/// `{"error": {"kind", "message", "hint"}}`. The kind is also left as an extension, for metrics.
-pub fn error_response(error: Error) -> Response {
-    let status = match error.kind {
-        ErrorKind::Internal | ErrorKind::Corrupt => StatusCode::INTERNAL_SERVER_ERROR,
-        ErrorKind::Invalid => StatusCode::BAD_REQUEST,
-        ErrorKind::Held | ErrorKind::Fenced | ErrorKind::KeyReused => StatusCode::CONFLICT,
-        ErrorKind::NotFound => StatusCode::NOT_FOUND,
-        ErrorKind::Trimmed => StatusCode::GONE,
-        ErrorKind::Denied => StatusCode::FORBIDDEN,
-        ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-    };
-    (status, axum::Extension(error.kind), axum::Json(Failure { error })).into_response()
 }

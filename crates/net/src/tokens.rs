@@ -1,35 +1,76 @@
 //! Tokens are Ed25519 JWTs, so a node can check one without being able to make one.
 
+use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
 use forklog_protocol::Caller;
+use governor::clock::DefaultClock;
 use jsonwebtoken::{
     Algorithm, DecodingKey, EncodingKey, Header, Validation, get_current_timestamp,
 };
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
-/// A signature costs more than most calls, so each token's is checked once.
+use crate::Refusal;
+use crate::rate::{Allowance, DEFAULT_RATE};
+
+/// A signature costs more than most calls, so each token's is checked once. A token that is pushed
+/// out by this many others starts its allowance afresh.
 const VERIFIED_TOKENS_MAX: usize = 16_384;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// What a new token is to allow.
+#[derive(Clone, Copy, Debug)]
+pub struct Grant {
+    pub scope: Caller,
+    pub lifetime: Option<Duration>,
+    /// Calls a second to each node, in place of the default.
+    pub rate: Option<NonZeroU32>,
+}
+
+impl From<Caller> for Grant {
+    fn from(scope: Caller) -> Self {
+        Self { scope, lifetime: None, rate: None }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
 struct Claims {
     scope: Caller,
     #[serde(skip_serializing_if = "Option::is_none")]
     exp: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rate: Option<NonZeroU32>,
+    /// Signatures are deterministic, so without this equal grants would share one allowance.
+    #[serde(default)]
+    jti: String,
 }
 
-pub fn sign(pkcs8_key: &[u8], scope: Caller, lifetime: Option<Duration>) -> Result<String> {
+/// Nodes show the other scopes, and nothing may hold up their heartbeats and appends.
+fn is_limited(scope: Caller) -> bool {
+    matches!(scope, Caller::Client | Caller::ReadOnly | Caller::Family(_))
+}
+
+pub fn sign(pkcs8_key: &[u8], Grant { scope, lifetime, rate }: Grant) -> Result<String> {
+    if rate.is_some() && !is_limited(scope) {
+        return Err(Error::invalid("admin and host tokens have no rate"));
+    }
     let exp = lifetime.map(|lifetime| get_current_timestamp().saturating_add(lifetime.as_secs()));
+    let claims = Claims { scope, exp, rate, jti: format!("{:016x}", rand::random::<u64>()) };
     let key = EncodingKey::from_ed_der(pkcs8_key);
-    jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &Claims { scope, exp }, &key)
+    jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &key)
         .map_err(|error| Error::invalid(format!("cannot sign with the token key: {error}")))
+}
+
+struct Verified {
+    claims: Claims,
+    allowance: Option<Allowance>,
 }
 
 pub struct Verifier {
     keys: Vec<DecodingKey>,
-    verified: Cache<String, Claims>,
+    verified: Cache<String, Arc<Verified>>,
 }
 
 impl Verifier {
@@ -42,23 +83,37 @@ impl Verifier {
         Ok(Self { keys, verified: Cache::new(VERIFIED_TOKENS_MAX) })
     }
 
-    pub fn verify(&self, token: &str) -> Result<Caller> {
-        let claims = self.verified.get_or_insert_with(token, || self.check_signature(token))?;
-        if claims.exp.is_some_and(|exp| exp <= get_current_timestamp()) {
-            return Err(Error::denied("the token has expired").with_hint("ask for a new token"));
+    /// Counts one call by the holder of `token`.
+    pub fn admit(&self, token: &str) -> Result<Caller, Refusal> {
+        let verified = self.verified.get_or_insert_with(token, || self.verify(token))?;
+        if verified.claims.exp.is_some_and(|exp| exp <= get_current_timestamp()) {
+            let expired = Error::denied("the token has expired").with_hint("ask for a new token");
+            return Err(expired.into());
         }
-        Ok(claims.scope)
+        if let Some(allowance) = &verified.allowance {
+            allowance.spend().map_err(|wait| too_often(allowance.rate, wait))?;
+        }
+        Ok(verified.claims.scope)
     }
 
-    fn check_signature(&self, token: &str) -> Result<Claims> {
+    fn verify(&self, token: &str) -> Result<Arc<Verified>> {
         let mut signature_only = Validation::new(Algorithm::EdDSA);
         signature_only.validate_exp = false;
         signature_only.required_spec_claims.clear();
-        let decoded = |key| jsonwebtoken::decode(token, key, &signature_only).ok();
+        let decoded = |key| jsonwebtoken::decode::<Claims>(token, key, &signature_only).ok();
         let token = self.keys.iter().find_map(decoded).ok_or_else(|| {
             Error::denied("the token is not one of this cluster's")
                 .with_hint("its signing key may have been retired; ask for a new token")
         })?;
-        Ok(token.claims)
+        let claims = token.claims;
+        let rate = is_limited(claims.scope).then(|| claims.rate.unwrap_or(DEFAULT_RATE));
+        let allowance = rate.map(|rate| Allowance::new(rate, DefaultClock::default()));
+        Ok(Arc::new(Verified { claims, allowance }))
     }
+}
+
+fn too_often(rate: NonZeroU32, wait: Duration) -> Refusal {
+    let error = Error::unavailable(format!("the token is past its rate of {rate} a second"))
+        .with_hint("retry later, or ask for a token with a higher --rate");
+    Refusal { error, retry_after: Some(wait) }
 }

@@ -22,8 +22,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use crate::routes::Failure;
-use crate::{CONNECTION_WINDOW_BYTES, Credentials, FRAME_BYTES, STREAM_WINDOW_BYTES, Throttle};
+use crate::{
+    CONNECTION_WINDOW_BYTES, Credentials, FRAME_BYTES, Refusal, STREAM_WINDOW_BYTES, Throttle,
+};
 
 /// A frozen process still has open sockets. Pings, sent only while calls wait, give it away.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
@@ -69,8 +70,8 @@ impl Transport for Http {
             return Ok(reply);
         }
         // Anything else came from a proxy, which cannot know the outcome.
-        let failure = serde_json::from_slice::<Failure>(&reply);
-        Err(failure.map_or_else(|_| out_of_reach(to, status), |failure| failure.error))
+        let refusal = serde_json::from_slice::<Refusal>(&reply);
+        Err(refusal.map_or_else(|_| out_of_reach(to, status), |refusal| refusal.error))
     }
 }
 

@@ -1,13 +1,17 @@
 //! Real sockets on loopback: tokens, TLS, and replacing both under a running node.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::retry::retry;
 use forklog_core::{Error, ErrorKind, Result};
-use forklog_net::{Authority, Credentials, ListenArgs, Listener, Role, Throttle, connect, routes};
+use forklog_net::{
+    Authority, Credentials, Grant, ListenArgs, Listener, Role, Throttle, connect, routes,
+};
 use forklog_protocol::{Address, Caller, Router, call};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
@@ -43,7 +47,7 @@ impl Node {
     }
 
     fn token(&self, scope: Caller) -> String {
-        self.authority.token(scope, None).unwrap()
+        self.authority.token(scope).unwrap()
     }
 
     async fn echo(&self, token: &str, text: &str) -> Result<String> {
@@ -69,11 +73,38 @@ fn listen(address: &str, credentials: PathBuf) -> ListenArgs {
 async fn only_a_current_token_of_the_right_scope_is_served() {
     let (node, stranger) = (Node::start(&[]), Node::start(&[]));
     assert_eq!(node.echo(&node.token(Caller::Client), "hi").await.unwrap(), "hi");
-    let expired = node.authority.token(Caller::Client, Some(Duration::ZERO)).unwrap();
+    let expired = Grant { lifetime: Some(Duration::ZERO), ..Caller::Client.into() };
+    let expired = node.authority.token(expired).unwrap();
     let others = [Caller::ReadOnly, Caller::Host].map(|scope| node.token(scope));
     for token in ["", "x", &expired, &stranger.token(Caller::Admin), &others[0], &others[1]] {
         assert_eq!(node.echo(token, "hi").await.unwrap_err().kind, ErrorKind::Denied);
     }
+}
+
+#[tokio::test]
+async fn a_token_past_its_rate_is_refused_and_holds_up_no_other() {
+    let node = Node::start(&[]);
+    let slow = Grant { rate: NonZeroU32::new(1), ..Caller::Client.into() };
+    let [greedy, twin] = [slow; 2].map(|grant| node.authority.token(grant).unwrap());
+    let answers = join_all((0..200).map(|_| node.echo(&greedy, ""))).await;
+    let refusals: Vec<_> = answers.into_iter().filter_map(Result::err).collect();
+    assert!((1..=190).contains(&refusals.len()), "{refusals:?}");
+    assert!(refusals.iter().all(Error::is_retryable));
+    assert!(refusals.iter().any(|it| it.message == "the token is past its rate of 1 a second"));
+
+    assert!(join_all((0..10).map(|_| node.echo(&twin, ""))).await.iter().all(Result::is_ok));
+    node.until(&greedy, Ok(())).await;
+    for scope in [Caller::Host, Caller::Admin] {
+        assert!(node.authority.token(Grant { scope, ..slow }).is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_token_is_taken_as_editors_save_it() {
+    let node = Node::start(&[]);
+    let saved = format!("\u{feff}{}\r\n", node.token(Caller::Client));
+    assert_eq!(node.echo(&saved, "hi").await.unwrap(), "hi");
+    assert_eq!(node.echo("\n", "hi").await.unwrap_err().message, "the token is empty");
 }
 
 #[tokio::test]

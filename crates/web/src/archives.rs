@@ -15,7 +15,7 @@ use axum::routing::post;
 use bytes::Bytes;
 use forklog_client::Client;
 use forklog_core::{Error, Result};
-use forklog_net::{Credentials, authorize, error_response};
+use forklog_net::{Credentials, Refusal, authorize};
 use forklog_protocol::api::{BeginImport, FilePath, Imported, Subject};
 use forklog_protocol::{Access, Address, Caller, Incoming, Net, Router, Servers, Transport, Wire};
 use forklog_tree::{Kind, export_archive, import_archive};
@@ -76,25 +76,20 @@ async fn import(
     query: Result<Query<ImportQuery>, QueryRejection>,
     headers: HeaderMap,
     body: Body,
-) -> Response {
-    let outcome = archives.import(&headers, query, body).await;
-    outcome.map(axum::Json).map_err(error_response).into_response()
+) -> Result<axum::Json<Imported>, Refusal> {
+    let client = archives.client(&headers, Access::Write, "import")?;
+    let Query(query) = query.map_err(|cause| Error::invalid(cause.body_text()))?;
+    Ok(axum::Json(archives.import(client, query, body).await?))
 }
 
-async fn export(State(archives): State<Archives>, request: Request) -> Response {
-    archives.export(request).await.unwrap_or_else(error_response)
+async fn export(State(archives): State<Archives>, request: Request) -> Result<Response, Refusal> {
+    let client = archives.client(request.headers(), Access::Read, "export")?;
+    Ok(archives.export(client, request.into_body()).await?)
 }
 
 impl Archives {
-    async fn import(
-        &self,
-        headers: &HeaderMap,
-        query: Result<Query<ImportQuery>, QueryRejection>,
-        body: Body,
-    ) -> Result<Imported> {
-        let client = self.client(headers, Access::Write, "import")?;
-        let Query(ImportQuery { key, name, from, source }) =
-            query.map_err(|cause| Error::invalid(cause.body_text()))?;
+    async fn import(&self, client: Client, query: ImportQuery, body: Body) -> Result<Imported> {
+        let ImportQuery { key, name, from, source } = query;
         let _turn = self.turn()?;
         let begin = BeginImport { source: source.unwrap_or_default(), name, from, key };
         let input = StreamReader::new(unless_silent(body));
@@ -102,9 +97,8 @@ impl Archives {
         Ok(Imported { base: client.import_with(begin, build).await? })
     }
 
-    async fn export(&self, request: Request) -> Result<Response> {
-        let client = self.client(request.headers(), Access::Read, "export")?;
-        let body = axum::body::to_bytes(request.into_body(), EXPORT_REQUEST_BYTES_MAX).await;
+    async fn export(&self, client: Client, body: Body) -> Result<Response> {
+        let body = axum::body::to_bytes(body, EXPORT_REQUEST_BYTES_MAX).await;
         let body = body.map_err(|cause| Error::invalid(format!("bad request: {cause}")))?;
         let Export { at, path } = Wire::Json.decode(&body)?;
         let turn = self.turn()?;
@@ -131,7 +125,7 @@ impl Archives {
         Ok(([(CONTENT_TYPE, "application/x-tar")], at, body).into_response())
     }
 
-    fn client(&self, headers: &HeaderMap, access: Access, name: &str) -> Result<Client> {
+    fn client(&self, headers: &HeaderMap, access: Access, name: &str) -> Result<Client, Refusal> {
         let caller = authorize(&self.credentials, headers, access, name)?;
         let net = Net(Arc::new(InProcess { calls: self.calls.clone(), caller }));
         Ok(Client::new(Servers::new(net, vec![Address("this server".into())])))

@@ -7,7 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use bytes::Bytes;
 use forklog_core::Error;
-use forklog_net::{Credentials, authenticate, error_response};
+use forklog_net::{Credentials, authenticate};
 use forklog_protocol::api::*;
 use forklog_protocol::{Access, Call};
 use serde_json::{Value, json};
@@ -18,8 +18,7 @@ use crate::archives::{Export, ImportQuery};
 pub fn routes(credentials: &Credentials) -> axum::Router {
     let (credentials, text) = (credentials.clone(), Bytes::from(format!("{:#}\n", document())));
     let serve = async move |headers: HeaderMap| {
-        let allowed = authenticate(&credentials, &headers).map_err(error_response);
-        allowed.map(|_| ([(CONTENT_TYPE, "application/json")], text))
+        authenticate(&credentials, &headers).map(|_| ([(CONTENT_TYPE, "application/json")], text))
     };
     axum::Router::new().route("/openapi.json", get(serve))
 }

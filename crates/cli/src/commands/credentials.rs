@@ -1,10 +1,11 @@
 //! `certs` and `token`, which use the authority's keys and call no node.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use forklog_core::{Error, FamilyId, Result, SessionId};
-use forklog_net::{Authority, Role};
+use forklog_net::{Authority, Grant, Role};
 use forklog_protocol::Caller;
 use serde_json::json;
 
@@ -45,11 +46,15 @@ pub struct TokenArgs {
     /// How long it lasts, such as 90m or 7d [default: until its key is retired]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     expires: Option<Duration>,
+    /// How many calls a second it may make to each server. Admin and host tokens have no limit
+    /// [default: 50000]
+    #[arg(long, value_name = "N")]
+    rate: Option<NonZeroU32>,
     /// Sign with a new key from now on. Older tokens keep working
-    #[arg(long, conflicts_with_all = ["scope", "family", "expires", "retire_keys"])]
+    #[arg(long, conflicts_with_all = ["scope", "family", "expires", "rate", "retire_keys"])]
     rotate_key: bool,
     /// Stop accepting the tokens of every key but the newest
-    #[arg(long, conflicts_with_all = ["scope", "family", "expires"])]
+    #[arg(long, conflicts_with_all = ["scope", "family", "expires", "rate"])]
     retire_keys: bool,
     /// The directory with the cluster's private keys [default: the local cluster's]
     #[arg(long, env = "FORKLOG_AUTHORITY", value_name = "DIR")]
@@ -75,7 +80,7 @@ impl Command {
             }
             Self::Token(args) if args.rotate_key || args.retire_keys => args.change_keys(cx).await,
             Self::Token(args) => {
-                let token = args.authority(cx)?.token(args.caller(), args.expires)?;
+                let token = args.authority(cx)?.token(args.grant())?;
                 Ok(Report::new(&json!({ "token": token }), token))
             }
         }
@@ -94,13 +99,14 @@ impl TokenArgs {
         }
     }
 
-    fn caller(&self) -> Caller {
-        self.family.map(Caller::Family).unwrap_or(match self.scope {
+    fn grant(&self) -> Grant {
+        let scope = self.family.map(Caller::Family).unwrap_or(match self.scope {
             Scope::Admin => Caller::Admin,
             Scope::Host => Caller::Host,
             Scope::Client => Caller::Client,
             Scope::ReadOnly => Caller::ReadOnly,
-        })
+        });
+        Grant { scope, lifetime: self.expires, rate: self.rate }
     }
 
     async fn change_keys(&self, cx: &Context) -> Result<Report> {

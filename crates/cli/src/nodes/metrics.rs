@@ -15,6 +15,7 @@ use tokio::time::Instant;
 #[derive(Clone, Default)]
 pub struct Metrics {
     pub calls: Durations,
+    pub rate_limited: Counter,
     store_requests: Durations,
     store_bytes_read: Counter,
     store_bytes_written: Counter,
@@ -48,9 +49,11 @@ impl Metrics {
 
     /// Starts a scrape with the counts so far.
     pub fn gauges(&self) -> Gauges {
-        let Self { calls, store_requests, store_bytes_read, store_bytes_written } = self.clone();
+        let Self { calls, rate_limited, store_requests, store_bytes_read, store_bytes_written } =
+            self.clone();
         let mut registry = Registry::with_prefix("forklog");
         registry.register("call_seconds", "Calls answered", calls.0);
+        registry.register("rate_limited", "Calls refused for their token's rate", rate_limited);
         registry.register("store_request_seconds", "Requests to the store", store_requests.0);
         registry.register("store_read_bytes", "Bytes read from the store", store_bytes_read);
         registry.register("store_written_bytes", "Bytes sent to the store", store_bytes_written);

@@ -9,7 +9,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use forklog_core::{Error, ErrorKind, Result};
-use forklog_net::{Credentials, authenticate, error_response};
+use forklog_net::{Credentials, Refusal, authenticate};
 use forklog_protocol::Access;
 use tokio::time::Instant;
 
@@ -58,6 +58,9 @@ async fn count_call(
     let response = next.run(request).await;
     let failure = response.extensions().get::<ErrorKind>().copied();
     metrics.calls.count(path.as_str().trim_start_matches("/v1/"), failure, started);
+    if response.status() == StatusCode::TOO_MANY_REQUESTS {
+        metrics.rate_limited.inc();
+    }
     response
 }
 
@@ -68,22 +71,12 @@ async fn readiness(State(monitor): State<Monitor>) -> (StatusCode, &'static str)
     }
 }
 
-async fn scrape(State(monitor): State<Monitor>, headers: HeaderMap) -> Response {
-    match monitor.page_of_metrics(&headers).await {
-        Ok(page) => ([(CONTENT_TYPE, OPEN_METRICS)], page).into_response(),
-        Err(error) => error_response(error),
+async fn scrape(State(monitor): State<Monitor>, headers: HeaderMap) -> Result<Response, Refusal> {
+    if !authenticate(&monitor.credentials, &headers)?.may(Access::Read, &[]) {
+        return Err(Error::denied("this token does not allow reading metrics").into());
     }
-}
-
-impl Monitor {
-    async fn page_of_metrics(&self, headers: &HeaderMap) -> Result<String> {
-        if !authenticate(&self.credentials, headers)?.may(Access::Read, &[]) {
-            return Err(Error::denied("this token does not allow reading metrics"));
-        }
-        let mut gauges = self.metrics.gauges();
-        let is_ready = self.vitals.is_ready().await;
-        gauges.set("ready", "Whether /readyz succeeds", is_ready);
-        self.vitals.report(&mut gauges).await;
-        Ok(gauges.encode())
-    }
+    let mut gauges = monitor.metrics.gauges();
+    gauges.set("ready", "Whether /readyz succeeds", monitor.vitals.is_ready().await);
+    monitor.vitals.report(&mut gauges).await;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], gauges.encode()).into_response())
 }
