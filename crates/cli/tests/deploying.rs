@@ -77,7 +77,7 @@ fn nodes_started_by_hand_work_over_tls_from_the_packaged_configuration() {
     );
     eventually("the store passes", || succeeds(&doctor));
     let _server = Node::start(&shell, "server");
-    let _host = Node::start(&shell, "host");
+    let _host = Node::start(&shell, "host --allow-unheard-syncfs");
     eventually("the cluster passes", || succeeds("forklog doctor"));
 
     let step = try_sh(

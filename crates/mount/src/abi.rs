@@ -6,8 +6,6 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 pub const MAJOR: u32 = 7;
 /// Linux 5.15 speaks this version.
 pub const MINOR_MIN: u32 = 34;
-/// Linux 6.18 speaks this version, and passes `syncfs` on to mounts of type `fuseblk`.
-pub const MINOR_BLOCK_SYNCFS: u32 = 45;
 /// The first version that can pass `syncfs` on to a plain FUSE daemon.
 pub const MINOR: u32 = 47;
 

@@ -45,13 +45,6 @@ pub fn answer_with(message: impl IntoBytes + Immutable) -> Answer {
 
 pub struct Device(pub OwnedFd);
 
-/// Which kinds of mount the kernel would pass `syncfs` on to, for this user.
-#[derive(Clone, Copy)]
-pub struct SyncfsReaches {
-    pub plain: bool,
-    pub block: bool,
-}
-
 impl AsFd for Device {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
@@ -60,7 +53,7 @@ impl AsFd for Device {
 
 impl Device {
     /// Agrees on features with the kernel, whose first request to a new mount asks for that.
-    pub fn greet(fd: OwnedFd) -> Result<(Self, SyncfsReaches)> {
+    pub fn greet(fd: OwnedFd) -> Result<Self> {
         let device = Self(fd);
         let failed = |errno| Error::internal(format!("the FUSE handshake failed: {errno}"));
         let mut buffer = vec![0; 8192];
@@ -94,8 +87,7 @@ impl Device {
         };
         device.send(0, header.unique, &[terms.as_bytes()]).map_err(failed)?;
         rustix::fs::fcntl_setfl(&device, OFlags::NONBLOCK).map_err(failed)?;
-        let plain = agreed & feature::HAS_SYNCFS != 0;
-        Ok((device, SyncfsReaches { plain, block: init.minor >= abi::MINOR_BLOCK_SYNCFS }))
+        Ok(device)
     }
 
     /// `AGAIN` if no request waits, and `NODEV` once the mount is gone.

@@ -16,8 +16,9 @@ use serde::{Deserialize, Serialize};
 use crate::connection::{Connection, Shown};
 use crate::device::Device;
 use crate::lookups::Lookups;
-use crate::mount::{Mount, Site, failed, poll_until};
+use crate::mount::{Mount, failed, poll_until};
 use crate::place::Place;
+use crate::site::Site;
 
 /// It also stands for what the kernel was told: the features agreed, and how inodes get their ids.
 const VERSION: u8 = 1;

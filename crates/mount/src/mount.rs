@@ -1,76 +1,25 @@
 //! One mount, from its making to its removal.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use forklog_core::{Error, LeaseId, Result};
 use parking_lot::Mutex;
-use tokio::sync::{RwLock, Semaphore};
+use tokio::sync::RwLock;
 
 use crate::attach::Kind;
 use crate::connection::Connection;
 use crate::device::Device;
-use crate::place::{Place, clear_mounts};
-use crate::turns::TURNS;
-use crate::visitors::{Root, Visitors};
-use crate::workers::Workers;
+use crate::place::Place;
+use crate::site::Site;
+use crate::visitors::Root;
 
 /// A flush that brings fewer writes than this cannot have filled the kernel's queue.
 const FEW_PAGE_WRITES: u64 = 256;
-
-/// What all the mounts of a host share.
-pub struct Site {
-    pub dir: PathBuf,
-    kind: Kind,
-    pub saves_on_syncfs: bool,
-    pub workers: Workers,
-    pub visitors: Visitors,
-    pub crawl_line: Semaphore,
-    mounts_made: AtomicU64,
-}
-
-impl Site {
-    /// Clears every mount in `dir` but those of the leases to `keep`.
-    pub fn start(dir: PathBuf, keep: &[LeaseId]) -> Result<Arc<Self>> {
-        let dir =
-            std::fs::create_dir_all(&dir).and_then(|()| dir.canonicalize()).map_err(|error| {
-                Error::invalid(format!("cannot keep mounts in {}: {error}", dir.display()))
-            })?;
-        clear_mounts(&dir, keep)?;
-        let hearing = kind_that_hears_syncfs(&dir)?;
-        Ok(Arc::new(Self {
-            dir,
-            kind: hearing.unwrap_or(Kind::Plain),
-            saves_on_syncfs: hearing.is_some(),
-            visitors: Visitors::start().map_err(failed)?,
-            workers: Workers::start().map_err(failed)?,
-            crawl_line: Semaphore::new(TURNS - 1),
-            mounts_made: AtomicU64::default(),
-        }))
-    }
-
-    pub fn next_number(&self) -> u64 {
-        self.mounts_made.fetch_add(1, SeqCst)
-    }
-}
-
-/// The kernel tells only a new mount what it offers.
-fn kind_that_hears_syncfs(dir: &Path) -> Result<Option<Kind>> {
-    let try_out = |kind| {
-        let (place, fd) = Place::mount(dir, 0, kind)?;
-        let reaches = Device::greet(fd).map(|(_, reaches)| reaches);
-        place.unmount().and(reaches)
-    };
-    let reaches = try_out(Kind::Plain)?;
-    if reaches.plain {
-        return Ok(Some(Kind::Plain));
-    }
-    Ok((reaches.block && try_out(Kind::Block).is_ok()).then_some(Kind::Block))
-}
 
 pub struct Mount {
     pub connection: Arc<Connection>,
@@ -87,8 +36,12 @@ pub struct Mount {
 impl Mount {
     /// Makes a mount that is hidden and shows nothing. Blocks.
     pub fn new(site: &Arc<Site>) -> Result<Arc<Self>> {
-        let (place, fd) = Place::mount(&site.dir, site.next_number(), site.kind)?;
-        let connect = |(device, _)| Connection::new(device, site.visitors.clone());
+        Self::of_kind(site, site.kind())
+    }
+
+    pub fn of_kind(site: &Arc<Site>, kind: Kind) -> Result<Arc<Self>> {
+        let (place, fd) = Place::mount(&site.dir, site.next_number(), kind)?;
+        let connect = |device| Connection::new(device, site.visitors.clone());
         Self::serve(site, place, Device::greet(fd).map(connect))
     }
 

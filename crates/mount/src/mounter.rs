@@ -15,7 +15,8 @@ use crate::attach::check;
 use crate::connection::Shown;
 use crate::escort::crawl;
 use crate::habits::{Habits, Watch};
-use crate::mount::{Mount, Site, blocking, poll_until};
+use crate::mount::{Mount, blocking, poll_until};
+use crate::site::Site;
 use crate::spares::{Spares, Status};
 use crate::turns::Urgency;
 
@@ -46,12 +47,7 @@ impl Fuse {
     /// As [`start`](Self::start), but leaves the mounts of `leases` to be adopted.
     pub fn inherit(dir: impl Into<PathBuf>, args: MountArgs, leases: &[LeaseId]) -> Result<Self> {
         check()?;
-        let site = Site::start(dir.into(), leases)?;
-        if !site.saves_on_syncfs {
-            tracing::warn!(
-                "syncfs and `sync -f` will not save: this kernel keeps them from this user's mounts"
-            );
-        }
+        let site = Site::start(&dir.into(), leases)?;
         let machine = rustix::system::sysinfo();
         let by_default = machine.totalram * u64::from(machine.mem_unit) / SPARE_SHARE;
         let budget = args.spare_mounts_mib.map_or(by_default, |mib| u64::from(mib) << 20);
@@ -64,7 +60,7 @@ impl Fuse {
 
     /// Whether the kernel passes `syncfs` on. That takes root, and Linux 6.18 or later.
     pub fn saves_on_syncfs(&self) -> bool {
-        self.site.saves_on_syncfs
+        self.site.saves_on_syncfs()
     }
 
     /// Watches a mount, and crawls it once a program starts to walk it.

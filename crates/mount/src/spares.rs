@@ -20,8 +20,9 @@ use crate::connection::Shown;
 use crate::demand::{Claim, Demand, allot};
 use crate::escort::crawl;
 use crate::habits::Habits;
-use crate::mount::{Mount, Site, blocking};
+use crate::mount::{Mount, blocking};
 use crate::retarget::Comparisons;
+use crate::site::Site;
 use crate::turns::{TURNS, Urgency};
 
 /// Spares are made only after this long with no mount, so that a burst is not slowed.

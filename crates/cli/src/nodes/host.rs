@@ -47,6 +47,10 @@ pub struct HostArgs {
     /// Who owns the files of a mount whose resume names nobody [default: this user]
     #[arg(long, value_name = "UID:GID", value_parser = owner)]
     owner: Option<Owner>,
+    /// Start even where `syncfs` and `sync -f` would return 0 and save nothing: as an ordinary
+    /// user, or before Linux 6.18. Programs must then save with `fsync`
+    #[arg(long)]
+    allow_unheard_syncfs: bool,
     #[command(flatten)]
     mounts: MountArgs,
     #[command(flatten)]
@@ -82,6 +86,8 @@ impl HostArgs {
         let net = forklog_net::connect(&credentials, &throttle);
         let cache = HostCache::new(store, net.clone(), address.clone(), self.cache.open()?);
         let fuse = Arc::new(Fuse::inherit(self.mount_dir, self.mounts, &inherited)?);
+        // Refusing after an upgrade would break every program in the inherited mounts.
+        check_syncfs(&fuse, self.allow_unheard_syncfs || legacy.is_some())?;
         let parts = Parts {
             env: Env::real(),
             servers: Servers::new(net, seeds),
@@ -116,6 +122,21 @@ impl HostArgs {
         tracing::info!("saving and releasing every mount");
         host.shutdown(patience).await
     }
+}
+
+fn check_syncfs(fuse: &Fuse, may_go_unheard: bool) -> Result<()> {
+    const LOSS: &str = "`syncfs` and `sync -f` would return 0 in its mounts and save nothing";
+    match (fuse.saves_on_syncfs(), may_go_unheard) {
+        (true, _) => {}
+        (false, true) => tracing::warn!("this host runs although {LOSS}"),
+        (false, false) => {
+            return Err(Error::invalid(format!("this host cannot run safely: {LOSS}")).with_hint(
+                "run it as root on Linux 6.18 or later, with loop devices; \
+                 or pass --allow-unheard-syncfs, if no program relies on those calls",
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// A host clears the mounts that it finds in its directory, so it must be the only one there.

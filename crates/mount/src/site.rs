@@ -1,0 +1,83 @@
+//! What all the mounts of a host share.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+
+use forklog_core::{Error, LeaseId, Result};
+use rustix::io::Errno;
+use tokio::sync::Semaphore;
+
+use crate::attach::Kind;
+use crate::mount::{Mount, failed};
+use crate::place::clear_mounts;
+use crate::turns::TURNS;
+use crate::visitors::Visitors;
+use crate::workers::Workers;
+
+pub struct Site {
+    pub dir: PathBuf,
+    /// Empty if the kernel passes `syncfs` on to no kind of mount that this user can make.
+    hears_syncfs: OnceLock<Kind>,
+    pub workers: Workers,
+    pub visitors: Visitors,
+    pub crawl_line: Semaphore,
+    mounts_made: AtomicU64,
+}
+
+impl Site {
+    /// Clears every mount in `dir` but those of the leases to `keep`. Blocks.
+    pub fn start(dir: &Path, keep: &[LeaseId]) -> Result<Arc<Self>> {
+        let dir =
+            std::fs::create_dir_all(dir).and_then(|()| dir.canonicalize()).map_err(|error| {
+                Error::invalid(format!("cannot keep mounts in {}: {error}", dir.display()))
+            })?;
+        clear_mounts(&dir, keep)?;
+        let site = Arc::new(Self {
+            dir,
+            hears_syncfs: OnceLock::new(),
+            visitors: Visitors::start().map_err(failed)?,
+            workers: Workers::start().map_err(failed)?,
+            crawl_line: Semaphore::new(TURNS - 1),
+            mounts_made: AtomicU64::default(),
+        });
+        if site.try_syncfs(Kind::Plain)? {
+            site.hears_syncfs.get_or_init(|| Kind::Plain);
+        } else if site.try_syncfs(Kind::Block).unwrap_or(false) {
+            site.hears_syncfs.get_or_init(|| Kind::Block);
+        }
+        Ok(site)
+    }
+
+    pub fn kind(&self) -> Kind {
+        self.hears_syncfs.get().copied().unwrap_or(Kind::Plain)
+    }
+
+    pub fn saves_on_syncfs(&self) -> bool {
+        self.hears_syncfs.get().is_some()
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.mounts_made.fetch_add(1, SeqCst)
+    }
+
+    /// A mount that shows nothing fails a `syncfs` that reaches it. A version number would be only
+    /// a guess, since distributions carry features back.
+    fn try_syncfs(self: &Arc<Self>, kind: Kind) -> Result<bool> {
+        let outcome = Mount::of_kind(self, kind)?.root.visit(|root| {
+            // A visitor's own call would be taken for a flush, and succeed.
+            let called =
+                std::thread::scope(|scope| scope.spawn(|| rustix::fs::syncfs(root)).join());
+            called.map_err(|_| io::Error::other("a thread panicked"))
+        });
+        Ok(outcome.map_err(failed)? == Err(Errno::IO))
+    }
+}
+
+/// Whether `syncfs` would save the mounts of a host that this user ran. It tries, in the empty
+/// directory `scratch`, and must be called in a Tokio runtime.
+pub fn would_save_on_syncfs(scratch: &Path) -> Result<bool> {
+    Ok(Site::start(scratch, &[])?.saves_on_syncfs())
+}
