@@ -12,7 +12,6 @@ use std::sync::mpsc::TryRecvError;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -22,7 +21,7 @@ use crate::connection::Connection;
 use crate::crawl::{Crawled, Crawler};
 use crate::device::REQUEST_BYTES_MAX;
 use crate::mount::Mount;
-use crate::threads::yield_to_all;
+use crate::threads::{await_request, yield_to_all};
 use crate::turns::{RETRY_PAUSE, Turn, Urgency};
 
 /// The longest that a request is held.
@@ -124,8 +123,7 @@ impl Holding<'_> {
         let mut take = || connection.take_one(buffer, |header, args| self.take(header, args));
         // The crawler has often run, and asked again, before the last answer's call returned.
         let taken = take().or_else(|_| {
-            let patience = Timespec::try_from(patience).ok();
-            let _ = poll(&mut [PollFd::new(&connection.device, PollFlags::IN)], patience.as_ref());
+            await_request(&connection.device, patience);
             take()
         });
         let now = Instant::now();

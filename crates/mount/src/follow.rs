@@ -16,7 +16,8 @@ use std::time::Duration;
 use rustix::process::Pid;
 use rustix::thread::{gettid, sched_getcpu};
 
-use crate::threads::{pin, proc_number, release, yield_to_all};
+use crate::device::Device;
+use crate::threads::{await_request, pin, proc_number, release, yield_to_all};
 
 /// A follower that takes no request for this long is released.
 const PATIENCE: Duration = Duration::from_millis(1);
@@ -58,7 +59,7 @@ impl Minder {
         let (requests, is_released) = Default::default();
         let progress = Arc::new(Progress { thread: gettid(), requests, is_released });
         self.0.send(Arc::downgrade(&progress)).ok()?;
-        let follower = Follower { stat, progress };
+        let follower = Follower { stat, progress, empty_looks: 0 };
         follower.catch_up();
         yield_to_all();
         Some(follower)
@@ -79,14 +80,30 @@ fn mind(progress: &Weak<Progress>, seen: &mut u64) -> bool {
 pub struct Follower {
     stat: File,
     progress: Arc<Progress>,
+    /// How often the mount has had no request since its last one.
+    empty_looks: u32,
 }
 
 impl Follower {
+    /// Leaves the core to the caller, and returns whether it may have asked again.
+    ///
+    /// Priority counts only within a scheduling group, and a sandbox is never in its host's. So a
+    /// follower that polled would keep the core from the very program that it is waiting for.
+    pub fn make_way(&mut self, device: &Device, patience: Duration) -> bool {
+        self.empty_looks += 1;
+        // Yielding is mostly enough, and spares the timer that sleeping sets.
+        if self.empty_looks == 1 {
+            std::thread::yield_now();
+            return true;
+        }
+        self.empty_looks == 2 && await_request(device, patience)
+    }
+
     /// Counts a request. False if it should stop following.
-    pub fn advance(&self, had_to_poll: bool) -> bool {
+    pub fn advance(&mut self) -> bool {
         self.progress.requests.fetch_add(1, Relaxed);
         // A caller on this core would have sent its request before this thread ran again.
-        if had_to_poll {
+        if std::mem::take(&mut self.empty_looks) > 1 {
             self.catch_up();
         }
         !self.progress.is_released.load(Relaxed)

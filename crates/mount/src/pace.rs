@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
+use crate::device::Device;
 use crate::follow::{Follower, Minder};
 use crate::threads::proc_number;
 
@@ -84,8 +85,11 @@ pub struct Stay<'a> {
 
 impl Stay<'_> {
     /// The mount had no request. Whether to look again.
-    pub fn keeps_polling(&mut self) -> bool {
-        self.polling_since.get_or_insert_with(Instant::now).elapsed() < POLL_TIME
+    pub fn keeps_polling(&mut self, device: &Device) -> bool {
+        match &mut self.follower {
+            Some(follower) => follower.make_way(device, POLL_TIME),
+            None => self.polling_since.get_or_insert_with(Instant::now).elapsed() < POLL_TIME,
+        }
     }
 
     pub fn is_following(&self) -> bool {
@@ -94,12 +98,12 @@ impl Stay<'_> {
 
     /// `caller` has sent a request, which is not answered yet.
     pub fn note_request(&mut self, caller: u32) {
-        let had_to_poll = self.polling_since.take().is_some();
+        self.polling_since = None;
         let is_same = std::mem::replace(&mut self.caller, caller) == caller;
         self.streak = if is_same { self.streak.saturating_add(1) } else { 0 };
-        match &self.follower {
-            Some(follower) if is_same && follower.advance(had_to_poll) => {}
-            Some(_) => {
+        match self.follower.as_mut().map(|follower| is_same && follower.advance()) {
+            Some(true) => {}
+            Some(false) => {
                 let is_setback = self.streak < STREAK_AFTER_SETBACK;
                 self.streak_needed =
                     if is_setback { STREAK_AFTER_SETBACK } else { STREAK_TO_FOLLOW };

@@ -2,9 +2,13 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_getcpu, sched_setaffinity};
+
+use crate::device::Device;
 
 /// From now on the calling thread runs only when its core has nothing else to do.
 pub fn yield_to_all() {
@@ -35,10 +39,16 @@ pub fn pin(thread: Pid, core: usize) {
 pub fn share_a_core_with(partner: Pid) {
     let _ = sched_getaffinity(Some(getpid())).map(|cores| sched_setaffinity(None, &cores));
     // A core is chosen when a thread wakes.
-    std::thread::sleep(std::time::Duration::from_micros(1));
+    std::thread::sleep(Duration::from_micros(1));
     let core = sched_getcpu();
     pin(gettid(), core);
     pin(partner, core);
+}
+
+/// Sleeps until the mount has a request. False if none came in time.
+pub fn await_request(device: &Device, patience: Duration) -> bool {
+    let patience = Timespec::try_from(patience).ok();
+    poll(&mut [PollFd::new(device, PollFlags::IN)], patience.as_ref()).is_ok_and(|ready| ready > 0)
 }
 
 /// One field of a file under `/proc` that is a line of numbers, counted from its last `)` if any.

@@ -115,6 +115,7 @@ impl Queue {
     fn take_turn(&self, connection: &Arc<Connection>, buffer: &mut [u8]) {
         let mut stay = self.pacer.stay();
         let mut requests_left = TURN_REQUESTS;
+        let keeps_polling = |stay: &mut Stay<'_>| stay.keeps_polling(&connection.device);
         while requests_left > 0 {
             let mut is_given_up = false;
             let taken = connection.take_one(buffer, |header, args| {
@@ -131,7 +132,7 @@ impl Queue {
             match taken {
                 Ok(()) if is_given_up => return,
                 Ok(()) => {}
-                Err(Errno::AGAIN) if stay.as_mut().is_some_and(Stay::keeps_polling) => continue,
+                Err(Errno::AGAIN) if stay.as_mut().is_some_and(keeps_polling) => continue,
                 Err(Errno::AGAIN) => break,
                 Err(Errno::NODEV) => return,
                 Err(errno) => tracing::error!(%errno, "could not take a request from the kernel"),
