@@ -1,4 +1,4 @@
-//! How many spare mounts each base should have.
+//! How many spare mounts each base should have, and when to make them.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,6 +9,9 @@ use tokio::time::Instant;
 const BURST: Duration = Duration::from_secs(3);
 /// A burst is expected again for this long.
 const MEMORY: Duration = Duration::from_secs(10 * 60);
+/// How long each mount or crawl puts spares off for. The delays add up, to at most `CALM_MAX`.
+const CALM_PER_EVENT: Duration = Duration::from_millis(50);
+const CALM_MAX: Duration = Duration::from_secs(1);
 
 /// The recent mounts of one base.
 #[derive(Default)]
@@ -30,6 +33,18 @@ impl Demand {
     /// The largest recent burst, and when it will be forgotten.
     pub fn peak(&self, now: Instant) -> Option<(Instant, usize)> {
         self.peaks.iter().copied().find(|&(until, _)| now < until)
+    }
+}
+
+/// Tells a burst, which the making of spares would slow, from a trickle, which it would not.
+pub struct Calm {
+    /// Spares may be made from then on.
+    pub from: Instant,
+}
+
+impl Calm {
+    pub fn disturb(&mut self, now: Instant) {
+        self.from = (self.from.max(now) + CALM_PER_EVENT).min(now + CALM_MAX);
     }
 }
 
@@ -66,6 +81,19 @@ mod tests {
         }
         let peaks = [9, 12, 15].map(|minute| demand.peak(minutes(minute)).map(|(_, size)| size));
         assert_eq!(peaks, [Some(16), Some(4), None]);
+    }
+
+    #[test]
+    fn a_burst_puts_spares_off_and_a_steady_trickle_does_not() {
+        let mut now = Instant::now();
+        let mut calm = Calm { from: now };
+        for _ in 0..100 {
+            now += CALM_MAX / 4;
+            assert!(calm.from < now);
+            calm.disturb(now);
+        }
+        (0..100).for_each(|_| calm.disturb(now));
+        assert_eq!(calm.from, now + CALM_MAX);
     }
 
     #[test]

@@ -5,7 +5,6 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use forklog_core::{ChunkRef, Error, Result, Snapshot};
 use forklog_protocol::api::Owner;
@@ -17,7 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::task::TaskTracker;
 
 use crate::connection::Shown;
-use crate::demand::{Claim, Demand, allot};
+use crate::demand::{Calm, Claim, Demand, allot};
 use crate::escort::crawl;
 use crate::habits::Habits;
 use crate::mount::{Mount, blocking};
@@ -25,8 +24,6 @@ use crate::retarget::Comparisons;
 use crate::site::Site;
 use crate::turns::{TURNS, Urgency};
 
-/// Spares are made only after this long with no mount, so that a burst is not slowed.
-const CALM: Duration = Duration::from_secs(1);
 /// What a spare is taken to cost until one has been made: a tree of 100,000 files.
 const BYTES_EACH_GUESS: u64 = 128 << 20;
 /// Each also takes a descriptor and a line of the mount table.
@@ -53,7 +50,7 @@ pub struct Spares {
 
 struct State {
     stocks: HashMap<StockId, Stock>,
-    calm_at: Instant,
+    calm: Calm,
     closed: bool,
     spares_used: u64,
     crawls: u64,
@@ -75,7 +72,7 @@ impl Spares {
     pub fn start(site: Arc<Site>, budget_bytes: u64) -> Arc<Self> {
         let state = State {
             stocks: HashMap::new(),
-            calm_at: Instant::now(),
+            calm: Calm { from: Instant::now() },
             closed: false,
             spares_used: 0,
             crawls: 0,
@@ -94,7 +91,7 @@ impl Spares {
     /// Counts a mount of `workspace` as demand, and returns the habits of its base.
     pub fn note_mount(&self, workspace: &Workspace, base: ChunkRef) -> Arc<Habits> {
         let mut state = self.state.lock();
-        state.calm_at = Instant::now() + CALM;
+        state.calm.disturb(Instant::now());
         let stock = state.stocks.entry(stock_id(base, workspace.owner())).or_insert_with(|| {
             let tree = Tree::open(workspace.tree().chunks().clone(), &Snapshot::of_root(base));
             Stock {
@@ -115,7 +112,7 @@ impl Spares {
     /// A base's habits may have changed, and the host was busy until now.
     pub fn note_crawl(&self) {
         let mut state = self.state.lock();
-        state.calm_at = Instant::now() + CALM;
+        state.calm.disturb(Instant::now());
         state.crawls += 1;
         self.changed.notify_one();
     }
@@ -146,7 +143,7 @@ impl Spares {
     /// `None` if there is no spare to compare for.
     fn comparisons(&self, id: StockId) -> Option<Arc<Comparisons>> {
         let mut state = self.state.lock();
-        state.calm_at = Instant::now() + CALM;
+        state.calm.disturb(Instant::now());
         let stock = state.stocks.get(&id).filter(|stock| !stock.ready.is_empty())?;
         Some(stock.comparisons.clone())
     }
@@ -186,8 +183,8 @@ impl Spares {
         let (now, mut state) = (Instant::now(), self.state.lock());
         let unwanted = state.stocks.extract_if(|_, stock| stock.demand.peak(now).is_none());
         let mut surplus: Vec<_> = unwanted.flat_map(|(_, stock)| stock.into_mounts()).collect();
-        if now < state.calm_at {
-            return (surplus, Some(state.calm_at));
+        if now < state.calm.from {
+            return (surplus, Some(state.calm.from));
         }
 
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
