@@ -11,6 +11,7 @@ use forklog_tree::Extent;
 use parking_lot::RwLock;
 
 use crate::budget::Charge;
+use crate::extents::{clip, lay_out};
 
 /// Long enough for chunk boundaries to follow content, and short enough to upload early.
 const BLOB_BYTES_MAX: usize = 1 << 20;
@@ -23,7 +24,7 @@ enum Stage {
     /// It is being cut into chunks.
     Sealed(Bytes),
     /// Its chunks can be read, and are durable after the pack writer's next flush.
-    Chunked(Vec<Extent>),
+    Chunked(Vec<(u64, Extent)>),
 }
 
 impl Blob {
@@ -33,7 +34,7 @@ impl Blob {
     }
 
     pub fn chunked(extent: Extent) -> Arc<Self> {
-        Arc::new(Self(RwLock::new(Stage::Chunked(vec![extent]))))
+        Arc::new(Self(RwLock::new(Stage::Chunked(vec![(0, extent)]))))
     }
 
     /// Adds `data` at `at`, if that is where it ends and it has room.
@@ -71,7 +72,7 @@ impl Blob {
     }
 
     pub fn set_chunked(&self, extents: Vec<Extent>) {
-        *self.0.write() = Stage::Chunked(extents);
+        *self.0.write() = Stage::Chunked(lay_out(0, extents));
     }
 
     pub fn is_chunked(&self) -> bool {
@@ -84,16 +85,7 @@ impl Blob {
         match &*self.0.read() {
             Stage::Open(bytes, _) => vec![Extent::Inline(Bytes::copy_from_slice(&bytes[bounds]))],
             Stage::Sealed(bytes) => vec![Extent::Inline(bytes.slice(bounds))],
-            Stage::Chunked(extents) => {
-                let mut end = 0;
-                let part = |extent: &Extent| {
-                    let start = end;
-                    end += extent.len();
-                    let (from, to) = (range.start.max(start), range.end.min(end));
-                    (from < to).then(|| extent.slice(from - start..to - start))
-                };
-                extents.iter().filter_map(part).collect()
-            }
+            Stage::Chunked(extents) => clip(extents, range).map(|(_, part)| part).collect(),
         }
     }
 }

@@ -7,6 +7,7 @@ use forklog_core::Result;
 use forklog_tree::{Extent, Ino, Inode, Tree};
 
 use crate::Errno;
+use crate::extents::clip;
 use crate::fault::Outcome;
 use crate::pieces::{Piece, Pieces};
 
@@ -88,10 +89,8 @@ impl Files {
     }
 
     async fn add_saved(&self, runs: &mut Vec<Run>, ino: Ino, gap: Range<u64>) -> Result<()> {
-        for (offset, extent) in self.saved.extents(ino, gap.clone()).await? {
-            let (start, end) = (gap.start.max(offset), gap.end.min(offset + extent.len()));
-            runs.push(Run::Saved(start, extent.slice(start - offset..end - offset)));
-        }
+        let extents = self.saved.extents(ino, gap.clone()).await?;
+        runs.extend(clip(&extents, gap).map(|(offset, part)| Run::Saved(offset, part)));
         Ok(())
     }
 }

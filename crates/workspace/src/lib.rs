@@ -7,6 +7,7 @@
 
 mod blob;
 mod budget;
+mod extents;
 mod fault;
 mod files;
 mod mounter;

@@ -7,6 +7,7 @@ use forklog_tree::{Extent, Ino};
 use imbl::OrdMap;
 
 use crate::blob::Blob;
+use crate::extents::lay_out;
 
 /// Counts cuts. A change made while it is `n` is saved by cut `n`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +31,15 @@ impl Piece {
         Self { start, end, cut, blob, skip: 0 }
     }
 
+    pub fn len(&self) -> u64 {
+        self.end - self.start
+    }
+
+    /// Whether it has data that is not yet in chunks.
+    pub fn is_fresh(&self) -> bool {
+        self.blob.as_ref().is_some_and(|blob| !blob.is_chunked())
+    }
+
     /// The part within `range`, which it overlaps.
     pub fn clip(&self, range: &Range<u64>) -> Self {
         let (start, end) = (self.start.max(range.start), self.end.min(range.end));
@@ -39,12 +49,7 @@ impl Piece {
     /// Its data, with offsets in the file.
     pub fn extents(&self) -> Vec<(u64, Extent)> {
         let Some(blob) = &self.blob else { return Vec::new() };
-        let mut end = self.start;
-        let place = |extent: Extent| {
-            end += extent.len();
-            (end - extent.len(), extent)
-        };
-        blob.extents(self.skip..self.in_blob(self.end)).into_iter().map(place).collect()
+        lay_out(self.start, blob.extents(self.skip..self.in_blob(self.end)))
     }
 
     fn in_blob(&self, offset: u64) -> u64 {

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::record::{data_fits_inline, flatten, names_chunks, net_edits};
+use super::rewrites::{self, Rewritten};
 use super::uploader::Uploader;
 use crate::fault::persist;
 use crate::pieces::Cut;
@@ -143,10 +144,8 @@ impl Log {
 
     /// Stores every pack that the record of `cut` needs, and returns what the record says.
     async fn store_change(&mut self, cut: &View, for_fork: bool) -> Result<Option<Change>> {
-        if !data_fits_inline(&cut.live) {
-            self.uploader.chunk_through(cut.cut).await?;
-        }
-        let next = persist(|| flatten(&cut.live)).await?;
+        let rewritten = self.place_data(cut, for_fork).await?;
+        let next = persist(|| flatten(&cut.live, &rewritten)).await?;
         let writer = &self.uploader.writer;
         if let Some(edits) = persist(|| net_edits(&cut.live.saved, &next)).await? {
             if edits.0.is_empty() {
@@ -165,6 +164,17 @@ impl Log {
         self.rested_at = Some(Instant::now() + REST_MAX.min(started.elapsed() * REST_PER_FOLD));
         persist(|| writer.flush()).await?;
         Ok(Some(Change::Root(root)))
+    }
+
+    /// Puts the data of `cut` in chunks, unless it can ride in the record.
+    async fn place_data(&self, cut: &View, for_fork: bool) -> Result<Rewritten> {
+        if !data_fits_inline(&cut.live) {
+            if !for_fork && let Some(rewritten) = rewrites::describe(&cut.live).await {
+                return Ok(rewritten);
+            }
+            self.uploader.chunk_through(cut.cut).await?;
+        }
+        Ok(Rewritten::new())
     }
 
     async fn append(&mut self, change: Change) -> Result<()> {

@@ -1,10 +1,12 @@
 //! Turning a workspace's changes into records of its session's log.
 //!
 //! The [`Saver`] decides when, `uploader` sends file data ahead, `record` says what a cut changed,
-//! and `log` appends it and keeps the tail short.
+//! `rewrites` keeps that small, and `log` appends it and keeps the tail short.
 
 mod log;
+mod matching;
 mod record;
+mod rewrites;
 mod saver;
 mod uploader;
 

@@ -6,27 +6,30 @@ use forklog_core::limits::RECORD_BYTES_MAX;
 use forklog_core::{Edits, Result};
 use forklog_tree::{Extent, Ino, Key, Tree};
 
+use super::rewrites::Rewritten;
 use crate::files::{Files, edits_since};
 use crate::pieces::Piece;
 
 /// Leaves a record room for the metadata that goes with its data.
-const INLINE_DATA_BYTES_MAX: u64 = RECORD_BYTES_MAX as u64 * 3 / 4;
+pub const INLINE_DATA_BYTES_MAX: u64 = RECORD_BYTES_MAX as u64 * 3 / 4;
 /// How many pieces are turned into extents before other tasks get the thread.
 const PIECES_PER_TURN: usize = 512;
 
 /// Whether the data that is not yet in chunks is little enough to ride inside a record.
 pub fn data_fits_inline(cut: &Files) -> bool {
+    has_fresh_data_within(cut, INLINE_DATA_BYTES_MAX)
+}
+
+pub fn has_fresh_data_within(cut: &Files, bytes_max: u64) -> bool {
     let mut bytes = 0;
-    cut.pieces.iter().all(|(_, piece)| {
-        if piece.blob.as_ref().is_some_and(|blob| !blob.is_chunked()) {
-            bytes += piece.end - piece.start;
-        }
-        bytes <= INLINE_DATA_BYTES_MAX
+    cut.pieces.iter().filter(|(_, piece)| piece.is_fresh()).all(|(_, piece)| {
+        bytes += piece.len();
+        bytes <= bytes_max
     })
 }
 
 /// The files of a cut as one tree, with its pieces turned into extents.
-pub async fn flatten(cut: &Files) -> Result<Tree> {
+pub async fn flatten(cut: &Files, rewritten: &Rewritten) -> Result<Tree> {
     let mut tree = cut.tree.clone();
     let pieces: Vec<(Ino, &Piece)> = cut.pieces.iter().collect();
     for (index, (ino, piece)) in pieces.into_iter().enumerate() {
@@ -34,7 +37,8 @@ pub async fn flatten(cut: &Files) -> Result<Tree> {
         if cut.saved.inode(ino).await?.is_some_and(|saved| piece.start < saved.size) {
             punch(&mut tree, ino, piece.start..piece.end).await?;
         }
-        for (offset, extent) in piece.extents() {
+        let extents = rewritten.get(&(ino, piece.start)).cloned();
+        for (offset, extent) in extents.unwrap_or_else(|| piece.extents()) {
             set_extent(&mut tree, ino, offset, Some(extent));
         }
         if (index + 1) % PIECES_PER_TURN == 0 {

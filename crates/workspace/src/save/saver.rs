@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::log::Log;
 use super::record::data_fits_inline;
+use super::rewrites::may_fit;
 use super::uploader::{AHEAD_BYTES, Uploader};
 use crate::budget::{Account, Charge};
 use crate::fault::{ensure, persist};
@@ -128,7 +129,8 @@ impl Saver {
         let (answer, answered) = oneshot::channel();
         if self.shared.failure.get().is_none() {
             // The data need not wait for an earlier save, or for mapped pages.
-            if !data_fits_inline(&self.shared.view().live) {
+            let may_fit = if purpose == Purpose::Fork { data_fits_inline } else { may_fit };
+            if !may_fit(&self.shared.view().live) {
                 self.uploader.hurry();
             }
             self.agenda.lock().waiters.push((purpose, answer));

@@ -6,9 +6,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use async_trait::async_trait;
 use forklog_core::{Change, ErrorKind, Position, Result};
 use forklog_workspace::testing::FakeSession;
-use forklog_workspace::{Errno, Mounted};
+use forklog_workspace::{Errno, Mounted, RenameMode, SetAttr};
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rand::RngExt;
 use tokio::time::{sleep, timeout};
 
 use crate::*;
@@ -62,6 +63,80 @@ async fn a_small_change_is_one_record_and_no_pack() {
     assert_eq!(workspace.save().await, Ok(Position(1)));
     assert!(matches!(session.records()[..], [Change::Edits(_)]));
     assert_eq!(packs(&session), before);
+}
+
+/// Replaces a file as an editor does, as `ar` does, or in place.
+async fn rewrite(workspace: &Workspace, name: &str, data: &[u8], way: usize) {
+    match way % 3 {
+        0 => {
+            put(workspace, "draft", data).await;
+            let (from, to) = ((ROOT, &b"draft"[..]), (ROOT, name.as_bytes()));
+            workspace.rename(from, to, RenameMode::Replace).await.unwrap();
+        }
+        1 => {
+            workspace.unlink(ROOT, name.as_bytes()).await.unwrap();
+            put(workspace, name, data).await;
+        }
+        _ => {
+            let ino = ino_of(workspace, name).await.unwrap();
+            workspace.setattr(ino, SetAttr { size: Some(0), ..SetAttr::default() }).await.unwrap();
+            workspace.write(ino, 0, data, false).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_file_rewritten_with_small_changes_is_one_record_and_no_pack() {
+    let mut data = noise(MIB + MIB / 2);
+    let session = FakeSession::new(&[("index", &data)]).await;
+    let (workspace, before) = (session.resume(), packs(&session));
+    for way in 0..3 {
+        for at in [0, 300_000, MIB, data.len() - 10] {
+            data.splice(at + way..at + way + 5, *b"a small change");
+        }
+        rewrite(&workspace, "index", &data, way).await;
+        workspace.save().await.unwrap();
+        assert_eq!(get(&session.saved(), "index").await.as_ref(), Some(&data));
+    }
+    assert_eq!(packs(&session), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_rewritten_again_and_again_stays_right_and_in_few_extents() {
+    let (mut data, mut chance) = (noise(400_000), SmallRng::seed_from_u64(7));
+    let session = FakeSession::new(&[("index", &data)]).await;
+    let (workspace, mut history) = (session.resume(), Vec::new());
+    for way in 0..120 {
+        for _ in 0..10 {
+            let at = chance.random_range(0..data.len() - 300);
+            let removed = at..at + chance.random_range(0..300);
+            data.splice(removed, noise(chance.random_range(0..300)));
+        }
+        rewrite(&workspace, "index", &data, way).await;
+        history.push((workspace.save().await.unwrap(), data.clone()));
+    }
+    for (position, data) in history {
+        let tree = session.tree_at(position);
+        let ino = tree.resolve(b"index").await.unwrap().unwrap().ino;
+        assert_eq!(tree.read(ino, 0, usize::MAX).await.unwrap(), data);
+        assert!(tree.extents(ino, 0..data.len() as u64).await.unwrap().len() < 700);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rewritten_file_is_saved_even_if_the_old_one_cannot_be_read() {
+    let mut data = noise(MIB);
+    let session = FakeSession::new(&[("index", &data)]).await;
+    let workspace = session.resume();
+    data[0] ^= 1;
+    rewrite(&workspace, "index", &data, 0).await;
+    for pack in session.packs.packs.lock().values_mut().filter(|pack| pack.len() > MIB) {
+        let mut damaged = pack.to_vec();
+        damaged[MIB / 2] ^= 1;
+        *pack = damaged.into();
+    }
+    workspace.save().await.unwrap();
+    assert_eq!(get(&session.saved(), "index").await, Some(data));
 }
 
 #[tokio::test(start_paused = true)]
