@@ -13,6 +13,7 @@ from random import Random
 from . import soak
 from .client import Client, Refused, fresh_key
 from .faults import Faults
+from .files import UMASK
 from .history import History
 from .record import Broken, Recorder, load
 from .report import report
@@ -79,7 +80,7 @@ def _run(options: Options) -> bool:
         # What is read from here on can only have come from the store.
         faults.running(["store", *servers, *hosts])
         for node in (*servers, *hosts):
-            faults.restart(node, wipe=True)
+            faults.restart(node, "--wipe")
         audit(Sessions(client, options.run, hosts[0]))
     except Refused as refusal:
         client.recorder.add(Broken(str(refusal)))
@@ -147,6 +148,7 @@ def main() -> None:
     options = _parser().parse_args()
     if "forklog" in options and shutil.which(options.forklog) is None:
         sys.exit(f"{options.forklog} is not a program; name the binary with --forklog")
+    os.umask(UMASK)
     options.clock = fresh_key()[:8]
     sys.exit(0 if options.action(options) else 1)
 

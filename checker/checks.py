@@ -5,31 +5,31 @@ positions, and from time only between processes that share a monotonic clock.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from itertools import pairwise
-from typing import NamedTuple
 
 from . import model
 from .client import CONFLICTS, UNAVAILABLE
+from .contents import GARBAGE
 from .history import History, Tenure
 from .holder import SAVES
-from .model import GARBAGE, Tree, difference
+from .merge_checks import determinism, merges
+from .model import Tree, difference
 from .record import (
-    Answer,
     Broken,
     Called,
     Counted,
     Discarding,
+    Fault,
     Head,
     Leased,
-    Merging,
     MountFailed,
     ReadBack,
     Revived,
     Saved,
     Seen,
 )
-from .sessions import split
+from .verdict import Verdict, Verdicts
 
 PROMISES = (
     *(f"saved by {how}" for how in (*SAVES, "pause", "fork")),
@@ -39,7 +39,10 @@ PROMISES = (
     "a position never changes",
     "a fork equals its parent",
     "a fork outlives its parent",
+    "times and inodes are kept",
     "merges are three-way",
+    "merge policies are followed",
+    "merges stamp what they change",
     "conflicts are refused",
     "merges are deterministic",
     "a key acts once",
@@ -49,29 +52,12 @@ PROMISES = (
     "no false refusal",
 )
 RECOVERS = "the cluster recovers"
+LASTS = "a mount ends only for a cause"
 
+_ENDS_MOUNTS = {"host: kill", "host: wipe", "host: term", "host: drain"}
 _DEAD_MOUNT = {"EIO", "ENOTCONN", "ECONNABORTED", "ESTALE", "EFAULT"}
-_CHANGES = {
-    "create",
-    "write",
-    "store",
-    "truncate",
-    "rename",
-    "delete",
-    "O_SYNC",
-    "O_DSYNC",
-    "msync",
-}
+_READS = {"enter", "read", "close", "fsync", "fdatasync", "fsync-directory", "syncfs"}
 _GONE_MOUNT = _DEAD_MOUNT | {"ENOENT", "ENODATA", "ENOTSUP", "EOPNOTSUPP"}
-
-
-class Verdict(NamedTuple):
-    promise: str
-    kept: bool
-    evidence: str
-
-
-Verdicts = Iterator[Verdict]
 
 
 def _written(history: History) -> dict[str, list[tuple[int, Tree]]]:
@@ -224,46 +210,18 @@ def positions(history: History) -> Verdicts:
             yield Verdict(promise, same, evidence + difference(first.tree, seen.tree))
 
 
-def _named(conflict: Answer) -> set[str]:
-    renamed = [*conflict.get("renamed_in_source", []), *conflict.get("renamed_in_target", [])]
-    return {entry["path"] for entry in (conflict, *renamed)}
-
-
-def merges(history: History) -> Verdicts:
-    """A merge gives what the three-way rule gives, or lists every conflict and changes nothing."""
-    outcomes = defaultdict(list)
-    for merge in history.all(Merging):
-        answer = next((c.answer for c in history.keyed[merge.key] if not c.error), None)
-        ancestor, source, target = (
-            history.tree(split(at)) for at in (merge.ancestor, merge.source, merge.target)
-        )
-        if answer is None or ancestor is None or source is None or target is None:
-            continue
-        session, before = split(merge.target)
-        expected, conflicts = model.merge(ancestor, source, target)
-        result = history.tree((session, answer["position"]))
-        about = f"{merge} answered {answer}, and {sorted(conflicts)} conflict"
-        if not answer["applied"]:
-            named = set().union(*map(_named, answer["conflicts"]))
-            # Renames conflict by inode, which the record does not follow.
-            justified = all(
-                _named(conflict) & conflicts
-                or (conflict["kind"].startswith("rename/") and conflict["path"] in ancestor)
-                for conflict in answer["conflicts"]
-            )
-            listed = bool(named) and conflicts <= named and justified
-            yield Verdict("conflicts are refused", listed and answer["position"] == before, about)
-        elif conflicts:
-            yield Verdict("conflicts are refused", False, about)
-        elif result is not None:
-            right = result == expected and answer["position"] in (before, before + 1)
-            yield Verdict("merges are three-way", right, f"{about}: {difference(expected, result)}")
-        if result is not None:
-            outcomes[merge.source, history.origin((session, before))].append((answer, result))
-    for sides, (first, *others) in outcomes.items():
-        for other in others:
-            evidence = f"merging {sides} gave {first[0]} and {other[0]}"
-            yield Verdict("merges are deterministic", first == other, evidence)
+def stamps(history: History) -> Verdicts:
+    """A position has the mtimes, ctimes and inode numbers that its writer saw, for everyone."""
+    for (session, position), known in history.stamps.items():
+        fullest = history.inodes((session, position)) or (known[0] if known else {})
+        for other in (other for other in known if other is not fullest):
+            changed = {
+                path: (fullest[path], stamp)
+                for path, stamp in other.items()
+                if path in fullest and stamp != fullest[path][: len(stamp)]
+            }
+            evidence = f"{session}@{position} was seen with both of {changed}"
+            yield Verdict("times and inodes are kept", not changed, evidence)
 
 
 def keys(history: History) -> Verdicts:
@@ -291,7 +249,7 @@ def keys(history: History) -> Verdicts:
 def files(history: History) -> Verdicts:
     """No byte is wrong, a mount shows its own writes, and it fails only as a dead mount may."""
     for seen in history.all(Seen):
-        bad = [path for path, runs in seen.tree.items() if any(tag == GARBAGE for tag, _ in runs)]
+        bad = [path for path, node in seen.tree.items() if any(t == GARBAGE for t, _ in node.runs)]
         yield Verdict("no wrong file", not bad, f"{seen.session}@{seen.position}: garbage in {bad}")
     for read in history.all(ReadBack):
         expected = history.leases[read.lease].states[read.steps]
@@ -300,7 +258,7 @@ def files(history: History) -> Verdicts:
     for failure in history.all(MountFailed):
         allowed = _GONE_MOUNT if failure.doing == "enter" else _DEAD_MOUNT
         # A host that is stopping refuses changes while it saves its mounts.
-        ending = failure.errno == "EROFS" and failure.doing in _CHANGES
+        ending = failure.errno == "EROFS" and failure.doing not in _READS
         yield Verdict("no wrong file", ending or failure.errno in allowed, str(failure))
 
 
@@ -310,6 +268,39 @@ def errors(history: History) -> Verdicts:
     for failure in history.all(MountFailed):
         evidence = f"{failure}, and then the mount took a change"
         yield Verdict("a live mount gives no error", failure.lease not in revived, evidence)
+
+
+def endings(history: History) -> Verdicts:
+    """A mount outlasts upgrades, freezes and outages, unless its session was asked for elsewhere.
+
+    This needs every fault to be in the record, so it judges only a run that injected them.
+    """
+    if not history.all(Fault):
+        return
+    stops = [fault for fault in history.all(Fault) if fault.kind in _ENDS_MOUNTS]
+    ended, claims = {}, defaultdict(list)
+    for failure in reversed(history.all(MountFailed)):
+        ended[failure.lease] = failure.at
+    for call in history.all(Called):
+        if call.args[0] in ("resume", "delete"):
+            for session in call.args[1:]:
+                claims[session].append(call)
+        elif call.args[0] in ("sync", "pause") and call.error == "fenced":
+            ended.setdefault(call.args[1], call.at)
+    for lease, tenure in history.leases.items():
+        leased, end = tenure.leased, ended.get(lease)
+        causes: list[Fault | Called] = [stop for stop in stops if leased.host in stop.nodes]
+        own = {c.key for c in claims[leased.session] if c.answer.get("lease") == lease}
+        causes += [c for c in claims[leased.session] if c.key not in own and c.error != "held"]
+        # A call whose outcome is unknown can take effect at any later time.
+        explained = end is None or any(
+            cause.began < end
+            and (
+                cause.at > leased.began or (isinstance(cause, Called) and cause.exit == UNAVAILABLE)
+            )
+            for cause in causes
+        )
+        yield Verdict(LASTS, explained, f"{leased} ended at {end}")
 
 
 def refusals(history: History) -> Verdicts:
@@ -345,10 +336,13 @@ CHECKS: tuple[Callable[[History], Verdicts], ...] = (
     heads,
     zombies,
     positions,
+    stamps,
     merges,
+    determinism,
     keys,
     files,
     errors,
+    endings,
     refusals,
 )
 

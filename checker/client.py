@@ -1,12 +1,15 @@
-"""Runs `forklog --json`, and records each command with its answer."""
+"""Makes calls through the command line and the SDK, and records each with its answer."""
 
 import json
 import subprocess
 import time
 import uuid
+import zlib
 
+from . import sdk
 from .record import Answer, Called, Recorder
 
+WAYS = ("command line", sdk.BLOCKING, sdk.ASYNCIO)
 CONFLICTS = 4
 UNAVAILABLE = 5
 HUNG = 124
@@ -27,21 +30,35 @@ def fresh_key() -> str:
 class Client:
     def __init__(self, binary: str, recorder: Recorder) -> None:
         self._binary = binary
+        self._sdks: dict[str, sdk.Sdk] = {}
         self.recorder = recorder
 
-    def attempt(self, *args: str, key: str | None = None, timeout: float = 10) -> Called:
+    def _by_command(
+        self, args: tuple[str, ...], key: str | None, timeout: float
+    ) -> tuple[int, Answer]:
         command = [self._binary, "--json", "--timeout", str(timeout), *args]
         command += ["--key", key] if key else []
-        began = time.monotonic()
+        done = subprocess.run(command, capture_output=True, timeout=HUNG_SECONDS, check=False)
         try:
-            done = subprocess.run(command, capture_output=True, timeout=HUNG_SECONDS, check=False)
-            code, answer = done.returncode, json.loads(done.stdout)
-        except subprocess.TimeoutExpired:
-            code, answer = HUNG, {"error": {"kind": "hung"}}
+            return done.returncode, json.loads(done.stdout)
         except json.JSONDecodeError:
             message = done.stderr.decode(errors="replace")
-            code, answer = done.returncode, {"error": {"kind": "not_json", "message": message}}
-        call = Called(list(args), key, code, answer, began)
+            return 1, {"error": {"kind": "not_json", "message": message}}
+
+    def attempt(self, *args: str, key: str | None = None, timeout: float = 10) -> Called:
+        """Goes any way that offers the call, but always the same way for one key."""
+        way = WAYS[zlib.crc32((key or fresh_key()).encode()) % len(WAYS) if sdk.offers(args) else 0]
+        began = time.monotonic()
+        try:
+            if way == WAYS[0]:
+                code, answer = self._by_command(args, key, timeout)
+            else:
+                if way not in self._sdks:
+                    self._sdks[way] = sdk.Sdk(way)
+                code, answer = self._sdks[way].start(args, key, timeout).result(HUNG_SECONDS)
+        except (subprocess.TimeoutExpired, TimeoutError):
+            code, answer = HUNG, {"error": {"kind": "hung"}}
+        call = Called(list(args), key, code, answer, began, way)
         # Listings are frequent and long, and no check reads them.
         if code != 0 or not (args[0] == "list" or args[0] == "cluster"):
             self.recorder.add(call)

@@ -53,13 +53,40 @@ class Faults:
             strike(random, name)
 
     def _break_host(self, random: Random, host: str) -> None:
-        kind = random.choice(["kill", "wipe", "term", "freeze", "freeze"])
+        kind = random.choice(["kill", "wipe", "term", "freeze", "freeze", "upgrade", "drain"])
+        if kind == "drain":
+            self._drain(host)
+            return
+        if kind == "upgrade":
+            self._upgrade(host)
+            return
         seconds = random.choice([0.5, 2, 10]) if kind == "freeze" else random.uniform(0, 1)
         # Only one host sleeps long, so that others are there to take its sessions.
         is_long = random.random() < 0.25 and kind == "freeze" and host == self._hosts[0]
         if is_long and self._left() > LONG_FREEZE_SECONDS:
             kind, seconds = "long freeze", LONG_FREEZE_SECONDS
         self._stop("host", kind, [host], seconds)
+
+    def _drain(self, host: str) -> None:
+        began = time.monotonic()
+        struck = self._client.insist("cluster", "drain", host, "--pause").exit == 0
+        self._client.ok("cluster", "drain", host, "--undo")
+        self._record(Fault("host: drain", [host], time.monotonic() - began, struck, began))
+
+    def _upgrade(self, host: str) -> None:
+        if host in self._lasting:
+            return
+        began, threads = time.monotonic(), self._threads(host)
+        self.restart(host, "--keep-mounts")
+        struck = bool(threads) and not threads & self._threads(host)
+        self._record(Fault("host: upgrade", [host], time.monotonic() - began, struck, began))
+
+    def _threads(self, node: str) -> set[str]:
+        """All but the first, whose id a new program in the same process inherits."""
+        pids = self.running([node]).values()
+        return {task for pid in pids for task in os.listdir(f"/proc/{pid}/task")} - set(
+            map(str, pids)
+        )
 
     def _break_servers(self, random: Random, _: str) -> None:
         kind = random.choice(["kill", "wipe", "term", "freeze", "freeze"])
@@ -99,7 +126,7 @@ class Faults:
         nodes = [node for node in nodes if freezing or node not in self._lasting]
         if not nodes:
             return
-        pids = self.running(nodes)
+        began, pids = time.monotonic(), self.running(nodes)
         for node, pid in pids.items():
             if kind == "term":
                 os.kill(pid, signal.SIGTERM)
@@ -112,8 +139,8 @@ class Faults:
             if freezing and node in pids:
                 self._client.ok("cluster", "thaw", node)
             else:
-                self.restart(node, wipe=kind == "wipe")
-        self._record(Fault(f"{role}: {kind}", nodes, seconds, struck))
+                self.restart(node, *(["--wipe"] if kind == "wipe" else []))
+        self._record(Fault(f"{role}: {kind}", nodes, seconds, struck, began))
 
     def running(self, nodes: list[str]) -> dict[str, int]:
         """The process of each node, all of which should be running."""
@@ -123,10 +150,10 @@ class Faults:
             self._record(Broken(f"{node} stopped by itself"))
         return {node: pid for node, pid in pids.items() if pid is not None}
 
-    def restart(self, node: str, wipe: bool) -> None:
+    def restart(self, node: str, *flags: str) -> None:
         """Tries again and again, since a node may not start while another lane's fault lasts."""
         deadline = time.monotonic() + 2 * PATIENCE_SECONDS
-        command = ["cluster", "restart", node, *(["--wipe"] if wipe else [])]
+        command = ["cluster", "restart", node, *flags]
         while (call := self._client.attempt(*command, timeout=30)).exit != 0:
             if time.monotonic() > deadline:
                 raise Refused(f"{node} does not start: {call.answer}")

@@ -3,12 +3,36 @@
 import ctypes
 import mmap
 import os
+import stat
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
-from .model import BLOCK, Step, Tree, decode, encode
+from .contents import GARBAGE, code_of
+from .model import (
+    DIRECTORY,
+    FILE,
+    RECENT,
+    SET_TIMES,
+    SYMLINK,
+    Node,
+    Stamps,
+    Step,
+    Tree,
+    linked,
+    names,
+)
+
+UMASK = 0o022
+"""What the model takes the process's to be."""
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
+_PUNCH_HOLE_KEEP_SIZE = 3
+_XATTR = "user.checker"
+
+
+def _libc(call: str, *args: object) -> None:
+    if getattr(_LIBC, call)(*args) != 0:
+        raise OSError(ctypes.get_errno(), f"{call} failed")
 
 
 class Directory:
@@ -17,6 +41,7 @@ class Directory:
     def __init__(self, path: str) -> None:
         self._root = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
         self._kept: ExitStack | None = None
+        self._reusable: dict[tuple[str, int], int] = {}
 
     def close(self) -> None:
         os.close(self._root)
@@ -29,8 +54,8 @@ class Directory:
         os.utime(self._root)
 
     @contextmanager
-    def _opened(self, path: str, flags: int) -> Iterator[int]:
-        descriptor = os.open(path, flags, 0o644, dir_fd=self._root)
+    def _opened(self, path: str, flags: int = os.O_RDONLY) -> Iterator[int]:
+        descriptor = os.open(path, flags | os.O_NOFOLLOW, 0o644, dir_fd=self._root)
         try:
             yield descriptor
         finally:
@@ -38,60 +63,125 @@ class Directory:
 
     @contextmanager
     def keeping_files_open(self) -> Iterator[None]:
-        """Puts off closing written files, since a close could be what keeps writes in order."""
+        """Reuses descriptors, since an open or a close could be what keeps writes in order."""
         with ExitStack() as self._kept:
             try:
                 yield
             finally:
                 self._kept = None
+                self._reusable.clear()
 
-    def read(self, under: str = "") -> Tree:
-        tree: Tree = {}
-        with self._opened(under or ".", os.O_RDONLY) as directory:
-            entries = [(entry.name, entry.is_dir()) for entry in os.scandir(directory)]
-        for name, is_directory in entries:
-            if is_directory:
-                tree |= self.read(f"{under}{name}/")
-                continue
-            with self._opened(under + name, os.O_RDONLY) as file:
-                tree[under + name] = decode(b"".join(iter(lambda: os.read(file, 1 << 20), b"")))
-        return tree
+    def read(self) -> tuple[Tree, Stamps]:
+        found = dict(self._walk(""))
+        tree = linked({path: self._node(path, about) for path, about in found.items()})
+        for path, about in found.items():
+            if tree[path].kind != DIRECTORY and about.st_nlink != len(names(tree, path)):
+                tree[path] = tree[path]._replace(kind=f"a file with {about.st_nlink} links")
+        return tree, {path: [s.st_mtime_ns, s.st_ctime_ns, s.st_ino] for path, s in found.items()}
+
+    def _walk(self, under: str) -> Iterator[tuple[str, os.stat_result]]:
+        with self._opened(under or ".") as directory:
+            paths = [under + name for name in os.listdir(directory)]
+        for path in paths:
+            about = os.lstat(path, dir_fd=self._root)
+            yield path, about
+            if stat.S_ISDIR(about.st_mode):
+                yield from self._walk(f"{path}/")
+
+    def _node(self, path: str, about: os.stat_result) -> Node:
+        mode, inode = stat.S_IMODE(about.st_mode), str(about.st_ino)
+        if stat.S_ISLNK(about.st_mode):
+            return Node([], SYMLINK, mode, os.readlink(path, dir_fd=self._root), inode=inode)
+        with self._opened(path) as file:
+            xattr = ",".join(
+                os.getxattr(file, name).decode() if name == _XATTR else name
+                for name in os.listxattr(file)
+                if name.startswith("user.")
+            )
+            if stat.S_ISDIR(about.st_mode):
+                return Node([], DIRECTORY, mode, xattr=xattr, inode=inode)
+            data = b"".join(iter(lambda: os.read(file, 1 << 20), b""))
+        runs = code_of(path).decode(data) if len(data) == about.st_size else [[GARBAGE, 1]]
+        mtime = about.st_mtime_ns if about.st_mtime_ns < SET_TIMES.stop else RECENT
+        return Node(runs, FILE, mode, "", xattr, mtime, inode)
 
     def take(self, step: Step, saving: str | None = None) -> None:
         """Takes a step. `saving` is `O_SYNC` or `O_DSYNC` for a write, or `msync` for a store."""
         match step.op:
-            case "create":
-                with self._opened(step.path, os.O_WRONLY | os.O_CREAT | os.O_EXCL):
-                    pass
-            case "delete":
-                os.unlink(step.path, dir_fd=self._root)
-            case "rename":
-                os.rename(step.path, step.to, src_dir_fd=self._root, dst_dir_fd=self._root)
-            case "truncate":
-                with self._opened(step.path, os.O_WRONLY) as file:
-                    os.ftruncate(file, step.blocks * BLOCK)
-            case "write":
+            case "write" | "append":
                 self._write(step, getattr(os, saving) if saving else 0)
             case "store":
                 self._store(step, msync=saving is not None)
+            case "truncate" | "punch":
+                self._cut(step)
+            case "chmod":
+                os.chmod(step.path, step.value, dir_fd=self._root)
+            case "utime":
+                os.utime(step.path, ns=(step.value, step.value), dir_fd=self._root)
+            case "xattr":
+                with self._opened(step.path) as file:
+                    if step.text:
+                        os.setxattr(file, _XATTR, step.text.encode())
+                    else:
+                        os.removexattr(file, _XATTR)
+            case _:
+                self._reusable.clear()
+                self._change_names(step)
+
+    def _change_names(self, step: Step) -> None:
+        root = self._root
+        match step.op:
+            case "create":
+                with self._opened(step.path, os.O_WRONLY | os.O_CREAT | os.O_EXCL):
+                    pass
+            case "mkdir":
+                os.mkdir(step.path, 0o755, dir_fd=root)
+            case "symlink":
+                os.symlink(step.text, step.path, dir_fd=root)
+            case "link":
+                os.link(step.path, step.text, src_dir_fd=root, dst_dir_fd=root)
+            case "rename":
+                os.rename(step.path, step.text, src_dir_fd=root, dst_dir_fd=root)
+            case "delete":
+                os.unlink(step.path, dir_fd=root)
+            case "rmdir":
+                os.rmdir(step.path, dir_fd=root)
+
+    def _cut(self, step: Step) -> None:
+        unit = code_of(step.path).unit
+        with self._opened(step.path, os.O_WRONLY) as file:
+            if step.op == "truncate":
+                os.ftruncate(file, step.length * unit)
+            else:
+                span = (ctypes.c_int64(count * unit) for count in (step.offset, step.length))
+                _libc("fallocate", file, _PUNCH_HOLE_KEEP_SIZE, *span)
 
     def _write(self, step: Step, flags: int) -> None:
-        data = memoryview(encode(step.tag, step.offset, step.blocks))
+        code, appending = code_of(step.path), step.op == "append"
+        data = memoryview(code.encode(step.value, step.offset, step.length))
+        key = (step.path, flags | os.O_WRONLY | (os.O_APPEND if appending else 0))
         with ExitStack() as briefly:
-            opening = self._opened(step.path, os.O_WRONLY | flags)
-            file = (self._kept or briefly).enter_context(opening)
+            file = self._reusable.get(key)
+            if file is None:
+                file = (self._kept or briefly).enter_context(self._opened(*key))
+            if self._kept:
+                self._reusable[key] = file
             done = 0
             while done < len(data):
-                done += os.pwrite(file, data[done:], step.offset * BLOCK + done)
+                if appending:
+                    done += os.write(file, data[done:])
+                else:
+                    done += os.pwrite(file, data[done:], step.offset * code.unit + done)
 
     def _store(self, step: Step, msync: bool) -> None:
-        start, end = step.offset * BLOCK, (step.offset + step.blocks) * BLOCK
+        code = code_of(step.path)
+        start, end = step.offset * code.unit, (step.offset + step.length) * code.unit
         with (
             open(os.memfd_create("store"), "r+b", buffering=0) as source,
             self._opened(step.path, os.O_RDWR) as file,
             mmap.mmap(file, end) as mapping,
         ):
-            source.write(encode(step.tag, step.offset, step.blocks))
+            source.write(code.encode(step.value, step.offset, step.length))
             # The kernel does the copy, so that a dead mount gives EFAULT and not SIGBUS.
             with memoryview(mapping) as whole, whole[start:end] as part:
                 os.preadv(source.fileno(), [part], 0)
@@ -104,8 +194,13 @@ class Directory:
 
     def save(self, how: str, path: str) -> None:
         """Calls `fsync`, `fdatasync` or `syncfs` on a file or a directory."""
-        with self._opened(path, os.O_RDONLY) as file:
-            if how != "syncfs":
+        with self._opened(path) as file:
+            if how == "syncfs":
+                _libc(how, file)
+            else:
                 getattr(os, how)(file)
-            elif _LIBC.syncfs(file) != 0:
-                raise OSError(ctypes.get_errno(), "syncfs failed")
+
+
+def without_mount(stamps: Stamps) -> Stamps:
+    """What a copy of the files keeps: only their mtimes."""
+    return {path: stamp[:1] for path, stamp in stamps.items()}

@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import TypeVar
 
-from .model import Step, Tree, apply, is_partway
-from .record import Called, Descends, Event, Leased, Left, Merging, Planned, Saved, Seen
+from .model import Stamps, Step, Tree, apply, is_partway
+from .record import Called, Descends, Event, Leased, Left, Merging, Planned, ReadBack, Saved, Seen
 from .sessions import split
 
 E = TypeVar("E", bound=Event)
@@ -75,6 +75,17 @@ class History:
                 earlier[-1].successor = tenure
             earlier.append(tenure)
 
+        self.stamps = {
+            point: [seen.stamps for seen in sightings if seen.stamps]
+            for point, sightings in self.seen.items()
+        }
+        for read in self.all(ReadBack):
+            tenure = self.leases[read.lease]
+            for save in tenure.saves:
+                if save.position is not None and save.steps == read.steps == len(tenure.steps):
+                    point = self.origin((tenure.leased.session, save.position))
+                    self.stamps.setdefault(point, []).append(read.stamps)
+
         self._merged: set[Point] = set()
         for merge in self.all(Merging):
             target, before = split(merge.target)
@@ -94,6 +105,14 @@ class History:
     def tree(self, point: Point) -> Tree | None:
         sightings = self.seen.get(self.origin(point))
         return sightings[0].tree if sightings else None
+
+    def mtimes(self, point: Point) -> Stamps | None:
+        return next(iter(self.stamps.get(self.origin(point), [])), None)
+
+    def inodes(self, point: Point) -> Stamps | None:
+        """The stamps that a mount showed."""
+        known = self.stamps.get(self.origin(point), [])
+        return next((s for s in known if all(len(stamp) == 3 for stamp in s.values())), None)
 
     def author(self, point: Point) -> Tenure | None:
         """The lease that must have written a position, if it was one and the record can tell."""

@@ -12,6 +12,7 @@ from .client import Client, Refused, answer_of
 from .files import Directory
 from .model import Step, Tree, apply
 from .record import Answer, Leased, Left, MountFailed, Planned, ReadBack, Revived, Saved, Seen
+from .steps import Scope
 
 SAVES = ("fsync", "fdatasync", "fsync-directory", "O_SYNC", "O_DSYNC", "msync", "syncfs", "sync")
 
@@ -19,7 +20,7 @@ SAVES = ("fsync", "fdatasync", "fsync-directory", "O_SYNC", "O_DSYNC", "msync", 
 class Holder:
     """Each method raises `Refused` once the mount has failed, and no step follows a failure."""
 
-    def __init__(self, client: Client, mount: Answer) -> None:
+    def __init__(self, client: Client, mount: Answer, began: float) -> None:
         self._client = client
         self._record = client.recorder.add
         self._mount = mount
@@ -29,7 +30,8 @@ class Holder:
         self._failed = False
         self.session: str = mount["session"]
         self.lease: str = mount["lease"]
-        self._record(Leased(self.session, self.lease, mount["epoch"], mount["position"]))
+        granted = (mount["epoch"], mount["position"], mount["host"], began)
+        self._record(Leased(self.session, self.lease, *granted))
 
     @contextmanager
     def _files(self, doing: str) -> Iterator[Directory]:
@@ -48,17 +50,17 @@ class Holder:
         with self._files("enter"):
             pass
         with self._files("read") as files:
-            self._tree = files.read()
-        self._record(Seen(self.session, self._mount["position"], self._tree, self.lease))
+            self._tree, stamps = files.read()
+        self._record(Seen(self.session, self._mount["position"], self._tree, self.lease, stamps))
 
     def read_back(self) -> None:
         with self._files("read") as files:
-            self._record(ReadBack(self.lease, self._finished, files.read()))
+            self._record(ReadBack(self.lease, self._finished, *files.read()))
 
-    def work(self, random: Random, count: int, paths: list[str] = steps.PATHS) -> None:
+    def work(self, random: Random, count: int, scope: Scope = steps.ANYTHING) -> None:
         plan, tree = [], self._tree
         for _ in range(count):
-            plan.append(steps.choose(random, tree, paths))
+            plan.append(steps.choose(random, tree, scope))
             tree = apply(tree, plan[-1])
         if random.random() < 0.5:
             self._take(plan)
@@ -66,7 +68,7 @@ class Holder:
             with self._files("close") as files, files.keeping_files_open():
                 self._take(plan)
 
-    def work_while_saving(self, random: Random, count: int) -> None:
+    def work_while_saving(self, random: Random, count: int, scope: Scope) -> None:
         """Has another thread save all the time, so that cuts fall between and inside steps."""
         done = Event()
 
@@ -78,7 +80,7 @@ class Holder:
         with ThreadPoolExecutor() as pool:
             saver = pool.submit(save_until_done)
             try:
-                self.work(random, count)
+                self.work(random, count, scope)
             finally:
                 done.set()
             saver.result()
@@ -95,7 +97,7 @@ class Holder:
         if how == "sync":
             self._save_by_command("sync")
             return
-        written = sorted(path for path, runs in self._tree.items() if runs)
+        written = sorted(path for path, node in self._tree.items() if node.runs)
         if not written:
             return
         path = random.choice(written)
@@ -106,7 +108,7 @@ class Holder:
         else:
             call, _, on_directory = how.partition("-")
             with self._files(how) as files:
-                files.save(call, random.choice(steps.DIRECTORIES) if on_directory else path)
+                files.save(call, random.choice(steps.FIXED) if on_directory else path)
         self._record(Saved(self.lease, how, self._finished))
 
     def vouch_for_fork(self, position: int) -> None:
@@ -151,8 +153,8 @@ class Holder:
 
 
 @contextmanager
-def holding(client: Client, mount: Answer) -> Iterator[Holder]:
-    holder = Holder(client, mount)
+def holding(client: Client, mount: Answer, began: float) -> Iterator[Holder]:
+    holder = Holder(client, mount, began)
     try:
         holder.enter()
         yield holder

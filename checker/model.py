@@ -1,109 +1,129 @@
-"""What a workspace should hold: files as runs of tagged blocks, and the steps that change them.
+"""What a workspace should hold, and the steps that change it."""
 
-Every write fills its blocks with bytes that depend only on the write's tag and on the block's
-place in the file. So a file can be recorded in a few numbers, with no byte left unchecked.
-"""
-
-import random
-import struct
-from itertools import groupby
+from collections import defaultdict
 from typing import NamedTuple
 
-BLOCK = 512
-ZEROS = 0
-GARBAGE = -1
+from .contents import ZEROS, Runs, overwritten, part, size
 
-Runs = list[list[int]]
-"""A file's contents, as `[tag, blocks]` pairs."""
-Tree = dict[str, Runs]
+FILE, DIRECTORY, SYMLINK = "file", "directory", "symlink"
+RECENT = 0
+"""Stands for an mtime from the clock, which the model cannot predict."""
+SET_TIMES = range(10**18, 15 * 10**17)
+"""The mtimes that `utime` sets, in nanoseconds: long before any clock's."""
 
-_HEADER = struct.Struct("<QQ")
-_FILLER = BLOCK - _HEADER.size
-_NOISE = random.Random(0).randbytes(1 << 22)
+
+class Node(NamedTuple):
+    """What one path leads to."""
+
+    runs: Runs
+    kind: str = FILE
+    mode: int = 0o644
+    target: str = ""
+    xattr: str = ""
+    mtime: int = RECENT
+    inode: str = ""
+    """For a file with several names, the first of them."""
+
+
+Tree = dict[str, Node]
+Stamps = dict[str, list[int]]
+"""What the system chose for each path: its mtime, and in a mount its ctime and inode number."""
 
 
 class Step(NamedTuple):
-    """One system call. `store` is a write through `mmap`. Offsets and sizes count blocks."""
+    """One system call. `store` is a write through `mmap`, and `append` one under `O_APPEND`."""
 
     op: str
     path: str
     offset: int = 0
-    blocks: int = 0
-    tag: int = ZEROS
-    to: str = ""
+    length: int = 0
+    value: int = ZEROS
+    """A write's tag, a mode or an mtime."""
+    text: str = ""
+    """A new name, a symlink's target, or an xattr's value, which is empty to remove it."""
 
 
-def _block(tag: int, place: int) -> bytes:
-    if tag == ZEROS:
-        return bytes(BLOCK)
-    start = (tag + place * 2_654_435_761) % (len(_NOISE) - _FILLER)
-    return _HEADER.pack(tag, place) + _NOISE[start : start + _FILLER]
+def is_within(path: str, top: str) -> bool:
+    return path == top or path.startswith(f"{top}/")
 
 
-def encode(tag: int, offset: int, blocks: int) -> bytes:
-    return b"".join(_block(tag, place) for place in range(offset, offset + blocks))
+def names(tree: Tree, path: str) -> list[str]:
+    """Every name of the file at `path`."""
+    inode = tree[path].inode
+    return [name for name, node in tree.items() if node.inode == inode] if inode else [path]
 
 
-def decode(data: bytes) -> Runs:
-    """Names each block by its tag, or as `GARBAGE` if no write could have put it there."""
-    tags = []
-    for place, start in enumerate(range(0, len(data), BLOCK)):
-        block = data[start : start + BLOCK]
-        tag = int.from_bytes(block[:8], "little")
-        tags.append(tag if block == _block(tag, place) else GARBAGE)
-    return [[tag, sum(1 for _ in run)] for tag, run in groupby(tags)]
+def linked(tree: Tree) -> Tree:
+    """Renames each `inode` after the first path that now has it."""
+    groups = defaultdict(list)
+    for path, node in tree.items():
+        if node.inode:
+            groups[node.inode].append(path)
+    return tree | {
+        path: tree[path]._replace(inode=min(paths) if len(paths) > 1 else "")
+        for paths in groups.values()
+        for path in paths
+    }
 
 
-def size(runs: Runs) -> int:
-    return sum(blocks for _, blocks in runs)
-
-
-def _slice(runs: Runs, start: int, end: int) -> Runs:
-    """Blocks `start` to `end`, with zeros past the end of the file."""
-    part, at = [], 0
-    for tag, blocks in [*runs, [ZEROS, end]]:
-        overlap = min(at + blocks, end) - max(at, start)
-        if overlap > 0:
-            part.append([tag, overlap])
-        at += blocks
-    return part
-
-
-def _joined(runs: Runs) -> Runs:
-    groups = groupby(runs, key=lambda run: run[0])
-    return [[tag, size(list(group))] for tag, group in groups]
+def _changed(node: Node, step: Step) -> Node:
+    match step.op:
+        case "chmod":
+            return node._replace(mode=step.value)
+        case "utime":
+            return node._replace(mtime=step.value)
+        case "xattr":
+            return node._replace(xattr=step.text)
+        case "truncate":
+            runs = part(node.runs, 0, step.length)
+        case "write" | "append" | "store" | "punch":
+            runs = overwritten(node.runs, step.value, step.offset, step.length)
+        case _:
+            raise ValueError(f"unknown step {step.op}")
+    return node._replace(runs=runs, mtime=RECENT)
 
 
 def apply(tree: Tree, step: Step) -> Tree:
-    after = dict(tree)
+    path = step.path
     match step.op:
         case "create":
-            after[step.path] = []
-        case "delete":
-            del after[step.path]
+            return tree | {path: Node([])}
+        case "mkdir":
+            return tree | {path: Node([], DIRECTORY, 0o755)}
+        case "symlink":
+            return tree | {path: Node([], SYMLINK, 0o777, step.text)}
+        case "link":
+            node = tree[path]._replace(inode=tree[path].inode or path)
+            return linked(tree | {path: node, step.text: node})
+        case "delete" | "rmdir":
+            return linked({name: node for name, node in tree.items() if name != path})
+        case "rename" if step.text in names(tree, path):
+            return tree
         case "rename":
-            after[step.to] = after.pop(step.path)
-        case "truncate":
-            after[step.path] = _joined(_slice(tree[step.path], 0, step.blocks))
-        case "write" | "store":
-            old = tree[step.path]
-            rest = _slice(old, step.offset + step.blocks, size(old))
-            after[step.path] = _joined(
-                [*_slice(old, 0, step.offset), [step.tag, step.blocks], *rest]
+            return linked(
+                {
+                    step.text + name.removeprefix(path) if is_within(name, path) else name: node
+                    for name, node in tree.items()
+                    if name != step.text
+                }
             )
-        case _:
-            raise ValueError(f"unknown step {step.op}")
-    return after
+    return tree | dict.fromkeys(names(tree, path), _changed(tree[path], step))
 
 
 def is_partway(before: Tree, step: Step, seen: Tree) -> bool:
     """Whether `seen` has just the start of a write, which the kernel may send in pieces."""
-    done = size([run for run in seen.get(step.path, []) if run[0] == step.tag])
+    if step.op not in ("write", "append") or step.path not in seen:
+        return False
+    [tag, done], *_ = part(seen[step.path].runs, step.offset, step.offset + step.length)
     return (
-        step.op == "write"
-        and 0 < done < step.blocks
-        and seen == apply(before, step._replace(blocks=done))
+        tag == step.value
+        and done < step.length
+        and seen == apply(before, step._replace(length=done))
     )
+
+
+def length(tree: Tree, path: str) -> int:
+    return size(tree[path].runs)
 
 
 def differing(one: Tree, other: Tree) -> set[str]:
@@ -115,12 +135,3 @@ def difference(expected: Tree, seen: Tree) -> str:
         f"{path}: expected {expected.get(path)}, saw {seen.get(path)}"
         for path in sorted(differing(expected, seen))[:3]
     )
-
-
-def merge(ancestor: Tree, source: Tree, target: Tree) -> tuple[Tree, set[str]]:
-    """The documented three-way rule: the result, and the paths that conflict."""
-    incoming = differing(ancestor, source)
-    conflicts = incoming & differing(ancestor, target) & differing(source, target)
-    result = {path: runs for path, runs in target.items() if path not in incoming}
-    result |= {path: source[path] for path in incoming & source.keys()}
-    return result, conflicts

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from .model import Step, Tree
+from .model import Node, Stamps, Step, Tree
 
 Answer = dict[str, Any]
 
@@ -36,6 +36,8 @@ class Called(Event):
     exit: int
     answer: Answer
     began: float = 0.0
+    way: str = ""
+    """The command line, or one of the SDK's clients."""
 
     @property
     def error(self) -> str | None:
@@ -57,6 +59,9 @@ class Leased(Event):
     lease: str
     epoch: int
     position: int
+    host: str = ""
+    began: float = 0.0
+    """When it was first asked for."""
 
 
 @dataclass
@@ -67,6 +72,10 @@ class Seen(Event):
     position: int
     tree: Tree
     lease: str | None = None
+    stamps: Stamps = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        self.tree = {path: Node(*node) for path, node in self.tree.items()}
 
 
 @dataclass
@@ -106,6 +115,10 @@ class ReadBack(Event):
     lease: str
     steps: int
     tree: Tree
+    stamps: Stamps = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        self.tree = {path: Node(*node) for path, node in self.tree.items()}
 
 
 @dataclass
@@ -145,6 +158,9 @@ class Merging(Event):
     ancestor: str
     source: str
     target: str
+    policy: dict[str, str] = field(default_factory=dict)
+    excluded: list[str] = field(default_factory=list)
+    """If the merge that made `ancestor` one excluded paths: its glob, and its own ancestor."""
 
 
 @dataclass
@@ -162,6 +178,7 @@ class Fault(Event):
     nodes: list[str]
     seconds: float
     struck: bool
+    began: float = 0.0
 
 
 @dataclass

@@ -5,7 +5,7 @@ from collections import Counter
 
 from .checks import PROMISES, judge
 from .history import History
-from .record import Fault, Sampled
+from .record import Called, Fault, Planned, Sampled
 from .soak import levels_off
 
 _SHOWN_OF_A_KIND = 2
@@ -20,6 +20,12 @@ def report(history: History) -> bool:
     for kind, count in sorted(struck.items()):
         print(f"  {kind:28}{count:8}")
 
+    calls = Counter(call.way for call in history.all(Called))
+    taken = Counter(step.op for plan in history.all(Planned) for step in plan.steps)
+    for title, counts in (("calls", calls), ("file operations", taken)):
+        print(f"{title}: {counts.total()}", end=" ")
+        print(f"({', '.join(f'{count} {name}' for name, count in counts.most_common())})")
+
     checked: Counter[str] = Counter(dict.fromkeys(PROMISES, 0))
     broken: Counter[str] = Counter()
     shown: Counter[str] = Counter()
@@ -32,10 +38,10 @@ def report(history: History) -> bool:
             if shown[kind] <= _SHOWN_OF_A_KIND:
                 print(f"BREACH of '{verdict.promise}': {verdict.evidence}")
 
-    print(f"{'promise':30}{'checked':>8}{'broken':>8}")
+    print(f"{'promise':32}{'checked':>8}{'broken':>8}")
     for promise, count in checked.items():
         note = "" if count else "  NEVER EXERCISED"
-        print(f"  {promise:28}{count:8}{broken[promise]:8}{note}")
+        print(f"  {promise:30}{count:8}{broken[promise]:8}{note}")
     passed = not broken and all(checked.values())
     if samples := history.all(Sampled):
         passed &= levels_off(samples)

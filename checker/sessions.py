@@ -2,14 +2,13 @@
 
 import tempfile
 from contextlib import AbstractContextManager, closing
-from pathlib import Path
 from random import Random
 
 from . import steps
 from .client import UNAVAILABLE, Client, Refused, answer_of, fresh_key
-from .files import Directory
+from .files import Directory, without_mount
 from .holder import Holder, holding
-from .model import Tree, apply
+from .model import Step, Tree, apply
 from .record import Answer, Called, Descends, Discarding, Head, Seen
 
 SHARED = "role=shared"
@@ -45,18 +44,21 @@ class Sessions:
         """Imports a small base, and makes a shared session from it."""
         tree: Tree = {}
         with tempfile.TemporaryDirectory() as path, closing(Directory(path)) as files:
-            for directory in steps.DIRECTORIES:
-                Path(path, directory).mkdir()
-            for _ in range(40):
-                step = steps.choose(random, tree, steps.PATHS)
+            fixed = [Step("mkdir", directory) for directory in steps.FIXED]
+            for _ in range(80):
+                step = fixed.pop(0) if fixed else steps.choose(random, tree)
                 files.take(step)
                 tree = apply(tree, step)
+            _, stamps = files.read()
             base = self.twice("import", path)["base"]
-        self.record(Seen(base, 0, tree))
+        self.record(Seen(base, 0, tree, stamps=without_mount(stamps)))
         self._bases.append(base)
-        self.record(
-            Descends(self.twice("create", base, *self.labelled(SHARED))["session"], base, 0)
-        )
+        self.create(base, SHARED)
+
+    def create(self, base: str, role: str) -> str:
+        session: str = self.twice("create", base, *self.labelled(role))["session"]
+        self.record(Descends(session, base, 0))
+        return session
 
     def delete_unused_bases(self) -> None:
         self._bases = [base for base in self._bases if self.client.attempt("delete", base).exit]
@@ -73,7 +75,7 @@ class Sessions:
         self.record(Head(session, mount["position"], call.began))
         if mount["epoch"] % 4 == 0:
             self.client.attempt(*args, key=key, timeout=1)
-        return holding(self.client, mount)
+        return holding(self.client, mount, call.began)
 
     def fork(self, at: str, *flags: str, key: str | None = None) -> Answer:
         call = self.client.insist("fork", at, *flags, key=key or fresh_key())
@@ -98,7 +100,8 @@ class Sessions:
                     continue
                 session, position = split(answer_of(call)["at"])
                 with closing(Directory(path)) as files:
-                    self.record(Seen(session, position, files.read()))
+                    tree, stamps = files.read()
+                self.record(Seen(session, position, tree, stamps=without_mount(stamps)))
                 self._note_head(at, position, call)
                 return
         raise Refused(f"export {at} stayed unavailable")

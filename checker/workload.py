@@ -10,9 +10,10 @@ from contextlib import suppress
 from random import Random
 
 from . import steps
-from .client import CONFLICTS, Refused, fresh_key
+from .client import Refused, fresh_key
 from .holder import SAVES, holding
-from .record import Answer, Broken, Counted, Merging
+from .merging import Merger
+from .record import Answer, Broken, Counted
 from .sessions import SHARED, Sessions, split
 
 SHARED_SESSIONS = 14
@@ -35,13 +36,16 @@ class Worker:
             self._outstay: 4,
             self._fork_unsaved: 4,
             self._cut_often: 6,
+            self._merge_with_policy: 4,
             self._merge: 10,
+            self._append: 6,
             self._work: 40,
             self._look_back: 12,
             self._branch: 8,
             self._storm: 3,
             self._trim: 4,
             self._collect: 3,
+            self._merge_families: 3,
             self._renew: 3,
         }
         # Each scene comes once at first, so that even a short run exercises every promise.
@@ -71,6 +75,8 @@ class Worker:
         flags = ["--takeover"] if random.random() < 0.4 else []
         with self._sessions.resume(about["session"], *flags) as holder:
             for _ in range(random.randint(1, 10)):
+                if random.random() < 0.2:
+                    holder.work(random, random.randint(1, 40), steps.LOGS)
                 holder.work(random, random.randint(1, 12))
                 if random.random() < 0.6:
                     holder.save(random, random.choice(SAVES))
@@ -105,9 +111,16 @@ class Worker:
         self._sessions.look(child)
 
     def _cut_often(self, about: Answer) -> None:
+        self._cut(about, 120, self._random.choice([steps.ANYTHING, steps.DIRECTORIES]))
+
+    def _append(self, about: Answer) -> None:
+        """Appends a few bytes at a time to several files, as logs are written."""
+        self._cut(about, 600, steps.LOGS)
+
+    def _cut(self, about: Answer, count: int, scope: steps.Scope) -> None:
         session, first = split(self._sessions.fork_one(self._some_position(about), self._private))
         with self._sessions.resume(session, "--takeover") as holder:
-            holder.work_while_saving(self._random, 120)
+            holder.work_while_saving(self._random, count, scope)
             last = holder.pause()
         for position in self._random.sample(range(first, last + 1), min(8, last + 1 - first)):
             self._sessions.look(f"{session}@{position}")
@@ -160,74 +173,26 @@ class Worker:
         sessions, key, count = self._sessions, fresh_key(), self._random.choice([4, 8, 16])
         at, label = self._some_position(about), f"storm={key}"
         flags = ["--resume", "--host", sessions.host, *sessions.labelled(self._private, label)]
+        began = time.monotonic()
         children = sessions.fork(at, "-n", str(count), *flags, key=key)["children"]
         self._client.attempt("fork", at, "-n", str(count), *flags, key=key)
         self._client.attempt("fork", at, "-n", str(count + 1), *flags, key=key)
         sessions.record(Counted(f"children under key {key}", count, len(sessions.find(label))))
         for mount in children:
-            with suppress(Refused), holding(self._client, mount) as holder:
+            with suppress(Refused), holding(self._client, mount, began) as holder:
                 holder.work(self._random, 2)
                 holder.pause()
         sessions.look(self._random.choice(children)["session"])
         sessions.delete(*(mount["session"] for mount in children))
 
-    def _edit(self, session: str, paths: list[str], common_seed: float) -> str:
-        """Makes the edits that both sides make, and some of its own. Returns `S@P`."""
-        with self._sessions.resume(session, "--takeover") as holder:
-            holder.work(Random(common_seed), 2, steps.PATHS[:2])
-            holder.work(self._random, self._random.randint(1, 8), paths)
-            at = f"{session}@{holder.pause()}"
-        self._sessions.look(at)
-        return at
-
     def _merge(self, about: Answer) -> None:
-        """Merges two forks twice over, and then repeats every key with the source gone."""
-        sessions, random = self._sessions, self._random
-        ancestor = sessions.fork_one(self._some_position(about), self._private)
-        sessions.look(ancestor)
-        source, _ = split(ancestor)
-        target, _ = split(sessions.fork_one(ancestor, self._private))
-        merges = []
-        for _ in range(2):
-            apart, seed = random.random() < 0.7, random.random()
-            theirs = self._edit(source, steps.PATHS[2:10] if apart else steps.PATHS, seed)
-            ours = self._edit(target, steps.PATHS[10:] if apart else steps.PATHS, seed)
-            twin = sessions.fork_one(ours, self._private)
-            self._merge_once(Merging(fresh_key(), ancestor, theirs, twin))
-            sessions.delete(split(twin)[0])
-            merges.append(Merging(fresh_key(), ancestor, theirs, ours))
-            answer = self._merge_once(merges[-1])
-            if answer["applied"]:
-                ancestor = theirs
-        sessions.delete(source)
-        if random.random() < 0.3:
-            self._collect(about)
-        for merge in merges:
-            self._client.insist(*_merge_command(merge), key=merge.key)
-        position = self._client.ok("show", target)["position"]
-        sessions.record(Counted(f"the position of {target}", answer["position"], position))
-        sessions.look(sessions.fork_one(target, SHARED))
-        sessions.delete(target)
+        Merger(self._sessions, self._random).merge_forks(self._some_position(about))
 
-    def _merge_once(self, merge: Merging) -> Answer:
-        """Sends two copies of a merge at once, as a caller that retries too soon would."""
-        self._sessions.record(merge)
-        command = _merge_command(merge)
-        with ThreadPoolExecutor() as pool:
-            pool.submit(self._client.attempt, *command, key=merge.key, timeout=1)
-            call = self._client.insist(*command, key=merge.key)
-        if call.exit not in (0, CONFLICTS):
-            raise Refused(f"merge {merge.key}: {call.answer}")
-        target, _ = split(merge.target)
-        self._sessions.look(target)
-        position = self._client.ok("show", target)["position"]
-        expected = call.answer["position"]
-        self._sessions.record(Counted(f"the position of {target}", expected, position))
-        return call.answer
+    def _merge_families(self, about: Answer) -> None:
+        Merger(self._sessions, self._random).merge_families(about["base"])
 
-
-def _merge_command(merge: Merging) -> list[str]:
-    return ["merge", merge.source, "--into", split(merge.target)[0]]
+    def _merge_with_policy(self, about: Answer) -> None:
+        Merger(self._sessions, self._random).merge_with_policy(self._some_position(about))
 
 
 def _has_lapsed(about: Answer) -> bool:

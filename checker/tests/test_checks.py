@@ -1,11 +1,14 @@
 """Each check passes a good hand-made history, and catches the same one with a flaw."""
 
+from typing import Any
+
 import pytest
 
-from checker.checks import PROMISES, RECOVERS, judge
+from checker.checks import LASTS, PROMISES, RECOVERS
+from checker.contents import GARBAGE
 from checker.history import History
 from checker.holder import SAVES
-from checker.model import GARBAGE, Step, Tree
+from checker.model import Node, Stamps, Step, Tree
 from checker.record import (
     Answer,
     Broken,
@@ -18,7 +21,6 @@ from checker.record import (
     Head,
     Leased,
     Left,
-    Merging,
     MountFailed,
     Planned,
     ReadBack,
@@ -27,25 +29,16 @@ from checker.record import (
     Seen,
 )
 from checker.report import report
+from checker.tests.histories import broken, in_order
 
-START: Tree = {"a": [[1, 2]]}
+START: Tree = {"a": Node([[1, 2]])}
 STEPS = [Step("create", "b"), Step("write", "b", 0, 16, 7), Step("delete", "a")]
-AFTER: list[Tree] = [START, START | {"b": []}, START | {"b": [[7, 16]]}, {"b": [[7, 16]]}]
-
-
-def in_order(*events: Event) -> list[Event]:
-    """Puts the events a second apart, on one machine's clock unless they name another."""
-    for second, event in enumerate(events):
-        event.clock, event.at = event.clock or "here", second
-        if isinstance(event, Head | Called):
-            event.began = second - 0.5
-    return list(events)
-
-
-def broken(*events: Event, complete: bool = True) -> set[str]:
-    verdicts = list(judge(History(in_order(*events), complete)))
-    assert verdicts
-    return {verdict.promise for verdict in verdicts if not verdict.kept}
+AFTER: list[Tree] = [
+    START,
+    START | {"b": Node([])},
+    START | {"b": Node([[7, 16]])},
+    {"b": Node([[7, 16]])},
+]
 
 
 def resumed(epoch: int, position: int, tree: Tree, clock: str = "") -> list[Event]:
@@ -84,12 +77,14 @@ def test_the_position_that_a_sync_returns_has_its_steps() -> None:
     assert broken(*synced, Seen("s", 1, AFTER[2])) == {"saved by sync"}
 
 
-@pytest.mark.parametrize("tree", [*AFTER, START | {"b": [[7, 8]]}])
+@pytest.mark.parametrize("tree", [*AFTER, START | {"b": Node([[7, 8]])}])
 def test_any_prefix_of_unsaved_steps_may_survive(tree: Tree) -> None:
     assert broken(*written(), *resumed(2, 1, tree)) == set()
 
 
-@pytest.mark.parametrize("tree", [{}, {"b": []}, {"b": [[7, 8]]}, START | {"b": [[0, 8], [7, 8]]}])
+@pytest.mark.parametrize(
+    "tree", [{}, {"b": Node([])}, {"b": Node([[7, 8]])}, START | {"b": Node([[0, 8], [7, 8]])}]
+)
 def test_a_later_step_may_not_survive_an_earlier_one(tree: Tree) -> None:
     assert broken(*written(), *resumed(2, 1, tree)) == {"only a suffix is lost"}
 
@@ -165,47 +160,59 @@ def test_a_position_is_the_same_for_ever(between: list[Event], session: str, pro
     assert broken(*family, *between, Seen(session, 5, AFTER[1])) == {promise}
 
 
-ANCESTOR: Tree = {"a": [[1, 1]], "b": [[2, 1]], "c": [[3, 1]]}
-SOURCE: Tree = {"a": [[4, 1]], "b": [[2, 1]]}
-APART: Tree = ANCESTOR | {"b": [[5, 1]]}
-MERGED: Tree = {"a": [[4, 1]], "b": [[5, 1]]}
-CLASHING: Tree = ANCESTOR | {"a": [[6, 1]], "c": [[7, 1]]}
+@pytest.mark.parametrize(
+    "change", [{"mode": 0o755}, {"xattr": "1"}, {"mtime": 5}, {"inode": "b"}, {"target": "b"}]
+)
+def test_a_fork_has_more_than_the_bytes_of_its_parent(change: dict[str, Any]) -> None:
+    forked = [Seen("s", 5, START), Descends("child", "s", 5)]
+    changed = {"a": START["a"]._replace(**change)}
+    assert broken(*forked, Seen("child", 5, changed)) == {"a fork equals its parent"}
 
 
-def merged(target: Tree, result: Tree, *conflicts: str, into: str = "t") -> list[Event]:
-    position = 1 if conflicts else 2
-    listed = [{"path": path, "kind": "edit/edit"} for path in conflicts]
-    answer = {"applied": not conflicts, "position": position, "conflicts": listed}
-    return [
-        Seen("s", 0, ANCESTOR),
-        Seen("s", 1, SOURCE),
-        Seen(into, 1, target),
-        Merging(into, "s@0", "s@1", f"{into}@1"),
-        Called(["merge", "s@1", "--into", into], into, 4 if conflicts else 0, answer),
-        Seen(into, position, result),
-    ]
+@pytest.mark.parametrize("other", [[9, 2, 3], [1, 9, 3], [1, 2, 9], [9]])
+def test_times_and_inodes_are_those_that_the_writer_saw(other: list[int]) -> None:
+    def forked(stamps: Stamps) -> list[Event]:
+        return [Descends("child", "s", 1), Seen("child", 1, AFTER[3], stamps=stamps)]
+
+    paused = [ReadBack("l1", 3, AFTER[3], {"b": [1, 2, 3]}), Saved("l1", "pause", 3, 1)]
+    assert broken(*written(), *paused, *forked({"b": [1, 2, 3][: len(other)]})) == set()
+    assert broken(*written(), *paused, *forked({"b": other})) == {"times and inodes are kept"}
 
 
-def test_a_merge_has_the_changes_of_both_sides() -> None:
-    assert broken(*merged(APART, MERGED)) == set()
-    for wrong in (SOURCE, APART, MERGED | {"c": [[3, 1]]}):
-        assert broken(*merged(APART, wrong)) == {"merges are three-way"}
+def test_small_appends_to_two_files_survive_only_in_order() -> None:
+    def logs(one: int, other: int) -> Tree:
+        return {"1.log": Node([[200, 1 + one]]), "2.log": Node([[200, 1 + other]])}
+
+    appends = [Step("append", path, at, 3, 200) for at in (1, 4) for path in ("1.log", "2.log")]
+    appended = [*resumed(1, 0, logs(0, 0)), Planned("l1", appends)]
+    for sizes in ((3, 0), (3, 2), (6, 3)):
+        assert broken(*appended, *resumed(2, 1, logs(*sizes))) == set()
+    for sizes in ((0, 3), (6, 0), (2, 3)):
+        assert broken(*appended, *resumed(2, 1, logs(*sizes))) == {"only a suffix is lost"}
 
 
-def test_a_merge_lists_exactly_its_conflicts() -> None:
-    assert broken(*merged(CLASHING, CLASHING, "a", "c")) == set()
-    assert broken(*merged(CLASHING, SOURCE)) == {"conflicts are refused"}
-    assert broken(*merged(CLASHING, CLASHING, "a")) == {"conflicts are refused"}
-    assert broken(*merged(CLASHING, CLASHING, "a", "b", "c")) == {"conflicts are refused"}
-    assert broken(*merged(CLASHING, SOURCE, "a", "c")) == {"a position never changes"}
+def test_a_directory_is_renamed_whole() -> None:
+    def under(directory: str, one: str, other: str) -> Tree:
+        return {directory: Node([], "directory"), f"{one}/1": Node([]), f"{other}/2": Node([])}
+
+    renamed = [*resumed(1, 0, under("d", "d", "d")), Planned("l1", [Step("rename", "d", text="e")])]
+    assert broken(*renamed, *resumed(2, 1, under("e", "e", "e"))) == set()
+    assert broken(*renamed, *resumed(2, 1, under("e", "e", "d"))) == {"only a suffix is lost"}
 
 
-def test_the_same_merge_gives_the_same_answer() -> None:
-    first = [*merged(CLASHING, CLASHING, "a", "c"), Descends("twin", "t", 1)]
-    assert broken(*first, *merged(CLASHING, CLASHING, "a", "c", into="twin")) == set()
-    assert broken(*first, *merged(CLASHING, CLASHING, "c", "a", into="twin")) == {
-        "merges are deterministic"
-    }
+def test_a_mount_ends_only_if_its_host_stops_or_its_session_is_wanted() -> None:
+    def ended(*causes: Event) -> set[str]:
+        upgrade = Fault("host: upgrade", ["host-0"], 1, True)
+        leased, failed = Leased("s", "l1", 1, 0, "host-0"), MountFailed("l1", "write", "ENOTCONN")
+        return broken(leased, upgrade, *causes, failed)
+
+    assert ended() == {LASTS}
+    assert ended(Fault("host: freeze", ["host-0"], 90, True)) == {LASTS}
+    assert ended(Fault("host: kill", ["host-1"], 1, True)) == {LASTS}
+    assert ended(refused("held", "resume", "s", key="k")) == {LASTS}
+    assert ended(Called(["resume", "s"], "k", 0, {"lease": "l1"})) == {LASTS}
+    assert ended(Called(["resume", "s"], "k", 0, {"lease": "l2"})) == set()
+    assert ended(Fault("host: kill", ["host-0"], 1, True)) == set()
 
 
 def test_a_repeated_key_gives_the_first_answer() -> None:
@@ -225,9 +232,9 @@ def test_a_repeated_key_gives_the_first_answer() -> None:
 @pytest.mark.parametrize(
     "flaw",
     [
-        Seen("other", 0, {"a": [[1, 1], [GARBAGE, 1]]}),
+        Seen("other", 0, {"a": Node([[1, 1], [GARBAGE, 1]])}),
         ReadBack("l1", 3, AFTER[2]),
-        ReadBack("l1", 3, {"b": []}),
+        ReadBack("l1", 3, {"b": Node([])}),
         MountFailed("l1", "write", "ENOENT"),
         MountFailed("l1", "read", "EROFS"),
         MountFailed("l1", "enter", "EXDEV"),
@@ -260,7 +267,7 @@ def test_a_node_that_dies_by_itself_fails_the_run() -> None:
 
 
 def test_lost_records_excuse_only_what_they_could_explain() -> None:
-    stranger: Tree = {"z": []}
+    stranger: Tree = {"z": Node([])}
     left = [*written(), Left("l1")]
     assert broken(*left, *resumed(3, 2, stranger), complete=False) == set()
     assert broken(*left, *resumed(3, 2, stranger)) == {"only a suffix is lost"}
