@@ -18,15 +18,20 @@ Hosts are ranked in an ordered set by their leases at the last heartbeat plus th
 
 ## When the chosen host is dead
 
-The acquire has committed by then, so the lease must go somewhere else: a second acquire, on another host. That is safe only while no caller has the first mount's path. Three ways to know that:
+The acquire has committed by then, so the lease must go somewhere else: a second acquire, on another host. That is safe only while no caller has the first mount's path. Four ways to know that:
 
 | | cost | gap |
 |---|---|---|
 | never move on a repeat | none | a spawn whose leader and host both die is stranded, which is the faulted storm exactly |
 | commit "answered" before answering | one more PUT on every resume: 30 ms at the median and 88 at p99 by the `s3` profile | none |
-| commit it just after answering (chosen) | none on the caller's path | see below |
+| commit it just after answering (built first) | a second write of the outcome, off the caller's path | if the leader dies within that commit and the host dies too, a repeat gives a caller who wrote in one mount another, without those writes |
+| let the caller prove that it heard nothing (chosen) | three numbers in the call, and 10 bytes in the acquire's own commit | none; a caller that does not number its copies gets the first row |
 
-The gap needs the leader to die within one commit of answering, then the host to die with nothing written, then the caller to repeat the key. The repeat mounts elsewhere under a new epoch where it should have failed. The first mount is fenced as by any takeover, so no promise is broken. Copies of one call take turns in the leader, since otherwise one could return a mount that the other is moving.
+We first thought that the third option broke no promise, since the old mount is fenced as by any takeover. But the caller is told that the new mount is the old one, and goes on as if its writes were there.
+
+No server can know whether an answer arrived, but the caller does. A client gives each call a random *series*, numbers its copies, and says in each which is the oldest copy that it still waits for. The acquire records its own series and number as the paths' audience. A repeat may move a lease only if it is of that series and no longer waits for any copy in the audience. A repeat that answers widens the audience first, which costs only repeats a commit. So a stale copy can never move a mount that is in use, and nothing waits for a lease to lapse. Copies of one call take turns in the leader, since otherwise one could return a mount that the other is moving.
+
+Any other repeat is `unavailable` while the host is away, and names the sessions to take over. It does not end the lease, since the host may wake.
 
 A timeout on the mount call cannot tell a dead host from one that is busy with a storm, and moving sessions off busy hosts adds load. So the leader waits as long as the host answers an empty mount call every 400 ms, within 800 ms.
 

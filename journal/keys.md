@@ -4,9 +4,24 @@ A caller that times out cannot tell whether its fork happened. The key, a hash o
 
 A fork's outcome is a position and a first number, since children are numbered in order. It is as small for 10,000 children as for one. The same order makes `delete` repeatable with no tombstone: a number below the counter once existed.
 
-`held` is not remembered, so `resume --wait` can resend one key. The price, which the simulation showed: a copy of the call that was stuck in a frozen server can still apply after another copy was told `held`. It applies once, and the key then gives that outcome.
+The simulation showed that a `spawn` whose answer was lost, and one of whose leases then ended, left its caller with `fenced` and no ids. The error now names the children.
 
-The simulation also showed that a `spawn` whose answer was lost, and one of whose leases then ended, left its caller with `fenced` and no ids. The error now names the children.
+## A refusal that stays true
+
+`held` is not remembered under the key, so that `resume --wait` can resend it. But a client hedges, and a copy that was stuck in a frozen server could then apply after another copy was told `held`. For `delete` that loses a session whose owner was told that nothing had changed.
+
+| option | verdict |
+|---|---|
+| remember `held` under the key | The key could never succeed, and `delete` has none. |
+| report `unavailable` if any copy went unanswered | True, but with one server frozen, or during a failover, a caller could not get a definite answer at all. |
+| read first, and make the call conditional on the epoch | A round trip more on every resume, and a lapsed lease that revives still slips through. |
+| remember it under the client's [series of copies](fencing-hosts.md#when-the-chosen-host-is-dead) (chosen) | One row lookup on each call. A row and a commit only when a copy other than the first is refused. |
+
+A client that has sent a second copy ignores a refusal of its first. A server that forwards one request to two leaders in turn counts as such a client. The row goes with its session. That of a refused `delete` of a base has no session, and stays.
+
+The simulation used to excuse a session that vanished after a refused delete, and a merge that applied after `held`. It no longer does.
+
+`create` and `import` have no series. They are never `held`, and a late copy of one that was refused can only add a session or a base.
 
 ## Where `create` and `import` keep theirs
 

@@ -51,6 +51,9 @@ overload, and we cannot say which of them, if any, it was.
    leaves a lease that it did not grant on a host that still heartbeats, and says `unavailable`. The
    price: if leader and host do both die, the move waits for the host's 7 s to run out.
 
+The mark of 2 and 3 has since been [replaced](fencing-hosts.md#when-the-chosen-host-is-dead) by a proof from
+the caller, with no such wait.
+
 Read and found sound:
 
 - A path goes out only after `offered`, and nothing marks that epoch as mounting again, so skipping

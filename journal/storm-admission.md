@@ -35,7 +35,7 @@ values. With it came three smaller changes:
 - A busy server sends no hints.
 - A client sends no second copy while the server that has the first is answering other calls. A
   frozen server answers none, so failover is as fast as before.
-- A repeat never moves a session for slowness alone, only when the call to its host fails.
+- A repeat moves no session whose path [its caller may have](fencing-hosts.md#when-the-chosen-host-is-dead).
 
 The same run then served 80,000 resumes in 1.6 to 2.6 s, as each of eight load generators saw it,
 with no session moved. [performance.md](../docs/performance.md) has the final figures.
@@ -44,9 +44,3 @@ with no session moved. [performance.md](../docs/performance.md) has the final fi
 
 We expected the limit to be the shards' commits, and had made forks and acquires share one. The
 commits were never the limit. At two servers the cores were three quarters idle.
-
-## Still open
-
-`answered` is recorded after the answer, to save every resume a commit. If the leader dies just
-then, and a stale copy of the call reaches its successor, and the call to the host fails, a session
-whose path was returned is still moved. Its holder sees that as any other takeover.

@@ -79,9 +79,10 @@ impl Client {
     /// long as the holder keeps uploading its backlog.
     pub async fn call_saving<C: Call>(&self, call: &C, session: SessionId) -> Result<C::Reply> {
         let has_advanced = AtomicBool::new(false);
+        let series = self.servers.series(call);
         let answer = async {
             loop {
-                match self.call(call).await {
+                match self.servers.pursue(&series, self.timeout).await {
                     Err(error)
                         if error.is_retryable() && has_advanced.swap(false, Ordering::Relaxed) => {}
                     answer => return answer,

@@ -67,6 +67,12 @@ impl Keyed {
         Ok(Self { scope, key: Digest::of(&[key.as_bytes()]), request })
     }
 
+    /// Stands for one client's copies of one call. No caller's key has the same digest.
+    pub fn of_series(scope: Scope, series: u64) -> Self {
+        let key = Digest::of(&[b"series", &series.to_le_bytes()]);
+        Self { scope, key, request: key }
+    }
+
     /// The first outcome, if there was one. `KeyReused` if it was of another request.
     pub async fn recall<T: DeserializeOwned>(&self, from: &impl Reader) -> Result<Option<T>> {
         match from.row::<Outcome>((self.scope, self.key)).await? {

@@ -4,11 +4,13 @@
 //! server that can answer. Calls in [`api`] travel as JSON and are the public HTTP API.
 
 pub mod api;
+mod attempt;
 mod call;
 pub mod node;
 mod router;
 mod servers;
 
+pub use attempt::{Attempt, Attempted, Series};
 pub use call::{Access, Address, Call, Caller, Net, Transport, Wire};
 pub use router::{Incoming, Router, Served, not_allowed};
 pub use servers::Servers;

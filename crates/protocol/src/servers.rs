@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::retry::hedge;
-use forklog_core::{Result, ShardId};
+use forklog_core::{Env, Result, ShardId};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Address, Call, Net};
+use crate::{Address, Call, Net, Series};
 
 /// Far above a commit's usual time, and low enough to get round a frozen server in one failover.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
@@ -19,6 +19,7 @@ const HEDGE_AFTER: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Servers {
     net: Net,
+    env: Env,
     seeds: Arc<[Address]>,
     known: Arc<RwLock<Known>>,
 }
@@ -35,7 +36,13 @@ impl Servers {
         assert!(!seeds.is_empty(), "no server to call");
         let (leaders, last_answers) = Default::default();
         let known = Known { addresses: seeds.clone(), leaders, last_answers };
-        Self { net, seeds: seeds.into(), known: Arc::new(RwLock::new(known)) }
+        Self { net, env: Env::real(), seeds: seeds.into(), known: Arc::new(RwLock::new(known)) }
+    }
+
+    /// Takes its chance from `env`, as a simulation must.
+    #[must_use]
+    pub fn with_env(self, env: Env) -> Self {
+        Self { env, ..self }
     }
 
     pub fn net(&self) -> &Net {
@@ -64,12 +71,24 @@ impl Servers {
 
     /// Tries the servers in turn until one gives a definite answer or `patience` runs out.
     pub async fn call<C: Call>(&self, call: &C, patience: Duration) -> Result<C::Reply> {
-        let body = C::WIRE.encode(call);
-        let shard = call.shard();
+        self.pursue(&self.series(call), patience).await
+    }
+
+    pub fn series<'a, C: Call>(&self, call: &'a C) -> Series<'a, C> {
+        Series::new(call, || self.env.random())
+    }
+
+    /// As [`Self::call`], for a caller that may go on after `Unavailable`. A refusal then also
+    /// covers the copies that were sent before.
+    pub async fn pursue<C: Call>(
+        &self,
+        series: &Series<'_, C>,
+        patience: Duration,
+    ) -> Result<C::Reply> {
+        let shard = series.call.shard();
         let (mut attempts, waiting_for) = (0, &Mutex::new(None));
         let reply = hedge(patience, HEDGE_AFTER, || {
-            let (to, body, is_first) =
-                (self.candidate(shard, attempts), body.clone(), attempts == 0);
+            let (to, is_first) = (self.candidate(shard, attempts), attempts == 0);
             attempts += 1;
             async move {
                 // A server that is answering other calls is busy, and a copy would only add to that.
@@ -77,7 +96,7 @@ impl Servers {
                     sleep_until(until).await;
                 }
                 *waiting_for.lock() = Some(to.clone());
-                let reply = self.net.0.send(&to, C::NAME, body).await;
+                let reply = series.send(|body| self.net.0.send(&to, C::NAME, body)).await;
                 waiting_for.lock().take_if(|server| *server == to);
                 let reply = reply?;
                 self.known.write().last_answers.insert(to.clone(), Instant::now());

@@ -81,6 +81,20 @@ impl Routes {
         C: Call,
         F: Future<Output = Result<C::Reply>> + Send + 'static,
     {
+        self.on_leader_marking(choose, |_, _, _| {}, handler)
+    }
+
+    /// As [`Self::on_leader_of`], but `mark` may change the call each time that it is passed on.
+    pub(crate) fn on_leader_marking<C, F>(
+        &mut self,
+        choose: impl Fn(&Node, &C) -> Result<ShardId> + Send + Sync + 'static,
+        mark: fn(&Node, &mut C, is_resent: bool),
+        handler: impl Fn(Arc<Led>, C) -> F + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        C: Call,
+        F: Future<Output = Result<C::Reply>> + Send + 'static,
+    {
         let handler = Arc::new(handler);
         let typed = handler.clone();
         let untyped: LeaderHandler = Box::new(move |led, body| {
@@ -88,11 +102,19 @@ impl Routes {
             Ok(reply.map(|reply| Ok(C::WIRE.encode(&reply?))).boxed())
         });
         self.leader_handlers.insert(C::NAME, untyped);
-        self.on_any(move |node, call| {
+        self.on_any(move |node, mut call| {
             let (shard, handler) = (choose(&node, &call), handler.clone());
             async move {
-                match reach_leader(&node, shard?, &call).await? {
-                    Reached::Here(led) => handler(led, call).await,
+                let mut is_resent = false;
+                let body = || {
+                    mark(&node, &mut call, std::mem::replace(&mut is_resent, true));
+                    C::WIRE.encode(&call)
+                };
+                match reach_leader::<C>(&node, shard?, body).await? {
+                    Reached::Here(led) => {
+                        mark(&node, &mut call, is_resent);
+                        handler(led, call).await
+                    }
                     Reached::Answered(reply) => Ok(reply),
                 }
             }
@@ -114,7 +136,7 @@ impl Routes {
 }
 
 pub async fn call_leader<C: Call>(node: &Node, shard: ShardId, call: &C) -> Result<C::Reply> {
-    match reach_leader(node, shard, call).await? {
+    match reach_leader::<C>(node, shard, || C::WIRE.encode(call)).await? {
         Reached::Here(led) => {
             // On a task of its own, like any handler, so that it is never cut off halfway.
             let answer = answer_here(node, led, C::NAME, &C::WIRE.encode(call));
@@ -142,7 +164,11 @@ enum Reached<R> {
     Answered(R),
 }
 
-async fn reach_leader<C: Call>(node: &Node, shard: ShardId, call: &C) -> Result<Reached<C::Reply>> {
+async fn reach_leader<C: Call>(
+    node: &Node,
+    shard: ShardId,
+    mut body: impl FnMut() -> Bytes,
+) -> Result<Reached<C::Reply>> {
     let cluster = &node.cluster;
     loop {
         if let Some(led) = cluster.term_of(shard).await? {
@@ -152,7 +178,7 @@ async fn reach_leader<C: Call>(node: &Node, shard: ShardId, call: &C) -> Result<
         let leader = roster
             .leader_of(shard)
             .ok_or_else(|| Error::unavailable(format!("shard {shard} has no leader")))?;
-        let (name, body) = (C::NAME.to_owned(), C::WIRE.encode(call));
+        let (name, body) = (C::NAME.to_owned(), body());
         let forward = Forward { shard, revision: roster.revision, name, body };
         let send = async {
             let reply = node.net.call(&leader.address, &forward).await;

@@ -92,7 +92,7 @@ impl Fleet {
     pub fn connect(&self, process: &Process) -> Servers {
         let mut seeds = Vec::from_iter(self.server_names().map(|name| Address(name.into())));
         seeds.rotate_left(self.world.below(self.shape.servers));
-        Servers::new(process.net(), seeds)
+        Servers::new(process.net(), seeds).with_env(process.env())
     }
 
     pub fn mount_of(&self, lease: LeaseId) -> Option<(Workspace, Process)> {

@@ -57,11 +57,11 @@ pub struct Session {
     pub reached: Position,
     /// The most that anyone has asked to trim, whether or not it happened.
     pub trim_asked: Position,
-    pub is_delete_asked: bool,
+    /// Deletes that have been sent and not refused.
+    pub deletes: usize,
     pub deleted: Option<Moment>,
-    /// Refusals are not remembered, and keys go with their session. So another copy of a refused
-    /// call may have taken effect, once: a late one after `held`, an early one before `not_found`
-    /// or `fenced`.
+    /// Keys go with their session, and a spawn's answer with its leases. So an earlier copy of a
+    /// call that ends in `not_found` or `fenced` may have taken effect, once.
     pub merges_refused: usize,
     pub children_refused: u32,
     /// Only the workload that made it may touch it.

@@ -15,9 +15,8 @@ use forklog_tree::{Ino, Reached, Tree};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::creates::NO_FAMILY_LOCK;
-use super::limits;
 use super::pins::AskPin;
+use super::{NO_FAMILY_LOCK, limits};
 use crate::{Led, Node, Routes};
 
 const READS_AT_ONCE: usize = 64;
@@ -25,7 +24,7 @@ const PINS_ASKED_AT_ONCE: usize = 256;
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), begin_import);
-    routes.on_leader_of(|_, _| Ok(BASES_SHARD), delete_base);
+    routes.on_attempt(|_| Scope::Shard, |led, call, _| delete_base(led, call));
     routes.on_leader(touch_import).on_leader(finish_import).on_any(write_pack).on_any(read_pack);
 }
 

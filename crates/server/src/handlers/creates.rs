@@ -13,12 +13,9 @@ use forklog_protocol::api::{BASES_SHARD, Create, Created};
 use forklog_protocol::call;
 use serde::{Deserialize, Serialize};
 
-use super::limits;
 use super::pins::PinBase;
+use super::{NO_FAMILY_LOCK, limits};
 use crate::{Led, Routes};
-
-/// Families count from 1, so this lock delays none of them.
-pub const NO_FAMILY_LOCK: u64 = 0;
 
 #[derive(Serialize, Deserialize)]
 struct CreateIn(ShardId, Create);

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::creates::NO_FAMILY_LOCK;
+use super::NO_FAMILY_LOCK;
 use crate::{Led, Node, Routes};
 
 /// A heartbeat is answered even while the store is away. What it did not learn, the next one may.

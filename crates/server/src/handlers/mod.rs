@@ -1,5 +1,6 @@
 //! The answers to calls about sessions, bases and hosts.
 
+mod attempts;
 mod bases;
 mod creates;
 mod hosts;
@@ -14,6 +15,9 @@ mod saves;
 mod sessions;
 
 use crate::Routes;
+
+/// Families count from 1, so this lock delays none of them.
+const NO_FAMILY_LOCK: u64 = 0;
 
 pub fn register(routes: &mut Routes) {
     bases::register(routes);

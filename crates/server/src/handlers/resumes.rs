@@ -7,6 +7,7 @@ use forklog_core::{Error, Result};
 use forklog_ledger::keys::{Keyed, Scope};
 use forklog_ledger::sessions;
 use forklog_log::Txn;
+use forklog_protocol::Attempt;
 use forklog_protocol::api::{Resume, Resumed, Spawn, Spawned};
 
 use super::limits;
@@ -15,18 +16,19 @@ use crate::memory::Wanted;
 use crate::{Led, Routes};
 
 pub fn register(routes: &mut Routes) {
-    routes.on_leader(resume).on_leader(spawn);
+    routes.on_attempt(|call: &Resume| Scope::Session(call.session), resume);
+    routes.on_attempt(|call: &Spawn| Scope::Session(call.from.session), spawn);
 }
 
-async fn resume(led: Arc<Led>, call: Resume) -> Result<Resumed> {
+async fn resume(led: Arc<Led>, call: Resume, attempt: Attempt) -> Result<Resumed> {
     let keyed = Keyed::new(Scope::Session(call.session), &call.key, &call)?;
     let wanted = match (&call.host, &call.machine) {
         (Some(host), _) => Wanted::Named(std::slice::from_ref(host)),
         (None, Some(machine)) => Wanted::Machine(machine),
         (None, None) => Wanted::Anywhere,
     };
-    let request = Request::new(&led, keyed, wanted, call.owner).await;
-    let flight = led.flights.enter(&keyed).await?;
+    let request = Request::new(&led, keyed, attempt, wanted, call.owner).await;
+    let _flight = led.flights.enter(&keyed).await?;
     let _admitted = led.node.shared.mounts.admit(1).await?;
 
     let mut txn = led.begin(call.session.family).await?;
@@ -34,7 +36,7 @@ async fn resume(led: Arc<Led>, call: Resume) -> Result<Resumed> {
         Some(repeat) => repeat,
         None => acquire(&request, &mut txn, &call).await,
     };
-    let (_, mut mounts) = request.carry_out(txn, plan, flight).await?;
+    let (_, mut mounts) = request.carry_out(txn, plan).await?;
     Ok(mounts.remove(0))
 }
 
@@ -49,7 +51,7 @@ async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<
     request.acquire(txn, session.at_head(), vec![session]).await
 }
 
-async fn spawn(led: Arc<Led>, call: Spawn) -> Result<Spawned> {
+async fn spawn(led: Arc<Led>, call: Spawn, attempt: Attempt) -> Result<Spawned> {
     limits::check_fork(call.count, &call.labels)?;
     if call.hosts.len() > FORK_COUNT_MAX as usize {
         return Err(Error::invalid(format!("a spawn names at most {FORK_COUNT_MAX} hosts")));
@@ -57,8 +59,8 @@ async fn spawn(led: Arc<Led>, call: Spawn) -> Result<Spawned> {
     let parent = call.from.session;
     let keyed = Keyed::new(Scope::Session(parent), &call.key, &call)?;
     let wanted = if call.hosts.is_empty() { Wanted::Anywhere } else { Wanted::Named(&call.hosts) };
-    let request = Request::new(&led, keyed, wanted, call.owner).await;
-    let flight = led.flights.enter(&keyed).await?;
+    let request = Request::new(&led, keyed, attempt, wanted, call.owner).await;
+    let _flight = led.flights.enter(&keyed).await?;
     led.settle_unless_repeated(&keyed, call.from).await?;
     let _admitted = led.node.shared.mounts.admit(call.count).await?;
 
@@ -71,14 +73,12 @@ async fn spawn(led: Arc<Led>, call: Spawn) -> Result<Spawned> {
         request.acquire(&mut txn, from, children).await
     }
     .await;
-    match request.carry_out(txn, plan, flight).await {
+    match request.carry_out(txn, plan).await {
         Ok((position, children)) => Ok(Spawned { parent, position, children }),
         Err(error) if error.is_retryable() => Err(error),
         // Only this tells the caller of children that it must now resume or delete.
         Err(error) => Err(match request.sessions().await {
-            Ok(Some([first, last])) => {
-                error.with_hint(format!("its children are {first} to {last}"))
-            }
+            Ok(Some(children)) => error.with_hint(format!("its children are {children}")),
             _ => error,
         }),
     }

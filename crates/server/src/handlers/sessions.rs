@@ -16,7 +16,9 @@ use super::limits;
 use crate::{Led, Routes};
 
 pub fn register(routes: &mut Routes) {
-    routes.on_leader(fork).on_leader(trim).on_leader(delete);
+    routes.on_attempt(|it: &Fork| Scope::Session(it.from.session), |led, it, _| fork(led, it));
+    routes.on_attempt(|it: &Trim| Scope::Session(it.session), |led, it, _| trim(led, it));
+    routes.on_attempt(|it: &Delete| Scope::Session(it.session), |led, it, _| delete(led, it));
 }
 
 /// A fork's outcome, in a few bytes however many children it made.

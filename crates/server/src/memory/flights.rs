@@ -12,10 +12,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Flights(Locks);
 
-pub type Flight = Guard;
-
 impl Flights {
-    pub async fn enter(&self, keyed: &Keyed) -> Result<Flight> {
+    pub async fn enter(&self, keyed: &Keyed) -> Result<Guard> {
         let scope = match keyed.scope {
             Scope::Shard => 0,
             Scope::Session(session) => session.family.number.rotate_left(32) ^ session.number,
@@ -24,11 +22,11 @@ impl Flights {
     }
 
     /// For the calls that change which bases there are.
-    pub async fn enter_catalog(&self) -> Result<Flight> {
+    pub async fn enter_catalog(&self) -> Result<Guard> {
         self.wait_for(0).await
     }
 
-    async fn wait_for(&self, lock: u64) -> Result<Flight> {
+    async fn wait_for(&self, lock: u64) -> Result<Guard> {
         let busy = || Error::unavailable("an earlier copy of this call is still running");
         tokio::time::timeout(PATIENCE, self.0.acquire(lock)).await.map_err(|_| busy())?
     }

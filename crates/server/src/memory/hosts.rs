@@ -143,11 +143,6 @@ impl Hosts {
         self.state.lock().rerank(run, |rank| rank.suspect = true);
     }
 
-    pub fn is_live(&self, run: &HostRun) -> bool {
-        let state = self.state.lock();
-        state.by_name.get(run.name.as_str()).is_some_and(|host| host.run == *run && host.is_live())
-    }
-
     pub fn some_live(&self, count: usize) -> Vec<Address> {
         let state = self.state.lock();
         let live = state.by_name.values().filter(|host| host.is_live());

@@ -6,7 +6,7 @@ mod hosts;
 mod mounts;
 mod workers;
 
-pub use flights::{Flight, Flights};
+pub use flights::Flights;
 pub use holders::Holders;
 pub use hosts::{Hosts, Wanted};
 pub use mounts::Mounts;

@@ -82,7 +82,7 @@ async fn a_mount_that_was_handed_out_is_never_moved() {
     assert_eq!(rig.ok(call).await, first);
 }
 
-/// Resumes, and takes the family's lock before the server can record that it has answered.
+/// Resumes, and takes the family's lock so that the server records nothing after the acquire.
 async fn resume_then_lock(rig: &Rig, call: &Resume) -> (Resumed, Txn) {
     let id = call.session;
     let led = rig.node().led().into_iter().find(|led| led.shard.id() == id.shard()).unwrap();
@@ -111,16 +111,19 @@ async fn a_mount_that_an_overloaded_leader_handed_out_is_never_moved() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mount_that_a_dead_leader_may_have_handed_out_is_moved_only_from_a_dead_host() {
+async fn a_mount_that_a_dead_leader_handed_out_is_never_moved_even_from_a_dead_host() {
     let rig = Rig::start().await;
     let call = rig.resume(rig.session().await, None);
     let (first, _lock) = resume_then_lock(&rig, &call).await;
     rig.restart_server().await;
     rig.set_health(&first.host, Health::Killed);
-    assert_eq!(rig.refused(call.clone()).await, Unavailable);
-    assert_eq!(rig.ok(Show { session: call.session }).await.epoch, first.epoch);
-    sleep(2 * LEASE_TERM).await;
-    assert_ne!(rig.ok(call).await.host, first.host);
+    for _ in 0..2 {
+        assert_eq!(rig.refused(call.clone()).await, Unavailable);
+        assert_eq!(rig.ok(Show { session: call.session }).await.epoch, first.epoch);
+        sleep(2 * LEASE_TERM).await;
+    }
+    rig.ok(rig.resume(call.session, None)).await;
+    assert_eq!(rig.refused(call).await, Fenced);
 }
 
 #[tokio::test(start_paused = true)]

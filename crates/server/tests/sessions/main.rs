@@ -1,5 +1,6 @@
 //! A real server over a store in memory. The tests play the hosts, and time is paused.
 
+mod attempts;
 mod bases;
 mod collecting;
 mod collecting_under_faults;

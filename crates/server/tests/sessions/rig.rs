@@ -15,6 +15,7 @@ use forklog_protocol::node::*;
 use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Servers, Transport};
 use forklog_server::{Collection, Config, Server};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::store::TrappedStore;
@@ -50,6 +51,8 @@ pub struct FakeHost {
 #[derive(Default)]
 pub struct Wires {
     server: Mutex<Option<Arc<Router>>>,
+    /// Breaks the connections to the server.
+    crashed: Notify,
     pub hosts: Mutex<BTreeMap<String, FakeHost>>,
 }
 
@@ -101,6 +104,8 @@ impl Rig {
     /// Like a crash, and a start with empty caches.
     pub async fn restart_server(&self) {
         drop(self.server.lock().take());
+        self.wires.server.lock().take();
+        self.wires.crashed.notify_waiters();
         let config = Config {
             name: "server".into(),
             address: Address("server".into()),
@@ -274,7 +279,10 @@ impl Transport for Wires {
         match (health, name) {
             (None, _) => {
                 let router = self.server.lock().clone().ok_or(Error::unavailable("no server"))?;
-                router.answer(Incoming { caller: Caller::Admin, name, body: &body }).await
+                tokio::select! {
+                    answer = router.answer(Incoming { caller: Caller::Admin, name, body: &body }) => answer,
+                    () = self.crashed.notified() => Err(Error::unavailable("connection reset")),
+                }
             }
             (Some(Health::Killed), _) => Err(Error::unavailable("connection refused")),
             (Some(Health::Frozen), _) => {

@@ -27,8 +27,7 @@ pub async fn audit(lab: &Arc<Lab>) {
     let listed = list_sessions(lab).await;
     let seen = {
         let history = lab.history.lock();
-        // A copy of a delete that was refused as `held` may have arrived late and succeeded.
-        for (id, session) in history.sessions.iter().filter(|(_, it)| !it.is_delete_asked) {
+        for (id, session) in history.sessions.iter().filter(|(_, it)| it.deletes == 0) {
             assert!(listed.contains(id), "lost: {id}, a fork of {:?}", session.parent);
         }
         BTreeSet::from_iter(history.heads.iter().map(|(point, _)| *point))
@@ -81,7 +80,7 @@ fn recognise(lab: &Lab, info: &SessionInfo) -> SessionId {
             left.is_some()
         }
         // The key of a create lasts only as long as its result.
-        None => history.sessions.values().any(|it| it.parent.is_none() && it.is_delete_asked),
+        None => history.sessions.values().any(|it| it.parent.is_none() && it.deletes > 0),
     };
     assert!(is_explained, "applied twice: nobody was given {id}");
     match info.parent {
@@ -105,10 +104,6 @@ async fn read(lab: &Lab, session: SessionId) {
             && let Ok(agent) = Agent::enter(lab, &resumed).await
             && agent.pause().await.is_ok()
         {
-            return;
-        }
-        // So may a delete that was refused the first time.
-        if lab.history.lock().session(session).is_delete_asked {
             return;
         }
     }

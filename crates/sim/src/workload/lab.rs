@@ -102,7 +102,7 @@ impl Lab {
     }
 
     fn may_be_deleted(&self, session: SessionId, refusal: ErrorKind) -> bool {
-        refusal == ErrorKind::NotFound && self.history.lock().session(session).is_delete_asked
+        refusal == ErrorKind::NotFound && self.history.lock().session(session).deletes > 0
     }
 
     /// Remembers to send `call` again some time, whose key belongs to `owner`.
@@ -164,12 +164,15 @@ impl Lab {
     }
 
     pub async fn delete(&self, session: SessionId) -> bool {
-        self.history.lock().session(session).is_delete_asked = true;
-        let is_deleted =
-            self.call(&Delete { session }, session, &[ErrorKind::Held]).await.is_some();
+        self.history.lock().session(session).deletes += 1;
+        let refusal = self.ask(&Delete { session }).await.err().map(|error| error.kind);
+        assert!(matches!(refusal, None | Some(ErrorKind::Held)), "{session}: {refusal:?}");
+        let is_deleted = refusal.is_none();
         if is_deleted {
             let now = self.now();
             self.history.lock().session(session).deleted.get_or_insert(now);
+        } else {
+            self.history.lock().session(session).deletes -= 1;
         }
         is_deleted
     }

@@ -108,7 +108,9 @@ pub async fn merge(
     let call = Merge { from, into, policy, dry_run: false, key: lab.fresh_key() };
     let began = lab.now();
     let Some(merged) = lab.call(&call, into, allowed).await else {
-        lab.history.lock().session(into).merges_refused += 1;
+        let mut history = lab.history.lock();
+        let target = history.session(into);
+        target.merges_refused += usize::from(target.deletes > 0);
         return None;
     };
     let point = Point { session: into, position: merged.position };

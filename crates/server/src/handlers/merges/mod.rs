@@ -22,7 +22,8 @@ use crate::{Led, Routes};
 const ATTEMPTS_MAX: usize = 8;
 
 pub fn register(routes: &mut Routes) {
-    routes.on_leader(merge).on_leader(lineage::links_below);
+    routes.on_attempt(|it: &Merge| Scope::Session(it.into), |led, it, _| merge(led, it));
+    routes.on_leader(lineage::links_below);
 }
 
 async fn merge(led: Arc<Led>, call: Merge) -> Result<Merged> {

@@ -1,0 +1,140 @@
+//! Numbers the copies that a client sends of one call, by hedging or retrying.
+//!
+//! A key says which calls are the same. It cannot say whether the caller is still waiting, and a
+//! leader needs that twice: to refuse a call for good while its key stays free for another try, and
+//! to know that an answer which may have been sent was never heard.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use forklog_core::{Error, FamilyId, Result};
+use parking_lot::Mutex;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::{Map, Value};
+
+use crate::api::{Delete, DeleteBase, Fork, Merge, Resume, Spawn, Trim};
+use crate::{Access, Call, Wire};
+
+/// The calls that a leader may refuse now and allow later.
+const NUMBERED: [&str; 7] = [
+    Resume::NAME,
+    Spawn::NAME,
+    Fork::NAME,
+    Merge::NAME,
+    Trim::NAME,
+    Delete::NAME,
+    DeleteBase::NAME,
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attempt {
+    /// Random, and shared by all the copies that are sent for one answer.
+    pub series: u64,
+    /// From 0. A refusal of any later copy also stops every other copy in the series.
+    pub number: u32,
+    /// The caller has taken no answer from the copies below this one, and never will.
+    pub oldest_awaited: u32,
+}
+
+/// A call with an optional `attempt` among its own members.
+#[derive(Serialize)]
+pub struct Attempted<C> {
+    #[serde(flatten)]
+    pub call: C,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub attempt: Option<Attempt>,
+}
+
+/// By hand, since a flattened call would accept members that it does not know.
+impl<'de, C: Call> Deserialize<'de> for Attempted<C> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let mut members = Map::deserialize(from)?;
+        let attempt = members.remove("attempt").unwrap_or_default();
+        Ok(Self {
+            attempt: Option::deserialize(attempt).map_err(D::Error::custom)?,
+            call: C::deserialize(Value::Object(members)).map_err(D::Error::custom)?,
+        })
+    }
+}
+
+impl<C: Call> Call for Attempted<C> {
+    type Reply = C::Reply;
+    const NAME: &'static str = C::NAME;
+    const WIRE: Wire = Wire::Json;
+    const ACCESS: Access = C::ACCESS;
+
+    fn families(&self) -> Vec<FamilyId> {
+        self.call.families()
+    }
+}
+
+/// A client's copies of one call. It ends with the first definite answer.
+pub struct Series<'a, C> {
+    pub(crate) call: &'a C,
+    form: Form,
+}
+
+enum Form {
+    Alike(Bytes),
+    Numbered(u64, Mutex<Sent>),
+}
+
+#[derive(Default)]
+struct Sent {
+    count: u32,
+    awaited: BTreeSet<u32>,
+}
+
+impl<'a, C: Call> Series<'a, C> {
+    pub(crate) fn new(call: &'a C, random: impl FnOnce() -> u64) -> Self {
+        let form = match NUMBERED.contains(&C::NAME) {
+            true => Form::Numbered(random(), Mutex::default()),
+            false => Form::Alike(C::WIRE.encode(call)),
+        };
+        Self { call, form }
+    }
+
+    /// Sends the next copy. A success must go to the caller before another is sent.
+    pub(crate) async fn send<F>(&self, send: impl FnOnce(Bytes) -> F) -> Result<Bytes>
+    where
+        F: Future<Output = Result<Bytes>>,
+    {
+        let (series, sent) = match &self.form {
+            Form::Alike(body) => return send(body.clone()).await,
+            Form::Numbered(series, sent) => (*series, sent),
+        };
+        let (copy, oldest_awaited) = Awaited::next(sent);
+        let attempt = Some(Attempt { series, number: copy.number, oldest_awaited });
+        match send(Wire::Json.encode(&Attempted { call: self.call, attempt })).await {
+            // The first copy's refusal is not recorded, so a rival could still take effect.
+            Err(error) if !error.is_retryable() && copy.number == 0 && sent.lock().count > 1 => {
+                Err(Error::unavailable(format!("{error}, but another copy of the call may apply")))
+            }
+            reply => reply,
+        }
+    }
+}
+
+/// A copy whose answer the caller would still take.
+struct Awaited<'a> {
+    sent: &'a Mutex<Sent>,
+    number: u32,
+}
+
+impl<'a> Awaited<'a> {
+    /// Also gives the oldest copy that is awaited.
+    fn next(sent: &'a Mutex<Sent>) -> (Self, u32) {
+        let Sent { count, awaited } = &mut *sent.lock();
+        let number = std::mem::replace(count, *count + 1);
+        awaited.insert(number);
+        (Self { sent, number }, *awaited.first().expect("one was just added"))
+    }
+}
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        self.sent.lock().awaited.remove(&self.number);
+    }
+}

@@ -1,0 +1,88 @@
+//! Makes a refusal mean that nothing changed, although other copies of the call are on their way.
+//!
+//! A passing refusal is not remembered under the caller's key, which must stay free for another
+//! try. So it is remembered under the series of copies, when there was more than one.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_core::{Error, Result};
+use forklog_ledger::Reader;
+use forklog_ledger::keys::{Keyed, Scope};
+use forklog_ledger::sessions::Session;
+use forklog_protocol::api::BASES_SHARD;
+use forklog_protocol::{Attempt, Attempted, Call, Wire};
+
+use super::NO_FAMILY_LOCK;
+use crate::{Led, Node, Routes};
+
+impl Routes {
+    /// Answers a call that clients number, on the leader of what `scope_of` gives.
+    pub(super) fn on_attempt<C, F>(
+        &mut self,
+        scope_of: fn(&C) -> Scope,
+        handler: impl Fn(Arc<Led>, C, Attempt) -> F + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        C: Call,
+        F: Future<Output = Result<C::Reply>> + Send + 'static,
+    {
+        let shard_of = move |_: &_, it: &Attempted<C>| match scope_of(&it.call) {
+            Scope::Session(session) => Ok(session.shard()),
+            Scope::Shard => Ok(BASES_SHARD),
+        };
+        self.on_leader_marking(shard_of, mark, move |led, Attempted { call, attempt }| {
+            let (scope, attempt) = (scope_of(&call), attempt.unwrap_or_else(|| first(&led.node)));
+            // Boxed, or each copy would carry the handler's state twice.
+            let answer = Box::pin(handler(led.clone(), call, attempt));
+            async move { unless_refused(&led, scope, attempt, answer).await }
+        })
+    }
+}
+
+/// For a caller that does not number its copies, each one is a series.
+fn first(node: &Node) -> Attempt {
+    Attempt { series: node.env.random(), number: 0, oldest_awaited: 0 }
+}
+
+/// A server that follows a shard to its next leader has itself sent a second copy.
+fn mark<C>(node: &Node, call: &mut Attempted<C>, is_resent: bool) {
+    let attempt = call.attempt.get_or_insert_with(|| first(node));
+    attempt.number = attempt.number.max(is_resent.into());
+}
+
+/// Copies take turns, so each one runs wholly before the refusal or finds it.
+async fn unless_refused<T>(
+    led: &Led,
+    scope: Scope,
+    attempt: Attempt,
+    answer: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let series = Keyed::of_series(scope, attempt.series);
+    let _flight = led.flights.enter(&series).await?;
+    if let Some(refusal) = series.recall::<Bytes>(&led.shard).await? {
+        return led.confirmed(Err(Wire::Json.decode(&refusal)?)).await;
+    }
+    let refusal = match answer.await {
+        Err(error) if !error.is_retryable() && attempt.number > 0 => error,
+        answer => return answer,
+    };
+    remember(led, &series, &refusal).await?;
+    Err(refusal)
+}
+
+async fn remember(led: &Led, series: &Keyed, refusal: &Error) -> Result<()> {
+    let mut txn = match series.scope {
+        Scope::Shard => led.shard.begin(NO_FAMILY_LOCK).await?,
+        Scope::Session(session) => {
+            let txn = led.begin(session.family).await?;
+            // No copy can change a session that is gone, and nothing would collect the row.
+            if txn.row::<Session>(session).await?.is_none() {
+                return txn.commit().await;
+            }
+            txn
+        }
+    };
+    series.remember(&mut txn, &Wire::Json.encode(refusal));
+    txn.commit().await
+}

@@ -1,0 +1,164 @@
+//! Carries out a plan: commits it, mounts, and moves the leases of hosts that fail.
+
+use forklog_core::{Error, ErrorKind, Position, Result};
+use forklog_ledger::finish;
+use forklog_log::Txn;
+use forklog_protocol::api::Resumed;
+use forklog_protocol::node::{HostRun, Prepare, Revoke};
+use forklog_protocol::{Address, Call};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::placement::{Audience, Moving, Place, Placement};
+use super::seats::{Seat, by_host, mount};
+use super::{Plan, Request, session_of};
+use crate::memory::Wanted;
+
+/// A session that this many hosts have failed to mount probably fails on all of them.
+const TRIES_MAX: u32 = 3;
+
+impl Request<'_> {
+    /// Commits the plan while its hosts fetch ahead, and then mounts. Hold the key's flight.
+    pub async fn carry_out(
+        &self,
+        txn: Txn,
+        plan: Result<Plan>,
+    ) -> Result<(Position, Vec<Resumed>)> {
+        let Plan { mut placement, seats, revoked, moving } = match plan {
+            Ok(plan) => plan,
+            Err(refusal) => return finish(txn, Err(refusal)).await,
+        };
+        let staged = txn.stage()?;
+        let groups = by_host(seats);
+        for group in groups.iter().filter(|_| !self.led.node.shared.mounts.is_heavy()) {
+            self.tell(&group[0].host.address, Prepare { files: group[0].grant.files.clone() });
+        }
+        staged.durable().await?;
+        for (address, lease) in revoked {
+            self.tell(&address, Revoke { lease });
+        }
+
+        let mounts = self.mount_all(&mut placement, groups, moving).await?;
+        // Only a repeat can widen it.
+        let audience = placement.audience.with(self.attempt);
+        if std::mem::replace(&mut placement.audience, audience) != audience {
+            self.commit(self.led.begin(placement.from.session.family).await?, &placement).await?;
+        }
+        Ok((placement.from.position, mounts))
+    }
+
+    async fn mount_all(
+        &self,
+        placement: &mut Placement,
+        groups: Vec<Vec<Seat>>,
+        moving: Moving,
+    ) -> Result<Vec<Resumed>> {
+        let is_fixed = moving == Moving::Never || matches!(self.wanted, Wanted::Named([_]));
+        let start = |group| mount(&self.led.node, group, is_fixed);
+        let mut calls: FuturesUnordered<_> = groups.into_iter().map(start).collect();
+        let (mut mounts, mut failed, mut first_error) = (Vec::new(), Vec::new(), None);
+        while let Some((group, answer)) = calls.next().await {
+            group.iter().for_each(|seat| self.led.holders.offered(seat.grant.lease));
+            let cause = match answer {
+                Ok(paths) => {
+                    mounts.extend(group.into_iter().zip(paths).map(|(seat, at)| seat.mounted(at)));
+                    continue;
+                }
+                Err(cause) => cause,
+            };
+            let host = &group[0].host;
+            let error = match moving {
+                Moving::Allowed => {
+                    failed.push(host.clone());
+                    match self.relocate(placement, group, &failed, cause).await {
+                        Ok(seats) => {
+                            calls.extend(by_host(seats).into_iter().map(start));
+                            continue;
+                        }
+                        Err(error) => error,
+                    }
+                }
+                Moving::Never if !cause.is_retryable() => cause,
+                Moving::Never | Moving::NotYet => {
+                    let sessions = placement.sessions();
+                    Error::unavailable(format!("{} could not mount: {cause}", host.name))
+                        .with_hint(format!("if it is dead, take over {sessions} with a new key"))
+                }
+            };
+            first_error.get_or_insert(error);
+        }
+        mounts.sort_unstable_by_key(|mount| mount.session);
+        first_error.map_or(Ok(mounts), Err)
+    }
+
+    /// Takes the leases from a host that failed. Either all get another host, or all are ended.
+    async fn relocate(
+        &self,
+        placement: &mut Placement,
+        group: Vec<Seat>,
+        failed: &[HostRun],
+        cause: Error,
+    ) -> Result<Vec<Seat>> {
+        let host = &group[0].host;
+        tracing::warn!(host = host.name, %cause, "could not mount");
+        self.led.node.shared.hosts.suspect(host);
+        let choose = |seat: &Seat| {
+            let may_try = seat.tries < TRIES_MAX && cause.kind != ErrorKind::Corrupt;
+            may_try.then(|| self.choose(placement.index(seat.grant.lease), failed).ok()).flatten()
+        };
+        let hosts: Option<Vec<_>> = group.iter().map(choose).collect();
+
+        let mut txn = self.led.begin(placement.from.session.family).await?;
+        let (mut seats, mut lost) = (Vec::new(), None);
+        for (number, seat) in group.iter().enumerate() {
+            let mut session = match session_of(&txn, seat.grant.lease).await {
+                Ok(session) => session,
+                Err(error) => {
+                    lost = Some(error);
+                    continue;
+                }
+            };
+            if let Some(hosts) = &hosts {
+                let moved = self.reseat(&mut txn, &mut session, hosts[number].clone()).await?;
+                seats.push(Seat { tries: seat.tries + 1, ..moved });
+            } else {
+                self.led.end_lease(&mut txn, &mut session).await?;
+            }
+            let index = placement.index(seat.grant.lease);
+            placement.places[index] = Place { epoch: session.epoch, given_up: hosts.is_none() };
+        }
+        if hosts.is_none() {
+            // This copy now fails, so any repeat may move the other leases too.
+            placement.audience = Audience::Nobody;
+        }
+        self.commit(txn, placement).await?;
+        for seat in &group {
+            self.tell(&host.address, Revoke { lease: seat.grant.lease });
+        }
+        match (lost, hosts) {
+            (Some(error), _) => Err(error),
+            (None, Some(_)) => Ok(seats),
+            (None, None) => {
+                // A host that restarted says `Fenced`, but its next run may do.
+                let is_passing = cause.kind == ErrorKind::Fenced;
+                let kind = if is_passing { ErrorKind::Unavailable } else { cause.kind };
+                let message = format!("{} could not mount the session: {cause}", host.name);
+                Err(Error { kind, message, hint: cause.hint.filter(|_| !is_passing) })
+            }
+        }
+    }
+
+    async fn commit(&self, mut txn: Txn, placement: &Placement) -> Result<()> {
+        // The key may have gone with its session, and nothing would collect it again.
+        if self.keyed.is_used(&txn).await? {
+            self.keyed.remember(&mut txn, placement);
+        }
+        txn.commit().await
+    }
+
+    /// Sends a hint, which nothing depends on.
+    fn tell<C: Call>(&self, to: &Address, hint: C) {
+        let (net, to) = (self.led.node.net.clone(), to.clone());
+        tokio::spawn(async move { drop(net.call(&to, &hint).await) });
+    }
+}

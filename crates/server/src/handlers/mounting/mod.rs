@@ -1,0 +1,163 @@
+//! Getting acquired leases mounted, on other hosts if the chosen ones fail.
+//!
+//! A session may be moved only while no caller has its mount's path. So copies of a call take turns,
+//! and the outcome under its key says who may have been answered. This file plans a call's leases,
+//! and `delivery` takes them to their hosts.
+
+mod delivery;
+mod placement;
+mod seats;
+
+use std::sync::Arc;
+
+use forklog_core::{Error, LeaseId, Result};
+use forklog_ledger::history::{self, Recipe};
+use forklog_ledger::keys::Keyed;
+use forklog_ledger::sessions::Session;
+use forklog_ledger::{Reader, families, leases, uploads};
+use forklog_log::Txn;
+use forklog_protocol::api::{BASES_SHARD, Owner, Point};
+use forklog_protocol::node::{Files, HostRun};
+use forklog_protocol::{Address, Attempt};
+
+use super::hosts::WasHeard;
+use crate::Led;
+use crate::memory::Wanted;
+use placement::{Audience, Moving, Place, Placement};
+use seats::Seat;
+
+/// One `resume` or `spawn`.
+pub struct Request<'a> {
+    pub led: &'a Arc<Led>,
+    keyed: Keyed,
+    attempt: Attempt,
+    wanted: Wanted<'a>,
+    owner: Option<Owner>,
+    /// This server has not heard the wanted hosts, but they may well exist.
+    are_away: bool,
+}
+
+pub struct Plan {
+    placement: Placement,
+    /// In the order of the places.
+    seats: Vec<Seat>,
+    /// Leases that the commit takes from their hosts.
+    revoked: Vec<(Address, LeaseId)>,
+    moving: Moving,
+}
+
+impl<'a> Request<'a> {
+    pub async fn new(
+        led: &'a Arc<Led>,
+        keyed: Keyed,
+        attempt: Attempt,
+        wanted: Wanted<'a>,
+        owner: Option<Owner>,
+    ) -> Self {
+        let are_away = match led.node.shared.hosts.strangers(wanted) {
+            Some(names) => led.node.call(BASES_SHARD, &WasHeard(names)).await != Ok(false),
+            None => false,
+        };
+        Self { led, keyed, attempt, wanted, owner, are_away }
+    }
+
+    /// Acquires consecutive sessions whose heads all have the files of `from`.
+    pub async fn acquire(&self, txn: &mut Txn, from: Point, all: Vec<Session>) -> Result<Plan> {
+        let hosts =
+            (0..all.len()).map(|turn| self.choose(turn, &[])).collect::<Result<Vec<_>>>()?;
+        let recipe = history::record(txn, from).await?.recipe;
+        let files = self.files(txn, &all[0], &recipe).await?;
+        // Recorded with the leases, so that answering takes no second commit.
+        let audience = Audience::Nobody.with(self.attempt);
+        let placement = Placement { from, first: all[0].id.number, places: Vec::new(), audience };
+        let mut plan = Plan {
+            placement,
+            seats: Vec::with_capacity(all.len()),
+            revoked: Vec::new(),
+            moving: Moving::Allowed,
+        };
+        for (mut session, host) in all.into_iter().zip(hosts) {
+            let old = session.holder.as_ref();
+            plan.revoked.extend(old.map(|old| (old.host.address.clone(), session.lease())));
+            plan.seats.push(self.seat(txn, &mut session, &recipe, files.clone(), host).await?);
+            plan.placement.places.push(Place { epoch: session.epoch, given_up: false });
+        }
+        self.keyed.remember(txn, &plan.placement);
+        Ok(plan)
+    }
+
+    /// What is left to do if the call is a repeat. `Fenced` if one of its leases has been lost.
+    pub async fn recall(&self, txn: &mut Txn) -> Result<Option<Plan>> {
+        let Some(mut placement) = self.keyed.recall::<Placement>(txn).await? else {
+            return Ok(None);
+        };
+        let mut seats = Vec::new();
+        for index in 0..placement.places.len() {
+            let lease = placement.lease(index);
+            let mut session = session_of(txn, lease).await?;
+            seats.push(match session.holder.clone() {
+                Some(holder) => {
+                    let holds = uploads::opened(txn, holder.upload).await?.holds;
+                    if session.head > holder.acquired {
+                        placement.audience = Audience::Anyone;
+                    }
+                    Seat::new(lease, holder, self.files(txn, &session, &holds[0].recipe).await?)
+                }
+                None if placement.places[index].given_up => {
+                    self.reseat(txn, &mut session, self.choose(index, &[])?).await?
+                }
+                None => return Err(leases::fenced(lease)),
+            });
+            placement.places[index] = Place { epoch: session.epoch, given_up: false };
+        }
+        self.keyed.remember(txn, &placement);
+        let moving = placement.audience.moving(self.attempt);
+        Ok(Some(Plan { placement, seats, revoked: Vec::new(), moving }))
+    }
+
+    /// Names the sessions that the call has acquired, if it got that far.
+    pub async fn sessions(&self) -> Result<Option<String>> {
+        let placement = self.keyed.recall::<Placement>(&self.led.shard).await?;
+        Ok(placement.as_ref().map(Placement::sessions))
+    }
+
+    fn choose(&self, turn: usize, except: &[HostRun]) -> Result<HostRun> {
+        self.led.node.shared.hosts.choose(self.wanted, turn, except).map_err(|error| {
+            match self.are_away {
+                true => Error::unavailable("the host that was asked for is out of reach"),
+                false => error,
+            }
+        })
+    }
+
+    async fn reseat(&self, txn: &mut Txn, session: &mut Session, host: HostRun) -> Result<Seat> {
+        let recipe = history::record(txn, session.at_head()).await?.recipe;
+        let files = self.files(txn, session, &recipe).await?;
+        self.seat(txn, session, &recipe, files, host).await
+    }
+
+    async fn seat(
+        &self,
+        txn: &mut Txn,
+        session: &mut Session,
+        recipe: &Recipe,
+        files: Files,
+        host: HostRun,
+    ) -> Result<Seat> {
+        let holder = leases::acquire(txn, session, recipe, host, self.led.node.env.now()).await?;
+        self.led.holders.granted(session.lease());
+        Ok(Seat::new(session.lease(), holder, files))
+    }
+
+    async fn files(&self, txn: &Txn, session: &Session, recipe: &Recipe) -> Result<Files> {
+        let base = families::get(txn, session.id.family).await?.base_root;
+        let snapshot = recipe.snapshot(txn, session.id.family).await?;
+        Ok(Files { snapshot, owner: self.owner, base, written_on: session.written_on.clone() })
+    }
+}
+
+/// The session, if no later lease has been granted.
+async fn session_of(txn: &Txn, lease: LeaseId) -> Result<Session> {
+    let session = txn.row::<Session>(lease.session).await?;
+    session.filter(|session| session.lease() == lease).ok_or_else(|| leases::fenced(lease))
+}

@@ -1,0 +1,85 @@
+//! What is stored under the key of a `resume` or a `spawn`, and when its leases may still move.
+
+use forklog_core::{Epoch, LeaseId, SessionId};
+use forklog_protocol::Attempt;
+use forklog_protocol::api::Point;
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct Placement {
+    pub from: Point,
+    /// The sessions are numbered on from this one.
+    pub first: u64,
+    pub places: Vec<Place>,
+    pub audience: Audience,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Place {
+    pub epoch: Epoch,
+    /// The lease could not be mounted anywhere and was ended, so a repeat acquires again.
+    pub given_up: bool,
+}
+
+/// Who may have been sent the paths. It is committed before they are sent.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Audience {
+    Nobody,
+    Anyone,
+    /// Only the copies of one series, up to this number.
+    Series {
+        series: u64,
+        last: u32,
+    },
+}
+
+/// Whether a copy of the call may take its leases from a host that fails.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Moving {
+    Allowed,
+    /// The caller still waits for a copy that may have been answered.
+    NotYet,
+    Never,
+}
+
+impl Placement {
+    pub fn lease(&self, index: usize) -> LeaseId {
+        let session = SessionId { number: self.first + index as u64, ..self.from.session };
+        LeaseId { session, epoch: self.places[index].epoch }
+    }
+
+    pub fn index(&self, lease: LeaseId) -> usize {
+        (lease.session.number - self.first) as usize
+    }
+
+    /// Its sessions, as a message names them.
+    pub fn sessions(&self) -> String {
+        match [0, self.places.len() - 1].map(|index| self.lease(index).session) {
+            [only, last] if only == last => only.to_string(),
+            [first, last] => format!("{first} to {last}"),
+        }
+    }
+}
+
+impl Audience {
+    pub fn with(self, copy: Attempt) -> Self {
+        match self {
+            Self::Nobody => Self::Series { series: copy.series, last: copy.number },
+            Self::Series { series, last } if copy.series == series => {
+                Self::Series { series, last: last.max(copy.number) }
+            }
+            _ => Self::Anyone,
+        }
+    }
+
+    /// A repeat may move a lease only if it proves that nobody has heard the path, or ever will.
+    pub fn moving(self, repeat: Attempt) -> Moving {
+        match self {
+            Self::Nobody => Moving::Allowed,
+            Self::Series { series, last } if repeat.series == series => {
+                if repeat.oldest_awaited > last { Moving::Allowed } else { Moving::NotYet }
+            }
+            _ => Moving::Never,
+        }
+    }
+}

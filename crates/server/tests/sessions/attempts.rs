@@ -1,0 +1,149 @@
+//! Copies of one call that arrive late, or whose answers are lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_client::Client;
+use forklog_core::ErrorKind::*;
+use forklog_core::limits::LEASE_TERM;
+use forklog_core::{ErrorKind, Position, Result};
+use forklog_protocol::api::*;
+use forklog_protocol::{Address, Attempt, Attempted, Call, Net, Servers, Transport};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::rig::{Health, Rig, Wires};
+
+/// Delays the first copies that a client sends. `None` keeps one back until the test sends it.
+struct SlowWire {
+    wires: Arc<Wires>,
+    delays: Mutex<Vec<Option<Duration>>>,
+    kept: Mutex<Vec<(String, Bytes)>>,
+}
+
+#[async_trait]
+impl Transport for SlowWire {
+    async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes> {
+        let delay = self.delays.lock().pop().unwrap_or(Some(Duration::ZERO));
+        let Some(delay) = delay else {
+            self.kept.lock().push((name.to_owned(), body));
+            return std::future::pending().await;
+        };
+        sleep(delay).await;
+        self.wires.send(to, name, body).await
+    }
+}
+
+impl SlowWire {
+    fn new(rig: &Rig, delays: &[Option<Duration>]) -> Arc<Self> {
+        let delays = Mutex::new(delays.iter().rev().copied().collect());
+        Arc::new(Self { wires: rig.wires.clone(), delays, kept: Mutex::default() })
+    }
+
+    fn client(self: &Arc<Self>) -> Client {
+        Client::new(Servers::new(Net(self.clone()), vec![Address("server".into())]))
+    }
+
+    async fn refused<C: Call>(self: &Arc<Self>, call: &C) -> Option<ErrorKind> {
+        self.client().call(call).await.err().map(|error| error.kind)
+    }
+
+    async fn late_copy_is_refused(&self) -> Option<ErrorKind> {
+        let (name, body) = self.kept.lock().pop().expect("a copy was kept back");
+        let answer = self.wires.send(&Address("server".into()), &name, body).await;
+        answer.err().map(|error| error.kind)
+    }
+}
+
+fn copy<C: Clone>(call: &C, series: u64, number: u32, oldest_awaited: u32) -> Attempted<C> {
+    Attempted { call: call.clone(), attempt: Some(Attempt { series, number, oldest_awaited }) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_late_copy_applies_once_its_client_was_refused() {
+    // Either the first copy is the late one, or its hedge is.
+    for delays in [&[None][..], &[Some(Duration::from_millis(1500)), None]] {
+        let rig = Rig::start().await;
+        let session = rig.session().await;
+        let source = rig.child(session).await;
+        rig.write(source, &[("new", 10)]).await;
+        let lease = rig.ok(rig.resume(session, None)).await.lease;
+        let wires = [(); 3].map(|()| SlowWire::new(&rig, delays));
+        let resume = rig.resume(session, None);
+        assert_eq!(wires[0].refused(&resume).await, Some(Held));
+        assert_eq!(wires[1].refused(&rig.merge(source, session)).await, Some(Held));
+        assert_eq!(wires[2].refused(&Delete { session }).await, Some(Held));
+
+        rig.ok(Pause { lease }).await;
+        rig.restart_server().await;
+        for wire in &wires {
+            assert_eq!(wire.late_copy_is_refused().await, Some(Held));
+        }
+        let shown = rig.ok(Show { session }).await;
+        assert_eq!((shown.position, shown.holder), (Position(0), None));
+        assert_eq!(wires[0].refused(&resume).await, None, "the key is still free");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_trim_or_delete_of_a_base_stays_refused() {
+    let rig = Rig::start().await;
+    let base = rig.import(None, &[]).await.to_string();
+    let session = rig.create(&base).await;
+    let [trim, delete] = [(); 2].map(|()| SlowWire::new(&rig, &[None]));
+    assert_eq!(trim.refused(&Trim { session, before: Position(1) }).await, Some(NotFound));
+    assert_eq!(delete.refused(&DeleteBase { base: base.clone() }).await, Some(Held));
+
+    rig.write(session, &[("file", 10)]).await;
+    assert_eq!(trim.late_copy_is_refused().await, Some(NotFound));
+    rig.delete(&[session]).await;
+    assert_eq!(delete.late_copy_is_refused().await, Some(Held));
+    rig.create(&base).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_caller_that_heard_nothing_gets_a_dead_leaders_mount_moved() {
+    let rig = Rig::start().await;
+    let call = rig.resume(rig.session().await, None);
+    let first = rig.ok(copy(&call, 7, 0, 0)).await;
+    rig.restart_server().await;
+    rig.set_health(&first.host, Health::Killed);
+    sleep(2 * LEASE_TERM).await;
+
+    assert_eq!(rig.refused(copy(&call, 7, 1, 0)).await, Unavailable, "a hedge of the first");
+    assert_eq!(rig.refused(copy(&call, 8, 2, 2)).await, Unavailable, "another caller");
+    let moved = rig.ok(copy(&call, 7, 2, 1)).await;
+    assert_ne!(moved.host, first.host);
+    assert_eq!(rig.ok(call).await, moved);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mount_that_a_repeat_handed_out_is_never_moved() {
+    for repeat in [(8, 0), (7, 1)] {
+        let rig = Rig::start().await;
+        let call = rig.resume(rig.session().await, None);
+        let first = rig.ok(copy(&call, 7, 0, 0)).await;
+        assert_eq!(rig.ok(copy(&call, repeat.0, repeat.1, repeat.1)).await, first);
+        rig.restart_server().await;
+        rig.set_health(&first.host, Health::Killed);
+        assert_eq!(rig.refused(copy(&call, 7, 2, 1)).await, Unavailable);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spawn_outlives_its_leader_and_a_host() {
+    let rig = Rig::start().await;
+    let call = rig.spawn(rig.session().await, 4, &["a", "b"]);
+    rig.host("a", |host| host.mount_time = Duration::from_millis(300));
+    let crash = async {
+        sleep(Duration::from_millis(100)).await;
+        rig.set_health("a", Health::Killed);
+        rig.restart_server().await;
+    };
+    let client = rig.client();
+    let (spawned, ()) = tokio::join!(client.call(&call), crash);
+    let children = spawned.unwrap().children;
+    assert_eq!(Vec::from_iter(children.iter().map(|child| &child.host[..])), ["b"; 4]);
+}
