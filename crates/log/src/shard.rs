@@ -198,9 +198,12 @@ impl Shard {
         if self.0.ended.is_cancelled() {
             return Err(self.deposed());
         }
-        let outcome = change(&mut self.staging());
+        change(&mut self.staging())
+    }
+
+    /// Sends what is staged, as soon as no other slot is in flight.
+    pub(crate) fn send(&self) {
         self.0.staged.notify_one();
-        outcome
     }
 
     pub(crate) async fn count(&self, counter: &[u8]) -> Result<u64> {
@@ -224,6 +227,7 @@ impl Shard {
     }
 
     pub(crate) async fn reached(&self, slot: Slot) {
+        self.send();
         // It cannot fail while `self` holds the sender.
         let _ = self.0.durable.subscribe().wait_for(|durable| *durable >= slot).await;
     }

@@ -75,6 +75,12 @@ impl Txn {
 
     /// Shows the edits to later transactions and frees the lock. After an error they are gone.
     pub fn stage(self) -> Result<Staged> {
+        self.stage_unsent().inspect(|staged| staged.shard.send())
+    }
+
+    /// As [`Self::stage`], but it starts no PUT, which the caller's next commit would have to wait
+    /// for. The edits keep their place in the log, and go with the next slot that anyone waits for.
+    pub fn stage_unsent(self) -> Result<Staged> {
         let slot = self.shard.stage(|staging| staging.stage(self.lock.key, self.edits))?;
         Ok(Staged { shard: self.shard, slot })
     }
