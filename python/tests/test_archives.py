@@ -70,6 +70,20 @@ def test_an_export_gives_a_workspace_no_power_here(client, session, tmp_path):
         client.read(session, "sub/huge")
 
 
+def test_an_import_that_fails_partway_makes_no_base(client, tree, monkeypatch):
+    def failing(top):
+        yield next(pack(top))
+        raise forklog.Invalid("the disk failed")
+
+    (tree / "large").write_bytes(random.randbytes(3 << 20))
+    pack, name = forklog._archives.pack, uuid.uuid4().hex
+    monkeypatch.setattr(forklog._archives, "pack", failing)
+    with pytest.raises(forklog.Invalid, match="the disk failed"):
+        client.import_dir(tree, name=name)
+    with pytest.raises(forklog.NotFound):
+        client.show_base(name)
+
+
 def test_an_import_shares_data_and_happens_once(own_cluster, tree):
     (tree / "large").write_bytes(os.urandom(16 << 20))
     with own_cluster.client() as client:

@@ -2,10 +2,13 @@ import asyncio
 import multiprocessing
 import os
 import pickle
+import subprocess
+import sys
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from rig import PATIENCE
 
 import forklog
 
@@ -173,3 +176,21 @@ def test_operating_a_cluster(own_cluster, tree):
         client.delete_base(base)
         assert client.gc().bytes_live == 0
         assert list(client.sessions()) == list(client.bases()) == []
+
+
+def test_a_forked_process_leaves_its_parents_connections_alone(cluster, session):
+    script = f"""if True:
+        import gc, os, sys, forklog
+        client = forklog.Client(timeout={PATIENCE})
+        server = client.status().server
+        if os.fork() == 0:
+            client = forklog.Client(timeout={PATIENCE})
+            gc.collect()
+            print(client.show("{session}").session)
+            sys.exit()
+        os.wait()
+        # A connection that the child had closed would make it move to the other server.
+        print(client.status().server == server)"""
+    command = [sys.executable, "-W", "ignore::DeprecationWarning", "-c", script]
+    done = subprocess.run(command, env=cluster.environment, capture_output=True, text=True)
+    assert (done.stdout.split(), done.stderr) == ([session, "True"], "")

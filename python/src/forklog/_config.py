@@ -17,7 +17,8 @@ StrPath = str | os.PathLike[str]
 class Endpoint:
     urls: list[str]
     token: str = field(repr=False)
-    tls: ssl.SSLContext
+    tls: ssl.SSLContext | None
+    """None stands for the system's authorities."""
 
 
 def find_endpoint(
@@ -40,7 +41,8 @@ def find_endpoint(
         raise Denied(f"there is no token for {urls[0]}", "set FORKLOG_TOKEN, or pass `token`")
     if not (token.isascii() and token.isprintable()):
         raise Invalid("the token has a line break or a control character in it")
-    return Endpoint(urls, token, _trusting(ca or os.environ.get("FORKLOG_CA") or None))
+    ca = ca or os.environ.get("FORKLOG_CA")
+    return Endpoint(urls, token, _trusting(ca) if ca else None)
 
 
 def _cluster_directory(given: StrPath | None) -> Path:
@@ -70,7 +72,7 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def _trusting(ca: StrPath | None) -> ssl.SSLContext:
+def _trusting(ca: StrPath) -> ssl.SSLContext:
     try:
         return ssl.create_default_context(cafile=ca)
     except OSError as cause:
@@ -79,6 +81,6 @@ def _trusting(ca: StrPath | None) -> ssl.SSLContext:
 
 def _read(path: Path) -> str:
     try:
-        return path.read_text()
+        return path.read_text("utf-8-sig", errors="replace")
     except OSError as cause:
         raise Invalid(f"cannot read {path}: {cause.strerror}") from None

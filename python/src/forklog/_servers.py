@@ -8,10 +8,10 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import asynccontextmanager
 from typing import Any, TypeVar
 
-import httpx
+import aiohttp
 
 from ._config import Endpoint
-from .errors import BY_KIND, Internal, Unavailable
+from .errors import BY_KIND, ForklogError, Internal, Unavailable
 
 T = TypeVar("T")
 
@@ -23,6 +23,13 @@ SUSPECT_AFTER = 1.0
 SILENCE_MAX = 3.0
 # Leaves room under the usual limit of 1,024 open files.
 CALLS_AT_ONCE = 512
+# A trainer's bursts are minutes apart, and each would otherwise begin with handshakes.
+IDLE_MAX = 600.0
+
+
+class _Pool(aiohttp.TCPConnector):
+    def __del__(self, *_: object) -> None:
+        """The default closes sockets, which after `os.fork` takes them off the parent's loop."""
 
 
 class Servers:
@@ -31,7 +38,7 @@ class Servers:
         self._endpoint = endpoint
         # The one in use comes first. Any server passes a call on to the right leader.
         self._urls = random.sample(endpoint.urls, len(endpoint.urls))
-        self._idle: list[httpx.AsyncHTTPTransport] = []
+        self._pool: _Pool | None = None
         self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
         self._probes: dict[str, asyncio.Task[bool]] = {}
 
@@ -39,42 +46,38 @@ class Servers:
         for probe in self._probes.values():
             probe.cancel()
         await asyncio.gather(*self._probes.values(), return_exceptions=True)
-        while self._idle:
-            await self._idle.pop().aclose()
+        if pool := self._pool:
+            self._pool = None
+            await pool.close()
 
     async def call(self, name: str, body: Mapping[str, Any], *, long: bool = False) -> Any:
         """Every attempt sends the same bytes, and so the same key."""
         content = json.dumps(body).encode()
 
         async def attempt(url: str) -> Any:
-            async with self.post(f"{url}/v1/{name}", content=content) as response:
-                return json.loads(await response.aread())
+            async with self.post(f"{url}/v1/{name}", data=content) as response:
+                return json.loads(await response.read())
 
         return await self.persist(attempt, key=body.get("key"), long=long)
 
     @asynccontextmanager
-    async def post(self, url: str, **request: Any) -> AsyncIterator[httpx.Response]:
+    async def post(self, url: str, **request: Any) -> AsyncIterator[aiohttp.ClientResponse]:
         """Makes one attempt, and gives a successful response that is still to be read."""
         headers = {"authorization": f"Bearer {self._endpoint.token}"}
-        async with self._turns:
-            # A pool of httpx scans all its connections for each request, so each pool has one.
-            transport = self._idle.pop() if self._idle else self._connect()
-            try:
-                sent = httpx.Request("POST", url, headers=headers, **request)
-                response = await transport.handle_async_request(sent)
-                try:
-                    if not response.is_success:
-                        raise _error_of(url, response.status_code, await response.aread())
-                    yield response
-                finally:
-                    await response.aclose()
-            except httpx.TransportError as cause:
-                await transport.aclose()
-                raise Unavailable(f"cannot reach {url}: {cause!r}") from None
-            except BaseException:
-                await transport.aclose()
-                raise
-            self._idle.append(transport)
+        try:
+            async with (
+                self._turns,
+                self._session() as session,
+                session.post(url, headers=headers, allow_redirects=False, **request) as response,
+            ):
+                if response.status != 200:
+                    raise _error_of(url, response.status, await response.read())
+                yield response
+        except aiohttp.ClientError as failure:
+            # A request's body may fail by itself, as an archive of an unreadable directory does.
+            if isinstance(failure.__cause__, ForklogError):
+                raise failure.__cause__ from None
+            raise Unavailable(f"cannot reach {url}: {failure}") from None
 
     async def persist(
         self, attempt: Callable[[str], Awaitable[T]], *, key: str | None = None, long: bool = False
@@ -103,18 +106,21 @@ class Servers:
             backoff = min(2 * backoff, BACKOFF_MAX)
 
     async def _while_alive(self, url: str, attempt: Awaitable[T], deadline: float | None) -> T:
-        work = asyncio.ensure_future(attempt)
-        watch = asyncio.ensure_future(self._until_silent(url))
+        async def watch(limit: asyncio.Timeout) -> None:
+            await self._until_silent(url)
+            if not limit.expired():
+                limit.reschedule(0)
+
+        patience = None if deadline is None else deadline - time.monotonic()
         try:
-            patience = None if deadline is None else deadline - time.monotonic()
-            await asyncio.wait([work, watch], timeout=patience, return_when="FIRST_COMPLETED")
-            if work.done():
-                return work.result()
-            raise Unavailable(f"no answer from {url}")
-        finally:
-            watch.cancel()
-            if work.cancel():
-                await asyncio.gather(work, return_exceptions=True)
+            async with asyncio.timeout(patience) as limit:
+                watching = asyncio.create_task(watch(limit))
+                try:
+                    return await attempt
+                finally:
+                    watching.cancel()
+        except TimeoutError:
+            raise Unavailable(f"no answer from {url}") from None
 
     async def _until_silent(self, url: str) -> None:
         """All the calls that wait for one server share a probe."""
@@ -127,15 +133,23 @@ class Servers:
 
     async def _is_alive(self, url: str) -> bool:
         try:
-            async with asyncio.timeout(SILENCE_MAX), self._connect() as transport:
-                await transport.handle_async_request(httpx.Request("GET", f"{url}/healthz"))
-        except (TimeoutError, httpx.TransportError):
+            async with asyncio.timeout(SILENCE_MAX), self._session() as session:
+                await (await session.get(f"{url}/healthz", allow_redirects=False)).read()
+        except (TimeoutError, aiohttp.ClientError):
             return False
         await asyncio.sleep(SUSPECT_AFTER)
         return True
 
-    def _connect(self) -> httpx.AsyncHTTPTransport:
-        return httpx.AsyncHTTPTransport(verify=self._endpoint.tls)
+    def _session(self) -> aiohttp.ClientSession:
+        """It has no timeouts of its own. The pool is made here, since that needs a running loop."""
+        if self._pool is None:
+            self._pool = _Pool(ssl=self._endpoint.tls or True, limit=0, keepalive_timeout=IDLE_MAX)
+        return aiohttp.ClientSession(
+            connector=self._pool,
+            connector_owner=False,
+            cookie_jar=aiohttp.DummyCookieJar(),
+            timeout=aiohttp.ClientTimeout(),
+        )
 
 
 def _error_of(url: str, status: int, body: bytes) -> Exception:

@@ -81,9 +81,9 @@ class AsyncClient:
                 yield part
 
         async def attempt(url: str) -> str:
-            request = self._servers.post(f"{url}/v1/import", params=given, content=archive())
+            request = self._servers.post(f"{url}/v1/import", params=given, data=archive())
             async with request as response:
-                return str(json.loads(await response.aread())["base"])
+                return str(json.loads(await response.read())["base"])
 
         return await self._servers.persist(attempt, key=key, long=True)
 
@@ -97,7 +97,7 @@ class AsyncClient:
                 archive.seek(0)
                 archive.truncate()
                 async with self._servers.post(f"{url}/v1/export", json=body) as response:
-                    async for part in response.aiter_bytes(_archives.PART_BYTES):
+                    async for part in response.content.iter_chunked(_archives.PART_BYTES):
                         await asyncio.to_thread(archive.write, part)
 
             await self._servers.persist(attempt, long=True)
