@@ -1,13 +1,12 @@
 //! Carries calls over one HTTP/2 connection to each node.
 
 use std::collections::HashMap;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::{Error, Result};
+use forklog_core::{Error, Result, is_loopback};
 use forklog_protocol::{Address, Net, Transport, node};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -105,9 +104,8 @@ async fn open(to: Address, credentials: Credentials) -> Result<Sender> {
 async fn dial(to: &Address, credentials: &Credentials) -> Result<Sender> {
     let url: Uri = to.0.parse().map_err(|error| bad_url(to, error))?;
     let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
-    let is_loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
     let tls = match url.scheme_str() {
-        Some("http") if is_loopback => None,
+        Some("http") if is_loopback(host) => None,
         Some("https") => Some(credentials.current().client_tls.clone().ok_or_else(|| {
             Error::invalid(format!("there is no certificate to check {to} against"))
                 .with_hint("set FORKLOG_CA to the cluster's ca.pem")

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use forklog_core::{Error, Result, Store};
-use url::{Host, Url};
+use forklog_core::{Error, Result, Store, is_loopback};
+use url::Url;
 
 use crate::Keys;
 use crate::s3::S3Store;
@@ -107,13 +107,10 @@ fn parse_url(text: &str) -> Result<Url> {
 }
 
 fn secure_origin(url: &Url) -> Result<String> {
-    let is_loopback = match url.host() {
-        Some(Host::Ipv4(ip)) => ip.is_loopback(),
-        Some(Host::Ipv6(ip)) => ip.is_loopback(),
-        name => name == Some(Host::Domain("localhost")),
-    };
     match url.scheme() {
-        "http" if !is_loopback => Err(bad_url("needs https beyond loopback")),
+        "http" if !url.host_str().is_some_and(is_loopback) => {
+            Err(bad_url("needs https beyond loopback"))
+        }
         "http" | "https" => Ok(url.origin().ascii_serialization()),
         _ => Err(bad_url("has an unknown scheme")),
     }
