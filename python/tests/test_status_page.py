@@ -82,6 +82,9 @@ def test_it_shows_a_family_latencies_and_killed_nodes(own_cluster, page, tree):
     expect(page.locator("#hosts tr", has_text="host-1")).to_contain_text("down")
     expect(page.locator("#servers tr", has_text="server-1")).to_contain_text("gone")
     expect(page.locator("#servers tr", has_text="server-0")).to_contain_text(all_shards)
+    # So does a page that is opened only afterwards.
+    page.reload()
+    expect(page.get_by_role("status")).to_contain_text("1 of 2 servers up, 1 of 2 hosts up")
     page.emulate_media(color_scheme="dark")
     keep_picture(page, "killed")
 

@@ -9,16 +9,12 @@ const INTERVAL_MS = 2000;
 const SESSIONS_LISTED = 50;
 const SESSIONS_DRAWN = 300;
 
-/** The cluster drops a dead server, so the page remembers those that it has seen. */
-const serversSeen = new Map();
-
-function showServers({ servers, shards }) {
-  for (const { name, address } of servers) serversSeen.set(name, address);
+function showServers({ servers, gone, shards }) {
   const ledBy = (name) => shards.filter((it) => it.leader === name).map((it) => it.shard).join(" ");
-  const rows = [...serversSeen].sort().map(([name, address]) => {
-    const isUp = servers.some((server) => server.name === name);
-    return [name, isUp ? span("good", "up") : span("bad", "gone"), address, ledBy(name)];
-  });
+  const rows = [
+    ...gone.map(({ name, address }) => [name, span("bad", "gone"), address, ""]),
+    ...servers.map(({ name, address }) => [name, span("good", "up"), address, ledBy(name)]),
+  ];
   if (ledBy(null)) rows.push([span("bad", "no leader"), "", "", ledBy(null)]);
   show("servers", table(["Server", "State", "Address", "Shards"], rows, "No server is a member."));
 }
@@ -43,7 +39,7 @@ async function refreshCluster() {
   show("calls", latencyTable("call"));
   show("store", latencyTable("store_request"));
   const live = hosts.filter((host) => host.live).length;
-  const [members, seen] = [cluster.servers.length, serversSeen.size];
+  const [members, seen] = [cluster.servers.length, cluster.servers.length + cluster.gone.length];
   show(
     "summary",
     cluster.ready ? span("good", "Ready. ") : span("bad", "Not ready. "),

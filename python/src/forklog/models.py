@@ -181,6 +181,7 @@ class ClusterState(Model):
     server: str
     ready: bool
     servers: list[ServerState]
+    gone: list[ServerState] = []
     shards: list[ShardState]
 
 

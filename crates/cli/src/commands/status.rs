@@ -21,6 +21,7 @@ struct Status {
     ready: bool,
     nodes: Vec<NodeStatus>,
     servers: Vec<ServerState>,
+    gone: Vec<ServerState>,
     shards: Vec<ShardState>,
     hosts: Vec<HostInfo>,
     mounts: Vec<Mount>,
@@ -55,6 +56,7 @@ impl Status {
             ready: state.ready,
             nodes: Vec::new(),
             servers: state.servers,
+            gone: state.gone,
             shards: state.shards,
             mounts: mounts.collect(),
             hosts: list.hosts,
@@ -93,6 +95,7 @@ impl Status {
             led.entry(shard.leader.as_ref()).or_default().push(shard.shard.to_string());
         }
         let servers = led.into_iter().map(|(server, shards)| [or_dash(server), shards.join(" ")]);
+        let servers = servers.chain(self.gone.iter().map(|it| [it.name.clone(), "(gone)".into()]));
         let hosts = self.hosts.iter().map(|host| {
             let state = match (host.live, host.draining) {
                 (false, _) => "down",

@@ -105,6 +105,9 @@ impl Vitals for ServerVitals {
                 state.shards.iter().filter(|shard| shard.leader.as_ref() == name).count()
             };
             gauges.set("servers", "Servers that are members", state.servers.len());
+            let members = state.servers.iter().map(|server| (server.name.clone(), true));
+            let up = members.chain(state.gone.iter().map(|server| (server.name.clone(), false)));
+            gauges.set_each("server_up", "Whether the server is a member", "server", up);
             gauges.set("shards", "Shards of the cluster", state.shards.len());
             gauges.set("shards_led", "Shards that this server leads", led_by(Some(&state.server)));
             gauges.set("shards_leaderless", "Shards that no server leads", led_by(None));

@@ -20,6 +20,9 @@ pub struct ClusterState {
     pub ready: bool,
     /// The members. A server that is dead or cut off is dropped within seconds.
     pub servers: Vec<ServerState>,
+    /// The servers that this one saw leave, or be dropped, in the last ten minutes.
+    #[serde(default)]
+    pub gone: Vec<ServerState>,
     pub shards: Vec<ShardState>,
 }
 

@@ -3,6 +3,7 @@
 //! All of this is advice. The log's fences keep a shard safe even when two servers both believe
 //! that it is theirs, so this module only has to make that brief and rare.
 
+mod departures;
 mod leadership;
 mod membership;
 mod roster;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use departures::Departures;
 use forklog_core::retry::retry;
 use forklog_core::{Condition, Env, Error, PutOutcome, Result, ShardId, Store, Version};
 use forklog_log::read_object;
@@ -43,6 +45,7 @@ pub struct Cluster {
     /// The shards led now, and those that cannot be opened.
     pub terms: watch::Sender<BTreeMap<ShardId, Result<Arc<Led>>>>,
     watchman: Mutex<Watchman>,
+    departures: Mutex<Departures>,
 }
 
 pub fn register(routes: &mut Routes) {
@@ -61,6 +64,7 @@ impl Cluster {
             roster: watch::Sender::new(Arc::new(Roster::new(config.shards)?)),
             catching_up: Default::default(),
             terms: Default::default(),
+            departures: Default::default(),
         };
         // Reading first means that a store in a newer format is not written to at all.
         retry(START_PATIENCE, || cluster.read()).await?;
@@ -171,6 +175,7 @@ impl Cluster {
             if is_newer {
                 if roster.members != known.members {
                     tracing::info!(members = ?roster.members.keys(), "the cluster changed");
+                    self.departures.lock().note(known, roster);
                 }
                 *known = Arc::new(roster.clone());
             }

@@ -50,6 +50,7 @@ impl Node {
                 && !watchman.has_lost_store()
                 && shards.iter().all(|shard| shard.leader.is_some()),
             servers: servers.collect(),
+            gone: self.cluster.departures.lock().recent(),
             shards,
         }
     }

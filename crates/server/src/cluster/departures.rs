@@ -1,0 +1,61 @@
+//! The servers that are members no more, kept for a while so that an operator can see them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use forklog_protocol::Address;
+use forklog_protocol::api::ServerState;
+use tokio::time::Instant;
+
+use super::roster::Roster;
+
+const FORGET_AFTER: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub struct Departures(BTreeMap<String, (Address, Instant)>);
+
+impl Departures {
+    pub fn note(&mut self, before: &Roster, after: &Roster) {
+        let members = before.members.iter();
+        self.0
+            .extend(members.map(|(name, it)| (name.clone(), (it.address.clone(), Instant::now()))));
+        self.0.retain(|name, (_, left)| {
+            !after.members.contains_key(name) && left.elapsed() < FORGET_AFTER
+        });
+    }
+
+    pub fn recent(&self) -> Vec<ServerState> {
+        let recent = self.0.iter().filter(|(_, (_, left))| left.elapsed() < FORGET_AFTER);
+        let state = |(name, (address, _)): (&String, &(Address, _))| ServerState {
+            name: name.clone(),
+            address: address.clone(),
+        };
+        recent.map(state).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::roster::Member;
+    use super::*;
+
+    fn roster(names: &[&str]) -> Roster {
+        let member =
+            |name: &&str| (name.to_string(), Member { address: Address("".into()), run: 1 });
+        let mut roster = Roster::new(1).unwrap();
+        roster.members.extend(names.iter().map(member));
+        roster
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_is_gone_until_it_returns_or_is_forgotten() {
+        let names = |it: &Departures| Vec::from_iter(it.recent().into_iter().map(|it| it.name));
+        let mut departures = Departures::default();
+        departures.note(&roster(&["a", "b", "c"]), &roster(&["a"]));
+        assert_eq!(names(&departures), ["b", "c"]);
+        departures.note(&roster(&["a"]), &roster(&["a", "b"]));
+        assert_eq!(names(&departures), ["c"]);
+        tokio::time::advance(FORGET_AFTER).await;
+        assert!(departures.recent().is_empty());
+    }
+}
