@@ -61,6 +61,10 @@ impl Credentials {
         Ok(credentials)
     }
 
+    pub(crate) fn has_certificate(&self) -> bool {
+        self.current().server_tls.is_some()
+    }
+
     pub(crate) fn current(&self) -> Arc<Loaded> {
         self.0.read().clone()
     }

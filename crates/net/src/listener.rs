@@ -36,6 +36,33 @@ pub struct ListenArgs {
     pub credentials: PathBuf,
 }
 
+impl ListenArgs {
+    /// Loads the credentials, and refuses what cannot work with them.
+    pub fn check(&self) -> Result<Credentials> {
+        let Self { listen, advertise, credentials } = self;
+        let credentials = Credentials::of_node(credentials)?;
+        if !credentials.has_certificate() && !listen.ip().is_loopback() {
+            return Err(Error::invalid(format!("listening on {listen} needs a certificate"))
+                .with_hint("give `forklog certs` the names that this node is reached by"));
+        }
+        let scheme = scheme_of(&credentials);
+        match advertise {
+            None if listen.ip().is_unspecified() => {
+                Err(Error::invalid(format!("other nodes cannot connect to {listen}"))
+                    .with_hint("add --advertise https://NAME:PORT"))
+            }
+            Some(url) if !url.starts_with(scheme) => {
+                Err(Error::invalid(format!("--advertise {url} must start with {scheme}")))
+            }
+            _ => Ok(credentials),
+        }
+    }
+}
+
+fn scheme_of(credentials: &Credentials) -> &'static str {
+    if credentials.has_certificate() { "https://" } else { "http://" }
+}
+
 pub struct Listener {
     socket: TcpListener,
     credentials: Credentials,
@@ -46,27 +73,14 @@ pub struct Listener {
 impl Listener {
     /// Uses TLS if the credentials include a certificate.
     pub fn bind(args: &ListenArgs) -> Result<Self> {
-        let ListenArgs { listen, advertise, credentials } = args;
-        let credentials = Credentials::of_node(credentials)?;
-        let uses_tls = credentials.current().server_tls.is_some();
-        if !uses_tls && !listen.ip().is_loopback() {
-            return Err(Error::invalid(format!("listening on {listen} needs a certificate"))
-                .with_hint("give `forklog certs` the names that this node is reached by"));
-        }
-        if advertise.is_none() && listen.ip().is_unspecified() {
-            return Err(Error::invalid(format!("other nodes cannot connect to {listen}"))
-                .with_hint("add --advertise https://NAME:PORT"));
-        }
+        let (credentials, listen) = (args.check()?, args.listen);
         let cannot = |error| Error::invalid(format!("cannot listen on {listen}: {error}"));
-        let socket = listen_on(*listen).map_err(cannot)?;
-        let bound = socket.local_addr().map_err(cannot)?;
-        let scheme = if uses_tls { "https://" } else { "http://" };
-        let url = advertise.clone().unwrap_or_else(|| format!("{scheme}{bound}"));
-        if !url.starts_with(scheme) {
-            return Err(Error::invalid(format!("--advertise {url} must start with {scheme}")));
-        }
-        let address = Address(url.trim_end_matches('/').into());
-        Ok(Self { socket, credentials, uses_tls, address })
+        let socket = listen_on(listen).map_err(cannot)?;
+        let own_url =
+            format!("{}{}", scheme_of(&credentials), socket.local_addr().map_err(cannot)?);
+        let address =
+            Address(args.advertise.as_ref().unwrap_or(&own_url).trim_end_matches('/').into());
+        Ok(Self { socket, uses_tls: credentials.has_certificate(), credentials, address })
     }
 
     pub fn address(&self) -> &Address {

@@ -74,6 +74,13 @@ pub struct HostArgs {
 }
 
 impl HostArgs {
+    /// Refuses the settings that [`Self::run`] would, as far as that is known without starting.
+    pub fn check(&self) -> Result<()> {
+        self.store.open()?;
+        addresses(&self.servers.join(","))?;
+        self.listen.check().map(drop)
+    }
+
     pub async fn run(self, signals: &mut Signals, patience: Duration) -> Result<()> {
         let (succession, legacy) = (Succession::listen()?, Succession::legacy()?);
         let inherited = legacy.as_ref().map(Legacy::leases).unwrap_or_default();

@@ -21,7 +21,13 @@ pub enum Command {
     /// Run a server in the foreground
     Server(Logged<server::ServerArgs>),
     /// Run a host in the foreground
-    Host(Logged<host::HostArgs>),
+    Host {
+        #[command(flatten)]
+        node: Logged<host::HostArgs>,
+        /// Only check the settings, the credentials and the file of the store's keys
+        #[arg(long)]
+        check: bool,
+    },
     /// Run the stand-in for an object store in the foreground
     Store(Logged<forklog_standin::Args>),
 }
@@ -43,7 +49,10 @@ impl Command {
         let mut signals = Signals::catch()?;
         match self {
             Self::Server(node) => node.prepare()?.run(&mut signals).await?,
-            Self::Host(node) => node.prepare()?.run(&mut signals, cx.timeout).await?,
+            Self::Host { node, check: true } => {
+                return node.prepare()?.check().map(|()| Report::done());
+            }
+            Self::Host { node, .. } => node.prepare()?.run(&mut signals, cx.timeout).await?,
             Self::Store(node) => {
                 signals.unless_stopped(forklog_standin::run(node.prepare()?)).await.transpose()?;
             }

@@ -54,21 +54,42 @@ impl Succession {
     }
 
     async fn hand_over(&self, host: &Host, patience: Duration) -> Result<std::convert::Infallible> {
-        let mut trial = tokio::process::Command::new(&self.program);
-        let trial = trial.arg("--version").stdout(Stdio::null()).status().await;
+        // Once this program is gone, a new one that stops would take every mount with it.
+        let mut trial = tokio::process::Command::from(self.command());
+        let trial = trial.arg("--check").stdout(Stdio::null()).status().await;
         if !trial.map_err(failed("run the new program"))?.success() {
-            return Err(Error::invalid(format!("{} does not start", self.program.display())));
+            return Err(Error::invalid(format!("{} would not start", self.program.display())));
         }
         let (legacy, _standstill) = host.hand_over(patience).await?;
         let exec = || {
             let mut file = File::from(memfd_create("legacy", MemfdFlags::CLOEXEC)?);
             file.write_all(&legacy.encode())?;
             file.rewind()?;
-            let mut heir = Command::new(&self.program);
-            heir.args(std::env::args_os().skip(1)).env(HEIR, std::process::id().to_string());
-            Err(heir.stdin(file).exec())
+            let mut heir = self.command();
+            heir.env(HEIR, std::process::id().to_string()).stdin(file);
+            Err(ignoring_requests(|| heir.exec()))
         };
         exec().map_err(failed("start the new program"))
+    }
+
+    fn command(&self) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(std::env::args_os().skip(1));
+        command
+    }
+}
+
+/// An `exec` makes a caught signal fatal again, but an ignored one stays ignored until the heir
+/// listens for it.
+fn ignoring_requests<T>(exec: impl FnOnce() -> T) -> T {
+    // SAFETY: zeroes are a valid `sigaction`, and the handler that is put back is the kernel's copy.
+    unsafe {
+        let (mut ignore, mut caught): (libc::sigaction, libc::sigaction) = std::mem::zeroed();
+        ignore.sa_sigaction = libc::SIG_IGN;
+        libc::sigaction(libc::SIGUSR2, &ignore, &mut caught);
+        let failure = exec();
+        libc::sigaction(libc::SIGUSR2, &caught, std::ptr::null_mut());
+        failure
     }
 }
 
