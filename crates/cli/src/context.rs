@@ -7,7 +7,6 @@ use forklog_client::{Client, Endpoint};
 use forklog_cluster::LocalCluster;
 use forklog_core::Result;
 use forklog_core::retry::FOREVER;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 #[derive(clap::Args)]
 pub struct Context {
@@ -41,14 +40,4 @@ fn seconds(text: &str) -> Result<Duration, &'static str> {
         }
         _ => Err("it must be a number of seconds above 0"),
     }
-}
-
-/// Drawn on stderr if that is a terminal, and erased when dropped. `template` is `indicatif`'s.
-pub fn progress_bar(template: &str) -> ProgressBar {
-    let style = ProgressStyle::with_template(template).expect("templates are constants");
-    let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
-    if !bar.is_hidden() {
-        bar.enable_steady_tick(Duration::from_millis(100));
-    }
-    bar
 }

@@ -4,6 +4,7 @@ mod commands;
 mod config;
 mod context;
 mod nodes;
+mod progress;
 mod report;
 mod signals;
 

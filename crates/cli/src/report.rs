@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::time::{Duration, UNIX_EPOCH};
 
 use forklog_core::{Error, ErrorKind};
 use serde::Serialize;
@@ -106,4 +107,11 @@ pub fn or_dash(value: Option<impl Display>) -> String {
 /// A variant of an enum, spelled as in JSON.
 pub fn word(variant: &impl Serialize) -> String {
     json!(variant).as_str().unwrap_or_default().to_owned()
+}
+
+pub fn date(seconds: i64) -> String {
+    /// The end of the year 9999, past which there is no way to write a date.
+    const LAST: i64 = 253_402_300_799;
+    let time = UNIX_EPOCH + Duration::from_secs(seconds.clamp(0, LAST) as u64);
+    humantime::format_rfc3339_seconds(time).to_string()
 }

@@ -54,6 +54,47 @@ fn metrics_count_calls_and_show_a_killed_host() {
 }
 
 #[test]
+fn a_killed_server_shows_as_gone_until_it_is_back() {
+    let cluster = Cluster::with("--hosts 1");
+    let token = cluster.ok("token --scope read-only");
+    let is_shown_as = |up| {
+        let page = get(&cluster, "server-0", "/metrics", &token).1;
+        (metric(&page, "server_up{server=\"server-1\"}") == Some(up)).then_some(())
+    };
+    cluster.ok("cluster kill server-1");
+    eventually("server-1 is shown as gone", || is_shown_as(0.0));
+    assert!(cluster.ok("cluster status").contains("server-1  (gone)"));
+    cluster.ok("cluster restart server-1");
+    eventually("server-1 is shown as up", || is_shown_as(1.0));
+    assert_eq!(cluster.status()["gone"], json!([]));
+}
+
+#[test]
+fn no_request_to_upgrade_costs_a_host_its_mounts() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let config = file.path().display();
+    let cluster = Cluster::with(&format!("--servers 1 --hosts 1 --host-arg=--config={config}"));
+    let mount = cluster.resume(&cluster.session("echo 1 > file"), "");
+    let pid = cluster.local().status().last().and_then(|host| host.pid).unwrap();
+    let (log, keys) = ("cluster/nodes/host-0/log", "cluster/nodes/host-0/credentials/token-keys");
+
+    let refusals = || cluster.sh(&format!("cat {log}")).matches("could not hand over").count();
+    cluster.sh(&format!("echo 'timeot = 1' > {config}; kill -USR2 {pid}"));
+    eventually("it refuses a bad setting", || (refusals() == 1).then_some(()));
+    cluster.sh(&format!("true > {config}; mv {keys} keys; kill -USR2 {pid}"));
+    eventually("it refuses missing credentials", || (refusals() == 2).then_some(()));
+    cluster.sh(&format!("mv keys {keys}"));
+
+    // Some of these arrive while the new program is starting.
+    cluster.sh(&format!(
+        "until [ $(grep -c 'starting a host' {log}) -gt 4 ]; do
+            for _ in {{1..100}}; do kill -USR2 {pid}; done
+        done"
+    ));
+    assert_eq!(cluster.within(&mount, "echo 2 >> file; sync file; cat file"), "1\n2");
+}
+
+#[test]
 fn a_client_past_its_rate_waits_while_hosts_keep_saving() {
     let cluster = Cluster::with("--servers 1 --hosts 1");
     let mount = cluster.resume(&cluster.session(""), "");
@@ -176,7 +217,9 @@ fn a_url_and_a_token_stand_for_the_directory_until_the_key_is_retired() {
         );
         cluster.try_sh(&format!("{remote} forklog {line}"))
     };
-    let shown = with(&old, &format!("run {session} -- sh -c 'echo \"[$FORKLOG_TOKEN]\"'"));
+    let look = "sh -c 'echo \"[$FORKLOG_TOKEN$AWS_SECRET_ACCESS_KEY]\"'";
+    let shown =
+        with(&format!("{old} AWS_SECRET_ACCESS_KEY=k"), &format!("run {session} -- {look}"));
     assert_eq!((shown.code, shown.stdout.as_str()), (0, "[]\n"));
 
     cluster.ok("token --rotate-key");

@@ -3,7 +3,7 @@
 //! [`Client::call`] makes any call of [`forklog_protocol::api`], and retries it with the same key.
 //! The other methods are the common calls with their defaults and a fresh key.
 
-mod config;
+mod endpoint;
 mod files;
 mod import;
 mod mount;
@@ -18,7 +18,7 @@ use forklog_protocol::api::{
 };
 use forklog_protocol::{Address, Call, Servers};
 
-pub use config::{ClusterDir, Endpoint, addresses};
+pub use endpoint::{ClusterDir, Endpoint, addresses};
 pub use import::Import;
 pub use mount::{Found, find_mount};
 

@@ -4,10 +4,8 @@ use forklog_client::machine_name;
 use forklog_cluster::LocalCluster;
 use forklog_core::retry::retry;
 use forklog_core::{Env, Error, Result};
-use forklog_mount::{Fuse, MountArgs};
 use forklog_protocol::api::{ClusterStatus, ListHosts};
 use forklog_store::StoreArgs;
-use forklog_workspace::Mounter;
 use futures::future::OptionFuture;
 use rustix::process::{Resource, getrlimit};
 use serde_json::json;
@@ -44,7 +42,7 @@ impl DoctorArgs {
             OptionFuture::from(has_cluster.then(|| check_hosts(cx, patience))),
         );
         let checks = [
-            ("mounting", Some(check_mounting().await)),
+            ("mounting", Some(check_mounting())),
             ("open files", Some(check_open_files())),
             ("store", store),
             ("servers", servers),
@@ -78,13 +76,12 @@ fn report(checks: &[(&str, Result<String>)]) -> Report {
 }
 
 /// Makes a real mount, since a container may allow the device and forbid the system call.
-async fn check_mounting() -> Result<String> {
+fn check_mounting() -> Result<String> {
     let dir = tempfile::tempdir().map_err(|cause| Error::invalid(cause.to_string()))?;
-    let fuse = Fuse::start(dir.path(), MountArgs::default())?;
-    let saves_on_syncfs = fuse.saves_on_syncfs();
-    fuse.stop().await;
-    forklog_mount::clear_dead_mounts(dir.path())?;
-    let caveat = if saves_on_syncfs { "" } else { ", but only fsync saves them, not syncfs" };
+    let caveat = match forklog_mount::would_save_on_syncfs(dir.path())? {
+        true => "",
+        false => ", but syncfs would not save them, so a host needs --allow-unheard-syncfs",
+    };
     Ok(format!("this user can make FUSE mounts{caveat}"))
 }
 

@@ -1,21 +1,16 @@
-//! `ls`, `cat`, `diff`, `export` and `check`, which read files with no mount or lease.
+//! `ls`, `cat` and `diff`, which read files with no mount or lease.
 
 use std::ffi::OsString;
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
 
 use forklog_client::Client;
-use forklog_core::{Error, ErrorKind, Result, SessionId};
+use forklog_core::{Error, Result};
 use forklog_protocol::api::*;
-use forklog_tree::{ExportOptions, Kind, export};
-use indicatif::HumanBytes;
 use serde_json::json;
 
-use super::import::show_progress;
-use super::inspect::date;
-use crate::context::{Context, progress_bar};
-use crate::report::{Report, exit_code, note, table, word};
+use crate::context::Context;
+use crate::report::{Report, date, table, word};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -58,24 +53,6 @@ pub enum Command {
         #[arg(last = true)]
         paths: Vec<OsString>,
     },
-    /// Copy the files of a session or a base into a new directory
-    Export {
-        #[arg(value_name = "S[@P]|BASE")]
-        at: Subject,
-        dir: PathBuf,
-        /// Export only this directory of the workspace
-        #[arg(long, default_value = ".")]
-        path: OsString,
-        /// Also keep setuid and setgid bits, devices, owners and security xattrs
-        #[arg(long)]
-        privileged: bool,
-    },
-    /// Verify that everything reachable is stored and intact
-    Check {
-        /// Only this session's family
-        #[arg(value_name = "S")]
-        session: Option<SessionId>,
-    },
 }
 
 impl Command {
@@ -99,10 +76,6 @@ impl Command {
                 let call = DiffFiles { from, to, paths, patch, after: None, limit: None };
                 diff(client, call, cx.json).await
             }
-            Self::Export { at, dir, path, privileged } => {
-                export_to(client, at, path.as_bytes(), &dir, privileged).await
-            }
-            Self::Check { session } => check(client, session).await,
         }
     }
 }
@@ -189,52 +162,6 @@ fn plain_change(
         Some(exact) => exact.bytes(),
         None => Ok(patch.unwrap_or_else(|| format!("{letter} {path}\n")).into_bytes()),
     }
-}
-
-async fn export_to(
-    client: &Client,
-    at: Subject,
-    path: &[u8],
-    dir: &Path,
-    privileged: bool,
-) -> Result<Report> {
-    let (at, tree) = client.open_files(at).await?;
-    let top = tree.resolve(path).await?.filter(|entry| entry.kind == Kind::Directory);
-    let missing = || Error::not_found(format!("{at} has no directory {}", FilePath::new(path)));
-    let top = top.ok_or_else(missing)?.ino;
-    let bar = progress_bar("exporting {wide_bar} {bytes}/{total_bytes} {msg}");
-    let options = ExportOptions { privileged, progress: show_progress(&bar) };
-    let exported = export(&tree, top, dir, options).await;
-    bar.finish_and_clear();
-    let exported = exported?;
-
-    let restricted: Vec<_> = exported.restricted.iter().map(|path| FilePath::new(path)).collect();
-    if let Some(first) = restricted.first() {
-        note(format_args!(
-            "note: left out setuid bits, devices or security xattrs at {} paths, such as {first}; \
-             --privileged keeps them",
-            restricted.len()
-        ));
-    }
-    let (path, entries, bytes) = (dir.to_string_lossy(), exported.entries, exported.bytes);
-    let json = json!({ "at": at, "path": path, "entries": entries, "bytes": bytes, "restricted": restricted });
-    Ok(Report::new(&json, path))
-}
-
-async fn check(client: &Client, session: Option<SessionId>) -> Result<Report> {
-    let _bar = progress_bar("{spinner} checking, {elapsed}");
-    let checked = client.call_long(&Check { session }).await?;
-    let Checked { families, chunks, bytes, problems } = &checked;
-    if problems.is_empty() {
-        let bytes = HumanBytes(*bytes);
-        let text = format!("intact: {chunks} chunks, {bytes}, in {families} bases and families");
-        return Ok(Report::new(&checked, text));
-    }
-    let line = |Problem { at, file, message }: &Problem| match file {
-        Some(file) => format!("damaged: {at}: {file}: {message}"),
-        None => format!("damaged: {at}: {message}"),
-    };
-    Ok(Report::lines(&checked, problems.iter().map(line)).with_exit(exit_code(ErrorKind::Corrupt)))
 }
 
 /// Returns false once a reader such as `head` has seen enough.

@@ -1,16 +1,15 @@
 //! `import`.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use forklog_client::Import;
 use forklog_core::Result;
 use forklog_protocol::api::{Imported, Owner};
-use forklog_tree::{GitOwner, OnProgress, Progress};
-use indicatif::ProgressBar;
+use forklog_tree::GitOwner;
 
 use super::flags::{Key, own_user, owner};
-use crate::context::{Context, progress_bar};
+use crate::context::Context;
+use crate::progress::{progress_bar, show_progress};
 use crate::report::{Report, note};
 
 /// An index this large lists some thousands of files, which take git a noticeable time to reread.
@@ -62,14 +61,4 @@ impl ImportArgs {
         }
         Ok(Report::new(&Imported { base }, base))
     }
-}
-
-pub fn show_progress(bar: &ProgressBar) -> Option<OnProgress> {
-    let shown = bar.clone();
-    let show = move |progress: Progress| {
-        shown.set_length(progress.bytes_total);
-        shown.set_position(progress.bytes);
-        shown.set_message(format!("{}/{} files", progress.files, progress.files_total));
-    };
-    (!bar.is_hidden()).then(|| Arc::new(show) as _)
 }

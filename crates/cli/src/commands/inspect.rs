@@ -1,7 +1,5 @@
 //! `list`, `show` and `log`, which need no mount or lease.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use forklog_client::Client;
 use forklog_core::{Position, Result, SessionId};
 use forklog_protocol::api::{
@@ -13,7 +11,7 @@ use serde_json::json;
 use super::flags::Labels;
 use super::graph;
 use crate::context::Context;
-use crate::report::{Report, or_dash, table, word};
+use crate::report::{Report, date, or_dash, table, word};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -187,11 +185,4 @@ fn labels_of(info: &SessionInfo) -> String {
     let label = |(name, value)| format!("{name}={value}").escape_debug().to_string();
     let labels: Vec<_> = info.labels.iter().map(label).collect();
     or_dash((!labels.is_empty()).then(|| labels.join(",")))
-}
-
-pub fn date(seconds: i64) -> String {
-    /// The end of the year 9999, past which there is no way to write a date.
-    const LAST: i64 = 253_402_300_799;
-    let time = UNIX_EPOCH + Duration::from_secs(seconds.clamp(0, LAST) as u64);
-    humantime::format_rfc3339_seconds(time).to_string()
 }

@@ -6,6 +6,7 @@ mod delete;
 mod demo;
 mod doctor;
 mod drain;
+mod export;
 mod files;
 pub mod flags;
 mod graph;
@@ -15,14 +16,13 @@ mod merge;
 mod run;
 mod sessions;
 mod status;
+mod upkeep;
 
 use clap::CommandFactory;
-use forklog_core::Result;
-use forklog_protocol::api::Gc;
-use indicatif::HumanBytes;
+use forklog_core::{Result, SessionId};
 use serde_json::json;
 
-use crate::context::{Context, progress_bar};
+use crate::context::Context;
 use crate::nodes;
 use crate::report::Report;
 
@@ -42,6 +42,14 @@ pub enum Command {
     Inspect(inspect::Command),
     #[command(flatten)]
     Files(files::Command),
+    /// Copy the files of a session or a base into a new directory
+    Export(export::ExportArgs),
+    /// Verify that everything reachable is stored and intact
+    Check {
+        /// Only this session's family
+        #[arg(value_name = "S")]
+        session: Option<SessionId>,
+    },
     /// Compact and collect now, and return when the space is free
     Gc,
     /// Run and inspect a cluster
@@ -60,9 +68,17 @@ pub enum Command {
 }
 
 impl Command {
-    /// Whether it only makes a call or two and waits.
+    /// Whether it only makes calls and waits for them.
     pub fn is_light(&self) -> bool {
-        matches!(self, Self::Session(_) | Self::Merge(_) | Self::Run(_) | Self::Cluster(_))
+        !matches!(
+            self,
+            Self::Import(_)
+                | Self::Export(_)
+                | Self::Node(_)
+                | Self::Demo(_)
+                | Self::Bench(_)
+                | Self::Doctor(_)
+        )
     }
 
     pub async fn run(self, cx: &Context) -> Result<Report> {
@@ -73,7 +89,9 @@ impl Command {
             Self::Import(args) => args.run(cx).await,
             Self::Inspect(command) => command.run(cx).await,
             Self::Files(command) => command.run(cx).await,
-            Self::Gc => gc(cx).await,
+            Self::Export(args) => args.run(cx).await,
+            Self::Check { session } => upkeep::check(cx, session).await,
+            Self::Gc => upkeep::gc(cx).await,
             Self::Demo(args) => args.run(cx).await,
             Self::Doctor(args) => args.run(cx).await,
             Self::Cluster(command) => command.run(cx).await,
@@ -83,14 +101,6 @@ impl Command {
             Self::Completions { shell } => Ok(completions(shell)),
         }
     }
-}
-
-async fn gc(cx: &Context) -> Result<Report> {
-    let _bar = progress_bar("{spinner} collecting, {elapsed}");
-    let done = cx.client()?.call_long(&Gc {}).await?;
-    let [freed, stored, live] =
-        [done.bytes_freed, done.bytes_stored, done.bytes_live].map(HumanBytes);
-    Ok(Report::new(&done, format!("freed {freed}; {stored} of packs remain, {live} of it live")))
 }
 
 fn completions(shell: clap_complete::Shell) -> Report {

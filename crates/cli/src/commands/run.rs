@@ -22,6 +22,9 @@ use crate::signals::Signals;
 /// How long the command may take to stop. Schedulers commonly kill 10 s or more after SIGTERM,
 /// and the pause has to fit in as well.
 const GRACE: Duration = Duration::from_secs(5);
+/// The command is the workspace's code, which must get neither a token nor the bucket's keys.
+const SECRETS: [&str; 4] =
+    ["FORKLOG_TOKEN", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"];
 
 #[derive(clap::Args)]
 pub struct RunArgs {
@@ -64,8 +67,9 @@ async fn run_in(
     command.args(&words[1..]).current_dir(&mount.path).env("PWD", &mount.path);
     command.env("FORKLOG_SESSION", mount.session.to_string());
     command.env("FORKLOG_LEASE", mount.lease.to_string());
-    // The command is the workspace's code, which must not get the cluster's token.
-    command.env_remove("FORKLOG_TOKEN");
+    for secret in SECRETS {
+        command.env_remove(secret);
+    }
     if keep_stdout_clear {
         command.stdout(Stdio::from(std::io::stderr()));
     }

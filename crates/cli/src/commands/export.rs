@@ -1,0 +1,56 @@
+//! `export`.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use forklog_core::{Error, Result};
+use forklog_protocol::api::{FilePath, Subject};
+use forklog_tree::{ExportOptions, Kind, export};
+use serde_json::json;
+
+use crate::context::Context;
+use crate::progress::{progress_bar, show_progress};
+use crate::report::{Report, note};
+
+#[derive(clap::Args)]
+pub struct ExportArgs {
+    #[arg(value_name = "S[@P]|BASE")]
+    at: Subject,
+    dir: PathBuf,
+    /// Export only this directory of the workspace
+    #[arg(long, default_value = ".")]
+    path: OsString,
+    /// Also keep setuid and setgid bits, devices, owners and security xattrs
+    #[arg(long)]
+    privileged: bool,
+}
+
+impl ExportArgs {
+    pub async fn run(self, cx: &Context) -> Result<Report> {
+        let Self { at, dir, path, privileged } = self;
+        let path = path.as_bytes();
+        let (at, tree) = cx.client()?.open_files(at).await?;
+        let top = tree.resolve(path).await?.filter(|entry| entry.kind == Kind::Directory);
+        let missing = || Error::not_found(format!("{at} has no directory {}", FilePath::new(path)));
+        let top = top.ok_or_else(missing)?.ino;
+        let bar = progress_bar("exporting {wide_bar} {bytes}/{total_bytes} {msg}");
+        let options = ExportOptions { privileged, progress: show_progress(&bar) };
+        let exported = export(&tree, top, &dir, options).await;
+        bar.finish_and_clear();
+        let exported = exported?;
+
+        let restricted: Vec<_> =
+            exported.restricted.iter().map(|path| FilePath::new(path)).collect();
+        if let Some(first) = restricted.first() {
+            note(format_args!(
+                "note: left out setuid bits, devices or security xattrs at {} paths, such as {first}; \
+                 --privileged keeps them",
+                restricted.len()
+            ));
+        }
+        let (path, entries, bytes) = (dir.to_string_lossy(), exported.entries, exported.bytes);
+        let json = json!({ "at": at, "path": path, "entries": entries, "bytes": bytes, "restricted": restricted });
+        Ok(Report::new(&json, path))
+    }
+}
