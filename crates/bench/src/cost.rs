@@ -21,12 +21,14 @@ use crate::system::{Context, check, numbers_after};
 
 const CHILDREN: u32 = 16;
 const FILE_BYTES: usize = 25_000;
+/// With fewer, a quarter of the run is too short to hold a few passes of the collector.
+const STEPS_TO_LEVEL_OFF: usize = 400;
 const DOLLARS_PER_WRITE: f64 = 0.005 / 1000.0;
 const DOLLARS_PER_READ: f64 = 0.0004 / 1000.0;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// How many steps follow the first. With hundreds, the figures show whether space levels off
+    /// How many steps follow the first. From 400, it also reports whether space and memory level off
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     steps: u32,
 }
@@ -54,7 +56,10 @@ struct Step {
 }
 
 pub async fn run(args: &Args, common: &Common) -> Result<Report> {
-    Rig::run(common, Options::default(), async |rig| {
+    // A long run would fill the default 16 GiB on each host with what dead children wrote.
+    let cache = format!("--cache-disk-mib={}", common.scale.pick(512, 4096));
+    let options = Options { host_args: Some(vec![cache]), ..Options::default() };
+    Rig::run(common, options, async |rig| {
         let (client, mut report) = (&rig.client, Report::default());
         let base = repository(common, &rig.scratch).await?;
         let base_id = client.import(&base.dir, Import::default()).await?;
@@ -73,6 +78,10 @@ pub async fn run(args: &Args, common: &Common) -> Result<Report> {
         }
         let (live, stored) = collect(rig).await?;
         report_traffic(&mut report, &before, &rig.cluster.stats().await?, &steps);
+        if steps.len() >= STEPS_TO_LEVEL_OFF {
+            report_growth(&mut report, "stored bytes", &steps, |it| it.bytes_stored as f64);
+            report_growth(&mut report, "server memory", &steps, |it| it.server_memory_bytes);
+        }
         search.verify().await?;
         let (live, added) = (live - base_live, stored - base_stored);
         report.at_most("stored over live bytes, beyond the base", added / live, 1.5);
@@ -114,6 +123,14 @@ fn report_traffic(report: &mut Report, before: &Stats, after: &Stats, steps: &[S
     let reads: usize = steps.iter().map(|step| step.base_reads).sum();
     let missed: u64 = steps.iter().map(|step| step.gets_while_reading).sum();
     report.at_most("GETs per 100 reads of the hot base", 100.0 * missed as f64 / reads as f64, 0.1);
+}
+
+/// Compares means, since both measures saw up and down. The first quarter is for warming up.
+fn report_growth(report: &mut Report, name: &str, steps: &[Step], bytes: fn(&Step) -> f64) {
+    let mean = |part: &[Step]| part.iter().map(bytes).sum::<f64>() / part.len() as f64 / 1e6;
+    let means = Vec::from_iter(steps.chunks_exact(steps.len() / 4).map(mean));
+    report.line(format!("{name} in each quarter of the run: {means:.0?} MB"));
+    report.at_most(format!("{name}, last quarter over second"), means[3] / means[1], 1.1);
 }
 
 impl Search<'_> {

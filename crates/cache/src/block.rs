@@ -32,6 +32,11 @@ impl BlockId {
         })
     }
 
+    /// Every block that `pack` could have.
+    pub fn all_of(pack: PackId) -> impl Iterator<Item = Self> {
+        (0..BLOCKS_IN_PACK_MAX).map(move |number| Self { pack, number })
+    }
+
     pub fn range(self) -> Range<u64> {
         let start = u64::from(self.number) * BLOCK_BYTES as u64;
         start..start + BLOCK_BYTES as u64

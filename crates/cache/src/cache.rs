@@ -239,4 +239,8 @@ impl Packs for HostCache {
         blocks.retain(|block| !self.0.tiers.has(*block));
         self.0.enqueue(&self.0.announced, blocks);
     }
+
+    fn forget(&self, pack: PackId) {
+        BlockId::all_of(pack).for_each(|block| drop(self.0.tiers.forget(block)));
+    }
 }

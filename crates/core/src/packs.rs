@@ -50,4 +50,7 @@ pub trait Packs: Send + Sync + 'static {
 
     /// Says that these chunks will probably be read soon.
     fn prefetch(&self, _chunks: &[ChunkRef]) {}
+
+    /// Says that a copy of this pack is no longer worth keeping.
+    fn forget(&self, _pack: PackId) {}
 }

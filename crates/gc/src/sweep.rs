@@ -95,10 +95,12 @@ impl Collector {
         for dead in judged(Verdict::Delete).chunks(PACKS_PER_DELETE) {
             let keys: Vec<_> = dead.iter().flat_map(|(pack, stored)| stored.keys(*pack)).collect();
             self.delete_keys(&keys, dead.iter().map(|(_, stored)| stored.bytes()).sum()).await?;
+            self.chunks.forget(dead.iter().map(|(pack, _)| *pack));
         }
         let sparse = stream::iter(judged(Verdict::Thin)).map(Ok);
         let thinned = sparse.try_for_each_concurrent(THINS_AT_ONCE, |(pack, stored)| async move {
             let left = self.packs.thin(pack, &marks.0[&pack].ranges).await?;
+            self.chunks.forget([pack]);
             self.delete_keys(&[pack.key()], stored.bytes().saturating_sub(left)).await
         });
         thinned.await

@@ -131,6 +131,7 @@ impl Checkpointer {
                 .is_some_and(|slot| self.head.may_delete(slot, is_fence))
         };
         let mut unused = Vec::from_iter(slots.into_iter().filter(is_spent).map(|slot| slot.key));
+        let mut dead = Vec::new();
         self.sparse.clear();
         for Listed { key, size } in packs {
             let Some(Ok(pack)) = key.rsplit('/').next().map(str::parse::<PackId>) else { continue };
@@ -138,11 +139,13 @@ impl Checkpointer {
                 self.sparse.insert(pack);
             } else if pack.upload.number <= self.head.term && !needed.contains(&pack) {
                 unused.push(key);
+                dead.push(pack);
             }
         }
         if unused.is_empty() {
             return Ok(());
         }
+        self.shard.backend().chunks.forget(dead);
         retry(STORE_PATIENCE, || self.store.delete(&unused)).await
     }
 

@@ -1,11 +1,13 @@
 //! Reads chunks: verified, decoded once, and fetched once however many ask at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasherDefault, Hasher};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use forklog_core::{ChunkHash, ChunkRef, Error, Freshness, Packs, Result, UploadId, compute};
+use forklog_core::{
+    ChunkHash, ChunkRef, Error, Freshness, PackId, Packs, Result, UploadId, compute,
+};
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -19,6 +21,9 @@ use crate::writer::Unstored;
 const DECODE_IN_PLACE_BYTES_MAX: u32 = 64 << 10;
 /// What the cache spends on an item besides its bytes.
 const ITEM_OVERHEAD_BYTES: usize = 160;
+
+/// Dropping forgotten packs scans the whole cache, so it waits for one pack per this many items.
+const ITEMS_SCANNED_PER_PACK: usize = 256;
 
 pub(crate) fn unknown_version(what: &str, version: u8) -> Error {
     Error::corrupt(format!("{what} has format version {version}, which this release cannot read"))
@@ -34,6 +39,8 @@ struct Shared {
     /// Apart from file data, so that reading large files never evicts the tree.
     nodes: ByHash<Arc<Node>>,
     data: ByHash<Bytes>,
+    /// Packs whose chunks have yet to be dropped.
+    forgotten: Mutex<BTreeSet<PackId>>,
     writers: Mutex<BTreeMap<UploadId, Weak<Unstored>>>,
 }
 
@@ -41,7 +48,8 @@ impl Chunks {
     /// Half of `cache_bytes` is for the nodes of maps, and half for file data.
     pub fn new(packs: Arc<dyn Packs>, cache_bytes: u64) -> Self {
         let (nodes, data) = (cache(cache_bytes / 2), cache(cache_bytes / 2));
-        Self(Arc::new(Shared { packs, nodes, data, writers: Mutex::default() }))
+        let (forgotten, writers) = Default::default();
+        Self(Arc::new(Shared { packs, nodes, data, forgotten, writers }))
     }
 
     pub fn packs(&self) -> &Arc<dyn Packs> {
@@ -50,10 +58,27 @@ impl Chunks {
 
     /// The plain bytes of a chunk, even one that a live `PackWriter` has yet to store.
     pub async fn read(&self, chunk: &ChunkRef) -> Result<Bytes> {
-        match self.0.data.get(&chunk.hash) {
-            Some(plain) => Ok(plain),
-            None => Box::pin(self.0.data.get_or_insert_async(&chunk.hash, self.load(chunk))).await,
+        if let Some((_, plain)) = self.0.data.get(&chunk.hash) {
+            return Ok(plain);
         }
+        let load = async { self.load(chunk).await.map(|plain| (chunk.pack, plain)) };
+        Ok(Box::pin(self.0.data.get_or_insert_async(&chunk.hash, load)).await?.1)
+    }
+
+    /// Frees what is cached of packs that were deleted or rewritten. Otherwise a process that
+    /// collects garbage would fill its whole cache with it.
+    pub fn forget(&self, packs: impl IntoIterator<Item = PackId>) {
+        let Shared { nodes, data, forgotten, .. } = &*self.0;
+        let gone = {
+            let mut forgotten = forgotten.lock();
+            forgotten.extend(packs.into_iter().inspect(|pack| self.0.packs.forget(*pack)));
+            if forgotten.len() * ITEMS_SCANNED_PER_PACK < nodes.len() + data.len() {
+                return;
+            }
+            std::mem::take(&mut *forgotten)
+        };
+        nodes.retain(|_, (pack, _)| !gone.contains(pack));
+        data.retain(|_, (pack, _)| !gone.contains(pack));
     }
 
     /// Says that these chunks will probably be read soon.
@@ -70,16 +95,17 @@ impl Chunks {
     }
 
     pub(crate) async fn node(&self, chunk: &ChunkRef) -> Result<Arc<Node>> {
-        if let Some(node) = self.0.nodes.get(&chunk.hash) {
+        if let Some((_, node)) = self.0.nodes.get(&chunk.hash) {
             return Ok(node);
         }
         // Boxed, to keep the futures of cached reads small.
-        let load = async { Node::decode(self.load(chunk).await?).map(Arc::new) };
-        Box::pin(self.0.nodes.get_or_insert_async(&chunk.hash, load)).await
+        let load =
+            async { Node::decode(self.load(chunk).await?).map(|it| (chunk.pack, Arc::new(it))) };
+        Ok(Box::pin(self.0.nodes.get_or_insert_async(&chunk.hash, load)).await?.1)
     }
 
     pub(crate) fn remember_node(&self, chunk: &ChunkRef, node: Node) {
-        self.0.nodes.insert(chunk.hash, Arc::new(node));
+        self.0.nodes.insert(chunk.hash, (chunk.pack, Arc::new(node)));
     }
 
     pub(crate) fn add_writer(&self, upload: UploadId, writer: &Arc<Unstored>) {
@@ -114,12 +140,13 @@ pub(crate) async fn decode(&chunk: &ChunkRef, stored: Bytes) -> Result<Bytes> {
     }
 }
 
-type ByHash<V> = Cache<ChunkHash, V, BySize, BuildHasherDefault<LeadingBytes>>;
+/// Each item has the pack that it first came from.
+type ByHash<V> = Cache<ChunkHash, (PackId, V), BySize, BuildHasherDefault<LeadingBytes>>;
 
 /// Nothing about it depends on the machine or on chance, so a simulation can replay evictions.
 fn cache<V: Clone>(bytes: u64) -> ByHash<V>
 where
-    BySize: Weighter<ChunkHash, V>,
+    BySize: Weighter<ChunkHash, (PackId, V)>,
 {
     let options = OptionsBuilder::new()
         .weight_capacity(bytes)
@@ -133,14 +160,14 @@ where
 #[derive(Clone)]
 struct BySize;
 
-impl Weighter<ChunkHash, Bytes> for BySize {
-    fn weight(&self, _: &ChunkHash, plain: &Bytes) -> u64 {
+impl Weighter<ChunkHash, (PackId, Bytes)> for BySize {
+    fn weight(&self, _: &ChunkHash, (_, plain): &(PackId, Bytes)) -> u64 {
         (ITEM_OVERHEAD_BYTES + plain.len()) as u64
     }
 }
 
-impl Weighter<ChunkHash, Arc<Node>> for BySize {
-    fn weight(&self, _: &ChunkHash, node: &Arc<Node>) -> u64 {
+impl Weighter<ChunkHash, (PackId, Arc<Node>)> for BySize {
+    fn weight(&self, _: &ChunkHash, (_, node): &(PackId, Arc<Node>)) -> u64 {
         (ITEM_OVERHEAD_BYTES + node.memory_bytes()) as u64
     }
 }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use forklog_core::ErrorKind::*;
-use forklog_core::{Condition, Position, Store};
+use forklog_core::{Condition, Position, Snapshot, Store};
 use forklog_protocol::api::*;
 use forklog_protocol::node::Append;
 use forklog_server::Collection;
+use forklog_tree::Tree;
 use tokio::time::sleep;
 
 use crate::files::LARGE;
@@ -37,6 +38,29 @@ async fn a_fork_keeps_its_position_and_nothing_else_of_a_deleted_parent() {
     rig.ok(Gc {}).await;
     assert_eq!(rig.store.pack_bytes().await, bytes);
     assert!(rig.rows().await < rows);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_caches_nothing_of_the_packs_that_it_has_deleted() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let base = rig.snapshot(rig.head(session).await).await;
+    let mut mount = rig.mount(session).await;
+    mount.write_folded(&[("file", LARGE)]).await;
+    mount.pause().await;
+    let written = rig.snapshot(rig.head(session).await).await;
+    let read = async |snapshot: &Snapshot| {
+        let chunks = rig.node().chunks.clone();
+        let as_data = chunks.read(&snapshot.root).await.is_ok();
+        (as_data, Tree::open(chunks, snapshot).resolve(b"readme").await.is_ok())
+    };
+    assert_eq!([read(&base).await, read(&written).await], [(true, true); 2]);
+
+    rig.delete(&[session]).await;
+    rig.ok(Gc {}).await;
+    assert_eq!(read(&written).await, (false, false));
+    rig.store.inner.delete(&[base.root.pack.key()]).await.unwrap();
+    assert_eq!(read(&base).await, (true, true), "what is live stays cached");
 }
 
 #[tokio::test(start_paused = true)]
