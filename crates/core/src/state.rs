@@ -15,11 +15,13 @@ pub struct Edits(pub Arc<[(Bytes, Option<Bytes>)]>);
 impl Edits {
     /// The size that counts against the limits on records and tails.
     pub fn bytes(&self) -> usize {
+        self.0.iter().map(|(key, value)| Self::bytes_of(key, value)).sum()
+    }
+
+    /// The size of one edit, with about what its lengths take when it is stored.
+    pub fn bytes_of(key: &Bytes, value: &Option<Bytes>) -> usize {
         const FRAMING: usize = 4;
-        let size = |(key, value): &(Bytes, Option<Bytes>)| {
-            FRAMING + key.len() + value.as_ref().map_or(0, Bytes::len)
-        };
-        self.0.iter().map(size).sum()
+        FRAMING + key.len() + value.as_ref().map_or(0, Bytes::len)
     }
 }
 

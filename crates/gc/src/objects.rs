@@ -7,6 +7,7 @@ use forklog_core::retry::retry;
 use forklog_core::{FamilyId, Listed, PackId, Result, thin_key};
 use forklog_ledger::Reader;
 use forklog_ledger::uploads::{Closed, Upload};
+use forklog_log::is_checkpoint;
 
 use crate::Collector;
 
@@ -71,8 +72,8 @@ impl Collector {
     pub async fn survey(&self, effort: Effort) -> Result<Survey> {
         let mut survey = Survey::default();
         let listed = self.list(&format!("packs/{:x}/", self.shard.id().0)).await?;
-        // Family 0 has the shard's checkpoints, which the log collects.
-        for (pack, stored) in listed.into_iter().filter(|(pack, _)| pack.upload.family.number > 0) {
+        // The log collects its own checkpoints.
+        for (pack, stored) in listed.into_iter().filter(|(pack, _)| !is_checkpoint(*pack)) {
             let live = match self.shard.row(pack.upload).await? {
                 Some(Upload::Closed(Closed { spared: Some(spared), .. })) => {
                     spared.get(&pack.index).copied()

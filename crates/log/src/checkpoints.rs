@@ -41,6 +41,11 @@ fn family(shard: ShardId) -> FamilyId {
     FamilyId { shard, number: 0 }
 }
 
+/// Whether a shard's log wrote this pack, and not a base or a session.
+pub fn is_checkpoint(pack: PackId) -> bool {
+    pack.upload.family == family(pack.upload.family.shard)
+}
+
 impl Checkpointer {
     pub fn new(shard: Shard, driver: Driver, head: Head) -> Self {
         let upload = UploadId { family: family(shard.id()), number: head.term };

@@ -19,6 +19,7 @@ mod staging;
 mod txn;
 mod view;
 
+pub use checkpoints::is_checkpoint;
 pub use locks::{Guard, Locks};
 pub use reading::read_object;
 pub use shard::{Backend, Shard, prefix_range};

@@ -8,7 +8,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::{Error, Result};
+use forklog_core::{Edits, Error, Result};
 use forklog_tree::{KEY_BYTES_MAX, Map, VALUE_BYTES_MAX};
 
 use crate::fencing::Slot;
@@ -78,7 +78,7 @@ impl Staging {
     /// Applies a transaction and gives the slot that must be durable before anyone hears of it.
     /// That slot has not been sent, even if there is nothing to write.
     pub fn stage(&mut self, lock: u64, edits: BTreeMap<Bytes, Option<Bytes>>) -> Result<Slot> {
-        let bytes: usize = edits.iter().map(|(key, value)| edit_bytes(key, value)).sum();
+        let bytes: usize = edits.iter().map(|(key, value)| Edits::bytes_of(key, value)).sum();
         if bytes > TXN_BYTES_MAX {
             return Err(Error::invalid(format!(
                 "this call would record {bytes} bytes, and the limit is {TXN_BYTES_MAX}"
@@ -144,14 +144,14 @@ impl Staging {
         self.open_batch();
         for edit in edits {
             let batch = self.queue.back_mut().expect("one is open");
-            batch.bytes += edit_bytes(&edit.0, &edit.1);
+            batch.bytes += Edits::bytes_of(&edit.0, &edit.1);
             batch.edits.push(edit.clone());
             self.apply(edit);
         }
     }
 
     fn apply(&mut self, (key, value): Edit) {
-        self.active_bytes += edit_bytes(&key, &value);
+        self.active_bytes += Edits::bytes_of(&key, &value);
         self.layers.active.insert(key, value);
     }
 
@@ -186,9 +186,4 @@ impl Staging {
         (self.layers.checkpoint, self.frozen_bytes) = (Arc::new(checkpoint), 0);
         take(&mut self.layers.frozen)
     }
-}
-
-fn edit_bytes(key: &Bytes, value: &Option<Bytes>) -> usize {
-    const FRAMING: usize = 4;
-    FRAMING + key.len() + value.as_ref().map_or(0, Bytes::len)
 }

@@ -1,7 +1,8 @@
 //! A server: leads some shards, and answers or forwards every call.
 //!
 //! `cluster` decides which shards to lead, `routes` takes each call to the right leader, and
-//! `handlers` answers it. Nothing here opens a socket, so a simulation can run all of it.
+//! `handlers`, `inspect` or `collector` answers it. Nothing here opens a socket,
+//! so a simulation can run all of it.
 
 mod cluster;
 mod collector;
@@ -15,7 +16,7 @@ mod server;
 
 pub use cluster::store_check::require_atomic_writes;
 pub use collector::Collection;
-pub use led::{Led, Shared};
+pub use led::Led;
 pub use node::Node;
-pub use routes::Routes;
+use routes::Routes;
 pub use server::{Config, Server};

@@ -8,8 +8,9 @@ use forklog_protocol::{Address, Call, Net};
 use forklog_tree::Chunks;
 
 use crate::cluster::Cluster;
+use crate::memory::{Hosts, Mounts};
 use crate::routes::{self, LeaderHandler};
-use crate::{Led, Shared};
+use crate::{Collection, Led};
 
 pub struct Node {
     pub env: Env,
@@ -17,7 +18,9 @@ pub struct Node {
     pub packs: Arc<dyn Packs>,
     pub chunks: Chunks,
     pub net: Net,
-    pub shared: Shared,
+    pub(crate) collection: Collection,
+    pub(crate) hosts: Hosts,
+    pub(crate) mounts: Mounts,
     pub(crate) cluster: Cluster,
     pub(crate) leader_handlers: std::sync::OnceLock<BTreeMap<&'static str, LeaderHandler>>,
 }

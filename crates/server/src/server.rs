@@ -9,7 +9,7 @@ use forklog_tree::Chunks;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{self, Cluster};
-use crate::{Collection, Node, Routes, Shared, collector, handlers};
+use crate::{Collection, Node, Routes, collector, handlers, inspect};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -45,7 +45,9 @@ impl Server {
         let node = Arc::new(Node {
             chunks: tree_cache(&config, &store, &net),
             packs,
-            shared: Shared::new(config.collection),
+            collection: config.collection,
+            hosts: Default::default(),
+            mounts: Default::default(),
             leader_handlers: Default::default(),
             env,
             store,
@@ -55,6 +57,7 @@ impl Server {
         let mut routes = Routes::new(node.clone());
         cluster::register(&mut routes);
         handlers::register(&mut routes);
+        inspect::register(&mut routes);
         collector::register(&mut routes);
         let router = Arc::new(routes.finish());
         let duties = [

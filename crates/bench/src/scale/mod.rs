@@ -142,14 +142,11 @@ async fn measure(
     report.line(format!(
         "{resumes} resumes in {seconds:.2} s, for {cpu_seconds:.1} cpu-s on this machine"
     ));
-    report.line(format!("a parent's {FORKS} children {served}"));
-    report.line(format!("sync in calm         {calm}"));
-    report.line(format!("sync in the storm    {stormy}"));
     report.figure("resumes", resumes);
     report.figure("cpu_seconds", cpu_seconds);
-    report.figure("served", served);
-    report.figure("calm_sync", calm);
-    report.figure("storm_sync", stormy);
+    report.latencies("served", served);
+    report.latencies("calm_sync", calm);
+    report.latencies("storm_sync", stormy);
     report.at_most("seconds to serve the storm", seconds, 2.0);
     report.at_most("sync p99 in the storm over calm", stormy.p99 / calm.p99, 2.0);
     Ok(report)

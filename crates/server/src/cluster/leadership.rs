@@ -72,7 +72,7 @@ impl Term<'_> {
         let backend = Backend { env: env.clone(), store: store.clone(), chunks: chunks.clone() };
         let shard = Shard::take_over(&backend, self.id).await?;
         self.shard = Some(shard.clone());
-        self.publish(Ok(Led::start(self.node.clone(), shard.clone()).await?));
+        self.publish(Ok(Led::start(self.node.clone(), shard.clone())));
         tracing::info!(shard = self.id.0, term = shard.term(), "leading");
         shard.ended().await;
         Ok(())

@@ -61,7 +61,7 @@ pub async fn keep_membership(node: Arc<Node>) {
         if tick % TICKS_PER_STORE_READ == 0 {
             probes.spawn(read_store(node.clone()));
         }
-        let live = node.shared.some_live_hosts(WITNESSES);
+        let live = node.hosts.some_live(WITNESSES);
         if !live.is_empty() {
             witnesses = live;
         }

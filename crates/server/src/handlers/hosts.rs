@@ -30,9 +30,7 @@ call!(WasHeard => bool, "server/was-heard", Binary, Admin);
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), was_heard);
     routes.on_any(heartbeat).on_leader(append).on_leader(fold).on_leader(release);
-    routes.on_any(
-        |node, ListHosts {}| async move { Ok(HostList { hosts: node.shared.hosts.list() }) },
-    );
+    routes.on_any(|node, ListHosts {}| async move { Ok(HostList { hosts: node.hosts.list() }) });
 }
 
 async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
@@ -53,7 +51,7 @@ async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
         }
     }
     let known_version = beat.peers_version;
-    let (peers_version, peers) = node.shared.hosts.hear(beat, node.env.random());
+    let (peers_version, peers) = node.hosts.hear(beat, node.env.random());
     let checked = checks.take_until(sleep(CHECK_PATIENCE));
     Ok(HeartbeatReply {
         ended: checked.filter_map(|check| async { check.ok()?.ok()? }).collect().await,

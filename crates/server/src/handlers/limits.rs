@@ -65,8 +65,7 @@ pub fn check_chunks(chunks: &[ChunkRef]) -> Result<()> {
             "one read takes at most {READ_CHUNKS_MAX} chunks, of {MESSAGE_BYTES_MAX} bytes in all"
         )));
     }
-    // Family 0 has the shard's checkpoints.
-    if chunks.iter().any(|chunk| chunk.pack.upload.family.number == 0) {
+    if chunks.iter().any(|chunk| forklog_log::is_checkpoint(chunk.pack)) {
         return Err(Error::denied("only the packs of bases and sessions can be read"));
     }
     Ok(())

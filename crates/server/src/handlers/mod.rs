@@ -4,6 +4,7 @@ mod attempts;
 mod bases;
 mod creates;
 mod hosts;
+mod imports;
 pub(crate) mod limits;
 pub(crate) mod listings;
 mod merges;
@@ -13,6 +14,7 @@ mod relayed;
 mod resumes;
 mod saves;
 mod sessions;
+mod settling;
 
 use crate::Routes;
 
@@ -23,7 +25,7 @@ pub fn register(routes: &mut Routes) {
     bases::register(routes);
     creates::register(routes);
     hosts::register(routes);
-    crate::inspect::register(routes);
+    imports::register(routes);
     listings::register(routes);
     merges::register(routes);
     pins::register(routes);

@@ -14,7 +14,7 @@ pub fn register(routes: &mut Routes) {
 }
 
 async fn drain(node: Arc<Node>, DrainHost { host, draining }: DrainHost) -> Result<Draining> {
-    let address = node.shared.hosts.address_of(&host)?;
+    let address = node.hosts.address_of(&host)?;
     let report = node.net.call(&address, &Drain { draining }).await?;
     let leases = report.mounts.iter().map(|mount| mount.lease).collect();
     Ok(Draining { host, draining: report.draining, leases })

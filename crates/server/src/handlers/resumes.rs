@@ -29,7 +29,7 @@ async fn resume(led: Arc<Led>, call: Resume, attempt: Attempt) -> Result<Resumed
     };
     let request = Request::new(&led, keyed, attempt, wanted, call.owner).await;
     let _flight = led.flights.enter(&keyed).await?;
-    let _admitted = led.node.shared.mounts.admit(1).await?;
+    let _admitted = led.node.mounts.admit(1).await?;
 
     let mut txn = led.begin(call.session.family).await?;
     let plan = match request.recall(&mut txn).await.transpose() {
@@ -62,7 +62,7 @@ async fn spawn(led: Arc<Led>, call: Spawn, attempt: Attempt) -> Result<Spawned> 
     let request = Request::new(&led, keyed, attempt, wanted, call.owner).await;
     let _flight = led.flights.enter(&keyed).await?;
     led.settle_unless_repeated(&keyed, call.from).await?;
-    let _admitted = led.node.shared.mounts.admit(call.count).await?;
+    let _admitted = led.node.mounts.admit(call.count).await?;
 
     let mut txn = led.begin(parent.family).await?;
     let plan = async {

@@ -82,14 +82,6 @@ impl Led {
         self.confirmed(read.await).await
     }
 
-    /// A key is checked before anything else, so a repeat does not depend on the holder.
-    pub(super) async fn settle_unless_repeated(&self, keyed: &Keyed, from: At) -> Result<()> {
-        match keyed.is_used(&self.shard).await? {
-            true => Ok(()),
-            false => self.settle(from, AfterFlush::Fork).await,
-        }
-    }
-
     pub(super) async fn fork(
         &self,
         txn: &mut Txn,

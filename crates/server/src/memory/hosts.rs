@@ -143,6 +143,7 @@ impl Hosts {
         self.state.lock().rerank(run, |rank| rank.suspect = true);
     }
 
+    /// A server that has lost its peers asks these whether it is the one that is cut off.
     pub fn some_live(&self, count: usize) -> Vec<Address> {
         let state = self.state.lock();
         let live = state.by_name.values().filter(|host| host.is_live());

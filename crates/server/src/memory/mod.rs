@@ -9,5 +9,5 @@ mod workers;
 pub use flights::Flights;
 pub use holders::Holders;
 pub use hosts::{Hosts, Wanted};
-pub use mounts::Mounts;
+pub use mounts::{Mounts, ping};
 pub use workers::{Work, Workers};

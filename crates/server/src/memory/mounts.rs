@@ -52,14 +52,18 @@ impl Mounts {
             if self.is_heavy() {
                 continue;
             }
-            let ping = Mount { host: host.clone(), grants: Vec::new() };
             // An error is an answer too, and the mount itself will bring the same if it matters.
-            let answer = timeout(PING_PATIENCE, net.call(&host.address, &ping)).await;
+            let answer = timeout(PING_PATIENCE, ping(net, host)).await;
             if answer.is_err() && !self.is_heavy() {
                 return;
             }
         }
     }
+}
+
+/// Succeeds if this run of the host still takes calls.
+pub async fn ping(net: &Net, host: &HostRun) -> Result<()> {
+    net.call(&host.address, &Mount { host: host.clone(), grants: Vec::new() }).await.map(drop)
 }
 
 #[cfg(test)]

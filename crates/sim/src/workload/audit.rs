@@ -120,7 +120,7 @@ async fn leaked(lab: &Lab) -> Vec<String> {
     let packs = lab.world().bucket.list("packs/").await.expect("it is in memory");
     let is_checkpoint = |key: &String| {
         let pack = key.rsplit('/').next().and_then(|name| name.parse::<PackId>().ok());
-        pack.is_some_and(|pack| pack.upload.family.number == 0)
+        pack.is_some_and(forklog_log::is_checkpoint)
     };
     packs.into_iter().map(|object| object.key).filter(|key| !is_checkpoint(key)).collect()
 }

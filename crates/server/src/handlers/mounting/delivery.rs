@@ -30,7 +30,7 @@ impl Request<'_> {
         };
         let staged = txn.stage()?;
         let groups = by_host(seats);
-        for group in groups.iter().filter(|_| !self.led.node.shared.mounts.is_heavy()) {
+        for group in groups.iter().filter(|_| !self.led.node.mounts.is_heavy()) {
             self.tell(&group[0].host.address, Prepare { files: group[0].grant.files.clone() });
         }
         staged.durable().await?;
@@ -101,7 +101,7 @@ impl Request<'_> {
     ) -> Result<Vec<Seat>> {
         let host = &group[0].host;
         tracing::warn!(host = host.name, %cause, "could not mount");
-        self.led.node.shared.hosts.suspect(host);
+        self.led.node.hosts.suspect(host);
         let choose = |seat: &Seat| {
             let may_try = seat.tries < TRIES_MAX && cause.kind != ErrorKind::Corrupt;
             may_try.then(|| self.choose(placement.index(seat.grant.lease), failed).ok()).flatten()

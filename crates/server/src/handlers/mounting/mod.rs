@@ -54,7 +54,7 @@ impl<'a> Request<'a> {
         wanted: Wanted<'a>,
         owner: Option<Owner>,
     ) -> Self {
-        let are_away = match led.node.shared.hosts.strangers(wanted) {
+        let are_away = match led.node.hosts.strangers(wanted) {
             Some(names) => led.node.call(BASES_SHARD, &WasHeard(names)).await != Ok(false),
             None => false,
         };
@@ -122,11 +122,9 @@ impl<'a> Request<'a> {
     }
 
     fn choose(&self, turn: usize, except: &[HostRun]) -> Result<HostRun> {
-        self.led.node.shared.hosts.choose(self.wanted, turn, except).map_err(|error| {
-            match self.are_away {
-                true => Error::unavailable("the host that was asked for is out of reach"),
-                false => error,
-            }
+        self.led.node.hosts.choose(self.wanted, turn, except).map_err(|error| match self.are_away {
+            true => Error::unavailable("the host that was asked for is out of reach"),
+            false => error,
         })
     }
 

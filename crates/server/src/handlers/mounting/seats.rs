@@ -60,7 +60,7 @@ pub async fn mount(
     let answer = tokio::select! {
         biased;
         answer = node.net.call(&host.address, &call) => answer,
-        () = node.shared.mounts.falls_silent(&node.net, host), if !is_fixed => {
+        () = node.mounts.falls_silent(&node.net, host), if !is_fixed => {
             Err(Error::unavailable("it does not answer"))
         }
     };
