@@ -1,5 +1,6 @@
-//! `tools`: coding tools in a mount, beside the local disk and overlayfs.
+//! `tools`: coding tools in a mount, beside the local disk, overlayfs and JuiceFS.
 
+mod juicefs;
 mod places;
 mod steps;
 
@@ -28,6 +29,9 @@ pub struct Args {
     /// Leave out overlayfs, which needs root
     #[arg(long)]
     no_baseline: bool,
+    /// Add the `juicefs` on PATH, with its metadata in this empty database, such as a redis:// URL
+    #[arg(long, value_name = "URL")]
+    juicefs: Option<String>,
 }
 
 /// The times of each side.
@@ -49,9 +53,11 @@ impl Row {
 
     fn report(&self, name: &str, report: &mut Report) {
         let (local, ours) = (self.of(Side::Local).p50, self.of(Side::Forklog));
-        let [overlay, forklog] = [Side::Overlay, Side::Forklog].map(|side| self.over_local(side));
+        let [overlay, juicefs, forklog] =
+            [Side::Overlay, Side::JuiceFs, Side::Forklog].map(|side| self.over_local(side));
         let worst = ours.worst / local;
-        let line = format!("{name:26}{local:8.3}{overlay:8.2}{forklog:8.2}{worst:7.2}");
+        let line =
+            format!("{name:26}{local:8.3}{overlay:8.2}{juicefs:8.2}{forklog:8.2}{worst:7.2}");
         // A full run is long, so each row is shown as soon as it is known.
         eprintln!("{line}");
         report.line(line);
@@ -84,8 +90,10 @@ pub async fn run(args: &Args, common: &Common) -> Result<Report> {
     if tools.is_empty() && crowds.is_empty() {
         return Err(Error::invalid("--only matches no tool and no episode"));
     }
-    let mut sides = vec![Side::Local, Side::Overlay, Side::Forklog];
-    sides.retain(|&side| side != Side::Overlay || !args.no_baseline);
+    let mut sides = vec![Side::Local, Side::Forklog];
+    sides.extend((!args.no_baseline).then_some(Side::Overlay));
+    sides.extend(args.juicefs.is_some().then_some(Side::JuiceFs));
+    sides.sort();
 
     Rig::run(common, Options { hosts: Some(1), ..Options::default() }, async |rig| {
         let mut bench = Bench {
@@ -95,7 +103,11 @@ pub async fn run(args: &Args, common: &Common) -> Result<Report> {
             turns: common.scale.pick(2, 3),
             report: Report::default(),
         };
-        bench.report.line(format!("{:26} local s overlay forklog  worst", "medians, over local"));
+        if let Some(metadata) = &args.juicefs {
+            bench.places.add_juicefs(metadata).await?;
+        }
+        let columns = "local s overlay juicefs forklog  worst";
+        bench.report.line(format!("{:26} {columns}", "medians, over local"));
         for tool in tools {
             bench.tool(tool).await?;
         }
@@ -137,6 +149,14 @@ impl Bench<'_> {
         again.report(&format!("{}, again", tool.name), &mut self.report);
         let ratio = fresh.over_local(Side::Forklog).max(again.over_local(Side::Forklog));
         self.report.at_most(format!("{} over the local disk's", tool.name), ratio, 3.0);
+        if self.sides.contains(&Side::JuiceFs) {
+            // Either of two goals will do, so the looser one is the limit.
+            let share_of_limit = |row: &Row| {
+                row.over_local(Side::Forklog) / (row.over_local(Side::JuiceFs) / 2.0).max(1.3)
+            };
+            let name = format!("{} over half of JuiceFS's, or over 1.3 times local", tool.name);
+            self.report.at_most(name, share_of_limit(&fresh).max(share_of_limit(&again)), 1.0);
+        }
         Ok(())
     }
 

@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use rustix::mount::{UnmountFlags, unmount};
 use serde::Serialize;
 
+use super::juicefs::JuiceFs;
 use super::steps::PRELUDE;
 use crate::data::Generated;
 use crate::rig::Rig;
@@ -23,6 +24,7 @@ use crate::{Common, Scale};
 pub enum Side {
     Local,
     Overlay,
+    JuiceFs,
     Forklog,
 }
 
@@ -30,23 +32,28 @@ pub enum Side {
 pub enum Place {
     /// It is used again, so whatever is done in it must be undone.
     Local(PathBuf),
-    Overlay(PathBuf),
+    Overlay(Mounted),
+    JuiceFs(PathBuf),
     Forklog(PathBuf, LeaseId),
 }
 
 impl Place {
     pub fn path(&self) -> &Path {
-        let (Self::Local(path) | Self::Overlay(path) | Self::Forklog(path, _)) = self;
+        let (Self::Local(path)
+        | Self::Overlay(Mounted(path))
+        | Self::JuiceFs(path)
+        | Self::Forklog(path, _)) = self;
         path
     }
 }
 
-impl Drop for Place {
+/// Unmounted when dropped.
+pub struct Mounted(pub PathBuf);
+
+impl Drop for Mounted {
     fn drop(&mut self) {
-        if let Self::Overlay(path) = self
-            && let Err(error) = unmount(&*path, UnmountFlags::DETACH)
-        {
-            eprintln!("{} is still mounted: {error}", path.display());
+        if let Err(error) = unmount(&self.0, UnmountFlags::DETACH) {
+            eprintln!("{} is still mounted: {error}", self.0.display());
         }
     }
 }
@@ -96,6 +103,7 @@ pub struct Places<'a> {
     pub shell: Shell,
     projects: PathBuf,
     parent: SessionId,
+    juicefs: Option<JuiceFs>,
 }
 
 impl<'a> Places<'a> {
@@ -115,13 +123,28 @@ impl<'a> Places<'a> {
             .await?;
 
         let base = rig.client.import(&projects, Default::default()).await?;
-        Ok(Self { rig, shell, projects, parent: rig.client.create(base).await? })
+        Ok(Self { rig, shell, projects, parent: rig.client.create(base).await?, juicefs: None })
+    }
+
+    pub async fn add_juicefs(&mut self, metadata: &str) -> Result<()> {
+        let juicefs = JuiceFs::mount(self.rig, metadata).await?;
+        let base = juicefs.base();
+        self.shell
+            .bash(&self.projects, &["-c", r#"cp -a . "$0""#, &base.to_string_lossy()])
+            .await?;
+        self.juicefs = Some(juicefs);
+        Ok(())
     }
 
     pub async fn open(&self, side: Side, count: usize) -> Result<Vec<Place>> {
         match side {
             Side::Local => try_join_all((0..count).map(|number| self.copy(number))).await,
             Side::Overlay => (0..count).map(|_| self.overlay()).collect(),
+            Side::JuiceFs => {
+                let juicefs = self.juicefs.as_ref().expect("it is a side only once it is added");
+                try_join_all((0..count).map(async |_| juicefs.fork().await.map(Place::JuiceFs)))
+                    .await
+            }
             Side::Forklog => {
                 let client = &self.rig.client;
                 let children = client.fork(latest(self.parent), count as u32).await?.children;
@@ -147,7 +170,7 @@ impl<'a> Places<'a> {
 
     fn overlay(&self) -> Result<Place> {
         let dir = tempfile::tempdir_in(&self.rig.scratch).doing("mkdir")?.keep();
-        mount_overlay(&self.projects.to_string_lossy(), &dir).map(Place::Overlay)
+        mount_overlay(&self.projects.to_string_lossy(), &dir).map(Mounted).map(Place::Overlay)
     }
 
     /// Only forklog is made to save: the other sides are timed at their fastest.
