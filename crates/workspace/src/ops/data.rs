@@ -3,14 +3,15 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use forklog_core::Result;
-use forklog_tree::{Ino, Inode, Kind};
+use forklog_core::{ChunkRef, Result};
+use forklog_tree::{Ino, Inode, Kind, Tree};
+use futures::future::join_all;
 
 use super::FILE_BYTES_MAX;
 use super::attrs::drop_privileges;
 use crate::fault::ensure;
 use crate::files::{Files, Run};
-use crate::read_ahead::RUN_BYTES_MIN;
+use crate::read_ahead::{Ahead, RUN_BYTES_MIN};
 use crate::save::Touches;
 use crate::{Allocation, Errno, FsResult, Seek, Workspace};
 
@@ -98,13 +99,25 @@ impl Workspace {
     }
 
     fn read_ahead(&self, files: &Files, ino: Ino, read: Range<u64>) {
-        let Some(wanted) = self.shared.streams.lock().read(ino, read) else { return };
-        let tree = files.saved.clone();
-        tokio::spawn(async move {
-            let extents = tree.extents(ino, wanted).await.unwrap_or_default();
-            tree.chunks().prefetch(extents.iter().filter_map(|(_, extent)| extent.chunk()));
-        });
+        let Ahead { fetch, decode } = self.shared.streams.lock().read(ino, read);
+        if let Some(range) = fetch {
+            let tree = files.saved.clone();
+            tokio::spawn(async move { tree.chunks().prefetch(chunks_in(&tree, ino, range).await) });
+        }
+        if let Some(range) = decode {
+            let tree = files.saved.clone();
+            tokio::spawn(async move {
+                let chunks = chunks_in(&tree, ino, range).await;
+                join_all(chunks.iter().map(|chunk| tree.chunks().read(chunk))).await;
+            });
+        }
     }
+}
+
+/// Only a guess depends on it, so a failure is left for a read to meet.
+async fn chunks_in(tree: &Tree, ino: Ino, range: Range<u64>) -> Vec<ChunkRef> {
+    let extents = tree.extents(ino, range).await.unwrap_or_default();
+    extents.iter().filter_map(|(_, extent)| extent.chunk()).collect()
 }
 
 pub fn check_is_file(inode: &Inode) -> FsResult<()> {
