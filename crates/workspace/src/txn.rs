@@ -14,12 +14,16 @@ use crate::{Errno, FsResult, Limits};
 /// Keeps what open but unlinked files take, apart from their data, to about 75 MiB.
 const ORPHAN_PIECES_MAX: usize = 1 << 18;
 
+/// A store to a mapped page cannot be refused, so it may double the quota, by this much at most.
+const OVERDRAFT_BYTES_MAX: u64 = 1 << 30;
+
 /// Its reads see `view`, and not its own steps.
 pub struct Txn<'a> {
     pub view: Arc<View>,
     pub now: Timestamp,
     upload: UploadId,
     limits: &'a Limits,
+    overdraft_bytes: u64,
     steps: Vec<Step<'a>>,
 }
 
@@ -31,7 +35,11 @@ pub struct Plan<'a, T> {
 
 impl<'a> Txn<'a> {
     pub fn new(view: Arc<View>, now: Timestamp, upload: UploadId, limits: &'a Limits) -> Self {
-        Self { view, now, upload, limits, steps: Vec::with_capacity(6) }
+        Self { view, now, upload, limits, overdraft_bytes: 0, steps: Vec::with_capacity(6) }
+    }
+
+    pub fn allow_overdraft(&mut self) {
+        self.overdraft_bytes = self.limits.quota_bytes.min(OVERDRAFT_BYTES_MAX);
     }
 
     pub fn done<T>(self, answer: T) -> Outcome<Plan<'a, T>> {
@@ -70,7 +78,8 @@ impl<'a> Txn<'a> {
 
     /// Counts a change in the size of an inode's data or xattrs against the quota.
     pub fn grow(&mut self, ino: Ino, bytes: i64) -> FsResult<()> {
-        let fits = self.view.growth.bytes + bytes <= self.limits.quota_bytes as i64;
+        let bytes_max = self.limits.quota_bytes + self.overdraft_bytes;
+        let fits = self.view.growth.bytes + bytes <= bytes_max as i64;
         self.push(Step::Grew(ino, bytes));
         ensure(fits || bytes <= 0, Errno::DQUOT)
     }

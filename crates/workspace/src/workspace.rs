@@ -218,7 +218,7 @@ impl Workspace {
         let Resources { env, limits, .. } = &*saver.resources;
         let begin = |view| Txn::new(view, env.now(), saver.upload, limits);
         loop {
-            saver.wait_for_room(touches).await;
+            saver.admit(touches).await;
             self.check_alive()?;
             let view = self.shared.view();
             let mut planned = plan(begin(view.clone())).await;
@@ -237,6 +237,12 @@ impl Workspace {
                 wait_out(fault).await?;
             }
         }
+    }
+
+    /// Makes what programs have stored to mapped pages visible to a query.
+    pub(crate) async fn take_in_stores(&self) -> FsResult<()> {
+        let Some(saver) = &self.saver else { return Ok(()) };
+        Box::pin(saver.flush_mapped_pages()).await.or(Err(Errno::IO))
     }
 
     fn check_alive(&self) -> FsResult<()> {

@@ -35,7 +35,8 @@ impl Workspace {
 
     pub async fn setattr(&self, ino: u64, change: SetAttr) -> FsResult<Attr> {
         let ino = Ino(ino);
-        self.change(Touches::Pages, |mut txn| async move {
+        let touches = if change.size.is_some() { Touches::Size } else { Touches::Metadata };
+        self.change(touches, |mut txn| async move {
             let mut inode = txn.inode(ino).await?;
             if let Some(size) = change.size {
                 check_is_file(&inode)?;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Result};
+use forklog_core::{ChunkRef, Error, Result};
 use forklog_tree::{Ino, Inode, Kind, Tree};
 use futures::future::join_all;
 
@@ -44,9 +44,32 @@ impl Workspace {
         data: &[u8],
         drops_privileges: bool,
     ) -> FsResult<()> {
-        let ino = Ino(ino);
+        self.write_as(Touches::Data, Ino(ino), offset, data, drops_privileges).await
+    }
+
+    /// Takes pages that a program has stored to. It was never asked and cannot be told, so if they
+    /// cannot be kept the workspace fails: a later save would have a gap in it.
+    pub async fn write_back(&self, ino: u64, offset: u64, data: &[u8]) -> FsResult<()> {
+        let written = self.write_as(Touches::MappedPages, Ino(ino), offset, data, false).await;
+        if let Err(errno @ (Errno::DQUOT | Errno::NOSPC | Errno::IO)) = written {
+            self.fail(Error::invalid(format!("stores to a mapped file cannot be kept: {errno}")));
+        }
+        written
+    }
+
+    async fn write_as(
+        &self,
+        touches: Touches,
+        ino: Ino,
+        offset: u64,
+        data: &[u8],
+        drops_privileges: bool,
+    ) -> FsResult<()> {
         end_of(offset, data.len() as u64)?;
-        self.change(Touches::Pages, |mut txn| async move {
+        self.change(touches, |mut txn| async move {
+            if touches == Touches::MappedPages {
+                txn.allow_overdraft();
+            }
             let mut inode = txn.inode(ino).await?;
             check_is_file(&inode)?;
             if !data.is_empty() {
@@ -65,7 +88,7 @@ impl Workspace {
         let ino = Ino(ino);
         ensure(len > 0, Errno::INVAL)?;
         let end = end_of(offset, len)?;
-        self.change(Touches::Pages, |mut txn| async move {
+        self.change(Touches::Data, |mut txn| async move {
             let mut inode = txn.inode(ino).await?;
             check_is_file(&inode)?;
             if let Allocation::Zero { .. } = how {
@@ -83,6 +106,11 @@ impl Workspace {
 
     pub async fn seek(&self, ino: u64, offset: u64, to: Seek) -> FsResult<u64> {
         let ino = Ino(ino);
+        let inode = self.query(|view| async move { view.files_of(ino).inode(ino).await }).await?;
+        // The kernel asks without writing back, and `cp` would skip what was stored into a hole.
+        if inode.allocated < inode.size {
+            self.take_in_stores().await?;
+        }
         self.query(|view| async move {
             let files = view.files_of(ino);
             let Inode { size, allocated, .. } = files.inode(ino).await?;

@@ -1,8 +1,10 @@
 //! Turning a workspace's changes into records of its session's log.
 //!
-//! The [`Saver`] decides when, `uploader` sends file data ahead, `record` says what a cut changed,
-//! `rewrites` keeps that small, and `log` appends it and keeps the tail short.
+//! The [`Saver`] decides when, `gate` orders changes and mapped pages, `uploader` sends file data
+//! ahead, `record` says what a cut changed, `rewrites` keeps that small, and `log` appends it and
+//! keeps the tail short.
 
+mod gate;
 mod log;
 mod matching;
 mod record;
@@ -10,4 +12,5 @@ mod rewrites;
 mod saver;
 mod uploader;
 
-pub use saver::{Purpose, Saver, Touches};
+pub use gate::Touches;
+pub use saver::{Purpose, Saver};

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use super::gate::{Gate, Touches};
 use super::log::Log;
 use super::record::data_fits_inline;
 use super::rewrites::may_fit;
@@ -40,14 +41,6 @@ pub enum Purpose {
     HandOver,
 }
 
-/// What a change holds up while it waits for memory.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Touches {
-    Metadata,
-    /// The kernel may have locked a file's pages for it, or be writing them back.
-    Pages,
-}
-
 pub struct Saver {
     pub resources: Arc<Resources>,
     pub lease: LeaseId,
@@ -57,7 +50,9 @@ pub struct Saver {
     account: Arc<Account>,
     metadata: Mutex<Charge>,
     mount: OnceLock<Weak<dyn Mounted>>,
-    is_flushing_pages: AtomicBool,
+    gate: Gate,
+    /// Whether mapped pages have been written back since the last cut.
+    saw_stores: AtomicBool,
     agenda: Mutex<Agenda>,
     agenda_changed: Notify,
 }
@@ -97,7 +92,8 @@ impl Saver {
             metadata: Mutex::new(account.charge(0)),
             account,
             mount: OnceLock::new(),
-            is_flushing_pages: AtomicBool::new(false),
+            gate: Gate::default(),
+            saw_stores: AtomicBool::default(),
             agenda: Mutex::new(Agenda {
                 position,
                 due: None,
@@ -182,8 +178,13 @@ impl Saver {
         Ok(())
     }
 
-    /// Returns once the budget allows another change, or the workspace has failed.
-    pub async fn wait_for_room(self: &Arc<Self>, touches: Touches) {
+    /// Returns once a change may go ahead, or the workspace has failed.
+    pub async fn admit(self: &Arc<Self>, touches: Touches) {
+        if touches == Touches::MappedPages {
+            self.saw_stores.store(true, SeqCst);
+        } else if self.gate.is_shut() {
+            Box::pin(self.gate.pass(touches)).await;
+        }
         if !self.has_room(touches) {
             Box::pin(self.make_room(touches)).await;
         }
@@ -210,7 +211,7 @@ impl Saver {
             return true;
         }
         // A cut waits for the flush, and the flush for these, so they cannot wait for the cut.
-        let is_needed = touches == Touches::Pages && self.is_flushing_pages.load(SeqCst);
+        let is_needed = touches != Touches::Metadata && self.gate.is_shut();
         is_needed
             && self.account.held().saturating_sub(self.metadata.lock().bytes())
                 < FLUSHING_DATA_BYTES
@@ -252,15 +253,19 @@ impl Saver {
         }
     }
 
-    async fn save_once(&self, log: &mut Log) -> Result<()> {
+    async fn save_once(self: &Arc<Self>, log: &mut Log) -> Result<()> {
         let waiters = {
             let agenda = &mut *self.agenda.lock();
             (agenda.due, agenda.is_urgent) = (None, false);
             mem::take(&mut agenda.waiters)
         };
         let is_for = |purpose| waiters.iter().any(|waiter| waiter.0 == purpose);
-        self.flush_mapped_pages().await?;
-        if let Some(cut) = self.cut(is_for(Purpose::Close)).await {
+        let cut = self.cut(is_for(Purpose::Close)).await?;
+        // Nothing tells of further stores, and a program that has made some is likely to make more.
+        if self.saw_stores.swap(false, SeqCst) {
+            self.cut_within(SAVE_INTERVAL);
+        }
+        if let Some(cut) = cut {
             log.commit(cut, is_for(Purpose::Fork)).await?;
         }
         self.charge_metadata();
@@ -279,19 +284,25 @@ impl Saver {
         Ok(())
     }
 
-    async fn flush_mapped_pages(&self) -> Result<()> {
+    pub async fn flush_mapped_pages(&self) -> Result<()> {
         let mount = self.mount.get().and_then(Weak::upgrade);
         let Some(mount) = mount.filter(|_| !self.shared.view().closed) else { return Ok(()) };
-        self.is_flushing_pages.store(true, SeqCst);
-        self.resources.budget.changed.notify_waiters();
-        let flushed = persist(|| mount.flush_mapped_pages()).await;
-        self.is_flushing_pages.store(false, SeqCst);
-        flushed
+        persist(|| mount.flush_mapped_pages()).await
     }
 
     /// The view that ends the current cut, unless nothing has changed since the last one.
-    async fn cut(&self, is_last: bool) -> Option<Arc<View>> {
-        let _turn = self.shared.turn.lock().await;
+    async fn cut(&self, is_last: bool) -> Result<Option<Arc<View>>> {
+        let shut = self.gate.shut();
+        self.resources.budget.changed.notify_waiters();
+        let _turn = loop {
+            self.flush_mapped_pages().await?;
+            let turn = self.shared.turn.lock().await;
+            if !shut.needs_another_flush() {
+                break turn;
+            }
+        };
+        // A page that was refused has failed the workspace, perhaps only just now.
+        self.shared.failure.get().cloned().map_or(Ok(()), Err)?;
         let cut = Some(self.shared.view()).filter(|view| view.dirty);
         if cut.is_some() || is_last {
             self.shared.edit(|view| {
@@ -299,7 +310,7 @@ impl Saver {
                 view.closed |= is_last;
             });
         }
-        cut
+        Ok(cut)
     }
 
     fn charge_metadata(&self) {

@@ -47,7 +47,7 @@ impl Mounted for MappedFile {
     async fn flush_mapped_pages(&self) -> Result<()> {
         let pages = std::mem::take(&mut *self.dirty.lock());
         for (index, page) in pages.chunks(4096).enumerate() {
-            self.workspace.write(self.ino, index as u64 * 4096, page, false).await.unwrap();
+            self.workspace.write_back(self.ino, index as u64 * 4096, page).await.unwrap();
         }
         Ok(())
     }

@@ -1,0 +1,85 @@
+//! Stores to mapped pages, which reach a workspace only when a flush brings them.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use forklog_core::Result;
+use forklog_workspace::testing::FakeSession;
+use forklog_workspace::{Mounted, SetAttr};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::saving::MappedFile;
+use crate::*;
+
+/// A mount whose flushes bring nothing, and end only while it lets them.
+struct SlowFlush(watch::Sender<bool>);
+
+#[async_trait]
+impl Mounted for SlowFlush {
+    fn path(&self) -> String {
+        unreachable!()
+    }
+
+    async fn flush_mapped_pages(&self) -> Result<()> {
+        drop(self.0.subscribe().wait_for(|may_end| *may_end).await);
+        Ok(())
+    }
+
+    async fn unmount(&self) {}
+}
+
+fn slow_flush(workspace: &Workspace) -> Arc<SlowFlush> {
+    let mount = Arc::new(SlowFlush(watch::Sender::new(false)));
+    workspace.attach(&(mount.clone() as Arc<dyn Mounted>));
+    mount
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_that_comes_during_a_flush_is_left_for_the_next_cut() {
+    let session = FakeSession::new(&[]).await;
+    let workspace = session.resume();
+    let mount = slow_flush(&workspace);
+    put(&workspace, "before", b"").await;
+    let change = async {
+        sleep(Duration::from_millis(1)).await;
+        put(&workspace, "during", b"").await;
+    };
+    let end_flush = async {
+        sleep(Duration::from_millis(100)).await;
+        mount.0.send_replace(true);
+    };
+    tokio::join!(workspace.save(), change, end_flush).0.unwrap();
+    assert!(get(&session.saved(), "before").await.is_some());
+    assert_eq!(get(&session.saved(), "during").await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_that_is_stuck_does_not_stop_changes() {
+    let session = FakeSession::new(&[]).await;
+    let workspace = session.resume();
+    let mount = slow_flush(&workspace);
+    let changes = async {
+        sleep(Duration::from_millis(1)).await;
+        for number in 0..1000 {
+            let ino = put(&workspace, &number.to_string(), b"data").await;
+            workspace.setattr(ino, SetAttr { size: Some(1), ..SetAttr::default() }).await.unwrap();
+        }
+        mount.0.send_replace(true);
+    };
+    timeout(OUTAGE, async { tokio::join!(workspace.save(), changes).0 }).await.unwrap().unwrap();
+    assert_eq!(get(&session.saved(), "999").await.unwrap(), b"d");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_program_that_keeps_storing_keeps_being_saved() {
+    let session = FakeSession::new(&[]).await;
+    let workspace = session.resume();
+    let mapped = MappedFile::new(&workspace).await;
+    sleep(Duration::from_millis(100)).await;
+    for number in 1..5 {
+        *mapped.dirty.lock() = vec![number];
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(get(&session.saved(), "mapped").await.unwrap(), [number]);
+    }
+}
