@@ -168,6 +168,11 @@ const _: () = {
     assert!(size_of::<StatfsOut>() == 80);
 };
 
+pub fn writes_mapped_pages(header: InHeader, mut args: Args<'_>) -> bool {
+    header.opcode == opcode::WRITE
+        && args.take().is_ok_and(|write: TransferIn| write.flags & WRITE_CACHE != 0)
+}
+
 /// What is left of a request.
 #[derive(Clone, Copy)]
 pub struct Args<'a>(pub &'a [u8]);

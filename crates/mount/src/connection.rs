@@ -162,14 +162,15 @@ impl Connection {
 
     /// Runs an operation here, which is the whole of it if all that it needs is in memory.
     /// Handing it to another thread would cost more than it does.
-    fn start(self: &Arc<Self>, header: InHeader, mut args: Args<'_>, files: Workspace) {
+    fn start(self: &Arc<Self>, header: InHeader, args: Args<'_>, files: Workspace) {
         let (this, body) = (self.clone(), args.0.to_vec());
         let mut operation = Box::pin(async move {
-            let Self { lookups, watch, .. } = &*this;
-            Operation { header, args: Args(&body), files: &files, lookups, watch }.run().await
+            let Self { device, lookups, watch, .. } = &*this;
+            Operation { header, args: Args(&body), device, files: &files, lookups, watch }
+                .run()
+                .await
         });
-        let writes_pages = header.opcode == opcode::WRITE
-            && args.take().is_ok_and(|write: abi::TransferIn| write.flags & abi::WRITE_CACHE != 0);
+        let writes_pages = abi::writes_mapped_pages(header, args);
         if writes_pages {
             self.page_writes.fetch_add(1, Ordering::Relaxed);
         }

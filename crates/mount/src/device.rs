@@ -122,6 +122,12 @@ impl Device {
         self.notify(notice::INVAL_INODE, &[inode.as_bytes()])
     }
 
+    /// Has the kernel ask for an inode's attributes again, and ignore those that are on their way.
+    pub fn invalidate_attributes(&self, ino: u64) -> Result<(), Errno> {
+        let inode = abi::InvalInode { node: node_of(ino), offset: -1, len: 0 };
+        self.notify(notice::INVAL_INODE, &[inode.as_bytes()])
+    }
+
     /// Drops every name at once. Kernels before 6.16 cannot, and keep them.
     pub fn invalidate_all_entries(&self) {
         let _ = self.notify(notice::INC_EPOCH, &[]);

@@ -15,6 +15,7 @@ mod loop_device;
 mod mount;
 mod mounter;
 mod nodes;
+mod notices;
 mod operations;
 mod pace;
 mod place;

@@ -12,10 +12,11 @@ use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
 use crate::abi::{self, Args, InHeader, opcode, set};
-use crate::device::{Answer, answer_with};
+use crate::device::{Answer, Device, answer_with};
 use crate::habits::Watch;
 use crate::lookups::Lookups;
 use crate::nodes::{ino_of, node_of};
+use crate::notices::{tell_of_change, tell_of_rename};
 
 /// Only this mount changes its workspace, so what the kernel caches never expires.
 const FOREVER_SECONDS: u64 = 1 << 31;
@@ -29,13 +30,21 @@ const DONE: Answer = Ok(Vec::new());
 pub struct Operation<'a> {
     pub header: InHeader,
     pub args: Args<'a>,
+    pub device: &'a Device,
     pub files: &'a Workspace,
     pub lookups: &'a Mutex<Lookups>,
     pub watch: &'a Mutex<Watch>,
 }
 
 impl Operation<'_> {
-    pub async fn run(mut self) -> Answer {
+    pub async fn run(self) -> Answer {
+        let (device, header, args) = (self.device, self.header, self.args);
+        let answer = self.carry_out().await?;
+        tell_of_change(device, header, args);
+        Ok(answer)
+    }
+
+    async fn carry_out(mut self) -> Answer {
         let (files, ino) = (self.files, self.ino());
         match self.header.opcode {
             opcode::LOOKUP => self.look_up().await,
@@ -76,8 +85,13 @@ impl Operation<'_> {
             }
             opcode::WRITE => {
                 let abi::TransferIn { offset, size, flags, .. } = self.args.take()?;
-                let drop_privileges = flags & abi::WRITE_KILL_SUIDGID != 0;
-                files.write(ino, offset, self.args.bytes(size)?, drop_privileges).await?;
+                let data = self.args.bytes(size)?;
+                match flags & abi::WRITE_CACHE {
+                    0 => {
+                        files.write(ino, offset, data, flags & abi::WRITE_KILL_SUIDGID != 0).await?
+                    }
+                    _ => files.write_back(ino, offset, data).await?,
+                }
                 answer_with(abi::Size { size, padding: 0 })
             }
             opcode::FALLOCATE => {
@@ -162,7 +176,14 @@ impl Operation<'_> {
             _ => return Err(Errno::INVAL),
         };
         let (from, to) = ((self.ino(), self.args.name()?), (ino_of(new_dir), self.args.name()?));
-        self.files.rename(from, to, mode).await.and(DONE)
+        let moved = self.files.lookup(from.0, from.1).await?;
+        let exchanged = match mode {
+            RenameMode::Exchange => self.files.lookup(to.0, to.1).await?,
+            _ => None,
+        };
+        self.files.rename(from, to, mode).await?;
+        tell_of_rename(self.device, from.0, to.0, moved.into_iter().chain(exchanged));
+        DONE
     }
 
     async fn list(mut self) -> Answer {
@@ -206,6 +227,9 @@ impl Operation<'_> {
 
 fn attr_out(attr: Attr) -> abi::Attr {
     let Attr { ino, mode, nlink, uid, gid, rdev, size, blocks, atime, mtime, ctime } = attr;
+    // `tar --sparse` takes a file with no blocks for one hole, whatever is in its mapped pages.
+    let may_have_data = mode & libc::S_IFMT == libc::S_IFREG && size > 0;
+    let blocks = blocks.max(may_have_data.into());
     abi::Attr {
         ino,
         size,

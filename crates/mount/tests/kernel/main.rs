@@ -1,7 +1,10 @@
 //! Tests through real mounts. They need `/dev/fuse`, and root or `fusermount3`.
 
+mod coherence;
 mod failures;
 mod files;
+mod mapped_pages;
+mod mapping;
 mod rig;
 mod saves;
 mod warm_caches;

@@ -1,7 +1,8 @@
 //! A mounter over packs in memory, with a stand-in for each session's server.
 
-use std::os::fd::AsFd;
-use std::path::PathBuf;
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
@@ -17,7 +18,6 @@ use forklog_tree::testing::{MemoryPacks, store_files, upload};
 use forklog_tree::{PackWriter, Tree};
 use forklog_workspace::{Limits, Mounted, Mounter, Resources, Workspace};
 use parking_lot::Mutex;
-use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync, munmap};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 
@@ -25,6 +25,7 @@ pub struct Rig {
     pub fuse: Fuse,
     pub packs: Arc<MemoryPacks>,
     pub base: ChunkRef,
+    pub limits: Limits,
     leases: AtomicU32,
     pub runtime: Runtime,
     pub dir: TempDir,
@@ -48,7 +49,15 @@ impl Rig {
             let base = store_files(&PackWriter::new(packs.chunks(), upload(1)), files).await;
             (base.unwrap(), Fuse::start(dir.path(), MountArgs::default()).unwrap())
         });
-        Self { fuse, packs, base, leases: AtomicU32::new(2), runtime, dir }
+        Self {
+            fuse,
+            packs,
+            base,
+            limits: Limits::default(),
+            leases: AtomicU32::new(2),
+            runtime,
+            dir,
+        }
     }
 
     pub fn mount_base(&self) -> Session<'_> {
@@ -64,12 +73,20 @@ impl Rig {
         let files = Files { snapshot, owner: Some(owner), base: self.base, written_on: None };
         let grant = Grant { lease, upload, position: Position(0), files };
         let resources =
-            Resources::new(Env::real(), self.packs.chunks(), server(&saved), Limits::default());
+            Resources::new(Env::real(), self.packs.chunks(), server(&saved), self.limits);
         self.runtime.block_on(async {
             let workspace = Workspace::open(&resources, &grant, owner);
             let mounted = fuse.mount(lease, workspace.clone(), self.base).await.unwrap();
             workspace.attach(&mounted);
             Session { rig: self, path: mounted.path().into(), workspace, mounted, saved }
+        })
+    }
+
+    pub fn file_in(&self, snapshot: &Snapshot, path: &str) -> Option<Bytes> {
+        let tree = Tree::open(self.packs.chunks(), snapshot);
+        self.runtime.block_on(async {
+            let entry = tree.resolve(path.as_bytes()).await.unwrap()?;
+            Some(tree.read(entry.ino, 0, usize::MAX).await.unwrap())
         })
     }
 }
@@ -82,11 +99,7 @@ impl Session<'_> {
 
     /// What another host would find at `path` if this one died now.
     pub fn saved_file(&self, path: &str) -> Option<Bytes> {
-        let tree = Tree::open(self.rig.packs.chunks(), &self.saved.lock());
-        self.rig.runtime.block_on(async {
-            let entry = tree.resolve(path.as_bytes()).await.unwrap()?;
-            Some(tree.read(entry.ino, 0, usize::MAX).await.unwrap())
-        })
+        self.rig.file_in(&self.saved.lock().clone(), path)
     }
 }
 
@@ -115,6 +128,10 @@ fn server(saved: &Arc<Mutex<Snapshot>>) -> Servers {
     Servers::new(Net(Arc::new(InProcess(router))), vec![Address("server".into())])
 }
 
+pub fn open(path: &Path, flags: i32) -> File {
+    File::options().read(true).write(true).custom_flags(flags).open(path).unwrap()
+}
+
 pub fn me() -> Owner {
     Owner { uid: rustix::process::geteuid().as_raw(), gid: rustix::process::getegid().as_raw() }
 }
@@ -133,36 +150,4 @@ pub fn wait_until(what: &str, mut is_so: impl FnMut() -> bool) {
         std::thread::sleep(Duration::from_millis(10));
     }
     panic!("gave up waiting until {what}");
-}
-
-/// A file mapped so that stores change it.
-pub struct Mapping(&'static mut [u8]);
-
-impl Mapping {
-    pub fn new(file: impl AsFd, len: usize) -> Self {
-        let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the kernel picks unused addresses, and they stay mapped until this is dropped.
-        unsafe {
-            let start = mmap(std::ptr::null_mut(), len, access, MapFlags::SHARED, file, 0).unwrap();
-            Self(std::slice::from_raw_parts_mut(start.cast(), len))
-        }
-    }
-
-    pub fn bytes(&mut self) -> &mut [u8] {
-        self.0
-    }
-
-    pub fn sync(&mut self) {
-        // SAFETY: the range is mapped.
-        unsafe { msync(self.0.as_mut_ptr().cast(), self.0.len(), MsyncFlags::SYNC).unwrap() }
-    }
-}
-
-impl Drop for Mapping {
-    fn drop(&mut self) {
-        // Unmapping dirty pages holds a lock of this process that the mount's threads need.
-        self.sync();
-        // SAFETY: nothing borrows the range any more.
-        unsafe { munmap(self.0.as_mut_ptr().cast(), self.0.len()).unwrap() }
-    }
 }
