@@ -87,7 +87,8 @@ def _refusal(merge: _Merge, conflicts: set[str], renamed: set[str]) -> bool:
 
 
 def _split_links(merge: _Merge, result: Tree) -> list[tuple[str, str]]:
-    """Pairs of names that are one file on both sides, and two in the result."""
+    """Pairs of names that are one file on both sides, and two equal ones in the result."""
+    ended = bare(result)
 
     def joins(tree: Tree, one: str, other: str) -> bool:
         return one in tree and other in tree and "" != tree[one].inode == tree[other].inode
@@ -96,7 +97,8 @@ def _split_links(merge: _Merge, result: Tree) -> list[tuple[str, str]]:
         pair
         for pair in combinations(sorted(p for p, node in merge.source.items() if node.inode), 2)
         if all(joins(side, *pair) for side in (merge.ancestor, merge.source, merge.target))
-        and result.get(pair[0]) is not None
+        and pair[0] in ended
+        and ended[pair[0]] == ended.get(pair[1])
         and not joins(result, *pair)
     ]
 

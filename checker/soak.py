@@ -9,6 +9,7 @@ from pathlib import Path
 from statistics import median
 from threading import Event, Thread
 
+from . import bucket
 from .client import Client
 from .record import Sampled
 
@@ -61,6 +62,17 @@ def _host(cluster: Path, name: str, mounted: list[list[str]]) -> dict[str, float
     }
 
 
+def _stored(cluster: Path, address: str) -> dict[str, float] | None:
+    if not (sizes := bucket.sizes(address, cluster / "secrets/stand-in-keys")):
+        return None
+    fences = sum(bucket.is_fence(key, size) for key, size in sizes.items())
+    return {
+        "stored MiB": sum(sizes.values()) / _MIB,
+        "objects": len(sizes) - fences,
+        "fences, not judged": fences,
+    }
+
+
 def _sample(client: Client, cluster: Path) -> None:
     """Leaves out what a fault hides at this moment."""
     record = client.recorder.add
@@ -73,9 +85,8 @@ def _sample(client: Client, cluster: Path) -> None:
             if node["name"].startswith("host"):
                 values |= _host(cluster, node["name"], mounted)
             record(Sampled(node["name"], values, node["pid"]))
-    if store := client.attempt("cluster", "stats", timeout=2).answer.get("store"):
-        stored = {"stored MiB": store["bytes_stored"] / _MIB, "objects": store["objects"]}
-        record(Sampled("bucket", stored))
+        if node["name"] == "store" and (stored := _stored(cluster, node["address"])):
+            record(Sampled("bucket", stored))
     if sessions := client.attempt("list", timeout=2).answer.get("sessions"):
         record(Sampled("bucket", {"sessions": len(sessions)}))
 
@@ -111,7 +122,7 @@ def _quarters(samples: list[Sampled]) -> dict[tuple[str, str], list[list[float]]
 def _flaw(measure: str, medians: list[float]) -> str | None:
     if len(medians) < 4:
         return "TOO FEW SAMPLES"
-    if medians[3] > GROWTH * medians[1] + SLACK[measure]:
+    if measure in SLACK and medians[3] > GROWTH * medians[1] + SLACK[measure]:
         return "GROWS"
     return None
 
@@ -137,6 +148,9 @@ def levels_off(samples: list[Sampled]) -> bool:
         if node in lasting and measure == "cache MiB"
     ]
     meaningful = any(filled) and any(node.startswith("server") for node in lasting)
+    for measure in SLACK.keys() - {measure for _, measure in quarters}:
+        flaws.append(f"NEVER SAMPLED: {measure}")
+        print(flaws[-1])
     if not meaningful:
         print("INCONCLUSIVE: it takes a server that lasts, and a host that lasts with a full cache")
     return meaningful and not any(flaws)

@@ -92,6 +92,13 @@ def test_hard_links_survive() -> None:
     assert broken(*merged(APART | links, MERGED | files(x=8, y=8), sides=sides)) == THREE_WAY
 
 
+def test_links_that_end_with_different_bytes_may_part() -> None:
+    old, new = (dict.fromkeys("xy", Node([[tag, 1]], inode="x")) for tag in (1, 2))
+    policy, decided = {"exclude": "y"}, {"y": "exclude"}
+    parted = merged(old, files(x=2, y=1), sides=(old, new), policy=policy, decided=decided)
+    assert broken(*parted) == set()
+
+
 def test_a_true_merge_dates_what_it_changes_and_nothing_else() -> None:
     def merge(result: Tree, b: int) -> set[str]:
         stamps: list[Stamps] = [{}, {}, {"a": [1], "b": [2], "c": [3]}, {"a": [9], "b": [b]}]

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 import pytest
 
+from checker.bucket import is_fence
 from checker.record import Sampled
 from checker.soak import CACHE_DISK_MIB, SLACK, levels_off
 
@@ -21,7 +22,7 @@ def soak(
         for minute in range(MINUTES)
         for node, values in (
             ("host-0", {"cache MiB": cache}),
-            ("server-0", {measure: curve(minute)}),
+            ("server-0", dict.fromkeys(SLACK, 0.0) | {measure: curve(minute)}),
         )
     ]
 
@@ -46,3 +47,16 @@ def test_a_run_that_could_hide_a_leak_fails() -> None:
 def test_a_node_that_went_unsampled_fails() -> None:
     samples = soak("threads", lambda minute: 9)
     assert not levels_off([s for s in samples if s.node == "host-0" or s.at < 40])
+
+
+def test_a_measure_that_went_unsampled_fails() -> None:
+    samples = soak("threads", lambda minute: 9)
+    for sample in samples:
+        sample.values.pop("objects", None)
+    assert not levels_off(samples)
+
+
+def test_only_fences_are_let_grow() -> None:
+    assert is_fence("log/0/slots/000000000000002a", 46)
+    assert not is_fence("log/0/slots/000000000000002b", 47)
+    assert not is_fence("packs/0/1/p-0-1-1-0", 46)
