@@ -31,7 +31,7 @@ completions fish fish/vendor_completions.d/forklog.fish
 
 # dpkg-shlibdeps insists on a source package's control file, even an empty one.
 touch "$work/debian/control"
-install -Dm755 -t "$root/DEBIAN" packaging/postinst packaging/prerm
+install -Dm755 -t "$root/DEBIAN" packaging/{postinst,prerm,postrm}
 libraries=$(cd "$work" && dpkg-shlibdeps -O "$root/usr/bin/forklog" | cut -d= -f2-)
 
 echo /etc/forklog/config.toml >"$root/DEBIAN/conffiles"
@@ -41,7 +41,7 @@ Version: $version
 Architecture: $architecture
 Maintainer: forklog developers
 Installed-Size: $(du -sk "$root" | cut -f1)
-Depends: $libraries, passwd
+Depends: $libraries, passwd, procps
 Recommends: ca-certificates, fuse3, git
 Section: admin
 Priority: optional
