@@ -46,8 +46,23 @@ def test_a_call_whose_replies_are_lost_happens_once(cluster, client, session):
     ):
         children = unlucky.fork(session, 2).children
     assert len(bodies) >= 4
-    assert len(set(bodies)) == 1
+    copies = [json.loads(body) for body in bodies]
+    attempts = [copy.pop("attempt") for copy in copies]
+    assert all(copy == copies[0] for copy in copies)
+    assert len({it["series"] for it in attempts}) == 1
+    numbers = [(it["number"], it["oldest_awaited"]) for it in attempts]
+    assert sorted(numbers) == [(n, n) for n in range(len(bodies))]
     assert [it.session for it in client.graph(session).sessions] == [session, *children]
+
+
+def test_calls_draw_nothing_from_the_trainers_generator(cluster, session):
+    before = random.getstate()
+    with (
+        losing_replies(cluster, 1) as (url, _),
+        cluster.client([url, url], token=cluster.admin_token) as unlucky,
+    ):
+        unlucky.fork(session)
+    assert random.getstate() == before
 
 
 def test_giving_up_tells_the_key_to_go_on_with(cluster, client, session):

@@ -7,7 +7,7 @@ import jsonschema
 import openapi_spec_validator
 from rig import REPOSITORY, kind_of, sh
 
-from forklog import errors, models
+from forklog import _servers, errors, models
 
 DOCUMENT = json.loads((REPOSITORY / "docs/openapi.json").read_text())
 SCHEMAS = DOCUMENT["components"]["schemas"]
@@ -107,3 +107,11 @@ def test_the_sdk_knows_every_field_kind_and_call():
     source = (REPOSITORY / "python/src/forklog/client.py").read_text()
     for path in DOCUMENT["paths"]:
         assert f'("{path.removeprefix("/v1/")}"' in source or f'{path}"' in source, path
+
+
+def test_the_sdk_numbers_the_calls_that_take_an_attempt():
+    requests = {path: item["post"]["requestBody"] for path, item in DOCUMENT["paths"].items()}
+    del requests["/v1/import"]
+    schemas = {path: it["content"]["application/json"]["schema"] for path, it in requests.items()}
+    numbered = {path for path, schema in schemas.items() if "attempt" in fields_of(schema)}
+    assert numbered == {f"/v1/{name}" for name in _servers.NUMBERED}

@@ -168,6 +168,21 @@ def test_requests_past_a_limit_are_refused_and_change_nothing(cluster, client, s
     assert len(client.graph(session).sessions) == 1
 
 
+def test_a_client_follows_its_token_file(cluster, session, tmp_path, monkeypatch):
+    file = tmp_path / "token"
+    file.write_text(f"\ufeff{cluster.token('--scope', 'read-only')}\r\n")
+    monkeypatch.setenv("FORKLOG_TOKEN_FILE", str(file))
+    with cluster.client() as client:
+        file.write_text("")
+        time.sleep(1.1)
+        assert client.show(session).session == session
+        with pytest.raises(forklog.Denied, match="does not allow"):
+            client.fork(session)
+        file.write_text(cluster.token())
+        time.sleep(1.1)
+        assert len(client.fork(session).children) == 1
+
+
 def test_a_token_past_its_rate_is_told_to_wait_and_the_client_does(cluster, client, session):
     token = cluster.token("--rate", "1")
 

@@ -16,18 +16,8 @@ use serde_json::{Map, Value};
 use crate::api::{Delete, DeleteBase, Fork, Merge, Resume, Spawn, Trim};
 use crate::{Access, Call, Wire};
 
-/// The calls that a leader may refuse now and allow later.
-const NUMBERED: [&str; 7] = [
-    Resume::NAME,
-    Spawn::NAME,
-    Fork::NAME,
-    Merge::NAME,
-    Trim::NAME,
-    Delete::NAME,
-    DeleteBase::NAME,
-];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Numbers the copies of a call that is sent more than once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Attempt {
     /// Random, and shared by all the copies that are sent for one answer.
@@ -36,6 +26,19 @@ pub struct Attempt {
     pub number: u32,
     /// The caller has taken no answer from the copies below this one, and never will.
     pub oldest_awaited: u32,
+}
+
+impl Attempt {
+    /// The calls that take one: those that a leader may refuse now and allow later.
+    pub const CALLS: [&str; 7] = [
+        Resume::NAME,
+        Spawn::NAME,
+        Fork::NAME,
+        Merge::NAME,
+        Trim::NAME,
+        Delete::NAME,
+        DeleteBase::NAME,
+    ];
 }
 
 /// A call with an optional `attempt` among its own members.
@@ -89,7 +92,7 @@ struct Sent {
 
 impl<'a, C: Call> Series<'a, C> {
     pub(crate) fn new(call: &'a C, random: impl FnOnce() -> u64) -> Self {
-        let form = match NUMBERED.contains(&C::NAME) {
+        let form = match Attempt::CALLS.contains(&C::NAME) {
             true => Form::Numbered(random(), Mutex::default()),
             false => Form::Alike(C::WIRE.encode(call)),
         };

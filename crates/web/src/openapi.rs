@@ -9,7 +9,7 @@ use bytes::Bytes;
 use forklog_core::Error;
 use forklog_net::{Credentials, authenticate};
 use forklog_protocol::api::*;
-use forklog_protocol::{Access, Call};
+use forklog_protocol::{Access, Attempt, Call};
 use serde_json::{Value, json};
 use utoipa::{IntoParams, ToSchema};
 
@@ -66,6 +66,10 @@ struct Api {
 impl Api {
     fn call<C: Call<Reply: ToSchema> + ToSchema>(&mut self) -> &mut Self {
         let (request, reply) = (self.json::<C>(), self.json::<C::Reply>());
+        if Attempt::CALLS.contains(&C::NAME) {
+            let attempt = self.schema::<Attempt>();
+            self.schemas.entry(C::name().into()).or_default()["properties"]["attempt"] = attempt;
+        }
         let description = self.schemas[&*C::name()]["description"].clone();
         self.operation(C::NAME, C::ACCESS, description, request, reply);
         self

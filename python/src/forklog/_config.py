@@ -1,22 +1,43 @@
 """Finds a cluster from arguments, or from the variables that the command line uses."""
 
+import contextlib
 import ipaddress
 import os
 import ssl
+import time
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from .errors import Denied, Invalid, Unavailable
+from .errors import Denied, ForklogError, Invalid, Unavailable
 
 StrPath = str | os.PathLike[str]
+
+REREAD_AFTER = 1.0
+
+
+class Token:
+    """One that came from a file follows that file, so a trainer can outlive its first token."""
+
+    def __init__(self, source: str | Path) -> None:
+        self._source = source
+        self._read_at = time.monotonic()
+        self._text = _token_in(source)
+
+    def current(self) -> str:
+        if time.monotonic() - self._read_at >= REREAD_AFTER:
+            self._read_at = time.monotonic()
+            # The file may be halfway through being replaced.
+            with contextlib.suppress(ForklogError):
+                self._text = _token_in(self._source)
+        return self._text
 
 
 @dataclass(frozen=True)
 class Endpoint:
     urls: list[str]
-    token: str = field(repr=False)
+    token: Token
     tls: ssl.SSLContext | None
     """None stands for the system's authorities."""
 
@@ -24,25 +45,32 @@ class Endpoint:
 def find_endpoint(
     url: str | Sequence[str] | None, token: str | None, ca: StrPath | None, cluster: StrPath | None
 ) -> Endpoint:
-    token = token or os.environ.get("FORKLOG_TOKEN")
-    if not token and (file := os.environ.get("FORKLOG_TOKEN_FILE")):
-        token = _read(Path(file))
+    source: str | Path | None = token or os.environ.get("FORKLOG_TOKEN")
+    if not source and (file := os.environ.get("FORKLOG_TOKEN_FILE")):
+        source = Path(file)
     if url is None and cluster is None:
         url = os.environ.get("FORKLOG_URL") or None
     if url is None:
         directory = _cluster_directory(cluster)
-        url, token = _read(directory / "url"), token or _read(directory / "token")
+        url, source = _read(directory / "url"), source or directory / "token"
 
     listed = url.split(",") if isinstance(url, str) else url
     urls = [_checked(one.strip().rstrip("/")) for one in listed if one.strip()]
     if not urls:
         raise Invalid("the list of servers is empty")
-    if not (token := (token or "").strip()):
+    if not source:
         raise Denied(f"there is no token for {urls[0]}", "set FORKLOG_TOKEN, or pass `token`")
+    ca = ca or os.environ.get("FORKLOG_CA")
+    return Endpoint(urls, Token(source), _trusting(ca) if ca else None)
+
+
+def _token_in(source: str | Path) -> str:
+    token = (_read(source) if isinstance(source, Path) else source).strip()
+    if not token:
+        raise Denied("the token is empty", "`forklog token` makes one")
     if not (token.isascii() and token.isprintable()):
         raise Invalid("the token has a line break or a control character in it")
-    ca = ca or os.environ.get("FORKLOG_CA")
-    return Endpoint(urls, token, _trusting(ca) if ca else None)
+    return token
 
 
 def _cluster_directory(given: StrPath | None) -> Path:

@@ -1,10 +1,11 @@
 """Reaches whichever server can answer. Every retry and failover is here."""
 
 import asyncio
+import itertools
 import json
 import random
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from contextlib import asynccontextmanager
 from typing import Any, TypeVar
 
@@ -25,6 +26,19 @@ SILENCE_MAX = 3.0
 CALLS_AT_ONCE = 512
 # A trainer's bursts are minutes apart, and each would otherwise begin with handshakes.
 IDLE_MAX = 600.0
+# The calls that a server may refuse now and allow later.
+NUMBERED = {"resume", "spawn", "fork", "merge", "trim", "delete", "delete-base"}
+
+# Trainers seed the shared generator, and expect nothing else to draw from it.
+_chance = random.SystemRandom()
+
+Series = Iterator[dict[str, int]]
+
+
+def new_series() -> Series:
+    """Numbers the copies of a call, so that a refusal of one also stops those sent before."""
+    series = _chance.getrandbits(64)
+    return ({"series": series, "number": n, "oldest_awaited": n} for n in itertools.count())
 
 
 class _Pool(aiohttp.TCPConnector):
@@ -37,7 +51,7 @@ class Servers:
         self.timeout = timeout
         self._endpoint = endpoint
         # The one in use comes first. Any server passes a call on to the right leader.
-        self._urls = random.sample(endpoint.urls, len(endpoint.urls))
+        self._urls = _chance.sample(endpoint.urls, len(endpoint.urls))
         self._pool: _Pool | None = None
         self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
         self._probes: dict[str, asyncio.Task[bool]] = {}
@@ -50,11 +64,19 @@ class Servers:
             self._pool = None
             await pool.close()
 
-    async def call(self, name: str, body: Mapping[str, Any], *, long: bool = False) -> Any:
-        """Every attempt sends the same bytes, and so the same key."""
-        content = json.dumps(body).encode()
+    async def call(
+        self,
+        name: str,
+        body: Mapping[str, Any],
+        *,
+        long: bool = False,
+        series: Series | None = None,
+    ) -> Any:
+        """Every attempt sends the same key. `series` goes on from an earlier try at this call."""
+        copies = (series or new_series()) if name in NUMBERED else None
 
         async def attempt(url: str) -> Any:
+            content = json.dumps({**body, "attempt": next(copies)} if copies else body).encode()
             async with self.post(f"{url}/v1/{name}", data=content) as response:
                 return json.loads(await response.read())
 
@@ -63,7 +85,7 @@ class Servers:
     @asynccontextmanager
     async def post(self, url: str, **request: Any) -> AsyncIterator[aiohttp.ClientResponse]:
         """Makes one attempt, and gives a successful response that is still to be read."""
-        headers = {"authorization": f"Bearer {self._endpoint.token}"}
+        headers = {"authorization": f"Bearer {self._endpoint.token.current()}"}
         try:
             async with (
                 self._turns,
@@ -98,7 +120,7 @@ class Servers:
                 if self._urls[0] == url:
                     self._urls.append(self._urls.pop(0))
                 deadline = deadline or time.monotonic() + self.timeout
-                pause = backoff * random.uniform(0.5, 1)
+                pause = backoff * _chance.uniform(0.5, 1)
                 if time.monotonic() + pause >= deadline:
                     error.key = key
                     raise

@@ -15,7 +15,7 @@ from typing import Any, Literal, Self
 
 from . import _archives, models
 from ._config import StrPath, find_endpoint
-from ._servers import Servers
+from ._servers import Series, Servers, new_series
 from .errors import ForklogError, Held, Invalid, Unavailable
 from .models import Point
 from .workspace import AsyncWorkspace, AsyncWorkspaces
@@ -319,16 +319,19 @@ class AsyncClient:
 
     async def _call_saving(self, name: str, body: dict[str, Any], at: At) -> Any:
         """Goes on past the timeout for as long as the holder keeps uploading its backlog."""
+        series = new_series()
         try:
-            return await self._call(name, body)
+            return await self._call(name, body, series=series)
         except Unavailable as error:
             failure = error
         try:
-            return await self._call_while_advancing(name, body, str(at).partition("@")[0])
+            return await self._call_while_advancing(name, body, series, str(at).partition("@")[0])
         except TimeoutError:
             raise failure from None
 
-    async def _call_while_advancing(self, name: str, body: dict[str, Any], session: str) -> Any:
+    async def _call_while_advancing(
+        self, name: str, body: dict[str, Any], series: Series, session: str
+    ) -> Any:
         async def look() -> models.Unsaved:
             try:
                 return await asyncio.wait_for(self.unsaved(session), PROGRESS_LOOK)
@@ -340,7 +343,8 @@ class AsyncClient:
         backlog_end = last.uploaded_bytes + last.bytes
         while True:
             with contextlib.suppress(TimeoutError):
-                return await asyncio.wait_for(self._call(name, body, long=True), PROGRESS_LOOK)
+                call = self._call(name, body, long=True, series=series)
+                return await asyncio.wait_for(call, PROGRESS_LOOK)
             now = await look()
             has_just_finished = last.bytes > 0 and now.bytes == 0
             if not has_just_finished and last.uploaded_bytes >= min(
