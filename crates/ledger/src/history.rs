@@ -142,6 +142,36 @@ pub async fn snapshot(from: &impl Reader, point: Point) -> Result<Snapshot> {
     record(from, point).await?.recipe.snapshot(from, point.session.family).await
 }
 
+/// Moves the records from `position` on onto `root`, which holds the files at `position`. It stops
+/// at a newer root.
+pub async fn fold(
+    txn: &mut Txn,
+    session: &Session,
+    position: Position,
+    root: ChunkRef,
+) -> Result<()> {
+    uploads::admit(txn, session.id.family, &Change::Root(root)).await?;
+    let at = |position| Point { session: session.id, position };
+    let mut recipe = Recipe::of_root(root);
+    let mut reached = position;
+    for record in records(txn, session.id, position, session.head).await? {
+        let tail_covers_the_rest =
+            record.recipe.tail.last().is_some_and(|span| {
+                span.session == session.id.number && span.first <= position.next()
+            });
+        if record.position > position && !tail_covers_the_rest {
+            break;
+        }
+        // Trimmed records in between may be gone, but this one's tail keeps their edits.
+        while reached < record.position {
+            reached = reached.next();
+            recipe.push(at(reached), &edits(txn, at(reached)).await?)?;
+        }
+        txn.set(at(record.position), &Record { recipe: recipe.clone(), ..record });
+    }
+    Ok(())
+}
+
 /// A merge that is ready to be recorded.
 pub struct MergeRecord {
     /// The open upload that holds the source.

@@ -131,24 +131,5 @@ pub async fn fold(txn: &mut Txn, lease: LeaseId, position: Position, root: Chunk
     if !(holder.acquired..=session.head).contains(&position) {
         return Err(Error::invalid(format!("lease {lease} never was at position {position}")));
     }
-    uploads::admit(txn, session.id.family, &Change::Root(root)).await?;
-    let at = |position| Point { session: session.id, position };
-    let mut recipe = Recipe::of_root(root);
-    let mut reached = position;
-    for record in history::records(txn, session.id, position, session.head).await? {
-        let tail_covers_the_rest =
-            record.recipe.tail.last().is_some_and(|span| {
-                span.session == session.id.number && span.first <= position.next()
-            });
-        if record.position > position && !tail_covers_the_rest {
-            break;
-        }
-        // Trimmed records in between may be gone, but this one's tail keeps their edits.
-        while reached < record.position {
-            reached = reached.next();
-            recipe.push(at(reached), &history::edits(txn, at(reached)).await?)?;
-        }
-        txn.set(at(record.position), &Record { recipe: recipe.clone(), ..record });
-    }
-    Ok(())
+    history::fold(txn, &session, position, root).await
 }
