@@ -48,20 +48,17 @@ pub async fn run(common: &Common) -> Result<Report> {
             [("cold", Case::Cold), ("in turn", Case::InTurn), ("at once", Case::AtOnce)]
         {
             let target = rig.client.create(base).await?;
-            let merges = round(rig, target, changes(&repository, rng), case).await?;
-            report.figure(&name.replace(' ', "_"), merges);
-            report.line(format!("{name:9}{merges}"));
-            if case == Case::InTurn {
-                // Like with like: a slow merge is set against a slow round trip.
-                let ratios = [("p50", merges.p50 / put.p50), ("worst", merges.worst / put.p99)];
-                for (which, ratio) in ratios {
-                    report.at_most(
-                        format!("{which} merge in round trips"),
-                        ratio,
-                        ROUND_TRIPS_GOAL,
-                    );
-                }
-            }
+            let times = round(rig, target, changes(&repository, rng), case).await?;
+            // The goal is for each merge, and a round trip is a usual PUT, not a slow one.
+            let round_trips = |seconds: f64| seconds / put.p50;
+            let is_late = |time: &&Duration| round_trips(time.as_secs_f64()) > ROUND_TRIPS_GOAL;
+            let (late, key) = (times.iter().filter(is_late).count(), name.replace(' ', "_"));
+            let merges = Latencies::from_iter(times);
+            report.figure(&key, merges);
+            report.figure(&format!("{key}_late"), late);
+            report.line(format!("{name:9}{merges}  {late} of {WINNERS} late"));
+            let goal = format!("slowest merge {name}, in round trips");
+            report.at_most(goal, round_trips(merges.worst), ROUND_TRIPS_GOAL);
         }
         Ok(report)
     })
@@ -85,7 +82,7 @@ async fn round(
     target: SessionId,
     changes: Vec<Vec<Generated>>,
     case: Case,
-) -> Result<Latencies> {
+) -> Result<Vec<Duration>> {
     let client = &rig.client;
     let winners = client.fork(latest(target), changes.len() as u32 - 1).await?.children;
     let writers = [&target].into_iter().chain(&winners).zip(changes.clone());
@@ -114,7 +111,7 @@ async fn round(
         times.extend(try_join_all(batch.iter().copied().map(&merge)).await?);
     }
     in_mount(client, target, move |dir| verify(dir, &changes.concat())).await?;
-    Ok(times.into_iter().collect())
+    Ok(times)
 }
 
 /// Every change is there, and git finds no other.

@@ -222,3 +222,33 @@ fn families_of_one_base_merge_back_and_forth() {
         "for it in 0 1 2 3 4; do (seq $it 50000; echo target; echo source) | cmp from-$it; done",
     );
 }
+
+#[test]
+fn a_target_is_folded_between_merges_and_keeps_every_position() {
+    let cluster = Cluster::start();
+    let (target, [source]) = family(&cluster);
+    cluster.edit(&target, "echo target > b");
+    let mount = cluster.resume(&source, "");
+    // Enough records, of enough bytes, to fill the target's tail several times over.
+    cluster.within(
+        &mount,
+        &format!(
+            "for round in $(seq 80); do
+                mkdir $round; for it in $(seq 40); do echo $round > $round/$it; done
+                seq $round 500 > a
+                forklog merge {source} --into {target} >> ~/merged
+            done"
+        ),
+    );
+    cluster.pause(&mount);
+    cluster.sh(&format!(
+        "forklog delete {source}; forklog gc; forklog check; round=0
+        for it in server-0 server-1; do forklog cluster restart $it --wipe; done
+        for at in $(cat merged); do
+            round=$((round + 1))
+            forklog cat $at a | cmp - <(seq $round 500)
+            test $(forklog ls $at | wc -l) = $((round + 3))
+        done
+        test $round = 80"
+    ));
+}

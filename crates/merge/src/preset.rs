@@ -58,6 +58,12 @@ pub fn is_output(path: &[u8]) -> bool {
     GLOBS.matches(path, false)
 }
 
+/// Telling a script by its name saves a merge the round trip that reading it would take.
+pub fn is_script(path: &[u8]) -> bool {
+    let endings = [".sh", ".bash", ".py", ".pl", ".rb", ".js", ".mjs", ".ts", ".awk"];
+    endings.iter().any(|ending| path.ends_with(ending.as_bytes()))
+}
+
 pub async fn is_elf(file: &File, chunks: &Chunks) -> Result<bool> {
     Ok(file.read(chunks, 4).await? == b"\x7fELF"[..])
 }

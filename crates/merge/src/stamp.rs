@@ -43,7 +43,8 @@ pub(crate) async fn is_brought_output(placed: &Placed, chunks: &Chunks) -> Resul
     if !placed.is_changed || !file.is_regular() {
         return Ok(false);
     }
-    let is_executable = file.inode.mode & 0o100 != 0;
+    let may_be_program =
+        file.inode.mode & 0o100 != 0 && !placed.paths.iter().any(|path| preset::is_script(path));
     Ok(placed.paths.iter().all(|path| preset::is_output(path))
-        || (is_executable && preset::is_elf(file, chunks).await?))
+        || (may_be_program && preset::is_elf(file, chunks).await?))
 }

@@ -1,14 +1,20 @@
-//! One attempt at a merge. An attempt that is dropped leaves only an upload for the collector.
+//! One merge, under one upload. If it is dropped, it leaves only that upload for the collector.
+
+use std::collections::BTreeMap;
 
 use forklog_core::{Change, Edits, Epoch, Error, Result, compute};
 use forklog_ledger::history::{self, MergeRecord};
 use forklog_ledger::keys::Keyed;
 use forklog_ledger::pins::{self, Held};
-use forklog_ledger::{sessions, uploads};
+use forklog_ledger::sessions::{self, Session};
+use forklog_ledger::uploads;
 use forklog_log::Staged;
-use forklog_merge::{Action, Inputs, Plan, Policy, choose_stamp};
-use forklog_protocol::api::{Merge, Merged};
+use forklog_merge::{Action, Inputs, Plan, Policy, State, choose_stamp};
+use forklog_protocol::api::{Merge, Merged, Point};
 use forklog_tree::{PackWriter, Tree};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::answer;
 use super::lineage::state;
@@ -23,12 +29,10 @@ pub struct Attempt<'a> {
     pub source: Held,
     pub target: Held,
     epoch: Epoch,
-}
-
-pub struct Computed {
-    plan: Plan,
-    /// Already stored, if it is a root.
-    change: Option<Change>,
+    /// Holding one in another family takes several commits, which a second plan is spared.
+    pub ancestors: Mutex<BTreeMap<Point, State>>,
+    /// Names the packs of every try.
+    writer: PackWriter,
 }
 
 impl<'a> Attempt<'a> {
@@ -41,8 +45,8 @@ impl<'a> Attempt<'a> {
         let source = if call.from.session.family == call.into.family {
             let point = sessions::get(&txn, call.from.session).await?.resolve(call.from.when)?;
             let source = pins::hold(&mut txn, work.id, point).await?;
-            // The merge is computed while this commits, and the last commit follows it in the log.
-            drop(txn.stage()?);
+            // Nothing is answered or stored before this is durable, so it can go with the record.
+            drop(txn.stage_unsent()?);
             source
         } else {
             txn.commit().await?;
@@ -55,13 +59,29 @@ impl<'a> Attempt<'a> {
                 source.base, target.base
             )));
         }
-        Ok(Self { led, call, work, source, target, epoch: session.epoch })
+        let writer = PackWriter::new(led.node.chunks.clone(), work.id);
+        let (epoch, ancestors) = (session.epoch, Mutex::default());
+        Ok(Self { led, call, work, source, target, epoch, ancestors, writer })
     }
 
-    pub async fn compute(&self, policy: &Policy) -> Result<Computed> {
-        let node = &self.led.node;
+    /// Holds the target as it is now, and says whether it had moved.
+    pub async fn follow_target(&mut self) -> Result<bool> {
+        let mut txn = self.led.begin(self.call.into.family).await?;
+        let session = sessions::get(&txn, self.call.into).await?;
+        self.led.check_unheld(&session)?;
+        if self.is_against(&session) {
+            return Ok(false);
+        }
+        self.target = pins::hold(&mut txn, self.work.id, session.at_head()).await?;
+        self.epoch = session.epoch;
+        drop(txn.stage_unsent()?);
+        Ok(true)
+    }
+
+    pub async fn plan(&self, policy: &Policy) -> Result<Plan> {
+        let started = Instant::now();
         let plan = forklog_merge::plan(Inputs {
-            chunks: &node.chunks,
+            chunks: &self.led.node.chunks,
             source: &state(&self.source),
             target: &state(&self.target),
             ancestry: self,
@@ -69,30 +89,18 @@ impl<'a> Attempt<'a> {
             source_session: self.call.from.session,
         })
         .await?;
-        let change = match &plan.action {
-            _ if self.call.dry_run => None,
-            Action::Refuse(_) | Action::Nothing => None,
-            Action::FastForward => self.fast_forward().await?,
-            Action::Rewrite(rewrite) => {
-                let stamp = choose_stamp(&node.env, &rewrite.seconds_to_avoid()).await;
-                let (rewrite, upload) = (rewrite.clone(), self.work.id);
-                self.change_by(compute(move || rewrite.edits(stamp, upload)).await?).await?
-            }
-        };
-        Ok(Computed { plan, change })
+        let (source, target, took) = (self.source.point, self.target.point, started.elapsed());
+        tracing::debug!(%source, %target, ?took, "planned a merge");
+        Ok(plan)
     }
 
-    /// `None` if the target has moved, and the merge must be computed again.
-    pub async fn finish(
-        self,
-        computed: Computed,
-        keyed: &Keyed,
-    ) -> Result<Option<(Merged, Staged)>> {
-        let Self { led, call, work, source, target, epoch } = self;
-        let Computed { plan, change } = computed;
+    /// `None` if the target has moved, and the merge must be planned again.
+    pub async fn finish(&self, plan: Plan, keyed: &Keyed) -> Result<Option<(Merged, Staged)>> {
+        let Self { led, call, work, source, .. } = self;
+        let change = self.change(&plan.action).await?;
         let mut txn = led.begin(call.into.family).await?;
         let mut session = sessions::get(&txn, call.into).await?;
-        if (session.at_head(), session.epoch) != (target.point, epoch) {
+        if !self.is_against(&session) {
             return Ok(None);
         }
         led.check_unheld(&session)?;
@@ -125,6 +133,24 @@ impl<'a> Attempt<'a> {
         Ok(Some((merged, txn.stage()?)))
     }
 
+    fn is_against(&self, target: &Session) -> bool {
+        (target.at_head(), target.epoch) == (self.target.point, self.epoch)
+    }
+
+    /// What the record says. A root is stored by now.
+    async fn change(&self, action: &Action) -> Result<Option<Change>> {
+        match action {
+            _ if self.call.dry_run => Ok(None),
+            Action::Refuse(_) | Action::Nothing => Ok(None),
+            Action::FastForward => self.fast_forward().await,
+            Action::Rewrite(rewrite) => {
+                let stamp = choose_stamp(&self.led.node.env, &rewrite.seconds_to_avoid()).await;
+                let (rewrite, upload) = (rewrite.clone(), self.work.id);
+                self.change_by(compute(move || rewrite.edits(stamp, upload)).await?).await
+            }
+        }
+    }
+
     async fn fast_forward(&self) -> Result<Option<Change>> {
         let (source, target) = (&self.source.snapshot, &self.target.snapshot);
         if source.root == target.root {
@@ -150,9 +176,8 @@ impl<'a> Attempt<'a> {
     async fn store(&self, tree: Tree) -> Result<Change> {
         // Until the upload is durable, another leader could give out the names of its packs.
         self.led.shard.settled().await?;
-        let writer = PackWriter::new(self.led.node.chunks.clone(), self.work.id);
-        let root = tree.fold(&writer).await?;
-        writer.flush().await?;
+        let root = tree.fold(&self.writer).await?;
+        self.writer.flush().await?;
         Ok(Change::Root(root))
     }
 

@@ -73,7 +73,11 @@ impl Ancestry for Attempt<'_> {
         let tips = [self.source.point, self.target.point];
         let mut states = Vec::new();
         for point in newest_common_ancestors(&graph, tips, ignored, met).await? {
-            states.push(self.hold(point).await?);
+            if !self.ancestors.lock().contains_key(&point) {
+                let state = self.hold(point).await?;
+                self.ancestors.lock().insert(point, state);
+            }
+            states.push(self.ancestors.lock()[&point].clone());
         }
         if states.is_empty() {
             let snapshot = Snapshot::of_root(self.target.base_root);
@@ -94,7 +98,7 @@ impl Attempt<'_> {
         }
         let mut txn = self.led.begin(point.session.family).await?;
         let held = pins::hold(&mut txn, self.work.id, point).await?;
-        drop(txn.stage()?);
+        drop(txn.stage_unsent()?);
         Ok(state(&held))
     }
 }

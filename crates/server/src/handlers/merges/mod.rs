@@ -2,23 +2,23 @@
 
 mod answer;
 mod attempt;
+mod fold;
 mod lineage;
 
 use std::sync::Arc;
 
-use forklog_core::{Error, Result};
-use forklog_ledger::history::Record;
+use forklog_core::{Error, Result, SessionId};
 use forklog_ledger::keys::{Keyed, Scope};
-use forklog_ledger::{Reader, sessions};
+use forklog_ledger::sessions;
 use forklog_log::Staged;
 use forklog_merge::Policy;
-use forklog_protocol::api::{At, Merge, Merged};
+use forklog_protocol::api::{Merge, Merged};
 use forklog_protocol::node::AfterFlush;
 
 use self::attempt::Attempt;
 use crate::{Led, Routes};
 
-/// Merges take turns, so only a resume in mid-merge makes one start again.
+/// Merges take turns, so only a resume in mid-merge makes one plan again in its turn.
 const ATTEMPTS_MAX: usize = 8;
 
 pub fn register(routes: &mut Routes) {
@@ -34,7 +34,13 @@ async fn merge(led: Arc<Led>, call: Merge) -> Result<Merged> {
         return led.confirmed(first).await;
     }
     match stage(&led, &call, &keyed).await {
-        Ok((merged, staged)) => staged.durable().await.map(|()| merged),
+        Ok((merged, staged)) => {
+            staged.durable().await?;
+            if merged.applied {
+                fold::start_if_long(&led, call.into);
+            }
+            Ok(merged)
+        }
         Err(refusal) => led.confirmed(Err(refusal)).await,
     }
 }
@@ -50,25 +56,25 @@ async fn stage(led: &Led, call: &Merge, keyed: &Keyed) -> Result<(Merged, Staged
     // Another family's holder is asked by its own shard.
     if call.from.session.family == target.family {
         led.settle(call.from, AfterFlush::CarryOn).await?;
-        prefetch(led, call.from).await?;
     }
 
+    // Racing merges wait for the store side by side, so a plan that is made again reads only caches.
+    let mut attempt = Attempt::begin(led, call).await?;
+    let mut early = Some(attempt.plan(&policy).await?);
     // Without turns, each of n racing merges would be computed up to n times.
-    let _turn =
-        led.merge_turns.acquire(target.family.number.rotate_left(32) ^ target.number).await?;
+    let _turn = led.merge_turns.acquire(turn_of(target)).await?;
     for _ in 0..ATTEMPTS_MAX {
-        let attempt = Attempt::begin(led, call).await?;
-        let computed = attempt.compute(&policy).await?;
-        if let Some(staged) = attempt.finish(computed, keyed).await? {
+        let plan = match (attempt.follow_target().await?, early.take()) {
+            (false, Some(plan)) => plan,
+            _ => attempt.plan(&policy).await?,
+        };
+        if let Some(staged) = attempt.finish(plan, keyed).await? {
             return Ok(staged);
         }
     }
     Err(Error::unavailable(format!("session {target} keeps changing while the merge is computed")))
 }
 
-/// Starts to fetch what the source changed, so that waiting for a turn hides that round trip.
-async fn prefetch(led: &Led, source: At) -> Result<()> {
-    let point = sessions::get(&led.shard, source.session).await?.resolve(source.when)?;
-    led.node.chunks.prefetch(led.shard.row::<Record>(point).await?.map(|it| it.recipe.root));
-    Ok(())
+fn turn_of(target: SessionId) -> u64 {
+    target.family.number.rotate_left(32) ^ target.number
 }

@@ -1,0 +1,47 @@
+//! Shortens a target's tail between merges, as a host does between saves. A merge that found the
+//! tail full would have to store a root first, which takes two more round trips.
+
+use std::sync::Arc;
+
+use forklog_core::limits::{TAIL_BYTES_MAX, TAIL_RECORDS_MAX};
+use forklog_core::{Result, SessionId};
+use forklog_ledger::{history, pins, sessions, uploads};
+use forklog_tree::{PackWriter, Tree};
+
+use super::turn_of;
+use crate::Led;
+
+pub fn start_if_long(led: &Arc<Led>, target: SessionId) {
+    let folder = led.clone();
+    led.shard.spawn(async move {
+        if let Err(error) = fold_if_long(&folder, target).await {
+            tracing::debug!(%target, %error, "a tail was not folded after a merge");
+        }
+    });
+}
+
+async fn fold_if_long(led: &Led, target: SessionId) -> Result<()> {
+    // A key of its own, since merges go on meanwhile.
+    let _alone = led.merge_turns.acquire(!turn_of(target)).await?;
+    let mut txn = led.begin(target.family).await?;
+    let head = sessions::get(&txn, target).await?.at_head();
+    let recipe = history::record(&txn, head).await?.recipe;
+    if recipe.tail_bytes < TAIL_BYTES_MAX / 2
+        && recipe.points(target.family).count() < TAIL_RECORDS_MAX / 2
+    {
+        return Ok(());
+    }
+    let work = led.open_work(&mut txn, target.family).await?;
+    let held = pins::hold(&mut txn, work.id, head).await?;
+    txn.commit().await?;
+
+    let writer = PackWriter::new(led.node.chunks.clone(), work.id);
+    let root = Tree::open(led.node.chunks.clone(), &held.snapshot).fold(&writer).await?;
+    writer.flush().await?;
+
+    let mut txn = led.begin(target.family).await?;
+    let session = sessions::get(&txn, target).await?;
+    history::fold(&mut txn, &session, head.position, root).await?;
+    uploads::close(&mut txn, work.id).await?;
+    txn.commit().await
+}
