@@ -6,6 +6,7 @@ use bytes::Bytes;
 use fastcdc::v2020::FastCDC;
 use forklog_core::{ChunkHash, ChunkRef, Error, Result};
 use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::compress_bound;
 
 use crate::EXTENT_BYTES_MAX;
 
@@ -23,9 +24,9 @@ thread_local! {
 }
 
 /// Cuts `data` where its content says to, so that an insertion changes few chunks.
-pub(crate) fn cut(data: &Bytes) -> impl Iterator<Item = Bytes> {
+pub(crate) fn cut(data: &[u8]) -> impl Iterator<Item = &[u8]> {
     FastCDC::new(data, CUT_BYTES_MIN, CUT_BYTES_AVERAGE, EXTENT_BYTES_MAX)
-        .map(|piece| data.slice(piece.offset..piece.offset + piece.length))
+        .map(|piece| &data[piece.offset..][..piece.length])
 }
 
 pub(crate) fn hash(plain: &[u8]) -> ChunkHash {
@@ -42,14 +43,20 @@ pub(crate) struct Encoded {
 
 impl Encoded {
     pub fn new(plain: &Bytes, hash: ChunkHash) -> Self {
-        assert!(plain.len() <= CHUNK_BYTES_MAX, "a chunk of {} bytes", plain.len());
-        let stored = match COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain)) {
-            // A smaller saving is not worth decompressing on every read.
-            Ok(frame) if frame.len() < plain.len() - plain.len() / 32 => frame.into(),
-            _ => plain.clone(),
-        };
+        let mut frame = Vec::new();
+        let stored = if compress(plain, &mut frame) { frame.into() } else { plain.clone() };
         Self { hash, len: plain.len() as u32, stored }
     }
+}
+
+/// Replaces `frame`, and says whether it is the form to store.
+pub(crate) fn compress(plain: &[u8], frame: &mut Vec<u8>) -> bool {
+    assert!(plain.len() <= CHUNK_BYTES_MAX, "a chunk of {} bytes", plain.len());
+    frame.clear();
+    frame.reserve(compress_bound(plain.len()));
+    let len = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress_to_buffer(plain, frame));
+    // A smaller saving is not worth decompressing on every read.
+    len.is_ok_and(|len| len < plain.len() - plain.len() / 32)
 }
 
 /// The plain bytes of `chunk`, if `stored` really holds them.

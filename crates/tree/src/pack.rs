@@ -18,12 +18,18 @@ const COUNT_BYTES: usize = 4;
 /// A pack that is being filled.
 pub(crate) struct Builder {
     body: Vec<u8>,
+    /// What follows `body`, and has yet to be copied into it.
+    pending: Vec<Bytes>,
     index: Vec<ChunkRef>,
 }
 
 impl Default for Builder {
     fn default() -> Self {
-        Self { body: [MAGIC.as_slice(), &[VERSION]].concat(), index: Vec::new() }
+        Self {
+            body: [MAGIC.as_slice(), &[VERSION]].concat(),
+            pending: Vec::new(),
+            index: Vec::new(),
+        }
     }
 }
 
@@ -33,27 +39,30 @@ impl Builder {
     }
 
     pub fn size(&self) -> usize {
-        self.body.len() + self.index.len() * INDEX_ROW_BYTES + COUNT_BYTES
+        self.end() as usize + self.index.len() * INDEX_ROW_BYTES + COUNT_BYTES
     }
 
-    pub fn body(&self) -> &[u8] {
+    fn end(&self) -> u32 {
+        self.index.last().map_or(HEADER_BYTES as u32, |chunk| chunk.range().end)
+    }
+
+    /// Copies the chunks in, and lets go of the buffers that they came in.
+    pub fn gather(&mut self) -> &[u8] {
+        self.pending.drain(..).for_each(|stored| self.body.extend_from_slice(&stored));
         &self.body
     }
 
-    pub fn reserve(&mut self, bytes: usize) {
-        self.body.reserve_exact(bytes);
-    }
-
     pub fn push(&mut self, pack: PackId, Encoded { hash, len, stored }: &Encoded) -> ChunkRef {
-        let (offset, stored_len) = (self.body.len() as u32, stored.len() as u32);
+        let (offset, stored_len) = (self.end(), stored.len() as u32);
         let chunk = ChunkRef { pack, offset, stored_len, len: *len, hash: *hash };
-        self.body.extend_from_slice(stored);
+        self.pending.push(stored.clone());
         self.index.push(chunk);
         chunk
     }
 
     pub fn finish(mut self) -> Bytes {
         self.body.reserve_exact(self.size() - self.body.len());
+        self.gather();
         for chunk in &self.index {
             self.body.put_u32_le(chunk.offset);
             self.body.put_u32_le(chunk.stored_len);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use forklog_core::limits::PACK_BYTES_MAX;
@@ -13,12 +13,11 @@ use parking_lot::Mutex;
 
 use crate::chunk::{self, CHUNK_BYTES_MAX, Encoded};
 use crate::pack::{Builder, INDEX_ROW_BYTES};
-use crate::{Chunks, EXTENT_BYTES_MAX, Extent, INLINE_BYTES_MAX};
+use crate::{Chunks, Extent, INLINE_BYTES_MAX};
 
 /// Sending this much takes about as long as a round trip, so large saves go out in parallel.
 const PACK_BYTES_TARGET: usize = 4 << 20;
 const _: () = assert!(PACK_BYTES_TARGET + CHUNK_BYTES_MAX + INDEX_ROW_BYTES <= PACK_BYTES_MAX);
-const FULL_PACK_BYTES: usize = PACK_BYTES_TARGET + EXTENT_BYTES_MAX + INDEX_ROW_BYTES;
 /// Bounds a writer's memory. One that outruns the store waits.
 const UNSTORED_PACKS_MAX: usize = 16;
 /// A pack takes some 100 ms to store, so sixteen at a time would hold an import to 600 MB/s.
@@ -52,11 +51,13 @@ struct State {
 }
 
 struct Sealed {
-    bytes: Bytes,
+    bytes: PackBytes,
     /// `None` until it starts, and after it fails.
     attempt: Option<Attempt>,
 }
 
+/// Put together by the task that uploads them, unless a read comes first.
+type PackBytes = Arc<LazyLock<Bytes, Box<dyn FnOnce() -> Bytes + Send>>>;
 type Attempt = Shared<BoxFuture<'static, Result<()>>>;
 
 impl PackWriter {
@@ -110,7 +111,9 @@ impl PackWriter {
             let hash = (piece.len() >= REUSED_BYTES_MIN).then(|| chunk::hash(&piece));
             (piece, hash)
         };
-        let cut = move |run: &Bytes| chunk::cut(run).map(with_hash).collect::<Vec<_>>();
+        let cut = move |run: &Bytes| {
+            Vec::from_iter(chunk::cut(run).map(|it| with_hash(run.slice_ref(it))))
+        };
         let runs = compute(move || runs.iter().map(cut).collect::<Vec<_>>()).await;
 
         let (mut ready, mut new) = (Vec::new(), Vec::new());
@@ -178,11 +181,11 @@ impl PackWriter {
             let attempts = {
                 let state = &mut *self.unstored.0.lock();
                 if state.sealed.len() < unstored_max {
-                    if self.is_bulk && state.open.is_empty() {
-                        // One thread fills every pack, and growing them would double its copying.
-                        state.open.reserve(FULL_PACK_BYTES);
-                    }
                     let chunk = state.open.push(state.open_id, encoded);
+                    // In bulk one thread fills every pack, and copying would be most of its work.
+                    if !self.is_bulk {
+                        state.open.gather();
+                    }
                     if state.open.size() >= PACK_BYTES_TARGET {
                         self.seal_locked(state);
                     }
@@ -196,7 +199,8 @@ impl PackWriter {
 
     fn seal_locked(&self, state: &mut State) {
         if !state.open.is_empty() {
-            let bytes = mem::take(&mut state.open).finish();
+            let pack = mem::take(&mut state.open);
+            let bytes: PackBytes = Arc::new(LazyLock::new(Box::new(|| pack.finish())));
             let attempt = Some(self.start(state.open_id, bytes.clone()));
             state.sealed.insert(state.open_id, Sealed { bytes, attempt });
             state.open_id.index += 1;
@@ -211,10 +215,10 @@ impl PackWriter {
         state.sealed.iter_mut().map(running).collect()
     }
 
-    fn start(&self, pack: PackId, bytes: Bytes) -> Attempt {
+    fn start(&self, pack: PackId, bytes: PackBytes) -> Attempt {
         let (packs, unstored) = (self.chunks.packs().clone(), self.unstored.clone());
         let task = tokio::spawn(async move {
-            let outcome = packs.write(pack, bytes).await;
+            let outcome = packs.write(pack, Bytes::clone(&bytes)).await;
             let State { sealed, stored_bytes, .. } = &mut *unstored.0.lock();
             match outcome {
                 Ok(()) => {
@@ -236,9 +240,9 @@ impl Unstored {
     }
 
     pub fn read(&self, chunk: &ChunkRef) -> Option<Bytes> {
-        let state = self.0.lock();
+        let state = &mut *self.0.lock();
         let body = match chunk.pack == state.open_id {
-            true => state.open.body(),
+            true => state.open.gather(),
             false => &state.sealed.get(&chunk.pack)?.bytes,
         };
         let stored = body.get(chunk.offset as usize..)?.get(..chunk.stored_len as usize)?;

@@ -48,7 +48,7 @@ async fn export_is_the_inverse_of_import() {
         touch -d '1960-01-01 00:00:00.123456789' zero; touch -hd '2200-01-01' dangling
         (for depth in $(seq 25); do mkdir $(printf '%0200d' 0); cd -P ./0*; done; echo x > deep)"#,
     );
-    for path in ["zero", "a"] {
+    for path in ["zero", "a", "a/random", "a/b/text", "sparse"] {
         lsetxattr(source.path().join(path), "user.k", &[0; 300], XattrFlags::empty()).unwrap();
     }
     let tree = imported(source.path(), ImportOptions::default()).await.unwrap();
@@ -65,7 +65,7 @@ async fn export_is_the_inverse_of_import() {
     assert_eq!(sh(out.path(), listing), sh(source.path(), listing));
     assert!(out.path().join("sparse").metadata().unwrap().blocks() < 4096);
     let again = imported(out.path(), ImportOptions::default()).await.unwrap();
-    for path in ["zero", "a"] {
+    for path in ["zero", "a", "a/random", "a/b/text", "sparse"] {
         let xattr = again.xattr(inode_at(&again, path).await.0, b"user.k").await.unwrap();
         assert_eq!(xattr.unwrap(), &[0; 300][..]);
     }

@@ -2,13 +2,14 @@
 
 use std::collections::{HashMap, hash_map};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use forklog_core::{ChunkHash, ChunkRef, Result, Snapshot};
 
 use super::split;
 use crate::chunk::{self, Encoded};
 use crate::{
-    Entry, Extent, INLINE_BYTES_MAX, Ino, Inode, Key, Kind, Map, PackWriter, Reached, Tree,
+    EXTENT_BYTES_MAX, Entry, Extent, INLINE_BYTES_MAX, Ino, Inode, Key, Kind, Map, PackWriter,
+    Reached, Tree,
 };
 
 /// The keys and values of a new tree, apart from its extents.
@@ -72,8 +73,12 @@ pub(super) async fn store_map(
     writer: &PackWriter,
 ) -> Result<ChunkRef> {
     writer.seal();
-    let items = Vec::from_iter(items.into_iter().map(|(key, value)| (key, Some(value))));
-    let root = Map::empty(writer.chunks().clone()).apply(items, writer).await?;
+    let mut items = Vec::from_iter(items);
+    // This sort only merges the runs that are in order already.
+    items.sort_by(|a, b| a.0.cmp(&b.0));
+    // An archive may give one xattr twice.
+    items.dedup_by(|a, b| a.0 == b.0);
+    let root = Map::build(items, writer).await?;
     writer.flush().await?;
     Ok(root)
 }
@@ -95,22 +100,42 @@ pub(super) enum Piece {
     New(Encoded),
 }
 
-impl Piece {
-    /// Hashes and compresses, so it belongs on a thread for such work.
-    pub fn cut(data: &Bytes, known: &Known) -> Vec<Self> {
-        let piece = |plain: Bytes| {
-            if plain.len() <= INLINE_BYTES_MAX {
-                return Self::Done(Extent::Inline(plain));
-            }
-            let hash = chunk::hash(&plain);
-            match known.get(&hash) {
-                Some(chunk) => Self::Done(Extent::whole(*chunk)),
-                None => Self::New(Encoded::new(&plain, hash)),
-            }
-        };
-        chunk::cut(data).map(piece).collect()
+/// Makes the pieces of one batch. They share a few buffers, since an allocation for each, freed on
+/// another thread, left the allocator holding gigabytes.
+pub(super) struct Cutter<'a> {
+    known: &'a Known,
+    frame: Vec<u8>,
+    stored: BytesMut,
+}
+
+impl<'a> Cutter<'a> {
+    pub fn new(known: &'a Known) -> Self {
+        Self { known, frame: Vec::new(), stored: BytesMut::new() }
     }
 
+    /// Hashes and compresses, so it belongs on a thread for such work.
+    pub fn cut(&mut self, data: &[u8]) -> Vec<Piece> {
+        chunk::cut(data).map(|plain| self.piece(plain)).collect()
+    }
+
+    fn piece(&mut self, plain: &[u8]) -> Piece {
+        if plain.len() <= INLINE_BYTES_MAX {
+            return Piece::Done(Extent::Inline(Bytes::copy_from_slice(plain)));
+        }
+        let hash = chunk::hash(plain);
+        if let Some(chunk) = self.known.get(&hash) {
+            return Piece::Done(Extent::whole(*chunk));
+        }
+        let stored = if chunk::compress(plain, &mut self.frame) { &self.frame } else { plain };
+        if self.stored.capacity() < stored.len() {
+            self.stored = BytesMut::with_capacity(EXTENT_BYTES_MAX);
+        }
+        self.stored.extend_from_slice(stored);
+        Piece::New(Encoded { hash, len: plain.len() as u32, stored: self.stored.split().freeze() })
+    }
+}
+
+impl Piece {
     pub async fn store(self, written: &mut Known, writer: &PackWriter) -> Result<Extent> {
         Ok(match self {
             Self::Done(extent) => extent,

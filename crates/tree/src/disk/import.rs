@@ -1,7 +1,9 @@
 //! Stores a directory as a tree.
 
 use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,10 +11,10 @@ use bytes::Bytes;
 use forklog_core::{ChunkRef, Result, compute};
 use futures::TryStreamExt;
 
-use super::build::{Items, Known, Piece, chunks_of, store_map};
+use super::build::{Cutter, Items, Known, Piece, chunks_of, store_map};
 use super::git_index::{self, GitOwner};
 use super::root::Root;
-use super::scan::{Found, scan};
+use super::scan::{Found, Xattrs, scan, xattrs_of};
 use super::{BATCH_BYTES, OnProgress, Progress, batches, in_parallel};
 use crate::{Entry, Ino, Inode, Key, Kind, PackWriter};
 
@@ -82,7 +84,7 @@ impl Source {
             .filter(|(index, _)| self.inos[*index] == Self::own_ino(*index))
     }
 
-    /// Everything but the extents, encoded.
+    /// All that the scan found, encoded.
     fn items(&self, replacements: &Replacements) -> Vec<(Bytes, Bytes)> {
         let mut items = Items::new();
         for (found, &ino) in self.found.iter().zip(&self.inos).skip(1) {
@@ -91,7 +93,8 @@ impl Source {
         for (index, found) in self.inodes() {
             let ino = self.inos[index];
             let inode = replacements.get(&ino).map_or_else(|| found.inode(), |(inode, _)| *inode);
-            items.add_inode(ino, inode, &found.xattrs, found.target.clone());
+            let xattrs = found.xattrs.as_deref().unwrap_or_default();
+            items.add_inode(ino, inode, xattrs, found.target.clone());
         }
         items.sorted()
     }
@@ -104,7 +107,13 @@ struct Part {
     is_last: bool,
 }
 
-/// Puts the bytes of every file, and returns their extents, encoded.
+impl Part {
+    fn len(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+}
+
+/// Puts the bytes of every file, and returns their extents and remaining xattrs, encoded.
 async fn store_data(
     source: &Arc<Source>,
     replacements: &Replacements,
@@ -122,49 +131,60 @@ async fn store_data(
             }
         }
     }
-    let len = |part: &Part| part.range.end - part.range.start;
     let mut progress = Progress {
         files_total: parts.iter().filter(|part| part.is_last).count() as u64,
-        bytes_total: parts.iter().map(len).sum(),
+        bytes_total: parts.iter().map(Part::len).sum(),
         ..Progress::default()
     };
 
     let (reader, replacements) = (source.clone(), replacements.clone());
     let read = move |parts| read_parts(&reader, &replacements, &known, parts);
-    let mut read = in_parallel(batches(parts, len), read);
+    let mut read = in_parallel(batches(parts, Part::len), read);
     let mut written = Known::new();
-    let mut extents = Vec::new();
+    let mut items = Vec::new();
     while let Some(batch) = read.try_next().await? {
-        for (part, pieces) in batch {
+        for (part, pieces, xattrs) in batch {
             let (ino, mut offset) = (source.inos[part.index], part.range.start);
+            let xattr = |(name, value)| (Key::Xattr { ino, name }.encode(), value);
+            items.extend(xattrs.into_iter().map(xattr));
             for piece in pieces {
                 let extent = piece.store(&mut written, writer).await?;
-                extents.push((Key::Extent { ino, offset }.encode(), extent.encode()));
+                items.push((Key::Extent { ino, offset }.encode(), extent.encode()));
                 offset += extent.len();
             }
             progress.files += u64::from(part.is_last);
-            progress.bytes += len(&part);
+            progress.bytes += part.len();
         }
         on_progress.iter().for_each(|report| report(progress));
     }
-    Ok(extents)
+    Ok(items)
 }
+
+/// A part's pieces, and with the first part those of the file's xattrs that the scan left.
+type Read = (Part, Vec<Piece>, Xattrs);
 
 fn read_parts(
     source: &Source,
     replacements: &Replacements,
     known: &Known,
     parts: Vec<Part>,
-) -> Result<Vec<(Part, Vec<Piece>)>> {
-    let mut cursor = source.root.cursor();
+) -> Result<Vec<Read>> {
+    let (mut cursor, mut cutter) = (source.root.cursor(), Cutter::new(known));
+    let mut buffer = vec![0; parts.iter().map(Part::len).max().unwrap_or(0) as usize];
     let read = |part: Part| {
         let (found, Range { start, end }) = (&source.found[part.index], part.range.clone());
-        let data = match replacements.get(&source.inos[part.index]) {
-            Some((_, bytes)) => bytes.slice(start as usize..end as usize),
-            None => (cursor.place(&found.path).and_then(|place| found.read(place, start..end)))
-                .map_err(|cause| source.root.error(&found.path, cause))?,
+        let data = &mut buffer[..part.len() as usize];
+        let read = |file: &File| {
+            file.read_exact_at(data, start)?;
+            if found.xattrs.is_none() && start == 0 { xattrs_of(file) } else { Ok(Xattrs::new()) }
         };
-        Ok((part, Piece::cut(&data, known)))
+        let xattrs = cursor.place(&found.path).and_then(|place| found.with_file(place, read));
+        let xattrs = xattrs.map_err(|cause| source.root.error(&found.path, cause))?;
+        let pieces = match replacements.get(&source.inos[part.index]) {
+            Some((_, bytes)) => cutter.cut(&bytes[start as usize..end as usize]),
+            None => cutter.cut(data),
+        };
+        Ok((part, pieces, xattrs))
     };
     parts.into_iter().map(read).collect()
 }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use forklog_core::{Result, compute};
 use futures::{Stream, StreamExt, stream};
+use tokio::sync::Semaphore;
 
 pub use archive::{export_archive, import_archive};
 pub use export::{ExportOptions, Exported, export};
@@ -25,6 +26,10 @@ const BATCH_BYTES: u64 = 4 << 20;
 const FILE_COST_BYTES: u64 = 8 << 10;
 /// With `BATCH_BYTES`, this bounds the file data in memory.
 const THREADS_MAX: usize = 32;
+/// Keep the cores busy between the end of one batch and the start of the next.
+const THREADS_SPARE: usize = 8;
+/// Results are taken in order, so with no more batches than cores, one slow batch idles the rest.
+const BATCHES_PER_THREAD: usize = 4;
 
 /// How far an import or an export has come with the bytes of its files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,12 +56,15 @@ fn in_parallel<T: Send + 'static, U: Send + 'static>(
     batches: Vec<T>,
     work: impl Fn(T) -> Result<U> + Send + Sync + 'static,
 ) -> impl Stream<Item = Result<U>> + Send + Unpin {
-    let work = Arc::new(work);
+    let (work, cores) = (Arc::new(work), Arc::new(Semaphore::new(threads() + THREADS_SPARE)));
     let start = move |batch| {
-        let work = work.clone();
-        compute(move || work(batch))
+        let (work, cores) = (work.clone(), cores.clone());
+        async move {
+            let _core = cores.acquire().await;
+            compute(move || work(batch)).await
+        }
     };
-    stream::iter(batches).map(start).buffered(threads()).boxed()
+    stream::iter(batches).map(start).buffered(BATCHES_PER_THREAD * threads()).boxed()
 }
 
 /// The path of `name` in `dir`, where the top directory's path is empty.

@@ -18,13 +18,16 @@ use crate::{Inode, Kind};
 
 const NAMES_PER_BATCH: usize = 256;
 
+pub(super) type Xattrs = Vec<(Bytes, Bytes)>;
+
 /// One name on disk, and what it stood for when it was scanned.
 pub(super) struct Found {
     /// From the top directory, whose own path is empty.
     pub path: Bytes,
     pub stat: Stat,
     pub kind: Kind,
-    pub xattrs: Vec<(Bytes, Bytes)>,
+    /// `None` if they are left for whoever reads the file.
+    pub xattrs: Option<Xattrs>,
     pub target: Option<Bytes>,
     /// The parts of a file that are not holes.
     pub data: Vec<Range<u64>>,
@@ -76,12 +79,19 @@ fn describe(cursor: &mut Cursor, path: &Bytes) -> io::Result<Found> {
         FileType::BlockDevice => Kind::BlockDevice,
         FileType::Unknown => return Err(io::Error::other("it is of an unknown kind")),
     };
-    let (path, xattrs, data, names) = (path.clone(), Vec::new(), Vec::new(), Vec::new());
-    let mut found = Found { path, stat, kind, xattrs, target: None, data, names };
+    let (path, data, names) = (path.clone(), Vec::new(), Vec::new());
+    let mut found = Found { path, stat, kind, xattrs: None, target: None, data, names };
+    // Threads that do little but open files queue for their process's table of descriptors. So a
+    // file with blocks enough for its size is taken to have no holes, as `cp` and `tar` do.
+    if kind == Kind::File && (1..=stat.st_blocks as i64 * 512).contains(&stat.st_size) {
+        found.data.push(0..stat.st_size as u64);
+        return Ok(found);
+    }
     if !matches!(kind, Kind::File | Kind::Directory) {
         let path = place.proc_path();
         let list = |buffer: &mut [u8]| fs::llistxattr(&path[..], buffer);
-        found.xattrs = read_xattrs(list, |name, buffer| fs::lgetxattr(&path[..], name, buffer))?;
+        let get = |name: &[u8], buffer: &mut [u8]| fs::lgetxattr(&path[..], name, buffer);
+        found.xattrs = Some(read_xattrs(list, get)?);
         if kind == Kind::Symlink {
             let target = fs::readlinkat(place.dir, place.name, Vec::new())?;
             found.target = Some(target.into_bytes().into());
@@ -89,8 +99,7 @@ fn describe(cursor: &mut Cursor, path: &Bytes) -> io::Result<Found> {
         return Ok(found);
     }
     let file = place.open(OFlags::RDONLY)?;
-    let list = |buffer: &mut [u8]| fs::flistxattr(&file, buffer);
-    found.xattrs = read_xattrs(list, |name, buffer| fs::fgetxattr(&file, name, buffer))?;
+    found.xattrs = Some(xattrs_of(&file)?);
     match kind {
         Kind::File => found.data = data_ranges(&file, stat.st_size as u64)?,
         _ => found.names = names_in(&file)?,
@@ -125,10 +134,15 @@ fn data_ranges(file: &File, size: u64) -> io::Result<Vec<Range<u64>>> {
     Ok(ranges)
 }
 
+pub(super) fn xattrs_of(file: &File) -> io::Result<Xattrs> {
+    let list = |buffer: &mut [u8]| fs::flistxattr(file, buffer);
+    read_xattrs(list, |name, buffer| fs::fgetxattr(file, name, buffer))
+}
+
 fn read_xattrs(
     list: impl Fn(&mut [u8]) -> Result<usize, Errno>,
     get: impl Fn(&[u8], &mut [u8]) -> Result<usize, Errno>,
-) -> io::Result<Vec<(Bytes, Bytes)>> {
+) -> io::Result<Xattrs> {
     /// Tries a usual size, and then the most that Linux allows.
     fn sized(call: impl Fn(&mut [u8]) -> Result<usize, Errno>) -> Result<Bytes, Errno> {
         let fill =
@@ -165,11 +179,21 @@ impl Found {
 
     /// Part of a file, as it was when it was scanned.
     pub fn read(&self, place: Place, range: Range<u64>) -> io::Result<Bytes> {
-        let file = place.open(OFlags::RDONLY)?;
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        let outcome = file.read_exact_at(&mut bytes, range.start);
+        self.with_file(place, |file| file.read_exact_at(&mut bytes, range.start))?;
+        Ok(bytes.into())
+    }
+
+    /// Fails unless all that `read` saw was the file as it was scanned.
+    pub fn with_file<T>(
+        &self,
+        place: Place,
+        read: impl FnOnce(&File) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let file = place.open(OFlags::RDONLY)?;
+        let outcome = read(&file);
         self.check_unchanged(&file)?;
-        outcome.map(|()| bytes.into())
+        outcome
     }
 
     fn check_unchanged(&self, file: &File) -> io::Result<()> {

@@ -28,7 +28,7 @@ impl Map {
         writer: &PackWriter,
     ) -> Result<ChunkRef> {
         let edits = Vec::from_iter(BTreeMap::from_iter(edits));
-        edits.iter().try_for_each(check_size)?;
+        edits.iter().try_for_each(|(key, value)| check_size(key, value.as_ref()))?;
         if let (Some(root), []) = (self.root, edits.as_slice()) {
             return Ok(root);
         }
@@ -51,8 +51,13 @@ impl Map {
     }
 }
 
-fn check_size((key, value): &Edit) -> Result<()> {
-    let value_len = value.as_ref().map_or(0, Bytes::len);
+/// The item of a branch that leads to `node`.
+pub(super) fn pointer(first_key: Bytes, node: &ChunkRef) -> Item {
+    (first_key, postcard::to_stdvec(node).expect("a vector has room").into())
+}
+
+pub(super) fn check_size(key: &Bytes, value: Option<&Bytes>) -> Result<()> {
+    let value_len = value.map_or(0, Bytes::len);
     if key.len() > KEY_BYTES_MAX || value_len > VALUE_BYTES_MAX {
         return Err(Error::invalid(format!(
             "a key of {} bytes with a value of {value_len} passes the limits of {KEY_BYTES_MAX} \
@@ -121,8 +126,7 @@ impl Rewrite<'_> {
         }
         let mut chunks = chunks.iter();
         let mut point_to = |items: &&[Item]| {
-            let chunk = chunks.next().expect("one chunk for each node");
-            (items[0].0.clone(), postcard::to_stdvec(chunk).expect("a vector has room").into())
+            pointer(items[0].0.clone(), chunks.next().expect("one chunk for each node"))
         };
         Ok(runs.iter().map(|run| run.iter().map(&mut point_to).collect()).collect())
     }
@@ -172,7 +176,7 @@ fn size(items: &[Item]) -> usize {
 }
 
 /// Divides items into nodes of about equal size.
-fn split(mut items: &[Item]) -> Vec<&[Item]> {
+pub(super) fn split(mut items: &[Item]) -> Vec<&[Item]> {
     let mut nodes = Vec::new();
     let mut left = size(items);
     while !items.is_empty() {

@@ -1,6 +1,7 @@
 //! An ordered map of bytes to bytes: a copy-on-write B-tree whose nodes are chunks.
 
 mod apply;
+mod build;
 mod diff;
 mod layered;
 mod node;

@@ -11,7 +11,7 @@ use tokio::io::AsyncRead;
 
 use super::read::Reader;
 use super::{Member, malformed};
-use crate::disk::build::{Items, Known, Piece, chunks_of, store_map};
+use crate::disk::build::{Cutter, Items, Known, chunks_of, store_map};
 use crate::disk::{BATCH_BYTES, FILE_COST_BYTES, split};
 use crate::{Entry, Ino, Inode, Key, Kind, PackWriter};
 
@@ -62,8 +62,12 @@ async fn store_data<R: AsyncRead + Unpin + Send>(
     loop {
         while !source.has_ended && cutting.len() < BATCHES_AT_ONCE {
             let (batch, known) = (source.next_batch().await?, known.clone());
-            let cut = move |(ino, at, data): Run<Bytes>| (ino, at, Piece::cut(&data, &known));
-            cutting.push_back(tokio::spawn(compute(|| Vec::from_iter(batch.into_iter().map(cut)))));
+            cutting.push_back(tokio::spawn(compute(move || {
+                let mut cutter = Cutter::new(&known);
+                Vec::from_iter(
+                    batch.into_iter().map(|(ino, at, data)| (ino, at, cutter.cut(&data))),
+                )
+            })));
         }
         let Some(batch) = cutting.pop_front() else { return Ok(extents) };
         let batch = batch.await.map_err(|cause| Error::internal(cause.to_string()))?;
