@@ -2,11 +2,13 @@
 
 mod abi;
 mod attach;
+mod clearing;
 mod connection;
 mod crawl;
 mod demand;
 mod device;
 mod escort;
+mod flush;
 mod follow;
 mod habits;
 mod handover;
@@ -30,8 +32,8 @@ mod waiting;
 mod workers;
 
 pub use attach::check;
+pub use clearing::clear_dead_mounts;
 pub use mounter::{Fuse, MountArgs};
-pub use place::clear_dead_mounts;
 pub use site::would_save_on_syncfs;
 pub use spares::Status;
 pub use threads::release_new_thread;

@@ -18,9 +18,6 @@ use crate::place::Place;
 use crate::site::Site;
 use crate::visitors::Root;
 
-/// A flush that brings fewer writes than this cannot have filled the kernel's queue.
-const FEW_PAGE_WRITES: u64 = 256;
-
 pub struct Mount {
     pub connection: Arc<Connection>,
     pub root: Root,
@@ -73,43 +70,6 @@ impl Mount {
         let mut place = self.place.lock();
         let place = place.as_mut().ok_or_else(|| Error::internal("the mount is gone"))?;
         place.publish(lease).map(|()| place.path())
-    }
-
-    /// Has the kernel write its dirty pages to the workspace, and keep them cached.
-    pub async fn flush_mapped_pages(self: &Arc<Self>) -> Result<()> {
-        self.flush_holding(Arc::new(self.visits.clone().read_owned().await)).await
-    }
-
-    /// `visiting` is a guard of [`Self::visits`]. Each visit keeps it, even if this is dropped.
-    pub async fn flush_holding(self: &Arc<Self>, visiting: Arc<dyn Send + Sync>) -> Result<()> {
-        // Freezing flushed what had been stored by then, and no later change gets in.
-        if self.connection.is_frozen() {
-            return Ok(());
-        }
-        for round in 0.. {
-            let (this, visiting) = (self.clone(), visiting.clone());
-            let before = self.connection.page_writes();
-            let flush = move || {
-                let _visiting = visiting;
-                this.root.visit(|root| {
-                    // A page that the workspace refuses is for `msync` to report, as on a full disk.
-                    let _ = rustix::fs::syncfs(root);
-                    // The writes may only be queued. They have been read once a later request has.
-                    Ok(rustix::fs::fstatfs(root).map(drop)?)
-                })
-            };
-            blocking(flush).await.map_err(|error| match error.raw_os_error() {
-                Some(_) => Error::fenced(format!("the mount was aborted: {error}")),
-                None => failed(error),
-            })?;
-            self.connection.page_writes_answered().await;
-            // The kernel holds a write back while one of the same page is under way, or many are.
-            let writes = self.connection.page_writes() - before;
-            if writes == 0 || (round > 0 && writes < FEW_PAGE_WRITES) {
-                break;
-            }
-        }
-        Ok(())
     }
 
     /// Removes the mount from the file system, and fails whatever still uses it. Blocks.

@@ -113,7 +113,8 @@ impl Mounter for Fuse {
     async fn make_way(&self) {
         let spares = self.spares.clone();
         blocking(move || spares.clear()).await;
-        poll_until(|| !self.spares.is_making() && self.site.visitors.reaper.is_idle()).await;
+        poll_until(|| !self.spares.is_making()).await;
+        self.site.visitors.reaper.finish().await;
     }
 
     async fn adopt(

@@ -3,25 +3,19 @@
 //! A mount is made under a hidden name, and hidden again before it goes, by renaming the directory
 //! above it. A lease's path therefore leads to its own mount or to nothing.
 
-use std::collections::HashSet;
-use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
 use std::os::fd::OwnedFd;
-use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use forklog_core::{Error, LeaseId, Result};
 use forklog_protocol::UNLEASED_PREFIX;
-use rustix::fs::{
-    CWD, IFlags, Mode, OFlags, RenameFlags, ioctl_getflags, ioctl_setflags, renameat_with,
-};
+use rustix::fs::{CWD, IFlags, RenameFlags, ioctl_getflags, ioctl_setflags, renameat_with};
 
 use crate::attach::{Kind, attach, detach};
-use crate::reaper::Reaper;
 
-const MOUNT_POINT: &str = "files";
+pub const MOUNT_POINT: &str = "files";
 
 pub struct Place {
     hidden: PathBuf,
@@ -46,6 +40,11 @@ impl Place {
     /// Where a lease is already mounted.
     pub fn published(mounts: &Path, number: u64, lease: LeaseId) -> Self {
         Self { hidden: hidden(mounts, number), current: mounts.join(lease.to_string()) }
+    }
+
+    /// One that no host serves, and that therefore has no hidden name to go to.
+    pub fn abandoned(dir: &Path) -> Self {
+        Self { hidden: dir.to_owned(), current: dir.to_owned() }
     }
 
     pub fn path(&self) -> PathBuf {
@@ -85,63 +84,6 @@ fn hidden(mounts: &Path, number: u64) -> PathBuf {
     mounts.join(format!("{UNLEASED_PREFIX}{number}"))
 }
 
-/// Unmounts every workspace under `dir`, at any depth, and removes the directories they sat on.
-/// It never calls into a mount, so a dead or frozen host cannot hold it up.
-pub fn clear_dead_mounts(dir: &Path) -> Result<()> {
-    clear_mounts(dir, &[])
-}
-
-pub fn clear_mounts(dir: &Path, keep: &[LeaseId]) -> Result<()> {
-    let dir = match dir.canonicalize() {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        found => found.map_err(|error| failed("open", dir, error))?,
-    };
-    let table = Path::new("/proc/self/mounts");
-    let table = fs::read(table).map_err(|error| failed("read", table, error))?;
-    let kept: HashSet<_> = keep.iter().map(|lease| dir.join(lease.to_string())).collect();
-    let reaper = Reaper::start().map_err(|error| failed("clear", &dir, error))?;
-    for path in workspace_mounts(&table).filter(|path| path.starts_with(&dir)) {
-        let Some(current) = path.parent().filter(|_| path.ends_with(MOUNT_POINT)) else { continue };
-        if kept.contains(current) {
-            continue;
-        }
-        let reference = rustix::fs::open(&path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-        Place { hidden: current.to_owned(), current: current.to_owned() }.unmount()?;
-        reference.into_iter().for_each(|reference| reaper.close(reference.into()));
-    }
-    // Others were unmounted by hand, or by a restart of the machine.
-    for entry in fs::read_dir(&dir).map_err(|error| failed("list", &dir, error))?.flatten() {
-        let name = entry.file_name().to_string_lossy().into_owned();
-        let is_place = name.starts_with(UNLEASED_PREFIX) || name.parse::<LeaseId>().is_ok();
-        if is_place && !kept.contains(&entry.path()) {
-            remove_bare(&entry.path()).map_err(|error| failed("remove", &entry.path(), error))?;
-        }
-    }
-    Ok(())
-}
-
-fn workspace_mounts(table: &[u8]) -> impl Iterator<Item = PathBuf> {
-    table.split(|&byte| byte == b'\n').filter_map(|line| {
-        let mut fields = line.split(|&byte| byte == b' ').skip(1);
-        let (path, kind) = (fields.next()?, fields.next()?);
-        [Kind::Plain, Kind::Block]
-            .iter()
-            .any(|ours| ours.name().as_bytes() == kind)
-            .then(|| unescape(path))
-    })
-}
-
-/// The mount table writes spaces and backslashes as a backslash and three octal digits.
-fn unescape(field: &[u8]) -> PathBuf {
-    let mut parts = field.split(|&byte| byte == b'\\');
-    let mut path = parts.next().unwrap_or_default().to_vec();
-    for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
-        path.push(digits.iter().fold(0, |byte, digit| (byte << 3) | (digit & 7)));
-        path.extend_from_slice(rest);
-    }
-    OsString::from_vec(path).into()
-}
-
 /// Keeps writes out of a mount point, should anyone else unmount it or see it from another mount
 /// namespace. Modes do not stop root; the flag does, and only root can set it.
 fn seal(bare: &File) {
@@ -149,7 +91,7 @@ fn seal(bare: &File) {
     let _ = ioctl_getflags(bare).and_then(|flags| ioctl_setflags(bare, flags | IFlags::IMMUTABLE));
 }
 
-fn remove_bare(place: &Path) -> io::Result<()> {
+pub fn remove_bare(place: &Path) -> io::Result<()> {
     let mount_point = place.join(MOUNT_POINT);
     let mut removed = fs::remove_dir(&mount_point);
     if removed.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied) {
@@ -164,17 +106,6 @@ fn remove_bare(place: &Path) -> io::Result<()> {
     gone(removed).and_then(|()| gone(fs::remove_dir(place)))
 }
 
-fn failed(verb: &str, path: &Path, error: io::Error) -> Error {
+pub fn failed(verb: &str, path: &Path, error: io::Error) -> Error {
     Error::internal(format!("cannot {verb} {}: {error}", path.display()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_mount_table_gives_only_workspaces_with_their_real_names() {
-        let table = b"proc /proc proc rw 0 0\nforklog /a\\040b\\134/files fuse.forklog rw 0 0\n";
-        assert_eq!(workspace_mounts(table).collect::<Vec<_>>(), [Path::new("/a b\\/files")]);
-    }
 }

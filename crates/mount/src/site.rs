@@ -11,8 +11,8 @@ use rustix::io::Errno;
 use tokio::sync::Semaphore;
 
 use crate::attach::Kind;
+use crate::clearing::clear_mounts;
 use crate::mount::{Mount, failed};
-use crate::place::clear_mounts;
 use crate::turns::TURNS;
 use crate::visitors::Visitors;
 use crate::workers::Workers;

@@ -16,7 +16,7 @@ use crate::attach::open_device;
 pub const TURNS: usize = 9;
 pub const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// A frozen host keeps its turns, so a host that gets none for this long goes ahead without.
-const PATIENCE: Duration = Duration::from_secs(10);
+const DROUGHT_MAX: Duration = Duration::from_secs(10);
 
 /// A long queue that is moving is no reason to jump it.
 static LAST_GRANTED: Mutex<Option<Instant>> = Mutex::new(None);
@@ -50,15 +50,6 @@ impl Turn {
         Self { urgency, device: open_device().ok(), asked: Instant::now() }
     }
 
-    /// Blocks until it is granted. The work has been waiting `since` then.
-    pub fn wait(urgency: Urgency, since: Instant) -> Self {
-        let turn = Self::ask(urgency);
-        while !turn.try_take() && since.elapsed() < PATIENCE {
-            std::thread::sleep(RETRY_PAUSE);
-        }
-        turn
-    }
-
     /// Whether the work may start.
     pub fn try_take(&self) -> bool {
         let Some(device) = &self.device else { return true };
@@ -69,7 +60,7 @@ impl Turn {
             *LAST_GRANTED.lock() = Some(Instant::now());
             return true;
         }
-        LAST_GRANTED.lock().map_or(self.asked, |last| last.max(self.asked)).elapsed() > PATIENCE
+        LAST_GRANTED.lock().map_or(self.asked, |last| last.max(self.asked)).elapsed() > DROUGHT_MAX
     }
 }
 
