@@ -92,7 +92,11 @@ impl Lease {
         let mut grant = self.grant.clone();
         grant.files.owner = Some(workspace.owner());
         match freeze.await {
-            Err(Error { kind: ErrorKind::Fenced, .. }) => Ok(None),
+            // Left frozen, it would outlast the `exec` with nobody to serve it.
+            Err(Error { kind: ErrorKind::Fenced, .. }) => {
+                mount.thaw();
+                Ok(None)
+            }
             frozen => Ok(Some((grant, frozen?))),
         }
     }
@@ -151,8 +155,18 @@ impl Lease {
         let (grant, files) = (&self.grant, &self.grant.files);
         let owner = host.owner_of(files);
         let (workspace, mount) = if let Some(Frozen { workspace, mount }) = inherited {
-            let workspace = Workspace::inherit(&host.resources, grant, owner, workspace)?;
-            (workspace.clone(), host.mounter.adopt(self.id, workspace, files.base, mount).await?)
+            let adopt = async {
+                let workspace = Workspace::inherit(&host.resources, grant, owner, workspace)?;
+                Ok((
+                    workspace.clone(),
+                    host.mounter.adopt(self.id, workspace, mount.clone()).await?,
+                ))
+            };
+            let adopted: Result<_> = adopt.await;
+            if adopted.is_err() {
+                host.mounter.disown(self.id, mount).await;
+            }
+            adopted?
         } else {
             host.hints.mounting(files);
             let workspace = Workspace::open(&host.resources, grant, owner);

@@ -24,6 +24,7 @@ use crate::site::Site;
 const VERSION: u8 = 1;
 /// The device numbers of `/dev/fuse`.
 const FUSE_DEVICE: (u32, u32) = (10, 229);
+const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
 
 #[derive(Serialize, Deserialize)]
 struct Frozen {
@@ -84,7 +85,22 @@ impl Mount {
         let connection = Connection::new(Device(inherit(device)?), site.visitors.clone());
         *connection.lookups.lock() = lookups;
         connection.show(Shown::ToAll(workspace));
-        Self::serve(site, Place::published(&site.dir, site.next_number(), lease), Ok(connection))
+        let place = Place::published(&site.dir, site.next_number(), lease);
+        let mount = Self::serve(site, place, Ok(connection))?;
+        // Flushing the bare directory would succeed, and bring no mapped page.
+        let found = mount.root.visit(|root| Ok(rustix::fs::fstatfs(root)?)).map_err(failed)?;
+        if found.f_type != FUSE_MAGIC {
+            return Err(Error::invalid("someone else has unmounted it"));
+        }
+        Ok(mount)
+    }
+
+    /// Root's unmount aborts the mount, and anyone's closing of its device does. Blocks.
+    pub fn disown(site: &Site, lease: LeaseId, frozen: &[u8]) {
+        drop(Frozen::decode(frozen).and_then(|frozen| inherit(frozen.device)));
+        if let Err(error) = Place::published(&site.dir, site.next_number(), lease).unmount() {
+            tracing::warn!(%error, "a mount was left behind");
+        }
     }
 }
 

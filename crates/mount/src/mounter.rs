@@ -121,12 +121,16 @@ impl Mounter for Fuse {
         &self,
         lease: LeaseId,
         workspace: Workspace,
-        _base: ChunkRef,
         frozen: Bytes,
     ) -> Result<Arc<dyn Mounted>> {
         let site = self.site.clone();
         blocking(move || Leased::publish(Mount::adopt(&site, lease, workspace, &frozen)?, lease))
             .await
+    }
+
+    async fn disown(&self, lease: LeaseId, frozen: Bytes) {
+        let site = self.site.clone();
+        blocking(move || Mount::disown(&site, lease, &frozen)).await;
     }
 
     async fn stop(&self) {

@@ -35,11 +35,13 @@ pub trait Mounter: Send + Sync + 'static {
         &self,
         _lease: LeaseId,
         _workspace: Workspace,
-        _base: ChunkRef,
         _frozen: Bytes,
     ) -> Result<Arc<dyn Mounted>> {
         Err(Error::invalid("this mounter cannot adopt a mount"))
     }
+
+    /// Removes a frozen mount that could not be adopted. Its programs would wait for ever.
+    async fn disown(&self, _lease: LeaseId, _frozen: Bytes) {}
 }
 
 #[async_trait]

@@ -32,7 +32,7 @@ async fn a_successor_is_the_same_run_with_the_same_leases() {
     let (legacy, _standstill) = old.host.hand_over(LEASE_TERM).await.unwrap();
     assert_eq!(kind(old.flush(&grant, AfterFlush::Fork).await), ErrorKind::Unavailable);
     let legacy = Legacy::decode(&legacy.encode()).unwrap();
-    let new = Rig::inherit(old.session.clone(), Some(legacy)).await;
+    let new = Rig::inherit(old.session.clone(), Kernel::default(), Some(legacy)).await;
 
     let beat = new.last_beat("seed").1;
     assert_eq!((beat.host, beat.leases), (old.last_beat("seed").1.host, vec![grant.lease]));
@@ -56,6 +56,18 @@ async fn a_host_carries_on_if_it_cannot_hand_over() {
     drop(standstill);
     assert!(!rig.kernel.is_frozen.load(SeqCst));
     assert_eq!(rig.flush(&grant, AfterFlush::Pause).await, Ok(Position(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mount_that_cannot_be_adopted_is_removed_and_its_lease_given_back() {
+    let old = Rig::start().await;
+    old.resume_and_write().await;
+    let (legacy, _standstill) = old.host.hand_over(LEASE_TERM).await.unwrap();
+    old.kernel.is_broken.store(true, SeqCst);
+    let new = Rig::inherit(old.session.clone(), old.kernel.clone(), Some(legacy)).await;
+    sleep(MOMENT).await;
+    assert!(new.kernel.mounts.lock().is_empty() && !new.session.is_held());
+    assert_eq!(new.session.position(), Position(1));
 }
 
 #[test]

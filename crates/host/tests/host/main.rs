@@ -74,13 +74,19 @@ impl Mounter for Kernel {
         &self,
         id: LeaseId,
         files: Workspace,
-        _: ChunkRef,
         frozen: Bytes,
     ) -> Result<Arc<dyn Mounted>> {
         assert_eq!(frozen, "frozen");
+        if self.is_broken.load(SeqCst) {
+            return Err(Error::invalid("it was frozen by another version"));
+        }
         self.is_frozen.store(false, SeqCst);
         self.mounts.lock().insert(id, files);
         Ok(Arc::new(KernelMount(self.clone(), id)))
+    }
+
+    async fn disown(&self, id: LeaseId, _: Bytes) {
+        self.mounts.lock().remove(&id);
     }
 }
 
@@ -121,11 +127,11 @@ struct Rig {
 
 impl Rig {
     async fn start() -> Self {
-        Self::inherit(FakeSession::new(&[]).await, None).await
+        Self::inherit(FakeSession::new(&[]).await, Kernel::default(), None).await
     }
 
-    async fn inherit(session: Arc<FakeSession>, legacy: Option<Legacy>) -> Self {
-        let (kernel, mut router) = (Kernel::default(), Router::default());
+    async fn inherit(session: Arc<FakeSession>, kernel: Kernel, legacy: Option<Legacy>) -> Self {
+        let mut router = Router::default();
         let (beats, ended) = Default::default();
         let cluster = Arc::new(Cluster { session: session.clone(), beats, ended });
         let config = Config {
