@@ -12,7 +12,7 @@ from . import model
 from .client import CONFLICTS, UNAVAILABLE
 from .contents import GARBAGE
 from .history import History, Tenure
-from .holder import SAVES
+from .holder import SAVES, SURELY_LIVE_SECONDS
 from .merge_checks import determinism, merges
 from .model import Tree, difference
 from .record import (
@@ -25,6 +25,7 @@ from .record import (
     Leased,
     MountFailed,
     ReadBack,
+    Reread,
     Revived,
     Saved,
     Seen,
@@ -255,6 +256,8 @@ def files(history: History) -> Verdicts:
         expected = history.leases[read.lease].states[read.steps]
         evidence = f"{read.lease} after step {read.steps}: {difference(expected, read.tree)}"
         yield Verdict("no wrong file", read.tree == expected, evidence)
+    for reread in history.all(Reread):
+        yield Verdict("no wrong file", reread.same, str(reread))
     for failure in history.all(MountFailed):
         allowed = _GONE_MOUNT if failure.doing == "enter" else _DEAD_MOUNT
         # A host that is stopping refuses changes while it saves its mounts.
@@ -270,8 +273,16 @@ def errors(history: History) -> Verdicts:
         yield Verdict("a live mount gives no error", failure.lease not in revived, evidence)
 
 
+def _may_end(call: Called, leased: Leased) -> bool:
+    """Whether a resume or a delete of its session may have ended a lease."""
+    if call.exit == UNAVAILABLE:
+        return True  # It can take effect at any later time.
+    live_until = leased.began + (0 if "--takeover" in call.args else SURELY_LIVE_SECONDS)
+    return call.error != "held" and call.at > live_until
+
+
 def endings(history: History) -> Verdicts:
-    """A mount outlasts upgrades, freezes and outages, unless its session was asked for elsewhere.
+    """A mount outlasts upgrades, freezes and outages, and yields only to a takeover while live.
 
     This needs every fault to be in the record, so it judges only a run that injected them.
     """
@@ -289,17 +300,12 @@ def endings(history: History) -> Verdicts:
             ended.setdefault(call.args[1], call.at)
     for lease, tenure in history.leases.items():
         leased, end = tenure.leased, ended.get(lease)
-        causes: list[Fault | Called] = [stop for stop in stops if leased.host in stop.nodes]
         own = {c.key for c in claims[leased.session] if c.answer.get("lease") == lease}
-        causes += [c for c in claims[leased.session] if c.key not in own and c.error != "held"]
-        # A call whose outcome is unknown can take effect at any later time.
-        explained = end is None or any(
-            cause.began < end
-            and (
-                cause.at > leased.began or (isinstance(cause, Called) and cause.exit == UNAVAILABLE)
-            )
-            for cause in causes
-        )
+        causes = [s.began for s in stops if leased.host in s.nodes and s.at > leased.began]
+        causes += [
+            c.began for c in claims[leased.session] if c.key not in own and _may_end(c, leased)
+        ]
+        explained = end is None or any(began < end for began in causes)
         yield Verdict(LASTS, explained, f"{leased} ended at {end}")
 
 

@@ -106,12 +106,12 @@ class Directory:
         return Node(runs, FILE, mode, "", xattr, mtime, inode)
 
     def take(self, step: Step, saving: str | None = None) -> None:
-        """Takes a step. `saving` is `O_SYNC` or `O_DSYNC` for a write, or `msync` for a store."""
+        """Takes a step. `saving` is a flag such as `O_SYNC` for a write, or how to save a store."""
         match step.op:
             case "write" | "append":
                 self._write(step, getattr(os, saving) if saving else 0)
             case "store":
-                self._store(step, msync=saving is not None)
+                self._store(step, saving)
             case "truncate" | "punch":
                 self._cut(step)
             case "chmod":
@@ -173,7 +173,7 @@ class Directory:
                 else:
                     done += os.pwrite(file, data[done:], step.offset * code.unit + done)
 
-    def _store(self, step: Step, msync: bool) -> None:
+    def _store(self, step: Step, saving: str | None) -> None:
         code = code_of(step.path)
         start, end = step.offset * code.unit, (step.offset + step.length) * code.unit
         with (
@@ -185,9 +185,11 @@ class Directory:
             # The kernel does the copy, so that a dead mount gives EFAULT and not SIGBUS.
             with memoryview(mapping) as whole, whole[start:end] as part:
                 os.preadv(source.fileno(), [part], 0)
-            if msync:
+            if saving == "msync":
                 mapping.flush()
-        if not msync:
+            elif saving:
+                self.save("fsync", ".")
+        if not saving:
             # Nothing can refuse a store, even in a mount that is being paused. It has finished
             # only if the mount still took changes once the page was written back.
             self.touch()

@@ -14,7 +14,19 @@ from .model import Step, Tree, apply
 from .record import Answer, Leased, Left, MountFailed, Planned, ReadBack, Revived, Saved, Seen
 from .steps import Scope
 
-SAVES = ("fsync", "fdatasync", "fsync-directory", "O_SYNC", "O_DSYNC", "msync", "syncfs", "sync")
+SAVES = (
+    "fsync",
+    "fdatasync",
+    "fsync-directory",
+    "O_SYNC",
+    "O_DSYNC",
+    "msync",
+    "fsync-while-mapped",
+    "syncfs",
+    "sync",
+)
+SURELY_LIVE_SECONDS = 5
+"""A lease lapses 7 s after its holder was last heard from."""
 
 
 class Holder:
@@ -103,7 +115,7 @@ class Holder:
         path = random.choice(written)
         if how in ("O_SYNC", "O_DSYNC"):
             self._take([steps.write(random, self._tree, path)], how)
-        elif how == "msync":
+        elif how in ("msync", "fsync-while-mapped"):
             self._take([steps.store(random, self._tree, path)], how)
         else:
             call, _, on_directory = how.partition("-")

@@ -122,6 +122,14 @@ class ReadBack(Event):
 
 
 @dataclass
+class Reread(Event):
+    """Whether `cat` gave the same part of a file as an export of its position."""
+
+    command: list[str]
+    same: bool
+
+
+@dataclass
 class MountFailed(Event):
     lease: str
     doing: str

@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import inspect
 import traceback
+from base64 import b64encode
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import Future
 from threading import Thread
@@ -25,14 +26,15 @@ def offers(args: tuple[str, ...]) -> bool:
             return at.partition("@")[2].isdigit()
         case ["delete", session]:
             return session.startswith("s-")
-    return args[0] in (*_KEYED, "sync", "pause", "trim", "show", "list", "gc")
+    return args[0] in (*_KEYED, "sync", "pause", "trim", "show", "list", "cat", "gc")
 
 
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser()
     parser.add_argument("words", nargs="*")
     parser.add_argument("-n", type=int, default=1)
-    parser.add_argument("--before", type=int)
+    for flag in ("--before", "--offset", "--length"):
+        parser.add_argument(flag, type=int)
     for flag in ("--host", "--into"):
         parser.add_argument(flag)
     for flag in ("--takeover", "--resume", "--dry-run"):
@@ -75,6 +77,9 @@ def _answer(call: Callable[..., Any], args: tuple[str, ...], key: str | None) ->
         case ["export", at, directory]:
             call("export", at, directory)
             return {"at": at}
+        case ["cat", at, path]:
+            data = call("read", at, path, offset=flags.offset, length=flags.length)
+            return {"data_base64": b64encode(data).decode()}
         case ["list"]:
             found = call("sessions", labels, page_size=8)
             return {"sessions": [about.model_dump() for about in found]}

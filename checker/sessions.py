@@ -1,7 +1,9 @@
 """The commands that a workload is made of, each recording what it learns."""
 
 import tempfile
+from base64 import b64decode
 from contextlib import AbstractContextManager, closing
+from pathlib import Path
 from random import Random
 
 from . import steps
@@ -9,10 +11,11 @@ from .client import UNAVAILABLE, Client, Refused, answer_of, fresh_key
 from .files import Directory, without_mount
 from .holder import Holder, holding
 from .model import Step, Tree, apply
-from .record import Answer, Called, Descends, Discarding, Head, Seen
+from .record import Answer, Called, Descends, Discarding, Head, Reread, Seen
 
 SHARED = "role=shared"
 """Any worker on any machine may take a session with this label."""
+_REREAD = 200
 
 
 class Sessions:
@@ -103,8 +106,18 @@ class Sessions:
                     tree, stamps = files.read()
                 self.record(Seen(session, position, tree, stamps=without_mount(stamps)))
                 self._note_head(at, position, call)
+                if written := [name for name, node in tree.items() if node.runs]:
+                    self._reread(f"{session}@{position}", Path(path), Random().choice(written))
                 return
         raise Refused(f"export {at} stayed unavailable")
+
+    def _reread(self, at: str, exported: Path, name: str) -> None:
+        data = (exported / name).read_bytes()
+        offset = Random().randrange(len(data))
+        call = self.client.attempt("cat", at, name, f"--offset={offset}", f"--length={_REREAD}")
+        if call.exit == 0:
+            same = b64decode(call.answer["data_base64"]) == data[offset : offset + _REREAD]
+            self.record(Reread(call.args, same))
 
     def _note_head(self, at: str, position: int, call: Called) -> None:
         session, _, asked = at.partition("@")

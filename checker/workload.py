@@ -11,15 +11,14 @@ from random import Random
 
 from . import steps
 from .client import Refused, fresh_key
-from .holder import SAVES, holding
+from .holder import SAVES, SURELY_LIVE_SECONDS, holding
 from .merging import Merger
 from .record import Answer, Broken, Counted
 from .sessions import SHARED, Sessions, split
 
 SHARED_SESSIONS = 14
 """Few enough that workers meet, and that a frozen host's sessions soon move."""
-SURELY_LIVE_SECONDS = 5
-"""A lease lapses 7 s after its holder was last heard from."""
+GENERATIONS = 25
 
 
 class Worker:
@@ -47,6 +46,7 @@ class Worker:
             self._collect: 3,
             self._merge_families: 3,
             self._renew: 3,
+            self._descend: 1,
         }
         # Each scene comes once at first, so that even a short run exercises every promise.
         opening = list(scenes)
@@ -147,6 +147,18 @@ class Worker:
 
     def _branch(self, about: Answer) -> None:
         self._sessions.look(self._sessions.fork_one(self._some_position(about), SHARED))
+
+    def _descend(self, about: Answer) -> None:
+        """Forks, writes and deletes the parent, generation after generation."""
+        session, _ = split(self._sessions.fork_one(self._some_position(about), self._private))
+        for _ in range(GENERATIONS):
+            with self._sessions.resume(session, "--takeover") as holder:
+                holder.work(self._random, 3)
+                child = self._sessions.fork_one(f"{session}@{holder.pause()}", self._private)
+            self._sessions.delete(session)
+            session, _ = split(child)
+        self._sessions.look(self._sessions.fork_one(session, SHARED))
+        self._sessions.delete(session)
 
     def _trim(self, about: Answer) -> None:
         before = self._random.randint(about["oldest"], about["position"])

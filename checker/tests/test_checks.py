@@ -24,6 +24,7 @@ from checker.record import (
     MountFailed,
     Planned,
     ReadBack,
+    Reread,
     Revived,
     Saved,
     Seen,
@@ -210,8 +211,11 @@ def test_a_mount_ends_only_if_its_host_stops_or_its_session_is_wanted() -> None:
     assert ended(Fault("host: freeze", ["host-0"], 90, True)) == {LASTS}
     assert ended(Fault("host: kill", ["host-1"], 1, True)) == {LASTS}
     assert ended(refused("held", "resume", "s", key="k")) == {LASTS}
-    assert ended(Called(["resume", "s"], "k", 0, {"lease": "l1"})) == {LASTS}
-    assert ended(Called(["resume", "s"], "k", 0, {"lease": "l2"})) == set()
+    assert ended(Called(["resume", "s", "--takeover"], "k", 0, {"lease": "l1"})) == {LASTS}
+    assert ended(Called(["resume", "s", "--takeover"], "k", 0, {"lease": "l2"})) == set()
+    polite, waiting = Called(["resume", "s"], "k", 0, {"lease": "l2"}), Head("other", 0, 0)
+    assert ended(polite) == {LASTS}
+    assert ended(*[waiting] * 7, polite) == set()
     assert ended(Fault("host: kill", ["host-0"], 1, True)) == set()
 
 
@@ -235,6 +239,7 @@ def test_a_repeated_key_gives_the_first_answer() -> None:
         Seen("other", 0, {"a": Node([[1, 1], [GARBAGE, 1]])}),
         ReadBack("l1", 3, AFTER[2]),
         ReadBack("l1", 3, {"b": Node([])}),
+        Reread(["cat", "s@0", "a"], same=False),
         MountFailed("l1", "write", "ENOENT"),
         MountFailed("l1", "read", "EROFS"),
         MountFailed("l1", "enter", "EXDEV"),
