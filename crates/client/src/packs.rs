@@ -25,6 +25,14 @@ impl Packs for ImportPacks {
     }
 
     async fn write(&self, pack: PackId, bytes: Bytes) -> Result<()> {
-        self.client.call_long(&WritePack { pack, bytes, key: self.key.clone() }).await
+        // One connection carries about a gigabyte a second, so the servers take packs in turn.
+        let mut servers = self.client.servers().addresses();
+        let first = pack.index as usize % servers.len();
+        servers.rotate_left(first);
+        self.client
+            .clone()
+            .only(servers)
+            .call_long(&WritePack { pack, bytes, key: self.key.clone() })
+            .await
     }
 }
