@@ -9,6 +9,7 @@ The hosts must be on this machine. A trainer would give each path to a sandbox o
 import asyncio
 import itertools
 import re
+import socket
 import sys
 import tempfile
 from pathlib import Path
@@ -64,16 +65,18 @@ async def attempt(forks: forklog.AsyncWorkspaces, index: int, hosts: list[str]) 
     await fork.sync()
     if index == PREEMPTED:
         # The scheduler takes the sandbox away, and nobody tells its host.
-        lost, elsewhere = fork, next(host for host in hosts if host != fork.host)
+        lost, elsewhere = fork, hosts[hosts.index(fork.host) - 1]
         fork = await forks.take_over(index, host=elsewhere)
         print(f"candidate {index} was preempted on {lost.host}, and carries on at {fork.host}")
     return await failures(fork)
 
 
 async def search(client: forklog.AsyncClient, project: Path) -> None:
-    hosts = [host.name for host in await client.hosts() if host.live]
-    if len(hosts) < 2:
-        sys.exit("this needs two hosts or more: forklog cluster up --hosts 4")
+    # This process runs the tests itself, so it needs the mounts on its own machine.
+    usable = [host for host in await client.hosts() if host.live and not host.draining]
+    hosts = [host.name for host in usable if host.machine == socket.gethostname()]
+    if not hosts:
+        sys.exit("this needs a host on this machine: forklog cluster up --hosts 4")
     base = await client.import_dir(project)
     parent = await client.create(base, labels={"task": "median"})
 
@@ -81,8 +84,10 @@ async def search(client: forklog.AsyncClient, project: Path) -> None:
         print(f"{parent} starts with {await failures(workspace)} failing tests")
         checkpoint = await workspace.sync()
 
-    async with await client.spawn(checkpoint, len(CANDIDATES), hosts=hosts) as forks:
-        scores = await asyncio.gather(*(attempt(forks, it, hosts) for it in range(len(forks))))
+    forks = await client.spawn(checkpoint, len(CANDIDATES), hosts=hosts)
+    async with forks, asyncio.TaskGroup() as group:
+        attempts = [group.create_task(attempt(forks, it, hosts)) for it in range(len(forks))]
+    scores = [it.result() for it in attempts]
     for index, (fork, score) in enumerate(zip(forks, scores, strict=True)):
         print(f"candidate {index:2} in {fork.session} on {fork.host}: {score} failing")
 
