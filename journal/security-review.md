@@ -20,6 +20,10 @@ The method: read each call that a client or family token can make, and ask what 
 
 **A quick refusal was lost.** With HTTP/1.1, answering before the body is read makes the server close a socket with unread bytes, which resets it. The endpoint test saw `Connection reset by peer` on a 32-byte body, and the SDK retried an oversized request until its timeout. The Rust client never showed this, because HTTP/2 resets only the stream. The server now answers at once, and discards the rest of the body for up to a minute. I had foreseen this for large imports, and wrongly assumed that small bodies were safe.
 
+## Found by reading the defaults
+
+`forklog run` kept the token from its command, but not the bucket's keys, which are in the same shell after `cluster up --store`. It now removes both.
+
 ## Looked for and not found
 
 A family token gets nothing through a merge in either direction, a dry run, a diff, a listing, or a graph cursor taken from another family. No token or key appears in debug logs, command lines, metrics, errors, or the environment of `forklog run`.

@@ -73,6 +73,10 @@ impl Command {
     pub async fn run(self, cx: &Context) -> Result<Report> {
         match self {
             Self::Certs(CertsArgs { role, names, authority, out }) => {
+                // Credentials from a mistyped directory would cut a node off from its cluster.
+                if Authority::open(&authority).is_err() {
+                    note(format_args!("making a new authority in {}", authority.display()));
+                }
                 let authority = Authority::open_or_create(&authority)?;
                 authority.issue(role, &names, &out)?;
                 let (out, ca) = (out.to_string_lossy(), authority.ca_file());
