@@ -41,7 +41,14 @@ struct Shared {
     data: ByHash<Bytes>,
     /// Packs whose chunks have yet to be dropped.
     forgotten: Mutex<BTreeSet<PackId>>,
-    writers: Mutex<BTreeMap<UploadId, Weak<Unstored>>>,
+    writers: Mutex<Writers>,
+}
+
+#[derive(Default)]
+struct Writers {
+    by_upload: BTreeMap<UploadId, Weak<Unstored>>,
+    /// Those that have ended are dropped each time that the table doubles.
+    prune_at: usize,
 }
 
 impl Chunks {
@@ -109,13 +116,16 @@ impl Chunks {
     }
 
     pub(crate) fn add_writer(&self, upload: UploadId, writer: &Arc<Unstored>) {
-        let mut writers = self.0.writers.lock();
-        writers.retain(|_, writer| writer.strong_count() > 0);
-        writers.insert(upload, Arc::downgrade(writer));
+        let Writers { by_upload, prune_at } = &mut *self.0.writers.lock();
+        if by_upload.len() >= *prune_at {
+            by_upload.retain(|_, writer| writer.strong_count() > 0);
+            *prune_at = 2 * by_upload.len();
+        }
+        by_upload.insert(upload, Arc::downgrade(writer));
     }
 
     fn writer_of(&self, chunk: &ChunkRef) -> Option<Arc<Unstored>> {
-        self.0.writers.lock().get(&chunk.pack.upload)?.upgrade()
+        self.0.writers.lock().by_upload.get(&chunk.pack.upload)?.upgrade()
     }
 
     async fn load(&self, chunk: &ChunkRef) -> Result<Bytes> {
