@@ -21,14 +21,14 @@ use crate::system::{Context, check, numbers_after};
 
 const CHILDREN: u32 = 16;
 const FILE_BYTES: usize = 25_000;
-/// With fewer, a quarter of the run is too short to hold a few passes of the collector.
-const STEPS_TO_LEVEL_OFF: usize = 400;
+/// A pass of the collector comes every 30 to 60 steps, and a quarter of the run must hold several.
+const STEPS_TO_LEVEL_OFF: usize = 1000;
 const DOLLARS_PER_WRITE: f64 = 0.005 / 1000.0;
 const DOLLARS_PER_READ: f64 = 0.0004 / 1000.0;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// How many steps follow the first. From 400, it also reports whether space and memory level off
+    /// How many steps follow the first. From 1,000, it also reports whether space and memory level off
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     steps: u32,
 }
