@@ -78,6 +78,7 @@ fn a_file_shows_its_last_change() {
     let session = rig.mount_base();
     let at = |name: &str| session.path.join(name);
     fs::hard_link(at("file"), at("twin")).unwrap();
+    let mapping = Mapping::new(&at("file"));
     assert_cache_follows(&at("file"), |round| match round % 7 {
         0 => fs::rename(at("twin"), at("moved")).unwrap(),
         1 => fs::remove_file(at("moved")).unwrap(),
@@ -86,8 +87,8 @@ fn a_file_shows_its_last_change() {
         4 => rustix::fs::removexattr(at("file"), "user.a").unwrap(),
         5 => fs::write(at("file"), "data").unwrap(),
         _ => {
-            let file = File::options().read(true).write(true).open(at("file")).unwrap();
-            Mapping::new(file, 4).bytes()[0] += 1;
+            mapping.store(0, &round.to_ne_bytes()[..1]);
+            File::open(at("file")).unwrap().sync_all().unwrap();
         }
     });
 }

@@ -2,10 +2,11 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::atomic::Ordering;
 
 use rustix::fs::SeekFrom;
 
-use crate::mapping::{Mapping, PAGE, Storer};
+use crate::mapping::{Mapping, PAGE, Program, map};
 use crate::rig::{Rig, open, wait_until};
 
 #[test]
@@ -13,22 +14,21 @@ fn a_save_takes_in_every_page_that_was_stored_to() {
     const PAGES: usize = 2048;
     let rig = Rig::new(&[]);
     let session = rig.mount_base();
-    let mut files = ["a", "b", "c"].map(|name| {
-        let file = File::create_new(session.path.join(name)).unwrap();
-        file.set_len((PAGES * PAGE) as u64).unwrap();
-        (name, Mapping::new(file, PAGES * PAGE))
+    let mut bytes = vec![0; PAGES * PAGE];
+    let files = ["a", "b", "c"].map(|name| {
+        let path = session.path.join(name);
+        File::create_new(&path).unwrap().set_len(bytes.len() as u64).unwrap();
+        (name, Mapping::new(&path))
     });
     for round in 1..=24 {
         // Scattered pages each take a write of their own.
-        for (_, mapping) in &mut files {
-            mapping.bytes().iter_mut().step_by(round * round * PAGE).for_each(|byte| *byte += 1);
+        for at in (0..bytes.len()).step_by(round * round * PAGE) {
+            bytes[at] += 1;
+            files.iter().for_each(|(_, mapping)| mapping.store(at, &bytes[at..=at]));
         }
         session.save();
-        for (name, mapping) in &mut files {
-            assert!(
-                session.saved_file(name).unwrap() == *mapping.bytes(),
-                "{name} in round {round}"
-            );
+        for (name, _) in &files {
+            assert!(session.saved_file(name).unwrap() == bytes, "{name} in round {round}");
         }
     }
 }
@@ -37,8 +37,8 @@ fn a_save_takes_in_every_page_that_was_stored_to() {
 fn a_background_save_keeps_a_store_before_a_later_write() {
     let rig = Rig::new(&[("mapped", &[0; PAGE])]);
     let session = rig.mount_base();
-    let mut mapping = Mapping::new(open(&session.path.join("mapped"), 0), PAGE);
-    mapping.bytes()[0] = 1;
+    let mapping = Mapping::new(&session.path.join("mapped"));
+    mapping.store(0, &[1]);
     fs::write(session.path.join("later"), "").unwrap();
     wait_until("it saves by itself", || session.saved_file("later").is_some());
     assert_eq!(session.saved_file("mapped").unwrap()[0], 1);
@@ -58,19 +58,20 @@ struct Saved {
 fn saves_beside(step: fn(&File, &File, u64)) -> Vec<Saved> {
     let rig = Rig::new(&[("mapped", &[0; PAGE]), ("other", &[0; 8])]);
     let session = rig.mount_base();
-    let storer = Storer::start(|| {
+    let storer = Program::start(|done| {
         let [mapped, other] = ["mapped", "other"].map(|name| open(&session.path.join(name), 0));
-        let mut mapping = Mapping::new(&mapped, PAGE);
-        move |number| {
-            // SAFETY: a page is aligned.
-            unsafe { mapping.bytes().as_mut_ptr().cast::<u64>().write_volatile(number) };
+        let page = map(&mapped, PAGE).cast::<u64>();
+        for number in 1.. {
+            // SAFETY: it is mapped and aligned.
+            unsafe { page.write_volatile(number) };
             step(&mapped, &other, number);
+            done.store(number, Ordering::SeqCst);
         }
     });
     let save = |_| {
-        let earlier = storer.done();
-        wait_until("it goes on", || storer.done() > earlier);
-        let (done_before, saved) = (storer.done(), session.save());
+        let earlier = storer.report();
+        wait_until("it goes on", || storer.report() > earlier);
+        let (done_before, saved) = (storer.report(), session.save());
         let number = |name| number_in(&rig.file_in(&saved, name).unwrap());
         Saved { stored: number("mapped"), written: number("other"), done_before }
     };
@@ -104,11 +105,11 @@ fn a_store_into_a_hole_is_found_by_a_seek() {
     let session = rig.mount_base();
     let file = File::create_new(session.path.join("sparse")).unwrap();
     file.set_len(4 * MIB as u64).unwrap();
-    let mut mapping = Mapping::new(&file, 4 * MIB);
-    mapping.bytes()[MIB] = 1;
+    let mapping = Mapping::new(&session.path.join("sparse"));
+    mapping.store(MIB, &[1]);
     assert!(file.metadata().unwrap().blocks() > 0);
     assert_eq!(rustix::fs::seek(&file, SeekFrom::Data(0)), Ok(MIB as u64));
-    mapping.bytes()[0] = 1;
+    mapping.store(0, &[1]);
     assert_eq!(rustix::fs::seek(&file, SeekFrom::Hole(0)), Ok(PAGE as u64));
 }
 
@@ -120,15 +121,15 @@ fn no_save_succeeds_without_a_store_that_was_over_quota() {
     let session = rig.mount_base();
     let file = File::create_new(session.path.join("file")).unwrap();
     file.set_len(4 * QUOTA as u64).unwrap();
-    let mut mapping = Mapping::new(&file, 4 * QUOTA);
+    let mapping = Mapping::new(&session.path.join("file"));
 
-    mapping.bytes()[..QUOTA + PAGE].fill(1);
+    mapping.store(0, &[1; QUOTA + PAGE]);
     session.save();
-    assert!(session.saved_file("file").unwrap() == *mapping.bytes());
+    assert!(session.saved_file("file").unwrap().starts_with(&[1; QUOTA + PAGE]));
     let refused = fs::write(session.path.join("more"), "data").unwrap_err();
     assert_eq!(refused.raw_os_error(), Some(libc::EDQUOT));
 
-    mapping.bytes().fill(2);
+    mapping.store(0, &vec![2; 4 * QUOTA]);
     let failure = rig.runtime.block_on(session.workspace.save()).unwrap_err();
     assert!(failure.message.contains("quota"), "{failure}");
     assert_eq!(session.saved_file("file").unwrap()[0], 1);

@@ -1,91 +1,84 @@
-//! Mapping files in a process that is also their host.
+//! Programs that map files.
+//!
+//! A store that races a write-back waits with a lock of its process held, which a mount's threads
+//! need. So each program is a process of its own.
 
-use std::os::fd::AsFd;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use rustix::mm::{
-    Advice, MapFlags, MsyncFlags, ProtFlags, madvise, mmap, mmap_anonymous, msync, munmap,
-};
+use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 
+use crate::rig::{open, wait_until};
+
 pub const PAGE: usize = 4096;
+const ACCESS: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
-/// A file mapped so that stores change it.
-pub struct Mapping(&'static mut [u8]);
-
-impl Mapping {
-    pub fn new(file: impl AsFd, len: usize) -> Self {
-        let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the kernel picks unused addresses, and they stay mapped until this is dropped.
-        unsafe {
-            let start = mmap(std::ptr::null_mut(), len, access, MapFlags::SHARED, file, 0).unwrap();
-            madvise(start, len, Advice::LinuxDontFork).unwrap();
-            Self(std::slice::from_raw_parts_mut(start.cast(), len))
-        }
-    }
-
-    pub fn bytes(&mut self) -> &mut [u8] {
-        self.0
-    }
-
-    pub fn sync(&mut self) -> rustix::io::Result<()> {
-        // SAFETY: the range is mapped.
-        unsafe { msync(self.0.as_mut_ptr().cast(), self.0.len(), MsyncFlags::SYNC) }
-    }
+/// It stays mapped for as long as the process lasts.
+pub fn map(file: &File, len: usize) -> *mut u8 {
+    // SAFETY: the kernel picks unused addresses.
+    unsafe { mmap(std::ptr::null_mut(), len, ACCESS, MapFlags::SHARED, file, 0).unwrap().cast() }
 }
 
-impl Drop for Mapping {
-    fn drop(&mut self) {
-        // Unmapping dirty pages holds a lock of this process that the mount's threads need.
-        let _ = self.sync();
-        // SAFETY: nothing borrows the range any more.
-        unsafe { munmap(self.0.as_mut_ptr().cast(), self.0.len()).unwrap() }
-    }
-}
-
-/// A process that repeats a step with rising numbers.
-///
-/// A store that races a write-back waits with a lock of its process held, which the mount's threads
-/// need. So it cannot be made in this one.
-pub struct Storer {
+/// A child of this process, which is killed when this is dropped.
+pub struct Program {
     process: Pid,
-    done: &'static AtomicU64,
+    report: &'static AtomicU64,
 }
 
-impl Storer {
-    /// `start` runs in the new process, where it has no descriptors, and returns the step.
-    pub fn start<Step: FnMut(u64)>(start: impl FnOnce() -> Step) -> Self {
-        let access = ProtFlags::READ | ProtFlags::WRITE;
+impl Program {
+    /// Returns once `run`, which starts with no descriptors, has reported something.
+    pub fn start(run: impl FnOnce(&AtomicU64)) -> Self {
         // SAFETY: a new page is aligned and zero, and this one is never unmapped.
-        let done: &AtomicU64 = unsafe {
-            &*mmap_anonymous(std::ptr::null_mut(), PAGE, access, MapFlags::SHARED).unwrap().cast()
+        let report: &AtomicU64 = unsafe {
+            &*mmap_anonymous(std::ptr::null_mut(), PAGE, ACCESS, MapFlags::SHARED).unwrap().cast()
         };
         // SAFETY: the child takes no lock but the allocator's, which `fork` leaves free.
         if let Some(process) = Pid::from_raw(unsafe { libc::fork() }) {
-            return Self { process, done };
+            wait_until("the program reports", || report.load(Ordering::SeqCst) != 0);
+            return Self { process, report };
         }
         // SAFETY: the child never returns to the owners of these descriptors.
         unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) };
         let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
-        let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-            let mut step = start();
-            for number in 1.. {
-                step(number);
-                done.store(number, Ordering::SeqCst);
-            }
-        }));
-        std::process::abort()
+        let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run(report)));
+        loop {
+            std::thread::park();
+        }
     }
 
-    /// The number of the last step that has ended.
-    pub fn done(&self) -> u64 {
-        self.done.load(Ordering::SeqCst)
+    pub fn report(&self) -> u64 {
+        self.report.load(Ordering::SeqCst)
     }
 }
 
-impl Drop for Storer {
+impl Drop for Program {
     fn drop(&mut self) {
         kill_process(self.process, Signal::KILL).unwrap();
         waitpid(Some(self.process), WaitOptions::empty()).unwrap();
+    }
+}
+
+/// A file that an idle program has mapped, and whose memory this process stores to.
+pub struct Mapping {
+    program: Program,
+    memory: File,
+}
+
+impl Mapping {
+    pub fn new(path: &Path) -> Self {
+        let program = Program::start(|address| {
+            let file = open(path, 0);
+            let len = file.metadata().unwrap().len() as usize;
+            address.store(map(&file, len) as u64, Ordering::SeqCst);
+        });
+        let memory = open(format!("/proc/{}/mem", program.process.as_raw_pid()).as_ref(), 0);
+        Self { program, memory }
+    }
+
+    pub fn store(&self, at: usize, bytes: &[u8]) {
+        self.memory.write_all_at(bytes, self.program.report() + at as u64).unwrap();
     }
 }

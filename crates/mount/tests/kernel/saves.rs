@@ -3,8 +3,11 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 
-use crate::mapping::{Mapping, PAGE};
+use rustix::mm::{MsyncFlags, msync};
+
+use crate::mapping::{PAGE, Program, map};
 use crate::rig::{Rig, is_kernel_older_than, me, open};
 
 fn is_saved_by(ask: impl Fn(&Path)) -> bool {
@@ -38,7 +41,13 @@ fn synchronous_writes_save() {
 
 #[test]
 fn msync_saves() {
-    assert!(is_saved_by(|other| Mapping::new(open(other, 0), PAGE).sync().unwrap()));
+    assert!(is_saved_by(|other| {
+        drop(Program::start(|report| {
+            // SAFETY: the range is mapped.
+            unsafe { msync(map(&open(other, 0), PAGE).cast(), PAGE, MsyncFlags::SYNC).unwrap() };
+            report.store(1, Ordering::SeqCst);
+        }));
+    }));
 }
 
 #[test]
