@@ -56,6 +56,16 @@ A list of globs cannot do what `--preset code` promises:
   by name.
 - `git gc --prune` deletes objects that the other side's new commit may need. So objects only add up.
 
+Seventeen scripted pairs of real git work then found five more:
+
+| source | target | what went wrong | rule now |
+|---|---|---|---|
+| switched to `dev` and committed | switched to `dev` | the source's commit under the target's index, so the next commit undid it | the checked-out branch ends where the checkout's side has it |
+| stopped in a merge or rebase | committed | the target was "still merging", and an abort would have moved its branch | those files belong to the checkout |
+| deleted packed `old`, made `old/new` | anything | both refs, and `git gc` failed | `packed-refs` is rewritten, and names that nest are refused |
+| stashed | stashed | the source's stash was saved, but only its log leads to older ones | a log goes with its ref |
+| added an `#include` and built | the same, in another header | `main.d` refused the merge | such a file is known by its first word |
+
 A bare `target/` or `build/` is not excluded: Linux has `drivers/target/` and `tools/build/`.
 
 ## Bugs, and what found them

@@ -117,6 +117,102 @@ fn branches_and_whole_repositories_can_be_deleted() {
 }
 
 #[test]
+fn the_index_describes_the_commit_that_is_checked_out() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    cluster.edit(&parent, "git branch dev");
+    let commit = "git checkout -q dev; touch new; git add new; git commit -m new";
+    let (edit, leave) =
+        ("git checkout -q dev; echo 21 >> notes", format!("{commit}; git checkout -q main"));
+    for (scripts, status) in [
+        ([edit, commit], "## dev\n M notes"),
+        ([commit, edit], "## dev\n M notes"),
+        ([&leave, edit], "## main\n M notes"),
+        ([edit, &leave], "## dev\n M notes"),
+    ] {
+        let target = cluster.fork(&parent, 1).remove(0);
+        work_on_code(&cluster, &target, &scripts);
+        assert_eq!(cluster.edit(&target, "git status -sb"), status, "{scripts:?}");
+        assert_eq!(cluster.edit(&target, "git log --all --format=%s | sort"), "first\nnew");
+    }
+}
+
+#[test]
+fn a_command_that_stopped_halfway_stays_with_its_checkout() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    cluster.edit(
+        &parent,
+        "git checkout -qb dev; touch new; git add new; git commit -m dev; git checkout -q main",
+    );
+    let merging = "git merge --no-ff --no-commit dev";
+    let rebasing = "GIT_SEQUENCE_EDITOR='echo break >' git rebase -i dev";
+    for (stopped, finish) in [(merging, "git merge --abort"), (rebasing, "git rebase --abort")] {
+        let [idle, busy] = cluster.fork(&parent, 2).try_into().unwrap();
+        work_on_code(&cluster, &idle, &["touch *.c; git status", stopped]);
+        assert_eq!(cluster.edit(&idle, &format!("{finish}; git status -sb")), "## main");
+
+        work_on_code(&cluster, &busy, &["git commit --allow-empty -m mine", stopped]);
+        let commit = format!("if {finish}; then exit 1; fi; git commit -q --allow-empty -m next");
+        cluster.edit(&busy, &commit);
+        assert_eq!(cluster.edit(&busy, "git log --format=%s | sort"), "first\nmine\nnext");
+    }
+}
+
+#[test]
+fn packed_refs_can_be_deleted_and_block_names_below_them() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    cluster.edit(&parent, "git branch old; git tag -am one v1; git tag -am two v2; git gc -q");
+    let source =
+        "git branch -D old; git branch old/new; git tag -d v1; git branch x/y; git branch z";
+    let (forks, _) =
+        work_on_code(&cluster, &parent, &["git branch x; git branch z/y; git gc -q", source]);
+    let refs = cluster.edit(&parent, "git gc -q; git show-ref -d | cut -d/ -f2- | paste -sd' '");
+    let saved = format!("merged/{0}/heads/x/y merged/{0}/heads/z", forks[1]);
+    assert_eq!(
+        refs,
+        format!("heads/main heads/old/new heads/x heads/z/y {saved} tags/v2 tags/v2^{{}}")
+    );
+}
+
+#[test]
+fn every_stash_of_both_sides_is_kept() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let stash = |name: &str| format!("echo {name} >> notes; git stash -qm {name}");
+    let source = format!("{}; {}; git commit --allow-empty -m moved", stash("one"), stash("two"));
+    let (forks, _) = work_on_code(&cluster, &parent, &[&stash("mine"), &source]);
+    let list = format!(
+        "git gc -q --prune=now; git log -g --format=%s stash merged/{}/stash | sort",
+        forks[1]
+    );
+    assert_eq!(cluster.edit(&parent, &list), "On main: mine\nOn main: one\nOn main: two");
+}
+
+#[test]
+fn lists_of_dependencies_do_not_conflict_but_programs_in_d_do() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    cluster.edit(&parent, "printf 'CFLAGS = -MMD\\n-include main.d\\n' >> Makefile; touch prog.d");
+    cluster.edit(&parent, "touch a.h; sed -i '1i #include \"a.h\"' main.c; make -s");
+    let (inner, value) = (
+        "touch b.h; echo '#include \"b.h\"' > a.h; make -s",
+        "echo '#define HEADER 3' > c.h; echo '#include \"c.h\"' > value.h; make -s",
+    );
+    work_on_code(&cluster, &parent, &[inner, value]);
+    assert_eq!(cluster.edit(&parent, MAKE), "3 0 0");
+
+    let source = cluster.fork(&parent, 1).remove(0);
+    cluster.edit(&source, "echo 'int a;' > prog.d");
+    cluster.edit(&parent, "echo 'int b;' > prog.d");
+    assert_eq!(
+        cluster.forklog(&format!("merge {source} --into {parent} --preset code")).stdout,
+        "edit/edit: prog.d\n"
+    );
+}
+
+#[test]
 fn make_gives_the_merged_program_when_only_one_side_built() {
     let cluster = Cluster::start();
     let unbuilt = cluster.session(C_PROJECT);

@@ -109,6 +109,7 @@ pub async fn plan(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
         preset::keep_target_outputs(&mut table).await?;
     }
     structure::attach_orphans(&mut table.rows, policy);
+    structure::list_additions_below_conflicts(&mut table.rows, policy);
 
     let (conflicts, decided) = report(&table.rows);
     let action = match conflicts.is_empty() {

@@ -68,11 +68,12 @@ pub async fn is_elf(file: &File, chunks: &Chunks) -> Result<bool> {
     Ok(file.read(chunks, 4).await? == b"\x7fELF"[..])
 }
 
-/// Programs and libraries have no telling names. The target's are older than the merged sources,
+/// Programs, libraries and lists of dependencies have no telling names. The target's are older than the merged sources,
 /// so the next build replaces them.
 pub async fn keep_target_outputs(table: &mut Table<'_, impl Ancestry>) -> Result<()> {
     let conflicts: Vec<_> = table.rows.iter().filter(|(_, row)| row.is_conflict()).collect();
-    let checks = conflicts.iter().map(|(_, row)| is_compiled(row, table.chunks())).collect();
+    let checks =
+        conflicts.iter().map(|(path, row)| is_compiled(path, row, table.chunks())).collect();
     let compiled = conflicts.iter().zip(in_batches(checks).await?).filter(|(_, is)| *is);
     let paths: Vec<_> = compiled.map(|((path, _), _)| (*path).clone()).collect();
     for path in paths {
@@ -81,13 +82,21 @@ pub async fn keep_target_outputs(table: &mut Table<'_, impl Ancestry>) -> Result
     Ok(())
 }
 
-async fn is_compiled(row: &Row, chunks: &Chunks) -> Result<bool> {
-    const MAGICS: [&[u8]; 3] = [b"\x7fELF", b"!<arch>\n", b"!<thin>\n"];
+async fn is_compiled(path: &[u8], row: &Row, chunks: &Chunks) -> Result<bool> {
+    const MAGICS: [&[u8]; 4] = [b"\x7fELF", b"!<arch>\n", b"!<thin>\n", b"\xca\xfe\xba\xbe"];
+    const START_BYTES: u64 = 1 << 10;
     for file in row.source.iter().chain(&row.target) {
-        let start = file.read(chunks, 8).await?;
-        if !MAGICS.iter().any(|magic| start.starts_with(magic)) {
+        let start = file.read(chunks, START_BYTES).await?;
+        let has_magic = MAGICS.iter().any(|magic| start.starts_with(magic));
+        if !has_magic && !lists_dependencies(path, &start) {
             return Ok(false);
         }
     }
     Ok(row.differs)
+}
+
+/// What `cc -MD` writes. Its name alone could as well be that of a program in D.
+fn lists_dependencies(path: &[u8], start: &[u8]) -> bool {
+    let first_word = start.split(u8::is_ascii_whitespace).next().unwrap_or_default();
+    path.ends_with(b".d") && [&b".o"[..], b".o:"].iter().any(|it| first_word.ends_with(it))
 }

@@ -46,6 +46,22 @@ pub fn attach_orphans(rows: &mut Rows, policy: &Policy) {
     }
 }
 
+/// A directory in conflict refuses the merge by itself, but the answer also lists what one side
+/// added below it, if the other deleted it.
+pub fn list_additions_below_conflicts(rows: &mut Rows, policy: &Policy) {
+    let is_deleted =
+        |row: &Row| row.is_conflict() && (row.source.is_none() || row.target.is_none());
+    let added = rows.iter().filter(|(path, row)| {
+        row.result().is_some()
+            && row.rule.is_none()
+            && policy.winner(path, row.is_dir_on_a_side()).is_none()
+            && parents(path).any(|dir| is_deleted(&rows[dir]))
+    });
+    for path in Vec::from_iter(added.map(|(path, _)| path.clone())) {
+        row_mut(rows, &path).outcome = Outcome::conflict(ConflictKind::AddDeleteDirectory);
+    }
+}
+
 /// Those above `path` that will not be directories. One in conflict is reported already.
 fn missing_directories(rows: &Rows, path: &[u8]) -> Vec<Path> {
     let is_missing = |row: &Row| !row.is_conflict() && row.result().is_none_or(|it| !it.is_dir());

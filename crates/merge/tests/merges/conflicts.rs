@@ -18,7 +18,7 @@ async fn conflicts(source: Edit, target: Edit) -> Vec<String> {
 
 #[tokio::test]
 async fn each_kind_of_conflict_is_named() {
-    let cases: [(Edit, Edit, &[&str]); 13] = [
+    let cases: [(Edit, Edit, &[&str]); 14] = [
         (|fs| fs.write("a", "1"), |fs| fs.write("a", "2"), &["a edit/edit"]),
         (|fs| fs.write("a", "1"), |fs| fs.change("a", |it| it.mode = 0o755), &["a edit/edit"]),
         (|fs| fs.write("a", "1"), |fs| fs.remove("a"), &["a edit/delete"]),
@@ -31,6 +31,14 @@ async fn each_kind_of_conflict_is_named() {
             &["d file/directory", "d/n file/directory"],
         ),
         (|fs| fs.remove("d"), |fs| fs.write("d/n", "1"), &["d/n add/delete-directory"]),
+        (
+            |fs| fs.remove("d"),
+            |fs| {
+                fs.change("d", |it| it.mode = 0o700);
+                fs.write("d/n", "1");
+            },
+            &["d edit/delete", "d/n add/delete-directory"],
+        ),
         (|fs| fs.rename("d", "e"), |fs| fs.write("d/n", "1"), &["d/n add/delete-directory"]),
         (|fs| fs.rename("a", "n"), |fs| fs.write("a", "1"), &["a rename/edit source:n"]),
         (|fs| fs.rename("d", "e"), |fs| fs.write("d/x", "1"), &["d/x rename/edit source:e/x"]),

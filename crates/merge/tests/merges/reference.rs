@@ -89,7 +89,12 @@ pub fn check(
         while !dir.is_empty() {
             dir = parent(dir);
             match alone.0.get(dir) {
-                _ if alone.1.contains(dir) => {}
+                _ if alone.1.contains(dir) => {
+                    let is_deleted = [source, target].iter().any(|fs| fs.value(dir).is_none());
+                    if is_deleted && !is_excluded(policy, path) {
+                        conflicts.insert(path.clone());
+                    }
+                }
                 Some(Value { body: Body::Dir, .. }) => {}
                 Some(_) if is_excluded(policy, path) => drop(conflicts.insert(dir.into())),
                 Some(_) => conflicts.extend([dir.into(), path.clone()]),
