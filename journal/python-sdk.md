@@ -14,9 +14,21 @@ A storm makes hundreds of calls at once. CPU time of the client for each `cluste
 |---|---|---|
 | one httpx client, HTTP/1.1 | 1.7 to 2.6 ms | 4 to 24 ms |
 | one httpx client, HTTP/2 | 1.1 to 1.6 ms | 1.4 to 1.7 ms |
-| a stack of one-connection transports (chosen) | 0.9 to 1.0 ms, after 6.1 ms cold | 1.3 to 2.2 ms |
+| a stack of one-connection transports (chosen first) | 0.9 to 1.0 ms, after 6.1 ms cold | 1.3 to 2.2 ms |
 
 httpx's pool looks at every connection for every request. HTTP/2 is as cheap as the stack, but needs another dependency, and abandoning a call would share a connection's fate with all the others.
+
+That stack was later replaced, since httpx itself was the cost: a plain `http.client` call takes 0.08 ms. On a release build, three alternating runs each:
+
+| | httpx stack | aiohttp (chosen) |
+|---|---|---|
+| a blocking call, median | 0.73 to 0.83 ms | 0.23 to 0.26 ms |
+| CPU for each of 500 calls at once | 0.60 to 0.86 ms | 0.16 to 0.26 ms |
+| `import forklog`, one run each under different loads | 160 ms | 250 ms |
+
+aiohttp's pool closes its sockets when it is collected. In a child of `os.fork` that would take them off the parent's event loop, which shares its epoll descriptor, so our pool has no finalizer. Making a client also took 17 ms, all of it to load system authorities that a local cluster never needs.
+
+The client drew its jitter from the `random` module, which shifted the stream of a trainer that had seeded it. It has its own generator now.
 
 ## Failover
 
@@ -45,4 +57,16 @@ The goal was within 10% of `bench storm`. `python/benchmarks/storm.py` makes the
 | 11 rounds, threads started beforehand | mounted | 444 (190 to 1,070) | 379 (194 to 1,451) |
 | | ready | 1,845 (720 to 4,944) | 1,691 (786 to 5,172) |
 
-That is 16% and 9% behind, with noise far larger than either, so the goal is neither shown nor ruled out. I guessed that the benchmark's own thread starts were delaying the loop, but the gap until mounted stayed at 17 to 20%. The SDK opens a connection for each concurrent call inside the timed part, where Rust has one open already; that is the next thing to measure, on a quiet machine.
+That is 16% and 9% behind, with noise far larger than either. I guessed that the benchmark's own thread starts were delaying the loop, but the gap until mounted stayed at 17 to 20%.
+
+On a release build, with a load of 25 to 70 and this repository as the base, 15 rounds a side in each run:
+
+| client | until mounted, SDK / Rust | until ready, SDK / Rust | ready |
+|---|---|---|---|
+| httpx | 174 / 169 | 421 / 389 | +8% |
+| httpx | 190 / 191 | 440 / 424 | +4% |
+| aiohttp | 172 / 176 | 419 / 405 | +3% |
+| aiohttp | 185 / 180 | 512 / 480 | +7% |
+| aiohttp | 181 / 187 | 458 / 475 | -4% |
+
+The goal is met, and the gap until mounted is gone with either library. Eight calls cannot tell the two apart. The 10,000 calls of a full storm would: about 7 s of one process's CPU with httpx, and 2 s with aiohttp, by the figures above.

@@ -27,6 +27,20 @@ Admin and host tokens are exempt, and not merely given a high rate: a server for
 calls and some hosts' appends under its one admin token, so any limit there would let a client
 starve a host.
 
+## Under a flood
+
+One server and one host on a busy machine, a release build, and `wrk -t2 -c256` calling `show` for
+9 s while a program appended and synced in a mount. One run each:
+
+| | calls served | refused | `fsync` p50, p99 |
+|---|---|---|---|
+| no flood | | | 11 ms, 24 ms |
+| a token with `--rate 100` | 1,904 | 880,366 | 22 ms, 40 ms |
+| a token with the default | 129,428 | 0 | 19 ms, 38 ms |
+
+A refusal is about seven times as quick as that call, but a caller that never backs off still takes
+CPU, so the rate protects the shards and the store more than it does latency.
+
 ## What we had missed
 
 Ed25519 signatures are deterministic. Two runs of `forklog token` with the same flags printed the
