@@ -8,7 +8,7 @@ from typing import NamedTuple
 from . import merge_rule
 from .history import History, Point
 from .merge_rule import bare
-from .model import FILE, RECENT, Stamps, Tree, difference, differing, is_within
+from .model import FILE, RECENT, Stamps, Tree, difference, differing
 from .record import Answer, Merging
 from .sessions import split
 from .verdict import Verdict, Verdicts
@@ -75,14 +75,7 @@ def _refusal(merge: _Merge, conflicts: set[str], renamed: set[str]) -> bool:
         or (conflict["kind"].startswith("rename/") and conflict["path"] in renamed)
         for conflict in listed
     )
-    named = set().union(*map(_named, listed))
-    # A directory that conflicts stands for what one side added below it.
-    added = conflicts - merge.ancestor.keys()
-    complete = all(
-        path in named
-        or (path in added and any(is_within(path, top) for top in named & merge.ancestor.keys()))
-        for path in conflicts
-    )
+    complete = conflicts <= set().union(*map(_named, listed))
     return justified and complete and merge.after == merge.before and not merge.answer["applied"]
 
 

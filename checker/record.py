@@ -4,6 +4,7 @@ A change is recorded, durably, before it is tried. So a process that loses power
 that still explains everything it did.
 """
 
+import errno
 import json
 import os
 import time
@@ -224,7 +225,8 @@ class Recorder:
     def add(self, event: Event) -> None:
         event.clock, event.at = self._clock, time.monotonic()
         line = json.dumps({"event": type(event).__name__, **vars(event)}, separators=(",", ":"))
-        self._file.write(line.encode() + b"\n")
+        if self._file.write(line.encode() + b"\n") <= len(line):
+            raise OSError(errno.ENOSPC, "the record is cut short")
         if isinstance(event, Planned | Discarding | Merging):
             os.fdatasync(self._file.fileno())
 

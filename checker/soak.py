@@ -4,10 +4,11 @@ import os
 import time
 from collections import defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from statistics import median
-from threading import Event, Thread
+from threading import Event
 
 from . import bucket
 from .client import Client
@@ -36,7 +37,7 @@ SLACK = {
     "objects": 200,
     "sessions": 8,
 }
-"""The last quarter's median may be `GROWTH` times the second quarter's, plus this."""
+"""The last quarter's level may be `GROWTH` times the second quarter's, plus this."""
 
 _MIB = 1 << 20
 _SAMPLE_SECONDS = 5
@@ -99,13 +100,13 @@ def sampling(client: Client, cluster: Path, seconds: float) -> Iterator[None]:
         while not done.wait(_SAMPLE_SECONDS) and time.monotonic() < deadline:
             _sample(client, cluster)
 
-    sampler = Thread(target=sample_until_done)
-    sampler.start()
-    try:
-        yield
-    finally:
-        done.set()
-        sampler.join()
+    with ThreadPoolExecutor() as pool:
+        sampler = pool.submit(sample_until_done)
+        try:
+            yield
+        finally:
+            done.set()
+    sampler.result()
 
 
 def _quarters(samples: list[Sampled]) -> dict[tuple[str, str], list[list[float]]]:
@@ -119,26 +120,36 @@ def _quarters(samples: list[Sampled]) -> dict[tuple[str, str], list[list[float]]
     return quarters
 
 
-def _flaw(measure: str, medians: list[float]) -> str | None:
-    if len(medians) < 4:
+def _level(measure: str, values: list[float]) -> float:
+    """Connections to the store come and go by the hundred, and a leak lies beneath them."""
+    return min(values) if measure == "descriptors" else median(values)
+
+
+def _flaw(measure: str, quarters: list[list[float]]) -> str | None:
+    if not all(quarters):
         return "TOO FEW SAMPLES"
-    if measure in SLACK and medians[3] > GROWTH * medians[1] + SLACK[measure]:
+    first, second, _, last = quarters
+    if measure not in SLACK:
+        return None
+    if _level(measure, last) > GROWTH * _level(measure, second) + SLACK[measure]:
         return "GROWS"
+    if measure == "descriptors" and max(last) > 2 * max(first + second) + SLACK[measure]:
+        return "BURSTS GROW"
     return None
 
 
 def levels_off(samples: list[Sampled]) -> bool:
-    """Prints each quarter's median, and says whether the run shows that all of them level off."""
+    """Prints each quarter's level, and says whether the run shows that all of them level off."""
     quarters, flaws = _quarters(samples), []
     pids = defaultdict(set)
     for sample in samples:
         pids[sample.node].add(sample.pid)
-    print(f"{'node':10}{'starts':>6}  {'median by quarter':24}{1:8}{2:8}{3:8}{4:8}{'peak':>8}")
+    print(f"{'node':10}{'starts':>6}  {'level by quarter':24}{1:8}{2:8}{3:8}{4:8}{'peak':>8}")
     for (node, measure), values in sorted(quarters.items()):
-        medians = [median(quarter) for quarter in values if quarter]
-        flaws.append(_flaw(measure, medians))
+        levels = [_level(measure, quarter) for quarter in values if quarter]
+        flaws.append(_flaw(measure, values))
         peak = max(value for quarter in values for value in quarter)
-        figures = "".join(f"{figure:8.0f}" for figure in (*medians, peak))
+        figures = "".join(f"{figure:8.0f}" for figure in (*levels, peak))
         print(f"{node:10}{len(pids[node]):6}  {measure:24}{figures}  {flaws[-1] or ''}".rstrip())
 
     lasting = {node for node, started in pids.items() if len(started) == 1}

@@ -35,7 +35,13 @@ def test_a_steady_leak_fails(measure: str) -> None:
 
 def test_warming_up_and_spikes_pass() -> None:
     assert levels_off(soak("memory MiB", lambda minute: 30 * min(minute, 15)))
-    assert levels_off(soak("descriptors", lambda minute: 900 if minute > 55 else 40))
+    assert levels_off(soak("mounts", lambda minute: 900 if minute > 55 else 40))
+
+
+def test_bursts_of_connections_hide_no_leak_and_may_not_grow() -> None:
+    assert levels_off(soak("descriptors", lambda minute: 20 + 500 * (minute % 4 > 0)))
+    assert not levels_off(soak("descriptors", lambda minute: minute + 500 * (minute % 4 > 0)))
+    assert not levels_off(soak("descriptors", lambda minute: 20 + minute**2 * (minute % 4 > 0)))
 
 
 def test_a_run_that_could_hide_a_leak_fails() -> None:
