@@ -66,6 +66,11 @@ Seventeen scripted pairs of real git work then found five more:
 | stashed | stashed | the source's stash was saved, but only its log leads to older ones | a log goes with its ref |
 | added an `#include` and built | the same, in another header | `main.d` refused the merge | such a file is known by its first word |
 
+Random merges between four such forks lost a commit in 2 of 24 runs. A fork whose commit had been
+saved pulled from the target, which moved its branch, and its next saved commit then took the same
+name. The merge reads no git objects and cannot tell whether one descends from the other, so the
+earlier one always gets a name made of its hash.
+
 A bare `target/` or `build/` is not excluded: Linux has `drivers/target/` and `tools/build/`.
 
 ## Bugs, and what found them

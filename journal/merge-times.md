@@ -23,12 +23,16 @@ outputs, since the two cases are mirror images. So the last one is built, for st
 default must not give a wrong program. `crates/cli/tests/merge_code.rs` runs both directions with
 real `make` and `cargo`, from a built and an unbuilt start, with and without the preset.
 
-Static libraries keep the stamp. A prebuilt `libfoo.a` is often an input, and dating it back would
-stop the relink. One that is an output is made again anyway, once its objects are.
+A prebuilt `libfoo.a` is an input, and dating it back would stop the relink. The first guess was
+that all static libraries could keep the stamp, since one that is an output is made again once its
+objects are. But the target's objects may be up to date. Four forks that edited, built, committed and
+merged each other at random linked a stale library in 3 of 24 runs of 45 steps. So an archive is an
+output if a member is named like an object among the merge's rows, or if an earlier merge dated it.
 
 The preset goes further and leaves the source's objects and cargo directories out. Two sides that
 both built would otherwise conflict in hundreds of files, and a mix of their incremental state is
-nothing that rustc was tested on.
+nothing that rustc was tested on. The target then also keeps its `*.d` files: `make clean` in the
+source had deleted them and left the objects, and `make` no longer saw an edited header.
 
 ## What is left
 

@@ -213,6 +213,65 @@ fn lists_of_dependencies_do_not_conflict_but_programs_in_d_do() {
 }
 
 #[test]
+fn cleaning_in_the_source_does_not_hide_what_the_targets_objects_depend_on() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    cluster.edit(
+        &parent,
+        "sed -i '$d' Makefile; printf 'CFLAGS = -MMD\\n-include *.d\\n' >> Makefile; make -s",
+    );
+    work_on_code(&cluster, &parent, &["touch new", "rm *.o *.d app; sed -i s/0/3/ value.h"]);
+    assert_eq!(cluster.edit(&parent, MAKE), "3 0 0");
+}
+
+#[test]
+fn a_built_library_is_made_again_and_a_prebuilt_one_is_linked_again() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let prebuild = |value| {
+        format!(
+            "echo 'int b(void) {{ return {value}; }}' | cc -xc -c -o ~/vendor.o -; ar rcs vendor.a ~/vendor.o"
+        )
+    };
+    let rules = "printf 'app: main.o own.a vendor.a\\n\\tcc -o $@ $^\\nown.a: a.o\\n\\tar rcs $@ $^\\n' > Makefile";
+    cluster.edit(&parent, &format!("{rules}; {}; make -s", prebuild(0)));
+    let [fork, courier] = cluster.fork(&parent, 2).try_into().unwrap();
+    let merge =
+        |from: &str, into: &str| cluster.ok(&format!("merge {from} --into {into} --preset code"));
+    cluster.edit(&parent, "sed -i s/0/1/ a.c; make -s");
+    cluster.edit(&fork, "make -sB CFLAGS=-O2");
+    // The fork keeps its own library, which then looks like a change of the parent's newer one.
+    merge(&parent, &fork);
+    merge(&parent, &courier);
+    merge(&fork, &courier);
+    for from in [&fork, &courier] {
+        let target = cluster.fork(&parent, 1).remove(0);
+        cluster.edit(&target, "touch new");
+        merge(from, &target);
+        assert_eq!(cluster.edit(&target, MAKE), "0 1 0");
+    }
+
+    work_on_code(&cluster, &parent, &["touch new", &format!("{}; touch other.o", prebuild(2))]);
+    assert_eq!(cluster.edit(&parent, MAKE), "0 1 2");
+}
+
+#[test]
+fn a_commit_that_was_saved_once_is_not_lost_to_the_next() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let commit = |name: &str| format!("git commit --allow-empty -m {name}");
+    let (forks, _) = work_on_code(&cluster, &parent, &[&commit("one"), &commit("two")]);
+    cluster.ok(&format!("merge {parent} --into {} --preset code", forks[1]));
+    cluster.edit(&forks[1], &commit("three"));
+    cluster.edit(&parent, &commit("four"));
+    cluster.ok(&format!("merge {} --into {parent} --preset code", forks[1]));
+    assert_eq!(
+        cluster.edit(&parent, "git log --all --format=%s | sort"),
+        "first\nfour\none\nthree\ntwo"
+    );
+}
+
+#[test]
 fn make_gives_the_merged_program_when_only_one_side_built() {
     let cluster = Cluster::start();
     let unbuilt = cluster.session(C_PROJECT);

@@ -16,6 +16,7 @@ mod git;
 mod inodes;
 mod lineage;
 mod lines;
+mod outputs;
 pub mod path;
 mod policy;
 mod preset;

@@ -1,16 +1,13 @@
 //! What `--preset code` knows about the files that coding tools leave behind.
 
-use std::sync::LazyLock;
-
 use forklog_core::Result;
+use forklog_protocol::api::Rule;
 use forklog_tree::Chunks;
 
-use crate::file::File;
-use crate::policy::Globs;
 use crate::resolve::settle;
 use crate::row::{Row, Side};
 use crate::table::Table;
-use crate::{Ancestry, in_batches};
+use crate::{Ancestry, in_batches, outputs};
 
 /// Tools make these again when they are missing or stale. None can be anybody's source, which is
 /// why a bare `build/` or `target/` is not here. Stored merges refer to this list by the preset's
@@ -42,61 +39,36 @@ pub const EXCLUDED: &[&str] = &[
     "**/.git/**/*.lock",
 ];
 
-/// Those of the above whose times decide what a build skips.
-const OUTPUTS: &[&str] = &[
-    "*.o",
-    "*.lo",
-    "*.gch",
-    "**/target/debug/",
-    "**/target/release/",
-    "**/target/*-*-*/debug/",
-    "**/target/*-*-*/release/",
-];
-
-pub fn is_output(path: &[u8]) -> bool {
-    static GLOBS: LazyLock<Globs> = LazyLock::new(|| Globs::new(OUTPUTS.iter().copied()));
-    GLOBS.matches(path, false)
-}
-
-/// Telling a script by its name saves a merge the round trip that reading it would take.
-pub fn is_script(path: &[u8]) -> bool {
-    let endings = [".sh", ".bash", ".py", ".pl", ".rb", ".js", ".mjs", ".ts", ".awk"];
-    endings.iter().any(|ending| path.ends_with(ending.as_bytes()))
-}
-
-pub async fn is_elf(file: &File, chunks: &Chunks) -> Result<bool> {
-    Ok(file.read(chunks, 4).await? == b"\x7fELF"[..])
-}
-
-/// Programs, libraries and lists of dependencies have no telling names. The target's are older than the merged sources,
-/// so the next build replaces them.
+/// The target's outputs are older than the merged sources, so the next build replaces them.
 pub async fn keep_target_outputs(table: &mut Table<'_, impl Ancestry>) -> Result<()> {
-    let conflicts: Vec<_> = table.rows.iter().filter(|(_, row)| row.is_conflict()).collect();
-    let checks =
-        conflicts.iter().map(|(path, row)| is_compiled(path, row, table.chunks())).collect();
-    let compiled = conflicts.iter().zip(in_batches(checks).await?).filter(|(_, is)| *is);
-    let paths: Vec<_> = compiled.map(|((path, _), _)| (*path).clone()).collect();
-    for path in paths {
+    let is_contested = |row: &Row| {
+        row.differs && !row.ends_as(Side::Target) && row.rule.is_none_or(|it| it == Rule::Lines)
+    };
+    let rows = Vec::from_iter(table.rows.iter().filter(|(_, row)| is_contested(row)));
+    let checks = rows.iter().map(|(path, row)| stays(path, row, table.chunks())).collect();
+    let kept = rows.iter().zip(in_batches(checks).await?).filter(|(_, stays)| *stays);
+    for path in Vec::from_iter(kept.map(|((path, _), _)| (*path).clone())) {
         settle(&mut table.rows, &path, Side::Target, table.policy);
     }
     Ok(())
 }
 
-async fn is_compiled(path: &[u8], row: &Row, chunks: &Chunks) -> Result<bool> {
-    const MAGICS: [&[u8]; 4] = [b"\x7fELF", b"!<arch>\n", b"!<thin>\n", b"\xca\xfe\xba\xbe"];
-    const START_BYTES: u64 = 1 << 10;
+/// The target keeps its objects, so it keeps the lists of what they were made from, even with no
+/// conflict. Any other output may as well be a prebuilt file that the source has replaced.
+async fn stays(path: &[u8], row: &Row, chunks: &Chunks) -> Result<bool> {
+    let own = row.target.as_ref().or(row.source.as_ref().filter(|_| row.is_conflict()));
+    if let Some(file) = own
+        && outputs::lists_dependencies(path, file, chunks).await?
+    {
+        return Ok(true);
+    }
+    if !row.is_conflict() {
+        return Ok(false);
+    }
     for file in row.source.iter().chain(&row.target) {
-        let start = file.read(chunks, START_BYTES).await?;
-        let has_magic = MAGICS.iter().any(|magic| start.starts_with(magic));
-        if !has_magic && !lists_dependencies(path, &start) {
+        if !outputs::is_compiled(file, chunks).await? {
             return Ok(false);
         }
     }
-    Ok(row.differs)
-}
-
-/// What `cc -MD` writes. Its name alone could as well be that of a program in D.
-fn lists_dependencies(path: &[u8], start: &[u8]) -> bool {
-    let first_word = start.split(u8::is_ascii_whitespace).next().unwrap_or_default();
-    path.ends_with(b".d") && [&b".o"[..], b".o:"].iter().any(|it| first_word.ends_with(it))
+    Ok(true)
 }

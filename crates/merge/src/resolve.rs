@@ -45,11 +45,12 @@ pub fn prefer_sides(rows: &mut Rows, policy: &Policy) {
     }
 }
 
-/// Gives a conflict to one side. If the other had renamed the file, its new names go too.
+/// Gives a path to one side. If the other had renamed the file, its new names go too.
 pub fn settle(rows: &mut Rows, path: &[u8], winner: Side, policy: &Policy) {
-    let row = rows.get_mut(path).expect("a conflict is a row");
-    let Outcome::Conflict(clash) = row.outcome.clone() else { return };
+    let row = rows.get_mut(path).expect("a contested path has a row");
+    let outcome = row.outcome.clone();
     row.award(winner);
+    let Outcome::Conflict(clash) = outcome else { return };
     for name in clash.new_names(winner.other()) {
         let row = rows.get_mut(name).expect("a conflict's new names have rows");
         let is_spoken_for = policy.winner(name, row.is_dir_on_a_side()) == Some(winner.other());

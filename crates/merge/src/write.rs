@@ -9,9 +9,9 @@ use forklog_tree::{Chunks, Entry, Ino, Inode, Key, Kind};
 use crate::file::File;
 use crate::in_batches;
 use crate::inodes::{Placed, place};
+use crate::outputs::{self, OUTPUT_TIME, Objects};
 use crate::path::split;
 use crate::row::Rows;
-use crate::stamp::{OUTPUT_TIME, is_brought_output};
 
 /// A merge with no conflict, which lacks only its time and its new inode numbers.
 pub struct Rewrite {
@@ -28,7 +28,8 @@ type Names<'a> = BTreeMap<&'a [u8], Entry>;
 impl Rewrite {
     pub(crate) async fn new(chunks: &Chunks, rows: Rows) -> Result<Self> {
         let placed = place(&rows);
-        let outputs = placed.iter().map(|it| is_brought_output(it, chunks)).collect();
+        let objects = Objects::among(&rows);
+        let outputs = placed.iter().map(|it| outputs::is_brought(it, &objects, chunks)).collect();
         let outputs = in_batches(outputs).await?;
         Ok(Self { rows, placed: placed.into_iter().zip(outputs).collect() })
     }

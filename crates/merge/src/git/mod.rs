@@ -4,21 +4,25 @@
 //! a command that has stopped halfway describe one checkout, so they come from one side.
 
 mod refs;
+mod sides;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use forklog_core::{Result, SessionId, Timestamp};
 use forklog_protocol::api::Rule;
 use forklog_tree::{Inode, Kind};
 
-use self::refs::{HEAD, PACKED_REFS, Refs, is_of_checkout};
+use self::refs::{HEAD, PACKED_REFS, Refs, is_hash, is_of_checkout};
+use self::sides::Sides;
 use crate::Ancestry;
 use crate::file::File;
 use crate::inodes::UNNUMBERED;
 use crate::path::{Path, below, join, parents, split};
 use crate::row::{Outcome, Row, Side};
 use crate::table::Table;
+
+/// Holds the commits that would otherwise lose their last name.
+const SAVED: &[u8] = b"refs/merged";
 
 pub async fn merge_repositories(
     table: &mut Table<'_, impl Ancestry>,
@@ -47,49 +51,6 @@ fn may_be_git_dir(path: &[u8]) -> bool {
     let is_dot_git = |path: &[u8]| split(path).is_some_and(|(_, name)| name == b".git");
     let holds_modules = |dir| split(dir).is_some_and(|(up, it)| it == b"modules" && is_dot_git(up));
     is_dot_git(path) || parents(path).any(holds_modules)
-}
-
-struct Sides {
-    source: Refs,
-    target: Refs,
-    ancestors: Vec<Refs>,
-}
-
-impl Sides {
-    fn has_moved(&self, side: &Refs) -> bool {
-        self.ancestors.iter().any(|it| !it.has_checkout_of(side))
-    }
-
-    fn has_changed(&self, side: &Refs, name: &[u8]) -> bool {
-        self.ancestors.iter().any(|it| it.values.get(name) != side.values.get(name))
-    }
-
-    /// The side whose checkout the result has. Its branch must end where that side has it.
-    fn leader(&self) -> Side {
-        let Self { source, target, .. } = self;
-        let is_overtaken = source.branch().is_some_and(|name| {
-            self.has_changed(target, name) && source.values.get(name) != target.values.get(name)
-        });
-        let is_ahead_on_one_branch = source.branch() == target.branch()
-            && source.branch().is_some_and(|it| source.values.get(it) != target.values.get(it))
-            && !target.is_in_mid_command();
-        let may_lead = !self.has_moved(target) || is_ahead_on_one_branch;
-        if self.has_moved(source) && may_lead && !is_overtaken {
-            Side::Source
-        } else {
-            Side::Target
-        }
-    }
-
-    /// Those that the target lacks. Deletions come first, since they may make room for new names.
-    fn changes_of_source(&self) -> Vec<(Path, Option<Bytes>)> {
-        let Self { source, target, .. } = self;
-        let deleted = target.values.keys().filter(|name| !source.values.contains_key(*name));
-        let names = deleted.chain(source.values.keys()).filter(|name| {
-            self.has_changed(source, name) && source.values.get(*name) != target.values.get(*name)
-        });
-        names.map(|name| (name.clone(), source.values.get(name).cloned())).collect()
-    }
 }
 
 /// Whether the caller's own policy has left it alone.
@@ -145,6 +106,7 @@ impl<A: Ancestry> Repository<'_, '_, A> {
             .for_each(|row| row.outcome = Outcome::Take(Side::Target));
 
         let (leader, packed_count) = (sides.leader(), sides.target.packed.len());
+        let mut refused = Vec::new();
         for (name, value) in sides.changes_of_source() {
             let is_merged = match &value {
                 _ if name == HEAD => leader == Side::Source,
@@ -160,8 +122,16 @@ impl<A: Ancestry> Repository<'_, '_, A> {
             let log = self.table.rows.get_mut(&log).filter(|row| is_undecided(row));
             log.into_iter()
                 .for_each(|it| it.overrule(if is_merged { Side::Source } else { Side::Target }));
-            if !is_merged {
-                self.refuse(&name, value.as_ref(), source_session).await?;
+            match (is_merged, value) {
+                (true, Some(value)) => drop(sides.target.values.insert(name, value)),
+                (true, None) => drop(sides.target.values.remove(&name)),
+                (false, value) => refused.push((name, value)),
+            }
+        }
+        for (name, value) in refused {
+            let rule = *self.row(&name).await?.rule.get_or_insert(Rule::KeepTarget);
+            if let Some(hash) = value.filter(|it| rule == Rule::KeepTarget && is_hash(it)) {
+                self.save(&name, &hash, source_session, &sides.target).await?;
             }
         }
         if sides.target.packed.len() < packed_count {
@@ -245,24 +215,26 @@ impl<A: Ancestry> Repository<'_, '_, A> {
         Ok(is_removed)
     }
 
-    /// Reports that the target's ref stands, and gives the source's commit another name.
-    async fn refuse(
+    /// Gives the source's commit another name, since the target's ref stands.
+    async fn save(
         &mut self,
         name: &[u8],
-        value: Option<&Bytes>,
+        hash: &[u8],
         source: SessionId,
+        merged: &Refs,
     ) -> Result<()> {
-        let rule = *self.row(name).await?.rule.get_or_insert(Rule::KeepTarget);
-        let is_lost = rule == Rule::KeepTarget;
-        let Some(hash) = value.filter(|it| is_lost && !it.starts_with(b"ref: ")) else {
-            return Ok(());
-        };
-        let prefix = format!("refs/merged/{source}");
-        let saved = join(prefix.as_bytes(), name.strip_prefix(b"refs/").unwrap_or(name));
-        if !self.write(&saved, ref_file(hash)).await? {
-            return Ok(());
+        if below(SAVED, name).is_some() {
+            return self.save_by_hash(hash).await;
         }
-        self.row(&saved).await?.rule = Some(Rule::SaveRef);
+        let prefix = join(SAVED, source.to_string().as_bytes());
+        let saved = join(&prefix, name.strip_prefix(b"refs/").unwrap_or(name));
+        if merged.has_packed_in_the_way_of(&saved) || !self.write_saved(&saved, hash).await? {
+            return self.save_by_hash(hash).await;
+        }
+        // The new commit need not descend from the one that an earlier merge saved there.
+        if let Some(earlier) = merged.values.get(&saved).filter(|it| *it != hash && is_hash(it)) {
+            self.save_by_hash(earlier).await?;
+        }
         // Only its log leads to any stash but the newest.
         if name == b"refs/stash"
             && let Some(log) = self.row(b"logs/refs/stash").await?.source.clone()
@@ -272,5 +244,18 @@ impl<A: Ancestry> Repository<'_, '_, A> {
                 .await?;
         }
         Ok(())
+    }
+
+    /// No two commits can want such a name.
+    async fn save_by_hash(&mut self, hash: &[u8]) -> Result<()> {
+        self.write_saved(&join(&join(SAVED, b"earlier"), hash), hash).await.map(drop)
+    }
+
+    async fn write_saved(&mut self, name: &[u8], hash: &[u8]) -> Result<bool> {
+        let is_written = self.write(name, ref_file(hash)).await?;
+        if is_written {
+            self.row(name).await?.rule = Some(Rule::SaveRef);
+        }
+        Ok(is_written)
     }
 }

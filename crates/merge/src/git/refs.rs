@@ -119,6 +119,10 @@ impl Refs {
     }
 }
 
+pub fn is_hash(value: &[u8]) -> bool {
+    matches!(value.len(), 40 | 64) && value.iter().all(u8::is_ascii_hexdigit)
+}
+
 /// A line's hash and name.
 fn packed_ref(line: &[u8]) -> Option<(&[u8], &[u8])> {
     let mut words = line.trim_ascii_end().split(|&byte| byte == b' ');
