@@ -13,6 +13,7 @@ use crate::device::{Answer, Device, answer_with};
 use crate::habits::Watch;
 use crate::lookups::Lookups;
 use crate::nodes::ino_of;
+use crate::notices::Notices;
 use crate::operations::Operation;
 use crate::visitors::Visitors;
 use crate::waiting::Waiting;
@@ -33,6 +34,7 @@ pub struct Connection {
     shown: RwLock<Shown>,
     pub lookups: Mutex<Lookups>,
     pub watch: Mutex<Watch>,
+    notices: Notices,
     waiting: Waiting,
     /// Shared from before a request is read until it is answered or waiting.
     intake: RwLock<()>,
@@ -49,6 +51,7 @@ impl Connection {
             shown: RwLock::new(Shown::Nothing),
             lookups: Mutex::default(),
             watch: Mutex::default(),
+            notices: Notices::default(),
             waiting: Waiting::default(),
             intake: RwLock::default(),
             is_frozen: AtomicBool::default(),
@@ -165,8 +168,8 @@ impl Connection {
     fn start(self: &Arc<Self>, header: InHeader, args: Args<'_>, files: Workspace) {
         let (this, body) = (self.clone(), args.0.to_vec());
         let mut operation = Box::pin(async move {
-            let Self { device, lookups, watch, .. } = &*this;
-            Operation { header, args: Args(&body), device, files: &files, lookups, watch }
+            let Self { device, lookups, notices, watch, .. } = &*this;
+            Operation { header, args: Args(&body), device, files: &files, lookups, notices, watch }
                 .run()
                 .await
         });

@@ -10,39 +10,62 @@
 //! of the directories. One fails only if the mount is gone.
 
 use forklog_workspace::Attr;
+use parking_lot::Mutex;
 use rustix::fs::FileType;
 
 use crate::abi::{Args, InHeader, opcode, writes_mapped_pages};
 use crate::device::Device;
 use crate::nodes::ino_of;
 
-/// For any request that succeeded. A rename needs [`tell_of_rename`].
-pub fn tell_of_change(device: &Device, header: InHeader, args: Args<'_>) {
-    let ino = ino_of(header.node);
-    let _ = match header.opcode {
-        opcode::CREATE
-        | opcode::MKNOD
-        | opcode::MKDIR
-        | opcode::SYMLINK
-        | opcode::LINK
-        | opcode::UNLINK
-        | opcode::RMDIR => device.invalidate_inode(ino),
-        opcode::SETXATTR | opcode::REMOVEXATTR => device.invalidate_attributes(ino),
-        _ if writes_mapped_pages(header, args) => device.invalidate_attributes(ino),
-        _ => Ok(()),
-    };
+#[derive(Default)]
+pub struct Notices {
+    /// The thread and the directory of the last notice, until another thread asks anything or any
+    /// thread lists. A thread that fills a directory by itself needs only one.
+    last: Mutex<Option<(u32, u64)>>,
 }
 
-pub fn tell_of_rename(device: &Device, from: u64, to: u64, moved: impl Iterator<Item = Attr>) {
-    let _ = device.invalidate_inode(from);
-    if to != from {
-        let _ = device.invalidate_inode(to);
+impl Notices {
+    /// Call it before the request is carried out.
+    pub fn note_request(&self, header: InHeader) {
+        let lists = header.opcode == opcode::READDIRPLUS;
+        self.last.lock().take_if(|(thread, _)| lists || *thread != header.thread);
     }
-    for Attr { ino, mode, .. } in moved {
+
+    /// For any request that succeeded. A rename also needs [`Self::tell_of_move`].
+    pub fn tell_of_change(&self, device: &Device, header: InHeader, args: Args<'_>) {
+        let ino = ino_of(header.node);
+        match header.opcode {
+            opcode::CREATE
+            | opcode::MKNOD
+            | opcode::MKDIR
+            | opcode::SYMLINK
+            | opcode::LINK
+            | opcode::UNLINK
+            | opcode::RMDIR
+            | opcode::RENAME
+            | opcode::RENAME2 => self.tell_of_directory(device, header.thread, ino),
+            opcode::SETXATTR | opcode::REMOVEXATTR | opcode::FALLOCATE => {
+                _ = device.invalidate_attributes(ino);
+            }
+            _ if writes_mapped_pages(header, args) => _ = device.invalidate_attributes(ino),
+            _ => {}
+        }
+    }
+
+    /// `into` is the directory that a rename has put `moved` in, unless it was there before.
+    pub fn tell_of_move(device: &Device, moved: Attr, into: Option<u64>) {
+        into.into_iter().for_each(|dir| _ = device.invalidate_inode(dir));
         // A directory's listing names its parent.
-        let _ = match to != from && FileType::from_raw_mode(mode).is_dir() {
-            true => device.invalidate_inode(ino),
-            false => device.invalidate_attributes(ino),
+        let _ = match into.is_some() && FileType::from_raw_mode(moved.mode).is_dir() {
+            true => device.invalidate_inode(moved.ino),
+            false => device.invalidate_attributes(moved.ino),
         };
+    }
+
+    fn tell_of_directory(&self, device: &Device, thread: u32, dir: u64) {
+        // All the threads that this process cannot see have the id 0.
+        if self.last.lock().replace((thread, dir)) != Some((thread, dir)) || thread == 0 {
+            let _ = device.invalidate_inode(dir);
+        }
     }
 }

@@ -16,7 +16,7 @@ use crate::device::{Answer, Device, answer_with};
 use crate::habits::Watch;
 use crate::lookups::Lookups;
 use crate::nodes::{ino_of, node_of};
-use crate::notices::{tell_of_change, tell_of_rename};
+use crate::notices::Notices;
 
 /// Only this mount changes its workspace, so what the kernel caches never expires.
 const FOREVER_SECONDS: u64 = 1 << 31;
@@ -33,14 +33,16 @@ pub struct Operation<'a> {
     pub device: &'a Device,
     pub files: &'a Workspace,
     pub lookups: &'a Mutex<Lookups>,
+    pub notices: &'a Notices,
     pub watch: &'a Mutex<Watch>,
 }
 
 impl Operation<'_> {
     pub async fn run(self) -> Answer {
-        let (device, header, args) = (self.device, self.header, self.args);
+        let Self { device, notices, header, args, .. } = self;
+        notices.note_request(header);
         let answer = self.carry_out().await?;
-        tell_of_change(device, header, args);
+        notices.tell_of_change(device, header, args);
         Ok(answer)
     }
 
@@ -182,7 +184,10 @@ impl Operation<'_> {
             _ => None,
         };
         self.files.rename(from, to, mode).await?;
-        tell_of_rename(self.device, from.0, to.0, moved.into_iter().chain(exchanged));
+        for (moved, into) in [(moved, to.0), (exchanged, from.0)] {
+            let into = (from.0 != to.0).then_some(into);
+            moved.into_iter().for_each(|moved| Notices::tell_of_move(self.device, moved, into));
+        }
         DONE
     }
 

@@ -7,10 +7,10 @@ use std::path::Path;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rustix::fs::{AtFlags, CWD, RawDir, StatxFlags, XattrFlags};
+use rustix::fs::{AtFlags, CWD, FallocateFlags, RawDir, StatxFlags, XattrFlags};
 
 use crate::mapping::Mapping;
-use crate::rig::Rig;
+use crate::rig::{Rig, open};
 
 /// What `stat` shows of `path`, from the kernel's cache or from the host.
 fn seen(path: &Path, flags: AtFlags) -> String {
@@ -79,13 +79,17 @@ fn a_file_shows_its_last_change() {
     let at = |name: &str| session.path.join(name);
     fs::hard_link(at("file"), at("twin")).unwrap();
     let mapping = Mapping::new(&at("file"));
-    assert_cache_follows(&at("file"), |round| match round % 7 {
+    assert_cache_follows(&at("file"), |round| match round % 8 {
         0 => fs::rename(at("twin"), at("moved")).unwrap(),
         1 => fs::remove_file(at("moved")).unwrap(),
         2 => fs::hard_link(at("file"), at("twin")).unwrap(),
         3 => rustix::fs::setxattr(at("file"), "user.a", b"", XattrFlags::empty()).unwrap(),
         4 => rustix::fs::removexattr(at("file"), "user.a").unwrap(),
         5 => fs::write(at("file"), "data").unwrap(),
+        6 => {
+            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            rustix::fs::fallocate(open(&at("file"), 0), punch, 0, 2).unwrap();
+        }
         _ => {
             mapping.store(0, &round.to_ne_bytes()[..1]);
             File::open(at("file")).unwrap().sync_all().unwrap();
