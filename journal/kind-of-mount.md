@@ -19,7 +19,7 @@ The write-back cache reorders writes between files, and an overlay with a local 
 | Hand-over | `Session::from_fd` starts with the handshake, which the kernel sends only once. |
 | Holding a request, or serving from a chosen core | needs control of the loop |
 
-The part of the protocol that we use is `abi.rs` and `device.rs`, about 350 lines on `zerocopy` and `rustix`. It was checked against `fs/fuse` of Linux 6.1, and some of its structures against the type information of a running 7.3 kernel. Only 7.3 has been run.
+The part of the protocol that we use is `abi.rs` and `device.rs`, about 350 lines on `zerocopy` and `rustix`. It was checked against `fs/fuse` of Linux 6.1, and some of its structures against the type information of a running 7.3 kernel. [fuse-assumptions.md](fuse-assumptions.md) has a later review, and the kernels that have been run.
 
 A worker polls each operation once where it read it. Only one that has to wait moves to Tokio.
 
@@ -36,7 +36,7 @@ Flushing and crawling make system calls on our own mounts. Once a request has be
 
 `syncfs` on FUSE may only queue the writes, and recent kernels do not wait for them. So a `statfs` follows: the queue is in order, and once that is answered the writes have all been read. Then we wait for those that are unanswered, and go round again if there were any.
 
-An error from that `syncfs` first failed the save, which ends the lease. One page over quota would have lost every other unsaved write. It is now left for `msync` to report.
+An error from that `syncfs` first failed the save, which ends the lease. One page over quota would have lost every other unsaved write. Leaving it for `msync` to report was wrong too: [stores-and-cuts.md](stores-and-cuts.md).
 
 ## Signals
 
