@@ -12,7 +12,7 @@ A program stored a number to a mapped file, wrote it to another, and repeated th
 |---|---|
 | Call it a race, and order stores by their write-back | What we had. It saves states that never were. |
 | Cut, flush, and cut again if any page came | Exact when it ends, but it never ends beside such a program. |
-| Make changes wait from the start of the flush to the cut | Chosen: 0 of 100. A change waits for one flush at most, and only if it arrives during one. |
+| Make changes wait from the start of the flush to the cut | Chosen: 0 of 100. A change waits for one cut at most, and only if it arrives during a flush. |
 
 The flush can need a change that is waiting. The kernel writes back none of a file's pages during its truncation, and a write can hold a page's lock. So a truncation goes ahead at once in the first flush and after 10 ms in a later one, and anything else after 1 s. The flush is then done again, three times at most, since a save must end.
 
@@ -37,4 +37,4 @@ The kernel sends `LSEEK` without writing back, so a page stored into a hole was 
 
 - **A store that races a pause** is lost with no error. Nothing has vouched for it, and every later change fails with `EROFS`, so it is part of a trailing suffix.
 - **A store alone** waits for the kernel's own write-back, about 30 s. Only polling every mount could find it sooner, and an idle mount must use no CPU. A save that finds stores now asks for another in 2 s, so a program that keeps storing waits that long once.
-- **The save for an upgrade** flushes, and only then freezes the mount. A store in between stays in the kernel until the successor's first save.
+- **The save for an upgrade** flushes, and only then freezes the mount. A store in between is missing from that save, so the successor saves again at once.

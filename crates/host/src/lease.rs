@@ -153,7 +153,7 @@ impl Lease {
 
     async fn mount(&self, host: &Shared, inherited: Option<Frozen>) -> Result<Open> {
         let (grant, files) = (&self.grant, &self.grant.files);
-        let owner = host.owner_of(files);
+        let (owner, is_inherited) = (host.owner_of(files), inherited.is_some());
         let (workspace, mount) = if let Some(Frozen { workspace, mount }) = inherited {
             let adopt = async {
                 let workspace = Workspace::inherit(&host.resources, grant, owner, workspace)?;
@@ -173,6 +173,11 @@ impl Lease {
             (workspace.clone(), host.mounter.mount(self.id, workspace, files.base).await?)
         };
         workspace.attach(&mount);
+        if is_inherited {
+            // Programs may have stored to mapped pages since the last flush before the freeze.
+            let workspace = workspace.clone();
+            tokio::spawn(async move { workspace.save().await });
+        }
         Ok(Open { workspace, mount })
     }
 

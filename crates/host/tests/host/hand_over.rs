@@ -34,6 +34,8 @@ async fn a_successor_is_the_same_run_with_the_same_leases() {
     let legacy = Legacy::decode(&legacy.encode()).unwrap();
     let new = Rig::inherit(old.session.clone(), Kernel::default(), Some(legacy)).await;
 
+    sleep(MOMENT).await;
+    assert!(new.kernel.was_flushed.load(SeqCst));
     let beat = new.last_beat("seed").1;
     assert_eq!((beat.host, beat.leases), (old.last_beat("seed").1.host, vec![grant.lease]));
     let workspace = new.kernel.mounts.lock()[&grant.lease].clone();

@@ -57,6 +57,7 @@ struct Kernel {
     mounts: Arc<Mutex<BTreeMap<LeaseId, Workspace>>>,
     is_broken: Arc<AtomicBool>,
     is_frozen: Arc<AtomicBool>,
+    was_flushed: Arc<AtomicBool>,
 }
 
 #[async_trait]
@@ -99,6 +100,7 @@ impl Mounted for KernelMount {
     }
 
     async fn flush_mapped_pages(&self) -> Result<()> {
+        self.0.was_flushed.store(true, SeqCst);
         Ok(())
     }
 
