@@ -2,20 +2,24 @@
 
 mod at;
 mod bases;
+mod check;
 mod cluster;
+mod files;
 mod hosts;
-mod inspect;
 mod listings;
 mod merges;
 mod path;
 mod sessions;
+mod subject;
 
 pub use at::*;
 pub use bases::*;
+pub use check::*;
 pub use cluster::*;
+pub use files::*;
 pub use hosts::*;
-pub use inspect::*;
 pub use listings::*;
 pub use merges::*;
 pub use path::*;
 pub use sessions::*;
+pub use subject::*;

@@ -1,74 +1,17 @@
-//! Looking at files with no mount or lease, and checking that they are intact.
-
-use std::fmt;
-use std::str::FromStr;
+//! Looking at files with no mount or lease.
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, FamilyId, Result, SessionId, Snapshot, Timestamp};
+use forklog_core::{ChunkRef, Error, Result, Snapshot, Timestamp};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{At, FilePath};
+use super::{FilePath, Subject};
 use crate::call;
 
 /// The most that one call reads.
 pub const READ_BYTES_MAX: u64 = 8 << 20;
-
-/// Whose files: `S`, `S@saved`, `S@POSITION`, or the id or name of a base.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub enum Subject {
-    Session(At),
-    Base(String),
-}
-
-forklog_core::schema_of_string!(Subject);
-
-impl Subject {
-    /// A base belongs to no family that a token can name.
-    pub fn family(&self) -> Option<FamilyId> {
-        match self {
-            Self::Session(at) => Some(at.session.family),
-            Self::Base(_) => None,
-        }
-    }
-}
-
-impl FromStr for Subject {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        match text.split('@').next().map(SessionId::from_str) {
-            Some(Ok(_)) => text.parse().map(Self::Session),
-            _ => Ok(Self::Base(text.to_owned())),
-        }
-    }
-}
-
-impl fmt::Display for Subject {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Session(at) => at.fmt(f),
-            Self::Base(base) => base.fmt(f),
-        }
-    }
-}
-
-impl TryFrom<String> for Subject {
-    type Error = Error;
-
-    fn try_from(text: String) -> Result<Self> {
-        text.parse()
-    }
-}
-
-impl From<Subject> for String {
-    fn from(subject: Subject) -> Self {
-        subject.to_string()
-    }
-}
 
 /// Any bytes, in standard base64.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -237,32 +180,3 @@ pub struct ReadChunks {
     pub chunks: Vec<ChunkRef>,
 }
 call!(ReadChunks => Vec<Bytes>, "files/chunks", Binary, Read, |c| c.at.family());
-
-/// Reads from the store everything that a retained position or a base needs, and checks its hash.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct Check {
-    /// Only the family of this session.
-    pub session: Option<SessionId>,
-}
-call!(Check => Checked, "check", Json, Read, |c| c.session.map(|session| session.family));
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Checked {
-    /// A base counts as a family.
-    pub families: u64,
-    pub chunks: u64,
-    /// As stored.
-    pub bytes: u64,
-    /// Empty if all is well. The check stops at 100.
-    pub problems: Vec<Problem>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Problem {
-    /// A base or a position that is harmed. Those that share its data are too.
-    pub at: String,
-    /// The damaged file, if that can be told.
-    pub file: Option<FilePath>,
-    pub message: String,
-}
