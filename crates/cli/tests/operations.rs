@@ -230,6 +230,18 @@ fn a_url_and_a_token_stand_for_the_directory_until_the_key_is_retired() {
 }
 
 #[test]
+fn a_command_that_outlives_a_rotation_is_still_saved_and_released() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let session = cluster.session("");
+    cluster.sh("forklog token > old; cp old token");
+    let rotate = r#"echo kept > file; cd; forklog token --rotate-key; forklog token --retire-keys
+        forklog token > token; while forklog list --token-file old; do sleep 0.1; done"#;
+    cluster.ok(&format!("run {session} --token-file token -- sh -ec '{rotate}'"));
+    assert_eq!(cluster.json(&format!("show {session}"))["holder"], json!(null));
+    assert_eq!(cluster.ok(&format!("cat {session} file")), "kept");
+}
+
+#[test]
 fn logs_can_be_json() {
     let cluster = Cluster::with("--servers 1 --hosts 1 --server-arg=--log-json");
     let log = cluster.sh("cat cluster/nodes/server-0/log");

@@ -6,7 +6,7 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use forklog_client::fresh_key;
-use forklog_core::{Error, Result};
+use forklog_core::{Error, ErrorKind, Result};
 use forklog_protocol::api::Resumed;
 use futures::future::OptionFuture;
 use rustix::process::{Pid, Signal, getpgrp, kill_process};
@@ -43,7 +43,11 @@ impl RunArgs {
         let mount = self.resume.resume(&client, fresh_key(), || signals.caught().is_some()).await?;
         let exit = run_in(&mount, &self.command, cx.json, &mut signals).await;
         // Losing the command's writes is worse news than any exit status of its own.
-        let saved = client.pause(mount.lease).await?;
+        let saved = match client.pause(mount.lease).await {
+            // The command may have outlived the token, and the token's file may have a new one.
+            Err(error) if error.kind == ErrorKind::Denied => cx.client()?.pause(mount.lease).await,
+            outcome => outcome,
+        }?;
         let exit = exit?;
         let json = json!({ "session": saved.session, "position": saved.position, "exit": exit });
         Ok(Report::new(&json, "").with_exit(exit))
