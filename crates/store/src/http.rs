@@ -2,6 +2,7 @@
 //!
 //! The library sorts failures by status alone, so to it a missing bucket is a missing object.
 //! This layer turns each failing reply into a [`Refusal`] that keeps the store's own error code.
+//! It also checks listings, since the library takes any XML for the last page of one.
 
 use std::error::Error as StdError;
 use std::path::Path;
@@ -76,6 +77,7 @@ impl HttpService for Http {
         // MinIO drops a connection, unannounced, after refusing a write. The read that follows
         // every refusal may already have picked it, and a read is safe to send again.
         let again = (request.method() == reqwest::Method::GET).then(|| request.clone());
+        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
         let is_stale = |kind| matches!(kind, HttpErrorKind::Request | HttpErrorKind::Interrupted);
         let response = match (HttpService::call(&self.0, request).await, again) {
             (Err(error), Some(again)) if is_stale(error.kind()) => {
@@ -84,13 +86,32 @@ impl HttpService for Http {
             (outcome, _) => outcome?,
         };
         if response.status().is_success() {
-            return Ok(response);
+            return if is_listing { whole_page(response).await } else { Ok(response) };
         }
         let status = response.status().as_u16();
         let body = response.into_body().bytes().await?;
         let body = String::from_utf8_lossy(&body);
-        let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
-        let code = code.map_or("", |(code, _)| code).to_owned();
+        let code = element(&body, "Code").to_owned();
         Err(HttpError::new(HttpErrorKind::Unknown, Refusal { status, code }))
     }
+}
+
+/// Refuses what is no page of a listing, or says that more follow and not how to get them.
+async fn whole_page(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = response.into_parts();
+    let body = body.bytes().await?;
+    let text = String::from_utf8_lossy(&body);
+    let is_cut_off = element(&text, "IsTruncated") == "true"
+        && element(&text, "NextContinuationToken").is_empty();
+    if is_cut_off || !text.contains("<ListBucketResult") {
+        let cause = std::io::Error::other("the reply is not a whole listing");
+        return Err(HttpError::new(HttpErrorKind::Unknown, cause));
+    }
+    Ok(HttpResponse::from_parts(head, body.into()))
+}
+
+/// The text of the first element with this name, and empty if there is none.
+fn element<'a>(xml: &'a str, name: &str) -> &'a str {
+    let after = xml.split_once(&format!("<{name}>")).map_or("", |(_, after)| after);
+    after.split_once('<').map_or("", |(text, _)| text)
 }

@@ -27,9 +27,14 @@ impl Keys {
         let text = fs::read_to_string(path).map_err(|error| {
             Error::invalid(format!("cannot read the store's keys from {}: {error}", path.display()))
         })?;
-        Self::parse(&text).ok_or_else(|| {
+        let is_bare = |value: &String| !value.contains(['"', '\'', ' ']);
+        let is_well_formed = |keys: &Self| {
+            [&keys.id, &keys.secret].into_iter().chain(&keys.session_token).all(is_bare)
+        };
+        Self::parse(&text).filter(is_well_formed).ok_or_else(|| {
             Error::invalid(format!("{} holds no keys for the store", path.display())).with_hint(
-                "it needs the lines `aws_access_key_id = ...` and `aws_secret_access_key = ...`",
+                "it needs the lines `aws_access_key_id = ...` and `aws_secret_access_key = ...`, \
+                 with no quotes and no comment",
             )
         })
     }
@@ -99,5 +104,8 @@ mod tests {
         keys.write(&path).unwrap();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
         assert_eq!(Keys::read(&path).unwrap().secret, keys.secret);
+
+        fs::write(&path, "aws_access_key_id = a\naws_secret_access_key = \"b\"\n").unwrap();
+        assert!(Keys::read(&path).is_err_and(|error| error.hint.unwrap().contains("quotes")));
     }
 }

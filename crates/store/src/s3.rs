@@ -94,8 +94,13 @@ impl S3Store {
             Some((_, "NoSuchBucket")) => {
                 Error::invalid(message).with_hint("create the bucket, or correct --store")
             }
-            Some((401 | 403, _)) => Error::denied(message)
-                .with_hint("check the store's keys, their permissions and this machine's clock"),
+            // A machine that wakes from a pause has an old clock, but only for a moment.
+            Some((_, "RequestTimeTooSkewed")) => {
+                Error::unavailable(message).with_hint("check this machine's clock")
+            }
+            Some((401 | 403, _) | (_, "ExpiredToken" | "InvalidToken")) => {
+                Error::denied(message).with_hint("check the store's keys and their permissions")
+            }
             Some((301, _) | (_, "AuthorizationHeaderMalformed")) => {
                 Error::invalid(message).with_hint("check --store-region")
             }

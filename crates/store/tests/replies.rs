@@ -61,3 +61,26 @@ async fn a_conflict_between_conditional_writes_is_a_refusal_and_is_not_sent_agai
         assert_eq!(store.put("key", "1".into(), condition).await, Ok(PutOutcome::Refused));
     }
 }
+
+#[tokio::test]
+async fn a_reply_that_is_not_a_whole_listing_is_not_taken_for_one() {
+    let (_, last) = page(&["a"], "");
+    let cut_off = last.replace("<Contents>", "<IsTruncated>true</IsTruncated><Contents>");
+    for body in [&cut_off, "<Error><Code>InternalError</Code></Error>", "<html></html>"] {
+        let error = scripted(vec![(200, body.into())]).list("").await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Unavailable, "{body}");
+        assert!(error.message.contains("not a whole listing"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn an_old_clock_may_pass_and_an_old_token_will_not() {
+    let cases = [
+        (403, "RequestTimeTooSkewed", ErrorKind::Unavailable),
+        (400, "ExpiredToken", ErrorKind::Denied),
+    ];
+    for (status, code, kind) in cases {
+        let store = scripted(vec![(status, format!("<Error><Code>{code}</Code></Error>"))]);
+        assert_eq!(store.get("key").await.unwrap_err().kind, kind, "{code}");
+    }
+}
