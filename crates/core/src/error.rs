@@ -65,6 +65,14 @@ impl Error {
         unavailable => Unavailable,
     }
 
+    /// For stored bytes that a later release wrote.
+    pub fn unknown_version(what: &str, version: u8) -> Self {
+        Self::corrupt(format!(
+            "{what} has format version {version}, which this release cannot read"
+        ))
+        .with_hint("upgrade forklog")
+    }
+
     #[must_use]
     pub fn with_hint(self, hint: impl Into<String>) -> Self {
         Self { hint: Some(hint.into()), ..self }

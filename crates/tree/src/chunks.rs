@@ -5,9 +5,7 @@ use std::hash::{BuildHasherDefault, Hasher};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use forklog_core::{
-    ChunkHash, ChunkRef, Error, Freshness, PackId, Packs, Result, UploadId, compute,
-};
+use forklog_core::{ChunkHash, ChunkRef, Freshness, PackId, Packs, Result, UploadId, compute};
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -24,11 +22,6 @@ const ITEM_OVERHEAD_BYTES: usize = 160;
 
 /// Dropping forgotten packs scans the whole cache, so it waits for one pack per this many items.
 const ITEMS_SCANNED_PER_PACK: usize = 256;
-
-pub(crate) fn unknown_version(what: &str, version: u8) -> Error {
-    Error::corrupt(format!("{what} has format version {version}, which this release cannot read"))
-        .with_hint("upgrade forklog")
-}
 
 /// A cheap handle. One cache serves every mount of a host.
 #[derive(Clone)]

@@ -80,7 +80,7 @@ pub fn contents(pack: PackId, bytes: &[u8]) -> Result<Vec<(ChunkRef, &[u8])>> {
     let (&version, rest) =
         bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).ok_or_else(damaged)?;
     if version != VERSION {
-        return Err(crate::chunks::unknown_version(&format!("pack {pack}"), version));
+        return Err(Error::unknown_version(&format!("pack {pack}"), version));
     }
     let (rest, count) = rest.split_last_chunk::<COUNT_BYTES>().ok_or_else(damaged)?;
     let index_bytes = u32::from_le_bytes(*count) as usize * INDEX_ROW_BYTES;

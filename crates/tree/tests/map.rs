@@ -109,10 +109,14 @@ async fn costs_follow_the_change_and_not_the_map() {
     assert_eq!(reads(), 4);
 
     let mut seen = BTreeSet::new();
-    old.walk(&mut seen, |_| true, |_, _| Ok(())).await.unwrap();
+    Map::walk(old.chunks(), old.root().as_slice(), &mut seen, |_| true, |_, _| Ok(()))
+        .await
+        .unwrap();
     assert_eq!(seen, BTreeSet::from_iter(old.nodes().await.unwrap()));
     let before = seen.len();
-    new.walk(&mut seen, |_| true, |_, _| Ok(())).await.unwrap();
+    Map::walk(new.chunks(), new.root().as_slice(), &mut seen, |_| true, |_, _| Ok(()))
+        .await
+        .unwrap();
     assert_eq!(seen.len(), before + 2);
 
     let cached = new.scan(&KeyRange::all(), usize::MAX).now_or_never();

@@ -21,7 +21,7 @@ fn the_thin_format_is_frozen() {
     assert_eq!(thin.as_ref().unwrap().encode(), sealed(1, FROZEN_RUNS));
     assert_eq!(ThinPack::decode(&sealed(1, FROZEN_RUNS)), thin);
     assert_eq!(thin.unwrap().read(0..99), "\0bcde\0\0\0i");
-    assert!(ThinPack::decode(&sealed(2, FROZEN_RUNS)).unwrap_err().message.contains("format 2"));
+    assert!(ThinPack::decode(&sealed(2, FROZEN_RUNS)).unwrap_err().message.contains("version 2"));
 }
 
 proptest! {

@@ -4,10 +4,11 @@
 
 use std::ops::Range;
 
-use crate::limits::PACK_BYTES_MAX;
-use crate::{Error, PackId, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::limits::PACK_BYTES_MAX;
+use crate::{Error, PackId, Result};
 
 const MAGIC: &[u8] = b"FLTP";
 const VERSION: u8 = 1;
@@ -79,9 +80,7 @@ impl ThinPack {
         let (&version, rest) =
             stored.strip_prefix(MAGIC).and_then(<[u8]>::split_first).ok_or_else(damaged)?;
         if version > VERSION {
-            let message =
-                format!("a thin pack has format {version}, and this build knows {VERSION}");
-            return Err(Error::corrupt(message).with_hint("upgrade forklog"));
+            return Err(Error::unknown_version("a thin pack", version));
         }
         let (hash, body) = rest.split_first_chunk().ok_or_else(damaged)?;
         if version != VERSION || blake3::hash(body) != *hash {

@@ -8,7 +8,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Chunks;
-use crate::chunks::unknown_version;
 
 /// No extent is longer, so a read knows how far back the first one that it needs can start.
 pub const EXTENT_BYTES_MAX: usize = 256 << 10;
@@ -76,7 +75,7 @@ impl Inode {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let inode: Self = match bytes {
             [VERSION, rest @ ..] => decode("inode", rest)?,
-            [version, ..] => return Err(unknown_version("an inode", *version)),
+            [version, ..] => return Err(Error::unknown_version("an inode", *version)),
             [] => return Err(malformed("inode")),
         };
         let times = [inode.atime, inode.mtime, inode.ctime];

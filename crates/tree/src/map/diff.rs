@@ -32,7 +32,8 @@ impl Map {
             // A subtree that both sides have holds keys that neither has anywhere else.
             let only_old = without(&old_children, &new_children);
             let only_new = without(&new_children, &old_children);
-            let loaded = try_join(self.load_all(&only_old), new.load_all(&only_new)).await?;
+            let loaded =
+                try_join(self.chunks.nodes(&only_old), new.chunks.nodes(&only_new)).await?;
             olds.extend(loaded.0);
             news.extend(loaded.1);
         }

@@ -148,31 +148,22 @@ impl Map {
         }
     }
 
-    /// Adds to `seen` the nodes that the root reaches, and shows `visit` the items of those leaves
+    /// Adds to `seen` the nodes that these roots reach, and shows `visit` the items of those leaves
     /// that were new to it. Nothing is read at or under a node that is already there, or that
     /// `enter` turns down. After an error, `seen` is of no use.
     pub async fn walk(
-        &self,
-        seen: &mut BTreeSet<ChunkRef>,
-        enter: impl Fn(&ChunkRef) -> bool,
-        visit: impl FnMut(Bytes, Bytes) -> Result<()>,
-    ) -> Result<()> {
-        self.walk_from(Vec::from_iter(self.root), seen, enter, visit).await
-    }
-
-    /// As [`Self::walk`], for the maps with these roots, which share each level's round trip.
-    pub(crate) async fn walk_from(
-        &self,
-        mut level: Vec<ChunkRef>,
+        chunks: &Chunks,
+        roots: &[ChunkRef],
         seen: &mut BTreeSet<ChunkRef>,
         enter: impl Fn(&ChunkRef) -> bool,
         mut visit: impl FnMut(Bytes, Bytes) -> Result<()>,
     ) -> Result<()> {
+        let mut level = roots.to_vec();
         while !level.is_empty() {
             level.retain(|chunk| seen.insert(*chunk) && enter(chunk));
             let mut below = Vec::new();
             for batch in level.chunks(LOADS_AT_ONCE) {
-                for node in self.load_all(batch).await? {
+                for node in chunks.nodes(batch).await? {
                     below.extend(&node.children);
                     if node.level == 0 {
                         node.items().try_for_each(|(key, value)| visit(key, value))?;
@@ -194,7 +185,7 @@ impl Map {
             if branches[0].level <= 1 {
                 return Ok(nodes);
             }
-            branches = self.load_all(&below).await?;
+            branches = self.chunks.nodes(&below).await?;
         }
     }
 
@@ -205,7 +196,11 @@ impl Map {
             self.chunks.prefetch(level.iter().copied());
             let mut below = Vec::new();
             for batch in level.chunks(LOADS_AT_ONCE) {
-                self.load_all(batch).await?.iter().for_each(|node| below.extend(&node.children));
+                self.chunks
+                    .nodes(batch)
+                    .await?
+                    .iter()
+                    .for_each(|node| below.extend(&node.children));
             }
             level = below;
         }
@@ -239,10 +234,13 @@ impl Map {
             false => Err(Error::corrupt(format!("a node in {} is at the wrong level", chunk.pack))),
         }
     }
+}
 
-    async fn load_all(&self, chunks: &[ChunkRef]) -> Result<Vec<Arc<Node>>> {
-        self.chunks.prefetch(chunks.iter().copied());
-        try_join_all(chunks.iter().map(|chunk| self.chunks.node(chunk))).await
+impl Chunks {
+    /// In one round trip.
+    async fn nodes(&self, chunks: &[ChunkRef]) -> Result<Vec<Arc<Node>>> {
+        self.prefetch(chunks.iter().copied());
+        try_join_all(chunks.iter().map(|chunk| self.node(chunk))).await
     }
 }
 

@@ -3,8 +3,6 @@
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, Result};
 
-use crate::chunks::unknown_version;
-
 const VERSION: u8 = 1;
 /// Far more than any map needs, and it bounds the recursion that a damaged one can cause.
 const LEVEL_MAX: u8 = 32;
@@ -42,7 +40,9 @@ impl Node {
 
     pub fn decode(bytes: Bytes) -> Result<Self> {
         match bytes.first() {
-            Some(&version) if version != VERSION => Err(unknown_version("a map node", version)),
+            Some(&version) if version != VERSION => {
+                Err(Error::unknown_version("a map node", version))
+            }
             _ => Self::parse(bytes).ok_or_else(|| Error::corrupt("a map node is malformed")),
         }
     }

@@ -28,7 +28,7 @@ impl Map {
             if level[0].level == 1 {
                 break;
             }
-            level = self.load_all(&below).await?;
+            level = self.chunks.nodes(&below).await?;
         }
         let mut edits = Vec::new();
         for batch in keys.chunks(LOADS_AT_ONCE) {

@@ -4,17 +4,18 @@
 //! changes the first two. Only those fixed-size fields and the checksum are rewritten, so every
 //! offset, and with it every extension, stays valid.
 
+mod format;
+
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use forklog_core::{Env, Result, Timestamp};
 use futures::TryStreamExt;
-use sha1::{Digest, Sha1};
-use sha2::Sha256;
 
+use self::format::{DEV, Hash, Index, IndexEntry, MODE, MTIME, StatData};
 use super::import::{Replacements, Source};
 use super::root::Cursor;
 use super::scan::Found;
@@ -27,14 +28,6 @@ pub struct GitOwner {
     pub uid: u32,
     pub gid: u32,
 }
-
-/// The words that start an entry: ctime and mtime (two each), dev, ino, mode, uid, gid and size.
-type StatData = [u32; 10];
-const MTIME: usize = 2;
-const DEV: usize = 4;
-const MODE: usize = 6;
-
-const FLAG_EXTENDED: u16 = 0x4000;
 
 /// A new index for every repository in `source`.
 pub(super) async fn refresh(source: &Arc<Source>, owner: GitOwner) -> Result<Replacements> {
@@ -148,13 +141,6 @@ fn stat_data(inode: &Inode, ino: u64, GitOwner { uid, gid }: GitOwner) -> StatDa
     ]
 }
 
-struct IndexEntry {
-    offset: usize,
-    stat: StatData,
-    object: Bytes,
-    path: Vec<u8>,
-}
-
 impl IndexEntry {
     fn is_clean(
         &self,
@@ -184,106 +170,5 @@ impl IndexEntry {
             _ => return Ok(false),
         };
         Ok(object == self.object)
-    }
-}
-
-#[derive(Clone, Copy)]
-enum Hash {
-    Sha1,
-    Sha256,
-}
-
-impl Hash {
-    fn len(self) -> usize {
-        match self {
-            Self::Sha1 => 20,
-            Self::Sha256 => 32,
-        }
-    }
-
-    fn of(self, parts: impl IntoIterator<Item = io::Result<Bytes>>) -> io::Result<Vec<u8>> {
-        fn digest<D: Digest>(
-            parts: impl Iterator<Item = io::Result<Bytes>>,
-        ) -> io::Result<Vec<u8>> {
-            let mut hasher = D::new();
-            for part in parts {
-                hasher.update(part?);
-            }
-            Ok(hasher.finalize().to_vec())
-        }
-        match self {
-            Self::Sha1 => digest::<Sha1>(parts.into_iter()),
-            Self::Sha256 => digest::<Sha256>(parts.into_iter()),
-        }
-    }
-}
-
-struct Index {
-    bytes: Bytes,
-    hash: Hash,
-    entries: Vec<IndexEntry>,
-}
-
-impl Index {
-    /// An index does not say which hash it uses, so this takes the one that its checksum fits.
-    fn parse(bytes: Bytes) -> Result<Self, &'static str> {
-        for hash in [Hash::Sha256, Hash::Sha1] {
-            let Some(end) = bytes.len().checked_sub(hash.len()) else { continue };
-            let (body, checksum) = (bytes.slice(..end), &bytes[end..]);
-            // With `index.skipHash`, git writes zeros.
-            let is_intact = checksum.iter().all(|&byte| byte == 0)
-                || hash.of([Ok(body.clone())]).is_ok_and(|actual| actual == checksum);
-            match is_intact.then(|| parse_body(&body, hash)).flatten() {
-                Some((_, extensions)) if extensions.contains(b"link") => {
-                    return Err("it is split; run `git update-index --no-split-index` first");
-                }
-                Some((entries, _)) => return Ok(Self { bytes, hash, entries }),
-                None => {}
-            }
-        }
-        Err("it is not a git index of version 2, 3 or 4")
-    }
-}
-
-/// The entries, and the names of the extensions.
-fn parse_body(body: &Bytes, hash: Hash) -> Option<(Vec<IndexEntry>, Vec<[u8; 4]>)> {
-    let mut rest = body.strip_prefix(b"DIRC")?;
-    let version = rest.try_get_u32().ok().filter(|version| (2..=4).contains(version))?;
-    let mut entries = Vec::new();
-    let mut path = Vec::new();
-    for _ in 0..rest.try_get_u32().ok()? {
-        let offset = body.len() - rest.len();
-        let mut words = rest.split_off(..size_of::<StatData>())?;
-        let stat = std::array::from_fn(|_| words.get_u32());
-        let object = body.slice_ref(rest.split_off(..hash.len())?);
-        if rest.try_get_u16().ok()? & FLAG_EXTENDED != 0 {
-            rest.try_get_u16().ok()?;
-        }
-        // Version 4 gives a path as a change to the end of the one before, with no padding.
-        let dropped = if version == 4 { take_varint(&mut rest)? } else { path.len() };
-        path.truncate(path.len().checked_sub(dropped)?);
-        path.extend(rest.split_off(..rest.iter().position(|&byte| byte == 0)?)?);
-        let padding = if version == 4 { 1 } else { 8 - (body.len() - rest.len() - offset) % 8 };
-        rest.split_off(..padding)?;
-        entries.push(IndexEntry { offset, stat, object, path: path.clone() });
-    }
-    let mut extensions = Vec::new();
-    while !rest.is_empty() {
-        extensions.push(rest.try_get_u32().ok()?.to_be_bytes());
-        let len = rest.try_get_u32().ok()?;
-        rest.split_off(..len as usize)?;
-    }
-    Some((entries, extensions))
-}
-
-fn take_varint(rest: &mut &[u8]) -> Option<usize> {
-    let mut value = 0_usize;
-    loop {
-        let byte = rest.try_get_u8().ok()?;
-        value |= usize::from(byte & 0x7f);
-        if byte & 0x80 == 0 {
-            return Some(value);
-        }
-        value = value.checked_add(1)?.checked_mul(0x80)?;
     }
 }
