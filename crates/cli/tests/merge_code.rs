@@ -23,9 +23,9 @@ const RUST_PROJECT: &str = r#"
     echo 'mod a; mod b; fn main() { println!("{} {}", a::IT, b::IT); }' > src/main.rs
     echo /target > .gitignore; git init -q; git add .; git commit -qm first"#;
 
-fn cargo_run() -> String {
+fn cargo(command: &str) -> String {
     let toolchain = Path::new(env!("CARGO")).parent().unwrap().display();
-    format!("PATH='{toolchain}':$PATH CARGO_TARGET_DIR=target cargo run -q --offline")
+    format!("PATH='{toolchain}':$PATH CARGO_TARGET_DIR=target cargo {command} -q --offline")
 }
 
 /// Runs each script in a fork of its own, and merges them all into `parent` in turn. Gives the
@@ -295,13 +295,14 @@ fn make_gives_the_merged_program_when_only_one_side_built() {
 #[test]
 fn cargo_gives_the_merged_program() {
     let cluster = Cluster::start();
-    let (parent, run) = (cluster.session(RUST_PROJECT), cargo_run());
+    let (parent, run) = (cluster.session(RUST_PROJECT), cargo("run"));
     let edit = |file: &str, value| format!("sed -i 's/= .;/= {value};/' src/{file}.rs");
     work(&cluster, &parent, "", &[&edit("a", 1), &format!("{}; {run}", edit("b", 2))]);
     assert_eq!(cluster.edit(&parent, &run), "1 2");
 
+    let doc = cargo("doc");
     let both_build =
-        [("a", 3), ("b", 4)].map(|it| format!("{}; {run}; git status", edit(it.0, it.1)));
+        [("a", 3), ("b", 4)].map(|it| format!("{}; {run}; {doc}; git status", edit(it.0, it.1)));
     work_on_code(&cluster, &parent, &[&both_build[0], &both_build[1]]);
     assert_eq!(cluster.edit(&parent, &run), "3 4");
 }
