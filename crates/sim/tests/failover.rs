@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use forklog_core::retry::FOREVER;
 use forklog_core::{ErrorKind, FamilyId, SessionId, ShardId};
-use forklog_protocol::api::{AddShards, Show};
-use forklog_protocol::{Address, Servers};
+use forklog_protocol::api::{AddShards, BASES_SHARD, DeleteBase, Show};
+use forklog_protocol::{Address, Attempt, Attempted, Servers};
 use forklog_sim::fleet::{Fleet, Shape};
 use forklog_sim::world::{Life, Process, World};
 use futures::future::join_all;
@@ -223,5 +223,27 @@ fn added_shards_are_led_and_keys_keep_their_homes() {
             let refusal = rig.client.call(&AddShards { total }, FOREVER).await.unwrap_err();
             assert_eq!(refusal.kind, ErrorKind::Invalid, "{total}");
         }
+    });
+}
+
+/// The first leader may yet wake and lead again, with its copy of the call still waiting.
+#[test]
+fn a_refusal_is_recorded_if_a_server_sent_the_call_to_two_leaders() {
+    World::run(1, async |world| {
+        let rig = Rig::start(&world, 2).await;
+        let leader = rig.terms()[&BASES_SHARD].1.clone();
+        let other = Address(rig.fleet.server_names().find(|it| *it != leader).unwrap().into());
+        let net = Process::new(&world, "caller").net();
+        let refusal = async |series, base: &str| {
+            let attempt = Some(Attempt { series, number: 0, oldest_awaited: 0 });
+            let call = Attempted { call: DeleteBase { base: base.into() }, attempt };
+            net.call(&other, &call).await.unwrap_err()
+        };
+        assert_ne!(refusal(1, "first").await, refusal(1, "second").await);
+
+        rig.fleet.process(&leader).set_life(Life::Frozen);
+        let first = refusal(2, "first").await;
+        assert_eq!(first.kind, ErrorKind::NotFound);
+        assert_eq!(refusal(2, "second").await, first);
     });
 }
