@@ -77,10 +77,10 @@ pub async fn run(args: &Args, common: &Common) -> Result<Report> {
             steps.push(search.step().await?);
         }
         let (live, stored) = collect(rig).await?;
-        report_traffic(&mut report, &before, &rig.cluster.stats().await?, &steps);
+        let after = rig.cluster.stats().await?;
+        report_traffic(&mut report, &before, &after, &steps);
         if steps.len() >= STEPS_TO_LEVEL_OFF {
-            report_growth(&mut report, "stored bytes", &steps, |it| it.bytes_stored as f64);
-            report_growth(&mut report, "server memory", &steps, |it| it.server_memory_bytes);
+            report_growth(&mut report, &steps, after.bytes_written - before.bytes_written);
         }
         search.verify().await?;
         let (live, added) = (live - base_live, stored - base_stored);
@@ -125,12 +125,21 @@ fn report_traffic(report: &mut Report, before: &Stats, after: &Stats, steps: &[S
     report.at_most("GETs per 100 reads of the hot base", 100.0 * missed as f64 / reads as f64, 0.1);
 }
 
-/// Compares means, since both measures saw up and down. The first quarter is for warming up.
-fn report_growth(report: &mut Report, name: &str, steps: &[Step], bytes: fn(&Step) -> f64) {
-    let mean = |part: &[Step]| part.iter().map(bytes).sum::<f64>() / part.len() as f64 / 1e6;
-    let means = Vec::from_iter(steps.chunks_exact(steps.len() / 4).map(mean));
-    report.line(format!("{name} in each quarter of the run: {means:.0?} MB"));
-    report.at_most(format!("{name}, last quarter over second"), means[3] / means[1], 1.1);
+/// Compares the last quarter of the run with the second. The first is for warming up.
+fn report_growth(report: &mut Report, steps: &[Step], bytes_written: u64) {
+    let quarters = || steps.chunks_exact(steps.len() / 4);
+    // Garbage piles up between passes, and higher when steps are quicker. A leak raises the floor.
+    let floor = |part: &[Step]| part.iter().map(|it| it.bytes_stored).min().unwrap_or(0) as f64;
+    let floors = Vec::from_iter(quarters().map(|part| floor(part) / 1e6));
+    let written_per_step = bytes_written as f64 / steps.len() as f64 / 1e6;
+    report.line(format!("the least stored in each quarter: {floors:.0?} MB"));
+    let rise = (floors[3] - floors[1]) / written_per_step;
+    report.at_most("rise of the least stored, in steps' worth of writes", rise, 1.5);
+
+    let total = |part: &[Step]| part.iter().map(|it| it.server_memory_bytes).sum::<f64>();
+    let memory = Vec::from_iter(quarters().map(|part| total(part) / part.len() as f64 / 1e6));
+    report.line(format!("the servers' mean memory in each quarter: {memory:.0?} MB"));
+    report.at_most("server memory, last quarter over second", memory[3] / memory[1], 1.1);
 }
 
 impl Search<'_> {
