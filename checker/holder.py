@@ -3,7 +3,8 @@
 import errno
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from itertools import cycle
 from random import Random
 from threading import Event
 
@@ -74,11 +75,12 @@ class Holder:
         for _ in range(count):
             plan.append(steps.choose(random, tree, scope))
             tree = apply(tree, plan[-1])
+        threads = random.choice([1, 1, 3])
         if random.random() < 0.5:
-            self._take(plan)
+            self._take(plan, threads=threads)
         else:
             with self._files("close") as files, files.keeping_files_open():
-                self._take(plan)
+                self._take(plan, threads=threads)
 
     def work_while_saving(self, random: Random, count: int, scope: Scope) -> None:
         """Has another thread save all the time, so that cuts fall between and inside steps."""
@@ -97,13 +99,19 @@ class Holder:
                 done.set()
             saver.result()
 
-    def _take(self, plan: list[Step], saving: str | None = None) -> None:
+    def _take(self, plan: list[Step], saving: str | None = None, threads: int = 1) -> None:
+        """Several threads take the steps by turns, so the order is still known."""
         self._record(Planned(self.lease, plan))
-        for step in plan:
-            with self._files(saving or step.op) as files:
-                files.take(step, saving)
-            self._tree = apply(self._tree, step)
-            self._finished += 1
+        with ExitStack() as stack:
+            others = [stack.enter_context(ThreadPoolExecutor(1)) for _ in range(threads - 1)]
+            for step, thread in zip(plan, cycle([None, *others])):
+                with self._files(saving or step.op) as files:
+                    if thread:
+                        thread.submit(files.take, step, saving).result()
+                    else:
+                        files.take(step, saving)
+                self._tree = apply(self._tree, step)
+                self._finished += 1
 
     def save(self, random: Random, how: str) -> None:
         if how == "sync":
