@@ -4,7 +4,7 @@ from fnmatch import fnmatchcase
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
-from .model import RECENT, Stamps, Tree, differing
+from .model import RECENT, Stamps, Tree, differing, is_within
 
 Policy = dict[str, str]
 """Flags such as `exclude`, each with a glob that has no slash."""
@@ -25,6 +25,16 @@ def matches(policy: Policy, rule: str, path: str) -> bool:
     return rule in policy and fnmatchcase(PurePosixPath(path).name, policy[rule])
 
 
+def _orphans(ancestor: Tree, side: Tree, other: Tree) -> set[str]:
+    """What one side added below a directory that the other removed."""
+    removed = ancestor.keys() - other.keys()
+    return {
+        path
+        for path in side.keys() - ancestor.keys()
+        if any(is_within(path, directory) for directory in removed)
+    }
+
+
 def merge(ancestor: Tree, source: Tree, target: Tree, policy: Policy) -> Outcome:
     ancestor, source, target = bare(ancestor), bare(source), bare(target)
     clashing = differing(ancestor, target) & differing(source, target)
@@ -42,9 +52,8 @@ def merge(ancestor: Tree, source: Tree, target: Tree, policy: Policy) -> Outcome
             taken |= {path} if winners == ["take-source"] else set()
     tree = {path: node for path, node in target.items() if path not in taken}
     tree |= {path: source[path] for path in taken & source.keys()}
-    above = {path: {str(parent) for parent in PurePosixPath(path).parents[:-1]} for path in tree}
-    orphans = {path for path in tree if not above[path] <= tree.keys()}
-    return Outcome(tree, conflicts | orphans, decided)
+    conflicts |= _orphans(ancestor, source, target) | _orphans(ancestor, target, source)
+    return Outcome(tree, conflicts, decided)
 
 
 def _names(stamps: Stamps) -> dict[int, set[str]]:

@@ -125,13 +125,16 @@ def _level(measure: str, values: list[float]) -> float:
     return min(values) if measure == "descriptors" else median(values)
 
 
-def _flaw(measure: str, quarters: list[list[float]]) -> str | None:
+def _flaw(measure: str, quarters: list[list[float]], restarted: bool) -> str | None:
     if not all(quarters):
         return "TOO FEW SAMPLES"
     first, second, _, last = quarters
     if measure not in SLACK:
         return None
-    if _level(measure, last) > GROWTH * _level(measure, second) + SLACK[measure]:
+    # These follow the time since the last restart, so only a new height says anything.
+    starts_over = restarted and not measure.startswith("mount")
+    before = max(first + second) if starts_over else _level(measure, second)
+    if _level(measure, last) > GROWTH * before + SLACK[measure]:
         return "GROWS"
     if measure == "descriptors" and max(last) > 2 * max(first + second) + SLACK[measure]:
         return "BURSTS GROW"
@@ -147,7 +150,7 @@ def levels_off(samples: list[Sampled]) -> bool:
     print(f"{'node':10}{'starts':>6}  {'level by quarter':24}{1:8}{2:8}{3:8}{4:8}{'peak':>8}")
     for (node, measure), values in sorted(quarters.items()):
         levels = [_level(measure, quarter) for quarter in values if quarter]
-        flaws.append(_flaw(measure, values))
+        flaws.append(_flaw(measure, values, len(pids[node]) > 1))
         peak = max(value for quarter in values for value in quarter)
         figures = "".join(f"{figure:8.0f}" for figure in (*levels, peak))
         print(f"{node:10}{len(pids[node]):6}  {measure:24}{figures}  {flaws[-1] or ''}".rstrip())

@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from typing import Any
 
+import pytest
+
 from checker.model import DIRECTORY, Node, Stamps, Tree
 from checker.record import Called, Descends, Event, Merging, Seen
 from checker.tests.histories import broken
@@ -69,6 +71,15 @@ def test_an_addition_under_a_deleted_directory_conflicts() -> None:
     assert broken(*merged({}, {}, "d/e", "d/e/f", sides=(ancestor, source))) == set()
     assert broken(*merged({}, {}, "d/e", sides=(ancestor, source))) == REFUSED
     assert broken(*merged({}, source, sides=(ancestor, source))) == REFUSED
+
+
+@pytest.mark.parametrize("swap", [False, True])
+def test_it_does_so_even_if_the_directory_conflicts_too(swap: bool) -> None:
+    ancestor = {"d": Node([], DIRECTORY)}
+    changed = {"d": Node([], DIRECTORY, 0o700), "d/e": Node([])}
+    source, target = ({}, changed) if swap else (changed, {})
+    assert broken(*merged(target, target, "d", "d/e", sides=(ancestor, source))) == set()
+    assert broken(*merged(target, target, "d", sides=(ancestor, source))) == REFUSED
 
 
 def test_a_rename_is_known_by_its_inode() -> None:

@@ -44,6 +44,19 @@ def test_bursts_of_connections_hide_no_leak_and_may_not_grow() -> None:
     assert not levels_off(soak("descriptors", lambda minute: 20 + minute**2 * (minute % 4 > 0)))
 
 
+def test_a_node_that_restarts_may_not_climb_past_its_earlier_peak() -> None:
+    def beside_a_lasting_server(end: int) -> bool:
+        curve = [500, *[100] * 44, *[end] * 15]
+        restarting = [
+            Sampled("server-1", {"memory MiB": value}, pid=minute, at=minute)
+            for minute, value in enumerate(curve)
+        ]
+        return levels_off(soak("threads", lambda minute: 9) + restarting)
+
+    assert beside_a_lasting_server(500)
+    assert not beside_a_lasting_server(600)
+
+
 def test_a_run_that_could_hide_a_leak_fails() -> None:
     assert not levels_off(soak("threads", lambda minute: 9, restarted="server-0"))
     assert not levels_off(soak("threads", lambda minute: 9, restarted="host-0"))
