@@ -72,6 +72,9 @@ Checked against the source of `object_store` 0.14.3, and with scripted replies i
 | | |
 |---|---|
 | paged listings | **A fault.** The library's own stream ends at an empty continuation token, but the page-by-page call that we use hands it on. We sent it back, and a store that took it for "from the start" would be listed for ever, into growing memory. Empty pages were handled. |
+| incomplete listings | **A fault.** The library ignores `IsTruncated`, and parses any XML as an empty last page. A store that cut a listing off with no token, or an error sent with status 200, passed for the whole answer. Both are now `unavailable`. |
+| expired tokens, skewed clocks | **A fault.** `ExpiredToken` is a 400, and was retried for ever. `RequestTimeTooSkewed` is a 403, and was final, although a machine that wakes from a pause may have it for a moment. |
+| foreign objects | The library fails a whole listing for one key with `//` or a control character in it. That stops a pass and deletes nothing, and is left as it is. |
 | 409 | A refusal, and not sent again. The log treats every refusal as unclear, and reads the object. |
 | errors for single keys of a delete | They come in a 200 reply, and do fail the call. Batches need the library's `md-5` feature, which ours includes. |
 | ranges | 416 is an empty read, a short body is `unavailable`, and only `NoSuchKey` is a missing object. |

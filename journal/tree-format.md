@@ -30,13 +30,23 @@ Linux 6.1 with its git directory: 83,795 names and 1,563 MB. The packs were in m
 
 The aim for listing was a few hundred nanoseconds. A profile put the largest share in the search within a leaf, so the guess was that comparing whole keys was the cost. Searching an array of each key's first eight bytes first (the commit "Try searching nodes by the first eight bytes of each key") gave 0.8 to 0.98 µs in alternating runs, which is no gain, and was taken out. The likelier cost is cache misses, since entries come in hash order and inodes lie in name order. Numbering inodes in hash order is the next thing to try.
 
-## Import misses its goal on a busy machine
+## Import misses its goal on many cores
 
-`forklog bench import --scale full --seed 11`, under the `s3` profile at a load average of 65 to 90 on 32 cores, gave a median of 7.0 s (worst 7.2 s). The baseline, `tar | zstd` in up to 64 independent parts, took 3.6 s (worst 4.5 s). Export took 8.2 s.
+The baseline is `tar | zstd` in up to 64 independent parts, sent straight to the store. An import of Linux takes under 6 s of CPU, so on 24 cores it is bound by what it does in sequence. Timing each stage of one that took 1.1 s found these, each hidden by the one before:
 
-The store is not the main cause. Just afterwards, single imports took 5.2 and 5.6 s under `s3`, 4.2 s with no added latency, and 4.2 s into memory, where the best run seen was 1.7 s. The client used 12 to 16 s of CPU and 1.4 GB of memory. The likely cause, not yet tested, is waiting: the scan finishes before any file is read, batches are appended strictly in order so that one descheduled thread stalls the rest, and the map is built last.
+| stage | cause | now |
+|---|---|---|
+| the scan, 220 ms | It opened every file for its xattrs and holes, and the threads queued for the process's table of descriptors: a fifth of all CPU time. | Files are opened once, to be read. 80 to 140 ms. |
+| reading | Batches are taken in order, and with one for each core a slow one idled the rest. | Four for each core wait or run. |
+| filling packs, 140 to 370 ms | One thread copied every byte, into pages that the kernel first had to zero. | The task that uploads a pack puts it together. |
+| sending | One connection to one server. | The servers take packs in turn. |
+| the map, 80 to 120 ms | It was encoded on one core. | On all, in 30 to 60 ms. |
 
-A profile then showed the client mostly waiting, and its one appending thread mostly copying. An import now keeps 64 packs in flight instead of 16, and reserves each pack whole. In three alternating runs on 32 idle cores, with the store's disk in memory, medians went from 2.88, 1.48 and 1.75 s (a376e44) to 1.32, 1.18 and 1.64 s (2bae4fe). Over the baseline of the same run, that is from 1.45, 1.87 and 1.71× to 1.59, 1.45 and 1.64×: a small gain beside the noise, and still a miss. Of one 1.65 s import, the scan took 0.35 s, the data 0.8 s, the map 0.25 s, and the last round trips 0.25 s. Overlapping the first three is what is left to try.
+Three threads for each core, with no limit on those running, was tried first. It doubled the client's memory to 2.8 GB, since each thread's heap keeps what other threads free.
+
+`forklog bench import --base LINUX` with seeds 41 to 43, before and after, alternately, on 24 cores at a load of 28 to 32, with the store's disk in memory: medians went from 1.08–1.23 s to 0.88–1.08 s, against the baseline's 0.61–0.77 s. That is from 1.75–1.83× to 1.34–1.41×, and still a miss. The slowest single import was one of the new ones, at 1.73 s.
+
+What is left is mostly what the baseline does not do. A client has no keys to the store, so every byte passes through a server. And about 230 ms go to committing the upload before, and afterwards to the server's reading the whole map back, to see that it names no chunk of another family.
 
 ## Bugs, and what found them
 

@@ -224,7 +224,7 @@ fn families_of_one_base_merge_back_and_forth() {
 }
 
 #[test]
-fn a_target_is_folded_between_merges_and_keeps_every_position() {
+fn a_target_that_is_only_merged_into_keeps_every_position() {
     let cluster = Cluster::start();
     let (target, [source]) = family(&cluster);
     cluster.edit(&target, "echo target > b");
