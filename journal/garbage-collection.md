@@ -32,7 +32,7 @@ Each retained position may have a root of its own, in a pack of its own. Walking
 
 ## How often
 
-A family rested 20 times as long as its last sweep, to cap the work. But a longer rest leaves more garbage, and so a longer sweep. In `forklog bench cost --steps 100 --seed 13`, where a step adds 57 MB, the second peak of stored bytes was 3.3 GB against a first of about 1.3. With a rest of three times the sweep, the peaks stay at or under 1.7 GB, which is about the 30 s delay's worth of writes. One run of each, on a shared machine. Server memory rose from about 210 to 360 MB over that run, more slowly towards the end; it was too short to fill the caches, so it does not show memory levelling off.
+A family rested 20 times as long as its last sweep, to cap the work. But a longer rest leaves more garbage, and so a longer sweep. In `forklog bench cost --steps 100 --seed 13`, where a step adds 57 MB, the second peak of stored bytes was 3.3 GB against a first of about 1.3. With a rest of three times the sweep, the peaks stay at or under 1.7 GB, which is about the 30 s delay's worth of writes. One run of each, on a shared machine. A pass also [empties the caches](server-memory.md) of what it deletes.
 
 ## Checks
 

@@ -95,7 +95,7 @@ bound. Lease entries, locks, hosts, connections, replaced checkpoints and read-a
 pruned, staged edits are refused past 256 MiB, metrics are labelled by route, and cached chunks are
 copied out of their blocks. Nothing was found that grows without one.
 
-The guess was then the cache of nodes and blocks, which may take 1 GiB. It was wrong: with the default
+The guess was then the cache of nodes and blocks, which may take 1 GiB. It seemed wrong: with the default
 cut to 16 MiB, memory was no lower. These are the servers' resident MB, summed, in
 `forklog bench cost --steps 100 --seed 13`, from one run each of a dev build on a shared machine:
 
@@ -104,6 +104,5 @@ cut to 16 MiB, memory was no lower. These are the servers' resident MB, summed, 
 | the allocator's defaults | 236 | 317 | 366 | 329 | 355 | 384 |
 | `MIMALLOC_PURGE_DELAY=0 MIMALLOC_ALLOW_THP=0` | 88 | 144 | 155 | 154 | 161 | 168 |
 
-So over half of it is pages that the allocator keeps. The settings were left alone, since their cost
-in time was not measured. A rise of about 0.3 MB a step remains, and is not explained: it may be
-fragmentation, and only a longer run with a heap profile would rule out a slow leak.
+So over half of it is pages that the allocator keeps. The guess about the cache was right after all, and
+this run too short to show it: see [server-memory](server-memory.md).

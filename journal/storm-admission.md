@@ -44,3 +44,12 @@ with no session moved. [performance.md](../docs/performance.md) has the final fi
 
 We expected the limit to be the shards' commits, and had made forks and acquires share one. The
 commits were never the limit. At two servers the cores were three quarters idle.
+
+## Why residents' syncs slowed
+
+Their p99 in the storm was 3 to 5 times that in calm, and more servers did not help. A profile on one
+machine showed the servers at under half a core each, and 63% of the simulated hosts' time in one
+function: each new mount scanned all the pack writers of its process, under a lock that reads need too.
+A real host has dozens, but one process there plays up to 3,000 hosts. With that scan made rare,
+`bench scale --scale full --share 2` went from 17.6 s to 1.6 s, and the ratio from 40 to 1.9 (one run
+each). The servers' own profile has no function of ours above 1%.
