@@ -10,13 +10,15 @@ use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 
-use crate::chunk;
 use crate::map::Node;
 use crate::verify::read_from_store;
 use crate::writer::Unstored;
+use crate::{EXTENT_BYTES_MAX, chunk};
 
-/// Below this size, decoding a chunk takes less time than handing it to another thread.
-const DECODE_IN_PLACE_BYTES_MAX: u32 = 64 << 10;
+/// Up to this size, decoding a chunk costs about what handing it to another thread would.
+const DECODE_IN_PLACE_BYTES_MAX: u32 = EXTENT_BYTES_MAX as u32;
+/// The rest of a cache is for newcomers, and must hold what is decoded ahead until it is read.
+const SHARE_FOR_REUSED: f64 = 0.85;
 /// What the cache spends on an item besides its bytes.
 const ITEM_OVERHEAD_BYTES: usize = 160;
 
@@ -153,6 +155,7 @@ where
 {
     let options = OptionsBuilder::new()
         .weight_capacity(bytes)
+        .hot_allocation(SHARE_FOR_REUSED)
         .estimated_items_capacity((bytes >> 14) as usize)
         .shards((bytes >> 23).clamp(1, 64) as usize)
         .build()
