@@ -124,7 +124,7 @@ impl Queue {
                 if is_given_up {
                     stay = None;
                     self.give_up(connection);
-                } else if let Some(stay) = stay.as_mut().filter(|_| header.thread != 0) {
+                } else if let Some(stay) = stay.as_mut().filter(|_| may_be_followed(header)) {
                     stay.note_request(header.thread);
                 }
                 connection.serve(header, args);
@@ -157,6 +157,11 @@ impl Queue {
         // It fails only if the connection has been removed.
         let _ = epoll::modify(&self.epoll, &connection.device, data, ON_REQUEST);
     }
+}
+
+/// A flush may come from an `exec`, which keeps the caller's `/proc` files locked until it ends.
+fn may_be_followed(header: InHeader) -> bool {
+    header.thread != 0 && header.opcode != opcode::FLUSH
 }
 
 fn is_slow(header: InHeader, mut args: Args<'_>, is_following: bool) -> bool {
