@@ -43,6 +43,24 @@ Guesses need to know which packs exist. A listing would say, but costs as much a
 host. A root is written last, so the highest pack number seen so far serves instead. A pack's
 length is not known, so a short pack can cost three requests that return nothing.
 
+## Decoding ahead
+
+With a large file already on the host's disk, reading it still took ten times as long as on ext4. The
+kernel keeps two reads of 256 KiB in flight, and each waited for its chunks to be read, checked and
+decompressed. A larger window in the kernel had [gained nothing](fuse-latency.md#first-reads).
+
+| `cksum` of 1 GiB in a fresh mount, 8 cores | seconds | reads that had to wait, of 4,097 |
+|---|---|---|
+| before | 1.24 | 4,089 |
+| decode 4 MiB ahead, into the chunk cache | 0.80–0.82 | 2,462–3,513 |
+| and decode in place, and keep 15% of the cache for new chunks | 0.46–0.48 | 2–3 |
+| the same file again, from the kernel's cache | 0.31–0.33 | |
+| ext4, from the kernel's cache | 0.11–0.25 | |
+
+The second row surprised us. The cache kept only 3% of its room for chunks that had not been read
+twice, so many were evicted between being decoded and being read. What remains is mostly the reader's
+own time in the kernel.
+
 ## Not tried
 
 Fetching only the chunks that siblings read would move 20 MB a child instead of the whole base, and

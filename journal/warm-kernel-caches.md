@@ -36,6 +36,8 @@ A spare shows the base, read-only, and only to the crawler. Then it answers noth
 
 The test makes up to 200 random changes and compares a retargeted spare with a fresh mount, name by name and listing by listing. It fails if names, inodes or only pages are left out of the invalidation. At first it missed the last, because a new mtime also drops a listing; it now adds names to directories that keep their mtime.
 
+At first any mount put the making of spares off for a second, to keep out of a storm's way. A host that resumed a session every second therefore never had one, and `git status` in `bench tools` took 8× ext4's time. Each mount now adds 50 ms to the delay, up to a second, and that row is 1.4 to 2.3×.
+
 Preloading popular pages was not built: the shared part of a working set is a few hundred reads, against 0.3 s for git.
 
 Reading a listing's inodes in their own order, in larger batches, did not cut the daemon's 0.2 s a crawl, and was dropped.
