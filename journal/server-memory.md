@@ -73,5 +73,14 @@ ratio of means, and a run of 1,200 steps missed it at 1.16 with nothing leaking:
 1,048, 925, 1,006 and 1,074 MB, but their floors were 99, 90, 92 and 112. Garbage piles up for a fixed
 time between passes, so the mean follows the speed of the machine. The goal is now on the floor.
 
+| `forklog bench cost` | floor of stored MB, by quarter | servers' mean resident MB, by quarter |
+|---|---|---|
+| `--steps 1200 --seed 22` | 99, 90, 92, 112 | 221, 246, 239, 240 |
+| `--steps 1000 --seed 23` | 99, 95, 86, 100 | 181, 189, 187, 200 |
+| `--steps 1000 --seed 24` | 93, 94, 94, 96 | 192, 206, 211, 216 |
+
+The last two runs came after the goal was changed. Their memory still rose 5 to 6% from the second quarter
+to the last, about 0.02 MB a step where it had been 0.6. We did not count the live heap in those runs.
+
 What does grow is a session's keys and paused leases, by [about 60 bytes a call](../docs/storage.md#what-is-kept),
 until the session is deleted.
