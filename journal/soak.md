@@ -1,0 +1,52 @@
+# The soak
+
+## The problem
+
+Memory, descriptors, threads, mounts, caches and stored bytes must level off under steady rollouts
+with faults. The checker's ordinary run cannot show that: every process is killed within a minute,
+the default caches never fill, and scenes that a fault interrupts leave their sessions behind.
+
+So the soak never restarts one host and one server, sets caches that fill in a minute, and has
+workers clear away what they left and turn families over. It is the same run otherwise, so the
+promises are checked for that hour too.
+
+## The rule
+
+| rule | why not, or why |
+|---|---|
+| The slope of a fitted line | Warm-up tilts it, and one burst moves it. Not built. |
+| The end against the peak | A slow leak passes beneath one early spike. Not built. |
+| The last quarter's median against the second's, with 10% and a fixed slack | Leaves out warm-up and bursts. In an hour it catches a leak of about 100 MiB from a process of 300. Chosen. |
+
+The rule was fixed before the first run, and that run showed it wrong in three places.
+
+- **Objects can never level off.** Each change of leader leaves a fence of 46 bytes, which must stay:
+  665 of about 1,100 objects after half an hour. The bucket is now listed, and fences are counted apart.
+- **A server's descriptors swing between 18 and 559**, as idle connections to the store pile up and
+  are dropped. Their medians were 203, 149, 277 and 274, while the floor stayed near 20. The floor is
+  now judged, which shows a smaller leak than the median did, and the peak may not double.
+- **A node that restarts has no level.** One server's medians were 246, 846, 409 and 211 MiB, by the
+  age of its process. It is now held to its earlier peak, which still shows growth that it reads back
+  from the store.
+
+## What it found
+
+| finding | outcome |
+|---|---|
+| Transparent huge pages were 555 of a host's 850 MiB, and 1.7 of the stand-in's 1.9 GiB. | Nodes run without them. The host now holds about 300 MiB. |
+| Exports as archives take a server from 350 MiB and 22 threads to between 600 and 1,280 MiB and 80 threads. Sixty exports of 3 MiB in a row add 240 MiB and 25 threads. | See below. |
+
+## Runs
+
+Three hosts, two servers and six workers, on six cores of a shared machine. Figures are levels by quarter.
+
+An hour at `4ac73bc`, before the SDK was in the checker, met 1,739 faults and 161,039 calls. The
+machine's disk was full for some seconds in its 33rd minute. That failed seven exports, ended the
+store's faults and the audit, and left six minutes unsampled, so it is no pass. No other check broke.
+
+| | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| the lasting host, MiB | 838 | 707 | 745 | 765 |
+| its descriptors, threads and mounts | 33, 47, 2 | 35, 39, 2 | 34, 39, 2 | 35, 40, 2 |
+| the lasting server, MiB | 348 | 360 | 420 | 446 |
+| stored, MiB | 90 | 92 | 89 | 89 |
