@@ -98,7 +98,9 @@ impl Operation<'_> {
             }
             opcode::FALLOCATE => {
                 let abi::FallocateIn { offset, len, mode, .. } = self.args.take()?;
-                files.allocate(ino, offset, len, allocation(mode)?).await.and(DONE)
+                // Here the kernel does not say whether the caller may keep set-id bits.
+                let drop_privileges = self.header.uid != 0;
+                files.allocate(ino, offset, len, allocation(mode)?, drop_privileges).await.and(DONE)
             }
             opcode::LSEEK => {
                 let abi::LseekIn { offset, whence, .. } = self.args.take()?;

@@ -84,7 +84,14 @@ impl Workspace {
         .await
     }
 
-    pub async fn allocate(&self, ino: u64, offset: u64, len: u64, how: Allocation) -> FsResult<()> {
+    pub async fn allocate(
+        &self,
+        ino: u64,
+        offset: u64,
+        len: u64,
+        how: Allocation,
+        drops_privileges: bool,
+    ) -> FsResult<()> {
         let ino = Ino(ino);
         ensure(len > 0, Errno::INVAL)?;
         let end = end_of(offset, len)?;
@@ -97,6 +104,9 @@ impl Workspace {
             let (Allocation::Reserve { keep_size } | Allocation::Zero { keep_size }) = how;
             if !keep_size {
                 inode.size = inode.size.max(end);
+            }
+            if drops_privileges {
+                drop_privileges(&mut inode);
             }
             txn.put_modified(ino, &mut inode);
             txn.done(())

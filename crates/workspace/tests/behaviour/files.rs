@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use forklog_core::Timestamp;
 use forklog_protocol::api::Owner;
 use forklog_workspace::testing::FakeSession;
-use forklog_workspace::{Errno, Limits, Seek, SetAttr, SetTime, XattrMode};
+use forklog_workspace::{Allocation, Errno, Limits, Seek, SetAttr, SetTime, XattrMode};
 use futures::FutureExt;
 
 use crate::*;
@@ -165,4 +165,15 @@ async fn cached_operations_finish_on_their_first_poll() {
         (get(&workspace, "new").await, get(&workspace, "old").await)
     };
     assert_eq!(all.now_or_never(), Some((Some(b"one two".to_vec()), Some(noise(5000)))));
+}
+
+#[tokio::test]
+async fn punching_a_hole_clears_set_id_bits_unless_the_caller_may_keep_them() {
+    let workspace = FakeSession::new(&[]).await.resume();
+    let ino = workspace.make(ROOT, b"tool", NewFile { mode: 0o106_755, ..FILE }).await.unwrap().ino;
+    for (drops_privileges, mode) in [(false, 0o106_755), (true, 0o100_755)] {
+        let hole = Allocation::Zero { keep_size: true };
+        workspace.allocate(ino, 0, 1, hole, drops_privileges).await.unwrap();
+        assert_eq!(workspace.getattr(ino).await.unwrap().mode, mode);
+    }
 }

@@ -241,7 +241,10 @@ impl Harness {
                 let (ino, how) = (self.pick(ino, FILE), Allocation::Zero { keep_size: true });
                 let bytes = self.plain.data(ino).map(|data| data.iter_mut().skip(at).take(len));
                 let expected = bytes.map(|bytes| bytes.for_each(|byte| *byte = None));
-                assert_eq!(self.real.allocate(ino, at as u64, len as u64, how).await, expected);
+                assert_eq!(
+                    self.real.allocate(ino, at as u64, len as u64, how, false).await,
+                    expected
+                );
             }
             Op::Read(ino, at, len) => {
                 let ino = self.pick(ino, FILE);
