@@ -56,7 +56,7 @@ mount showed. The sides make no new hard links, whose rules do not go by path.
 | `export` said `corrupt` of an intact chunk, while the store was damaging replies. | "no false refusal", four times, seeds 3 and 4. | Fixed in e4e6312: a chunk is corrupt only if the same damage keeps coming back. |
 | In a mount that is ending or dead, `open`, `mmap`, a store, `munmap` and `close` can all succeed from the kernel's caches. The store is lost, and a repeated `pause` exits 0. | "saved by pause", three times, seeds 6 and 7, each after SIGTERM to the host. | Since 0c13838 `open` fails in an ended mount. The rest is stated in `docs/promises.md`: no FUSE daemon can refuse a store, and `msync` does fail. |
 | With `fuseblk`, SIGKILL of a host during an unmount left it unkillable. The kernel waits for an answer to `FUSE_DESTROY` (`umount2`, `fuse_kill_sb_blk`, `fuse_conn_destroy`), the threads that would answer are dead, and the waiting thread keeps `/dev/fuse` open. A program in another of its mounts hung too. It came with the fix for `syncfs`. | "the cluster recovers", once in 105 kills, seed 6. | Fixed in 0c13838: the connection is aborted before the unmount. Then 366 kills, each up to 60 ms into a pause, left none stuck; that loop was not run on the old build. |
-| An `export` whose session is deleted and collected under it says `corrupt` ("the store has no pack"), and not `not_found`. Nothing was lost. | "no false refusal", once, seed 4. | Not seen since; `docs/files.md` promises `not_found`. |
+| An `export` whose session is deleted and collected under it says `corrupt` ("the store has no pack"), and not `not_found`. Nothing was lost. | "no false refusal", once, seed 4. | Fixed in 0d0fad3. |
 | A refused merge did not list what was added under a removed directory, if that directory conflicted too. | "conflicts are refused", four times, seed 2. | Fixed: both are listed. |
 
 ## Where the checker was wrong

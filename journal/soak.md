@@ -18,7 +18,7 @@ promises are checked for that hour too.
 | The end against the peak | A slow leak passes beneath one early spike. Not built. |
 | The last quarter's median against the second's, with 10% and a fixed slack | Leaves out warm-up and bursts. In an hour it catches a leak of about 100 MiB from a process of 300. Chosen. |
 
-The rule was fixed before the first run, and that run showed it wrong in three places.
+The rule was fixed before the first run, and the first two showed it wrong in three places.
 
 - **Objects can never level off.** Each change of leader leaves a fence of 46 bytes, which must stay:
   665 of about 1,100 objects after half an hour. The bucket is now listed, and fences are counted apart.
