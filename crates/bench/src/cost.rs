@@ -134,7 +134,10 @@ fn report_growth(report: &mut Report, steps: &[Step], bytes_written: u64) {
     let written_per_step = bytes_written as f64 / steps.len() as f64 / 1e6;
     report.line(format!("the least stored in each quarter: {floors:.0?} MB"));
     let rise = (floors[3] - floors[1]) / written_per_step;
-    report.at_most("rise of the least stored, in steps' worth of writes", rise, 1.5);
+    report.at_most("rise of the least stored, in steps' worth of writes", rise, 1.0);
+    let peak = |half: &[Step]| half.iter().map(|it| it.bytes_stored).max().unwrap_or(0) as f64;
+    let (earlier, later) = steps.split_at(steps.len() / 2);
+    report.at_most("the most stored, second half over first", peak(later) / peak(earlier), 1.5);
 
     let total = |part: &[Step]| part.iter().map(|it| it.server_memory_bytes).sum::<f64>();
     let memory = Vec::from_iter(quarters().map(|part| total(part) / part.len() as f64 / 1e6));

@@ -125,7 +125,8 @@ fn no_save_succeeds_without_a_store_that_was_over_quota() {
 
     mapping.store(0, &[1; QUOTA + PAGE]);
     session.save();
-    assert!(session.saved_file("file").unwrap().starts_with(&[1; QUOTA + PAGE]));
+    let expected = [vec![1; QUOTA + PAGE], vec![0; 3 * QUOTA - PAGE]].concat();
+    assert!(session.saved_file("file").unwrap() == expected);
     let refused = fs::write(session.path.join("more"), "data").unwrap_err();
     assert_eq!(refused.raw_os_error(), Some(libc::EDQUOT));
 
