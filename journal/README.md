@@ -10,6 +10,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [fencing-servers](fencing-servers.md): stopping an old leader although slots are deleted, and the model that checks it
 - [leadership](leadership.md): who leads which shard, and why two servers do not duel
 - [checkpoints](checkpoints.md): starting a new leader quickly at any size
+- [server-memory](server-memory.md): why a server's memory rose in steady churn, and the allocator's settings
 
 ## Sessions
 
@@ -35,11 +36,14 @@ the bugs that checks found. Entries describe the code as it was when they were w
 ## Mounts and saving
 
 - [kind-of-mount](kind-of-mount.md): one write-through FUSE mount for each lease
+- [fuse-assumptions](fuse-assumptions.md): what the mount assumes of the kernel, and where that was wrong
 - [fuse-latency](fuse-latency.md): cutting the cost of a round trip to the host
 - [tool-speed](tool-speed.md): coding tools beside ext4, many mounts, and fairness
 - [syncfs](syncfs.md): making `syncfs` reach the host
 - [cuts-and-records](cuts-and-records.md): turning a live mount into records
+- [stores-and-cuts](stores-and-cuts.md): keeping stores to mapped pages in order with other changes
 - [saving-and-upload-ahead](saving-and-upload-ahead.md): three sizes of save, and uploading before the sync
+- [saving-rewrites](saving-rewrites.md): saving a rewritten file in one commit, by pointing into the old one
 - [memory-budget](memory-budget.md): bounding unsaved changes, fairly
 
 ## Merging
@@ -55,11 +59,15 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [timeouts](timeouts.md): what `--timeout` bounds
 - [python-sdk](python-sdk.md): blocking and asyncio clients, written once
 - [security-review](security-review.md): what a client's token could reach, and the fixes
+- [rate-limits](rate-limits.md): a rate for each token
+- [running-under-systemd](running-under-systemd.md): what running the units found
 
 ## Testing
 
 - [simulation](simulation.md): the real logic under seeded faults, and what it found
 - [history-checker](history-checker.md): real processes and mounts under faults, and what that found
+- [soak](soak.md): the rule for levelling off, and what an hour found
 - [flaky-tests](flaky-tests.md): hunting tests that fail by chance, and the race that it found
+- [late-review](late-review.md): a second reading of readers, forks, S3 and the collector
 - [stand-in](stand-in.md): an S3 service that is as slow as asked, and fails as real ones do
 - [local-cluster](local-cluster.md): many clusters of real processes on one machine
