@@ -34,7 +34,7 @@ The rule was fixed before the first run, and the first two showed it wrong in th
 | finding | outcome |
 |---|---|
 | Transparent huge pages were 555 of a host's 850 MiB, and 1.7 of the stand-in's 1.9 GiB. | Nodes run without them. The host now holds about 300 MiB. |
-| Exports as archives take a server from 350 MiB and 22 threads to between 600 and 1,280 MiB and 80 threads. Sixty exports of 3 MiB in a row add 240 MiB and 25 threads. | See below. |
+| Exports as archives took a server from 350 MiB and 22 threads to between 600 and 1,280 MiB and 80 threads. Sixty exports of 3 MiB in a row added 240 MiB and 25 threads. | Gone since chunks are decoded in place: the same exports add 58 MiB and no thread, and 120 more add nothing. |
 
 ## Runs
 
