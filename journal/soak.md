@@ -50,3 +50,17 @@ store's faults and the audit, and left six minutes unsampled, so it is no pass. 
 | its descriptors, threads and mounts | 33, 47, 2 | 35, 39, 2 | 34, 39, 2 | 35, 40, 2 |
 | the lasting server, MiB | 348 | 360 | 420 | 446 |
 | stored, MiB | 90 | 92 | 89 | 89 |
+
+44 minutes at `c96e4bc` met 1,631 faults and 146,664 calls, and kept every promise. **It fails the rule
+on the lasting host's memory**, whose cause is not known. Fifteen minutes at `c552204` rose alike: 222,
+249, 258 and 282 MiB.
+
+| | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| the lasting host, MiB | 278 | 311 | 319 | 360 |
+| its descriptors, threads and mounts | 26, 47, 1 | 24, 47, 2 | 24, 49, 2 | 26, 52, 2 |
+| the lasting server, MiB, before exports were made lean | 721 | 1,087 | 948 | 979 |
+| its descriptors | 41 | 54 | 31 | 67 |
+| stored, MiB; objects | 76; 404 | 65; 411 | 59; 418 | 59; 438 |
+
+A server's floor of descriptors still moves by about 30 with no trend, which failed the 15-minute run.
