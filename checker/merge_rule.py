@@ -52,7 +52,12 @@ def merge(ancestor: Tree, source: Tree, target: Tree, policy: Policy) -> Outcome
             taken |= {path} if winners == ["take-source"] else set()
     tree = {path: node for path, node in target.items() if path not in taken}
     tree |= {path: source[path] for path in taken & source.keys()}
-    conflicts |= _orphans(ancestor, source, target) | _orphans(ancestor, target, source)
+    added = _orphans(ancestor, source, target) | _orphans(ancestor, target, source)
+    conflicts |= {path for path in added if decided.get(path) != "exclude"}
+    # What a policy takes from the source needs its directory too.
+    gone = ancestor.keys() - tree.keys()
+    taken_files = decided.keys() & taken & source.keys()
+    conflicts |= {path for path in taken_files if any(is_within(path, it) for it in gone)}
     return Outcome(tree, conflicts, decided)
 
 

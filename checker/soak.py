@@ -131,10 +131,11 @@ def _flaw(measure: str, quarters: list[list[float]], restarted: bool) -> str | N
     first, second, _, last = quarters
     if measure not in SLACK:
         return None
-    # These follow the time since the last restart, so only a new height says anything.
-    starts_over = restarted and not measure.startswith("mount")
-    before = max(first + second) if starts_over else _level(measure, second)
-    if _level(measure, last) > GROWTH * before + SLACK[measure]:
+    pairs = [(_level(measure, second), _level(measure, last))]
+    if restarted and measure in ("memory MiB", "threads"):
+        # These follow the time since the last start, so only a new floor or height says anything.
+        pairs = [(min(second), min(last)), (max(first + second), median(last))]
+    if any(after > GROWTH * before + SLACK[measure] for before, after in pairs):
         return "GROWS"
     if measure == "descriptors" and max(last) > 2 * max(first + second) + SLACK[measure]:
         return "BURSTS GROW"
