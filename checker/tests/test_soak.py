@@ -44,9 +44,9 @@ def test_bursts_of_connections_hide_no_leak_and_may_not_grow() -> None:
     assert not levels_off(soak("descriptors", lambda minute: 20 + minute**2 * (minute % 4 > 0)))
 
 
-def test_a_node_that_restarts_may_not_climb_past_its_earlier_peak() -> None:
-    def beside_a_lasting_server(end: int) -> bool:
-        curve = [500, *[100] * 44, *[end] * 15]
+def test_a_node_that_restarts_may_not_climb_past_its_earlier_peak_or_floor() -> None:
+    def beside_a_lasting_server(end: int, floor: int = 100) -> bool:
+        curve = [500, *[100] * 44, floor, *[end] * 14]
         restarting = [
             Sampled("server-1", {"memory MiB": value}, pid=minute, at=minute)
             for minute, value in enumerate(curve)
@@ -55,6 +55,7 @@ def test_a_node_that_restarts_may_not_climb_past_its_earlier_peak() -> None:
 
     assert beside_a_lasting_server(500)
     assert not beside_a_lasting_server(600)
+    assert not beside_a_lasting_server(500, floor=200)
 
 
 def test_a_run_that_could_hide_a_leak_fails() -> None:
