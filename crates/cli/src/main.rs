@@ -20,8 +20,9 @@ use commands::Command;
 use context::Context;
 use report::{Report, print_error};
 
+/// It gives back what bursts leave behind, so that a node's memory levels off.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Workspaces that pause, resume, fork and merge across machines
 #[derive(Parser)]
