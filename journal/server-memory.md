@@ -64,7 +64,8 @@ Huge pages are switched off for every node, with `prctl`, which also holds where
 | hosts in a small warm `bench storm` | 3 | 423–442, 161–170 | 6.5–6.9, 7.1–7.4 |
 | servers in `bench scale --scale full` | 2 | 1,739–1,847, 1,492–1,502 | 48–59, 53–65 |
 
-The price is 5 to 10% more CPU in a storm, and no latency in these runs showed it.
+The price is 5 to 10% more CPU in a storm, and no latency in these runs showed it. The soak
+[later replaced mimalloc](soak.md#the-hosts-memory-was-the-allocators) altogether.
 
 ## Showing that it is flat
 

@@ -26,8 +26,8 @@ The rule was fixed before the first run, and the first two showed it wrong in th
   are dropped. Their medians were 203, 149, 277 and 274, while the floor stayed near 20. The floor is
   now judged, which shows a smaller leak than the median did, and the peak may not double.
 - **A node that restarts has no level.** One server's medians were 246, 846, 409 and 211 MiB, by the
-  age of its process. It is now held to its earlier peak, which still shows growth that it reads back
-  from the store.
+  age of its process. It is now held to its earlier peak and floor, which still shows growth that it
+  reads back from the store. That is looser than medians: only the two lasting nodes can show a leak.
 
 ## What it found
 
@@ -52,7 +52,7 @@ store's faults and the audit, and left six minutes unsampled, so it is no pass. 
 | stored, MiB | 90 | 92 | 89 | 89 |
 
 44 minutes at `c96e4bc` met 1,631 faults and 146,664 calls, and kept every promise. **It fails the rule
-on the lasting host's memory**, whose cause is not known. Fifteen minutes at `c552204` rose alike: 222,
+on the lasting host's memory**. Fifteen minutes at `c552204` rose alike: 222,
 249, 258 and 282 MiB.
 
 | | 1 | 2 | 3 | 4 |
@@ -64,3 +64,18 @@ on the lasting host's memory**, whose cause is not known. Fifteen minutes at `c5
 | stored, MiB; objects | 76; 404 | 65; 411 | 59; 418 | 59; 438 |
 
 A server's floor of descriptors still moves by about 30 with no trend, which failed the 15-minute run.
+
+## The host's memory was the allocator's
+
+A build with a counting allocator showed 32 to 42 MiB of live data in a host that held 165 to 290.
+Three soaks then ran side by side, for a quarter of an hour. Resident MiB, from the second minute on:
+
+| allocator | the lasting host | the lasting server |
+|---|---|---|
+| mimalloc | 234–279, rising | 346–553, rising |
+| mimalloc, returning freed pages at once | 152–188, rising | 137–222 |
+| **jemalloc, with its background thread** | 87–118 | 93–176 |
+
+We had kept mimalloc that same day, after [measuring servers](server-memory.md#the-allocator) in a
+workload with no faults and steady threads. In two alternating runs on 8 cores, jemalloc was no slower
+at `tar x`, at writing and reading 1 GiB, or in a small storm. Its price is that building needs `make`.
