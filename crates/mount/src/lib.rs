@@ -2,6 +2,7 @@
 
 mod abi;
 mod attach;
+mod cached;
 mod clearing;
 mod connection;
 mod crawl;

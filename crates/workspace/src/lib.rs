@@ -7,6 +7,7 @@
 
 mod blob;
 mod budget;
+mod edges;
 mod extents;
 mod fault;
 mod files;
