@@ -2,7 +2,7 @@
 
 One entry for each design decision: the problem, the options with their numbers, what failed, and
 the bugs that checks found. Entries describe the code as it was when they were written;
-[docs/](../docs) describes it as it is. Commit `41cd7a3` (tag `baseline`) is the first working version.
+[docs/](../docs) describes it as it is. Commit `41cd7a3`, the *baseline commit*, is the first working version.
 
 ## The log and its servers
 
