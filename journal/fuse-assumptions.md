@@ -43,7 +43,7 @@ The tests themselves had a fault. They stored to mapped files in the process tha
 
 ## Still weak
 
-- A hole punched while another thread stores to its pages has [cases left](edges-of-holes.md#what-is-left).
+- A hole punched inside a page, while another thread stores to that page: 3 and 4 of 25 rounds left the cache and the saved file different. The kernel zeroes its copy only after our answer, and a write-back in between brings the old bytes. Zeroing it for the kernel would block a thread that holds the device.
 - Linux 6.1 takes the attributes in a listing as they are if it has evicted the inode since it asked. A write and an eviction would have to fit in one round trip.
 - Where `syncfs` goes unheard, the kernel does not wait for page writes. A flush can then miss those held back by a truncation that has not reached us yet, or by a full queue.
 - A caller outside the host's process namespace cannot be looked at, so a handled signal gives it `EINTR` during an outage.

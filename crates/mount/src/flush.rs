@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use forklog_core::Result;
+use forklog_core::{Error, Result};
 
-use crate::mount::{Mount, blocking, visit_failed};
+use crate::mount::{Mount, blocking, failed};
 
 /// A flush that brings fewer writes than this cannot have filled the kernel's queue.
 const FEW_PAGE_WRITES: u64 = 256;
@@ -36,7 +36,10 @@ impl Mount {
                     Ok(rustix::fs::fstatfs(root).map(drop)?)
                 })
             };
-            blocking(flush).await.map_err(visit_failed)?;
+            blocking(flush).await.map_err(|error| match error.raw_os_error() {
+                Some(_) => Error::fenced(format!("the mount was aborted: {error}")),
+                None => failed(error),
+            })?;
             self.connection.page_writes_answered().await;
             // The kernel holds a write back while one of the same page is under way, or many are.
             let writes = self.connection.page_writes() - before;

@@ -2,7 +2,6 @@
 
 mod abi;
 mod attach;
-mod cached;
 mod clearing;
 mod connection;
 mod crawl;

@@ -111,14 +111,6 @@ pub async fn poll_until(is_so: impl Fn() -> bool) {
     }
 }
 
-/// An error from the kernel would come again. Any other means that no thread could be started.
-pub fn visit_failed(error: io::Error) -> Error {
-    match error.raw_os_error() {
-        Some(_) => Error::fenced(format!("the mount was aborted: {error}")),
-        None => failed(error),
-    }
-}
-
 pub fn failed(error: io::Error) -> Error {
     Error::unavailable(format!("cannot serve a mount: {error}"))
 }

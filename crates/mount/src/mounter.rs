@@ -1,6 +1,5 @@
 //! Gives each lease a mount.
 
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -163,10 +162,6 @@ impl Mounted for Leased {
 
     async fn flush_mapped_pages(&self) -> Result<()> {
         self.mount()?.flush_mapped_pages().await
-    }
-
-    async fn read_cached(&self, ino: u64, range: Range<u64>) -> Result<Option<Vec<u8>>> {
-        self.mount()?.read_cached(ino, range).await
     }
 
     async fn freeze(&self) -> Result<Bytes> {

@@ -7,7 +7,6 @@
 
 mod blob;
 mod budget;
-mod edges;
 mod extents;
 mod fault;
 mod files;

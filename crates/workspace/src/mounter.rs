@@ -1,6 +1,5 @@
 //! What a host needs of the kernel, so that a simulation can do without one.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -51,12 +50,6 @@ pub trait Mounted: Send + Sync + 'static {
 
     /// Returns once every page dirtied through `mmap` so far has been written to the workspace.
     async fn flush_mapped_pages(&self) -> Result<()>;
-
-    /// The start of `range` as the kernel has it, for as far as that can be read. `None` while the
-    /// mount is frozen.
-    async fn read_cached(&self, _ino: u64, _range: Range<u64>) -> Result<Option<Vec<u8>>> {
-        Ok(Some(Vec::new()))
-    }
 
     /// Fails whatever still uses the mount, and removes it.
     async fn unmount(&self);

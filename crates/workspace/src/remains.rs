@@ -6,7 +6,6 @@ use forklog_tree::{Chunks, Extent, Ino, Layered, Map, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::blob::Blob;
-use crate::edges::Edge;
 use crate::files::Files;
 use crate::pieces::{Piece, WHOLE_FILE};
 use crate::view::{Growth, Orphan, View};
@@ -20,7 +19,6 @@ pub struct Remains {
     inodes_made: u32,
     growth: Growth,
     orphans: Vec<StoredOrphan>,
-    edges: Vec<(Ino, Edge)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,20 +47,18 @@ impl Remains {
             orphans.push(StoredOrphan { ino, keys, extents, bytes: *bytes, linkable: *linkable });
         }
         let View { inodes_made, growth, .. } = *view;
-        let edges = view.edges.all().collect();
-        Ok(Self { position, snapshot, next_pack, inodes_made, growth, orphans, edges })
+        Ok(Self { position, snapshot, next_pack, inodes_made, growth, orphans })
     }
 
     /// Those of a workspace that nobody has used yet.
     pub(crate) fn at(position: Position, snapshot: Snapshot) -> Self {
-        let (next_pack, inodes_made, growth, orphans, edges) = Default::default();
-        Self { position, snapshot, next_pack, inodes_made, growth, orphans, edges }
+        let (next_pack, inodes_made, growth, orphans) = Default::default();
+        Self { position, snapshot, next_pack, inodes_made, growth, orphans }
     }
 
     pub(crate) fn view(&self, chunks: &Chunks) -> Result<View> {
         let mut view = View::new(Tree::open(chunks.clone(), &self.snapshot));
         (view.inodes_made, view.growth) = (self.inodes_made, self.growth);
-        self.edges.iter().cloned().for_each(|(ino, edge)| view.edges.add(ino, edge));
         for StoredOrphan { ino, keys, extents, bytes, linkable } in self.orphans.iter().cloned() {
             let mut files = Files::new(Layered::new(Map::empty(chunks.clone())).into());
             files.tree.raw_mut().extend(keys);

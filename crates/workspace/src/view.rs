@@ -9,7 +9,6 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::blob::Blob;
-use crate::edges::Edges;
 use crate::files::{Files, edits_since};
 use crate::pieces::{Cut, Piece, WHOLE_FILE};
 
@@ -36,7 +35,6 @@ pub struct View {
     pub growth: Growth,
     /// How many pieces orphans have. No save frees those.
     pub orphan_pieces: usize,
-    pub edges: Edges,
     edit_bytes: usize,
 }
 
@@ -68,11 +66,6 @@ pub enum Step<'a> {
         ino: Ino,
         range: Range<u64>,
     },
-    /// The kernel is about to zero this range in its cache.
-    KernelZeroes(Ino, Range<u64>),
-    /// The kernel has sent this range from its cache.
-    KernelWrote(Ino, Range<u64>),
-    CallerWrote(Ino, Range<u64>),
     /// An inode's data and xattrs take this many more bytes.
     Grew(Ino, i64),
     /// An inode has this many more names beside its first. Each counts as an inode in the quota.
@@ -100,7 +93,6 @@ impl View {
             inodes_made: 0,
             growth: Growth::default(),
             orphan_pieces: 0,
-            edges: Edges::default(),
             edit_bytes: 0,
         }
     }
@@ -137,12 +129,8 @@ impl View {
                 }
             }),
             Step::Punch { ino, range } => {
-                self.edges.note_overwrite(ino, &range);
                 self.edit_data(ino, |files| files.pieces.put(ino, Piece::new(range, cut, None)));
             }
-            Step::KernelZeroes(ino, range) => self.edges.note_hole(ino, range),
-            Step::KernelWrote(ino, range) => self.edges.note_write_back(ino, &range),
-            Step::CallerWrote(ino, range) => self.edges.note_overwrite(ino, &range),
             Step::Grew(ino, bytes) => {
                 self.growth.bytes += bytes;
                 if let Some(orphan) = self.orphan_mut(ino) {
@@ -172,7 +160,6 @@ impl View {
     }
 
     pub fn forget(&mut self, ino: Ino) {
-        self.edges.forget(ino);
         if let Some(orphan) = self.remove_orphan(ino) {
             self.growth.bytes -= orphan.bytes;
             self.growth.inodes -= 1;
@@ -215,10 +202,7 @@ impl View {
     }
 
     fn edit_data(&mut self, ino: Ino, edit: impl FnOnce(&mut Files)) {
-        let Some(orphan) = self.orphan_mut(ino) else {
-            self.dirty = true;
-            return edit(&mut self.live);
-        };
+        let Some(orphan) = self.orphan_mut(ino) else { return edit(&mut self.live) };
         let before = orphan.files.pieces.len();
         edit(&mut orphan.files);
         let after = orphan.files.pieces.len();

@@ -175,10 +175,8 @@ impl Workspace {
 
     /// The kernel no longer knows `ino`, so it can go if it has no name.
     pub fn forget(&self, ino: u64) {
-        let ino = Ino(ino);
-        let is_noted = |view: &View| view.is_orphan(ino) || !view.edges.of(ino).is_empty();
-        if is_noted(&self.shared.view.read()) {
-            self.shared.edit(|view| view.forget(ino));
+        if self.shared.view.read().is_orphan(Ino(ino)) {
+            self.shared.edit(|view| view.forget(Ino(ino)));
         }
     }
 

@@ -13,7 +13,6 @@ use crate::fault::ensure;
 use crate::files::{Files, Run};
 use crate::read_ahead::{Ahead, RUN_BYTES_MIN};
 use crate::save::Touches;
-use crate::view::Step;
 use crate::{Allocation, Errno, FsResult, Seek, Workspace};
 
 /// Bounds the extents that one step of a seek lists.
@@ -66,13 +65,10 @@ impl Workspace {
         data: &[u8],
         drops_privileges: bool,
     ) -> FsResult<()> {
-        let end = end_of(offset, data.len() as u64)?;
+        end_of(offset, data.len() as u64)?;
         self.change(touches, |mut txn| async move {
             if touches == Touches::MappedPages {
                 txn.allow_overdraft();
-                txn.push(Step::KernelWrote(ino, offset..end));
-            } else if !txn.view.edges.of(ino).is_empty() {
-                txn.push(Step::CallerWrote(ino, offset..end));
             }
             let mut inode = txn.inode(ino).await?;
             check_is_file(&inode)?;
@@ -104,7 +100,6 @@ impl Workspace {
             check_is_file(&inode)?;
             if let Allocation::Zero { .. } = how {
                 txn.punch(ino, &mut inode, offset..end).await?;
-                txn.push(Step::KernelZeroes(ino, offset..end));
             }
             let (Allocation::Reserve { keep_size } | Allocation::Zero { keep_size }) = how;
             if !keep_size {

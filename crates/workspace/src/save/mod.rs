@@ -1,8 +1,8 @@
 //! Turning a workspace's changes into records of its session's log.
 //!
-//! The [`Saver`] decides when, `gate` orders changes and mapped pages, `zeroing` checks the edges
-//! of holes, `uploader` sends file data ahead, `record` says what a cut changed, `rewrites` keeps
-//! that small, and `log` appends it and keeps the tail short.
+//! The [`Saver`] decides when, `gate` orders changes and mapped pages, `uploader` sends file data
+//! ahead, `record` says what a cut changed, `rewrites` keeps that small, and `log` appends it and
+//! keeps the tail short.
 
 mod gate;
 mod log;
@@ -11,7 +11,6 @@ mod record;
 mod rewrites;
 mod saver;
 mod uploader;
-mod zeroing;
 
 pub use gate::Touches;
 pub use saver::{Purpose, Saver};

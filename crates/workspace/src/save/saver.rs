@@ -19,7 +19,6 @@ use super::log::Log;
 use super::record::data_fits_inline;
 use super::rewrites::may_fit;
 use super::uploader::{AHEAD_BYTES, Uploader};
-use super::zeroing::match_edges;
 use crate::budget::{Account, Charge};
 use crate::fault::{ensure, persist};
 use crate::view::{Step, View};
@@ -286,21 +285,17 @@ impl Saver {
     }
 
     pub async fn flush_mapped_pages(&self) -> Result<()> {
-        let Some(mount) = self.open_mount() else { return Ok(()) };
+        let mount = self.mount.get().and_then(Weak::upgrade);
+        let Some(mount) = mount.filter(|_| !self.shared.view().closed) else { return Ok(()) };
         persist(|| mount.flush_mapped_pages()).await
     }
 
-    pub fn open_mount(&self) -> Option<Arc<dyn Mounted>> {
-        self.mount.get().and_then(Weak::upgrade).filter(|_| !self.shared.view().closed)
-    }
-
     /// The view that ends the current cut, unless nothing has changed since the last one.
-    async fn cut(self: &Arc<Self>, is_last: bool) -> Result<Option<Arc<View>>> {
+    async fn cut(&self, is_last: bool) -> Result<Option<Arc<View>>> {
         let shut = self.gate.shut();
         self.resources.budget.changed.notify_waiters();
         let _turn = loop {
             self.flush_mapped_pages().await?;
-            match_edges(self, &self.shared).await?;
             let turn = self.shared.turn.lock().await;
             if !shut.needs_another_flush() {
                 break turn;

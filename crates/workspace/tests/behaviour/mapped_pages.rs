@@ -1,12 +1,11 @@
 //! Stores to mapped pages, which reach a workspace only when a flush brings them.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use forklog_core::Result;
 use forklog_workspace::testing::FakeSession;
-use forklog_workspace::{Allocation, Limits, Mounted, SetAttr};
+use forklog_workspace::{Mounted, SetAttr};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -83,59 +82,4 @@ async fn a_program_that_keeps_storing_keeps_being_saved() {
         sleep(Duration::from_secs(2)).await;
         assert_eq!(get(&session.saved(), "mapped").await.unwrap(), [number]);
     }
-}
-
-/// A mount whose kernel has one page of a file.
-struct CachedPage([u8; 4096]);
-
-#[async_trait]
-impl Mounted for CachedPage {
-    fn path(&self) -> String {
-        unreachable!()
-    }
-
-    async fn flush_mapped_pages(&self) -> Result<()> {
-        Ok(())
-    }
-
-    async fn read_cached(&self, _: u64, range: Range<u64>) -> Result<Option<Vec<u8>>> {
-        Ok(Some(self.0[range.start as usize..range.end as usize].to_vec()))
-    }
-
-    async fn unmount(&self) {}
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_edge_of_a_hole_keeps_only_what_came_after_the_kernel_zeroed_it() {
-    let session = FakeSession::new(&[]).await;
-    let (grant, host) = (session.acquire(), session.host(Limits::default()));
-    let workspace = Workspace::open(&host, &grant, OWNER);
-    let mut page = [1; 4096];
-    let ino = put(&workspace, "file", &page).await;
-    workspace.allocate(ino, 100, 100, Allocation::Zero { keep_size: true }, false).await.unwrap();
-    workspace.write_back(ino, 0, &page).await.unwrap();
-    page[100..200].fill(0);
-    // A direct write, of which the kernel's copy knows nothing yet.
-    workspace.write(ino, 150, &[2], false).await.unwrap();
-
-    let remains = workspace.hand_over().await.unwrap();
-    let workspace = Workspace::inherit(&host, &grant, OWNER, remains).unwrap();
-    let mount: Arc<dyn Mounted> = Arc::new(CachedPage(page));
-    workspace.attach(&mount);
-    workspace.save().await.unwrap();
-    page[150] = 2;
-    assert_eq!(get(&session.saved(), "file").await.unwrap(), page);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_store_into_the_edge_of_a_hole_is_kept() {
-    let session = FakeSession::new(&[]).await;
-    let (workspace, page) = (session.resume(), [1; 4096]);
-    let mount: Arc<dyn Mounted> = Arc::new(CachedPage(page));
-    workspace.attach(&mount);
-    let ino = put(&workspace, "file", &page).await;
-    workspace.allocate(ino, 100, 100, Allocation::Zero { keep_size: true }, false).await.unwrap();
-    workspace.write_back(ino, 0, &page).await.unwrap();
-    workspace.save().await.unwrap();
-    assert_eq!(get(&session.saved(), "file").await.unwrap(), page);
 }
