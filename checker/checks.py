@@ -277,8 +277,9 @@ def _may_end(call: Called, leased: Leased) -> bool:
     """Whether a resume or a delete of its session may have ended a lease."""
     if call.exit == UNAVAILABLE:
         return True  # It can take effect at any later time.
-    live_until = leased.began + (0 if "--takeover" in call.args else SURELY_LIVE_SECONDS)
-    return call.error != "held" and call.at > live_until
+    if "--takeover" in call.args:
+        return call.error in (None, "fenced") and call.at > leased.began
+    return call.error is None and call.at > leased.began + SURELY_LIVE_SECONDS
 
 
 def endings(history: History) -> Verdicts:
@@ -300,11 +301,11 @@ def endings(history: History) -> Verdicts:
             ended.setdefault(call.args[1], call.at)
     for lease, tenure in history.leases.items():
         leased, end = tenure.leased, ended.get(lease)
-        own = {c.key for c in claims[leased.session] if c.answer.get("lease") == lease}
+        calls = claims[leased.session]
+        # A key that gave this lease or an earlier one does nothing more.
+        spent = {c.key for c in calls if "epoch" in c.answer and c.answer["epoch"] <= leased.epoch}
         causes = [s.began for s in stops if leased.host in s.nodes and s.at > leased.began]
-        causes += [
-            c.began for c in claims[leased.session] if c.key not in own and _may_end(c, leased)
-        ]
+        causes += [c.began for c in calls if c.key not in spent and _may_end(c, leased)]
         explained = end is None or any(began < end for began in causes)
         yield Verdict(LASTS, explained, f"{leased} ended at {end}")
 

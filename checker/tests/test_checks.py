@@ -201,22 +201,45 @@ def test_a_directory_is_renamed_whole() -> None:
     assert broken(*renamed, *resumed(2, 1, under("e", "e", "d"))) == {"only a suffix is lost"}
 
 
-def test_a_mount_ends_only_if_its_host_stops_or_its_session_is_wanted() -> None:
-    def ended(*causes: Event) -> set[str]:
-        upgrade = Fault("host: upgrade", ["host-0"], 1, True)
-        leased, failed = Leased("s", "l1", 1, 0, "host-0"), MountFailed("l1", "write", "ENOTCONN")
-        return broken(leased, upgrade, *causes, failed)
+def ended(*causes: Event) -> set[str]:
+    """The mount of epoch 2 fails after these events."""
+    upgrade = Fault("host: upgrade", ["host-0"], 1, True)
+    leased, failed = Leased("s", "l2", 2, 0, "host-0"), MountFailed("l2", "write", "ENOTCONN")
+    return broken(leased, upgrade, *causes, failed)
 
+
+def granted(epoch: int, *flags: str) -> Called:
+    return Called(["resume", "s", *flags], "k", 0, {"lease": f"l{epoch}", "epoch": epoch})
+
+
+def lapse() -> list[Event]:
+    return [Head("other", 0, 0) for _ in range(7)]
+
+
+def test_a_mount_ends_only_if_its_host_stops_or_its_session_is_wanted() -> None:
     assert ended() == {LASTS}
     assert ended(Fault("host: freeze", ["host-0"], 90, True)) == {LASTS}
     assert ended(Fault("host: kill", ["host-1"], 1, True)) == {LASTS}
-    assert ended(refused("held", "resume", "s", key="k")) == {LASTS}
-    assert ended(Called(["resume", "s", "--takeover"], "k", 0, {"lease": "l1"})) == {LASTS}
-    assert ended(Called(["resume", "s", "--takeover"], "k", 0, {"lease": "l2"})) == set()
-    polite, waiting = Called(["resume", "s"], "k", 0, {"lease": "l2"}), Head("other", 0, 0)
-    assert ended(polite) == {LASTS}
-    assert ended(*[waiting] * 7, polite) == set()
+    assert ended(granted(2, "--takeover")) == {LASTS}
+    assert ended(granted(3, "--takeover")) == set()
+    assert ended(granted(3)) == {LASTS}
+    assert ended(*lapse(), granted(3)) == set()
     assert ended(Fault("host: kill", ["host-0"], 1, True)) == set()
+
+
+@pytest.mark.parametrize("kind", ["held", "fenced", "not_found", "key_reused", "denied"])
+def test_the_only_refusal_that_ends_a_mount_is_a_fenced_takeover(kind: str) -> None:
+    assert LASTS in ended(*lapse(), refused(kind, "resume", "s", key="k"))
+    assert LASTS in ended(*lapse(), refused(kind, "delete", "s"))
+    takeover = refused(kind, "resume", "s", "--takeover", key="k")
+    assert (LASTS in ended(takeover)) == (kind != "fenced")
+
+
+@pytest.mark.parametrize(("kind", "code"), [("unavailable", 5), ("fenced", 3)])
+def test_a_key_that_gave_an_earlier_lease_ends_no_mount(kind: str, code: int) -> None:
+    repeat = refused(kind, "resume", "s", "--takeover", key="k", code=code)
+    assert ended(repeat) == set()
+    assert ended(granted(1, "--takeover"), repeat) == {LASTS}
 
 
 def test_a_repeated_key_gives_the_first_answer() -> None:
