@@ -8,6 +8,7 @@ from .model import RECENT, Stamps, Tree, differing, is_within
 
 Policy = dict[str, str]
 """Flags such as `exclude`, each with a glob that has no slash."""
+KEEP_TARGET, TAKE_SOURCE = "keep-target", "take-source"
 
 
 class Outcome(NamedTuple):
@@ -35,29 +36,35 @@ def _orphans(ancestor: Tree, side: Tree, other: Tree) -> set[str]:
     }
 
 
+def _winner(policy: Policy, path: str) -> str | None:
+    winners = [rule for rule in (KEEP_TARGET, TAKE_SOURCE) if matches(policy, rule, path)]
+    return winners[0] if len(winners) == 1 else None
+
+
 def merge(ancestor: Tree, source: Tree, target: Tree, policy: Policy) -> Outcome:
     ancestor, source, target = bare(ancestor), bare(source), bare(target)
-    clashing = differing(ancestor, target) & differing(source, target)
-    taken, conflicts, decided = set(), set(), {}
-    for path in differing(ancestor, source):
-        winners = [rule for rule in ("keep-target", "take-source") if matches(policy, rule, path)]
+    incoming = differing(ancestor, source)
+    clashing = incoming & differing(ancestor, target) & differing(source, target)
+    clashing |= _orphans(ancestor, source, target) | _orphans(ancestor, target, source)
+    conflicts, decided = set(), {}
+    for path in incoming | clashing:
         if matches(policy, "exclude", path):
-            decided[path] = "exclude"
-        elif path not in clashing:
-            taken.add(path)
-        elif len(winners) != 1:
+            decided[path] = "exclude" if path in incoming else KEEP_TARGET
+        elif path in clashing and (winner := _winner(policy, path)):
+            decided[path] = winner
+        elif path in clashing:
             conflicts.add(path)
-        else:
-            decided[path] = winners[0]
-            taken |= {path} if winners == ["take-source"] else set()
+    taken = (incoming - clashing - decided.keys()) | {
+        path for path, rule in decided.items() if rule == TAKE_SOURCE
+    }
     tree = {path: node for path, node in target.items() if path not in taken}
     tree |= {path: source[path] for path in taken & source.keys()}
-    added = _orphans(ancestor, source, target) | _orphans(ancestor, target, source)
-    conflicts |= {path for path in added if decided.get(path) != "exclude"}
-    # What a policy takes from the source needs its directory too.
-    gone = ancestor.keys() - tree.keys()
-    taken_files = decided.keys() & taken & source.keys()
-    conflicts |= {path for path in taken_files if any(is_within(path, it) for it in gone)}
+    # A winning path brings back the directories that it needs.
+    for path in decided.keys() & tree.keys():
+        rule, side = (TAKE_SOURCE, source) if path in taken else (KEEP_TARGET, target)
+        for directory in side.keys() - tree.keys() - conflicts:
+            if is_within(path, directory):
+                tree[directory], decided[directory] = side[directory], rule
     return Outcome(tree, conflicts, decided)
 
 

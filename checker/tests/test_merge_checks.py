@@ -131,6 +131,28 @@ def test_a_policy_decides_just_its_paths_and_says_so() -> None:
     assert broken(*merged(CLASHING, CLASHING, policy=both)) == REFUSED
 
 
+@pytest.mark.parametrize("path", ["d/old", "d/new"])
+@pytest.mark.parametrize("rule", ["take-source", "keep-target"])
+def test_a_winning_path_brings_back_its_directory(rule: str, path: str) -> None:
+    ancestor = {"d": Node([], DIRECTORY, 0o750), "d/old": Node([[1, 1]])}
+    result = {"d": ancestor["d"], path: Node([[2, 1]])}
+    source, target = (ancestor | result, {}) if rule == "take-source" else ({}, ancestor | result)
+    asked: dict[str, Any] = {"sides": (ancestor, source), "policy": {rule: path[2:]}}
+    decided = dict.fromkeys(result, rule)
+    assert broken(*merged(target, result, decided=decided, **asked)) == set()
+    assert broken(*merged(target, result, decided={path: rule}, **asked)) == POLICY
+    assert broken(*merged(target, ancestor | {"d": Node([])}, decided=decided, **asked)) == POLICY
+    assert broken(*merged(target, target, path, **asked)) == REFUSED
+
+
+def test_a_losing_addition_goes_with_its_directory() -> None:
+    ancestor = {"d": Node([], DIRECTORY)}
+    added = ancestor | {"d/new": Node([])}
+    asked: dict[str, Any] = {"sides": (ancestor, {}), "policy": {"take-source": "new"}}
+    assert broken(*merged(added, {}, decided={"d/new": "take-source"}, **asked)) == set()
+    assert broken(*merged(added, added, decided={"d/new": "take-source"}, **asked)) == POLICY
+
+
 def test_an_excluded_path_is_left_for_a_later_merge() -> None:
     first, decided = files(a=1, b=5), {"a": "exclude"}
     assert broken(*merged(APART, first, policy={"exclude": "a"}, decided=decided)) == set()
