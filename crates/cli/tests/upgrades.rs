@@ -1,9 +1,11 @@
-//! A mount that a host's successor cannot carry on with.
+//! Replacing a host's program under its mounts.
 
 mod common;
 
 use std::fs::File;
 use std::io::Write;
+use std::sync::mpsc::{self, TryRecvError};
+use std::thread;
 
 use common::{Cluster, eventually};
 
@@ -18,4 +20,21 @@ fn a_mount_that_was_taken_off_its_path_ends_with_an_upgrade_and_loses_nothing() 
     cluster.ok("cluster restart host-0 --keep-mounts");
     eventually("its programs get errors", || file.sync_all().err());
     assert_eq!(cluster.edit(&mount.session, "cat file"), "kept");
+}
+
+#[test]
+fn a_host_hears_every_signal_while_it_is_saving() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let mount = cluster.resume(&cluster.session(""), "");
+    let (dir, (going_on, stop)) = (File::open(&mount.path).unwrap(), mpsc::channel::<()>());
+    let saver = thread::spawn(move || {
+        while stop.try_recv() == Err(TryRecvError::Empty) {
+            dir.sync_all().unwrap();
+        }
+    });
+    for _ in 0..40 {
+        cluster.ok("cluster restart host-0 --keep-mounts");
+    }
+    drop(going_on);
+    saver.join().unwrap();
 }

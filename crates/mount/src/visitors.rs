@@ -6,7 +6,7 @@
 //! a descriptor table of their own.
 //!
 //! The daemon's descriptors mean nothing there. A visit must not use or drop one, nor wake a Tokio
-//! task, which writes to one.
+//! task or handle a signal, both of which write to one.
 
 use std::collections::HashSet;
 use std::io;
@@ -35,6 +35,7 @@ impl Visitors {
         let (visits, queue) = mpsc::channel::<Visit>();
         let (report, started) = mpsc::channel();
         std::thread::Builder::new().name("fuse-visitors".into()).spawn(move || {
+            block_signals();
             let reaper = leave_descriptors_behind().and_then(|()| Reaper::start());
             let may_visit = reaper.is_ok();
             let _ = report.send(reaper);
@@ -62,7 +63,8 @@ impl Visitors {
         Ok(Root { fd: Some(fd), visitors: self.clone() })
     }
 
-    fn run<T: Send + 'static>(
+    /// Blocks until the visit is over.
+    pub fn run<T: Send + 'static>(
         &self,
         visit: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
@@ -79,6 +81,16 @@ impl Visitors {
             visit();
             threads.lock().remove(&thread);
         }));
+    }
+}
+
+/// Leaves signals to the daemon's other threads. Those that this one starts inherit that.
+fn block_signals() {
+    // SAFETY: zeroes are a valid set, and neither call keeps the pointer.
+    unsafe {
+        let mut all: libc::sigset_t = std::mem::zeroed();
+        libc::sigfillset(&mut all);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &all, std::ptr::null_mut());
     }
 }
 
