@@ -42,6 +42,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [syncfs](syncfs.md): making `syncfs` reach the host
 - [cuts-and-records](cuts-and-records.md): turning a live mount into records
 - [stores-and-cuts](stores-and-cuts.md): keeping stores to mapped pages in order with other changes
+- [edges-of-holes](edges-of-holes.md): a hole punched while its page is written back
 - [saving-and-upload-ahead](saving-and-upload-ahead.md): three sizes of save, and uploading before the sync
 - [saving-rewrites](saving-rewrites.md): saving a rewritten file in one commit, by pointing into the old one
 - [memory-budget](memory-budget.md): bounding unsaved changes, fairly

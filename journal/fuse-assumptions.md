@@ -15,6 +15,7 @@ The kernel's caches never expire, so any race that leaves one wrong does so for 
 | A moved directory's listing is dropped | It kept its old `..`. | always | a notice |
 | A seek, a quota and a cut allow for mapped pages | [stores-and-cuts.md](stores-and-cuts.md) | | |
 | An inherited mount is either served or gone | One that could not be adopted stayed, with nobody to answer. One that someone had unmounted was adopted, and its bare directory was flushed. | by reading | both are ended |
+| Any thread may take a signal | Tokio's handler writes to a descriptor, and the threads that visit mounts have a table of their own. Beside a program that kept calling `fsync`, the signal was lost. | 9 of 60 `SIGUSR2`, 2 of 40 `SIGTERM` | those threads block every signal |
 | Freeing dead mounts holds nobody up | An upgrade waited for it, and it waits up to 10 s for other hosts' crawls. | by reading | it is hurried |
 
 Three ways to send the notice, in the worker's CPU time for each of 20,000 new 4 KiB files. Host and program shared one core of a loaded machine, and each range is of nine runs.
@@ -43,7 +44,7 @@ The tests themselves had a fault. They stored to mapped files in the process tha
 
 ## Still weak
 
-- A hole punched inside a page, while another thread stores to that page: 3 and 4 of 25 rounds left the cache and the saved file different. The kernel zeroes its copy only after our answer, and a write-back in between brings the old bytes. Zeroing it for the kernel would block a thread that holds the device.
+- A hole punched while another thread stores to its pages has [cases left](edges-of-holes.md#what-is-left).
 - Linux 6.1 takes the attributes in a listing as they are if it has evicted the inode since it asked. A write and an eviction would have to fit in one round trip.
 - Where `syncfs` goes unheard, the kernel does not wait for page writes. A flush can then miss those held back by a truncation that has not reached us yet, or by a full queue.
 - A caller outside the host's process namespace cannot be looked at, so a handled signal gives it `EINTR` during an outage.

@@ -4,10 +4,11 @@ mod common;
 
 use std::fs::File;
 use std::io::Write;
-use std::sync::mpsc::{self, TryRecvError};
+use std::os::unix::fs::FileExt;
 use std::thread;
 
 use common::{Cluster, eventually};
+use rustix::fs::{FallocateFlags, fallocate};
 
 #[test]
 fn a_mount_that_was_taken_off_its_path_ends_with_an_upgrade_and_loses_nothing() {
@@ -22,19 +23,33 @@ fn a_mount_that_was_taken_off_its_path_ends_with_an_upgrade_and_loses_nothing() 
     assert_eq!(cluster.edit(&mount.session, "cat file"), "kept");
 }
 
+/// Repeats `step` while the host is upgraded again and again.
+fn through_upgrades(cluster: &Cluster, mut step: impl FnMut()) {
+    thread::scope(|scope| {
+        let upgrade = || _ = cluster.ok("cluster restart host-0 --keep-mounts");
+        let upgrades = scope.spawn(move || (0..40).for_each(|_| upgrade()));
+        while !upgrades.is_finished() {
+            step();
+        }
+    });
+}
+
 #[test]
 fn a_host_hears_every_signal_while_it_is_saving() {
     let cluster = Cluster::with("--servers 1 --hosts 1");
+    let dir = File::open(cluster.resume(&cluster.session(""), "").path).unwrap();
+    through_upgrades(&cluster, || dir.sync_all().unwrap());
+}
+
+#[test]
+fn a_hole_that_is_asked_for_during_an_upgrade_is_punched_after_it() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
     let mount = cluster.resume(&cluster.session(""), "");
-    let (dir, (going_on, stop)) = (File::open(&mount.path).unwrap(), mpsc::channel::<()>());
-    let saver = thread::spawn(move || {
-        while stop.try_recv() == Err(TryRecvError::Empty) {
-            dir.sync_all().unwrap();
-        }
+    let file = File::create_new(mount.path.join("file")).unwrap();
+    through_upgrades(&cluster, || {
+        file.write_all_at(b"abc", 0).unwrap();
+        fallocate(&file, FallocateFlags::ZERO_RANGE, 1, 1).unwrap();
     });
-    for _ in 0..40 {
-        cluster.ok("cluster restart host-0 --keep-mounts");
-    }
-    drop(going_on);
-    saver.join().unwrap();
+    cluster.pause(&mount);
+    assert_eq!(cluster.edit(&mount.session, "tr '\\0' - <file"), "a-c");
 }

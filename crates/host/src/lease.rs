@@ -174,6 +174,7 @@ impl Lease {
         };
         workspace.attach(&mount);
         if is_inherited {
+            mount.thaw();
             // Programs may have stored to mapped pages since the last flush before the freeze.
             let workspace = workspace.clone();
             tokio::spawn(async move { workspace.save().await });

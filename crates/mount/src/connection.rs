@@ -15,6 +15,7 @@ use crate::lookups::Lookups;
 use crate::nodes::ino_of;
 use crate::notices::Notices;
 use crate::operations::Operation;
+use crate::parking::{Parked, Parking, Parks};
 use crate::visitors::Visitors;
 use crate::waiting::Waiting;
 
@@ -34,6 +35,7 @@ pub struct Connection {
     shown: RwLock<Shown>,
     pub lookups: Mutex<Lookups>,
     pub watch: Mutex<Watch>,
+    pub parking: Mutex<Parking>,
     notices: Notices,
     waiting: Waiting,
     /// Shared from before a request is read until it is answered or waiting.
@@ -51,6 +53,7 @@ impl Connection {
             shown: RwLock::new(Shown::Nothing),
             lookups: Mutex::default(),
             watch: Mutex::default(),
+            parking: Mutex::default(),
             notices: Notices::default(),
             waiting: Waiting::default(),
             intake: RwLock::default(),
@@ -140,6 +143,7 @@ impl Connection {
             opcode::RELEASE => Ok(Vec::new()),
             // A save is flushing mapped pages, and must not wait for another save.
             opcode::SYNCFS if self.is_visitor(header) => Ok(Vec::new()),
+            _ if self.park(header, args) => return,
             _ => match self.shown() {
                 Shown::ToAll(files) => return self.start(header, args, files),
                 Shown::ToVisitors(files) if self.is_visitor(header) => {
@@ -149,6 +153,20 @@ impl Connection {
             },
         };
         self.device.answer(header.unique, answer);
+    }
+
+    fn park(&self, header: InHeader, args: Args<'_>) -> bool {
+        let mut parking = self.parking.lock();
+        parking.parks != Parks::Nothing && !self.is_visitor(header) && parking.take(header, args)
+    }
+
+    /// Serves what was parked, and parks no more.
+    pub fn unpark(self: &Arc<Self>) {
+        let Parking { parked, .. } = std::mem::take(&mut *self.parking.lock());
+        for Parked(request) in parked {
+            let mut args = Args(&request);
+            args.take().into_iter().for_each(|header| self.serve(header, args));
+        }
     }
 
     fn forget(&self, references: impl IntoIterator<Item = abi::ForgetOne>) {

@@ -17,11 +17,12 @@ use crate::connection::{Connection, Shown};
 use crate::device::Device;
 use crate::lookups::Lookups;
 use crate::mount::{Mount, failed, poll_until};
+use crate::parking::{Parked, Parking, Parks};
 use crate::place::Place;
 use crate::site::Site;
 
 /// It also stands for what the kernel was told: the features agreed, and how inodes get their ids.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// The device numbers of `/dev/fuse`.
 const FUSE_DEVICE: (u32, u32) = (10, 229);
 const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
@@ -30,6 +31,7 @@ const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
 struct Frozen {
     device: RawFd,
     lookups: Lookups,
+    parked: Vec<Parked>,
 }
 
 impl Frozen {
@@ -49,6 +51,9 @@ impl Frozen {
 impl Mount {
     pub async fn freeze(self: &Arc<Self>) -> Result<Bytes> {
         self.halts_crawls.store(true, SeqCst);
+        self.connection.parking.lock().parks = Parks::Holes;
+        self.connection.all_answered().await;
+        self.hole_watches.all_finished().await;
         {
             let no_other_visits = Arc::new(self.visits.clone().write_owned().await);
             self.flush_holding(no_other_visits.clone()).await?;
@@ -61,7 +66,8 @@ impl Mount {
         let device = self.connection.device.as_fd();
         fcntl_setfd(device, FdFlags::empty()).map_err(|errno| failed(errno.into()))?;
         let lookups = self.connection.lookups.lock().clone();
-        Ok(Frozen { device: device.as_raw_fd(), lookups }.encode())
+        let parked = self.connection.parking.lock().parked.clone();
+        Ok(Frozen { device: device.as_raw_fd(), lookups, parked }.encode())
     }
 
     pub fn thaw(&self) {
@@ -72,18 +78,20 @@ impl Mount {
         {
             tracing::error!(%error, "could not serve a mount again");
         }
+        self.connection.unpark();
     }
 
-    /// Blocks.
+    /// Programs go on waiting until [`Self::thaw`]. Blocks.
     pub fn adopt(
         site: &Arc<Site>,
         lease: LeaseId,
         workspace: Workspace,
         frozen: &[u8],
     ) -> Result<Arc<Self>> {
-        let Frozen { device, lookups } = Frozen::decode(frozen)?;
+        let Frozen { device, lookups, parked } = Frozen::decode(frozen)?;
         let connection = Connection::new(Device(inherit(device)?), site.visitors.clone());
         *connection.lookups.lock() = lookups;
+        *connection.parking.lock() = Parking { parks: Parks::Everything, parked };
         connection.show(Shown::ToAll(workspace));
         let place = Place::published(&site.dir, site.next_number(), lease);
         let mount = Self::serve(site, place, Ok(connection))?;
@@ -126,15 +134,16 @@ mod tests {
     use super::*;
 
     fn sample() -> Vec<u8> {
-        [&[1, 18, 1, 1, 0, 3][..], &[0; 30]].concat()
+        [&[2, 18, 1, 1, 0, 3][..], &[0; 30], &[1, 2, 7, 7]].concat()
     }
 
     #[test]
-    fn version_1_is_read_and_a_later_one_is_refused() {
+    fn version_2_is_read_and_a_later_one_is_refused() {
         let mut frozen = Frozen::decode(&sample()).unwrap();
         assert_eq!((frozen.device, frozen.encode()), (9, sample().into()));
         assert!(frozen.lookups.remove(33, 3));
-        assert!(Frozen::decode(&[&[2], &sample()[1..]].concat()).is_err());
+        assert_eq!(frozen.parked[0].0, [7, 7]);
+        assert!(Frozen::decode(&[&[3], &sample()[1..]].concat()).is_err());
     }
 
     #[test]
@@ -144,7 +153,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn damage_is_an_error_or_another_state(at in 0..36usize, junk: Vec<u8>) {
+        fn damage_is_an_error_or_another_state(at in 0..40usize, junk: Vec<u8>) {
             let mut bytes = sample();
             bytes.splice(at..(at + junk.len()).min(bytes.len()), junk);
             if let Ok(frozen) = Frozen::decode(&bytes) {

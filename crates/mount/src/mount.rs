@@ -14,6 +14,7 @@ use tokio::sync::RwLock;
 use crate::attach::Kind;
 use crate::connection::Connection;
 use crate::device::Device;
+use crate::hole_watch::HoleWatches;
 use crate::place::Place;
 use crate::site::Site;
 use crate::visitors::Root;
@@ -26,6 +27,7 @@ pub struct Mount {
     pub visits: Arc<RwLock<()>>,
     pub crawling: Arc<tokio::sync::Mutex<()>>,
     pub halts_crawls: Arc<AtomicBool>,
+    pub hole_watches: HoleWatches,
     /// `None` once unmounted.
     place: Mutex<Option<Place>>,
 }
@@ -61,8 +63,17 @@ impl Mount {
             Err(error) => return place.unmount().and(Err(error)),
         };
         let (site, place) = (site.clone(), Mutex::new(Some(place)));
-        let (visits, crawling, halts_crawls) = Default::default();
-        Ok(Arc::new(Self { connection, root, site, visits, crawling, halts_crawls, place }))
+        let (visits, crawling, halts_crawls, hole_watches) = Default::default();
+        Ok(Arc::new(Self {
+            connection,
+            root,
+            site,
+            visits,
+            crawling,
+            halts_crawls,
+            hole_watches,
+            place,
+        }))
     }
 
     /// Moves the mount to its lease's path, unless it is there, and returns that.

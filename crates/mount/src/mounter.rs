@@ -8,7 +8,7 @@ use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, LeaseId, Result};
 use forklog_protocol::api::Owner;
 use forklog_tree::Tree;
-use forklog_workspace::{Mounted, Mounter, Workspace};
+use forklog_workspace::{Errno, FsResult, HoleWatch, Mounted, Mounter, Workspace};
 use parking_lot::Mutex;
 
 use crate::attach::check;
@@ -162,6 +162,10 @@ impl Mounted for Leased {
 
     async fn flush_mapped_pages(&self) -> Result<()> {
         self.mount()?.flush_mapped_pages().await
+    }
+
+    async fn watch_hole(&self, ino: u64) -> FsResult<Option<Arc<dyn HoleWatch>>> {
+        self.mount().or(Err(Errno::IO))?.watch_hole(ino).await
     }
 
     async fn freeze(&self) -> Result<Bytes> {

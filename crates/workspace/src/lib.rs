@@ -10,6 +10,7 @@ mod budget;
 mod extents;
 mod fault;
 mod files;
+mod holes;
 mod mounter;
 mod ops;
 mod pieces;
@@ -23,7 +24,7 @@ mod types;
 mod view;
 mod workspace;
 
-pub use mounter::{Mounted, Mounter};
+pub use mounter::{HoleWatch, Mounted, Mounter};
 pub use remains::Remains;
 pub use resources::{Limits, Resources};
 pub use types::*;

@@ -8,7 +8,7 @@ use forklog_core::{ChunkRef, Error, LeaseId, Result};
 use forklog_protocol::api::Owner;
 use forklog_tree::Tree;
 
-use crate::Workspace;
+use crate::{FsResult, Workspace};
 
 #[async_trait]
 pub trait Mounter: Send + Sync + 'static {
@@ -30,7 +30,8 @@ pub trait Mounter: Send + Sync + 'static {
     /// Does now, while mounts are still served, whatever would hold up an `exec`.
     async fn make_way(&self) {}
 
-    /// Carries on with a mount that this process froze before its `exec`.
+    /// Carries on with a mount that this process froze before its `exec`. Its programs wait
+    /// until it is [thawed](Mounted::thaw).
     async fn adopt(
         &self,
         _lease: LeaseId,
@@ -51,6 +52,11 @@ pub trait Mounted: Send + Sync + 'static {
     /// Returns once every page dirtied through `mmap` so far has been written to the workspace.
     async fn flush_mapped_pages(&self) -> Result<()>;
 
+    /// Watches the call that is now punching a hole in `ino`, if this mount can.
+    async fn watch_hole(&self, _ino: u64) -> FsResult<Option<Arc<dyn HoleWatch>>> {
+        Ok(None)
+    }
+
     /// Fails whatever still uses the mount, and removes it.
     async fn unmount(&self);
 
@@ -62,4 +68,10 @@ pub trait Mounted: Send + Sync + 'static {
 
     /// Undoes a [`freeze`](Self::freeze), whether that finished or was dropped.
     fn thaw(&self) {}
+}
+
+#[async_trait]
+pub trait HoleWatch: Send + Sync + 'static {
+    /// Never true once the call has returned to its program.
+    async fn is_unfinished(&self) -> bool;
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blob::Blob;
 use crate::files::{Files, edits_since};
+use crate::holes::NewHole;
 use crate::pieces::{Cut, Piece, WHOLE_FILE};
 
 /// What an unsaved key takes in memory besides its bytes.
@@ -35,6 +36,7 @@ pub struct View {
     pub growth: Growth,
     /// How many pieces orphans have. No save frees those.
     pub orphan_pieces: usize,
+    pub new_holes: OrdMap<Ino, NewHole>,
     edit_bytes: usize,
 }
 
@@ -66,6 +68,7 @@ pub enum Step<'a> {
         ino: Ino,
         range: Range<u64>,
     },
+    Watch(Ino, NewHole),
     /// An inode's data and xattrs take this many more bytes.
     Grew(Ino, i64),
     /// An inode has this many more names beside its first. Each counts as an inode in the quota.
@@ -93,6 +96,7 @@ impl View {
             inodes_made: 0,
             growth: Growth::default(),
             orphan_pieces: 0,
+            new_holes: OrdMap::new(),
             edit_bytes: 0,
         }
     }
@@ -131,6 +135,7 @@ impl View {
             Step::Punch { ino, range } => {
                 self.edit_data(ino, |files| files.pieces.put(ino, Piece::new(range, cut, None)));
             }
+            Step::Watch(ino, hole) => _ = self.new_holes.insert(ino, hole),
             Step::Grew(ino, bytes) => {
                 self.growth.bytes += bytes;
                 if let Some(orphan) = self.orphan_mut(ino) {
@@ -160,6 +165,7 @@ impl View {
     }
 
     pub fn forget(&mut self, ino: Ino) {
+        self.new_holes.remove(&ino);
         if let Some(orphan) = self.remove_orphan(ino) {
             self.growth.bytes -= orphan.bytes;
             self.growth.inodes -= 1;

@@ -1,5 +1,6 @@
 //! How operations reach a workspace's files: reads with no lock held, and changes one at a time.
 
+use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing};
+use crate::holes::{NewHole, edges_of};
 use crate::read_ahead::Streams;
 use crate::save::{Purpose, Saver, Touches};
 use crate::txn::{Plan, Txn};
@@ -175,8 +177,10 @@ impl Workspace {
 
     /// The kernel no longer knows `ino`, so it can go if it has no name.
     pub fn forget(&self, ino: u64) {
-        if self.shared.view.read().is_orphan(Ino(ino)) {
-            self.shared.edit(|view| view.forget(Ino(ino)));
+        let ino = Ino(ino);
+        let is_noted = |view: &View| view.is_orphan(ino) || view.new_holes.contains_key(&ino);
+        if is_noted(&self.shared.view.read()) {
+            self.shared.edit(|view| view.forget(ino));
         }
     }
 
@@ -243,6 +247,13 @@ impl Workspace {
     pub(crate) async fn take_in_stores(&self) -> FsResult<()> {
         let Some(saver) = &self.saver else { return Ok(()) };
         Box::pin(saver.flush_mapped_pages()).await.or(Err(Errno::IO))
+    }
+
+    /// `None` if the hole has no edge, or cannot be watched.
+    pub(crate) async fn watch_hole(&self, ino: Ino, hole: Range<u64>) -> FsResult<Option<NewHole>> {
+        let (edges, mount) = (edges_of(hole), self.saver.as_ref().and_then(|it| it.open_mount()));
+        let Some(mount) = mount.filter(|_| !edges.is_empty()) else { return Ok(None) };
+        Ok(mount.watch_hole(ino.0).await?.map(|watch| NewHole { edges, watch }))
     }
 
     fn check_alive(&self) -> FsResult<()> {

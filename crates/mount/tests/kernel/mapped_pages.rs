@@ -1,13 +1,16 @@
 //! Stores to mapped pages, which the host hears of only when the kernel writes them back.
 
 use std::fs::{self, File};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Barrier;
 use std::sync::atomic::Ordering;
 
-use rustix::fs::SeekFrom;
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate};
 
 use crate::mapping::{Mapping, PAGE, Program, map};
-use crate::rig::{Rig, open, wait_until};
+use crate::rig::{Rig, is_kernel_older_than, open, wait_until};
 
 #[test]
 fn a_save_takes_in_every_page_that_was_stored_to() {
@@ -134,4 +137,47 @@ fn no_save_succeeds_without_a_store_that_was_over_quota() {
     let failure = rig.runtime.block_on(session.workspace.save()).unwrap_err();
     assert!(failure.message.contains("quota"), "{failure}");
     assert_eq!(session.saved_file("file").unwrap()[0], 1);
+}
+
+#[test]
+fn a_hole_is_saved_though_the_rest_of_its_page_is_written_back_meanwhile() {
+    const PAGES: usize = 4096;
+    const HOLE: Range<usize> = 100..200;
+    let mut expected = vec![1; PAGES * PAGE];
+    let rig = Rig::new(&[("file", &expected)]);
+    let session = rig.mount_base();
+    let path = session.path.join("file");
+    let racer = Program::start(|done| {
+        let (file, in_step) = (open(&path, 0), Barrier::new(2));
+        let pages = || (0..PAGES * PAGE).step_by(PAGE).inspect(|_| _ = in_step.wait());
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                for page in pages() {
+                    fallocate(&file, mode, (page + HOLE.start) as u64, HOLE.len() as u64).unwrap();
+                }
+            });
+            let bytes = map(&file, PAGES * PAGE);
+            // SAFETY: each page is mapped, and the call takes no pointer.
+            pages().for_each(|page| unsafe {
+                bytes.add(page).write_volatile(2);
+                libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE);
+            });
+        });
+        done.store(1, Ordering::SeqCst);
+    });
+    drop(racer);
+    for page in expected.chunks_mut(PAGE) {
+        page[0] = 2;
+        page[HOLE].fill(0);
+    }
+    session.save();
+    let wrong_pages = |bytes: &[u8]| {
+        bytes.chunks(PAGE).zip(expected.chunks(PAGE)).filter(|(found, due)| found != due).count()
+    };
+    assert_eq!(wrong_pages(&fs::read(&path).unwrap()), 0, "in the mount");
+    // Only root can watch the call, and an older kernel's does not wait for page writes.
+    if rustix::process::geteuid().is_root() && !is_kernel_older_than([6, 16]) {
+        assert_eq!(wrong_pages(&session.saved_file("file").unwrap()), 0, "in the save");
+    }
 }

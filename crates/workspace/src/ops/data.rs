@@ -13,6 +13,7 @@ use crate::fault::ensure;
 use crate::files::{Files, Run};
 use crate::read_ahead::{Ahead, RUN_BYTES_MIN};
 use crate::save::Touches;
+use crate::view::Step;
 use crate::{Allocation, Errno, FsResult, Seek, Workspace};
 
 /// Bounds the extents that one step of a seek lists.
@@ -65,7 +66,7 @@ impl Workspace {
         data: &[u8],
         drops_privileges: bool,
     ) -> FsResult<()> {
-        end_of(offset, data.len() as u64)?;
+        let end = end_of(offset, data.len() as u64)?;
         self.change(touches, |mut txn| async move {
             if touches == Touches::MappedPages {
                 txn.allow_overdraft();
@@ -73,7 +74,16 @@ impl Workspace {
             let mut inode = txn.inode(ino).await?;
             check_is_file(&inode)?;
             if !data.is_empty() {
-                txn.write(ino, &mut inode, offset, data).await?;
+                match txn.view.new_holes.get(&ino).filter(|_| touches == Touches::MappedPages) {
+                    None => txn.write(ino, &mut inode, offset, data).await?,
+                    Some(hole) => {
+                        for part in hole.parts_to_keep(offset..end).await {
+                            let within =
+                                (part.start - offset) as usize..(part.end - offset) as usize;
+                            txn.write(ino, &mut inode, part.start, &data[within]).await?;
+                        }
+                    }
+                }
                 if drops_privileges {
                     drop_privileges(&mut inode);
                 }
@@ -95,12 +105,17 @@ impl Workspace {
         let ino = Ino(ino);
         ensure(len > 0, Errno::INVAL)?;
         let end = end_of(offset, len)?;
+        let new_hole = &match how {
+            Allocation::Zero { .. } => self.watch_hole(ino, offset..end).await?,
+            Allocation::Reserve { .. } => None,
+        };
         self.change(Touches::Data, |mut txn| async move {
             let mut inode = txn.inode(ino).await?;
             check_is_file(&inode)?;
             if let Allocation::Zero { .. } = how {
                 txn.punch(ino, &mut inode, offset..end).await?;
             }
+            new_hole.iter().for_each(|hole| txn.push(Step::Watch(ino, hole.clone())));
             let (Allocation::Reserve { keep_size } | Allocation::Zero { keep_size }) = how;
             if !keep_size {
                 inode.size = inode.size.max(end);

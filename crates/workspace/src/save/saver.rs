@@ -285,9 +285,12 @@ impl Saver {
     }
 
     pub async fn flush_mapped_pages(&self) -> Result<()> {
-        let mount = self.mount.get().and_then(Weak::upgrade);
-        let Some(mount) = mount.filter(|_| !self.shared.view().closed) else { return Ok(()) };
+        let Some(mount) = self.open_mount() else { return Ok(()) };
         persist(|| mount.flush_mapped_pages()).await
+    }
+
+    pub fn open_mount(&self) -> Option<Arc<dyn Mounted>> {
+        self.mount.get().and_then(Weak::upgrade).filter(|_| !self.shared.view().closed)
     }
 
     /// The view that ends the current cut, unless nothing has changed since the last one.

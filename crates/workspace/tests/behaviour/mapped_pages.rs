@@ -1,11 +1,13 @@
 //! Stores to mapped pages, which reach a workspace only when a flush brings them.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use async_trait::async_trait;
 use forklog_core::Result;
 use forklog_workspace::testing::FakeSession;
-use forklog_workspace::{Mounted, SetAttr};
+use forklog_workspace::{Allocation, FsResult, HoleWatch, Mounted, SetAttr};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -82,4 +84,54 @@ async fn a_program_that_keeps_storing_keeps_being_saved() {
         sleep(Duration::from_secs(2)).await;
         assert_eq!(get(&session.saved(), "mapped").await.unwrap(), [number]);
     }
+}
+
+/// A mount whose kernel finishes a hole when it is told to.
+#[derive(Clone, Default)]
+struct SlowHole {
+    is_finished: Arc<AtomicBool>,
+}
+
+#[async_trait]
+impl Mounted for SlowHole {
+    fn path(&self) -> String {
+        unreachable!()
+    }
+
+    async fn flush_mapped_pages(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn watch_hole(&self, _: u64) -> FsResult<Option<Arc<dyn HoleWatch>>> {
+        Ok(Some(Arc::new(self.clone())))
+    }
+
+    async fn unmount(&self) {}
+}
+
+#[async_trait]
+impl HoleWatch for SlowHole {
+    async fn is_unfinished(&self) -> bool {
+        !self.is_finished.load(SeqCst)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_refills_the_edge_of_a_hole_only_once_the_hole_is_finished() {
+    let session = FakeSession::new(&[]).await;
+    let (workspace, kernel) = (session.resume(), SlowHole::default());
+    let mount: Arc<dyn Mounted> = Arc::new(kernel.clone());
+    workspace.attach(&mount);
+    let ino = put(&workspace, "file", &[1; 4096]).await;
+    workspace.allocate(ino, 100, 100, Allocation::Zero { keep_size: true }, false).await.unwrap();
+
+    let mut page = [2; 4096];
+    workspace.write_back(ino, 0, &page).await.unwrap();
+    page[100..200].fill(0);
+    assert_eq!(read_all(&workspace, ino).await, page);
+
+    kernel.is_finished.store(true, SeqCst);
+    page[100..200].fill(1);
+    workspace.write_back(ino, 0, &page).await.unwrap();
+    assert_eq!(read_all(&workspace, ino).await, page);
 }

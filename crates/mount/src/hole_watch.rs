@@ -1,0 +1,156 @@
+//! Learns when the kernel has finished an `fallocate`, of which FUSE says nothing.
+//!
+//! The call fires the file's inotify watches after it has zeroed the cached pages, and before it
+//! returns. A one-shot watch is therefore there for no longer than the call lasts.
+
+use std::collections::VecDeque;
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use async_trait::async_trait;
+use forklog_workspace::{FsResult, HoleWatch};
+use parking_lot::Mutex;
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+use rustix::io::Errno;
+
+use crate::mount::{Mount, blocking};
+use crate::nodes::node_of;
+use crate::visitors::Visitors;
+
+/// A loop device's `fallocate` fires no watch.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The kernel's `FILEID_INO64_GEN`, the kind of file handle that FUSE uses.
+const HANDLE_KIND: u32 = 0x81;
+
+/// A user may have few inotify instances, so a host makes one, when it first needs it. The
+/// descriptor is valid only in a visitor, and closes with their table.
+#[derive(Default)]
+pub struct Inotify(Mutex<Option<RawFd>>);
+
+#[derive(Clone, Copy)]
+struct WatchId {
+    instance: RawFd,
+    number: i32,
+}
+
+struct Watch {
+    id: WatchId,
+    visitors: Visitors,
+    since: Instant,
+    has_fired: AtomicBool,
+}
+
+/// A mount's watches, for as long as its workspace has them.
+#[derive(Default)]
+pub struct HoleWatches(Mutex<VecDeque<Weak<Watch>>>);
+
+impl HoleWatches {
+    pub async fn all_finished(&self) {
+        let watches = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
+        for watch in watches {
+            while watch.is_unfinished().await {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        }
+    }
+
+    fn add(&self, watch: &Arc<Watch>) {
+        let mut watches = self.0.lock();
+        let is_over = |it: &mut Weak<Watch>| it.upgrade().is_none_or(|it| it.is_surely_over());
+        while watches.pop_front_if(is_over).is_some() {}
+        watches.push_back(Arc::downgrade(watch));
+    }
+}
+
+impl Mount {
+    pub async fn watch_hole(self: &Arc<Self>, ino: u64) -> FsResult<Option<Arc<dyn HoleWatch>>> {
+        let (this, visiting) = (self.clone(), self.visits.clone().read_owned().await);
+        let add = move || {
+            let (_visiting, inotify) = (visiting, this.site.inotify.clone());
+            this.root.visit(move |root| inotify.watch_once(&open_by_handle(root, ino)?))
+        };
+        match blocking(add).await {
+            Ok(id) => {
+                let (visitors, has_fired) = (self.site.visitors.clone(), AtomicBool::new(false));
+                let watch = Arc::new(Watch { id, visitors, since: Instant::now(), has_fired });
+                self.hole_watches.add(&watch);
+                Ok(Some(watch))
+            }
+            // This host may not open handles.
+            Err(error) if error.raw_os_error() == Some(libc::EPERM) => Ok(None),
+            Err(error) => {
+                tracing::warn!(%error, "refused to punch a hole, for want of an inotify watch");
+                Err(Errno::OPNOTSUPP)
+            }
+        }
+    }
+}
+
+impl Watch {
+    fn is_surely_over(&self) -> bool {
+        self.has_fired.load(SeqCst) || self.since.elapsed() > PATIENCE
+    }
+}
+
+#[async_trait]
+impl HoleWatch for Watch {
+    async fn is_unfinished(&self) -> bool {
+        if self.is_surely_over() {
+            return false;
+        }
+        let (id, visitors) = (self.id, self.visitors.clone());
+        let exists = blocking(move || visitors.run(move || id.exists())).await.unwrap_or(false);
+        self.has_fired.fetch_or(!exists, SeqCst);
+        exists
+    }
+}
+
+impl Inotify {
+    fn watch_once(&self, file: &OwnedFd) -> io::Result<WatchId> {
+        let instance = self.instance()?;
+        // SAFETY: this is a visitor, and none of them closes it.
+        let fd = unsafe { BorrowedFd::borrow_raw(instance) };
+        // The events themselves are of no use, and would pile up.
+        let _ = rustix::io::read(fd, &mut [0; 1024]);
+        let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
+        let number = inotify::add_watch(fd, path, WatchFlags::MODIFY | WatchFlags::ONESHOT)?;
+        Ok(WatchId { instance, number })
+    }
+
+    fn instance(&self) -> io::Result<RawFd> {
+        match &mut *self.0.lock() {
+            Some(instance) => Ok(*instance),
+            none => {
+                let instance = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
+                Ok(*none.insert(instance.into_raw_fd()))
+            }
+        }
+    }
+}
+
+impl WatchId {
+    fn exists(self) -> io::Result<bool> {
+        let watches = fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", self.instance))?;
+        Ok(watches.contains(&format!("inotify wd:{:x} ", self.number)))
+    }
+}
+
+/// Takes no lock of an inode, which the call that is waiting for us holds. A path's lookups could,
+/// and so would closing anything but an `O_PATH` descriptor.
+fn open_by_handle(root: BorrowedFd<'_>, ino: u64) -> io::Result<OwnedFd> {
+    let (node, generation) = (node_of(ino), 0);
+    // A `struct file_handle`, which starts with the length of what follows its kind.
+    let handle = [12, HANDLE_KIND, (node >> 32) as u32, node as u32, generation];
+    let flags = libc::O_PATH | libc::O_CLOEXEC;
+    // SAFETY: the handle is as long as it says, and a descriptor that the call returns is new.
+    unsafe {
+        match libc::syscall(libc::SYS_open_by_handle_at, root.as_raw_fd(), &handle, flags) {
+            -1 => Err(io::Error::last_os_error()),
+            fd => Ok(OwnedFd::from_raw_fd(fd as RawFd)),
+        }
+    }
+}
