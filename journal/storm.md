@@ -50,6 +50,17 @@ Three runs had put the cold speed-up at a steady 2.7× to 3.1×, and we took it 
 forklog was as before, but the baseline took 9.7 s instead of 20 to 33, which is 1.28×. Much of our
 cold lead is therefore in how badly some of these machines fetch and unpack 1.6 GB, and not a constant.
 
+| speed-up, median and range | cold | warm | back to back |
+|---|---|---|---|
+| five runs at `66c52ea` and `93a0303` | 2.74, 1.28–3.06 | 1.96, 1.72–2.54 | 1.26, 0.99–1.40 |
+| three at `7e09a08` | 3.72, 2.29–4.27 | 2.54, 2.17–2.72 | 1.58, 1.40–1.81 |
+| three at `2dfe43f`, on other machines | 4.30, 4.28–4.56 | 3.24, 3.23–3.40 | |
+
+Little of that rise is ours. On the machines of the second row, the older `4ac73bc` had a p99 of 8.6 s
+cold and 2.9 s warm, against 7.2 and 2.8 s. In the third row our own times were 8.4 and 2.4 s, and the
+baseline was slower. So the second row is the headline. With `find` for `git status`, the first row's
+runs gave 2.13×.
+
 ## What limits it
 
 We expected the store's latency to matter, and planned to overlap the commits of sync, fork and
@@ -71,10 +82,11 @@ and a bind mount of a subdirectory in another namespace cannot be seen.
 
 With six hosts on one kernel, 112 mounts fight for the kernel's one inode lock. Overlayfs then
 takes a minute, warm or cold, at 16 CPU-seconds a child where a machine of its own takes 1.1. Our
-9× to 12× there in the warm case says more about that lock than about either design.
+12× to 13× there in the warm case says more about that lock than about either design.
 
 Our crawls take turns at that lock, but one that had waited 10 s used to go ahead regardless, in
 case a frozen host had the turns. A cold storm on one kernel queues for longer than that, and we
 watched the crawls that were running grow from 6 to 54. A host now jumps the queue only if it has had
 no turn at all for 10 s. On one 8-core machine that took the cold p99 from 34.2, 36.5 and 49.8 s
-to 31.9, 29.1 and 34.9 s. It has not been measured again on 32 cores, where the pile-up was worst.
+to 31.9, 29.1 and 34.9 s. On 32 cores, where the pile-up was worst, it was 33–40 s before, and is
+about 20 s with that and the changes since.
