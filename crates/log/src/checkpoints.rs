@@ -86,8 +86,8 @@ impl Checkpointer {
 
     async fn pass(&mut self) -> Result<()> {
         let shard = self.shard.clone();
-        shard.read_checkpoint(self.fold()).await?;
-        shard.read_checkpoint(self.sweep()).await
+        shard.unless_deposed(self.fold()).await?;
+        shard.unless_deposed(self.sweep()).await
     }
 
     async fn fold(&mut self) -> Result<()> {

@@ -130,7 +130,7 @@ impl Shard {
                 None => layers.checkpoint.clone(),
             }
         };
-        self.read_checkpoint(checkpoint.get(key)).await
+        self.unless_deposed(checkpoint.get(key)).await
     }
 
     /// The first `limit` entries of `range`, in key order, read as [`Self::get`] does.

@@ -43,7 +43,7 @@ impl View {
     pub async fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         match self.layers.recent(key) {
             Some(recent) => Ok(recent.clone()),
-            None => self.shard.read_checkpoint(self.layers.checkpoint.get(key)).await,
+            None => self.shard.unless_deposed(self.layers.checkpoint.get(key)).await,
         }
     }
 
@@ -77,18 +77,16 @@ impl View {
             std::iter::from_fn(|| edits.next_if(|edit| edit.0 < key)).try_for_each(&mut push)?;
             push(edits.next_if(|edit| edit.0 == key).unwrap_or((key, Some(value))))
         });
-        self.shard.read_checkpoint(merge).await?;
+        self.shard.unless_deposed(merge).await?;
         let _ = edits.try_for_each(push);
         Ok(entries)
     }
 }
 
 impl Shard {
-    /// A successor deletes packs that this leader's checkpoint needs, which is no sign of damage.
-    pub(crate) async fn read_checkpoint<T>(
-        &self,
-        read: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
+    /// Reports damage only if this server still leads. A successor deletes packs that this one's
+    /// checkpoint and rows name.
+    pub async fn unless_deposed<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
         match read.await {
             Err(error @ Error { kind: ErrorKind::Corrupt, .. }) => {
                 self.confirm().await.and(Err(error))

@@ -95,7 +95,10 @@ impl Routes {
         C: Call,
         F: Future<Output = Result<C::Reply>> + Send + 'static,
     {
-        let handler = Arc::new(handler);
+        let handler = Arc::new(move |led: Arc<Led>, call| {
+            let (shard, reply) = (led.shard.clone(), handler(led, call));
+            async move { shard.unless_deposed(reply).await }
+        });
         let typed = handler.clone();
         let untyped: LeaderHandler = Box::new(move |led, body| {
             let reply = typed(led, C::WIRE.decode(body)?);

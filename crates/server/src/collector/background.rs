@@ -56,7 +56,8 @@ async fn sweep_dirty(led: &Led, delay: Duration) {
         let ripe = Vec::from_iter(due.iter().filter(|(_, due)| **due <= now).map(|(it, _)| *it));
         let passes = stream::iter(ripe).map(|family| async move {
             let started = Instant::now();
-            if let Err(error) = collect(led, family, Effort::Routine).await {
+            let pass = collect(led, family, Effort::Routine);
+            if let Err(error) = led.shard.unless_deposed(pass).await {
                 tracing::warn!(%family, %error, "a sweep stopped early");
             }
             (family, Instant::now() + delay.max(started.elapsed() * REST_PER_SWEEP))

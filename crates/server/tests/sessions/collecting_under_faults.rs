@@ -87,7 +87,9 @@ async fn race_every_step(race: impl AsyncFn(&Scene)) {
         let scene = Scene::new().await;
         scene.rig.store.arm(Trap::Freeze, steps);
         let expected = {
-            let gc = scene.rig.call(Gc {});
+            // Asked directly, so that it can still answer once it has been replaced.
+            let node = scene.rig.node();
+            let gc = node.call(BASES_SHARD, &Gc {});
             tokio::pin!(gc);
             tokio::select! {
                 biased;
@@ -97,8 +99,10 @@ async fn race_every_step(race: impl AsyncFn(&Scene)) {
             race(&scene).await;
             let expected = scene.rig.everything().await;
             scene.rig.store.disarm();
-            // A collector that has been deposed meanwhile fails.
-            let _ = gc.await;
+            // A collector that has been deposed meanwhile fails, but has found no damage.
+            if let Err(error) = gc.await {
+                assert!(error.is_retryable(), "step {steps}: {error}");
+            }
             expected
         };
         assert_eq!(scene.rig.everything().await, expected, "step {steps}");
@@ -143,6 +147,16 @@ async fn a_deposed_collector_wakes_after_its_successor_has_written_and_collected
         rig.restart_server().await;
         rig.write(cousins[0], &[("new", 9000)]).await;
         rig.trim_to_head(cousins[0]).await;
+        rig.ok(Gc {}).await;
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposed_collector_wakes_after_its_successor_has_collected_what_it_was_marking() {
+    race_every_step(async |Scene { rig, cousins, stranger, .. }| {
+        rig.restart_server().await;
+        rig.delete(&[cousins[0], cousins[1], *stranger]).await;
         rig.ok(Gc {}).await;
     })
     .await;
