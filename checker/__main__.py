@@ -66,7 +66,7 @@ def _run(options: Options) -> bool:
     servers = [f"server-{number}" for number in range(options.servers)]
     client = _client(options, "faults")
     lasting = [hosts[-1], servers[-1]] if options.soak else []
-    faults = Faults(client, options.seed, hosts, servers, lasting)
+    faults = Faults(client, cluster, options.seed, hosts, servers, lasting)
     try:
         sizes = ["--hosts", str(len(hosts)), "--servers", str(len(servers))]
         flags = ["--server-arg=--gc-delay=1s", *(soak.NODE_FLAGS if options.soak else ())]

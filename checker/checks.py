@@ -29,6 +29,7 @@ from .record import (
     Revived,
     Saved,
     Seen,
+    Signalled,
 )
 from .verdict import Verdict, Verdicts
 
@@ -54,6 +55,7 @@ PROMISES = (
 )
 RECOVERS = "the cluster recovers"
 LASTS = "a mount ends only for a cause"
+HEARS = "a host hears every signal"
 
 _ENDS_MOUNTS = {"host: kill", "host: wipe", "host: term", "host: drain"}
 _DEAD_MOUNT = {"EIO", "ENOTCONN", "ECONNABORTED", "ESTALE", "EFAULT"}
@@ -310,6 +312,11 @@ def endings(history: History) -> Verdicts:
         yield Verdict(LASTS, explained, f"{leased} ended at {end}")
 
 
+def signals(history: History) -> Verdicts:
+    for sent in history.all(Signalled):
+        yield Verdict(HEARS, sent.heard, str(sent))
+
+
 def refusals(history: History) -> Verdicts:
     """Nothing is `internal` or `corrupt`, and only what someone discarded is ever gone."""
     deleted, trimmed = set(), defaultdict(list)
@@ -350,6 +357,7 @@ CHECKS: tuple[Callable[[History], Verdicts], ...] = (
     files,
     errors,
     endings,
+    signals,
     refusals,
 )
 

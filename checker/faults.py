@@ -6,24 +6,35 @@ Each host, the servers and the store have a lane of their own, so their faults o
 import os
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from random import Random
 
 from .client import PATIENCE_SECONDS, Client, Refused
-from .record import Broken, Fault
+from .record import Broken, Called, Fault, Signalled
 
 LONG_FREEZE_SECONDS = 90
+_RESTART_PAUSE_SECONDS = 0.5
+_LOGGED_ON = {"SIGTERM": b"saving and releasing every mount", "SIGUSR2": b"handing over"}
+"""A host logs these before it waits for anything, so another lane's fault cannot delay them."""
 
 
 class Faults:
     def __init__(
-        self, client: Client, seed: int, hosts: list[str], servers: list[str], lasting: list[str]
+        self,
+        client: Client,
+        cluster: Path,
+        seed: int,
+        hosts: list[str],
+        servers: list[str],
+        lasting: list[str],
     ) -> None:
         """The nodes in `lasting` may be frozen, but keep their process."""
         self._client = client
         self._record = client.recorder.add
+        self._cluster = cluster
         self._seed = seed
         self._hosts = hosts
         self._servers = servers
@@ -77,9 +88,22 @@ class Faults:
         if host in self._lasting:
             return
         began, threads = time.monotonic(), self._threads(host)
-        self.restart(host, "--keep-mounts")
+        # Only the first try is judged: a second signal would hide that the first was missed.
+        with self._expecting(host, "SIGUSR2"):
+            first = self._try_restart(host, "--keep-mounts")
+        if first.exit != 0:
+            time.sleep(_RESTART_PAUSE_SECONDS)
+            self.restart(host, "--keep-mounts", since=began)
         struck = bool(threads) and not threads & self._threads(host)
         self._record(Fault("host: upgrade", [host], time.monotonic() - began, struck, began))
+
+    @contextmanager
+    def _expecting(self, host: str, name: str) -> Iterator[None]:
+        """Records whether the host logged that it heard the signal, which the block sends."""
+        with (self._cluster / "nodes" / host / "log").open("rb") as log:
+            log.seek(0, os.SEEK_END)
+            yield
+            self._record(Signalled(host, name, _LOGGED_ON[name] in log.read()))
 
     def _threads(self, node: str) -> set[str]:
         """All but the first, whose id a new program in the same process inherits."""
@@ -127,13 +151,15 @@ class Faults:
         if not nodes:
             return
         began, pids = time.monotonic(), self.running(nodes)
-        for node, pid in pids.items():
-            if kind == "term":
-                os.kill(pid, signal.SIGTERM)
-            else:
-                self._client.ok("cluster", "freeze" if freezing else "kill", node)
-        states = "T" if freezing else "ZX"
-        struck = bool(pids) and all(_reaches(pid, states) for pid in pids.values())
+        is_judged = role == "host" and kind == "term" and bool(pids)
+        with self._expecting(nodes[0], "SIGTERM") if is_judged else nullcontext():
+            for node, pid in pids.items():
+                if kind == "term":
+                    os.kill(pid, signal.SIGTERM)
+                else:
+                    self._client.ok("cluster", "freeze" if freezing else "kill", node)
+            states = "T" if freezing else "ZX"
+            struck = bool(pids) and all(_reaches(pid, states) for pid in pids.values())
         time.sleep(min(seconds, self._left()))
         for node in nodes:
             if freezing and node in pids:
@@ -150,14 +176,16 @@ class Faults:
             self._record(Broken(f"{node} stopped by itself"))
         return {node: pid for node, pid in pids.items() if pid is not None}
 
-    def restart(self, node: str, *flags: str) -> None:
+    def restart(self, node: str, *flags: str, since: float | None = None) -> None:
         """Tries again and again, since a node may not start while another lane's fault lasts."""
-        deadline = time.monotonic() + 2 * PATIENCE_SECONDS
-        command = ["cluster", "restart", node, *flags]
-        while (call := self._client.attempt(*command, timeout=30)).exit != 0:
+        deadline = (since or time.monotonic()) + 2 * PATIENCE_SECONDS
+        while (call := self._try_restart(node, *flags)).exit != 0:
             if time.monotonic() > deadline:
                 raise Refused(f"{node} does not start: {call.answer}")
-            time.sleep(0.5)
+            time.sleep(_RESTART_PAUSE_SECONDS)
+
+    def _try_restart(self, node: str, *flags: str) -> Called:
+        return self._client.attempt("cluster", "restart", node, *flags, timeout=30)
 
 
 def _reaches(pid: int, states: str) -> bool:

@@ -191,6 +191,15 @@ class Fault(Event):
 
 
 @dataclass
+class Signalled(Event):
+    """A running host that was not frozen was sent a signal, and has had time to act on it."""
+
+    host: str
+    signal: str
+    heard: bool
+
+
+@dataclass
 class Sampled(Event):
     """What a node was using at one moment of a soak."""
 

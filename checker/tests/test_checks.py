@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 
-from checker.checks import LASTS, PROMISES, RECOVERS
+from checker.checks import HEARS, LASTS, PROMISES, RECOVERS
 from checker.contents import GARBAGE
 from checker.history import History
 from checker.holder import SAVES
@@ -28,6 +28,7 @@ from checker.record import (
     Revived,
     Saved,
     Seen,
+    Signalled,
 )
 from checker.report import report
 from checker.tests.histories import broken, in_order
@@ -300,6 +301,12 @@ def test_lost_records_excuse_only_what_they_could_explain() -> None:
     assert broken(*left, *resumed(3, 2, stranger), complete=False) == set()
     assert broken(*left, *resumed(3, 2, stranger)) == {"only a suffix is lost"}
     assert broken(*left, *resumed(2, 2, stranger), complete=False) == {"only a suffix is lost"}
+
+
+def test_a_missed_signal_is_a_breach_even_if_the_next_is_heard() -> None:
+    missed, heard = (Signalled("host-0", "SIGUSR2", heard) for heard in (False, True))
+    assert broken(heard) == set()
+    assert broken(missed, heard) == {HEARS}
 
 
 def test_a_promise_that_was_never_exercised_fails_the_run(
