@@ -5,7 +5,9 @@ mod common;
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
+use std::time::Duration;
 
 use common::{Cluster, eventually};
 use rustix::fs::{FallocateFlags, fallocate};
@@ -23,9 +25,23 @@ fn a_mount_that_was_taken_off_its_path_ends_with_an_upgrade_and_loses_nothing() 
     assert_eq!(cluster.edit(&mount.session, "cat file"), "kept");
 }
 
-/// Repeats `step` while the host is upgraded again and again.
+/// Repeats `step`, under a rain of handled signals, while the host is upgraded again and again.
 fn through_upgrades(cluster: &Cluster, mut step: impl FnMut()) {
+    extern "C" fn ignore(_: i32) {}
+    // SAFETY: the handler does nothing.
+    let stepper = unsafe {
+        libc::signal(libc::SIGURG, ignore as *const () as usize);
+        libc::pthread_self()
+    };
+    let (stepping, stop) = mpsc::channel::<()>();
     thread::scope(|scope| {
+        let _stepping = stepping;
+        scope.spawn(move || {
+            while stop.recv_timeout(Duration::from_millis(5)) == Err(RecvTimeoutError::Timeout) {
+                // SAFETY: that thread waits for this one.
+                unsafe { libc::pthread_kill(stepper, libc::SIGURG) };
+            }
+        });
         let upgrade = || _ = cluster.ok("cluster restart host-0 --keep-mounts");
         let upgrades = scope.spawn(move || (0..40).for_each(|_| upgrade()));
         while !upgrades.is_finished() {

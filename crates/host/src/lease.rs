@@ -157,10 +157,11 @@ impl Lease {
         let (workspace, mount) = if let Some(Frozen { workspace, mount }) = inherited {
             let adopt = async {
                 let workspace = Workspace::inherit(&host.resources, grant, owner, workspace)?;
-                Ok((
-                    workspace.clone(),
-                    host.mounter.adopt(self.id, workspace, mount.clone()).await?,
-                ))
+                // Its programs are served before it is attached.
+                workspace.expect_mount();
+                let adopted = host.mounter.adopt(self.id, workspace.clone(), mount.clone()).await;
+                let mount = adopted.inspect_err(|cause| workspace.fail(cause.clone()))?;
+                Ok((workspace, mount))
             };
             let adopted: Result<_> = adopt.await;
             if adopted.is_err() {
@@ -174,7 +175,6 @@ impl Lease {
         };
         workspace.attach(&mount);
         if is_inherited {
-            mount.thaw();
             // Programs may have stored to mapped pages since the last flush before the freeze.
             let workspace = workspace.clone();
             tokio::spawn(async move { workspace.save().await });

@@ -15,7 +15,7 @@ use crate::lookups::Lookups;
 use crate::nodes::ino_of;
 use crate::notices::Notices;
 use crate::operations::Operation;
-use crate::parking::{Parked, Parking, Parks};
+use crate::parking::{Parked, Parking};
 use crate::visitors::Visitors;
 use crate::waiting::Waiting;
 
@@ -35,7 +35,7 @@ pub struct Connection {
     shown: RwLock<Shown>,
     pub lookups: Mutex<Lookups>,
     pub watch: Mutex<Watch>,
-    pub parking: Mutex<Parking>,
+    pub parking: Parking,
     notices: Notices,
     waiting: Waiting,
     /// Shared from before a request is read until it is answered or waiting.
@@ -53,7 +53,7 @@ impl Connection {
             shown: RwLock::new(Shown::Nothing),
             lookups: Mutex::default(),
             watch: Mutex::default(),
-            parking: Mutex::default(),
+            parking: Parking::default(),
             notices: Notices::default(),
             waiting: Waiting::default(),
             intake: RwLock::default(),
@@ -132,7 +132,10 @@ impl Connection {
                 return self.forget((0..count).map_while(|_| args.take().ok()));
             }
             opcode::INTERRUPT => {
-                if args.take().is_ok_and(|unique| self.waiting.signal(unique)) {
+                let unique = args.take().unwrap_or_default();
+                // Only a request that is being served can be given up.
+                self.serve_parked(self.parking.remove(unique));
+                if self.waiting.signal(unique) {
                     return;
                 }
                 // Another thread may be about to make it wait. The kernel asks again if so.
@@ -143,29 +146,30 @@ impl Connection {
             opcode::RELEASE => Ok(Vec::new()),
             // A save is flushing mapped pages, and must not wait for another save.
             opcode::SYNCFS if self.is_visitor(header) => Ok(Vec::new()),
-            _ if self.park(header, args) => return,
-            _ => match self.shown() {
-                Shown::ToAll(files) => return self.start(header, args, files),
-                Shown::ToVisitors(files) if self.is_visitor(header) => {
-                    return self.start(header, args, files);
-                }
-                Shown::ToVisitors(_) | Shown::Nothing => answer_blank(header),
-            },
+            opcode::FALLOCATE if self.parking.park(header, args) => return,
+            _ => return self.serve_files(header, args),
         };
         self.device.answer(header.unique, answer);
     }
 
-    fn park(&self, header: InHeader, args: Args<'_>) -> bool {
-        let mut parking = self.parking.lock();
-        parking.parks != Parks::Nothing && !self.is_visitor(header) && parking.take(header, args)
+    fn serve_files(self: &Arc<Self>, header: InHeader, args: Args<'_>) {
+        match self.shown() {
+            Shown::ToAll(files) => self.start(header, args, files),
+            Shown::ToVisitors(files) if self.is_visitor(header) => self.start(header, args, files),
+            Shown::ToVisitors(_) | Shown::Nothing => {
+                self.device.answer(header.unique, answer_blank(header));
+            }
+        }
     }
 
     /// Serves what was parked, and parks no more.
     pub fn unpark(self: &Arc<Self>) {
-        let Parking { parked, .. } = std::mem::take(&mut *self.parking.lock());
-        for Parked(request) in parked {
-            let mut args = Args(&request);
-            args.take().into_iter().for_each(|header| self.serve(header, args));
+        self.serve_parked(self.parking.close());
+    }
+
+    fn serve_parked(self: &Arc<Self>, requests: impl IntoIterator<Item = Parked>) {
+        for parked in requests {
+            parked.request().into_iter().for_each(|(header, args)| self.serve_files(header, args));
         }
     }
 

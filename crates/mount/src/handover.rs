@@ -17,7 +17,7 @@ use crate::connection::{Connection, Shown};
 use crate::device::Device;
 use crate::lookups::Lookups;
 use crate::mount::{Mount, failed, poll_until};
-use crate::parking::{Parked, Parking, Parks};
+use crate::parking::Parked;
 use crate::place::Place;
 use crate::site::Site;
 
@@ -51,7 +51,7 @@ impl Frozen {
 impl Mount {
     pub async fn freeze(self: &Arc<Self>) -> Result<Bytes> {
         self.halts_crawls.store(true, SeqCst);
-        self.connection.parking.lock().parks = Parks::Holes;
+        self.connection.parking.open(Vec::new());
         self.connection.all_answered().await;
         self.hole_watches.all_finished().await;
         {
@@ -66,7 +66,7 @@ impl Mount {
         let device = self.connection.device.as_fd();
         fcntl_setfd(device, FdFlags::empty()).map_err(|errno| failed(errno.into()))?;
         let lookups = self.connection.lookups.lock().clone();
-        let parked = self.connection.parking.lock().parked.clone();
+        let parked = self.connection.parking.list();
         Ok(Frozen { device: device.as_raw_fd(), lookups, parked }.encode())
     }
 
@@ -81,7 +81,7 @@ impl Mount {
         self.connection.unpark();
     }
 
-    /// Programs go on waiting until [`Self::thaw`]. Blocks.
+    /// Blocks.
     pub fn adopt(
         site: &Arc<Site>,
         lease: LeaseId,
@@ -91,7 +91,7 @@ impl Mount {
         let Frozen { device, lookups, parked } = Frozen::decode(frozen)?;
         let connection = Connection::new(Device(inherit(device)?), site.visitors.clone());
         *connection.lookups.lock() = lookups;
-        *connection.parking.lock() = Parking { parks: Parks::Everything, parked };
+        connection.parking.open(parked);
         connection.show(Shown::ToAll(workspace));
         let place = Place::published(&site.dir, site.next_number(), lease);
         let mount = Self::serve(site, place, Ok(connection))?;
@@ -100,6 +100,7 @@ impl Mount {
         if found.f_type != FUSE_MAGIC {
             return Err(Error::invalid("someone else has unmounted it"));
         }
+        mount.connection.unpark();
         Ok(mount)
     }
 

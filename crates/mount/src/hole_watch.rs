@@ -11,7 +11,6 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use async_trait::async_trait;
 use forklog_workspace::{FsResult, HoleWatch};
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
@@ -19,9 +18,8 @@ use rustix::io::Errno;
 
 use crate::mount::{Mount, blocking};
 use crate::nodes::node_of;
-use crate::visitors::Visitors;
 
-/// A loop device's `fallocate` fires no watch.
+/// No watch is trusted for longer, so none can hold up a hand-over for good.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The kernel's `FILEID_INO64_GEN`, the kind of file handle that FUSE uses.
 const HANDLE_KIND: u32 = 0x81;
@@ -31,15 +29,10 @@ const HANDLE_KIND: u32 = 0x81;
 #[derive(Default)]
 pub struct Inotify(Mutex<Option<RawFd>>);
 
-#[derive(Clone, Copy)]
-struct WatchId {
-    instance: RawFd,
-    number: i32,
-}
-
 struct Watch {
-    id: WatchId,
-    visitors: Visitors,
+    /// The file that lists its instance's watches. Any thread may read it.
+    listing: String,
+    number: i32,
     since: Instant,
     has_fired: AtomicBool,
 }
@@ -52,7 +45,7 @@ impl HoleWatches {
     pub async fn all_finished(&self) {
         let watches = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
         for watch in watches {
-            while watch.is_unfinished().await {
+            while watch.is_unfinished() {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
         }
@@ -69,14 +62,21 @@ impl HoleWatches {
 impl Mount {
     pub async fn watch_hole(self: &Arc<Self>, ino: u64) -> FsResult<Option<Arc<dyn HoleWatch>>> {
         let (this, visiting) = (self.clone(), self.visits.clone().read_owned().await);
+        if self.connection.is_frozen() {
+            return Ok(None);
+        }
         let add = move || {
             let (_visiting, inotify) = (visiting, this.site.inotify.clone());
             this.root.visit(move |root| inotify.watch_once(&open_by_handle(root, ino)?))
         };
         match blocking(add).await {
-            Ok(id) => {
-                let (visitors, has_fired) = (self.site.visitors.clone(), AtomicBool::new(false));
-                let watch = Arc::new(Watch { id, visitors, since: Instant::now(), has_fired });
+            Ok((instance, number)) => {
+                let listing = format!(
+                    "/proc/self/task/{}/fdinfo/{instance}",
+                    self.site.visitors.first_thread
+                );
+                let (since, has_fired) = (Instant::now(), AtomicBool::new(false));
+                let watch = Arc::new(Watch { listing, number, since, has_fired });
                 self.hole_watches.add(&watch);
                 Ok(Some(watch))
             }
@@ -96,21 +96,26 @@ impl Watch {
     }
 }
 
-#[async_trait]
 impl HoleWatch for Watch {
-    async fn is_unfinished(&self) -> bool {
-        if self.is_surely_over() {
-            return false;
-        }
-        let (id, visitors) = (self.id, self.visitors.clone());
-        let exists = blocking(move || visitors.run(move || id.exists())).await.unwrap_or(false);
+    fn is_unfinished(&self) -> bool {
+        let line = format!("inotify wd:{:x} ", self.number);
+        let exists = !self.is_surely_over()
+            && fs::read_to_string(&self.listing).is_ok_and(|watches| watches.contains(&line));
         self.has_fired.fetch_or(!exists, SeqCst);
         exists
     }
 }
 
+/// A kernel thread's call, such as a loop device's, may fire none. Those have no program, and nor
+/// does a thread that this process cannot see.
+pub fn fires_watches(thread: u32) -> bool {
+    let program = fs::read_link(format!("/proc/{thread}/exe"));
+    !program.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
 impl Inotify {
-    fn watch_once(&self, file: &OwnedFd) -> io::Result<WatchId> {
+    /// Gives the instance, and the watch's number in it.
+    fn watch_once(&self, file: &OwnedFd) -> io::Result<(RawFd, i32)> {
         let instance = self.instance()?;
         // SAFETY: this is a visitor, and none of them closes it.
         let fd = unsafe { BorrowedFd::borrow_raw(instance) };
@@ -118,7 +123,7 @@ impl Inotify {
         let _ = rustix::io::read(fd, &mut [0; 1024]);
         let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
         let number = inotify::add_watch(fd, path, WatchFlags::MODIFY | WatchFlags::ONESHOT)?;
-        Ok(WatchId { instance, number })
+        Ok((instance, number))
     }
 
     fn instance(&self) -> io::Result<RawFd> {
@@ -129,13 +134,6 @@ impl Inotify {
                 Ok(*none.insert(instance.into_raw_fd()))
             }
         }
-    }
-}
-
-impl WatchId {
-    fn exists(self) -> io::Result<bool> {
-        let watches = fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", self.instance))?;
-        Ok(watches.contains(&format!("inotify wd:{:x} ", self.number)))
     }
 }
 

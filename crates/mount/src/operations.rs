@@ -14,6 +14,7 @@ use zerocopy::IntoBytes;
 use crate::abi::{self, Args, InHeader, opcode, set};
 use crate::device::{Answer, Device, answer_with};
 use crate::habits::Watch;
+use crate::hole_watch::fires_watches;
 use crate::lookups::Lookups;
 use crate::nodes::{ino_of, node_of};
 use crate::notices::Notices;
@@ -100,7 +101,8 @@ impl Operation<'_> {
                 let abi::FallocateIn { offset, len, mode, .. } = self.args.take()?;
                 // Here the kernel does not say whether the caller may keep set-id bits.
                 let drop_privileges = self.header.uid != 0;
-                files.allocate(ino, offset, len, allocation(mode)?, drop_privileges).await.and(DONE)
+                let how = allocation(mode, self.header.thread)?;
+                files.allocate(ino, offset, len, how, drop_privileges).await.and(DONE)
             }
             opcode::LSEEK => {
                 let abi::LseekIn { offset, whence, .. } = self.args.take()?;
@@ -288,13 +290,13 @@ fn change(request: abi::SetattrIn) -> SetAttr {
     }
 }
 
-fn allocation(mode: u32) -> Result<Allocation, Errno> {
+fn allocation(mode: u32, thread: u32) -> Result<Allocation, Errno> {
     let mode = FallocateFlags::from_bits_retain(mode);
     let keep_size = mode.contains(FallocateFlags::KEEP_SIZE);
     match mode - FallocateFlags::KEEP_SIZE {
         none if none.is_empty() => Ok(Allocation::Reserve { keep_size }),
         FallocateFlags::PUNCH_HOLE | FallocateFlags::ZERO_RANGE => {
-            Ok(Allocation::Zero { keep_size })
+            Ok(Allocation::Zero { keep_size, is_watchable: fires_watches(thread) })
         }
         _ => Err(Errno::OPNOTSUPP),
     }

@@ -18,10 +18,10 @@ pub struct NewHole {
 
 impl NewHole {
     /// The parts of the pages in `written` that are not old bytes of the hole.
-    pub async fn parts_to_keep(&self, written: Range<u64>) -> Vec<Range<u64>> {
+    pub fn parts_to_keep(&self, written: Range<u64>) -> Vec<Range<u64>> {
         let mut parts = vec![written.clone()];
         let overlaps = |edge: &Range<u64>| edge.start < written.end && written.start < edge.end;
-        if self.edges.iter().any(overlaps) && self.watch.is_unfinished().await {
+        if self.edges.iter().any(overlaps) && self.watch.is_unfinished() {
             for edge in &self.edges {
                 parts = parts.into_iter().flat_map(|part| outside(part, edge)).collect();
             }

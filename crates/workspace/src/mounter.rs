@@ -30,8 +30,7 @@ pub trait Mounter: Send + Sync + 'static {
     /// Does now, while mounts are still served, whatever would hold up an `exec`.
     async fn make_way(&self) {}
 
-    /// Carries on with a mount that this process froze before its `exec`. Its programs wait
-    /// until it is [thawed](Mounted::thaw).
+    /// Carries on with a mount that this process froze before its `exec`.
     async fn adopt(
         &self,
         _lease: LeaseId,
@@ -70,8 +69,7 @@ pub trait Mounted: Send + Sync + 'static {
     fn thaw(&self) {}
 }
 
-#[async_trait]
 pub trait HoleWatch: Send + Sync + 'static {
     /// Never true once the call has returned to its program.
-    async fn is_unfinished(&self) -> bool;
+    fn is_unfinished(&self) -> bool;
 }

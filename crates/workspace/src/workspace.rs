@@ -106,6 +106,11 @@ impl Workspace {
         }
     }
 
+    /// Makes whatever needs the mount, as a save does, wait until one is [attached](Self::attach).
+    pub fn expect_mount(&self) {
+        self.saver.iter().for_each(|saver| saver.expect_mount());
+    }
+
     /// The files as last saved.
     pub fn tree(&self) -> Tree {
         self.shared.view().live.saved.clone()
@@ -251,8 +256,11 @@ impl Workspace {
 
     /// `None` if the hole has no edge, or cannot be watched.
     pub(crate) async fn watch_hole(&self, ino: Ino, hole: Range<u64>) -> FsResult<Option<NewHole>> {
-        let (edges, mount) = (edges_of(hole), self.saver.as_ref().and_then(|it| it.open_mount()));
-        let Some(mount) = mount.filter(|_| !edges.is_empty()) else { return Ok(None) };
+        let edges = edges_of(hole);
+        let Some(saver) = self.saver.as_ref().filter(|_| !edges.is_empty()) else {
+            return Ok(None);
+        };
+        let Some(mount) = saver.open_mount().await else { return Ok(None) };
         Ok(mount.watch_hole(ino.0).await?.map(|watch| NewHole { edges, watch }))
     }
 

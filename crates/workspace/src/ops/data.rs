@@ -77,7 +77,7 @@ impl Workspace {
                 match txn.view.new_holes.get(&ino).filter(|_| touches == Touches::MappedPages) {
                     None => txn.write(ino, &mut inode, offset, data).await?,
                     Some(hole) => {
-                        for part in hole.parts_to_keep(offset..end).await {
+                        for part in hole.parts_to_keep(offset..end) {
                             let within =
                                 (part.start - offset) as usize..(part.end - offset) as usize;
                             txn.write(ino, &mut inode, part.start, &data[within]).await?;
@@ -106,8 +106,10 @@ impl Workspace {
         ensure(len > 0, Errno::INVAL)?;
         let end = end_of(offset, len)?;
         let new_hole = &match how {
-            Allocation::Zero { .. } => self.watch_hole(ino, offset..end).await?,
-            Allocation::Reserve { .. } => None,
+            Allocation::Zero { is_watchable: true, .. } => {
+                self.watch_hole(ino, offset..end).await?
+            }
+            Allocation::Zero { .. } | Allocation::Reserve { .. } => None,
         };
         self.change(Touches::Data, |mut txn| async move {
             let mut inode = txn.inode(ino).await?;
@@ -116,7 +118,7 @@ impl Workspace {
                 txn.punch(ino, &mut inode, offset..end).await?;
             }
             new_hole.iter().for_each(|hole| txn.push(Step::Watch(ino, hole.clone())));
-            let (Allocation::Reserve { keep_size } | Allocation::Zero { keep_size }) = how;
+            let (Allocation::Reserve { keep_size } | Allocation::Zero { keep_size, .. }) = how;
             if !keep_size {
                 inode.size = inode.size.max(end);
             }

@@ -4,14 +4,14 @@ use std::mem;
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use forklog_core::{Error, LeaseId, PackId, Position, Result, Snapshot, UploadId};
 use forklog_protocol::node::Grant;
 use forklog_tree::PackWriter;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use super::gate::{Gate, Touches};
@@ -49,7 +49,8 @@ pub struct Saver {
     uploader: Arc<Uploader>,
     account: Arc<Account>,
     metadata: Mutex<Charge>,
-    mount: OnceLock<Weak<dyn Mounted>>,
+    mount: SetOnce<Weak<dyn Mounted>>,
+    expects_mount: AtomicBool,
     gate: Gate,
     /// Whether mapped pages have been written back since the last cut.
     saw_stores: AtomicBool,
@@ -91,7 +92,8 @@ impl Saver {
             uploader,
             metadata: Mutex::new(account.charge(0)),
             account,
-            mount: OnceLock::new(),
+            mount: SetOnce::new(),
+            expects_mount: AtomicBool::default(),
             gate: Gate::default(),
             saw_stores: AtomicBool::default(),
             agenda: Mutex::new(Agenda {
@@ -106,7 +108,11 @@ impl Saver {
     }
 
     pub fn attach(&self, mount: &Arc<dyn Mounted>) {
-        self.mount.get_or_init(|| Arc::downgrade(mount));
+        let _ = self.mount.set(Arc::downgrade(mount));
+    }
+
+    pub fn expect_mount(&self) {
+        self.expects_mount.store(true, SeqCst);
     }
 
     pub fn position(&self) -> Position {
@@ -285,11 +291,14 @@ impl Saver {
     }
 
     pub async fn flush_mapped_pages(&self) -> Result<()> {
-        let Some(mount) = self.open_mount() else { return Ok(()) };
+        let Some(mount) = self.open_mount().await else { return Ok(()) };
         persist(|| mount.flush_mapped_pages()).await
     }
 
-    pub fn open_mount(&self) -> Option<Arc<dyn Mounted>> {
+    pub async fn open_mount(&self) -> Option<Arc<dyn Mounted>> {
+        if self.expects_mount.load(SeqCst) {
+            self.mount.wait().await;
+        }
         self.mount.get().and_then(Weak::upgrade).filter(|_| !self.shared.view().closed)
     }
 

@@ -172,7 +172,7 @@ async fn punching_a_hole_clears_set_id_bits_unless_the_caller_may_keep_them() {
     let workspace = FakeSession::new(&[]).await.resume();
     let ino = workspace.make(ROOT, b"tool", NewFile { mode: 0o106_755, ..FILE }).await.unwrap().ino;
     for (drops_privileges, mode) in [(false, 0o106_755), (true, 0o100_755)] {
-        let hole = Allocation::Zero { keep_size: true };
+        let hole = Allocation::Zero { keep_size: true, is_watchable: false };
         workspace.allocate(ino, 0, 1, hole, drops_privileges).await.unwrap();
         assert_eq!(workspace.getattr(ino).await.unwrap().mode, mode);
     }

@@ -109,9 +109,8 @@ impl Mounted for SlowHole {
     async fn unmount(&self) {}
 }
 
-#[async_trait]
 impl HoleWatch for SlowHole {
-    async fn is_unfinished(&self) -> bool {
+    fn is_unfinished(&self) -> bool {
         !self.is_finished.load(SeqCst)
     }
 }
@@ -123,7 +122,8 @@ async fn a_page_refills_the_edge_of_a_hole_only_once_the_hole_is_finished() {
     let mount: Arc<dyn Mounted> = Arc::new(kernel.clone());
     workspace.attach(&mount);
     let ino = put(&workspace, "file", &[1; 4096]).await;
-    workspace.allocate(ino, 100, 100, Allocation::Zero { keep_size: true }, false).await.unwrap();
+    let punch = Allocation::Zero { keep_size: true, is_watchable: true };
+    workspace.allocate(ino, 100, 100, punch, false).await.unwrap();
 
     let mut page = [2; 4096];
     workspace.write_back(ino, 0, &page).await.unwrap();
@@ -134,4 +134,17 @@ async fn a_page_refills_the_edge_of_a_hole_only_once_the_hole_is_finished() {
     page[100..200].fill(1);
     workspace.write_back(ino, 0, &page).await.unwrap();
     assert_eq!(read_all(&workspace, ino).await, page);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_save_waits_for_the_mount_that_it_must_flush() {
+    let session = FakeSession::new(&[]).await;
+    let workspace = session.resume();
+    workspace.expect_mount();
+    put(&workspace, "file", b"").await;
+    assert!(timeout(OUTAGE, workspace.save()).await.is_err());
+    let mount = slow_flush(&workspace);
+    mount.0.send_replace(true);
+    workspace.save().await.unwrap();
+    assert!(get(&session.saved(), "file").await.is_some());
 }

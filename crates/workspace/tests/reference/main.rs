@@ -238,7 +238,10 @@ impl Harness {
                 assert_eq!(self.real.setattr(ino, change).await.map(drop), expected);
             }
             Op::Punch(ino, at, len) => {
-                let (ino, how) = (self.pick(ino, FILE), Allocation::Zero { keep_size: true });
+                let (ino, how) = (
+                    self.pick(ino, FILE),
+                    Allocation::Zero { keep_size: true, is_watchable: false },
+                );
                 let bytes = self.plain.data(ino).map(|data| data.iter_mut().skip(at).take(len));
                 let expected = bytes.map(|bytes| bytes.for_each(|byte| *byte = None));
                 assert_eq!(
