@@ -46,17 +46,31 @@ save, and takes none of a file's bytes from anywhere.
 ## Upgrades
 
 A watch does not outlast an `exec`, which left 8 wrong pages in 46 upgrades. A mount that is about to
-freeze now lets its holes finish, and parks new requests for them, which its successor answers: 0 wrong
-pages in 265 upgrades.
+freeze now lets its holes finish, and parks new requests for them, which its successor answers.
 
 That showed an older gap, by reading. A successor served programs a moment before its workspace knew the
-mount, so an `fsync` just then would not have flushed other files' mapped pages. It now parks every
-request until then.
+mount, so an `fsync` just then would not have flushed other files' mapped pages. An inherited workspace
+now waits for its mount.
+
+## The watch failed too, at first
+
+Each version passed its own tests. Stress tests written from the documents then broke it.
+
+| fault | cause | now |
+|---|---|---|
+| A signal to any program during an upgrade wedged its mount. | The successor parked every request. An interrupt for one got `EAGAIN`, so the kernel sent it again ahead of all else. | Only holes are parked, and their interrupts are taken. |
+| 1,000 mounts with new holes hung the host. | Their flushes took all 512 blocking threads, and their page writes needed one more to check the watch. | Any thread reads the watch from `/proc`. |
+| A store after a loop device's punch was lost. | That call fires no watch, so the hole never ended. | Only programs' calls are watched. |
+| With a 1 ms timer in the program, 16 of 20 rounds of upgrades refilled a hole. | Any signal took a request out of parking. | Only a fatal one does. |
+
+An unaligned punch went from 8 to 242 µs, since adding the watch takes a thread of its own.
 
 ## What is left
 
 - A host that is not root cannot open a file by its handle to watch it, and before Linux 6.16 a stale
   write can come late. Both need `--allow-unheard-syncfs` to start at all.
+- A loop device's punch has the fault as before: 60 of 1,000 pages with the threads lined up.
+- A program that handles a signal while its punch is parked, and is then killed, waits for the upgrade.
 - Another thread's change to the file fires the watch early, if that thread was preempted between
   releasing the inode and its own event for the whole of our round trip. We have not seen it.
 - The kernel drops a page that is wholly inside the hole, and a stale write of it stays. That takes a store

@@ -41,4 +41,5 @@ A family rested 20 times as long as its last sweep, to cap the work. But a longe
 | a model of two leases, a merge from another shard and a collector that is replaced at will: 138,512 states | no loss; each of eight shortcuts loses a pack |
 | the store fails, before or after taking effect, at each request of a `gc` | nothing |
 | the collector frozen at each request while a fork, resume, merge or failover runs | two leaks (`compaction-and-the-tail.md`) |
+| an hour's soak | a frozen leader woke, marked a pack that its successor had collected, and `gc` exited with `corrupt`. Nothing was lost. The test above froze it there too, but threw its answer away. Every leader's call now confirms its term before it reports damage |
 | a chain of imports | the leak above; then that `gc` returned before the earlier bases had been swept |

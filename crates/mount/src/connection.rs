@@ -134,8 +134,8 @@ impl Connection {
             opcode::INTERRUPT => {
                 let unique = args.take().unwrap_or_default();
                 // Only a request that is being served can be given up.
-                self.serve_parked(self.parking.remove(unique));
-                if self.waiting.signal(unique) {
+                self.serve_parked(self.parking.remove_if_dying(unique));
+                if self.parking.has(unique) || self.waiting.signal(unique) {
                     return;
                 }
                 // Another thread may be about to make it wait. The kernel asks again if so.
@@ -169,7 +169,10 @@ impl Connection {
 
     fn serve_parked(self: &Arc<Self>, requests: impl IntoIterator<Item = Parked>) {
         for parked in requests {
-            parked.request().into_iter().for_each(|(header, args)| self.serve_files(header, args));
+            let Some((header, args)) = parked.request() else { continue };
+            self.serve_files(header, args);
+            // The kernel tells of one signal only, and that may have come while it was parked.
+            self.waiting.signal(header.unique);
         }
     }
 

@@ -81,7 +81,7 @@ impl Waiter {
 
 /// The kernel turns each signal that ends a process into a `SIGKILL` for every thread. A thread
 /// that cannot be seen counts as dying, since it could never be killed otherwise.
-fn is_dying(thread: u32) -> bool {
+pub fn is_dying(thread: u32) -> bool {
     let status = std::fs::read_to_string(format!("/proc/{thread}/status")).unwrap_or_default();
     let signals = |field: &str| {
         let mask = status.lines().find_map(|line| line.strip_prefix(field))?;
