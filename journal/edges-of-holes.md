@@ -70,7 +70,8 @@ An unaligned punch went from 8 to 242 µs, since adding the watch takes a thread
 - A host that is not root cannot open a file by its handle to watch it, and before Linux 6.16 a stale
   write can come late. Both need `--allow-unheard-syncfs` to start at all.
 - A loop device's punch has the fault as before: 60 of 1,000 pages with the threads lined up.
-- A program that handles a signal while its punch is parked, and is then killed, waits for the upgrade.
+- A program that handles a signal while its punch is parked, and is then killed, waits for the upgrade:
+  28 s, when an outage made that time out.
 - Another thread's change to the file fires the watch early, if that thread was preempted between
   releasing the inode and its own event for the whole of our round trip. We have not seen it.
 - The kernel drops a page that is wholly inside the hole, and a stale write of it stays. That takes a store

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A session spends minutes in git, compilers and package managers, and each call that the kernel cannot answer from its caches is a round trip to the host. The goals are a mixed episode within 1.3× of ext4, and no single tool over 3×. The first is about met on a quiet host, and four tools miss the second.
+A session spends minutes in git, compilers and package managers, and each call that the kernel cannot answer from its caches is a round trip to the host. The goals are a mixed episode within 1.3× of ext4, and no single tool over 3×. The first is just missed on a quiet host, and four tools miss the second.
 
 ## How it is measured
 
@@ -48,7 +48,7 @@ Commit 4ac73bc against those four, alternately, three runs of three rounds each 
 
 The gain is smaller on a busy host, and gone on a full one, where nobody follows. On a shared machine, 13 episodes at once went from 1.64 to 1.39–1.46, and 40 from 1.65 to 1.69–1.80. On 32 cores that their own host was short of, 40 took 2.2× where overlayfs took 1.6×. We did not profile the full host.
 
-A later run of the episode alone gave 1.40, and of `grep -r` 4.5. It had contended cores, JuiceFS running beside it, and the fixes for [mapped pages](stores-and-cuts.md), and we did not separate those.
+A later run of the episode alone gave 1.40, and of `grep -r` 4.5. It had contended cores, JuiceFS running beside it, and the fixes for [mapped pages](stores-and-cuts.md), and we did not separate those. Three runs at `aca5e1d` gave 1.30–1.34. Overlayfs takes 1.16–1.19 there with no saving at all, and our syncs are another 0.1, so little of what is left is the mount's.
 
 A large write was profiled and left. Two of its copies are the kernel's, and the one that we could drop is 6% of its time. With the write-back cache it took as long, waiting for the store instead. [performance.md](../docs/performance.md#coding-tools) has the current tables.
 
