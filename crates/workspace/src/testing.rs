@@ -8,7 +8,7 @@ use forklog_core::{
     Change, ChunkRef, Env, Epoch, Error, LeaseId, Position, Result, SessionId, Snapshot,
 };
 use forklog_protocol::api::Owner;
-use forklog_protocol::node::{Append, Files, Fold, Grant, Release};
+use forklog_protocol::node::{Append, ConfirmLease, Files, Fold, Grant, Release};
 use forklog_protocol::{Address, Call, Net, Servers, Transport};
 use forklog_tree::testing::{MemoryPacks, store_files, upload};
 use forklog_tree::{PackWriter, Reached, Tree};
@@ -177,6 +177,10 @@ impl Transport for FakeSession {
         match name {
             Append::NAME => Ok(wire.encode(&self.append(wire.decode(&body)?).await?)),
             Fold::NAME => Ok(wire.encode(&self.fold(wire.decode(&body)?).await?)),
+            ConfirmLease::NAME => {
+                let ConfirmLease { lease } = wire.decode(&body)?;
+                Ok(wire.encode(&self.log.lock().check(lease)?))
+            }
             Release::NAME => Ok(wire.encode(&self.release(wire.decode(&body)?)?)),
             _ => Err(Error::invalid(format!("a fake session does not answer {name}"))),
         }

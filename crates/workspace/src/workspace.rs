@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
-use forklog_core::{Error, LeaseId, Position, Result};
+use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
 use forklog_protocol::api::Owner;
 use forklog_protocol::node::Grant;
 use forklog_tree::{Ino, Tree};
@@ -206,7 +206,7 @@ impl Workspace {
             self.check_alive()?;
             match query(self.shared.view()).await {
                 Ok(answer) => return Ok(answer),
-                Err(fault) => wait_out(fault).await?,
+                Err(fault) => self.wait_out(fault).await?,
             }
         }
     }
@@ -243,7 +243,7 @@ impl Workspace {
                 }
             }
             if let Err(fault) = planned {
-                wait_out(fault).await?;
+                self.wait_out(fault).await?;
             }
         }
     }
@@ -267,19 +267,29 @@ impl Workspace {
     fn check_alive(&self) -> FsResult<()> {
         ensure(self.shared.failure.get().is_none(), Errno::IO)
     }
-}
 
-/// Succeeds if the operation should be tried again.
-async fn wait_out(fault: Fault) -> FsResult<()> {
-    match fault {
-        Fault::Refused(errno) => Err(errno),
-        Fault::Store(cause) if is_passing(&cause) => {
-            Box::pin(sleep(RETRY_PAUSE)).await;
-            Ok(())
+    /// Succeeds if the operation should be tried again.
+    async fn wait_out(&self, fault: Fault) -> FsResult<()> {
+        match fault {
+            Fault::Refused(errno) => Err(errno),
+            Fault::Store(cause) if is_passing(&cause) => {
+                Box::pin(sleep(RETRY_PAUSE)).await;
+                Ok(())
+            }
+            Fault::Store(cause) => {
+                Box::pin(self.explain_damage(cause)).await;
+                Err(Errno::IO)
+            }
         }
-        Fault::Store(cause) => {
-            tracing::error!(%cause, "a file operation failed");
-            Err(Errno::IO)
+    }
+
+    /// What a lost lease held may have been collected, which is no damage.
+    async fn explain_damage(&self, cause: Error) {
+        if let Some(saver) = &self.saver
+            && let Err(lost @ Error { kind: ErrorKind::Fenced, .. }) = saver.confirm_lease().await
+        {
+            return self.fail(lost);
         }
+        tracing::error!(%cause, "a file operation failed");
     }
 }

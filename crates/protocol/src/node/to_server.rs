@@ -58,6 +58,13 @@ pub struct Fold {
 }
 call!(Fold => (), "host/fold", Binary, Host, |c| [c.lease.session.family]);
 
+/// `Fenced` unless the lease is still its session's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmLease {
+    pub lease: LeaseId,
+}
+call!(ConfirmLease => (), "host/confirm-lease", Binary, Host, |c| [c.lease.session.family]);
+
 /// Ends a lease whose writes are all saved, or that could not be mounted. Answers with the
 /// position at which it ended, also when repeated after the session has moved on.
 #[derive(Clone, Debug, Serialize, Deserialize)]

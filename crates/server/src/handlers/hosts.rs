@@ -8,7 +8,9 @@ use forklog_ledger::hosts::{Heard, Name};
 use forklog_ledger::{Reader, Writer, finish, leases};
 use forklog_protocol::api::{BASES_SHARD, HostList, ListHosts};
 use forklog_protocol::call;
-use forklog_protocol::node::{Append, Fold, Heartbeat, HeartbeatReply, HostRun, Release};
+use forklog_protocol::node::{
+    Append, ConfirmLease, Fold, Heartbeat, HeartbeatReply, HostRun, Release,
+};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
@@ -29,7 +31,12 @@ call!(WasHeard => bool, "server/was-heard", Binary, Admin);
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), was_heard);
-    routes.on_any(heartbeat).on_leader(append).on_leader(fold).on_leader(release);
+    routes
+        .on_any(heartbeat)
+        .on_leader(append)
+        .on_leader(fold)
+        .on_leader(confirm_lease)
+        .on_leader(release);
     routes.on_any(|node, ListHosts {}| async move { Ok(HostList { hosts: node.hosts.list() }) });
 }
 
@@ -107,6 +114,10 @@ async fn fold(led: Arc<Led>, Fold { lease, position, root }: Fold) -> Result<()>
     let mut txn = led.begin(lease.session.family).await?;
     let outcome = leases::fold(&mut txn, lease, position, root).await;
     finish(txn, outcome).await
+}
+
+async fn confirm_lease(led: Arc<Led>, ConfirmLease { lease }: ConfirmLease) -> Result<()> {
+    led.confirmed(leases::current(&led.shard.view(), lease).await).await.map(drop)
 }
 
 async fn release(led: Arc<Led>, Release { lease }: Release) -> Result<Position> {

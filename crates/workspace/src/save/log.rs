@@ -29,7 +29,7 @@ const REST_PER_FOLD: u32 = 10;
 /// Bounds what resting adds to the loss in a crash.
 const REST_MAX: Duration = Duration::from_secs(8);
 /// How long a call goes unanswered before that is logged. It is then sent again.
-const CALL_PATIENCE: Duration = Duration::from_secs(10);
+pub const CALL_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Log {
     lease: LeaseId,

@@ -8,14 +8,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use forklog_core::{Error, LeaseId, PackId, Position, Result, Snapshot, UploadId};
-use forklog_protocol::node::Grant;
+use forklog_protocol::node::{ConfirmLease, Grant};
 use forklog_tree::PackWriter;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use super::gate::{Gate, Touches};
-use super::log::Log;
+use super::log::{CALL_PATIENCE, Log};
 use super::record::data_fits_inline;
 use super::rewrites::may_fit;
 use super::uploader::{AHEAD_BYTES, Uploader};
@@ -154,6 +154,11 @@ impl Saver {
         chunked.map_err(|cause| Error::internal(format!("uploading: {cause}")))??;
         persist(|| writer.flush()).await?;
         Remains::of(&view, position, snapshot, writer.next_pack().index).await
+    }
+
+    pub async fn confirm_lease(&self) -> Result<()> {
+        let confirm = ConfirmLease { lease: self.lease };
+        persist(|| self.resources.servers().call(&confirm, CALL_PATIENCE)).await
     }
 
     /// Applies the steps of one change. The caller has the turn.

@@ -268,6 +268,21 @@ async fn a_lost_pack_is_an_error_and_not_an_empty_file() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_zombie_that_misses_a_collected_pack_learns_that_it_is_fenced() {
+    let session = FakeSession::new(&[("file", &noise(5000))]).await;
+    let zombie = session.resume();
+    let ino = ino_of(&zombie, "file").await.unwrap();
+    session.packs.packs.lock().clear();
+    assert_eq!(zombie.read(ino, 0, 10).await, Err(Errno::IO));
+    assert!(zombie.getattr(ino).await.is_ok(), "damage alone ends no lease");
+
+    session.acquire();
+    assert_eq!(zombie.read(ino, 0, 10).await, Err(Errno::IO));
+    assert_eq!(zombie.write(ino, 0, b"x", false).await, Err(Errno::IO));
+    assert_eq!(zombie.failed().await.kind, ErrorKind::Fenced);
+}
+
+#[tokio::test(start_paused = true)]
 async fn fenced_is_for_good() {
     let session = FakeSession::new(&[]).await;
     let zombie = session.resume();
