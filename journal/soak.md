@@ -79,3 +79,21 @@ Three soaks then ran side by side, for a quarter of an hour. Resident MiB, from 
 We had kept mimalloc that same day, after [measuring servers](server-memory.md#the-allocator) in a
 workload with no faults and steady threads. In two alternating runs on 8 cores, jemalloc was no slower
 at `tar x`, at writing and reading 1 GiB, or in a small storm. Its price is that building needs `make`.
+
+## Whole hours with jemalloc
+
+| commit, seed | faults | calls | the lasting host, MiB by quarter | the lasting server | verdict |
+|---|---|---|---|---|---|
+| `6585b52`, 108 | 2,186 | 233,978 | 121, 127, 134, 145 | 143, 158, 147, 166 | Failed: a deposed leader's [`gc` reported damage](garbage-collection.md#checks). |
+| `1af81f3`, 108 | 2,182 | 202,386 | 111, 122, 135, 141 | 140, 151, 160, 155 | Failed twice, as below. |
+
+- **A zombie reported damage.** A host woke from 90 s of freeze, missed a pack that had been collected
+  since its lease was lost, and gave `EIO`. It then took a write, in the 40 ms before it learned that it
+  was fenced. Nothing wrong was saved or read. It is the leader's fault over again, and we should have
+  looked for it in hosts when we fixed that one. A mount now confirms its lease before it reports damage.
+- **A wiped host's cache "grew"**, from 92 to 127 MiB, under a limit of 128. Its level depends on when it
+  was last wiped. The rule looks wrong for that host, and has not been changed.
+
+The lasting host passes the rule, but rises by 6 to 13 MiB in every quarter, and a 20-minute run with the
+heap profiler on failed it (99 to 125 MiB). In that run the live heap stayed at 40 to 49 MiB with no
+trend, so we suspect fragmentation. Only a run of several hours would show whether it stops.
