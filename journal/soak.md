@@ -86,6 +86,7 @@ at `tar x`, at writing and reading 1 GiB, or in a small storm. Its price is that
 |---|---|---|---|---|---|
 | `6585b52`, 108 | 2,186 | 233,978 | 121, 127, 134, 145 | 143, 158, 147, 166 | Failed: a deposed leader's [`gc` reported damage](garbage-collection.md#checks). |
 | `1af81f3`, 108 | 2,182 | 202,386 | 111, 122, 135, 141 | 140, 151, 160, 155 | Failed twice, as below. |
+| `aca5e1d`, 111 | 2,169 | 171,534 | 109, 118, 128, 126 | 150, 159, 149, 156 | Passed. It ran beside the last, so it had the zombie's fault and did not meet it. |
 
 - **A zombie reported damage.** A host woke from 90 s of freeze, missed a pack that had been collected
   since its lease was lost, and gave `EIO`. It then took a write, in the 40 ms before it learned that it
@@ -94,6 +95,6 @@ at `tar x`, at writing and reading 1 GiB, or in a small storm. Its price is that
 - **A wiped host's cache "grew"**, from 92 to 127 MiB, under a limit of 128. Its level depends on when it
   was last wiped. The rule looks wrong for that host, and has not been changed.
 
-The lasting host passes the rule, but rises by 6 to 13 MiB in every quarter, and a 20-minute run with the
+The lasting host passes the rule, but in the first two hours rose by 6 to 13 MiB in every quarter, and a 20-minute run with the
 heap profiler on failed it (99 to 125 MiB). In that run the live heap stayed at 40 to 49 MiB with no
 trend, so we suspect fragmentation. Only a run of several hours would show whether it stops.
