@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::io::Errno;
 
-use crate::mount::{Mount, blocking};
+use crate::mount::{Mount, blocking, poll_until};
 use crate::nodes::node_of;
 
 /// No watch is trusted for longer, so none can hold up a hand-over for good.
@@ -44,11 +44,7 @@ pub struct HoleWatches(Mutex<VecDeque<Weak<Watch>>>);
 impl HoleWatches {
     pub async fn all_finished(&self) {
         let watches = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
-        for watch in watches {
-            while watch.is_unfinished() {
-                tokio::time::sleep(Duration::from_millis(1)).await;
-            }
-        }
+        poll_until(|| !watches.iter().any(|watch| watch.is_unfinished())).await;
     }
 
     fn add(&self, watch: &Arc<Watch>) {

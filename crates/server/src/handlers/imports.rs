@@ -115,7 +115,7 @@ async fn check_tree(led: &Led, upload: UploadId, import: &Import, root: ChunkRef
         }
         tree.named_inode(Ino::ROOT).await
     };
-    led.shard.unless_deposed(read).await.map(drop).map_err(|error| match error.kind {
+    read.await.map(drop).map_err(|error| match error.kind {
         ErrorKind::Corrupt => {
             Error::invalid(format!("the import's root is not a stored tree: {error}"))
         }
