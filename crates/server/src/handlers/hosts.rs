@@ -1,16 +1,14 @@
-//! What hosts ask: to be counted as alive, and to write under their leases.
+//! Heartbeats, by which hosts are counted as alive.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
+use forklog_core::{Error, ErrorKind, LeaseId, Result};
 use forklog_ledger::hosts::{Heard, Name};
 use forklog_ledger::{Reader, Writer, finish, leases};
 use forklog_protocol::api::{BASES_SHARD, HostList, ListHosts};
 use forklog_protocol::call;
-use forklog_protocol::node::{
-    Append, ConfirmLease, Fold, Heartbeat, HeartbeatReply, HostRun, Release,
-};
+use forklog_protocol::node::{Heartbeat, HeartbeatReply, HostRun};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
@@ -31,12 +29,7 @@ call!(WasHeard => bool, "server/was-heard", Binary, Admin);
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), was_heard);
-    routes
-        .on_any(heartbeat)
-        .on_leader(append)
-        .on_leader(fold)
-        .on_leader(confirm_lease)
-        .on_leader(release);
+    routes.on_any(heartbeat);
     routes.on_any(|node, ListHosts {}| async move { Ok(HostList { hosts: node.hosts.list() }) });
 }
 
@@ -101,28 +94,4 @@ async fn has_ended(led: Arc<Led>, lease: LeaseId, host: HostRun) -> Result<Optio
         Err(error) if !matches!(error.kind, ErrorKind::Fenced | ErrorKind::NotFound) => Err(error),
         _ => finish(txn, Ok(Some(lease))).await,
     }
-}
-
-async fn append(led: Arc<Led>, Append { lease, after, change }: Append) -> Result<Position> {
-    let mut txn = led.begin(lease.session.family).await?;
-    let outcome = leases::append(&mut txn, lease, after, change, led.node.env.now()).await;
-    led.holders.renew(lease);
-    finish(txn, outcome).await
-}
-
-async fn fold(led: Arc<Led>, Fold { lease, position, root }: Fold) -> Result<()> {
-    let mut txn = led.begin(lease.session.family).await?;
-    let outcome = leases::fold(&mut txn, lease, position, root).await;
-    finish(txn, outcome).await
-}
-
-async fn confirm_lease(led: Arc<Led>, ConfirmLease { lease }: ConfirmLease) -> Result<()> {
-    led.confirmed(leases::current(&led.shard.view(), lease).await).await.map(drop)
-}
-
-async fn release(led: Arc<Led>, Release { lease }: Release) -> Result<Position> {
-    let mut txn = led.begin(lease.session.family).await?;
-    let outcome = leases::release(&mut txn, lease, led.node.env.now()).await;
-    led.holders.forget(lease);
-    finish(txn, outcome).await
 }

@@ -1,5 +1,6 @@
 //! The answers to calls about sessions, bases and hosts.
 
+mod appends;
 mod attempts;
 mod bases;
 mod creates;
@@ -22,6 +23,7 @@ use crate::Routes;
 const NO_FAMILY_LOCK: u64 = 0;
 
 pub fn register(routes: &mut Routes) {
+    appends::register(routes);
     bases::register(routes);
     creates::register(routes);
     hosts::register(routes);
