@@ -12,6 +12,7 @@ pub mod retry;
 mod state;
 mod store;
 mod store_packs;
+mod work;
 
 pub use env::{Clock, Env, Timestamp, compute};
 pub use error::{Error, ErrorKind, Result};
@@ -21,3 +22,4 @@ pub use packs::{ChunkHash, ChunkRef, Freshness, Packs};
 pub use state::{Change, Edits, Snapshot};
 pub use store::{Condition, Listed, Object, PutOutcome, Store, Version};
 pub use store_packs::{Pace, StorePacks, overdue_after, thin_key};
+pub use work::{Reservation, WorkBudget, offload};

@@ -12,7 +12,7 @@ mod servers;
 
 pub use attempt::{Attempt, Attempted, Series};
 pub use call::{Access, Address, Call, Caller, Net, Transport, Wire};
-pub use router::{Incoming, Router, Served, not_allowed};
+pub use router::{Incoming, Router, Served, not_allowed, while_wanted};
 pub use servers::Servers;
 
 /// Starts the name of the directory above a mount that has no lease yet, or has none any more.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use forklog_core::{Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio_util::sync::CancellationToken;
 
 use crate::{Access, Call, Caller, Wire};
 
@@ -60,13 +61,30 @@ impl Router {
         self.handlers.values().map(|(served, _)| *served)
     }
 
-    /// The handler runs to its end even if the caller goes away, so none is cut off halfway.
+    /// The handler runs to its end even if the caller goes away, so none is cut off halfway. It can
+    /// mark the parts that may be cut off with [`while_wanted`].
     pub async fn answer(&self, Incoming { caller, name, body }: Incoming<'_>) -> Result<Bytes> {
         let unknown = || Error::invalid(format!("this node has no call named {name:?}"));
         let (_, handler) = self.handlers.get(name).ok_or_else(unknown)?;
-        tokio::spawn(handler(caller, body)?).await.map_err(|error| match error.is_panic() {
-            true => Error::internal(format!("`{name}` failed: {error}")),
-            false => Error::unavailable("the node is shutting down"),
+        let gone = CancellationToken::new();
+        let _on_drop = gone.clone().drop_guard();
+        tokio::spawn(CALLER_GONE.scope(gone, handler(caller, body)?)).await.map_err(|error| {
+            match error.is_panic() {
+                true => Error::internal(format!("`{name}` failed: {error}")),
+                false => Error::unavailable("the node is shutting down"),
+            }
         })?
     }
+}
+
+tokio::task_local! {
+    static CALLER_GONE: CancellationToken;
+}
+
+/// Drops `work` as soon as the caller of the current handler has gone away. It must be awaited on
+/// the handler's own task. On any other task there is no caller to watch, and `work` runs to its end.
+pub async fn while_wanted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let gone = CALLER_GONE.try_with(CancellationToken::clone).unwrap_or_default();
+    let outcome = gone.run_until_cancelled(work).await;
+    outcome.unwrap_or_else(|| Err(Error::unavailable("the caller has gone away")))
 }

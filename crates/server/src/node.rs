@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use forklog_core::{Env, Packs, Result, ShardId, Store};
+use forklog_core::{Env, Packs, Result, ShardId, Store, WorkBudget};
 use forklog_protocol::{Address, Call, Net};
 use forklog_tree::Chunks;
 
@@ -18,6 +18,7 @@ pub struct Node {
     pub packs: Arc<dyn Packs>,
     pub chunks: Chunks,
     pub net: Net,
+    pub work: WorkBudget,
     pub(crate) collection: Collection,
     pub(crate) hosts: Hosts,
     pub(crate) mounts: Mounts,

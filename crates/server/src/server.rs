@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use forklog_cache::{HostCache, ReadAhead};
-use forklog_core::{Env, Result, Store, StorePacks};
+use forklog_core::{Env, Result, Store, StorePacks, WorkBudget};
 use forklog_protocol::{Address, Net, Router};
 use forklog_tree::Chunks;
 use tokio_util::task::AbortOnDropHandle;
@@ -21,6 +21,8 @@ pub struct Config {
     pub shards: u16,
     /// Memory for the nodes of checkpoints and file trees.
     pub cache_bytes: u64,
+    /// Memory for work on trees. See [`WorkBudget`].
+    pub work_bytes: u64,
     pub collection: Collection,
 }
 
@@ -45,6 +47,7 @@ impl Server {
         let node = Arc::new(Node {
             chunks: tree_cache(&config, &store, &net),
             packs,
+            work: WorkBudget::new(config.work_bytes),
             collection: config.collection,
             hosts: Default::default(),
             mounts: Default::default(),

@@ -154,8 +154,14 @@ impl Fleet {
         let address = process.address.clone();
         let delay = self.world.while_up_to(Collection::default().delay);
         let collection = Collection { delay, ..Collection::default() };
-        let config =
-            forklog_server::Config { name: name.clone(), address, shards, cache_bytes, collection };
+        let config = forklog_server::Config {
+            name: name.clone(),
+            address,
+            shards,
+            cache_bytes,
+            work_bytes: 256 << 20,
+            collection,
+        };
         let start = || Server::start(config.clone(), process.env(), process.store(), process.net());
         let server = tokio::select! {
             biased;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_client::machine_name;
 use forklog_core::limits::SHARDS_MAX;
 use forklog_core::retry::FOREVER;
-use forklog_core::{Env, Result};
+use forklog_core::{Env, Result, WorkBudget};
 use forklog_net::{ListenArgs, Listener, Throttle};
 use forklog_protocol::api::{ClusterStatus, ListHosts};
 use forklog_protocol::{Call, Caller, Incoming, Router};
@@ -34,6 +34,10 @@ pub struct ServerArgs {
     /// Memory for caching the state of shards and the trees of merges
     #[arg(long, value_name = "MIB", default_value_t = (Config::DEFAULT_CACHE_BYTES >> 20) as u32)]
     cache_memory_mib: u32,
+    /// Memory for merges, diffs, exports, imports and collection together. One may use half
+    #[arg(long, value_name = "MIB", default_value_t = (WorkBudget::DEFAULT_BYTES >> 20) as u32)]
+    #[arg(value_parser = clap::value_parser!(u32).range(256..))]
+    work_memory_mib: u32,
     /// How long a family's changes gather before its garbage is collected [default: 30s]
     #[arg(long, value_name = "DURATION", value_parser = at_least_a_second)]
     gc_delay: Option<Duration>,
@@ -59,6 +63,7 @@ impl ServerArgs {
             address: listener.address().clone(),
             shards: self.shards,
             cache_bytes: mebibytes(self.cache_memory_mib),
+            work_bytes: mebibytes(self.work_memory_mib),
             collection: Collection {
                 delay: self.gc_delay.unwrap_or(Collection::default().delay),
                 retention: self.retention,

@@ -111,6 +111,7 @@ impl Rig {
             address: Address("server".into()),
             shards: SHARDS,
             cache_bytes: 16 << 20,
+            work_bytes: 256 << 20,
             collection: self.collection,
         };
         let net = Net(self.wires.clone());
