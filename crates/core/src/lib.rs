@@ -1,6 +1,7 @@
 //! The vocabulary that every part of forklog shares: ids, errors, saved state, and the few
 //! interfaces behind which a simulation can replace the outside world.
 
+mod bandwidth;
 mod env;
 mod error;
 mod ids;
@@ -14,6 +15,7 @@ mod store;
 mod store_packs;
 mod work;
 
+pub use bandwidth::Bandwidth;
 pub use env::{Clock, Env, Timestamp, compute};
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{BaseId, Epoch, FamilyId, LeaseId, PackId, Position, SessionId, ShardId, UploadId};

@@ -8,6 +8,7 @@ use std::time::SystemTime;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{Condition, Version, compute};
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::header::{HeaderMap, HeaderName, HeaderValue};
 use parking_lot::Mutex;
@@ -25,8 +26,6 @@ pub const HANG_UP: HeaderName = HeaderName::from_static("x-hang-up");
 
 /// An upload is held in memory until it is complete.
 const OBJECT_BYTES_MAX: i64 = 1 << 30;
-/// A read is sent in pieces of this size, each when its last byte is due.
-const PIECE_BYTES: u64 = 512 << 10;
 const PAGE_KEYS_MAX: i32 = 1000;
 /// A continuation token is one of these, and then the last key sent.
 const SOUND_TOKEN: char = '0';
@@ -34,7 +33,7 @@ const DOOMED_TOKEN: char = '1';
 
 pub struct Api {
     pub bucket: Arc<Bucket>,
-    pub weather: Mutex<Weather>,
+    pub weather: Arc<Mutex<Weather>>,
 }
 
 impl Api {
@@ -52,14 +51,15 @@ impl Api {
         bytes: u64,
         change: impl FnOnce(&Bucket) -> io::Result<T> + Send + 'static,
     ) -> S3Result<T> {
-        fail_early(fate).await?;
+        fail_early(&fate).await?;
         let bucket = self.bucket.clone();
         let apply = compute(move || change(&bucket));
         let outcome = match fate.fault {
             None => apply.await.map_err(S3Error::internal_error),
             Some(fault @ (Fault::Late | Fault::ErrorThenApplied)) => {
+                let lands = fate.lands;
                 tokio::spawn(async move {
-                    tokio::time::sleep_until(fate.lands).await;
+                    tokio::time::sleep_until(lands).await;
                     apply.await
                 });
                 Err(failure(fault))
@@ -72,7 +72,7 @@ impl Api {
 
     fn read_control(&self, key: &str) -> S3Result<dto::GetObjectOutput> {
         let json = match key {
-            FAULTS_KEY => serde_json::to_vec(&self.weather.lock().faults),
+            FAULTS_KEY => serde_json::to_vec(self.weather.lock().faults()),
             STATS_KEY => {
                 let (objects, bytes_stored) = self.bucket.usage();
                 let counted = self.weather.lock().stats.clone();
@@ -98,7 +98,7 @@ impl Api {
             serde_json::from_slice(json).map_err(|error| s3_error!(InvalidArgument, "{error}"))?;
         faults.validate().map_err(|error| s3_error!(InvalidArgument, "{error}"))?;
         tracing::info!(?faults, "changed behaviour");
-        self.weather.lock().faults = faults;
+        self.weather.lock().set_faults(faults);
         Ok(key.to_owned())
     }
 
@@ -120,7 +120,7 @@ impl S3 for Api {
             return self.read_control(&key).map(S3Response::new);
         }
         let fate = self.admit(Operation::Get, &bucket, &key)?;
-        fail_early(fate).await?;
+        fail_early(&fate).await?;
         let bucket = self.bucket.clone();
         let object = compute(move || bucket.get(&key)).await;
         fate.pace(0).await;
@@ -131,7 +131,7 @@ impl S3 for Api {
         let range = asked.map_or(Ok(0..size), |asked| asked.check(size))?;
         let len = range.end - range.start;
         let mut weather = self.weather.lock();
-        weather.stats.count_read(&object.header.key, len);
+        weather.stats.count_read(&object.header.key, 1, 0);
         if fate.damage.is_some() && len > 0 {
             weather.stats.count_fault("corrupt");
         }
@@ -141,7 +141,7 @@ impl S3 for Api {
                 .map(|_| format!("bytes {}-{}/{size}", range.start, range.end.saturating_sub(1))),
             e_tag: Some(ETag::Strong(object.header.tag.clone())),
             last_modified: Some(SystemTime::UNIX_EPOCH.into()),
-            body: Some(paced_body(object, range, fate)),
+            body: Some(paced_body(object, range, fate, self.weather.clone())),
             ..Default::default()
         }))
     }
@@ -160,11 +160,11 @@ impl S3 for Api {
             _ => return Err(s3_error!(NotImplemented, "unsupported condition")),
         };
         let tag = if bucket == CONTROL_BUCKET {
-            self.write_control(&key, &receive(body, content_length).await?.concat())?
+            self.write_control(&key, &receive(body, content_length, None).await?.concat())?
         } else {
             let fate = self.admit(operation, &bucket, &key);
             // Even a refusal waits for the body, or the client would see only a broken pipe.
-            let (body, fate) = (receive(body, content_length).await?, fate?);
+            let (body, fate) = (receive(body, content_length, fate.as_ref().ok()).await?, fate?);
             let len = body.iter().map(|piece| piece.len() as u64).sum();
             self.weather.lock().stats.bytes_written += len;
             match self.mutate(fate, len, move |bucket| bucket.put(&key, &body, &condition)).await? {
@@ -187,7 +187,7 @@ impl S3 for Api {
         }
         let prefix = input.prefix.unwrap_or_default();
         let fate = self.admit(Operation::List, &input.bucket, &prefix)?;
-        fail_early(fate).await?;
+        fail_early(&fate).await?;
         fate.pace(0).await;
         let after = match &input.continuation_token {
             None => input.start_after.as_deref().unwrap_or_default(),
@@ -241,7 +241,7 @@ impl S3 for Api {
 }
 
 /// Fails a request whose fault leaves the bucket untouched.
-async fn fail_early(fate: Fate) -> S3Result<()> {
+async fn fail_early(fate: &Fate) -> S3Result<()> {
     match fate.fault {
         Some(fault @ (Fault::Error | Fault::SlowDown | Fault::Closed | Fault::Conflict)) => {
             fate.pace(0).await;
@@ -264,30 +264,48 @@ fn failure(fault: Fault) -> S3Error {
     }
 }
 
-async fn receive(body: Option<StreamingBlob>, len: Option<i64>) -> S3Result<Vec<Bytes>> {
+async fn receive(
+    body: Option<StreamingBlob>,
+    len: Option<i64>,
+    fate: Option<&Fate>,
+) -> S3Result<Vec<Bytes>> {
     match (body, len) {
         (_, None) => Err(s3_error!(MissingContentLength)),
         (_, Some(len)) if len > OBJECT_BYTES_MAX => Err(s3_error!(EntityTooLarge)),
-        (Some(body), _) => body.try_collect().await.map_err(|_| s3_error!(IncompleteBody)),
+        (Some(body), _) => {
+            let carried = body.and_then(|piece| async move {
+                OptionFuture::from(fate.map(|fate| fate.carry(piece.len() as u64))).await;
+                Ok(piece)
+            });
+            carried.try_collect().await.map_err(|_| s3_error!(IncompleteBody))
+        }
         (None, _) => Ok(Vec::new()),
     }
 }
 
-fn paced_body(object: OpenObject, range: Range<u64>, fate: Fate) -> StreamingBlob {
+fn paced_body(
+    object: OpenObject,
+    range: Range<u64>,
+    fate: Fate,
+    weather: Arc<Mutex<Weather>>,
+) -> StreamingBlob {
     let (object, Range { start, mut end }) = (Arc::new(object), range);
     let damaged = fate.damage.and_then(|draw| draw.checked_rem(end - start)).map(|at| start + at);
     let cut = (fate.fault == Some(Fault::CutShort)).then(|| Err(io::Error::other("cut short")));
     if cut.is_some() {
         end = start.midpoint(end);
     }
-    let pieces = stream::iter((start..end).step_by(PIECE_BYTES as usize)).then(move |from| {
-        let (object, to) = (object.clone(), end.min(from + PIECE_BYTES));
+    let (piece_bytes, fate) = (fate.piece_bytes(), Arc::new(fate));
+    let pieces = stream::iter((start..end).step_by(piece_bytes as usize)).then(move |from| {
+        let (object, fate, weather) = (object.clone(), fate.clone(), weather.clone());
+        let (file, to) = (object.clone(), end.min(from + piece_bytes));
         async move {
-            let mut bytes = tokio::task::spawn_blocking(move || object.read(from..to)).await??;
+            let mut bytes = tokio::task::spawn_blocking(move || file.read(from..to)).await??;
             if let Some(at) = damaged.filter(|at| (from..to).contains(at)) {
                 bytes[(at - from) as usize] ^= 0x10;
             }
-            fate.pace(to - start).await;
+            tokio::join!(fate.pace(to - start), fate.carry(to - from));
+            weather.lock().stats.count_read(&object.header.key, 0, to - from);
             Ok(Bytes::from(bytes))
         }
     });

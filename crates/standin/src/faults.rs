@@ -1,5 +1,7 @@
 //! The ways in which the stand-in can be told to misbehave.
 
+use std::num::NonZeroU32;
+
 use forklog_core::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +18,15 @@ pub struct Faults {
     /// Milliseconds added to every request
     #[arg(long, default_value_t, value_name = "X")]
     pub latency_ms: f64,
+    /// Megabytes a second that all connections share, each way [default: no limit]
+    #[arg(long, value_name = "N")]
+    pub mb_per_second: Option<NonZeroU32>,
+    /// Requests a second that the whole bucket takes. More get 503 [default: no limit]
+    #[arg(long, value_name = "N")]
+    pub requests_per_second: Option<NonZeroU32>,
+    /// Connections that it serves at once. More are closed unanswered [default: no limit]
+    #[arg(long, value_name = "N")]
+    pub connections: Option<NonZeroU32>,
     /// The share of requests that fail, from 0 to 1
     #[arg(long, default_value_t, value_name = "R")]
     pub error_rate: f64,

@@ -11,14 +11,16 @@ use forklog_store::{Keys, StoreArgs};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioIo, TokioTimer};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rustix::process::{Resource, getrlimit};
 use s3s::auth::SimpleAuth;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -29,6 +31,11 @@ use crate::api::{Api, HANG_UP};
 use crate::bucket::Bucket;
 use crate::weather::Weather;
 use crate::{BUCKET, Faults};
+
+/// S3 closes a connection that has been idle for about this long.
+const IDLE_MAX: Duration = Duration::from_secs(20);
+/// For its own files, and for writes that outlive their connections.
+const DESCRIPTORS_RESERVED: u64 = 128;
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "stand-in")]
@@ -111,7 +118,7 @@ impl StandIn {
         let keys = Keys::read(&args.credentials)?;
 
         let rng = StdRng::seed_from_u64(args.seed.unwrap_or_else(rand::random));
-        let weather = Weather::new(args.faults.clone(), rng).into();
+        let weather = Arc::new(Weather::new(args.faults.clone(), rng).into());
         let mut service = S3ServiceBuilder::new(Api { bucket: Arc::new(bucket), weather });
         service.set_auth(SimpleAuth::from_single(keys.id, keys.secret));
 
@@ -142,10 +149,20 @@ fn acceptor(cert: &Path, key: &Path) -> Result<TlsAcceptor, Box<dyn std::error::
     Ok(Arc::new(config).into())
 }
 
+/// A connection takes one descriptor for its socket, and up to two for an object and its directory.
+/// Further ones wait in the kernel's queue, so that no request fails for want of a descriptor.
+fn connections_max() -> usize {
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (descriptors.saturating_sub(DESCRIPTORS_RESERVED) / 3).max(1) as usize
+}
+
 async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, service: S3Service) {
-    let mut connections = JoinSet::new();
+    let (mut connections, connections_max) = (JoinSet::new(), connections_max());
     loop {
         while connections.try_join_next().is_some() {}
+        if connections.len() >= connections_max {
+            connections.join_next().await;
+        }
         let socket = match listener.accept().await {
             Ok((socket, _)) => socket,
             Err(error) => {
@@ -157,7 +174,7 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, service: S3Serv
         let (tls, service) = (tls.clone(), service.clone());
         connections.spawn(async move {
             match tls {
-                Some(tls) => converse(tls.accept(socket).await?, service).await,
+                Some(tls) => converse(timeout(IDLE_MAX, tls.accept(socket)).await??, service).await,
                 None => converse(socket, service).await,
             }
         });
@@ -171,5 +188,7 @@ async fn converse(io: impl AsyncRead + AsyncWrite + Unpin, service: S3Service) -
             _ => Err(io::Error::other("hanging up")),
         }
     });
-    http1::Builder::new().serve_connection(TokioIo::new(io), answer).await.map_err(io::Error::other)
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_MAX);
+    http.serve_connection(TokioIo::new(io), answer).await.map_err(io::Error::other)
 }

@@ -16,11 +16,15 @@ pub struct Stats {
     /// Pages of listings.
     pub lists: u64,
     pub deletes: u64,
+    /// Counted as they are sent, so a read that its client gives up counts only in part.
     pub bytes_read: u64,
     pub bytes_written: u64,
     pub bytes_stored: u64,
     pub objects: u64,
-    /// How often each fault has struck, with `outage`, `corrupt` and `rate-limit` beside them.
+    /// The most connections that it has served at once.
+    pub connections_peak: u64,
+    /// How often each fault has struck, with `outage`, `corrupt`, `rate-limit` and
+    /// `connection-limit` beside them.
     pub faults: BTreeMap<String, u64>,
     /// By the key up to its last `/`, which for a pack names its family.
     pub reads_by_prefix: BTreeMap<String, Reads>,
@@ -33,12 +37,12 @@ pub struct Reads {
 }
 
 impl Stats {
-    pub(crate) fn count_read(&mut self, key: &str, bytes: u64) {
+    pub(crate) fn count_read(&mut self, key: &str, gets: u64, bytes: u64) {
         self.bytes_read += bytes;
         let (known, prefix) = (&mut self.reads_by_prefix, prefix_of(key));
         let has_room = known.len() < PREFIXES_MAX || known.contains_key(prefix);
         let reads = known.entry(if has_room { prefix } else { "" }.to_owned()).or_default();
-        reads.gets += 1;
+        reads.gets += gets;
         reads.bytes += bytes;
     }
 

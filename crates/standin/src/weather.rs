@@ -1,9 +1,11 @@
 //! Decides, as each request arrives, how long it will take and what will go wrong with it.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use clap::ValueEnum;
+use forklog_core::Bandwidth;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -19,16 +21,25 @@ const LATE_SECONDS: std::ops::Range<f64> = 7.0..20.0;
 const AFTER_ERROR_SECONDS: std::ops::Range<f64> = 0.0..2.0;
 /// The runtime's timers fire about this much after the moment that they are set for.
 const TIMER_LAG: Duration = Duration::from_millis(1);
+/// A quiet bucket saves up this much of its request budget for a burst.
+const BURST: Duration = Duration::from_millis(250);
+/// A body moves in pieces of at most this size, each when its last byte is due.
+const PIECE_BYTES_MAX: u64 = 512 << 10;
 
 pub struct Weather {
-    pub faults: Faults,
+    faults: Faults,
     pub stats: Stats,
     rng: StdRng,
     second_began: Instant,
     requests_this_second: HashMap<(String, Direction), u32>,
+    /// When the requests admitted so far will have been paid for from the bucket's budget.
+    budget_spent_until: Instant,
+    outbound: Option<Arc<Bandwidth>>,
+    inbound: Option<Arc<Bandwidth>>,
+    /// Each request that is being served holds a copy.
+    connections: Arc<()>,
 }
 
-#[derive(Clone, Copy)]
 pub struct Fate {
     pub fault: Option<Fault>,
     /// When a write that is put off takes effect.
@@ -37,23 +48,61 @@ pub struct Fate {
     pub damage: Option<u64>,
     first_byte: Instant,
     profile: Profile,
+    link: Option<Arc<Bandwidth>>,
+    _connection: Option<Arc<()>>,
 }
 
 impl Fate {
     /// Waits until a real store would have moved `bytes`. The clock has run since the request
     /// arrived, so the stand-in's own work hides inside the delay instead of adding to it.
-    pub async fn pace(self, bytes: u64) {
+    pub async fn pace(&self, bytes: u64) {
         let due = self.first_byte + self.profile.transfer(bytes) - TIMER_LAG;
         if due > Instant::now() {
             sleep_until(due).await;
+        }
+    }
+
+    pub fn piece_bytes(&self) -> u64 {
+        self.link.as_ref().map_or(PIECE_BYTES_MAX, |link| link.piece_bytes())
+    }
+
+    /// Waits until the link that all requests share has carried `bytes` of this one's body.
+    pub async fn carry(&self, bytes: u64) {
+        if let Some(link) = &self.link {
+            link.carry(bytes).await;
         }
     }
 }
 
 impl Weather {
     pub fn new(faults: Faults, rng: StdRng) -> Self {
-        let (stats, requests_this_second) = Default::default();
-        Self { faults, stats, rng, second_began: Instant::now(), requests_this_second }
+        let mut weather = Self {
+            faults: Faults::default(),
+            stats: Stats::default(),
+            rng,
+            second_began: Instant::now(),
+            requests_this_second: HashMap::new(),
+            budget_spent_until: Instant::now(),
+            outbound: None,
+            inbound: None,
+            connections: Arc::default(),
+        };
+        weather.set_faults(faults);
+        weather
+    }
+
+    pub fn faults(&self) -> &Faults {
+        &self.faults
+    }
+
+    /// Requests that are under way keep the behaviour that they were admitted with.
+    pub fn set_faults(&mut self, faults: Faults) {
+        if faults.mb_per_second != self.faults.mb_per_second {
+            let rate = faults.mb_per_second.map(|megabytes| f64::from(megabytes.get()) * 1e6);
+            let link = || rate.map(Bandwidth::new).map(Arc::new);
+            (self.outbound, self.inbound) = (link(), link());
+        }
+        self.faults = faults;
     }
 
     pub fn admit(&mut self, operation: Operation, key: &str) -> Fate {
@@ -67,10 +116,18 @@ impl Weather {
         *counter += 1;
         self.stats.requests += 1;
 
+        let others = Arc::strong_count(&self.connections) as u64 - 1;
+        let has_room = self.faults.connections.is_none_or(|limit| others < limit.get().into());
+        let connection = has_room.then(|| self.connections.clone());
+        self.stats.connections_peak = self.stats.connections_peak.max(others + u64::from(has_room));
+
         let fault = if self.faults.outage {
             self.stats.count_fault("outage");
             Some(Fault::Closed)
-        } else if self.is_over_limit(direction, key, now) {
+        } else if !has_room {
+            self.stats.count_fault("connection-limit");
+            Some(Fault::Closed)
+        } else if self.is_over_limit(direction, key, now) || !self.spend_budget(now) {
             self.stats.count_fault("rate-limit");
             Some(Fault::SlowDown)
         } else {
@@ -84,7 +141,22 @@ impl Weather {
             + Duration::from_secs_f64(latency_ms / 1e3);
         let damage = self.rng.random_bool(corrupt_rate).then(|| self.rng.random());
         let first_byte = if is_late { lands } else { now + latency };
-        Fate { fault, lands, damage, first_byte, profile }
+        let link = match direction {
+            Direction::Read => self.outbound.clone(),
+            Direction::Write => self.inbound.clone(),
+        };
+        Fate { fault, lands, damage, first_byte, profile, link, _connection: connection }
+    }
+
+    /// Whether the bucket's request budget allows one more.
+    fn spend_budget(&mut self, now: Instant) -> bool {
+        let Some(rate) = self.faults.requests_per_second else { return true };
+        let is_allowed = self.budget_spent_until <= now + BURST;
+        if is_allowed {
+            let cost = Duration::from_secs(1) / rate.get();
+            self.budget_spent_until = self.budget_spent_until.max(now) + cost;
+        }
+        is_allowed
     }
 
     fn draw_fault(&mut self, operation: Operation) -> Option<Fault> {
@@ -132,5 +204,29 @@ mod tests {
         assert_eq!(fault(Operation::Put, "calm/more"), None);
         tokio::time::advance(Duration::from_secs(1)).await;
         assert_eq!(fault(Operation::Put, "busy/more"), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_request_budget_is_shared_by_every_prefix_and_method() {
+        let faults = Faults { requests_per_second: 100.try_into().ok(), ..Faults::default() };
+        let mut weather = Weather::new(faults, StdRng::seed_from_u64(1));
+        let mut served = 0;
+        for n in 0..10_000 {
+            let operation = [Operation::Get, Operation::Put][n % 2];
+            served += u32::from(weather.admit(operation, &format!("{n}/key")).fault.is_none());
+            tokio::time::advance(Duration::from_millis(1)).await;
+        }
+        assert_eq!(served, 1025, "ten seconds of the rate, and one burst");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_past_the_limit_is_closed_until_another_ends() {
+        let faults = Faults { connections: 2.try_into().ok(), ..Faults::default() };
+        let mut weather = Weather::new(faults, StdRng::seed_from_u64(1));
+        let [first, second, third] = [(); 3].map(|()| weather.admit(Operation::Get, "key"));
+        assert_eq!([first.fault, second.fault, third.fault], [None, None, Some(Fault::Closed)]);
+        drop(first);
+        assert_eq!(weather.admit(Operation::Get, "key").fault, None);
+        assert_eq!(weather.stats.connections_peak, 2);
     }
 }

@@ -142,6 +142,22 @@ async fn packs_get_through_when_a_third_of_requests_fail() {
 }
 
 #[tokio::test]
+async fn readers_share_the_bandwidth_and_only_what_is_sent_is_counted() {
+    let rig = Rig::new().await;
+    rig.store.put("large", vec![7; 100 << 20].into(), Condition::Always).await.unwrap();
+    rig.set(Faults { mb_per_second: 1.try_into().ok(), ..Faults::default() }).await;
+    // The small read overtakes the large one, which would take 100 s.
+    tokio::select! {
+        biased;
+        _ = rig.store.get("large") => panic!("the large read was not slowed"),
+        small = rig.store.get_range("large", 0..200_000) => {
+            assert_eq!(small.unwrap().unwrap(), vec![7; 200_000]);
+        }
+    }
+    assert!((200_000..50 << 20).contains(&rig.control.stats().await.unwrap().bytes_read));
+}
+
+#[tokio::test]
 async fn the_controls_need_the_keys_and_sensible_values() {
     let rig = Rig::new().await;
     let wrong = rig.dir.path().join("wrong");
