@@ -15,11 +15,16 @@ READS = """list show log graph list-bases show-base ls cat diff check export hos
     cluster/status files/open files/chunks pack/read"""
 WRITES = """create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish"""
+BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
+
+
+def name_in(path):
+    return path.removeprefix("/v1/").removeprefix("/v2/")
 
 
 def scopes_for(path):
     """The policy, written apart from the code. Whatever is not named here is for admins."""
-    name = path.removeprefix("/v1/")
+    name = name_in(path)
     if path == "/openapi.json":
         return {"admin", "host", "client", "read-only"}
     if name in READS.split() or path == "/metrics":
@@ -40,6 +45,7 @@ def endpoints(cluster, node):
     if node.startswith("server"):
         posts, gets = [*posts, "import", "export"], [*gets, "/openapi.json"]
     found = [("POST", f"/v1/{name}") for name in posts] + [("GET", path) for path in gets]
+    found += [("POST", f"/v2/{name}") for name in posts if name.startswith(BETWEEN_NODES)]
     return [(method, url + path, path) for method, path in found]
 
 
@@ -66,6 +72,8 @@ def test_each_endpoint_admits_only_its_scopes(own_cluster, node, tmp_path):
             # No call can make sense of this, so one that is let in changes nothing.
             reply = cluster.request(method, url, token, content=b"\xff" * 32)
             allowed = ("ok", "invalid") if name in scopes_for(path) else ("denied",)
+            if path.startswith("/v1/server/") and name == "admin":
+                allowed = ("unavailable",)
             assert kind_of(reply) in allowed, f"{path} with {name} token: {reply.text}"
 
 
@@ -95,7 +103,7 @@ def test_a_family_token_reaches_nothing_outside_its_family(cluster, client, sess
         requests = calls_on(session, other.lease, base)
         for node in "server-0", "host-0":
             for method, url, path in endpoints(cluster, node):
-                name = path.removeprefix("/v1/")
+                name = name_in(path)
                 if name.startswith(("import/", "files/", "pack/")) or path == "/openapi.json":
                     continue
                 query = {"key": "k"} if name == "import" else {}

@@ -6,6 +6,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
+use forklog_protocol::Caller;
+use forklog_protocol::version::is_between_servers;
 use hyper::header::HeaderValue;
 use parking_lot::RwLock;
 use rustls::crypto::aws_lc_rs;
@@ -39,8 +41,8 @@ struct Texts {
 pub(crate) struct Loaded {
     texts: Texts,
     pub verifier: Verifier,
-    pub token: Option<HeaderValue>,
-    pub host_token: Option<HeaderValue>,
+    token: Option<HeaderValue>,
+    host_token: Option<HeaderValue>,
     pub client_tls: Option<Arc<ClientConfig>>,
     pub server_tls: Option<Arc<ServerConfig>>,
 }
@@ -116,10 +118,24 @@ fn read(path: &Path) -> Result<Option<String>> {
 }
 
 impl Loaded {
+    /// A server shows its admin token only with the calls that it sends to other servers.
+    pub fn token_for(&self, call: &str) -> Option<&HeaderValue> {
+        self.host_token.as_ref().filter(|_| !is_between_servers(call)).or(self.token.as_ref())
+    }
+
     fn parse(texts: Texts) -> Result<Self> {
         let bad = |file| move |error| Error::invalid(format!("malformed {file}: {error}"));
+        let verifier = Verifier::new(texts.token_keys.as_deref().unwrap_or_default())?;
+        // A client trusts no keys, so this holds only for nodes.
+        let is_admin = |token| verifier.admit(bare(token)).is_ok_and(|it| it == Caller::Admin);
+        if texts.host_token.as_deref().or(texts.token.as_deref()).is_some_and(is_admin) {
+            return Err(Error::invalid(format!(
+                "these credentials would show an admin token to hosts, for want of a {HOST_TOKEN}"
+            ))
+            .with_hint("issue them again with `forklog certs`"));
+        }
         Ok(Self {
-            verifier: Verifier::new(texts.token_keys.as_deref().unwrap_or_default())?,
+            verifier,
             token: texts.token.as_deref().map(bearer).transpose()?,
             host_token: texts.host_token.as_deref().map(bearer).transpose()?,
             client_tls: texts.ca.as_deref().map(client_tls).transpose().map_err(bad(CA))?,
@@ -129,9 +145,13 @@ impl Loaded {
     }
 }
 
+/// Some editors start a file with a byte order mark.
+fn bare(token: &str) -> &str {
+    token.trim_start_matches('\u{feff}').trim()
+}
+
 fn bearer(token: &str) -> Result<HeaderValue> {
-    // Some editors start a file with a byte order mark.
-    let token = token.trim_start_matches('\u{feff}').trim();
+    let token = bare(token);
     if token.is_empty() {
         return Err(Error::denied("the token is empty").with_hint("`forklog token` makes one"));
     }

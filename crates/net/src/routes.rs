@@ -1,4 +1,4 @@
-//! Serves each call at `POST /v1/NAME`, and their list at `GET /calls`.
+//! Serves each call at `POST /vN/NAME`, and their list at `GET /calls`.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use axum::routing::{get, post};
 use bytes::Bytes;
 use forklog_core::limits::MESSAGE_BYTES_MAX;
 use forklog_core::{Error, Result};
+use forklog_protocol::version::{NO_SUCH_CALL, refuse_older_caller, version_of};
 use forklog_protocol::{Access, Caller, Incoming, Router, Served, Wire, not_allowed};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tokio::sync::Semaphore;
@@ -49,15 +50,21 @@ pub fn routes(router: Arc<Router>, credentials: &Credentials, throttle: &Throttl
         let handler = move |request| async move {
             endpoint.answer(request).await.map(|reply| ([(CONTENT_TYPE, content_type)], reply))
         };
-        routes = routes.route(&format!("/v1/{name}"), post(handler));
+        routes = routes.route(&format!("/v{}/{name}", version_of(name)), post(handler));
+        for older in 1..version_of(name) {
+            let credentials = credentials.clone();
+            let refuse = async move |headers: HeaderMap| -> Result<(), Refusal> {
+                authorize(&credentials, &headers, access, name)?;
+                Err(refuse_older_caller(name, older).into())
+            };
+            routes = routes.route(&format!("/v{older}/{name}"), post(refuse));
+        }
     }
     let (calls, credentials) = (Vec::from_iter(router.calls()), credentials.clone());
     let list = async move |headers: HeaderMap| {
         authorize(&credentials, &headers, Access::Admin, "calls").map(|_| axum::Json(calls))
     };
-    routes
-        .route("/calls", get(list))
-        .fallback(async || Refusal::from(Error::invalid("this node has no such call")))
+    routes.route("/calls", get(list)).fallback(async || Refusal::from(Error::invalid(NO_SUCH_CALL)))
 }
 
 impl Endpoint {

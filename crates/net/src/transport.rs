@@ -1,13 +1,14 @@
 //! Carries calls over one HTTP/2 connection to each node.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{Error, Result, is_loopback};
-use forklog_protocol::{Address, Net, Transport, node};
+use forklog_protocol::version::{explain_refusal, version_of};
+use forklog_protocol::{Address, Net, Transport};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use http_body_util::{BodyExt, Full};
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep_until};
 use tokio_rustls::TlsConnector;
 
 use crate::{
@@ -28,22 +30,26 @@ use crate::{
 /// A frozen process still has open sockets. Pings, sent only while calls wait, give it away.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// Clouds' networks silently forget a connection that has been idle for four to six minutes.
+const IDLE_MAX: Duration = Duration::from_secs(60);
 
 type Sender = SendRequest<Full<Bytes>>;
 /// Shared, so that all the calls waiting for a node make one attempt to connect.
 type Connection = Shared<BoxFuture<'static, Result<Sender>>>;
+/// Each node's connection, and when a call last began on it.
+type Connections = Mutex<HashMap<Address, (Connection, Instant)>>;
 
 struct Http {
     credentials: Credentials,
     throttle: Throttle,
-    connections: Mutex<HashMap<Address, Connection>>,
+    connections: Arc<Connections>,
 }
 
 pub fn connect(credentials: &Credentials, throttle: &Throttle) -> Net {
     Net(Arc::new(Http {
         credentials: credentials.clone(),
         throttle: throttle.clone(),
-        connections: Mutex::default(),
+        connections: Arc::default(),
     }))
 }
 
@@ -53,10 +59,8 @@ impl Transport for Http {
         let mut sender = self.connection(to).await?;
         self.throttle.sent(body.len()).await;
 
-        let mut request = Request::post(format!("{to}/v1/{name}"));
-        let credentials = self.credentials.current();
-        let host_token = credentials.host_token.as_ref().filter(|_| node::goes_to_host(name));
-        if let Some(token) = host_token.or(credentials.token.as_ref()) {
+        let mut request = Request::post(format!("{to}/v{}/{name}", version_of(name)));
+        if let Some(token) = self.credentials.current().token_for(name) {
             request = request.header(AUTHORIZATION, token);
         }
         let request = request.body(Full::new(body)).map_err(|error| bad_url(to, error))?;
@@ -69,8 +73,9 @@ impl Transport for Http {
             return Ok(reply);
         }
         // Anything else came from a proxy, which cannot know the outcome.
-        let refusal = serde_json::from_slice::<Refusal>(&reply);
-        Err(refusal.map_or_else(|_| out_of_reach(to, status), |refusal| refusal.error))
+        let refusal =
+            serde_json::from_slice::<Refusal>(&reply).map_err(|_| out_of_reach(to, status))?;
+        Err(explain_refusal(to, name, refusal.error))
     }
 }
 
@@ -81,18 +86,33 @@ impl Http {
             None => true,
         };
         let mut connections = self.connections.lock();
-        if let Some(connection) = connections.get(to).filter(|known| is_usable(known)) {
+        if let Some((connection, used)) = connections.get_mut(to)
+            && is_usable(connection)
+        {
+            *used = Instant::now();
             return connection.clone();
-        }
-        // Forgets departed nodes before the table would grow.
-        if connections.len() == connections.capacity() {
-            connections.retain(|_, connection| is_usable(connection));
         }
         let connection = open(to.clone(), self.credentials.clone()).boxed().shared();
         // It finishes even if every caller gives up, so that no later call inherits its timeout.
         tokio::spawn(connection.clone());
-        connections.insert(to.clone(), connection.clone());
+        if connections.insert(to.clone(), (connection.clone(), Instant::now())).is_none() {
+            tokio::spawn(forget_when_idle(Arc::downgrade(&self.connections), to.clone()));
+        }
         connection
+    }
+}
+
+/// A forgotten connection closes as soon as its last call has ended.
+async fn forget_when_idle(connections: Weak<Connections>, to: Address) -> Option<()> {
+    let mut deadline = Instant::now() + IDLE_MAX;
+    loop {
+        sleep_until(deadline).await;
+        let connections = connections.upgrade()?;
+        let mut connections = connections.lock();
+        deadline = connections.get(&to)?.1 + IDLE_MAX;
+        if deadline <= Instant::now() {
+            return connections.remove(&to).map(drop);
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 /// A request. Every call must be safe to repeat, even while an earlier copy is still running.
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
-    /// It is served at `POST /v1/{NAME}`.
+    /// It is served at `POST /vN/{NAME}`, where [`crate::version`] gives `N`.
     const NAME: &'static str;
     const WIRE: Wire;
     const ACCESS: Access;

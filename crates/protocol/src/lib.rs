@@ -9,6 +9,7 @@ mod call;
 pub mod node;
 mod router;
 mod servers;
+pub mod version;
 
 pub use attempt::{Attempt, Attempted, Series};
 pub use call::{Access, Address, Call, Caller, Net, Transport, Wire};

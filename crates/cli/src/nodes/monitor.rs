@@ -57,7 +57,8 @@ async fn count_call(
     let started = Instant::now();
     let response = next.run(request).await;
     let failure = response.extensions().get::<ErrorKind>().copied();
-    metrics.calls.count(path.as_str().trim_start_matches("/v1/"), failure, started);
+    let versioned = path.as_str().strip_prefix("/v").and_then(|rest| rest.split_once('/'));
+    metrics.calls.count(versioned.map_or(path.as_str(), |(_, name)| name), failure, started);
     if response.status() == StatusCode::TOO_MANY_REQUESTS {
         metrics.rate_limited.inc();
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use forklog_core::retry::retry;
 use forklog_core::{Result, ShardId};
+use forklog_protocol::node::HostStatus;
 use forklog_protocol::{Address, call};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -111,10 +112,9 @@ async fn ping_members(node: Arc<Node>) {
     join_all(pings).await;
 }
 
-/// A host has no such call, but its refusal shows that it can be reached.
+/// Even a refusal shows that the host can be reached.
 async fn ping_host(node: Arc<Node>, host: Address) {
-    let ping = Ping { revision: 0, call_back: None };
-    let answer = timeout(PING_PATIENCE, node.net.call(&host, &ping)).await;
+    let answer = timeout(PING_PATIENCE, node.net.call(&host, &HostStatus {})).await;
     if answer.is_ok_and(|answer| !answer.is_err_and(|error| error.is_retryable())) {
         node.cluster.watchman.lock().heard_host();
     }

@@ -1,0 +1,132 @@
+//! What one node sends to another: which token, in which version, and on which connection.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{ConnectInfo, Request};
+use axum::response::IntoResponse;
+use forklog_core::{Error, ErrorKind};
+use forklog_net::{Authority, Credentials, Refusal, Role, Throttle, authenticate, connect, routes};
+use forklog_protocol::{Address, Caller, Net, Router, call};
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+#[derive(Serialize, Deserialize)]
+struct Append;
+call!(Append => (), "host/append", Binary, Host);
+
+#[derive(Serialize, Deserialize)]
+struct Forward;
+call!(Forward => (), "server/forward", Binary, Admin);
+
+struct Cluster(TempDir, Authority);
+
+impl Cluster {
+    fn new() -> Self {
+        let dir = TempDir::new().unwrap();
+        let authority = Authority::open_or_create(&dir.path().join("authority")).unwrap();
+        authority.issue(Role::Server, &[], &dir.path().join("server")).unwrap();
+        authority.issue(Role::Host, &[], &dir.path().join("host")).unwrap();
+        Self(dir, authority)
+    }
+
+    fn credentials(&self, node: &str) -> Credentials {
+        Credentials::of_node(&self.0.path().join(node)).unwrap()
+    }
+
+    fn net(&self, node: &str) -> Net {
+        connect(&self.credentials(node), &Throttle::default())
+    }
+}
+
+async fn serve(routes: axum::Router) -> Address {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = Address(format!("http://{}", listener.local_addr().unwrap()).into());
+    let service = routes.into_make_service_with_connect_info::<SocketAddr>();
+    tokio::spawn(axum::serve(listener, service).into_future());
+    address
+}
+
+#[tokio::test]
+async fn an_admin_token_goes_only_with_calls_between_servers() {
+    let cluster = Cluster::new();
+    let credentials = cluster.credentials("host");
+    let tell_scope = async move |request: Request| {
+        format!("{:?}", authenticate(&credentials, request.headers()).unwrap())
+    };
+    let spy = serve(axum::Router::new().fallback(tell_scope)).await;
+    for (node, name, scope) in [
+        ("server", "server/forward", "Admin"),
+        ("server", "mount/open", "Host"),
+        ("server", "cache/get", "Host"),
+        ("server", "some/later-call", "Host"),
+        ("host", "host/append", "Host"),
+        ("host", "cache/get", "Host"),
+    ] {
+        let seen = cluster.net(node).0.send(&spy, name, Default::default()).await.unwrap();
+        assert_eq!(seen, scope, "{name} from a {node}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_with_only_an_admin_token_does_not_start() {
+    let cluster = Cluster::new();
+    let dir = cluster.0.path().join("server");
+    std::fs::remove_file(dir.join("host-token")).unwrap();
+    let refusal = Credentials::of_node(&dir).err().unwrap();
+    assert!(refusal.message.contains("admin token to hosts"), "{refusal}");
+    assert!(Credentials::of_client(&cluster.1.token(Caller::Admin).unwrap(), None).is_ok());
+}
+
+#[tokio::test]
+async fn a_call_of_version_1_between_nodes_is_refused_unread() {
+    let cluster = Cluster::new();
+    let mut router = Router::default();
+    router.on(async |Append| Ok(())).on(async |Forward| Ok(()));
+    let current = routes(Arc::new(router), &cluster.credentials("server"), &Throttle::default());
+    let node = serve(current.clone()).await;
+    // The calls that pass through this arrive as an old node would send them.
+    let downgrade = async move |mut request: Request| {
+        *request.uri_mut() = request.uri().path().replace("/v2/", "/v1/").parse().unwrap();
+        TowerToHyperService::new(current).call(request).await
+    };
+    let as_old_node = serve(axum::Router::new().fallback(downgrade)).await;
+
+    let (host, server) = (cluster.net("host"), cluster.net("server"));
+    assert_eq!(host.call(&node, &Append).await, Ok(()));
+    let refusal = host.call(&as_old_node, &Append).await.unwrap_err();
+    assert_eq!(refusal.kind, ErrorKind::Invalid);
+    assert!(refusal.message.contains("an older forklog"), "{refusal}");
+    assert!(server.call(&as_old_node, &Forward).await.unwrap_err().is_retryable());
+}
+
+#[tokio::test]
+async fn a_node_of_version_1_is_passed_over_and_does_nothing() {
+    let old = axum::Router::new()
+        .route("/v1/host/append", axum::routing::post(async || ()))
+        .fallback(async || Refusal::from(Error::invalid("this node has no such call")));
+    let (cluster, old) = (Cluster::new(), serve(old).await);
+    let refusal = cluster.net("host").call(&old, &Append).await.unwrap_err();
+    assert!(refusal.is_retryable() && refusal.message.contains("version 2"), "{refusal}");
+}
+
+#[tokio::test]
+async fn an_idle_connection_is_not_used_again() {
+    let tell_port = async |ConnectInfo(caller): ConnectInfo<SocketAddr>| {
+        caller.port().to_string().into_response()
+    };
+    let node = serve(axum::Router::new().fallback(tell_port)).await;
+    let net = connect(&Credentials::of_client("x", None).unwrap(), &Throttle::default());
+    let port = async || net.0.send(&node, "echo", Default::default()).await.unwrap();
+    let first = port().await;
+    assert_eq!(port().await, first);
+
+    tokio::time::pause();
+    tokio::time::sleep(Duration::from_secs(239)).await;
+    tokio::time::resume();
+    assert_ne!(port().await, first);
+}

@@ -1,0 +1,51 @@
+//! The version in a call's path, which keeps nodes that would misread each other apart.
+//!
+//! Calls between nodes are postcard, which names no fields, so a changed call could be decoded as
+//! something else. The version is in the path because a node of any age refuses a path that it does
+//! not serve, whereas an old node would ignore a header.
+
+use forklog_core::Error;
+
+/// The version of the calls that clients make. They change only in ways that old clients allow.
+pub const API_VERSION: u8 = 1;
+/// The version of the calls between nodes. Raise it with any change to one of them, or to a stored
+/// format that hosts write.
+pub const NODE_VERSION: u8 = 2;
+
+/// A node's answer to a path that it does not serve. Callers recognise it, so it never changes.
+pub const NO_SUCH_CALL: &str = "this node has no such call";
+
+/// Whether only servers answer this call, and only other servers make it.
+pub fn is_between_servers(name: &str) -> bool {
+    name.starts_with("server/")
+}
+
+/// The `N` of the call's path, `/vN/NAME`.
+pub fn version_of(name: &str) -> u8 {
+    let involves_host = ["host/", "mount/", "cache/"].iter().any(|kind| name.starts_with(kind));
+    if involves_host || is_between_servers(name) { NODE_VERSION } else { API_VERSION }
+}
+
+/// The answer to a node that made the call `name` in an earlier version.
+pub fn refuse_older_caller(name: &str, version: u8) -> Error {
+    let message = format!(
+        "`{name}` came from an older forklog, which speaks version {version} and not {NODE_VERSION}"
+    );
+    // An old server passes this on to its client, who should try another server. An old host has
+    // nowhere else to save, so its programs get an error instead of waiting for ever.
+    let error = match is_between_servers(name) {
+        true => Error::unavailable(message),
+        false => Error::invalid(message),
+    };
+    error.with_hint("upgrade forklog on the calling machine")
+}
+
+/// What a caller makes of a refusal. A node that lacks a call between nodes is waiting for its
+/// upgrade, so the call may still succeed later or elsewhere.
+pub fn explain_refusal(node: &crate::Address, name: &str, refusal: Error) -> Error {
+    if refusal.message != NO_SUCH_CALL || version_of(name) == API_VERSION {
+        return refusal;
+    }
+    Error::unavailable(format!("{node} does not answer `{name}` in version {NODE_VERSION}"))
+        .with_hint("upgrade forklog on that node")
+}
