@@ -38,6 +38,7 @@ use futures::future::try_join_all;
 pub use ancestors::{Graph, Link, newest_common_ancestors};
 pub use changes::changed_paths;
 pub use file::{File, same};
+pub use git::{Status, WorkTrees};
 pub use lineage::{Ancestry, State};
 pub use lines::merge_lines;
 pub use policy::{Exclusion, Policy};

@@ -25,7 +25,7 @@ pub type Exclusion = Globs;
 
 impl Globs {
     pub fn new<'a>(globs: impl IntoIterator<Item = &'a str>) -> Self {
-        Self(globs.into_iter().filter_map(|glob| Pattern::from_bytes(glob.as_bytes())).collect())
+        globs.into_iter().filter_map(|glob| Pattern::from_bytes(glob.as_bytes())).collect()
     }
 
     /// The caller's globs come last, so that `!GLOB` can take back one of the preset's.
@@ -49,13 +49,27 @@ impl Globs {
     }
 
     fn matches_itself(&self, path: &[u8], is_dir: bool) -> bool {
-        let Some((dir, name)) = split(path) else { return false };
+        self.last_match(path, is_dir).unwrap_or(false)
+    }
+
+    /// Whether the last glob that names this very path takes it in, or takes it back with `!`.
+    pub(crate) fn last_match(&self, path: &[u8], is_dir: bool) -> Option<bool> {
+        if self.is_empty() {
+            return None;
+        }
+        let (dir, name) = split(path)?;
         let name_start = (!dir.is_empty()).then_some(path.len() - name.len());
         let (case, mode) = (Case::Sensitive, Mode::NO_MATCH_SLASH_LITERAL);
         let last = self.0.iter().rfind(|pattern| {
             pattern.matches_repo_relative_path(path.into(), name_start, Some(is_dir), case, mode)
         });
-        last.is_some_and(|pattern| !pattern.is_negative())
+        last.map(|pattern| !pattern.is_negative())
+    }
+}
+
+impl FromIterator<Pattern> for Globs {
+    fn from_iter<I: IntoIterator<Item = Pattern>>(patterns: I) -> Self {
+        Self(patterns.into_iter().collect())
     }
 }
 

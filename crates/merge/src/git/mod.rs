@@ -3,8 +3,10 @@
 //! Objects only add up. Refs merge by name, whether they are loose or packed. `HEAD`, the index and
 //! a command that has stopped halfway describe one checkout, so they come from one side.
 
+mod index;
 mod refs;
 mod sides;
+mod work_trees;
 
 use std::sync::Arc;
 
@@ -14,6 +16,7 @@ use forklog_tree::{Inode, Kind};
 
 use self::refs::{HEAD, PACKED_REFS, Refs, is_hash, is_of_checkout};
 use self::sides::Sides;
+pub use self::work_trees::{Status, WorkTrees};
 use crate::Ancestry;
 use crate::file::File;
 use crate::inodes::UNNUMBERED;

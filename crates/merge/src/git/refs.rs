@@ -141,7 +141,7 @@ fn is_ref_name(name: &[u8]) -> bool {
 }
 
 /// Empty if there is no such file.
-async fn read_file(tree: &Tree, path: &[u8], limit: u64) -> Result<Bytes> {
+pub async fn read_file(tree: &Tree, path: &[u8], limit: u64) -> Result<Bytes> {
     match File::at(tree, path).await? {
         Some(file) if file.is_regular() => file.read(tree.chunks(), limit).await,
         _ => Ok(Bytes::new()),

@@ -12,4 +12,5 @@ mod reference;
 mod reference_links;
 mod stored;
 mod times;
+mod work_trees;
 mod world;
