@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Result};
 use forklog_protocol::api::{BeginImport, FinishImport, ImportBegun, TouchImport};
-use forklog_tree::{Chunks, GitOwner, ImportOptions, PackWriter, Progress};
+use forklog_tree::{Chunks, FixedPath, GitOwner, ImportOptions, PackWriter, Progress};
 
 use crate::packs::ImportPacks;
 use crate::{Client, fresh_key};
@@ -21,6 +21,8 @@ pub struct Import {
     pub name: Option<String>,
     /// The id or name of a base to share unchanged data with.
     pub from: Option<String>,
+    /// Where programs will see the workspace, if not at the default path.
+    pub at: Option<FixedPath>,
     /// Makes git's index in the base match a mount with this owner.
     pub refresh_git_index: Option<GitOwner>,
     pub progress: Option<Arc<dyn Fn(Progress) + Send + Sync>>,
@@ -30,7 +32,7 @@ pub struct Import {
 
 impl Client {
     pub async fn import(&self, dir: &Path, import: Import) -> Result<BaseId> {
-        let Import { name, from, refresh_git_index, progress, key } = import;
+        let Import { name, from, at, refresh_git_index, progress, key } = import;
         // The same relative path in another directory is another request.
         let dir = std::path::absolute(dir)
             .map_err(|cause| Error::invalid(format!("cannot import {dir:?}: {cause}")))?;
@@ -42,15 +44,20 @@ impl Client {
             let options = ImportOptions { from, refresh_git_index, progress };
             forklog_tree::import(&dir, &writer, options).await
         };
-        self.import_with(begin, build).await
+        self.import_with(begin, at, build).await
     }
 
     /// `build` stores a tree, given the root of `begin.from`. It is not run for a key's repeat.
     pub async fn import_with<F: Future<Output = Result<ChunkRef>>>(
         &self,
-        begin: BeginImport,
+        mut begin: BeginImport,
+        at: Option<FixedPath>,
         build: impl FnOnce(PackWriter, Option<ChunkRef>) -> F,
     ) -> Result<BaseId> {
+        if let Some(at) = &at {
+            // The same key with another path is another request.
+            begin.source += &format!(" at {at}");
+        }
         let (upload, from) = match self.call(&begin).await? {
             ImportBegun::Done(imported) => return Ok(imported.base),
             ImportBegun::Open { upload, from } => (upload, from),
@@ -59,9 +66,16 @@ impl Client {
         let packs = ImportPacks { client: self.clone(), key: key.clone() };
         let writer = PackWriter::new(Chunks::new(Arc::new(packs), CACHE_BYTES), upload);
         let touch = TouchImport { upload, key: key.clone() };
+        let build = async {
+            let root = build(writer.clone(), from).await?;
+            match at {
+                Some(at) => at.store_in(root, &writer).await,
+                None => Ok(root),
+            }
+        };
         let built = tokio::select! {
             biased;
-            built = build(writer, from) => built,
+            built = build => built,
             refusal = self.keep_open(&touch) => return Err(refusal),
         };
         if built.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {

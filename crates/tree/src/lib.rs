@@ -12,6 +12,7 @@ mod chunk;
 mod chunks;
 mod disk;
 mod files;
+mod fixed_path;
 mod map;
 pub mod pack;
 pub mod testing;
@@ -24,6 +25,7 @@ pub use disk::{
     import, import_archive,
 };
 pub use files::*;
+pub use fixed_path::{FixedPath, WORKSPACE_INO};
 pub use map::{Difference, KEY_BYTES_MAX, KeyRange, Layered, Map, VALUE_BYTES_MAX};
 pub use verify::read_verified;
 pub use writer::{PackWriter, batches};

@@ -43,6 +43,8 @@ pub struct ImportQuery {
     name: Option<String>,
     /// The id or name of a base to share unchanged data with.
     from: Option<String>,
+    /// Where programs will see the workspace. The default is `/workspace`.
+    at: Option<String>,
     /// What is being imported, in any words. The same key with another source is `key_reused`.
     source: Option<String>,
 }
@@ -89,12 +91,13 @@ async fn export(State(archives): State<Archives>, request: Request) -> Result<Re
 
 impl Archives {
     async fn import(&self, client: Client, query: ImportQuery, body: Body) -> Result<Imported> {
-        let ImportQuery { key, name, from, source } = query;
+        let ImportQuery { key, name, from, at, source } = query;
+        let at = at.as_deref().map(str::parse).transpose()?;
         let _turn = self.turn()?;
         let begin = BeginImport { source: source.unwrap_or_default(), name, from, key };
         let input = StreamReader::new(unless_silent(body));
         let build = |writer, from| async move { import_archive(input, &writer, from).await };
-        Ok(Imported { base: client.import_with(begin, build).await? })
+        Ok(Imported { base: client.import_with(begin, at, build).await? })
     }
 
     async fn export(&self, client: Client, body: Body) -> Result<Response> {

@@ -68,11 +68,15 @@ class AsyncClient:
         *,
         name: str | None = None,
         from_base: str | None = None,
+        at: str | None = None,
         key: str | None = None,
     ) -> str:
-        """Snapshots a directory as a base, which shares unchanged data with `from_base`."""
+        """Snapshots a directory as a base, which shares unchanged data with `from_base`.
+
+        Commands will see its workspaces at the path `at`, or else at `/workspace`.
+        """
         top, key = Path.cwd() / directory, _or_fresh(key)
-        query = {"key": key, "source": ascii(str(top)), "name": name, "from": from_base}
+        query = {"key": key, "source": ascii(str(top)), "name": name, "from": from_base, "at": at}
         given = {field: value for field, value in query.items() if value is not None}
 
         async def archive() -> AsyncIterator[bytes]:

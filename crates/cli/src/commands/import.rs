@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use forklog_client::Import;
 use forklog_core::Result;
 use forklog_protocol::api::{Imported, Owner};
-use forklog_tree::GitOwner;
+use forklog_tree::{FixedPath, GitOwner};
 
 use super::flags::{Key, own_user, owner};
 use crate::context::Context;
@@ -25,6 +25,9 @@ pub struct ImportArgs {
     /// Share unchanged data with an earlier base
     #[arg(long, value_name = "BASE")]
     from: Option<String>,
+    /// Where `enter` and `run` show the workspace [default: /workspace]
+    #[arg(long, value_name = "PATH")]
+    at: Option<FixedPath>,
     /// Update .git/index in the base (not in DIR), so that git need not reread every file
     #[arg(long)]
     refresh_git_index: bool,
@@ -43,6 +46,7 @@ impl ImportArgs {
         let import = Import {
             name: self.name,
             from: self.from,
+            at: self.at,
             refresh_git_index: self.refresh_git_index.then_some(GitOwner { uid, gid }),
             progress: show_progress(&bar),
             key: None,

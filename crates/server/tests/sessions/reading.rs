@@ -168,7 +168,7 @@ async fn an_import_that_was_given_up_does_not_call_its_collected_base_damaged() 
         Ok(root)
     };
     let client = rig.client();
-    let mut import = pin!(client.import_with(rig.begin_import(None, Some(base)), build));
+    let mut import = pin!(client.import_with(rig.begin_import(None, Some(base)), None, build));
     assert!(timeout(Duration::from_secs(1), &mut import).await.is_err());
     // The client is stopped for longer than a server waits for it.
     sleep(Duration::from_secs(120)).await;

@@ -16,11 +16,17 @@ const XATTR_BYTES_MAX: i64 = 64 << 10;
 const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
 /// Every inode has it, so that any path leads to its mount's lease. It is never listed or saved.
 const LEASE_XATTR: &[u8] = b"user.forklog.lease";
+/// The same holds for this one, which gives the path at which programs should see the workspace.
+const FIXED_PATH_XATTR: &[u8] = b"user.forklog.at";
 
 impl Workspace {
     pub async fn get_xattr(&self, ino: u64, name: &[u8]) -> FsResult<Bytes> {
         if name == LEASE_XATTR {
             return self.lease().map(|lease| lease.to_string().into()).ok_or(Errno::NODATA);
+        }
+        if name == FIXED_PATH_XATTR {
+            let path = self.query(|view| async move { Ok(view.live.tree.fixed_path().await?) });
+            return Ok(path.await?.to_string().into());
         }
         check_name(name)?;
         let ino = Ino(ino);
@@ -61,7 +67,7 @@ impl Workspace {
         mode: XattrMode,
     ) -> FsResult<()> {
         check_name(name)?;
-        ensure(name != LEASE_XATTR, Errno::PERM)?;
+        ensure(name != LEASE_XATTR && name != FIXED_PATH_XATTR, Errno::PERM)?;
         self.change(Touches::Metadata, |mut txn| async move {
             let mut inode = txn.inode(ino).await?;
             let xattrs = txn.view.files_of(ino).tree.xattrs(ino).await?;
