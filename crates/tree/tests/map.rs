@@ -7,7 +7,7 @@ use bytes::Bytes;
 use forklog_core::ErrorKind;
 use forklog_tree::testing::{MemoryPacks, upload};
 use forklog_tree::{Difference, KeyRange, Layered, Map, PackWriter, VALUE_BYTES_MAX};
-use futures::FutureExt;
+use futures::{FutureExt, TryStreamExt};
 use proptest::prelude::*;
 
 type Model = BTreeMap<Bytes, Bytes>;
@@ -146,4 +146,28 @@ async fn the_largest_values_fit_and_larger_ones_are_refused() {
     assert_eq!(stored.get(&key(1)).await.unwrap().unwrap().len(), VALUE_BYTES_MAX);
     let refusal = map.apply(of_size(VALUE_BYTES_MAX + 1), &writer).await.unwrap_err();
     assert_eq!(refusal.kind, ErrorKind::Invalid);
+}
+
+#[tokio::test]
+async fn a_large_difference_comes_in_bounded_batches() {
+    let packs = MemoryPacks::new();
+    let writer = PackWriter::new(packs.chunks(), upload(1));
+    // The sides run out of loaded leaves at different keys.
+    let sides = [
+        numbered((0..90_000).step_by(2), Some(&[1; 600])),
+        numbered((9000..99_000).step_by(3), Some(&[2; 700])),
+    ];
+    let (mut maps, mut models) = (Vec::new(), Vec::new());
+    for edits in sides {
+        models.push(Model::from_iter(edits.iter().cloned().map(|(key, it)| (key, it.unwrap()))));
+        let root = Map::empty(packs.chunks()).apply(edits, &writer).await.unwrap();
+        writer.flush().await.unwrap();
+        maps.push(Map::open(packs.chunks(), root));
+    }
+    let mut batches = maps[0].differences(&maps[1]);
+    let mut all = batches.try_next().await.unwrap().unwrap();
+    let first_reads = packs.reads.load(Ordering::SeqCst);
+    all.extend(batches.try_concat().await.unwrap());
+    assert!(2 * first_reads < packs.reads.load(Ordering::SeqCst));
+    assert!(all == differences(&models[0], &models[1]));
 }

@@ -1,12 +1,15 @@
 //! A stored map seen through edits that are not yet folded into it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::iter::from_fn;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Result};
 use futures::future::{try_join, try_join_all};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use imbl::OrdMap;
 
 use super::{Difference, KeyRange, Map, Node, push_up_to};
@@ -98,6 +101,35 @@ impl Layered {
 
     /// What turns this map into `new`, in key order.
     pub async fn diff(&self, new: &Self) -> Result<Vec<Difference>> {
+        self.differences(new).try_concat().await
+    }
+
+    /// As [`Self::diff`], in batches of bounded size apart from the edits.
+    pub fn differences<'a>(&'a self, new: &'a Self) -> BoxStream<'a, Result<Vec<Difference>>> {
+        let start = async move {
+            let mut stored = self.map.differences(&new.map);
+            let (first, edited) = try_join(stored.try_next(), self.at_edited_keys(new)).await?;
+            let mut edited = edited.into_iter().peekable();
+            // The edits that lie past the last stored difference go in a final batch.
+            let batches = stream::iter(first.map(Ok)).chain(stored).map_ok(Some);
+            Ok(batches.chain(stream::iter([Ok(None)])).map_ok(move |batch| {
+                let mut merged = Vec::new();
+                let Some(batch) = batch else {
+                    return edited.by_ref().filter(|change| change.old != change.new).collect();
+                };
+                for stored in batch {
+                    merged.extend(from_fn(|| edited.next_if(|it| it.key < stored.key)));
+                    merged.push(edited.next_if(|it| it.key == stored.key).unwrap_or(stored));
+                }
+                merged.retain(|change| change.old != change.new);
+                merged
+            }))
+        };
+        start.try_flatten_stream().boxed()
+    }
+
+    /// Both values of each key that either side has edited, even if they are equal.
+    async fn at_edited_keys(&self, new: &Self) -> Result<Vec<Difference>> {
         let edited: BTreeSet<&Bytes> = self.edits.keys().chain(new.edits.keys()).collect();
         let mut lookups = Vec::with_capacity(edited.len());
         for key in edited {
@@ -106,10 +138,7 @@ impl Layered {
                 Ok(Difference { key: key.clone(), old, new })
             });
         }
-        let (stored, edited) = try_join(self.map.diff(&new.map), try_join_all(lookups)).await?;
-        let by_key = stored.into_iter().chain(edited).map(|change| (change.key.clone(), change));
-        let changes = BTreeMap::from_iter(by_key).into_values();
-        Ok(changes.filter(|change| change.old != change.new).collect())
+        try_join_all(lookups).await
     }
 
     /// The root of a stored map with the same contents. It is durable after `writer.flush()`.
