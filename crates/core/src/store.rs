@@ -51,6 +51,11 @@ pub trait Store: Send + Sync + 'static {
     /// Every object under `prefix`, which ends in `/`, in key order. Never a partial answer.
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>>;
 
+    /// Whether any object lies under `prefix`. A real store answers without listing them all.
+    async fn has_any(&self, prefix: &str) -> Result<bool> {
+        Ok(!self.list(prefix).await?.is_empty())
+    }
+
     /// Deleting what is not there succeeds.
     async fn delete(&self, keys: &[String]) -> Result<()>;
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use forklog_core::{Error, Result, Store, is_loopback};
 use url::Url;
 
-use crate::Keys;
 use crate::s3::S3Store;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -26,6 +25,12 @@ pub struct StoreArgs {
     /// Trust the authority in this PEM file for the store, instead of the system's
     #[arg(long, env = "FORKLOG_STORE_CA", value_name = "FILE")]
     pub store_ca: Option<PathBuf>,
+    /// Send requests to BUCKET.HOST, for a store that takes no bucket in the path
+    #[arg(long, env = "FORKLOG_STORE_VIRTUAL_HOSTED")]
+    pub store_virtual_hosted: bool,
+    /// Reach an https store through this proxy. $HTTPS_PROXY and its like are ignored
+    #[arg(long, env = "FORKLOG_STORE_PROXY", hide_env_values = true, value_name = "URL")]
+    pub store_proxy: Option<String>,
 }
 
 impl StoreArgs {
@@ -36,6 +41,8 @@ impl StoreArgs {
             store_cloud_identity: false,
             store_region: std::env::var("AWS_REGION").ok(),
             store_ca: None,
+            store_virtual_hosted: false,
+            store_proxy: None,
         }
     }
 
@@ -45,25 +52,18 @@ impl StoreArgs {
     }
 
     pub fn location(&self) -> Result<Location> {
-        Location::parse(&self.store, std::env::var("AWS_ENDPOINT_URL").ok().as_deref())
+        Location::parse(&self.store, |name| std::env::var(name).ok().filter(|it| !it.is_empty()))
     }
 
-    /// `None` only if the user asked for the cloud's metadata service.
-    pub(crate) fn keys(&self) -> Result<Option<Keys>> {
-        match &self.store_credentials {
-            Some(path) => Keys::read(path).map(Some),
-            None => self.require(Keys::from_environment()),
+    pub(crate) fn region(&self) -> Result<&str> {
+        let region = self.store_region.as_deref().filter(|it| !it.is_empty());
+        let region = region.unwrap_or("us-east-1");
+        // On AWS the region is part of the host's name.
+        match region.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c)) {
+            true => Ok(region),
+            false => Err(Error::invalid(format!("{region:?} is not the name of a region"))
+                .with_hint("check --store-region and AWS_REGION")),
         }
-    }
-
-    fn require(&self, keys: Option<Keys>) -> Result<Option<Keys>> {
-        if keys.is_some() || self.store_cloud_identity {
-            return Ok(keys);
-        }
-        Err(Error::invalid("no credentials for the store").with_hint(
-            "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --store-credentials FILE; \
-             on a cloud machine with a role, pass --store-cloud-identity",
-        ))
     }
 }
 
@@ -77,11 +77,11 @@ pub struct Location {
 }
 
 impl Location {
-    fn parse(text: &str, default_endpoint: Option<&str>) -> Result<Self> {
+    fn parse(text: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self> {
         let url = parse_url(text)?;
         let mut parts = url.path().split('/').filter(|part| !part.is_empty());
         let (endpoint, bucket) = match url.scheme() {
-            "s3" => (default_endpoint.map(parse_url).transpose()?, url.host_str()),
+            "s3" => (endpoint_of_s3_urls(variable)?, url.host_str()),
             _ => (Some(url.clone()), parts.next()),
         };
         let bucket = bucket.ok_or_else(|| bad_url("names no bucket"))?.to_owned();
@@ -93,9 +93,33 @@ impl Location {
         Ok(Self { endpoint: endpoint.as_ref().map(secure_origin).transpose()?, bucket, prefix })
     }
 
-    pub(crate) fn is_loopback_http(&self) -> bool {
-        self.endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http:"))
+    /// Where requests go: the bucket's URL, to which an object's name is added.
+    pub(crate) fn bucket_url(&self, region: &str, is_virtual_hosted: bool) -> Result<Url> {
+        let aws = format!("https://s3.{region}.amazonaws.com");
+        let mut url = parse_url(self.endpoint.as_ref().unwrap_or(&aws))?;
+        if !is_virtual_hosted {
+            url.set_path(&self.bucket);
+            return Ok(url);
+        }
+        let host = url.domain().map(|domain| format!("{}.{domain}", self.bucket));
+        host.and_then(|host| url.set_host(Some(&host)).ok()).ok_or_else(|| {
+            Error::invalid("--store-virtual-hosted needs a host's name in the store's URL")
+        })?;
+        Ok(url)
     }
+}
+
+/// An `s3://` URL names no host. AWS's own tools prefer `AWS_ENDPOINT_URL_S3`, so neither following
+/// that variable nor ignoring it is sure to be what the user meant.
+fn endpoint_of_s3_urls(variable: impl Fn(&str) -> Option<String>) -> Result<Option<Url>> {
+    let endpoint = variable("AWS_ENDPOINT_URL");
+    for name in ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT"] {
+        if variable(name).is_some_and(|other| Some(other) != endpoint) {
+            return Err(Error::invalid(format!("{name} is set, so an s3:// URL is ambiguous"))
+                .with_hint("unset it, or write the store as https://HOST:PORT/BUCKET/PREFIX"));
+        }
+    }
+    endpoint.as_deref().map(parse_url).transpose()
 }
 
 fn parse_url(text: &str) -> Result<Url> {
@@ -137,8 +161,33 @@ mod tests {
         ] {
             let (endpoint, prefix) = (endpoint.map(str::to_owned), prefix.to_owned());
             let expected = Location { endpoint, bucket: "lab".into(), prefix };
-            assert_eq!(Location::parse(url, default), Ok(expected));
+            let variable = |name: &str| default.filter(|_| name == "AWS_ENDPOINT_URL");
+            assert_eq!(Location::parse(url, |name| variable(name).map(Into::into)), Ok(expected));
         }
+    }
+
+    #[test]
+    fn another_endpoint_variable_is_refused_or_has_no_say() {
+        for name in ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT"] {
+            let variable = |asked: &str| (asked == name).then(|| "https://other.example".into());
+            assert!(Location::parse("s3://lab", variable).unwrap_err().message.contains(name));
+            let named = Location::parse("https://store.example/lab", variable).unwrap();
+            assert_eq!(named.endpoint.unwrap(), "https://store.example");
+        }
+        let store_region = Some("other.example/".into());
+        assert!(StoreArgs { store_region, ..StoreArgs::new("s3://lab", None) }.region().is_err());
+    }
+
+    #[test]
+    fn the_bucket_goes_in_the_path_or_in_the_host() {
+        let url = |text, is_virtual_hosted| {
+            let location = Location::parse(text, |_| None)?;
+            location.bucket_url("eu-west-1", is_virtual_hosted).map(String::from)
+        };
+        assert_eq!(url("s3://lab/a", false).unwrap(), "https://s3.eu-west-1.amazonaws.com/lab");
+        assert_eq!(url("s3://lab/a", true).unwrap(), "https://lab.s3.eu-west-1.amazonaws.com/");
+        assert_eq!(url("https://s.example:9/lab/a", true).unwrap(), "https://lab.s.example:9/");
+        assert!(url("https://127.0.0.1/lab", true).is_err());
     }
 
     #[test]
@@ -151,14 +200,8 @@ mod tests {
             ("s3://lab/a b", "only letters"),
             ("lab", "malformed"),
         ] {
-            let message = Location::parse(url, None).unwrap_err().message;
+            let message = Location::parse(url, |_| None).unwrap_err().message;
             assert!(message.contains(problem) && !message.contains("hunter2"), "{message}");
         }
-    }
-
-    #[test]
-    fn no_keys_is_an_error() {
-        let error = StoreArgs::new("s3://lab", None).require(None).err().unwrap();
-        assert_eq!(error.message, "no credentials for the store");
     }
 }

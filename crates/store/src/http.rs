@@ -5,6 +5,7 @@
 //! It also checks listings, since the library takes any XML for the last page of one.
 
 use std::error::Error as StdError;
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::time::Duration;
 
@@ -14,6 +15,9 @@ use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
+use url::Url;
+
+use crate::StoreArgs;
 
 /// Under the 20 s or so after which S3 closes an idle connection.
 const IDLE_MAX: Duration = Duration::from_secs(15);
@@ -41,14 +45,24 @@ pub fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn StdErro
 pub struct Http(reqwest::Client);
 
 impl Http {
-    pub fn new(is_loopback_http: bool, authority: Option<&Path>) -> Result<Self> {
-        let builder = reqwest::Client::builder()
+    pub fn new(bucket: &Url, args: &StoreArgs) -> Result<Self> {
+        let mut builder = reqwest::Client::builder()
             .http1_only()
             .pool_idle_timeout(IDLE_MAX)
+            .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .retry(reqwest::retry::never());
-        let builder = match authority {
-            _ if is_loopback_http => builder.no_proxy().tls_certs_only([]),
+        if let Some(proxy) = &args.store_proxy {
+            let malformed = |_| Error::invalid("the URL of the store's proxy is malformed");
+            builder = builder.proxy(reqwest::Proxy::https(proxy).map_err(malformed)?);
+        }
+        let is_plain = bucket.scheme() == "http";
+        // Plain text must stay on loopback, whatever a name server makes of `BUCKET.localhost`.
+        if let Some(name) = bucket.domain().filter(|_| is_plain && args.store_virtual_hosted) {
+            builder = builder.resolve(name, (Ipv4Addr::LOCALHOST, 0).into());
+        }
+        let builder = match &args.store_ca {
+            _ if is_plain => builder.tls_certs_only([]),
             Some(path) => builder.tls_certs_only(certificates(path)?),
             None => builder,
         };

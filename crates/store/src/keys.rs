@@ -8,7 +8,7 @@ use std::path::Path;
 use forklog_core::{Error, Result};
 
 /// Deliberately not `Debug`, so that it cannot reach a log.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Keys {
     pub id: String,
     pub secret: String,
@@ -50,14 +50,10 @@ impl Keys {
             .map_err(|error| Error::invalid(format!("cannot write {}: {error}", path.display())))
     }
 
-    pub(crate) fn from_environment() -> Option<Self> {
-        Self::from_settings(|name| std::env::var(name).ok())
-    }
-
     fn parse(text: &str) -> Option<Self> {
         let mut in_default = true;
         let mut settings = Vec::new();
-        for line in text.lines().map(str::trim) {
+        for line in text.trim_start_matches('\u{feff}').lines().map(str::trim) {
             if line.starts_with('[') {
                 in_default = line == "[default]";
             } else if in_default {
@@ -70,7 +66,7 @@ impl Keys {
         })
     }
 
-    fn from_settings(get: impl Fn(&str) -> Option<String>) -> Option<Self> {
+    pub(crate) fn from_settings(get: impl Fn(&str) -> Option<String>) -> Option<Self> {
         // The client library panics on a value that cannot be a header.
         let usable = |value: &String| !value.is_empty() && !value.contains(char::is_control);
         let get = |name| get(name).filter(usable);
@@ -93,7 +89,8 @@ mod tests {
         let other = "[other]\naws_access_key_id=no\naws_secret_access_key=no\n";
         assert!(Keys::parse(other).is_none());
         let both = format!("{other}[default]\naws_access_key_id = a\naws_secret_access_key = b=\n");
-        let keys = Keys::parse(&both).unwrap();
+        assert!(Keys::parse(&format!("\u{feff}{other}")).is_none());
+        let keys = Keys::parse(&both.replace('\n', "\r\n")).unwrap();
         assert_eq!((&*keys.id, &*keys.secret, keys.session_token), ("a", "b=", None));
     }
 

@@ -2,6 +2,7 @@
 
 mod args;
 mod http;
+mod identity;
 mod keys;
 mod s3;
 

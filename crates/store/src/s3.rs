@@ -1,19 +1,20 @@
 //! [`Store`] over the S3 API: one attempt per call, and no failure mistaken for an answer.
 
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{Condition, Error, Listed, Object, PutOutcome, Result, Store, Version};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion};
+use parking_lot::Mutex;
 
 use crate::http::{Http, Refusal, causes};
-use crate::{Location, StoreArgs};
+use crate::{Location, StoreArgs, identity};
 
 /// Fifty times the p99 of a small request.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,40 +22,33 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const SLOWEST_TRANSFER: f64 = 500e3;
 /// The most that S3 deletes in one request.
 const DELETE_BATCH: usize = 1000;
+const DENIAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct S3Store {
     client: AmazonS3,
     location: Location,
+    denial_logged: Mutex<Option<Instant>>,
 }
 
 impl S3Store {
     pub fn new(location: Location, args: &StoreArgs) -> Result<Self> {
-        let mut builder = match args.keys()? {
-            Some(keys) => {
-                let builder = AmazonS3Builder::new()
-                    .with_access_key_id(keys.id)
-                    .with_secret_access_key(keys.secret);
-                keys.session_token.into_iter().fold(builder, AmazonS3Builder::with_token)
-            }
-            // Only here may the library look for the machine's, task's or pod's role.
-            None => AmazonS3Builder::from_env(),
-        };
-        if let Some(endpoint) = &location.endpoint {
-            builder = builder.with_endpoint(endpoint);
-        }
-        if let Some(region) = &args.store_region {
-            builder = builder.with_region(region);
-        }
-        let client = builder
+        let region = args.region()?;
+        let bucket = location.bucket_url(region, args.store_virtual_hosted)?;
+        let client = identity::builder(args, |name| std::env::var(name).ok())?
+            .with_region(region)
             .with_bucket_name(&location.bucket)
-            .with_http_connector(Http::new(location.is_loopback_http(), args.store_ca.as_deref())?)
+            // With this setting the library takes the endpoint for the bucket's whole URL.
+            .with_virtual_hosted_style_request(true)
+            .with_endpoint(bucket.as_str().trim_end_matches('/'))
+            .with_http_connector(Http::new(&bucket, args)?)
             // A retried create would find its own first copy, and report that it had lost.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            // TLS or loopback already protects the body, and SHA-256 would cost a core per GB/s.
-            .with_unsigned_payload(true)
+            // The signature then covers the body's SHA-256, so the store refuses a damaged body.
+            .with_unsigned_payload(false)
             .build()
             .map_err(|error| Error::invalid(format!("cannot use the store: {error}")))?;
-        Ok(Self { client, location })
+        tracing::info!(%bucket, prefix = location.prefix, "using the store");
+        Ok(Self { client, location, denial_logged: Mutex::default() })
     }
 
     fn path(&self, key: &str) -> Result<Path> {
@@ -87,6 +81,33 @@ impl S3Store {
         Ok(Some(Object { bytes, version }))
     }
 
+    /// Lists page after page, to the end or until it has enough.
+    async fn list_until(
+        &self,
+        prefix: &str,
+        is_enough: fn(&[Listed]) -> bool,
+    ) -> Result<Vec<Listed>> {
+        let root = &self.location.prefix;
+        let full_prefix = format!("{root}{prefix}");
+        let (mut listed, mut page_token) = (Vec::new(), None);
+        loop {
+            let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
+            let page = bounded(0, self.client.list_paginated(Some(&full_prefix), options)).await?;
+            let page = page.map_err(|error| self.explain("list", prefix, &error))?;
+            listed.extend(page.result.objects.iter().filter_map(|object| {
+                let key = object.location.as_ref().strip_prefix(root)?.to_owned();
+                Some(Listed { key, size: object.size })
+            }));
+            // An empty token ends a listing too. Sending it back could start it over.
+            page_token = page.page_token.filter(|token| !token.is_empty());
+            if page_token.is_none() || is_enough(&listed) {
+                // Directory buckets list in no particular order.
+                listed.sort_by(|a, b| a.key.cmp(&b.key));
+                return Ok(listed);
+            }
+        }
+    }
+
     fn explain(&self, verb: &str, key: &str, error: &object_store::Error) -> Error {
         let cause = causes(error).last().expect("the error itself is the first");
         let message = format!("cannot {verb} {key} in bucket {}: {cause}", self.location.bucket);
@@ -99,6 +120,7 @@ impl S3Store {
                 Error::unavailable(message).with_hint("check this machine's clock")
             }
             Some((401 | 403, _) | (_, "ExpiredToken" | "InvalidToken")) => {
+                self.log_denial(&message);
                 Error::denied(message).with_hint("check the store's keys and their permissions")
             }
             Some((301, _) | (_, "AuthorizationHeaderMalformed")) => {
@@ -107,6 +129,15 @@ impl S3Store {
             Some((405 | 501, _)) => Error::invalid(message)
                 .with_hint("forklog needs an S3 service with conditional writes"),
             _ => Error::unavailable(message),
+        }
+    }
+
+    /// Most callers retry in silence, so expired keys would otherwise look like an outage.
+    fn log_denial(&self, message: &str) {
+        let mut logged = self.denial_logged.lock();
+        if logged.is_none_or(|at| at.elapsed() >= DENIAL_LOG_INTERVAL) {
+            *logged = Some(Instant::now());
+            tracing::error!(cause = message, "the store denied a request; check its keys");
         }
     }
 }
@@ -146,25 +177,11 @@ impl Store for S3Store {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
-        let root = &self.location.prefix;
-        let full_prefix = format!("{root}{prefix}");
-        let (mut listed, mut page_token) = (Vec::new(), None);
-        loop {
-            let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-            let page = bounded(0, self.client.list_paginated(Some(&full_prefix), options)).await?;
-            let page = page.map_err(|error| self.explain("list", prefix, &error))?;
-            listed.extend(page.result.objects.iter().filter_map(|object| {
-                let key = object.location.as_ref().strip_prefix(root)?.to_owned();
-                Some(Listed { key, size: object.size })
-            }));
-            // An empty token ends a listing too. Sending it back could start it over.
-            page_token = page.page_token.filter(|token| !token.is_empty());
-            if page_token.is_none() {
-                // Directory buckets list in no particular order.
-                listed.sort_by(|a, b| a.key.cmp(&b.key));
-                return Ok(listed);
-            }
-        }
+        self.list_until(prefix, |_| false).await
+    }
+
+    async fn has_any(&self, prefix: &str) -> Result<bool> {
+        Ok(!self.list_until(prefix, |listed| !listed.is_empty()).await?.is_empty())
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {

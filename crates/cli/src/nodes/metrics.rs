@@ -137,6 +137,10 @@ impl Store for MeasuredStore {
         self.timed("list", self.store.list(prefix)).await
     }
 
+    async fn has_any(&self, prefix: &str) -> Result<bool> {
+        self.timed("list", self.store.has_any(prefix)).await
+    }
+
     async fn delete(&self, keys: &[String]) -> Result<()> {
         self.timed("delete", self.store.delete(keys)).await
     }
