@@ -47,7 +47,7 @@ pub async fn paths_of(tree: &Tree, ino: Ino) -> Result<Vec<Path>> {
 }
 
 pub async fn children(tree: &Tree, dir: &[u8], ino: Ino) -> Result<Vec<(Path, Entry)>> {
-    let entries = tree.entries(ino, 0, usize::MAX).await?;
+    let entries = tree.entries(ino, None, usize::MAX).await?;
     entries.into_iter().map(|it| Ok((checked(join(dir, &it.name))?, it.entry))).collect()
 }
 

@@ -115,7 +115,7 @@ pub async fn plan(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
 
     let (conflicts, decided) = report(&table.rows);
     let action = match conflicts.is_empty() {
-        true => Action::Rewrite(Arc::new(Rewrite::new(chunks, table.rows).await?)),
+        true => Action::Rewrite(Arc::new(Rewrite::new(&table.sides.target, table.rows).await?)),
         false => Action::Refuse(conflicts),
     };
     Ok(Plan { action, decided })

@@ -1,23 +1,26 @@
 //! Turns a merged table into edits of the target's map.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use bytes::Bytes;
-use forklog_core::{Edits, Error, Result, Timestamp, UploadId};
-use forklog_tree::{Chunks, Entry, Ino, Inode, Key, Kind};
+use forklog_core::{Edits, Error, Result, Timestamp};
+use forklog_tree::{Entry, Ino, Inode, Key, Kind, Numbering, Tree};
 
 use crate::file::File;
 use crate::in_batches;
-use crate::inodes::{Placed, place};
+use crate::inodes::{Placed, UNNUMBERED, place};
 use crate::outputs::{self, OUTPUT_TIME, Objects};
 use crate::path::split;
 use crate::row::Rows;
 
-/// A merge with no conflict, which lacks only its time and its new inode numbers.
+/// A merge with no conflict, which lacks only its time.
 pub struct Rewrite {
     rows: Rows,
     /// Each with whether it is a build output from the source.
     placed: Vec<(Placed, bool)>,
+    /// The target's, which numbers the inodes that are new to it.
+    numbering: Numbering,
 }
 
 /// The keys that the rows stand for in one tree.
@@ -26,12 +29,13 @@ type Items = BTreeMap<Bytes, Bytes>;
 type Names<'a> = BTreeMap<&'a [u8], Entry>;
 
 impl Rewrite {
-    pub(crate) async fn new(chunks: &Chunks, rows: Rows) -> Result<Self> {
-        let placed = place(&rows);
+    pub(crate) async fn new(target: &Tree, rows: Rows) -> Result<Self> {
+        let (chunks, mut placed) = (target.chunks(), place(&rows));
+        let numbering = give_ids(&mut placed, target).await?;
         let objects = Objects::among(&rows);
         let outputs = placed.iter().map(|it| outputs::is_brought(it, &objects, chunks)).collect();
         let outputs = in_batches(outputs).await?;
-        Ok(Self { rows, placed: placed.into_iter().zip(outputs).collect() })
+        Ok(Self { rows, placed: placed.into_iter().zip(outputs).collect(), numbering })
     }
 
     /// The whole seconds in which files were written that this replaces by others of their size.
@@ -45,18 +49,16 @@ impl Rewrite {
         seconds
     }
 
-    /// In key order. `upload` numbers the few inodes that cannot keep the number that they had.
-    pub fn edits(&self, stamp: Timestamp, upload: UploadId) -> Result<Edits> {
+    /// In key order.
+    pub fn edits(&self, stamp: Timestamp) -> Result<Edits> {
         let targets =
             || self.rows.iter().filter_map(|(path, row)| Some((path, row.target.as_ref()?)));
         let old_files: BTreeMap<Ino, &File> = targets().map(|(_, it)| (it.ino, &**it)).collect();
         let old_names: Names = targets().map(|(path, it)| (&path[..], entry(it.ino, it))).collect();
 
-        let mut fresh = (0..).map_while(|counter| Ino::fresh(upload, counter));
         let mut new_names = Names::new();
         for (placed, _) in &self.placed {
-            let ino = placed.ino.or_else(|| fresh.next());
-            let ino = ino.ok_or_else(|| Error::invalid("the merge needs too many new inodes"))?;
+            let ino = placed.ino.expect("every inode was given an id");
             new_names.extend(placed.paths.iter().map(|it| (&it[..], entry(ino, &placed.file))));
         }
 
@@ -65,11 +67,17 @@ impl Rewrite {
         for file in old_files.values() {
             write_file(&mut old, file.ino, &file.inode, file);
         }
+        let mut numbering = self.numbering;
         for (placed, is_output) in &self.placed {
             let ino = new_names[&placed.paths[0][..]].ino;
             let before = old_files.get(&ino).copied();
             let file = &placed.file;
             let mut inode = file.inode;
+            (inode.number, inode.btime) = match before {
+                Some(before) => (before.inode.number, before.inode.btime),
+                None if file.ino == UNNUMBERED => (Some(numbering.take()), Some(stamp)),
+                None => (Some(numbering.take()), inode.btime),
+            };
             inode.nlink = match file.is_dir() {
                 true => directories.link_count(ino, before),
                 false => placed.paths.len() as u32,
@@ -82,6 +90,9 @@ impl Rewrite {
             }
             write_file(&mut new, ino, &inode, file);
         }
+        if numbering != self.numbering {
+            new.insert(Key::NextNumber.encode(), numbering.encode());
+        }
 
         let removed =
             old.keys().filter(|key| !new.contains_key(*key)).map(|key| (key.clone(), None));
@@ -89,6 +100,20 @@ impl Rewrite {
         let written = written.map(|(key, value)| (key.clone(), Some(value.clone())));
         Ok(BTreeMap::from_iter(removed.chain(written)).into_iter().collect())
     }
+}
+
+/// Gives new ids to the few inodes that cannot keep the one that they had.
+async fn give_ids(placed: &mut [Placed], target: &Tree) -> Result<Numbering> {
+    let kept = BTreeSet::from_iter(placed.iter().filter_map(|it| it.ino));
+    let mut numbering = Numbering::of(target).await?;
+    // Two merges can then choose the same id only for the same path.
+    let mut paths = DefaultHasher::new();
+    placed.iter().filter(|it| it.ino.is_none()).for_each(|it| it.paths.hash(&mut paths));
+    let writer = paths.finish();
+    for it in placed.iter_mut().filter(|it| it.ino.is_none()) {
+        it.ino = Some(numbering.take_with_id(target, writer, |ino| kept.contains(&ino)).await?.1);
+    }
+    Ok(numbering)
 }
 
 /// What happens to directories because of what is in them.

@@ -48,19 +48,23 @@ pub mod opcode {
     pub const LSEEK: u32 = 46;
     pub const SYNCFS: u32 = 50;
     pub const TMPFILE: u32 = 51;
+    pub const STATX: u32 = 52;
 }
 
 pub mod feature {
     pub const ASYNC_READ: u64 = 1 << 0;
     pub const BIG_WRITES: u64 = 1 << 5;
+    pub const DONT_MASK: u64 = 1 << 6;
     pub const DO_READDIRPLUS: u64 = 1 << 13;
     pub const NO_OPEN_SUPPORT: u64 = 1 << 17;
     pub const PARALLEL_DIROPS: u64 = 1 << 18;
+    pub const POSIX_ACL: u64 = 1 << 20;
     pub const MAX_PAGES: u64 = 1 << 22;
     pub const CACHE_SYMLINKS: u64 = 1 << 23;
     pub const NO_OPENDIR_SUPPORT: u64 = 1 << 24;
     pub const EXPLICIT_INVAL_DATA: u64 = 1 << 25;
     pub const HANDLE_KILLPRIV_V2: u64 = 1 << 28;
+    pub const SETXATTR_EXT: u64 = 1 << 29;
     pub const INIT_EXT: u64 = 1 << 30;
     pub const HAS_SYNCFS: u64 = 1 << 44;
 }
@@ -89,6 +93,8 @@ pub const FOPEN_NOFLUSH: u32 = 1 << 5;
 /// The write is of pages that were dirtied through `mmap`.
 pub const WRITE_CACHE: u32 = 1 << 0;
 pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
+/// The caller who sets an access control list is not in the file's group.
+pub const SETXATTR_ACL_KILL_SGID: u32 = 1 << 0;
 
 macro_rules! messages {
     ($($(#[$doc:meta])* $name:ident { $($field:ident: $type:ty),* $(,)? })*) => {$(
@@ -120,6 +126,14 @@ messages! {
         mode: u32, nlink: u32, uid: u32, gid: u32, rdev: u32, blksize: u32, flags: u32,
     }
     AttrOut { valid: u64, valid_nanos: u32, padding: u32, attr: Attr }
+    Time { seconds: i64, nanos: u32, padding: u32 }
+    Statx {
+        mask: u32, blksize: u32, attributes: u64, nlink: u32, uid: u32, gid: u32,
+        mode: u16, padding: u16, ino: u64, size: u64, blocks: u64, attributes_mask: u64,
+        atime: Time, btime: Time, ctime: Time, mtime: Time,
+        rdev_major: u32, rdev_minor: u32, dev_major: u32, dev_minor: u32, spare: [u64; 14],
+    }
+    StatxOut { valid: u64, valid_nanos: u32, flags: u32, spare: [u64; 2], stat: Statx }
     /// A `node` of 0 says that there is no such name.
     EntryOut {
         node: u64, generation: u64, entry_valid: u64, attr_valid: u64,
@@ -147,7 +161,7 @@ messages! {
     }
     /// Answers a write, or a question about the size of extended attributes, and asks that too.
     Size { size: u32, padding: u32 }
-    SetxattrIn { size: u32, flags: u32 }
+    SetxattrIn { size: u32, flags: u32, acl_flags: u32, padding: u32 }
     FallocateIn { handle: u64, offset: u64, len: u64, mode: u32, padding: u32 }
     LseekIn { handle: u64, offset: u64, whence: i32, padding: u32 }
     StatfsOut {
@@ -165,7 +179,7 @@ const _: () = {
     assert!(size_of::<InHeader>() == 40 && size_of::<InitOut>() == 64);
     assert!(size_of::<AttrOut>() == 104 && size_of::<DirentPlus>() == 152);
     assert!(size_of::<SetattrIn>() == 88 && size_of::<TransferIn>() == 40);
-    assert!(size_of::<StatfsOut>() == 80);
+    assert!(size_of::<StatfsOut>() == 80 && size_of::<StatxOut>() == 288);
 };
 
 pub fn writes_mapped_pages(header: InHeader, mut args: Args<'_>) -> bool {

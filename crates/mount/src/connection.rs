@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
 use crate::abi::{self, Args, InHeader, opcode};
+use crate::cookies::Cookies;
 use crate::device::{Answer, Device, answer_with};
 use crate::habits::Watch;
 use crate::lookups::Lookups;
@@ -34,6 +35,7 @@ pub struct Connection {
     visitors: Visitors,
     shown: RwLock<Shown>,
     pub lookups: Mutex<Lookups>,
+    pub cookies: Mutex<Cookies>,
     pub watch: Mutex<Watch>,
     pub parking: Parking,
     notices: Notices,
@@ -52,6 +54,7 @@ impl Connection {
             visitors,
             shown: RwLock::new(Shown::Nothing),
             lookups: Mutex::default(),
+            cookies: Mutex::default(),
             watch: Mutex::default(),
             parking: Parking::default(),
             notices: Notices::default(),
@@ -193,10 +196,19 @@ impl Connection {
     fn start(self: &Arc<Self>, header: InHeader, args: Args<'_>, files: Workspace) {
         let (this, body) = (self.clone(), args.0.to_vec());
         let mut operation = Box::pin(async move {
-            let Self { device, lookups, notices, watch, .. } = &*this;
-            Operation { header, args: Args(&body), device, files: &files, lookups, notices, watch }
-                .run()
-                .await
+            let Self { device, lookups, cookies, notices, watch, .. } = &*this;
+            Operation {
+                header,
+                args: Args(&body),
+                device,
+                files: &files,
+                lookups,
+                cookies,
+                notices,
+                watch,
+            }
+            .run()
+            .await
         });
         let writes_pages = abi::writes_mapped_pages(header, args);
         if writes_pages {

@@ -23,7 +23,10 @@ const PIECES_MAX: usize = 256;
 const FEATURES_NEEDED: u64 = feature::DO_READDIRPLUS
     | feature::NO_OPEN_SUPPORT
     | feature::NO_OPENDIR_SUPPORT
-    | feature::HANDLE_KILLPRIV_V2;
+    | feature::HANDLE_KILLPRIV_V2
+    | feature::POSIX_ACL
+    | feature::DONT_MASK
+    | feature::SETXATTR_EXT;
 /// Leaves out the write-back cache, which reorders writes between files, and locks, which the
 /// kernel then keeps by itself.
 const FEATURES_WANTED: u64 = FEATURES_NEEDED

@@ -14,6 +14,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::{Connection, Shown};
+use crate::cookies::Cookies;
 use crate::device::Device;
 use crate::lookups::Lookups;
 use crate::mount::{Mount, failed, poll_until};
@@ -22,7 +23,7 @@ use crate::place::Place;
 use crate::site::Site;
 
 /// It also stands for what the kernel was told: the features agreed, and how inodes get their ids.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// The device numbers of `/dev/fuse`.
 const FUSE_DEVICE: (u32, u32) = (10, 229);
 const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
@@ -32,6 +33,7 @@ struct Frozen {
     device: RawFd,
     lookups: Lookups,
     parked: Vec<Parked>,
+    cookies: Cookies,
 }
 
 impl Frozen {
@@ -67,7 +69,8 @@ impl Mount {
         fcntl_setfd(device, FdFlags::empty()).map_err(|errno| failed(errno.into()))?;
         let lookups = self.connection.lookups.lock().clone();
         let parked = self.connection.parking.list();
-        Ok(Frozen { device: device.as_raw_fd(), lookups, parked }.encode())
+        let cookies = self.connection.cookies.lock().clone();
+        Ok(Frozen { device: device.as_raw_fd(), lookups, parked, cookies }.encode())
     }
 
     pub fn thaw(&self) {
@@ -88,9 +91,10 @@ impl Mount {
         workspace: Workspace,
         frozen: &[u8],
     ) -> Result<Arc<Self>> {
-        let Frozen { device, lookups, parked } = Frozen::decode(frozen)?;
+        let Frozen { device, lookups, parked, cookies } = Frozen::decode(frozen)?;
         let connection = Connection::new(Device(inherit(device)?), site.visitors.clone());
         *connection.lookups.lock() = lookups;
+        *connection.cookies.lock() = cookies;
         connection.parking.open(parked);
         connection.show(Shown::ToAll(workspace));
         let place = Place::published(&site.dir, site.next_number(), lease);
@@ -135,16 +139,16 @@ mod tests {
     use super::*;
 
     fn sample() -> Vec<u8> {
-        [&[2, 18, 1, 1, 0, 3][..], &[0; 30], &[1, 2, 7, 7]].concat()
+        [&[3, 18, 1, 1, 0, 3][..], &[0; 30], &[1, 2, 7, 7], &[5, 1, 1, b'a']].concat()
     }
 
     #[test]
-    fn version_2_is_read_and_a_later_one_is_refused() {
+    fn version_3_is_read_and_a_later_one_is_refused() {
         let mut frozen = Frozen::decode(&sample()).unwrap();
         assert_eq!((frozen.device, frozen.encode()), (9, sample().into()));
         assert!(frozen.lookups.remove(33, 3));
         assert_eq!(frozen.parked[0].0, [7, 7]);
-        assert!(Frozen::decode(&[&[3], &sample()[1..]].concat()).is_err());
+        assert!(Frozen::decode(&[&[4], &sample()[1..]].concat()).is_err());
     }
 
     #[test]
@@ -154,7 +158,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn damage_is_an_error_or_another_state(at in 0..40usize, junk: Vec<u8>) {
+        fn damage_is_an_error_or_another_state(at in 0..44usize, junk: Vec<u8>) {
             let mut bytes = sample();
             bytes.splice(at..(at + junk.len()).min(bytes.len()), junk);
             if let Ok(frozen) = Frozen::decode(&bytes) {

@@ -2,8 +2,10 @@
 
 mod abi;
 mod attach;
+mod attributes;
 mod clearing;
 mod connection;
+mod cookies;
 mod crawl;
 mod demand;
 mod device;

@@ -1,28 +1,26 @@
 //! Turns each request of the kernel into a call on a workspace, and its result into an answer.
 
 use bytes::Bytes;
-use forklog_core::Timestamp;
 use forklog_protocol::api::Owner;
+use forklog_tree::is_acl;
 use forklog_workspace::{
-    Allocation, Attr, DirEntry, NewFile, RenameMode, Seek, SetAttr, SetTime, Workspace, XattrMode,
+    Allocation, Attr, DirEntry, ListFrom, NewFile, RenameMode, Seek, Workspace, XattrMode,
 };
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, RenameFlags, XattrFlags};
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
-use crate::abi::{self, Args, InHeader, opcode, set};
+use crate::abi::{self, Args, InHeader, opcode};
+use crate::attributes::{FOREVER_SECONDS, attributes, change, entry_out, extended_attributes};
+use crate::cookies::Cookies;
 use crate::device::{Answer, Device, answer_with};
 use crate::habits::Watch;
 use crate::hole_watch::fires_watches;
 use crate::lookups::Lookups;
-use crate::nodes::{ino_of, node_of};
+use crate::nodes::ino_of;
 use crate::notices::Notices;
 
-/// Only this mount changes its workspace, so what the kernel caches never expires.
-const FOREVER_SECONDS: u64 = 1 << 31;
-/// Programs size their buffers by it, and each write is a round trip.
-const PREFERRED_IO_BYTES: u32 = 32 << 10;
 const BLOCK_BYTES: u32 = 4096;
 const NAME_BYTES_MAX: u32 = 255;
 const DONE: Answer = Ok(Vec::new());
@@ -34,6 +32,7 @@ pub struct Operation<'a> {
     pub device: &'a Device,
     pub files: &'a Workspace,
     pub lookups: &'a Mutex<Lookups>,
+    pub cookies: &'a Mutex<Cookies>,
     pub notices: &'a Notices,
     pub watch: &'a Mutex<Watch>,
 }
@@ -52,26 +51,27 @@ impl Operation<'_> {
         match self.header.opcode {
             opcode::LOOKUP => self.look_up().await,
             opcode::GETATTR => attributes(files.getattr(ino).await?),
+            opcode::STATX => extended_attributes(files.getattr(ino).await?),
             opcode::SETATTR => attributes(files.setattr(ino, change(self.args.take()?)).await?),
             opcode::READLINK => Ok(vec![files.readlink(ino).await?]),
             opcode::READDIRPLUS => self.list().await,
 
             opcode::CREATE | opcode::TMPFILE => self.create().await,
             opcode::MKNOD => {
-                let abi::MknodIn { mode, rdev, .. } = self.args.take()?;
-                let new = NewFile { rdev, ..self.new_file(mode) };
+                let abi::MknodIn { mode, rdev, umask, .. } = self.args.take()?;
+                let new = NewFile { rdev, ..self.new_file(mode, umask) };
                 let attr = files.make(ino, self.args.name()?, new).await?;
                 self.entry(attr)
             }
             opcode::MKDIR => {
-                let abi::MkdirIn { mode, .. } = self.args.take()?;
-                let new = self.new_file(libc::S_IFDIR | mode);
+                let abi::MkdirIn { mode, umask } = self.args.take()?;
+                let new = self.new_file(libc::S_IFDIR | mode, umask);
                 let attr = files.make(ino, self.args.name()?, new).await?;
                 self.entry(attr)
             }
             opcode::SYMLINK => {
                 let (name, target) = (self.args.name()?, self.args.name()?);
-                let new = NewFile { target, ..self.new_file(libc::S_IFLNK | 0o777) };
+                let new = NewFile { target, ..self.new_file(libc::S_IFLNK | 0o777, 0) };
                 self.entry(files.make(ino, name, new).await?)
             }
             opcode::LINK => {
@@ -136,9 +136,12 @@ impl Operation<'_> {
         ino_of(self.header.node)
     }
 
-    fn new_file(&self, mode: u32) -> NewFile<'static> {
-        let creator = Owner { uid: self.header.uid, gid: self.header.gid };
-        NewFile { mode, rdev: 0, target: &[], creator }
+    fn caller(&self) -> Owner {
+        Owner { uid: self.header.uid, gid: self.header.gid }
+    }
+
+    fn new_file(&self, mode: u32, umask: u32) -> NewFile<'static> {
+        NewFile { umask, ..NewFile::new(mode, self.caller()) }
     }
 
     /// Hands the kernel a reference to an inode.
@@ -159,8 +162,8 @@ impl Operation<'_> {
     }
 
     async fn create(mut self) -> Answer {
-        let abi::CreateIn { mode, .. } = self.args.take()?;
-        let (dir, new) = (self.ino(), self.new_file(mode));
+        let abi::CreateIn { mode, umask, .. } = self.args.take()?;
+        let (dir, new) = (self.ino(), self.new_file(mode, umask));
         let attr = match self.header.opcode {
             opcode::TMPFILE => self.files.make_unnamed(dir, new).await?,
             _ => self.files.make(dir, self.args.name()?, new).await?,
@@ -179,6 +182,10 @@ impl Operation<'_> {
             none if none.is_empty() => RenameMode::Replace,
             RenameFlags::NOREPLACE => RenameMode::NoReplace,
             RenameFlags::EXCHANGE => RenameMode::Exchange,
+            flags if flags - RenameFlags::NOREPLACE == RenameFlags::WHITEOUT => {
+                let may_replace = !flags.contains(RenameFlags::NOREPLACE);
+                RenameMode::Whiteout { may_replace, creator: self.caller() }
+            }
             _ => return Err(Errno::INVAL),
         };
         let (from, to) = ((self.ino(), self.args.name()?), (ino_of(new_dir), self.args.name()?));
@@ -205,7 +212,8 @@ impl Operation<'_> {
             }
             let (name_len, kind) = (name.len() as u32, attr.mode >> 12);
             let entry = entry_out(attr);
-            let dirent = abi::DirentPlus { entry, ino: attr.ino, cookie, name_len, kind };
+            let cookie = cookie.unwrap_or_else(|| self.cookies.lock().issue(name));
+            let dirent = abi::DirentPlus { entry, ino: attr.number, cookie, name_len, kind };
             listing.extend_from_slice(dirent.as_bytes());
             listing.extend_from_slice(name);
             listing.resize(end, 0);
@@ -215,7 +223,9 @@ impl Operation<'_> {
             }
             true
         };
-        self.files.read_dir(self.ino(), offset, take).await?;
+        let after = self.cookies.lock().name_of(offset)?;
+        let from = after.as_deref().map_or(ListFrom::Cookie(offset), ListFrom::Name);
+        self.files.read_dir(self.ino(), from, take).await?;
         self.watch.lock().found();
         let mut lookups = self.lookups.lock();
         listed.into_iter().for_each(|ino| lookups.add(ino));
@@ -223,70 +233,18 @@ impl Operation<'_> {
     }
 
     async fn set_xattr(mut self) -> Answer {
-        let abi::SetxattrIn { size, flags } = self.args.take()?;
+        let abi::SetxattrIn { size, flags, acl_flags, .. } = self.args.take()?;
         let mode = match XattrFlags::from_bits_retain(flags) {
             XattrFlags::CREATE => XattrMode::Create,
             XattrFlags::REPLACE => XattrMode::Replace,
             _ => XattrMode::Either,
         };
         let (name, value) = (self.args.name()?, self.args.bytes(size)?);
+        if is_acl(name) {
+            let drop_set_gid = acl_flags & abi::SETXATTR_ACL_KILL_SGID != 0;
+            return self.files.set_acl(self.ino(), name, Some(value), drop_set_gid).await.and(DONE);
+        }
         self.files.set_xattr(self.ino(), name, value, mode).await.and(DONE)
-    }
-}
-
-fn attr_out(attr: Attr) -> abi::Attr {
-    let Attr { ino, mode, nlink, uid, gid, rdev, size, blocks, atime, mtime, ctime } = attr;
-    // `tar --sparse` takes a file with no blocks for one hole, whatever is in its mapped pages.
-    let may_have_data = mode & libc::S_IFMT == libc::S_IFREG && size > 0;
-    let blocks = blocks.max(may_have_data.into());
-    abi::Attr {
-        ino,
-        size,
-        blocks,
-        atime: atime.seconds,
-        mtime: mtime.seconds,
-        ctime: ctime.seconds,
-        atime_nanos: atime.nanos,
-        mtime_nanos: mtime.nanos,
-        ctime_nanos: ctime.nanos,
-        mode,
-        nlink,
-        uid,
-        gid,
-        rdev,
-        blksize: PREFERRED_IO_BYTES,
-        flags: 0,
-    }
-}
-
-fn entry_out(attr: Attr) -> abi::EntryOut {
-    abi::EntryOut {
-        node: node_of(attr.ino),
-        entry_valid: FOREVER_SECONDS,
-        attr_valid: FOREVER_SECONDS,
-        attr: attr_out(attr),
-        ..Default::default()
-    }
-}
-
-fn attributes(attr: Attr) -> Answer {
-    answer_with(abi::AttrOut { valid: FOREVER_SECONDS, attr: attr_out(attr), ..Default::default() })
-}
-
-fn change(request: abi::SetattrIn) -> SetAttr {
-    let has = |field| request.valid & field != 0;
-    let time = |field, now, seconds, nanos| {
-        let time = if has(now) { SetTime::Now } else { SetTime::To(Timestamp { seconds, nanos }) };
-        has(field).then_some(time)
-    };
-    SetAttr {
-        mode: has(set::MODE).then_some(request.mode),
-        uid: has(set::UID).then_some(request.uid),
-        gid: has(set::GID).then_some(request.gid),
-        size: has(set::SIZE).then_some(request.size),
-        atime: time(set::ATIME, set::ATIME_NOW, request.atime, request.atime_nanos),
-        mtime: time(set::MTIME, set::MTIME_NOW, request.mtime, request.mtime_nanos),
-        drop_privileges: has(set::KILL_SUIDGID),
     }
 }
 

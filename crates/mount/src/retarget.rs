@@ -93,6 +93,7 @@ impl Stale {
             let key = Key::decode(&key)?;
             let ino = key.ino();
             match (key, old, new) {
+                (Key::NextNumber, ..) => continue,
                 // The kernel knows nothing of a new inode, whose other keys come next.
                 (Key::Inode(_), None, _) => added = Some(ino),
                 (Key::Inode(_), Some(old), Some(new)) if !is_same_sort(&old, &new)? => {
@@ -121,5 +122,6 @@ impl Stale {
 fn is_same_sort(old: &[u8], new: &[u8]) -> Result<bool> {
     let (old, new) = (Inode::decode(old)?, Inode::decode(new)?);
     let is_link = old.kind == Kind::Symlink;
-    Ok((old.kind, old.rdev) == (new.kind, new.rdev) && (!is_link || old.size == new.size))
+    let sort = |it: &Inode| (it.kind, it.rdev, it.number);
+    Ok(sort(&old) == sort(&new) && (!is_link || old.size == new.size))
 }

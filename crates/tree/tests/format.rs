@@ -27,6 +27,7 @@ fn keys_are_frozen() {
         (Key::Entry { dir: ino, name }, "020102 04 7363195b0f4b270f 61"),
         (Key::Extent { ino, offset: 0 }, "020102 05 00"),
         (Key::Extent { ino, offset: 0x10000 }, "020102 05 03010000"),
+        (Key::NextNumber, "0101 06"),
     ];
     for (key, bytes) in samples {
         assert_eq!(key.encode(), hex(bytes));
@@ -37,11 +38,16 @@ fn keys_are_frozen() {
 #[test]
 fn values_are_frozen() {
     let inode = Inode::new(Kind::Symlink, 0o777, Timestamp { seconds: -1, nanos: 5 });
-    let inode = Inode { gid: Some(9), size: 300, ..inode };
-    let bytes = hex("01 02 ff03 00 0109 01 ac02 00 00 0105 0105 0105");
+    let inode = Inode { gid: Some(9), size: 300, number: Some(1 << 30), ..inode };
+    let bytes = hex("02 02 ff03 00 0109 01 ac02 00 00 0105 0105 0105 010105 018080808004");
     assert_eq!((inode.encode(), Inode::decode(&bytes)), (bytes.clone(), Ok(inode)));
-    let newer = Inode::decode(&[&[2], &bytes[1..]].concat()).unwrap_err();
-    assert!(newer.message.contains("format version 2"), "{newer}");
+    let version_1 = hex("01 02 ff03 00 0109 01 ac02 00 00 0105 0105 0105");
+    assert_eq!(Inode::decode(&version_1), Ok(Inode { btime: None, number: None, ..inode }));
+    let newer = Inode::decode(&[&[3], &bytes[1..]].concat()).unwrap_err();
+    assert!(newer.message.contains("format version 3"), "{newer}");
+
+    let mut numbering = Numbering::decode(&hex("8580808004")).unwrap();
+    assert_eq!((numbering.take(), numbering.encode()), ((1 << 30) + 5, hex("8680808004")));
 
     let (entry, bytes) = (Entry { ino: Ino(300), kind: Kind::Directory }, hex("ac02 01"));
     assert_eq!((entry.encode(), Entry::decode(&bytes)), (bytes, Ok(entry)));
@@ -124,7 +130,7 @@ async fn read_everything(node: Bytes) -> forklog_core::Result<()> {
     let tree = Tree::open(writer.chunks().clone(), &Snapshot::of_root(root));
     for ino in (1..5).map(Ino) {
         let outcomes = [
-            tree.entries_plus(ino, 0, 9).await.map(drop),
+            tree.entries_plus(ino, None, 9).await.map(drop),
             tree.read(ino, 0, 1 << 16).await.map(drop),
             tree.xattrs(ino).await.map(drop),
             tree.path_of(&Link { parent: ino, name: "x".into() }).await.map(drop),

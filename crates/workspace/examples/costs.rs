@@ -5,12 +5,12 @@
 use std::time::Duration;
 
 use forklog_workspace::testing::{FakeSession, OWNER};
-use forklog_workspace::{NewFile, Workspace};
+use forklog_workspace::{ListFrom, NewFile, Workspace};
 use rustix::time::{ClockId, clock_gettime};
 
 const FILES: usize = 20_000;
 const FILES_PER_DIRECTORY: usize = 20;
-const FILE: NewFile = NewFile { mode: 0o100_644, rdev: 0, target: b"", creator: OWNER };
+const FILE: NewFile = NewFile::new(0o100_644, OWNER);
 
 async fn measure(name: &str, count: usize, mut operation: impl AsyncFnMut(usize)) {
     let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
@@ -28,7 +28,8 @@ async fn measure_reads(files: &Workspace, dirs: &[u64], names: &[String], inos: 
     .await;
     measure("getattr", FILES, async |n| _ = files.getattr(inos[n]).await.unwrap()).await;
     measure("read 4 KiB", FILES, async |n| _ = files.read(inos[n], 0, 4096).await.unwrap()).await;
-    let list = async |n: usize| files.read_dir(dirs[n], 0, |_| true).await.unwrap();
+    let list =
+        async |n: usize| files.read_dir(dirs[n], ListFrom::Cookie(0), |_| true).await.unwrap();
     measure("list 20 entries", dirs.len(), list).await;
 }
 

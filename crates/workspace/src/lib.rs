@@ -25,6 +25,7 @@ mod view;
 mod workspace;
 
 pub use mounter::{HoleWatch, Mounted, Mounter};
+pub use ops::COOKIES_END;
 pub use remains::Remains;
 pub use resources::{Limits, Resources};
 pub use types::*;

@@ -16,7 +16,7 @@ pub struct Remains {
     pub(crate) snapshot: Snapshot,
     /// The names of packs and the numbers of inodes are never used twice.
     pub(crate) next_pack: u32,
-    inodes_made: u32,
+    last_number: u64,
     growth: Growth,
     orphans: Vec<StoredOrphan>,
 }
@@ -46,19 +46,19 @@ impl Remains {
             let keys = files.tree.raw().edits().map(|(k, v)| (k.clone(), v.clone())).collect();
             orphans.push(StoredOrphan { ino, keys, extents, bytes: *bytes, linkable: *linkable });
         }
-        let View { inodes_made, growth, .. } = *view;
-        Ok(Self { position, snapshot, next_pack, inodes_made, growth, orphans })
+        let View { last_number, growth, .. } = *view;
+        Ok(Self { position, snapshot, next_pack, last_number, growth, orphans })
     }
 
     /// Those of a workspace that nobody has used yet.
     pub(crate) fn at(position: Position, snapshot: Snapshot) -> Self {
-        let (next_pack, inodes_made, growth, orphans) = Default::default();
-        Self { position, snapshot, next_pack, inodes_made, growth, orphans }
+        let (next_pack, last_number, growth, orphans) = Default::default();
+        Self { position, snapshot, next_pack, last_number, growth, orphans }
     }
 
     pub(crate) fn view(&self, chunks: &Chunks) -> Result<View> {
         let mut view = View::new(Tree::open(chunks.clone(), &self.snapshot));
-        (view.inodes_made, view.growth) = (self.inodes_made, self.growth);
+        (view.last_number, view.growth) = (self.last_number, self.growth);
         for StoredOrphan { ino, keys, extents, bytes, linkable } in self.orphans.iter().cloned() {
             let mut files = Files::new(Layered::new(Map::empty(chunks.clone())).into());
             files.tree.raw_mut().extend(keys);

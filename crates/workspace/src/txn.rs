@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Timestamp, UploadId};
-use forklog_tree::{Entry, Ino, Inode, Key, Kind};
+use forklog_tree::{Entry, Ino, Inode, Key, Kind, Numbering};
 
 use crate::fault::{Outcome, ensure};
 use crate::view::{Step, View};
@@ -66,10 +66,27 @@ impl<'a> Txn<'a> {
         Ok(self.view.live.tree.lookup(dir, name).await?)
     }
 
-    pub fn new_ino(&mut self) -> Outcome<Ino> {
+    /// Gives `inode` its number, and returns its id. A plan can do this only once.
+    pub async fn new_ino(&mut self, inode: &mut Inode) -> Outcome<Ino> {
         self.check_inode_quota()?;
-        self.push(Step::MadeInode);
-        Ok(Ino::fresh(self.upload, self.view.inodes_made).ok_or(Errno::NOSPC)?)
+        let tree = &self.view.live.tree;
+        let mut numbering = self.numbering().await?;
+        let is_orphan = |ino| self.view.is_orphan(ino);
+        let (number, ino) = numbering.take_with_id(tree, self.upload, is_orphan).await?;
+        inode.number = Some(number);
+        self.push(Step::MadeInode { number });
+        if inode.nlink > 0 {
+            self.put_numbering(numbering);
+        }
+        Ok(ino)
+    }
+
+    pub async fn numbering(&self) -> Outcome<Numbering> {
+        Ok(Numbering::of(&self.view.live.tree).await?.past(self.view.last_number))
+    }
+
+    pub fn put_numbering(&mut self, numbering: Numbering) {
+        self.push(Step::Set(Key::NextNumber, Some(numbering.encode())));
     }
 
     pub fn check_inode_quota(&self) -> FsResult<()> {

@@ -16,7 +16,7 @@ use crate::pieces::{Cut, Piece, WHOLE_FILE};
 /// What an unsaved key takes in memory besides its bytes.
 const EDIT_OVERHEAD_BYTES: usize = 220;
 /// No inode is longer, so rewriting one, as every write does, adds nothing.
-const SHORT_VALUE_BYTES: usize = 100;
+const SHORT_VALUE_BYTES: usize = 120;
 /// What a piece and its blob take besides the data.
 const PIECE_BYTES: usize = 300;
 
@@ -31,7 +31,9 @@ pub struct View {
     pub dirty: bool,
     /// Whether the last cut was the final one.
     pub closed: bool,
-    pub inodes_made: u32,
+    /// The number of the last inode made under this lease. The tree's count leaves out inodes that
+    /// never had a name, since those must not cause a save.
+    pub last_number: u64,
     /// How much the files have grown under this lease, with orphans counted.
     pub growth: Growth,
     /// How many pieces orphans have. No save frees those.
@@ -73,7 +75,9 @@ pub enum Step<'a> {
     Grew(Ino, i64),
     /// An inode has this many more names beside its first. Each counts as an inode in the quota.
     Linked(i64),
-    MadeInode,
+    MadeInode {
+        number: u64,
+    },
     /// Moves an inode out of the live files. `keys` are all of its keys but links and extents.
     Orphan {
         ino: Ino,
@@ -93,7 +97,7 @@ impl View {
             cut: Cut::default(),
             dirty: false,
             closed: false,
-            inodes_made: 0,
+            last_number: 0,
             growth: Growth::default(),
             orphan_pieces: 0,
             new_holes: OrdMap::new(),
@@ -143,8 +147,8 @@ impl View {
                 }
             }
             Step::Linked(names) => self.growth.inodes += names,
-            Step::MadeInode => {
-                self.inodes_made += 1;
+            Step::MadeInode { number } => {
+                self.last_number = number;
                 self.growth.inodes += 1;
             }
             Step::Orphan { ino, keys, bytes, linkable } => {

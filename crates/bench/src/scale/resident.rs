@@ -23,7 +23,7 @@ impl Resident {
     pub async fn start(client: &Client, fleet: &Fleet, base: BaseId, host: &str) -> Result<Self> {
         let session = client.create(base).await?;
         let workspace = fleet.workspace(client.resume(session, Some(host)).await?.lease)?;
-        let regular = NewFile { mode: 0o100_644, rdev: 0, target: b"", creator: OWNER };
+        let regular = NewFile::new(0o100_644, OWNER);
         let file = workspace.make(Ino::ROOT.0, FILE, regular).await.doing("creating a file")?.ino;
         let resident = Self { session, workspace, file, turn: Mutex::new(0) };
         resident.write_and_sync().await.map(|()| resident)

@@ -194,7 +194,7 @@ impl Rig {
 }
 
 async fn touch(workspace: &Workspace, name: &[u8]) -> FsResult<()> {
-    let new = NewFile { mode: 0o100_644, rdev: 0, target: b"", creator: OWNER };
+    let new = NewFile::new(0o100_644, OWNER);
     workspace.make(1, name, new).await.map(drop)
 }
 

@@ -85,7 +85,8 @@ pub async fn store(
         items.insert(Key::Inode(ino).encode(), inode.encode());
     }
 
-    let before = everything(&tree).await;
+    let mut before = everything(&tree).await;
+    before.remove(&Key::NextNumber.encode());
     let removed =
         before.keys().filter(|key| !items.contains_key(*key)).map(|key| (key.clone(), None));
     let written = items.iter().filter(|(key, value)| before.get(*key) != Some(value));
@@ -120,16 +121,19 @@ async fn cut(writer: &PackWriter, rng: &mut StdRng, bytes: &[u8]) -> Vec<(u64, E
 pub async fn load(tree: &Tree) -> Fs {
     let mut fs = Fs::default();
     let mut keys = everything(tree).await;
+    keys.remove(&Key::NextNumber.encode());
+    let mut numbered = BTreeMap::new();
     let mut unread = vec![(String::new(), Ino::ROOT)];
     while let Some((path, ino)) = unread.pop() {
         let inode = tree.named_inode(ino).await.unwrap();
+        assert_eq!(*numbered.entry(inode.shown_number(ino)).or_insert(ino), ino, "{path}");
         let text = |bytes: Bytes| String::from_utf8(bytes.into()).unwrap();
         let body = match inode.kind {
             Kind::File => Body::File(tree.read(ino, 0, usize::MAX).await.unwrap().into()),
             Kind::Symlink => Body::Symlink(text(tree.target(ino).await.unwrap())),
             _ => {
                 assert!(!fs.nodes.contains_key(&ino.0), "directory {path} has two names");
-                for it in tree.entries(ino, 0, usize::MAX).await.unwrap() {
+                for it in tree.entries(ino, None, usize::MAX).await.unwrap() {
                     let child = format!("{path}/{}", text(it.name));
                     unread.push((child.trim_start_matches('/').into(), it.entry.ino));
                 }

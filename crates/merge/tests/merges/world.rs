@@ -156,7 +156,7 @@ impl World {
             }
             Action::Rewrite(rewrite) => {
                 answer.seconds_to_avoid = rewrite.seconds_to_avoid();
-                let edits = rewrite.edits(stored::at(self.clock), upload(self.clock as u32));
+                let edits = rewrite.edits(stored::at(self.clock));
                 let mut snapshot = target.snapshot.clone();
                 snapshot.tail.push(edits.unwrap());
                 snapshot

@@ -39,7 +39,8 @@ impl Editor {
     async fn set(&mut self, name: &str, size: Option<usize>) -> Edits {
         self.files_made += 1;
         let (name, parent) = (Bytes::from(name.to_owned()), Ino::ROOT);
-        let fresh = Ino::fresh(self.writer.upload(), self.files_made).unwrap();
+        let fresh =
+            Ino((u64::from(self.writer.upload().number) << 24) + u64::from(self.files_made));
         let ino = self.tree.lookup(parent, &name).await.unwrap().map_or(fresh, |entry| entry.ino);
         let old = self.tree.extents(ino, 0..u64::MAX).await.unwrap();
         let mut edits =
@@ -180,7 +181,7 @@ impl Rig {
     pub async fn contents_at(&self, point: Point) -> Result<Contents> {
         let tree = Tree::open(self.chunks(), &self.snapshot(point).await);
         let mut contents = Contents::new();
-        for (entry, inode) in tree.entries_plus(Ino::ROOT, 0, usize::MAX).await? {
+        for (entry, inode) in tree.entries_plus(Ino::ROOT, None, usize::MAX).await? {
             let bytes = tree.read(entry.entry.ino, 0, inode.size as usize).await?;
             contents.insert(String::from_utf8_lossy(&entry.name).into(), blake3::hash(&bytes));
         }

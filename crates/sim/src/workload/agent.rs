@@ -3,7 +3,7 @@
 use bytes::{Bytes, BytesMut};
 use forklog_core::{ErrorKind, LeaseId, Position};
 use forklog_protocol::api::{At, Pause, Point, Resumed, Save, When};
-use forklog_workspace::{Errno, FsResult, NewFile, RenameMode, SetAttr, Workspace};
+use forklog_workspace::{Errno, FsResult, ListFrom, NewFile, RenameMode, SetAttr, Workspace};
 use futures::FutureExt;
 
 use super::Lab;
@@ -60,7 +60,7 @@ impl<'a> Agent<'a> {
     /// Writes bytes that nobody else does, making the file first if need be.
     pub async fn write(&mut self, name: &str) -> Result<(), Gone> {
         if !self.files.0.contains_key(name) {
-            let new = NewFile { mode: 0o100_644, rdev: 0, target: &[], creator: OWNER };
+            let new = NewFile::new(0o100_644, OWNER);
             self.expect(|files| drop(files.0.insert(name.to_owned(), Bytes::new())));
             self.run(self.workspace.make(ROOT, name.as_bytes(), new)).await?;
         }
@@ -157,7 +157,7 @@ impl<'a> Agent<'a> {
 
     async fn read_all(&self) -> Result<Files, Gone> {
         let mut entries = Vec::new();
-        self.run(self.workspace.read_dir(ROOT, 0, |entry| {
+        self.run(self.workspace.read_dir(ROOT, ListFrom::Cookie(0), |entry| {
             entries.push((String::from_utf8_lossy(entry.name).into_owned(), entry.attr));
             true
         }))

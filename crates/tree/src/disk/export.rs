@@ -108,7 +108,7 @@ pub(super) async fn plan(
                     return Err(Error::corrupt(format!("directory {ino} has two names")));
                 }
                 (Kind::Directory, None) => {
-                    for (child, inode) in tree.entries_plus(ino, 0, usize::MAX).await? {
+                    for (child, inode) in tree.entries_plus(ino, None, usize::MAX).await? {
                         names.push((child.entry.ino, join(&name.path, &child.name), inode));
                     }
                 }

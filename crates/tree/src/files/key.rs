@@ -3,24 +3,18 @@
 use std::fmt;
 
 use bytes::Bytes;
-use forklog_core::{Error, Result, UploadId};
+use forklog_core::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::KeyRange;
 
-/// An inode number. It stays the same through forks, resumes and merges.
+/// An inode's id, which stays the same through forks, resumes and merges. Programs see its
+/// [number](crate::Inode::shown_number) instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ino(pub u64);
 
 impl Ino {
     pub const ROOT: Self = Self(1);
-
-    /// A number that no other upload or import gives out, or `None` if `upload` has run out.
-    pub fn fresh(upload: UploadId, counter: u32) -> Option<Self> {
-        let (shard, number) = (u64::from(upload.family.shard.0), u64::from(upload.number));
-        let fits = shard < 1 << 10 && (1..1 << 30).contains(&number) && counter < 1 << 24;
-        fits.then(|| Self(shard << 54 | number << 24 | u64::from(counter)))
-    }
 }
 
 impl fmt::Display for Ino {
@@ -39,11 +33,13 @@ pub enum Key {
     Xattr { ino: Ino, name: Bytes },
     /// Holds where a symlink points.
     Target(Ino),
-    /// Holds an [`Entry`](crate::Entry). A directory's entries sort by [`cookie`], then by name.
+    /// Holds an [`Entry`](crate::Entry). A directory's entries sort by [`name_hash`], then by name.
     Entry { dir: Ino, name: Bytes },
     /// Holds an [`Extent`](crate::Extent). A file's extents never overlap or pass its size, and
     /// what they leave out is a hole.
     Extent { ino: Ino, offset: u64 },
+    /// Holds the tree's [`Numbering`](crate::Numbering). It is filed under the root.
+    NextNumber,
 }
 
 const INODE: u8 = 0;
@@ -52,6 +48,7 @@ const XATTR: u8 = 2;
 const TARGET: u8 = 3;
 const ENTRY: u8 = 4;
 const EXTENT: u8 = 5;
+const NEXT_NUMBER: u8 = 6;
 
 impl Key {
     /// The inode that this key is filed under.
@@ -63,6 +60,7 @@ impl Key {
             | Self::Target(ino)
             | Self::Entry { dir: ino, .. }
             | Self::Extent { ino, .. } => ino,
+            Self::NextNumber => Ino::ROOT,
         }
     }
 
@@ -75,8 +73,9 @@ impl Key {
             }
             Self::Xattr { ino, name } => join(Prefix::new(*ino, XATTR), name),
             Self::Target(ino) => join(Prefix::new(*ino, TARGET), &[]),
-            Self::Entry { dir, name } => join(Prefix::entry(*dir, cookie(name)), name),
+            Self::Entry { dir, name } => join(Prefix::entry(*dir, name_hash(name)), name),
             Self::Extent { ino, offset } => join(Prefix::new(*ino, EXTENT).number(*offset), &[]),
+            Self::NextNumber => join(Prefix::new(Ino::ROOT, NEXT_NUMBER), &[]),
         }
     }
 
@@ -97,13 +96,14 @@ impl Key {
             TARGET => rest.is_empty().then_some(Self::Target(ino)),
             ENTRY => {
                 let (hash, name) = rest.split_first_chunk()?;
-                let is_valid = is_name(name) && u64::from_be_bytes(*hash) == cookie(name);
+                let is_valid = is_name(name) && u64::from_be_bytes(*hash) == name_hash(name);
                 is_valid.then(|| Self::Entry { dir: ino, name: bytes.slice_ref(name) })
             }
             EXTENT => {
                 let offset = take_number(&mut rest)?;
                 rest.is_empty().then_some(Self::Extent { ino, offset })
             }
+            NEXT_NUMBER => (ino == Ino::ROOT && rest.is_empty()).then_some(Self::NextNumber),
             _ => None,
         }
     }
@@ -125,10 +125,14 @@ impl Key {
         Prefix::new(dir, ENTRY).range()
     }
 
-    /// The entries of `dir` whose [`cookie`] is greater than `after`.
-    pub fn entries_after(dir: Ino, after: u64) -> KeyRange {
-        let start = Prefix::entry(dir, after.saturating_add(1)).to_vec().into();
-        KeyRange { start, ..Self::entries_of(dir) }
+    /// The entries of `dir` that follow `name`, whether or not it is one of them.
+    pub fn entries_after(dir: Ino, name: &[u8]) -> KeyRange {
+        Self::entries_of(dir).after(&[&Prefix::entry(dir, name_hash(name)), name].concat())
+    }
+
+    /// The entries of `dir` whose [`name_hash`] is `hash` or greater.
+    pub fn entries_from_hash(dir: Ino, hash: u64) -> KeyRange {
+        KeyRange { start: Prefix::entry(dir, hash).to_vec().into(), ..Self::entries_of(dir) }
     }
 
     pub fn extents_of(ino: Ino) -> KeyRange {
@@ -136,9 +140,8 @@ impl Key {
     }
 }
 
-/// A name's place in its directory. It depends on nothing else, so a listing can go on from it
-/// whatever has changed meanwhile. It is a valid `off_t`, and leaves 0 to 2 for the start and dots.
-pub fn cookie(name: &[u8]) -> u64 {
+/// The 63 bits by which a directory's names are ordered first. Anyone can make names that share one.
+pub fn name_hash(name: &[u8]) -> u64 {
     (xxhash_rust::xxh3::xxh3_64(name) >> 1).max(3)
 }
 
@@ -159,8 +162,8 @@ impl Prefix {
         Self::new(ino, INODE)
     }
 
-    pub fn entry(dir: Ino, cookie: u64) -> Self {
-        Self::new(dir, ENTRY).push(&cookie.to_be_bytes())
+    pub fn entry(dir: Ino, hash: u64) -> Self {
+        Self::new(dir, ENTRY).push(&hash.to_be_bytes())
     }
 
     fn new(ino: Ino, tag: u8) -> Self {

@@ -8,7 +8,9 @@ use forklog_core::{ChunkRef, Edits, Error, Result, Snapshot};
 use futures::future::try_join_all;
 
 use super::key::Prefix;
-use super::{EXTENT_BYTES_MAX, Entry, Extent, INLINE_BYTES_MAX, Ino, Inode, Key, cookie};
+use super::{
+    ACCESS_ACL, Acl, EXTENT_BYTES_MAX, Entry, Extent, INLINE_BYTES_MAX, Ino, Inode, Key, name_hash,
+};
 use crate::map::Finger;
 use crate::{Chunks, Difference, KeyRange, Layered, Map, PackWriter};
 
@@ -73,13 +75,18 @@ impl Tree {
     }
 
     pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Option<Entry>> {
-        let key = [&Prefix::entry(dir, cookie(name)), name].concat();
+        let key = [&Prefix::entry(dir, name_hash(name)), name].concat();
         self.0.get_near(&mut Finger::default(), &key).await?.map(Entry::decode).transpose()
     }
 
-    /// The first `limit` entries whose [`cookie`] is greater than `after`, which starts at 0.
-    pub async fn entries(&self, dir: Ino, after: u64, limit: usize) -> Result<Vec<DirEntry>> {
-        self.entries_in(&Key::entries_after(dir, after), limit).await
+    /// The first `limit` entries of `dir`, or the first that follow the name `after`.
+    pub async fn entries(
+        &self,
+        dir: Ino,
+        after: Option<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<DirEntry>> {
+        self.entries_in(&entries_after(dir, after), limit).await
     }
 
     /// The first `limit` entries in `range`, which lies within [`Key::entries_of`] a directory.
@@ -95,10 +102,19 @@ impl Tree {
     pub async fn entries_plus(
         &self,
         dir: Ino,
-        after: u64,
+        after: Option<&[u8]>,
         limit: usize,
     ) -> Result<Vec<(DirEntry, Inode)>> {
-        let entries = self.entries(dir, after, limit).await?;
+        self.entries_plus_in(&entries_after(dir, after), limit).await
+    }
+
+    /// As [`entries_in`](Self::entries_in), with the inode of each.
+    pub async fn entries_plus_in(
+        &self,
+        range: &KeyRange,
+        limit: usize,
+    ) -> Result<Vec<(DirEntry, Inode)>> {
+        let entries = self.entries_in(range, limit).await?;
         let mut listed = Vec::with_capacity(entries.len());
         let mut finger = Finger::default();
         for named in entries {
@@ -124,11 +140,18 @@ impl Tree {
             Key::Xattr { name, .. } => Ok((name, value)),
             _ => unreachable!("the range holds only xattrs"),
         };
-        self.scan(&Key::xattrs_of(ino), usize::MAX, xattr).await
+        let mut xattrs = self.scan(&Key::xattrs_of(ino), usize::MAX, xattr).await?;
+        if let Some((_, acl)) = xattrs.iter_mut().find(|(name, _)| name == ACCESS_ACL) {
+            *acl = self.in_step_with_mode(ino, acl).await?;
+        }
+        Ok(xattrs)
     }
 
     pub async fn xattr(&self, ino: Ino, name: &[u8]) -> Result<Option<Bytes>> {
-        self.0.get(&Key::Xattr { ino, name: Bytes::copy_from_slice(name) }.encode()).await
+        match self.0.get(&Key::Xattr { ino, name: Bytes::copy_from_slice(name) }.encode()).await? {
+            Some(acl) if name == ACCESS_ACL => self.in_step_with_mode(ino, &acl).await.map(Some),
+            value => Ok(value),
+        }
     }
 
     /// Where a symlink points.
@@ -223,6 +246,13 @@ impl Tree {
         self.0.map().prefetch().await
     }
 
+    /// An access list repeats the permission bits of the mode. The mode's copy is the one that counts,
+    /// so whoever changes a mode need not know of lists, as version 1 did not.
+    async fn in_step_with_mode(&self, ino: Ino, stored: &Bytes) -> Result<Bytes> {
+        let Some(acl) = Acl::decode(stored) else { return Ok(stored.clone()) };
+        Ok(acl.with_mode(self.named_inode(ino).await?.mode).encode())
+    }
+
     async fn inode_near(&self, finger: &mut Finger, ino: Ino) -> Result<Option<Inode>> {
         self.0.get_near(finger, &Prefix::inode(ino)).await?.map(Inode::decode).transpose()
     }
@@ -274,6 +304,10 @@ impl Chunks {
         }
         Ok(bytes.into())
     }
+}
+
+fn entries_after(dir: Ino, name: Option<&[u8]>) -> KeyRange {
+    name.map_or_else(|| Key::entries_of(dir), |name| Key::entries_after(dir, name))
 }
 
 fn missing(what: &str, ino: Ino) -> Error {

@@ -7,6 +7,7 @@ use forklog_core::{ChunkRef, Error, Result, Timestamp};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::numbers::is_counted;
 use crate::Chunks;
 
 /// No extent is longer, so a read knows how far back the first one that it needs can start.
@@ -15,7 +16,7 @@ pub const EXTENT_BYTES_MAX: usize = 256 << 10;
 pub const INLINE_BYTES_MAX: usize = 200;
 
 /// Nothing is read without its inode, so this versions the whole schema.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Kind {
@@ -46,6 +47,11 @@ pub struct Inode {
     pub atime: Timestamp,
     pub mtime: Timestamp,
     pub ctime: Timestamp,
+    /// When it was made, if that is known.
+    pub btime: Option<Timestamp>,
+    /// From its tree's [`Numbering`](crate::Numbering). The inodes of an import and of version 1
+    /// have none, and [show](Self::shown_number) one that comes from their id.
+    pub number: Option<u64>,
 }
 
 impl Inode {
@@ -65,6 +71,8 @@ impl Inode {
             atime,
             mtime,
             ctime,
+            btime: Some(now),
+            number: None,
         }
     }
 
@@ -75,12 +83,15 @@ impl Inode {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let inode: Self = match bytes {
             [VERSION, rest @ ..] => decode("inode", rest)?,
+            // Version 1 lacks the last two fields, and a zero stands for an absent one.
+            [1, rest @ ..] => decode("inode", &[rest, &[0, 0]].concat())?,
             [version, ..] => return Err(Error::unknown_version("an inode", *version)),
             [] => return Err(malformed("inode")),
         };
-        let times = [inode.atime, inode.mtime, inode.ctime];
-        let is_valid =
-            times.iter().all(|time| time.nanos < 1_000_000_000) && inode.size <= i64::MAX as u64;
+        let times = [inode.atime, inode.mtime, inode.ctime, inode.btime.unwrap_or_default()];
+        let is_valid = times.iter().all(|time| time.nanos < 1_000_000_000)
+            && inode.size <= i64::MAX as u64
+            && inode.number.is_none_or(is_counted);
         if is_valid { Ok(inode) } else { Err(malformed("inode")) }
     }
 }
@@ -190,17 +201,17 @@ impl Extent {
     }
 }
 
-fn encode(value: &impl Serialize) -> Bytes {
+pub(super) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_extend(value, Vec::with_capacity(64)).expect("a vector has room").into()
 }
 
-fn decode<T: DeserializeOwned>(what: &str, bytes: &[u8]) -> Result<T> {
+pub(super) fn decode<T: DeserializeOwned>(what: &str, bytes: &[u8]) -> Result<T> {
     match postcard::take_from_bytes(bytes) {
         Ok((value, [])) => Ok(value),
         _ => Err(malformed(what)),
     }
 }
 
-fn malformed(what: &str) -> Error {
+pub(super) fn malformed(what: &str) -> Error {
     Error::corrupt(format!("a stored {what} is malformed"))
 }

@@ -79,6 +79,7 @@ impl Workspace {
         let file_type = KINDS.iter().find(|(kind, _)| *kind == inode.kind).map(|known| known.1);
         Attr {
             ino: ino.0,
+            number: inode.shown_number(ino),
             mode: file_type.map_or(0, FileType::as_raw_mode) | u32::from(inode.mode),
             nlink: inode.nlink,
             uid: inode.uid.unwrap_or(self.owner().uid),
@@ -89,6 +90,7 @@ impl Workspace {
             atime: inode.atime,
             mtime: inode.mtime,
             ctime: inode.ctime,
+            btime: inode.btime,
         }
     }
 }

@@ -1,10 +1,13 @@
 //! The file operations, with the answers and errors that ext4 gives.
 
+mod acls;
 mod attrs;
 mod data;
 mod listing;
 mod names;
 mod xattrs;
+
+pub use listing::COOKIES_END;
 
 /// As on ext4 with blocks of 4 KiB.
 const FILE_BYTES_MAX: u64 = (1 << 44) - BLOCK_BYTES;

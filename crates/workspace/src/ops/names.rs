@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use forklog_tree::{Entry, Ino, Inode, Key, Kind};
+use rustix::fs::FileType;
 
 use super::NAME_BYTES_MAX;
+use super::acls::inherit_permissions;
 use super::attrs::{PERMISSIONS, SET_GID, kind_of, stored_id};
 use crate::fault::{Outcome, ensure};
 use crate::save::Touches;
@@ -21,13 +23,7 @@ impl Workspace {
         self.change(Touches::Metadata, |mut txn| async move {
             let mut parent = txn.directory(dir).await?;
             ensure(txn.entry(dir, name).await?.is_none(), Errno::EXIST)?;
-            let mut inode = self.new_inode(&txn, &parent, new)?;
-            let ino = txn.new_ino()?;
-            txn.put_changed(ino, &mut inode);
-            if inode.kind == Kind::Symlink {
-                txn.push(Step::Set(Key::Target(ino), Some(Bytes::copy_from_slice(new.target))));
-            }
-            txn.add_name(dir, name, Entry { ino, kind: inode.kind });
+            let (ino, inode) = self.make_named(&mut txn, (dir, &parent), name, new).await?;
             parent.nlink += links_to_parent(inode.kind);
             txn.put_modified(dir, &mut parent);
             txn.done(self.attr(ino, &inode))
@@ -41,8 +37,9 @@ impl Workspace {
             let parent = txn.directory(Ino(dir)).await?;
             let mut inode = Inode { nlink: 0, ..self.new_inode(&txn, &parent, new)? };
             ensure(inode.kind == Kind::File, Errno::INVAL)?;
-            let ino = txn.new_ino()?;
+            let ino = txn.new_ino(&mut inode).await?;
             txn.push(Step::Orphan { ino, keys: Vec::new(), bytes: 0, linkable: true });
+            inherit_permissions(&mut txn, Ino(dir), (ino, &mut inode), new.umask).await?;
             txn.put_changed(ino, &mut inode);
             txn.done(self.attr(ino, &inode))
         })
@@ -61,6 +58,7 @@ impl Workspace {
             if inode.nlink == 0 {
                 ensure(txn.view.is_linkable_orphan(ino), Errno::NOENT)?;
                 txn.push(Step::Adopt(ino));
+                txn.put_numbering(txn.numbering().await?);
             } else {
                 txn.check_inode_quota()?;
                 txn.push(Step::Linked(1));
@@ -116,6 +114,10 @@ impl Workspace {
                 }
             }
             give_name(&mut txn, to_dir, to_name, moved).await?;
+            if let RenameMode::Whiteout { creator, .. } = mode {
+                let whiteout = NewFile::new(FileType::CharacterDevice.as_raw_mode(), creator);
+                self.make_named(&mut txn, (from_dir, &from_parent), from_name, whiteout).await?;
+            }
 
             let add = |nlink: u32, links: i64| (i64::from(nlink) + links) as u32;
             if from_dir == to_dir {
@@ -144,6 +146,26 @@ impl Workspace {
             txn.done(())
         })
         .await
+    }
+
+    /// Leaves it to the caller to store `parent`.
+    async fn make_named(
+        &self,
+        txn: &mut Txn<'_>,
+        (dir, parent): (Ino, &Inode),
+        name: &[u8],
+        new: NewFile<'_>,
+    ) -> Outcome<(Ino, Inode)> {
+        let mut inode = self.new_inode(txn, parent, new)?;
+        let ino = txn.new_ino(&mut inode).await?;
+        if inode.kind == Kind::Symlink {
+            txn.push(Step::Set(Key::Target(ino), Some(Bytes::copy_from_slice(new.target))));
+        } else {
+            inherit_permissions(txn, dir, (ino, &mut inode), new.umask).await?;
+        }
+        txn.put_changed(ino, &mut inode);
+        txn.add_name(dir, name, Entry { ino, kind: inode.kind });
+        Ok((ino, inode))
     }
 
     fn new_inode(&self, txn: &Txn<'_>, parent: &Inode, new: NewFile<'_>) -> FsResult<Inode> {
@@ -183,7 +205,7 @@ async fn check_removable(txn: &Txn<'_>, entry: Entry, as_directory: bool) -> Out
         return Ok(ensure(!as_directory, Errno::NOTDIR)?);
     }
     ensure(as_directory, Errno::ISDIR)?;
-    let first = txn.view.live.tree.entries(entry.ino, 0, 1).await?;
+    let first = txn.view.live.tree.entries(entry.ino, None, 1).await?;
     Ok(ensure(first.is_empty(), Errno::NOTEMPTY)?)
 }
 
@@ -193,7 +215,9 @@ async fn check_rename(
     (to_dir, other): (Ino, Option<Entry>),
     mode: RenameMode,
 ) -> Outcome<()> {
-    ensure(mode != RenameMode::NoReplace || other.is_none(), Errno::EXIST)?;
+    let is_exclusive =
+        matches!(mode, RenameMode::NoReplace | RenameMode::Whiteout { may_replace: false, .. });
+    ensure(!is_exclusive || other.is_none(), Errno::EXIST)?;
     ensure(mode != RenameMode::Exchange || other.is_some(), Errno::NOENT)?;
     if from_dir == to_dir {
         return Ok(());

@@ -1,18 +1,18 @@
 //! Extended attributes.
 
 use bytes::Bytes;
-use forklog_tree::{Ino, Key};
+use forklog_tree::{Ino, Key, is_acl};
 
 use super::NAME_BYTES_MAX;
-use crate::fault::ensure;
+use crate::fault::{Outcome, ensure};
 use crate::save::Touches;
-use crate::txn::xattr_bytes;
+use crate::txn::{Txn, xattr_bytes};
 use crate::view::Step;
 use crate::{Errno, FsResult, Workspace, XattrMode};
 
 /// For all the names and values of one inode. ext4 allows one block, and Linux one such value.
 const XATTR_BYTES_MAX: i64 = 64 << 10;
-/// `system.` is left out: it holds access control lists, which nothing here would enforce.
+/// Of `system.`, only the two access control lists are known.
 const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
 /// Every inode has it, so that any path leads to its mount's lease. It is never listed or saved.
 const LEASE_XATTR: &[u8] = b"user.forklog.lease";
@@ -40,7 +40,9 @@ impl Workspace {
         let ino = Ino(ino);
         self.query(|view| async move {
             let xattrs = view.files_of(ino).tree.xattrs(ino).await?;
-            Ok(xattrs.into_iter().map(|(name, _)| name).collect())
+            // An import may have stored names that cannot be read here, and `cp -a` would trip on them.
+            let names = xattrs.into_iter().map(|(name, _)| name);
+            Ok(names.filter(|name| check_name(name).is_ok()).collect())
         })
         .await
     }
@@ -66,21 +68,14 @@ impl Workspace {
         value: Option<&[u8]>,
         mode: XattrMode,
     ) -> FsResult<()> {
+        if is_acl(name) {
+            return self.set_acl(ino.0, name, value, false).await;
+        }
         check_name(name)?;
         ensure(name != LEASE_XATTR && name != FIXED_PATH_XATTR, Errno::PERM)?;
         self.change(Touches::Metadata, |mut txn| async move {
             let mut inode = txn.inode(ino).await?;
-            let xattrs = txn.view.files_of(ino).tree.xattrs(ino).await?;
-            let old = xattrs.iter().find(|old| old.0 == name);
-            ensure(mode != XattrMode::Create || old.is_none(), Errno::EXIST)?;
-            ensure(mode != XattrMode::Replace || old.is_some(), Errno::NODATA)?;
-            let size = |(name, value): &(Bytes, Bytes)| xattr_bytes(name, value);
-            let added = value.map_or(0, |value| xattr_bytes(name, value)) - old.map_or(0, size);
-            let total = xattrs.iter().map(size).sum::<i64>() + added;
-            ensure(added <= 0 || total <= XATTR_BYTES_MAX, Errno::NOSPC)?;
-            txn.grow(ino, added)?;
-            let key = Key::Xattr { ino, name: Bytes::copy_from_slice(name) };
-            txn.push(Step::Set(key, value.map(Bytes::copy_from_slice)));
+            put_xattr(&mut txn, ino, name, value, mode).await?;
             txn.put_changed(ino, &mut inode);
             txn.done(())
         })
@@ -88,8 +83,36 @@ impl Workspace {
     }
 }
 
+/// Sets or removes an attribute, and leaves it to the caller to store the inode.
+pub(super) async fn put_xattr(
+    txn: &mut Txn<'_>,
+    ino: Ino,
+    name: &[u8],
+    value: Option<&[u8]>,
+    mode: XattrMode,
+) -> Outcome<()> {
+    let xattrs = txn.view.files_of(ino).tree.xattrs(ino).await?;
+    let old = xattrs.iter().find(|old| old.0 == name);
+    ensure(mode != XattrMode::Create || old.is_none(), Errno::EXIST)?;
+    ensure(mode != XattrMode::Replace || old.is_some(), Errno::NODATA)?;
+    if old.is_none() && value.is_none() {
+        return Ok(());
+    }
+    let size = |(name, value): &(Bytes, Bytes)| xattr_bytes(name, value);
+    let added = value.map_or(0, |value| xattr_bytes(name, value)) - old.map_or(0, size);
+    let total = xattrs.iter().map(size).sum::<i64>() + added;
+    ensure(added <= 0 || total <= XATTR_BYTES_MAX, Errno::NOSPC)?;
+    txn.grow(ino, added)?;
+    let key = Key::Xattr { ino, name: Bytes::copy_from_slice(name) };
+    txn.push(Step::Set(key, value.map(Bytes::copy_from_slice)));
+    Ok(())
+}
+
 fn check_name(name: &[u8]) -> FsResult<()> {
     ensure(name.len() <= NAME_BYTES_MAX, Errno::RANGE)?;
+    if is_acl(name) {
+        return Ok(());
+    }
     let rest = NAMESPACES.iter().find_map(|namespace| name.strip_prefix(*namespace));
     ensure(!rest.ok_or(Errno::OPNOTSUPP)?.is_empty(), Errno::INVAL)
 }

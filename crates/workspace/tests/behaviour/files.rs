@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use forklog_core::Timestamp;
 use forklog_protocol::api::Owner;
 use forklog_workspace::testing::FakeSession;
-use forklog_workspace::{Allocation, Errno, Limits, Seek, SetAttr, SetTime, XattrMode};
+use forklog_workspace::{Allocation, Errno, Limits, ListFrom, Seek, SetAttr, SetTime, XattrMode};
 use futures::FutureExt;
 
 use crate::*;
@@ -20,8 +20,8 @@ async fn a_listing_sees_each_entry_once_while_it_deletes_and_saves() {
     let mut cookie = 2;
     for round in 0.. {
         let mut page = Vec::new();
-        let list = workspace.read_dir(ROOT, cookie, |entry| {
-            cookie = entry.cookie;
+        let list = workspace.read_dir(ROOT, ListFrom::Cookie(cookie), |entry| {
+            cookie = entry.cookie.unwrap();
             page.push(entry.name.to_vec());
             page.len() < 70
         });
@@ -44,7 +44,7 @@ async fn a_listing_starts_with_the_dots() {
     let workspace = FakeSession::new(&[("dir/file", b"x")]).await.resume();
     let dir = ino_of(&workspace, "dir").await.unwrap();
     let mut listed = Vec::new();
-    let list = workspace.read_dir(dir, 0, |entry| {
+    let list = workspace.read_dir(dir, ListFrom::Cookie(0), |entry| {
         listed.push((entry.name.to_vec(), entry.attr.ino));
         listed.len() < 2
     });
@@ -128,7 +128,7 @@ async fn what_is_past_a_limit_is_refused_and_changes_nothing() {
     assert_eq!(workspace.write(ino, 1 << 44, b"x", false).await, Err(Errno::FBIG));
     assert_eq!(workspace.write(ino, u64::MAX, b"x", false).await, Err(Errno::FBIG));
     assert_eq!(set(b"user.big", &[0; 64 << 10]).await, Err(Errno::NOSPC));
-    assert_eq!(set(b"system.posix_acl_access", b"x").await, Err(Errno::OPNOTSUPP));
+    assert_eq!(set(b"system.nfs4_acl", b"x").await, Err(Errno::OPNOTSUPP));
     assert_eq!(set(b"user.forklog.lease", b"x").await, Err(Errno::PERM));
     assert_eq!(workspace.save().await.unwrap().0, 0);
     assert_eq!(session.saved().write(ino, 0, b"y", false).await, Err(Errno::ROFS));
@@ -161,7 +161,7 @@ async fn cached_operations_finish_on_their_first_poll() {
     let all = async {
         let ino = put(&workspace, "new", b"one").await;
         workspace.write(ino, 3, b" two", false).await.unwrap();
-        workspace.read_dir(ROOT, 0, |_| true).await.unwrap();
+        workspace.read_dir(ROOT, ListFrom::Cookie(0), |_| true).await.unwrap();
         (get(&workspace, "new").await, get(&workspace, "old").await)
     };
     assert_eq!(all.now_or_never(), Some((Some(b"one two".to_vec()), Some(noise(5000)))));

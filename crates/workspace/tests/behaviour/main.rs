@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 
 const ROOT: u64 = 1;
 const MIB: usize = 1 << 20;
-const FILE: NewFile = NewFile { mode: 0o100_644, rdev: 0, target: b"", creator: OWNER };
+const FILE: NewFile = NewFile::new(0o100_644, OWNER);
 const DIRECTORY: NewFile = NewFile { mode: 0o040_755, ..FILE };
 /// Longer than any retry's patience. The tests' clock skips over it.
 const OUTAGE: Duration = Duration::from_secs(600);

@@ -221,7 +221,11 @@ async fn a_temporary_file_leaves_no_trace() {
     assert!(read_all(&workspace, ino).await == noise(MIB));
 
     let [Change::Edits(edits)] = &session.records()[..] else { panic!("not one small record") };
-    assert_eq!((edits.0.len(), packs(&session)), (1, before), "only the directory's times");
+    assert_eq!(
+        (edits.0.len(), packs(&session)),
+        (2, before),
+        "the directory's times and the count of inodes"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -176,7 +176,7 @@ impl Harness {
     }
 
     async fn apply_to_names(&mut self, op: Op) {
-        let new = |kind| NewFile { mode: kind | 0o644, rdev: 0, target: b"there", creator: OWNER };
+        let new = |kind| NewFile { target: b"there", ..NewFile::new(kind | 0o644, OWNER) };
         match op {
             Op::Make(dir, name, kind) => {
                 let (dir, name) = (self.pick(dir, DIRECTORY), name.as_bytes());

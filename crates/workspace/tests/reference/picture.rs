@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use forklog_tree::{Entry, Extent, Inode, Key, KeyRange, Tree};
-use forklog_workspace::Workspace;
+use forklog_workspace::{ListFrom, Workspace};
 
 use crate::plain::{DIRECTORY, FILE, Plain, ROOT, SYMLINK, TYPE};
 
@@ -47,7 +47,7 @@ pub async fn of_inode(workspace: &Workspace, ino: u64) -> Seen {
         assert_eq!(attr.size, data.len() as u64);
         (seen.size, seen.blocks) = (data.len(), attr.blocks);
     } else if attr.nlink > 0 {
-        let add = workspace.read_dir(ino, 2, |entry| {
+        let add = workspace.read_dir(ino, ListFrom::Cookie(2), |entry| {
             seen.entries.insert(entry.name.to_vec(), entry.attr.ino).is_none()
         });
         add.await.unwrap();
@@ -98,7 +98,7 @@ pub async fn check_keys(tree: &Tree, picture: &Picture) {
                 end = offset + len;
                 *uncovered.get_mut(&ino).unwrap() -= len;
             }
-            Key::Xattr { .. } | Key::Target(_) => {}
+            Key::Xattr { .. } | Key::Target(_) | Key::NextNumber => {}
         }
     }
     assert_eq!(links, entries);

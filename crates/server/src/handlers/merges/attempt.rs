@@ -145,8 +145,8 @@ impl<'a> Attempt<'a> {
             Action::FastForward => self.fast_forward().await,
             Action::Rewrite(rewrite) => {
                 let stamp = choose_stamp(&self.led.node.env, &rewrite.seconds_to_avoid()).await;
-                let (rewrite, upload) = (rewrite.clone(), self.work.id);
-                self.change_by(compute(move || rewrite.edits(stamp, upload)).await?).await
+                let rewrite = rewrite.clone();
+                self.change_by(compute(move || rewrite.edits(stamp)).await?).await
             }
         }
     }

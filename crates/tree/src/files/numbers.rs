@@ -1,0 +1,95 @@
+//! Gives new inodes their ids and numbers.
+//!
+//! An inode has both, because no one value can serve merges and programs at once. Its *id*, an
+//! [`Ino`], files its keys and tells a merge that two trees hold the same inode, so sessions that
+//! never hear of each other must choose different ones. That takes all 64 bits. Its *number* is what
+//! `stat` shows. JavaScript rounds one of more than 53 bits, and a 32-bit program refuses one of more
+//! than 32, but a number need only be unique in its own tree. So each tree counts its numbers, forks
+//! carry on from the same count, and a merge renumbers the inodes that it brings.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use bytes::Bytes;
+use forklog_core::Result;
+
+use super::values::{decode, encode, malformed};
+use super::{Ino, Inode, Key, Tree};
+
+/// Where a tree starts to count. Smaller numbers belong to inodes that show their ids.
+const FIRST_COUNTED: u64 = 1 << 30;
+/// Where the numbers of version 1's large ids start. No count gets this far.
+const FIRST_FOLDED: u64 = 1 << 52;
+
+impl Inode {
+    /// The inode number that programs see. It is below 2^53.
+    pub fn shown_number(&self, Ino(id): Ino) -> u64 {
+        match self.number {
+            Some(number) => number,
+            None if id < FIRST_COUNTED => id,
+            // Version 1 kept the shard in the top 10 bits. It moves onto the highest bits of the
+            // upload, and the low 32 bits, which git's index records, stay as they were.
+            None => FIRST_FOLDED | (id.wrapping_add(id >> 54 << 42) % FIRST_FOLDED),
+        }
+    }
+}
+
+/// A tree's count of inode numbers. Whoever takes one must store [`Self::encode`] with the inode,
+/// under [`Key::NextNumber`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Numbering {
+    next: u64,
+}
+
+impl Numbering {
+    pub async fn of(tree: &Tree) -> Result<Self> {
+        let stored = tree.raw().get(&Key::NextNumber.encode()).await?;
+        stored.as_deref().map_or(Ok(Self { next: FIRST_COUNTED }), Self::decode)
+    }
+
+    /// The same count, which will not give out `number` or a smaller one.
+    #[must_use]
+    pub fn past(self, number: u64) -> Self {
+        Self { next: self.next.max(number + 1) }
+    }
+
+    pub fn take(&mut self) -> u64 {
+        self.next += 1;
+        self.next - 1
+    }
+
+    /// Takes a number, and chooses an id for it that is neither in `tree` nor `is_taken`.
+    ///
+    /// The ids of one `writer` follow each other from a point that its hash selects, so its inodes
+    /// lie together in the map, and those of any other writer almost surely lie elsewhere.
+    pub async fn take_with_id(
+        &mut self,
+        tree: &Tree,
+        writer: impl Hash,
+        is_taken: impl Fn(Ino) -> bool,
+    ) -> Result<(u64, Ino)> {
+        let mut hasher = DefaultHasher::new();
+        writer.hash(&mut hasher);
+        // The start leaves room for every number at both ends of the range.
+        let start = (1 << 62) + (hasher.finish() >> 1);
+        loop {
+            let number = self.take();
+            let ino = Ino(start + number);
+            if !is_taken(ino) && tree.inode(ino).await?.is_none() {
+                return Ok((number, ino));
+            }
+        }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        encode(&self.next)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let next = decode("count of inodes", bytes)?;
+        is_counted(next).then_some(Self { next }).ok_or_else(|| malformed("count of inodes"))
+    }
+}
+
+pub(super) fn is_counted(number: u64) -> bool {
+    (FIRST_COUNTED..FIRST_FOLDED).contains(&number)
+}
