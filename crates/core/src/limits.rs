@@ -21,7 +21,7 @@ pub const MESSAGE_BYTES_MAX: usize = 2 * PACK_BYTES_MAX;
 /// Keeps one fork call's record within what a slot can take without delaying its neighbours.
 pub const FORK_COUNT_MAX: u32 = 10_000;
 
-/// How often a host tells each server which leases it holds.
+/// How often a host tells the servers which leases it holds.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a lease stays live unmentioned. Expiry revokes nothing; it lets another host acquire.
 pub const LEASE_TERM: Duration = Duration::from_secs(7);

@@ -1,108 +1,158 @@
-//! Tells every server which leases this host holds, and learns which of them are over.
+//! Tells the cluster that this host is alive, and which leases it holds.
+//!
+//! Each heartbeat goes to one server, which relays it to the others, so a host's traffic does not
+//! grow with the number of servers. Hosts rank the servers by rendezvous hashing, which spreads them
+//! evenly. A host moves down its ranking while servers fail it, and tries the top again later.
 
-use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use forklog_core::limits::HEARTBEAT_INTERVAL;
 use forklog_protocol::Address;
-use forklog_protocol::node::{Heartbeat, HeartbeatReply};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout};
+use forklog_protocol::node::{Heartbeat, HeartbeatReply, ServerList};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::host::Shared;
 
 /// A server that has just started can place no session here until it hears from this host.
 const RETRY_FIRST: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_millis(500);
+/// How long a host stays with a server that is not its first choice.
+const DETOUR_MAX: Duration = Duration::from_secs(30);
+/// Servers place sessions by the loads that they last heard, so a host reports early when it has
+/// lost this many sessions. It looks this often.
+const LOSS_WORTH_TELLING: usize = 4;
+const LOSS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-#[derive(Default)]
-struct Progress {
-    tried: Mutex<BTreeSet<Address>>,
-    is_answered: AtomicBool,
-    /// A beat has ended, and may have named new servers.
-    changed: Notify,
-}
-
-/// Each server has its own rhythm, so that a silent one delays no other.
-pub async fn run(host: Arc<Shared>) {
-    let progress = Progress::default();
-    let mut served = BTreeSet::new();
-    let mut rhythms = FuturesUnordered::new();
-    loop {
-        for server in host.resources.servers().addresses() {
-            if served.insert(server.clone()) {
-                rhythms.push(beat_while_member(&host, server, &progress));
-            }
-        }
-        if progress.is_answered.load(SeqCst) && served.is_subset(&progress.tried.lock()) {
-            host.known.cancel();
-        }
-        tokio::select! {
-            biased;
-            () = host.stopped.cancelled() => return,
-            Some(gone) = rhythms.next() => drop(served.remove(&gone)),
-            () = progress.changed.notified() => {}
-        }
+pub fn next(host: &Shared) -> Heartbeat {
+    Heartbeat {
+        host: host.run.clone(),
+        sequence: host.heartbeats.fetch_add(1, Relaxed),
+        machine: host.config.machine.clone(),
+        zone: host.config.zone.clone(),
+        draining: *host.draining.borrow(),
+        capacity: host.config.capacity,
+        leases: host.table.ids(),
+        bases: host.hints.bases(),
+        servers_revision: 0,
+        peers_version: 0,
     }
 }
 
-async fn beat_while_member(host: &Shared, server: Address, progress: &Progress) -> Address {
-    let servers = host.resources.servers();
-    let mut draining = host.draining.subscribe();
-    let mut peers_version = 0;
-    let mut retry_after = RETRY_FIRST;
-    while servers.addresses().contains(&server) {
-        let sent = Instant::now();
-        let beat = Heartbeat {
-            host: host.run.clone(),
-            machine: host.config.machine.clone(),
-            draining: *draining.borrow_and_update(),
-            leases: host.table.ids(),
-            peers_version,
-        };
-        let pause = match timeout(HEARTBEAT_INTERVAL, servers.net().call(&server, &beat)).await {
-            Ok(Ok(reply)) => {
-                peers_version = reply.peers_version;
-                learn(host, &server, reply);
-                progress.is_answered.store(true, SeqCst);
+pub async fn run(host: Arc<Shared>) {
+    let sender = Sender {
+        host: &host,
+        servers: ServerList::default(),
+        peers_version: 0,
+        failures: 0,
+        failed_at: Instant::now(),
+    };
+    host.stopped.run_until_cancelled(sender.run()).await;
+}
+
+struct Sender<'a> {
+    host: &'a Shared,
+    servers: ServerList,
+    peers_version: u64,
+    /// How far down its ranking of the servers the host has moved, and when it last did.
+    failures: usize,
+    failed_at: Instant,
+}
+
+impl Sender<'_> {
+    async fn run(mut self) {
+        let mut draining = self.host.draining.subscribe();
+        let mut retry_after = RETRY_FIRST;
+        loop {
+            draining.mark_unchanged();
+            let (sent, load) = (Instant::now(), self.host.table.count());
+            let pause = if self.beat().await {
                 retry_after = RETRY_FIRST;
                 HEARTBEAT_INTERVAL
-            }
-            Ok(Err(cause)) if !cause.is_retryable() => {
-                tracing::warn!(%server, %cause, "a server refused a heartbeat");
-                HEARTBEAT_INTERVAL
-            }
-            _ => {
+            } else {
                 let pause = retry_after;
                 retry_after = RETRY_MAX.min(pause * 2);
                 pause
+            };
+            tokio::select! {
+                biased;
+                _ = draining.changed() => {}
+                () = sleep_until(sent + pause) => {}
+                () = self.load_falls_from(load), if load >= LOSS_WORTH_TELLING => {}
             }
-        };
-        progress.tried.lock().insert(server.clone());
-        progress.changed.notify_one();
-        tokio::select! {
-            biased;
-            _ = draining.changed() => {}
-            () = sleep_until(sent + pause) => {}
         }
     }
-    server
-}
 
-fn learn(host: &Shared, server: &Address, reply: HeartbeatReply) {
-    let servers = host.resources.servers();
-    servers.learn_members(&reply.servers);
-    servers.learn_leader(server, &reply.leads);
-    for lease in reply.ended {
-        host.revoke(lease);
+    async fn load_falls_from(&self, load: usize) {
+        while self.host.table.count() + LOSS_WORTH_TELLING > load {
+            sleep(LOSS_CHECK_INTERVAL).await;
+        }
     }
-    if let Some(hosts) = reply.peers {
-        host.hints.set_hosts(hosts);
+
+    /// Returns false if another server should be tried soon.
+    async fn beat(&mut self) -> bool {
+        let server = self.choose_server();
+        let beat = Heartbeat {
+            servers_revision: self.servers.revision,
+            peers_version: self.peers_version,
+            ..next(self.host)
+        };
+        let call = self.host.resources.servers().net().call(&server, &beat);
+        let is_definite = match timeout(HEARTBEAT_INTERVAL, call).await {
+            Ok(Ok(reply)) => {
+                let is_cut_off = reply.is_cut_off;
+                self.learn(reply);
+                self.host.known.cancel();
+                if !is_cut_off {
+                    return true;
+                }
+                false
+            }
+            Ok(Err(cause)) if !cause.is_retryable() => {
+                tracing::warn!(%server, %cause, "a server refused a heartbeat");
+                true
+            }
+            _ => false,
+        };
+        (self.failures, self.failed_at) = (self.failures + 1, Instant::now());
+        is_definite
+    }
+
+    fn choose_server(&mut self) -> Address {
+        if self.failed_at.elapsed() > DETOUR_MAX {
+            self.failures = 0;
+        }
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let mut ranking = self.host.resources.servers().addresses();
+        // A seed that is no member may be gone for good, so it comes last.
+        ranking.sort_by_cached_key(|server| {
+            let is_member = self.servers.members.iter().any(|(member, _)| member == server);
+            (!is_member, hasher.hash_one((&self.host.run.name, server)))
+        });
+        ranking.swap_remove(self.failures % ranking.len())
+    }
+
+    fn learn(&mut self, reply: HeartbeatReply) {
+        let known = self.host.resources.servers();
+        if let Some(servers) = reply.servers {
+            let addresses = |list: &ServerList| {
+                Vec::from_iter(list.members.iter().map(|(address, _)| address.clone()))
+            };
+            if addresses(&servers) != addresses(&self.servers) {
+                known.learn_members(&addresses(&servers));
+                self.failures = 0;
+            }
+            self.servers = servers;
+        }
+        // Retried calls change whom the host takes for a leader, so this is set right every time.
+        for (server, shards) in &self.servers.members {
+            known.learn_leader(server, shards);
+        }
+        self.peers_version = reply.peers_version;
+        if let Some(hosts) = reply.peers {
+            self.host.hints.set_hosts(hosts);
+        }
     }
 }

@@ -1,12 +1,13 @@
 //! Starting a host, answering its calls and stopping it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use forklog_core::{Env, Error, LeaseId, Position, Result};
 use forklog_protocol::api::Owner;
 use forklog_protocol::node::{
-    AfterFlush, Drain, Files, Flush, HostReport, HostRun, HostStatus, Mount, Prepare, Revoke,
+    AfterFlush, Drain, Files, Flush, HostReport, HostRun, HostStatus, Mount, Prepare, Probe, Revoke,
 };
 use forklog_protocol::{Address, Router, Servers};
 use forklog_tree::{Chunks, Tree};
@@ -32,6 +33,10 @@ pub struct Config {
     pub name: String,
     /// The name of the machine, by which a resume finds a host near its caller.
     pub machine: String,
+    /// Hosts share their caches only within a zone.
+    pub zone: String,
+    /// The most sessions that servers place here.
+    pub capacity: u32,
     /// Where servers and other hosts reach this one.
     pub address: Address,
     /// Who owns the files of a mount whose resume names nobody.
@@ -59,7 +64,9 @@ pub(crate) struct Shared {
     pub hints: Hints,
     pub table: Table,
     pub draining: watch::Sender<bool>,
-    /// Cancelled once a server has answered a heartbeat, and the others have been tried.
+    /// The sequence number of the next heartbeat.
+    pub heartbeats: AtomicU64,
+    /// Cancelled once a server has answered a heartbeat.
     pub known: CancellationToken,
     pub stopped: CancellationToken,
     /// Shared by whatever starts, saves or ends a lease. A hand-over takes it whole.
@@ -91,6 +98,7 @@ impl Host {
             draining: watch::Sender::new(draining),
             calls: Arc::default(),
             hand_overs,
+            heartbeats: AtomicU64::new(u64::from(hand_overs) << 40),
             known: CancellationToken::new(),
             stopped: CancellationToken::new(),
             tenures: TaskTracker::new(),
@@ -117,6 +125,8 @@ impl Host {
             std::future::ready(Ok(()))
         });
         let host = self.clone();
+        router.on(move |Probe {}| std::future::ready(Ok(heartbeat::next(&host.0))));
+        let host = self.clone();
         router.on(move |HostStatus {}| std::future::ready(Ok(host.status())));
         let host = self.clone();
         router.on(move |Drain { draining }| {
@@ -129,7 +139,7 @@ impl Host {
         self.0.known.is_cancelled()
     }
 
-    /// Returns once a server knows of this host, and the others have been tried.
+    /// Returns once a server knows of this host, and has told those that it can reach.
     pub async fn ready(&self) {
         self.0.known.cancelled().await;
     }
@@ -214,7 +224,7 @@ impl Host {
 impl Shared {
     /// Acts on word that a lease is durably over.
     pub fn revoke(&self, id: LeaseId) {
-        // After a hand-over, the next heartbeat brings the same word.
+        // After a hand-over, the next heartbeat makes the leader say it again.
         let Ok(_call) = self.admit() else { return };
         let lost = || {
             Error::fenced(format!("lease {id} was lost"))

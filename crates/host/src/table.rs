@@ -38,6 +38,10 @@ impl Table {
         self.entries.lock().held.keys().copied().collect()
     }
 
+    pub fn count(&self) -> usize {
+        self.entries.lock().held.len()
+    }
+
     pub fn leases(&self) -> Vec<Arc<Lease>> {
         self.entries.lock().held.values().cloned().collect()
     }

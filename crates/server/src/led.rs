@@ -9,6 +9,7 @@ use forklog_ledger::sessions::Session;
 use forklog_ledger::uploads::{self, Purpose};
 use forklog_log::{Locks, Shard, Txn};
 
+use crate::handlers::liveness;
 use crate::memory::{Flights, Holders, Work, Workers};
 use crate::{Node, collector};
 
@@ -43,6 +44,7 @@ impl Led {
         led.shard.spawn(collector::run(led.clone(), led.node.collection));
         let timed = led.clone();
         led.shard.spawn(async move { timed.holders.keep_time().await });
+        led.shard.spawn(liveness::revoke_ended_leases(led.clone()));
         led
     }
 
@@ -59,9 +61,9 @@ impl Led {
     }
 
     /// `Held` if the session's lease is live.
-    pub(crate) fn check_unheld(&self, session: &Session) -> Result<()> {
+    pub(crate) async fn check_unheld(&self, session: &Session) -> Result<()> {
         match &session.holder {
-            Some(holder) if self.holders.is_live(session.lease()) => {
+            Some(holder) if !self.has_lapsed(session.lease(), &holder.host).await => {
                 let (id, host, lease) = (session.id, &holder.host.name, session.lease());
                 Err(Error::held(format!("session {id} is mounted on {host}"))
                     .with_hint(format!("`forklog pause {lease}` releases it")))
@@ -72,7 +74,7 @@ impl Led {
 
     /// Ends a lease that has lapsed. `Held` if it is live.
     pub(crate) async fn vacate(&self, txn: &mut Txn, session: &mut Session) -> Result<()> {
-        self.check_unheld(session)?;
+        self.check_unheld(session).await?;
         self.end_lease(txn, session).await
     }
 

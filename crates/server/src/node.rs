@@ -8,6 +8,7 @@ use forklog_protocol::{Address, Call, Net};
 use forklog_tree::Chunks;
 
 use crate::cluster::Cluster;
+use crate::handlers::relay::Relay;
 use crate::memory::{Hosts, Mounts};
 use crate::routes::{self, LeaderHandler};
 use crate::{Collection, Led};
@@ -21,6 +22,7 @@ pub struct Node {
     pub work: WorkBudget,
     pub(crate) collection: Collection,
     pub(crate) hosts: Hosts,
+    pub(crate) relay: Relay,
     pub(crate) mounts: Mounts,
     pub(crate) cluster: Cluster,
     pub(crate) leader_handlers: std::sync::OnceLock<BTreeMap<&'static str, LeaderHandler>>,

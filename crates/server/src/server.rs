@@ -9,6 +9,7 @@ use forklog_tree::Chunks;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{self, Cluster};
+use crate::memory::Hosts;
 use crate::{Collection, Node, Routes, collector, handlers, inspect};
 
 #[derive(Clone, Debug)]
@@ -19,6 +20,8 @@ pub struct Config {
     pub address: Address,
     /// How many shards a new cluster gets. An existing one keeps its own number.
     pub shards: u16,
+    /// How many children of one fork share a host, and so its copy of their parent's data.
+    pub siblings_per_host: u16,
     /// Memory for the nodes of checkpoints and file trees.
     pub cache_bytes: u64,
     /// Memory for work on trees. See [`WorkBudget`].
@@ -28,6 +31,7 @@ pub struct Config {
 
 impl Config {
     pub const DEFAULT_SHARDS: u16 = 8;
+    pub const DEFAULT_SIBLINGS_PER_HOST: u16 = 4;
     pub const DEFAULT_CACHE_BYTES: u64 = 1 << 30;
 }
 
@@ -35,7 +39,7 @@ impl Config {
 pub struct Server {
     node: Arc<Node>,
     router: Arc<Router>,
-    _duties: [AbortOnDropHandle<()>; 2],
+    _duties: [AbortOnDropHandle<()>; 3],
 }
 
 impl Server {
@@ -49,7 +53,8 @@ impl Server {
             packs,
             work: WorkBudget::new(config.work_bytes),
             collection: config.collection,
-            hosts: Default::default(),
+            hosts: Hosts::new(config.siblings_per_host),
+            relay: Default::default(),
             mounts: Default::default(),
             leader_handlers: Default::default(),
             env,
@@ -66,6 +71,7 @@ impl Server {
         let duties = [
             tokio::spawn(cluster::keep_membership(node.clone())),
             tokio::spawn(cluster::lead_assigned_shards(node.clone())),
+            tokio::spawn(handlers::relay::run(node.clone())),
         ];
         Ok(Self { node, router, _duties: duties.map(AbortOnDropHandle::new) })
     }

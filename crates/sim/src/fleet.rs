@@ -160,6 +160,7 @@ impl Fleet {
             shards,
             cache_bytes,
             work_bytes: 256 << 20,
+            siblings_per_host: 2,
             collection,
         };
         let start = || Server::start(config.clone(), process.env(), process.store(), process.net());
@@ -186,7 +187,15 @@ impl Fleet {
         };
         let (name, machine, limits) = (name.to_owned(), name.to_owned(), Limits::default());
         let host = Host::start(
-            forklog_host::Config { name, machine, address, owner: OWNER, limits },
+            forklog_host::Config {
+                name,
+                machine,
+                zone: String::new(),
+                capacity: 1000,
+                address,
+                owner: OWNER,
+                limits,
+            },
             parts,
         );
         let mut router = Router::default();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_core::retry::FOREVER;
 use forklog_core::{ErrorKind, FamilyId, SessionId, ShardId};
-use forklog_protocol::api::{AddShards, BASES_SHARD, DeleteBase, Show};
+use forklog_protocol::api::{AddShards, BASES_SHARD, DeleteBase, ListHosts, Show};
 use forklog_protocol::{Address, Attempt, Attempted, Servers};
 use forklog_sim::fleet::{Fleet, Shape};
 use forklog_sim::world::{Life, Process, World};
@@ -179,6 +179,35 @@ fn no_shard_moves_for_store_errors_or_an_outage() {
             assert!(longest < 310 * SECOND, "seed {seed}: {longest:?}");
             sleep(10 * SECOND).await;
             assert_eq!(rig.terms(), terms, "seed {seed}");
+        });
+    }
+}
+
+/// Each host calls one server, so every other must hear of it from that one.
+#[test]
+fn every_server_knows_the_hosts_whichever_of_them_the_hosts_cannot_reach() {
+    for seed in 0..10 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 3).await;
+            let net = Process::new(&world, "caller").net();
+            let all_know_for_a_minute = async |servers: &[&str]| {
+                for _ in 0..60 {
+                    sleep(SECOND).await;
+                    for &server in servers {
+                        let list = net.call(&Address(server.into()), &ListHosts {}).await.unwrap();
+                        let live = list.hosts.iter().filter(|host| host.live).count();
+                        assert_eq!(live, 2, "seed {seed}: {server}");
+                    }
+                }
+            };
+            rig.cut(rig.fleet.host_names(), true, true);
+            all_know_for_a_minute(&[VICTIM, "server-1", "server-2"]).await;
+            rig.mend();
+            // It still answers hosts, and cannot learn from the store that it has been dropped.
+            rig.cut(rig.fleet.server_names(), true, true);
+            world.store_weather.lock().cut_off.insert(Address(VICTIM.into()));
+            sleep(8 * SECOND).await;
+            all_know_for_a_minute(&["server-1", "server-2"]).await;
         });
     }
 }

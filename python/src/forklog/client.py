@@ -124,7 +124,7 @@ class AsyncClient:
         owner: tuple[int, int] | None = None,
         key: str | None = None,
     ) -> AsyncWorkspace:
-        """Takes the lease and mounts on `host`, or else on this machine.
+        """Takes the lease and mounts on `host`, which may be `"any"`, or else on this machine.
 
         Raises `Held` while a live holder exists, unless told to `wait` for it or to fence it with
         `takeover`. `owner` is the user and group that the files appear to belong to.
@@ -176,7 +176,7 @@ class AsyncClient:
         labels: Labels | None = None,
         key: str | None = None,
     ) -> AsyncWorkspaces:
-        """Forks and mounts in one call: on `hosts` in turn, or else on the least busy anywhere."""
+        """Forks and mounts in one call: on `hosts` in turn, or else where the cluster chooses."""
         body = {**_forking(at, count, labels, key), "hosts": _list(hosts), "owner": _owner(owner)}
         reply = await self._call_saving("spawn", body, at)
         children = [AsyncWorkspace(self, models.Resumed(**it), owner) for it in reply["children"]]

@@ -192,6 +192,7 @@ class HostInfo(Model):
     run: int
     live: bool
     draining: bool
+    capacity: int
     leases: list[str]
 
 

@@ -46,6 +46,8 @@ impl Fleet {
             let config = Config {
                 name: name.clone(),
                 machine: machine.clone(),
+                zone: String::new(),
+                capacity: 1000,
                 address: Address(format!("{}/{name}", listener.address()).into()),
                 owner: OWNER,
                 limits: Limits::default(),

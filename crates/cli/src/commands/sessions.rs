@@ -53,7 +53,7 @@ pub struct ResumeArgs {
     /// The session
     #[arg(value_name = "S")]
     session: SessionId,
-    /// The host to mount on [default: the least busy one on this machine]
+    /// The host to mount on, or `any` to let the cluster choose [default: the least busy one on this machine]
     #[arg(long, value_name = "H")]
     host: Option<String>,
     /// Fence a live holder, whose unsaved writes are lost
@@ -85,7 +85,7 @@ pub struct ForkArgs {
     /// Mount the children too, and print each one's id, host and path
     #[arg(long)]
     resume: bool,
-    /// The hosts to spread them over, separated by commas [default: the least busy]
+    /// The hosts to spread them over, separated by commas [default: any]
     #[arg(long, value_name = "H", value_delimiter = ',', requires = "resume")]
     host: Vec<String>,
     /// Show their files as owned by this user and group

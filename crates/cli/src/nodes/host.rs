@@ -37,6 +37,12 @@ pub struct HostArgs {
     /// Some of the cluster's servers, separated by commas. It learns of the rest
     #[arg(long, value_name = "URL", required = true, value_delimiter = ',')]
     servers: Vec<String>,
+    /// The most sessions that may be mounted here [default: one for each 8 MiB of memory]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    capacity: Option<u32>,
+    /// Hosts share their caches only with hosts of the same zone [default: one zone for all]
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
     #[command(flatten)]
     listen: ListenArgs,
     #[command(flatten)]
@@ -105,6 +111,8 @@ impl HostArgs {
         let config = Config {
             name: self.name.unwrap_or_else(machine_name),
             machine: machine_name(),
+            zone: self.zone.unwrap_or_default(),
+            capacity: self.capacity.unwrap_or_else(default_capacity),
             address,
             owner: self.owner.unwrap_or_else(own_user),
             limits: Limits {
@@ -158,6 +166,11 @@ async fn claim(dir: &Path) -> Result<File> {
             .with_hint("give each host a --mount-dir of its own")
     })?;
     Ok(file)
+}
+
+fn default_capacity() -> u32 {
+    let machine = rustix::system::sysinfo();
+    ((machine.totalram * u64::from(machine.mem_unit)) >> 23).clamp(1, u32::MAX.into()) as u32
 }
 
 fn gigabits(text: &str) -> Result<f64, &'static str> {

@@ -38,6 +38,10 @@ pub struct ServerArgs {
     #[arg(long, value_name = "MIB", default_value_t = (WorkBudget::DEFAULT_BYTES >> 20) as u32)]
     #[arg(value_parser = clap::value_parser!(u32).range(256..))]
     work_memory_mib: u32,
+    /// How many children of one fork share a host, where there are enough hosts
+    #[arg(long, value_name = "N", default_value_t = Config::DEFAULT_SIBLINGS_PER_HOST)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    siblings_per_host: u16,
     /// How long a family's changes gather before its garbage is collected [default: 30s]
     #[arg(long, value_name = "DURATION", value_parser = at_least_a_second)]
     gc_delay: Option<Duration>,
@@ -62,6 +66,7 @@ impl ServerArgs {
             name: self.name.unwrap_or_else(machine_name),
             address: listener.address().clone(),
             shards: self.shards,
+            siblings_per_host: self.siblings_per_host,
             cache_bytes: mebibytes(self.cache_memory_mib),
             work_bytes: mebibytes(self.work_memory_mib),
             collection: Collection {

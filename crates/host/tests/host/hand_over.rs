@@ -36,8 +36,8 @@ async fn a_successor_is_the_same_run_with_the_same_leases() {
 
     sleep(MOMENT).await;
     assert!(new.kernel.was_flushed.load(SeqCst));
-    let beat = new.last_beat("seed").1;
-    assert_eq!((beat.host, beat.leases), (old.last_beat("seed").1.host, vec![grant.lease]));
+    let beat = new.last_beat();
+    assert_eq!((beat.host, beat.leases), (old.last_beat().host, vec![grant.lease]));
     let workspace = new.kernel.mounts.lock()[&grant.lease].clone();
     assert_eq!(workspace.read(ino, 0, 99).await.unwrap().concat(), b"unlinked");
     touch(&workspace, b"after").await.unwrap();

@@ -3,17 +3,25 @@
 use crate::*;
 
 #[tokio::test(start_paused = true)]
-async fn every_server_hears_of_a_lease_while_one_is_silent() {
+async fn heartbeats_go_to_one_server_and_get_round_one_that_is_silent_or_cut_off() {
     let rig = Rig::start().await;
     let (grant, _) = rig.resume_and_write().await;
-    sleep(3 * LEASE_TERM).await;
-    for (sent, beat) in ["seed", "other"].map(|server| rig.last_beat(server)) {
-        assert!(sent.elapsed() <= HEARTBEAT_INTERVAL);
-        assert_eq!(beat.leases, [grant.lease]);
+    for (cut_off, sound) in [("seed", "other"), ("other", "seed")] {
+        *rig.cluster.cut_off.lock() = Some(cut_off.into());
+        let started = Instant::now();
+        sleep(100 * HEARTBEAT_INTERVAL).await;
+        let beats = rig.cluster.beats.lock();
+        let beats = Vec::from_iter(beats.iter().filter(|(sent, ..)| *sent > started));
+        assert!(beats.len() <= 110, "{} heartbeats in 100 intervals", beats.len());
+        assert!(beats.iter().all(|(.., beat)| beat.leases == [grant.lease]));
+        let heard = beats.iter().filter(|(_, to, _)| &*to.0 == sound).map(|(sent, ..)| *sent);
+        let times = Vec::from_iter([started].into_iter().chain(heard).chain([Instant::now()]));
+        assert!(times.windows(2).all(|pair| pair[1] - pair[0] < LEASE_TERM));
     }
+    assert_eq!(rig.call(Probe {}).await.unwrap().leases, [grant.lease]);
     assert!(rig.call(Drain { draining: true }).await.unwrap().draining);
     sleep(MOMENT).await;
-    assert!(rig.last_beat("other").1.draining);
+    assert!(rig.last_beat().draining);
 }
 
 #[tokio::test(start_paused = true)]
@@ -24,7 +32,7 @@ async fn copies_of_a_mount_call_get_one_mount() {
     assert_eq!(first, Ok(vec![format!("/mounts/{}", grant.lease)]));
     assert_eq!((second, rig.mount(&grant).await), (first.clone(), first));
 
-    let host = rig.last_beat("seed").1.host;
+    let host = rig.last_beat().host;
     let to_earlier_run = Mount { host: HostRun { run: !host.run, ..host }, grants: vec![grant] };
     assert_eq!(kind(rig.call(to_earlier_run).await), ErrorKind::Fenced);
 }
@@ -62,22 +70,20 @@ async fn a_pause_outlasts_an_outage_and_its_caller() {
     rig.session.stall(true);
     assert!(timeout(100 * LEASE_TERM, rig.flush(&grant, AfterFlush::Pause)).await.is_err());
     assert_eq!(touch(&workspace, b"late").await, Err(Errno::ROFS));
-    assert_eq!(rig.last_beat("seed").1.leases, [grant.lease]);
+    assert_eq!(rig.last_beat().leases, [grant.lease]);
     rig.session.stall(false);
     assert_eq!(rig.flush(&grant, AfterFlush::Pause).await, Ok(Position(1)));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_lost_lease_fails_and_goes_however_the_host_learns_of_it() {
-    for news in ["revoke", "heartbeat", "append"] {
+    for news in ["revoke", "append"] {
         let rig = Rig::start().await;
         let (grant, workspace) = rig.resume_and_write().await;
         rig.session.acquire();
         rig.session.stall(news != "append");
-        match news {
-            "revoke" => rig.call(Revoke { lease: grant.lease }).await.unwrap(),
-            "heartbeat" => rig.cluster.ended.lock().push(grant.lease),
-            _ => {}
+        if news == "revoke" {
+            rig.call(Revoke { lease: grant.lease }).await.unwrap();
         }
         assert_eq!(kind(rig.flush(&grant, AfterFlush::CarryOn).await), ErrorKind::Fenced, "{news}");
         assert_eq!(touch(&workspace, b"late").await, Err(Errno::IO));

@@ -15,7 +15,8 @@ use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::{ChunkRef, Env, Error, ErrorKind, LeaseId, Position, Result};
 use forklog_host::{Config, Host, Legacy, Limits, Parts};
 use forklog_protocol::node::{
-    AfterFlush, Drain, Flush, Grant, Heartbeat, HeartbeatReply, HostRun, Mount, Revoke,
+    AfterFlush, Drain, Flush, Grant, Heartbeat, HeartbeatReply, HostRun, Mount, Probe, Revoke,
+    ServerList,
 };
 use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Servers, Transport};
 use forklog_workspace::testing::{FakeSession, OWNER};
@@ -28,8 +29,9 @@ const MOMENT: Duration = Duration::from_millis(100);
 /// Three servers, of which the host is told one, and of which `silent` never answers.
 struct Cluster {
     session: Arc<FakeSession>,
-    beats: Mutex<BTreeMap<String, (Instant, Heartbeat)>>,
-    ended: Mutex<Vec<LeaseId>>,
+    beats: Mutex<Vec<(Instant, Address, Heartbeat)>>,
+    /// The server that says that it reaches no other.
+    cut_off: Mutex<Option<String>>,
 }
 
 #[async_trait]
@@ -41,13 +43,12 @@ impl Transport for Cluster {
         if name != Heartbeat::NAME {
             return self.session.send(to, name, body).await;
         }
-        self.beats.lock().insert(to.to_string(), (Instant::now(), Heartbeat::WIRE.decode(&body)?));
+        self.beats.lock().push((Instant::now(), to.clone(), Heartbeat::WIRE.decode(&body)?));
+        let members = ["seed", "silent", "other"].map(|name| (Address(name.into()), Vec::new()));
         Ok(Heartbeat::WIRE.encode(&HeartbeatReply {
-            servers: ["seed", "silent", "other"].map(|name| Address(name.into())).into(),
-            leads: Vec::new(),
-            ended: self.ended.lock().clone(),
-            peers_version: 0,
-            peers: None,
+            servers: Some(ServerList { revision: 1, members: members.into() }),
+            is_cut_off: self.cut_off.lock().as_deref() == Some(&*to.0),
+            ..Default::default()
         }))
     }
 }
@@ -134,11 +135,13 @@ impl Rig {
 
     async fn inherit(session: Arc<FakeSession>, kernel: Kernel, legacy: Option<Legacy>) -> Self {
         let mut router = Router::default();
-        let (beats, ended) = Default::default();
-        let cluster = Arc::new(Cluster { session: session.clone(), beats, ended });
+        let (beats, cut_off) = Default::default();
+        let cluster = Arc::new(Cluster { session: session.clone(), beats, cut_off });
         let config = Config {
             name: "host-0".into(),
             machine: "machine".into(),
+            zone: String::new(),
+            capacity: 10,
             address: Address("host-0".into()),
             owner: OWNER,
             limits: Limits::default(),
@@ -165,12 +168,12 @@ impl Rig {
         C::WIRE.decode(&self.router.answer(incoming).await?)
     }
 
-    fn last_beat(&self, server: &str) -> (Instant, Heartbeat) {
-        self.cluster.beats.lock()[server].clone()
+    fn last_beat(&self) -> Heartbeat {
+        self.cluster.beats.lock().last().unwrap().2.clone()
     }
 
     async fn mount(&self, grant: &Grant) -> Result<Vec<String>> {
-        self.call(Mount { host: self.last_beat("seed").1.host, grants: vec![grant.clone()] }).await
+        self.call(Mount { host: self.last_beat().host, grants: vec![grant.clone()] }).await
     }
 
     /// Mounts the session and leaves a change unsaved in it.

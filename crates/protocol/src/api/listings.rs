@@ -190,6 +190,8 @@ pub struct HostInfo {
     pub run: u64,
     pub live: bool,
     pub draining: bool,
+    /// The most sessions that it takes.
+    pub capacity: u32,
     /// Its mounts, as of its last heartbeat.
     pub leases: Vec<LeaseId>,
 }

@@ -41,9 +41,10 @@ pub struct Owner {
 #[serde(deny_unknown_fields)]
 pub struct Resume {
     pub session: SessionId,
-    /// The host to mount on. By default, the least busy one on `machine`.
+    /// The host to mount on, or `any` to let the cluster choose. By default, the least busy one
+    /// on `machine`.
     pub host: Option<String>,
-    /// The caller's machine name. Without it or `host`, the least busy host anywhere.
+    /// The caller's machine name. Without it or `host`, the cluster chooses.
     pub machine: Option<String>,
     /// Fences a live holder instead of answering `held`.
     #[serde(default)]
@@ -111,8 +112,8 @@ pub struct Forked {
 pub struct Spawn {
     pub from: At,
     pub count: u32,
-    /// Children go to these hosts in turn, or to the least busy hosts if it is empty. A child
-    /// whose host is dead goes to another on the list.
+    /// Children go to these hosts in turn, and one whose host is dead or full goes to another on
+    /// the list. If it is empty or `any`, the cluster chooses, and puts a few siblings on each.
     #[serde(default)]
     pub hosts: Vec<String>,
     pub owner: Option<Owner>,

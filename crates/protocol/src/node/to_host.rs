@@ -3,7 +3,7 @@
 use forklog_core::{ChunkRef, LeaseId, Position, Snapshot, UploadId};
 use serde::{Deserialize, Serialize};
 
-use super::HostRun;
+use super::{Heartbeat, HostRun};
 use crate::api::Owner;
 use crate::{Address, call};
 
@@ -62,7 +62,12 @@ pub enum AfterFlush {
     Pause,
 }
 
-/// Tells a host that another has taken over, sooner than its next heartbeat would.
+/// Asks a silent host for its heartbeat, which may only have been lost on its way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe {}
+call!(Probe => Heartbeat, "mount/probe", Binary, Host);
+
+/// Tells a host that a lease is durably over. It is repeated while heartbeats still list the lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revoke {
     pub lease: LeaseId,

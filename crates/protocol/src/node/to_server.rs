@@ -13,30 +13,60 @@ pub struct HostRun {
     pub address: Address,
 }
 
-/// Goes to every server, and is kept in memory only.
+/// What a host says of itself. It goes to one server, which relays it to the others, and it is
+/// kept in memory only.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub host: HostRun,
+    /// Grows within a run, so that a heartbeat that was overtaken on its way is ignored.
+    pub sequence: u64,
     /// The name of the machine that it runs on.
     pub machine: String,
+    /// Hosts share their caches only within a zone.
+    pub zone: String,
     /// A draining host takes no new sessions.
     pub draining: bool,
+    /// The most sessions that it takes.
+    pub capacity: u32,
     pub leases: Vec<LeaseId>,
-    /// The `peers_version` that this server last sent.
+    /// The bases that it has mounted lately, and so probably has cached, in ascending order.
+    pub bases: Vec<BaseHint>,
+    /// The revision of the last [`ServerList`] that it was sent.
+    pub servers_revision: u64,
+    /// The last `peers_version` that it was sent.
     pub peers_version: u64,
 }
 call!(Heartbeat => HeartbeatReply, "host/heartbeat", Binary, Host);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A short name for a base's root. Two bases that share one are merely placed alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BaseHint([u8; 6]);
+
+impl BaseHint {
+    /// A heartbeat names at most this many.
+    pub const PER_HOST_MAX: usize = 16;
+
+    pub fn of(root: &ChunkRef) -> Self {
+        Self(*root.hash.0.first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HeartbeatReply {
-    pub servers: Vec<Address>,
-    /// The shards that the answering server leads.
-    pub leads: Vec<ShardId>,
-    /// Those of the host's leases that are known, durably, to be over.
-    pub ended: Vec<LeaseId>,
+    /// The answering server reaches none of the others, so the host should try one of them.
+    pub is_cut_off: bool,
+    /// Left out if the caller already has this revision.
+    pub servers: Option<ServerList>,
     pub peers_version: u64,
-    /// The live hosts, unless the caller already has this version.
+    /// The live hosts of the caller's cell, unless it already has this version.
     pub peers: Option<Vec<Address>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ServerList {
+    pub revision: u64,
+    /// Each member of the cluster, with the shards that it should lead.
+    pub members: Vec<(Address, Vec<ShardId>)>,
 }
 
 /// Adds the record after `after`. A lease never sends two different records for one position,

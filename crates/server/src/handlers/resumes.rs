@@ -23,7 +23,7 @@ pub fn register(routes: &mut Routes) {
 async fn resume(led: Arc<Led>, call: Resume, attempt: Attempt) -> Result<Resumed> {
     let keyed = Keyed::new(Scope::Session(call.session), &call.key, &call)?;
     let wanted = match (&call.host, &call.machine) {
-        (Some(host), _) => Wanted::Named(std::slice::from_ref(host)),
+        (Some(host), _) => Wanted::hosts(std::slice::from_ref(host)),
         (None, Some(machine)) => Wanted::Machine(machine),
         (None, None) => Wanted::Anywhere,
     };
@@ -46,6 +46,7 @@ async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<
         request
             .led
             .check_unheld(&session)
+            .await
             .map_err(|held| held.with_hint("--wait waits for it, and --takeover fences it"))?;
     }
     request.acquire(txn, session.at_head(), vec![session]).await
@@ -58,7 +59,7 @@ async fn spawn(led: Arc<Led>, call: Spawn, attempt: Attempt) -> Result<Spawned> 
     }
     let parent = call.from.session;
     let keyed = Keyed::new(Scope::Session(parent), &call.key, &call)?;
-    let wanted = if call.hosts.is_empty() { Wanted::Anywhere } else { Wanted::Named(&call.hosts) };
+    let wanted = Wanted::hosts(&call.hosts);
     let request = Request::new(&led, keyed, attempt, wanted, call.owner).await;
     let _flight = led.flights.enter(&keyed).await?;
     led.settle_unless_repeated(&keyed, call.from).await?;

@@ -1,34 +1,42 @@
-//! Which of a shard's leases are live.
+//! When each lease of a shard was last heard of.
 //!
-//! An entry is added or removed only under the family's lock, so having one also shows that the
-//! lease is current, and a heartbeat needs no look at the ledger.
+//! A heartbeat counts from its arrival: it is noted here before any row is read or any lock is
+//! taken. An entry therefore shows only that a host claims the lease. Whether the lease is still
+//! current is looked up afterwards, in the background, so that a host can be told if it is not.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use forklog_core::LeaseId;
 use forklog_core::limits::LEASE_TERM;
-use forklog_core::{Epoch, LeaseId, SessionId};
+use forklog_protocol::Address;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 const TICK: Duration = Duration::from_secs(1);
 const TICKS_PER_PRUNING: u64 = 60;
+/// A look-up takes no lock, so it may just miss the end of its lease. A later one finds that.
+const RECHECK_AFTER: Duration = Duration::from_secs(60);
 
 pub struct Holders {
     state: Mutex<State>,
+    claimed: Notify,
 }
 
 struct State {
-    entries: HashMap<SessionId, Entry>,
+    entries: BTreeMap<LeaseId, Entry>,
+    /// The leases that wait to be looked up, each with the host that claims it.
+    unchecked: BTreeMap<LeaseId, Address>,
     /// Since when this leader could have heard heartbeats, without a break.
     listening_since: Instant,
     ticked: Instant,
 }
 
-#[derive(Clone, Copy)]
 struct Entry {
-    epoch: Epoch,
     seen: Instant,
+    /// When it was granted, or last queued to be looked up.
+    checked: Option<Instant>,
     /// Nobody has been given the mount's path yet.
     mounting: bool,
 }
@@ -41,10 +49,13 @@ impl State {
 
 impl Holders {
     pub fn new() -> Self {
-        let now = Instant::now();
-        Self {
-            state: Mutex::new(State { entries: HashMap::new(), listening_since: now, ticked: now }),
-        }
+        let state = State {
+            entries: BTreeMap::new(),
+            unchecked: BTreeMap::new(),
+            listening_since: Instant::now(),
+            ticked: Instant::now(),
+        };
+        Self { state: Mutex::new(state), claimed: Notify::new() }
     }
 
     /// Notices when this process has been frozen, and drops the entries of dead hosts.
@@ -54,27 +65,48 @@ impl Holders {
             let mut state = self.state.lock();
             (state.listening_since, state.ticked) = (state.listening_since(), Instant::now());
             if tick.is_multiple_of(TICKS_PER_PRUNING) {
-                state.entries.retain(|_, entry| entry.seen.elapsed() < LEASE_TERM);
+                let State { entries, unchecked, .. } = &mut *state;
+                entries.retain(|_, entry| entry.seen.elapsed() < LEASE_TERM);
+                unchecked.retain(|lease, _| entries.contains_key(lease));
             }
         }
     }
 
     pub fn granted(&self, lease: LeaseId) {
-        let entry = Entry { epoch: lease.epoch, seen: Instant::now(), mounting: true };
-        self.state.lock().entries.insert(lease.session, entry);
+        let (now, entries) = (Instant::now(), &mut self.state.lock().entries);
+        entries.insert(lease, Entry { seen: now, checked: Some(now), mounting: true });
     }
 
-    /// Notes a lease that was just found to be current, and whose holder has been heard from.
-    pub fn found(&self, lease: LeaseId) {
-        if !self.renew(lease) {
-            let entry = Entry { epoch: lease.epoch, seen: Instant::now(), mounting: false };
-            self.state.lock().entries.insert(lease.session, entry);
+    /// The host at `by` lists the lease in a heartbeat.
+    pub fn claim(&self, lease: LeaseId, by: &Address) {
+        let (now, state) = (Instant::now(), &mut *self.state.lock());
+        let entry = state.entries.entry(lease);
+        let entry = entry.or_insert(Entry { seen: now, checked: None, mounting: false });
+        entry.seen = now;
+        if entry.checked.is_none_or(|checked| now - checked > RECHECK_AFTER) {
+            entry.checked = Some(now);
+            state.unchecked.insert(lease, by.clone());
+            self.claimed.notify_one();
         }
     }
 
-    /// False if the lease is not known to be current.
-    pub fn renew(&self, lease: LeaseId) -> bool {
-        self.with(lease, |entry| entry.seen = Instant::now()).is_some()
+    /// Waits for claims that should be looked up, and takes at most `limit` of them.
+    pub async fn take_unchecked(&self, limit: usize) -> Vec<(LeaseId, Address)> {
+        while self.state.lock().unchecked.is_empty() {
+            self.claimed.notified().await;
+        }
+        let unchecked = &mut self.state.lock().unchecked;
+        std::iter::from_fn(|| unchecked.pop_first()).take(limit).collect()
+    }
+
+    /// Has the lease looked up again if a host claims it again.
+    pub fn doubt(&self, lease: LeaseId) {
+        self.with(lease, |entry| entry.checked = None);
+    }
+
+    /// Its holder has made a call under it.
+    pub fn renew(&self, lease: LeaseId) {
+        self.with(lease, |entry| entry.seen = Instant::now());
     }
 
     /// The call to mount has returned, so the host has the lease or never will.
@@ -82,11 +114,9 @@ impl Holders {
         self.with(lease, |entry| (entry.mounting, entry.seen) = (false, Instant::now()));
     }
 
+    /// The lease is being ended. Its entry keeps its time, since the commit may yet fail.
     pub fn forget(&self, lease: LeaseId) {
-        let entries = &mut self.state.lock().entries;
-        if entries.get(&lease.session).is_some_and(|entry| entry.epoch == lease.epoch) {
-            entries.remove(&lease.session);
-        }
+        self.with(lease, |entry| (entry.mounting, entry.checked) = (false, None));
     }
 
     /// A leader that is new, or has just woken, gives every holder a fresh term.
@@ -100,7 +130,6 @@ impl Holders {
     }
 
     fn with<T>(&self, lease: LeaseId, use_it: impl FnOnce(&mut Entry) -> T) -> Option<T> {
-        let entries = &mut self.state.lock().entries;
-        entries.get_mut(&lease.session).filter(|entry| entry.epoch == lease.epoch).map(use_it)
+        self.state.lock().entries.get_mut(&lease).map(use_it)
     }
 }

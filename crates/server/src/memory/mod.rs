@@ -8,6 +8,6 @@ mod workers;
 
 pub use flights::Flights;
 pub use holders::Holders;
-pub use hosts::{Hosts, Wanted};
+pub use hosts::{ANY_HOST, Hosts, Need, Wanted};
 pub use mounts::{Mounts, ping};
 pub use workers::{Work, Workers};

@@ -28,6 +28,16 @@ async fn a_spawn_spreads_its_children_with_one_call_to_each_host() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn any_host_means_the_clusters_choice_wherever_the_caller_is() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    assert_eq!(hosts_of(&rig.ok(rig.spawn(session, 1, &["a"])).await), "a");
+    let call = Resume { machine: Some("elsewhere".into()), ..rig.resume(session, Some("any")) };
+    assert_eq!(rig.ok(call).await.host, "a", "only it has the base");
+    assert_eq!(hosts_of(&rig.ok(rig.spawn(session, 2, &["any"])).await), "ab");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_tail_never_makes_a_call_too_large() {
     let rig = Rig::start().await;
     let session = rig.session().await;

@@ -75,6 +75,39 @@ async fn a_new_leader_gives_a_fresh_term_and_a_restarted_host_keeps_nothing_aliv
 }
 
 #[tokio::test(start_paused = true)]
+async fn heartbeats_count_while_a_new_leader_cannot_look_their_leases_up() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.mount(session).await;
+    rig.set_health("a", Health::Late);
+    rig.restart_server().await;
+    let led = rig.node().led().into_iter().find(|led| led.shard.id() == session.shard()).unwrap();
+    let lock = forklog_ledger::begin(&led.shard, session.family).await.unwrap();
+    rig.set_health("a", Health::Well);
+    sleep(2 * LEASE_TERM).await;
+    // Only the heartbeats that came meanwhile can now speak for the host.
+    rig.set_health("a", Health::Killed);
+    drop(lock);
+    assert_eq!(rig.refused(rig.resume(session, Some("b"))).await, Held);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_whose_heartbeats_are_lost_keeps_the_leases_that_it_still_claims() {
+    let rig = Rig::start().await;
+    let (kept, dropped) = (rig.session().await, rig.session().await);
+    rig.mount(kept).await;
+    let lease = rig.mount(dropped).await.lease;
+    rig.host("a", |host| (host.health, _) = (Health::Late, host.grants.remove(&lease)));
+    for _ in 0..2 {
+        sleep(PAST_A_TERM).await;
+        assert_eq!(rig.refused(rig.resume(kept, Some("b"))).await, Held);
+        sleep(PAST_A_TERM).await;
+        assert_eq!(rig.refused(Delete { session: kept }).await, Held);
+    }
+    rig.ok(rig.resume(dropped, Some("b"))).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_that_was_frozen_does_not_blame_the_hosts() {
     let rig = Rig::start().await;
     let session = rig.session().await;

@@ -110,6 +110,7 @@ impl Rig {
             name: "server".into(),
             address: Address("server".into()),
             shards: SHARDS,
+            siblings_per_host: Config::DEFAULT_SIBLINGS_PER_HOST,
             cache_bytes: 16 << 20,
             work_bytes: 256 << 20,
             collection: self.collection,
@@ -204,6 +205,23 @@ impl Rig {
     }
 }
 
+impl FakeHost {
+    fn heartbeat(&self, name: &str) -> Heartbeat {
+        Heartbeat {
+            host: HostRun { name: name.into(), run: self.run, address: Address(name.into()) },
+            sequence: 0,
+            machine: format!("machine-{name}"),
+            zone: String::new(),
+            draining: false,
+            capacity: 100_000,
+            leases: self.grants.keys().copied().collect(),
+            bases: Vec::new(),
+            servers_revision: 0,
+            peers_version: 0,
+        }
+    }
+}
+
 impl Wires {
     async fn ask<C: Call>(&self, call: &C) -> Result<C::Reply> {
         C::WIRE.decode(&self.send(&Address("server".into()), C::NAME, C::WIRE.encode(call)).await?)
@@ -211,23 +229,11 @@ impl Wires {
 
     async fn beat(&self) {
         let beat = |(name, host): (&String, &FakeHost)| {
-            matches!(host.health, Health::Well | Health::Broken).then(|| Heartbeat {
-                host: HostRun {
-                    name: name.clone(),
-                    run: host.run,
-                    address: Address(name[..].into()),
-                },
-                machine: format!("machine-{name}"),
-                draining: false,
-                leases: host.grants.keys().copied().collect(),
-                peers_version: 0,
-            })
+            matches!(host.health, Health::Well | Health::Broken).then(|| host.heartbeat(name))
         };
         let beats: Vec<_> = self.hosts.lock().iter().filter_map(beat).collect();
         for beat in beats {
-            for lease in self.ask(&beat).await.map_or(Vec::new(), |reply| reply.ended) {
-                self.hosts.lock().get_mut(&beat.host.name).unwrap().grants.remove(&lease);
-            }
+            let _ = self.ask(&beat).await;
         }
     }
 
@@ -292,6 +298,12 @@ impl Transport for Wires {
             }
             (_, Mount::NAME) => Ok(wire.encode(&self.mount(&to.0, wire.decode(&body)?).await?)),
             (_, Flush::NAME) => Ok(wire.encode(&self.flush(&to.0, wire.decode(&body)?).await?)),
+            (_, Probe::NAME) => Ok(wire.encode(&self.hosts.lock()[&*to.0].heartbeat(&to.0))),
+            (_, Revoke::NAME) => {
+                let Revoke { lease } = wire.decode(&body)?;
+                self.hosts.lock().get_mut(&*to.0).unwrap().grants.remove(&lease);
+                Ok(wire.encode(&()))
+            }
             _ => Ok(wire.encode(&())),
         }
     }

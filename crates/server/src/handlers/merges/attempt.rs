@@ -39,7 +39,7 @@ impl<'a> Attempt<'a> {
     pub async fn begin(led: &'a Led, call: &'a Merge) -> Result<Self> {
         let mut txn = led.begin(call.into.family).await?;
         let session = sessions::get(&txn, call.into).await?;
-        led.check_unheld(&session)?;
+        led.check_unheld(&session).await?;
         let work = led.open_work(&mut txn, call.into.family).await?;
         let target = pins::hold(&mut txn, work.id, session.at_head()).await?;
         let source = if call.from.session.family == call.into.family {
@@ -68,7 +68,7 @@ impl<'a> Attempt<'a> {
     pub async fn follow_target(&mut self) -> Result<bool> {
         let mut txn = self.led.begin(self.call.into.family).await?;
         let session = sessions::get(&txn, self.call.into).await?;
-        self.led.check_unheld(&session)?;
+        self.led.check_unheld(&session).await?;
         if self.is_against(&session) {
             return Ok(false);
         }
@@ -103,7 +103,7 @@ impl<'a> Attempt<'a> {
         if !self.is_against(&session) {
             return Ok(None);
         }
-        led.check_unheld(&session)?;
+        led.check_unheld(&session).await?;
 
         let excludes = plan.excludes();
         let (applied, position, decided) = (!call.dry_run, session.head, plan.decided);

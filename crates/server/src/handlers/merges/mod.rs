@@ -52,7 +52,7 @@ async fn stage(led: &Led, call: &Merge, keyed: &Keyed) -> Result<(Merged, Staged
     if call.from.session == target {
         return Err(Error::invalid(format!("session {target} cannot be merged into itself")));
     }
-    led.check_unheld(&sessions::get(&led.shard, target).await?)?;
+    led.check_unheld(&sessions::get(&led.shard, target).await?).await?;
     // Another family's holder is asked by its own shard.
     if call.from.session.family == target.family {
         led.settle(call.from, AfterFlush::CarryOn).await?;

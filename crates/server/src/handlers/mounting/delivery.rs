@@ -102,11 +102,11 @@ impl Request<'_> {
         let host = &group[0].host;
         tracing::warn!(host = host.name, %cause, "could not mount");
         self.led.node.hosts.suspect(host);
-        let choose = |seat: &Seat| {
-            let may_try = seat.tries < TRIES_MAX && cause.kind != ErrorKind::Corrupt;
-            may_try.then(|| self.choose(placement.index(seat.grant.lease), failed).ok()).flatten()
-        };
-        let hosts: Option<Vec<_>> = group.iter().map(choose).collect();
+        let indexes = Vec::from_iter(group.iter().map(|seat| placement.index(seat.grant.lease)));
+        let may_try =
+            cause.kind != ErrorKind::Corrupt && group.iter().all(|seat| seat.tries < TRIES_MAX);
+        let base = &group[0].grant.files.base;
+        let hosts = may_try.then(|| self.choose(base, &indexes, failed).ok()).flatten();
 
         let mut txn = self.led.begin(placement.from.session.family).await?;
         let (mut seats, mut lost) = (Vec::new(), None);

@@ -10,19 +10,19 @@ mod seats;
 
 use std::sync::Arc;
 
-use forklog_core::{Error, LeaseId, Result};
+use forklog_core::{ChunkRef, Error, LeaseId, Result};
 use forklog_ledger::history::{self, Recipe};
 use forklog_ledger::keys::Keyed;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, families, leases, uploads};
 use forklog_log::Txn;
 use forklog_protocol::api::{BASES_SHARD, Owner, Point};
-use forklog_protocol::node::{Files, HostRun};
+use forklog_protocol::node::{BaseHint, Files, HostRun};
 use forklog_protocol::{Address, Attempt};
 
-use super::hosts::WasHeard;
+use super::heartbeats::WasHeard;
 use crate::Led;
-use crate::memory::Wanted;
+use crate::memory::{Need, Wanted};
 use placement::{Audience, Moving, Place, Placement};
 use seats::Seat;
 
@@ -63,10 +63,9 @@ impl<'a> Request<'a> {
 
     /// Acquires consecutive sessions whose heads all have the files of `from`.
     pub async fn acquire(&self, txn: &mut Txn, from: Point, all: Vec<Session>) -> Result<Plan> {
-        let hosts =
-            (0..all.len()).map(|turn| self.choose(turn, &[])).collect::<Result<Vec<_>>>()?;
         let recipe = history::record(txn, from).await?.recipe;
         let files = self.files(txn, &all[0], &recipe).await?;
+        let hosts = self.choose(&files.base, &Vec::from_iter(0..all.len()), &[])?;
         // Recorded with the leases, so that answering takes no second commit.
         let audience = Audience::Nobody.with(self.attempt);
         let placement = Placement { from, first: all[0].id.number, places: Vec::new(), audience };
@@ -104,7 +103,9 @@ impl<'a> Request<'a> {
                     Seat::new(lease, holder, self.files(txn, &session, &holds[0].recipe).await?)
                 }
                 None if placement.places[index].given_up => {
-                    self.reseat(txn, &mut session, self.choose(index, &[])?).await?
+                    let base = families::get(txn, session.id.family).await?.base_root;
+                    let host = self.choose(&base, &[index], &[])?.remove(0);
+                    self.reseat(txn, &mut session, host).await?
                 }
                 None => return Err(leases::fenced(lease)),
             });
@@ -121,8 +122,15 @@ impl<'a> Request<'a> {
         Ok(placement.as_ref().map(Placement::sessions))
     }
 
-    fn choose(&self, turn: usize, except: &[HostRun]) -> Result<HostRun> {
-        self.led.node.hosts.choose(self.wanted, turn, except).map_err(|error| match self.are_away {
+    /// A host for each of the call's sessions that `indexes` names.
+    fn choose(
+        &self,
+        base: &ChunkRef,
+        indexes: &[usize],
+        except: &[HostRun],
+    ) -> Result<Vec<HostRun>> {
+        let need = Need { wanted: self.wanted, base: BaseHint::of(base), except };
+        self.led.node.hosts.choose(need, indexes).map_err(|error| match self.are_away {
             true => Error::unavailable("the host that was asked for is out of reach"),
             false => error,
         })

@@ -1,0 +1,120 @@
+//! Hearing from hosts. A heartbeat is noted and answered from memory, so neither the store nor a
+//! lock can delay it.
+
+use std::sync::Arc;
+
+use forklog_core::{Error, Result};
+use forklog_ledger::hosts::{Heard, Name};
+use forklog_ledger::{Reader, Writer};
+use forklog_protocol::api::{BASES_SHARD, HostList, ListHosts};
+use forklog_protocol::call;
+use forklog_protocol::node::{BaseHint, Heartbeat, HeartbeatReply, ServerList};
+use serde::{Deserialize, Serialize};
+
+use super::{NO_FAMILY_LOCK, relay};
+use crate::memory::ANY_HOST;
+use crate::{Led, Node, Routes};
+
+const NAME_BYTES_MAX: usize = 255;
+
+/// Whether a host or machine of any of these names has ever been heard from.
+#[derive(Serialize, Deserialize)]
+pub struct WasHeard(pub Vec<Name>);
+call!(WasHeard => bool, "server/was-heard", Binary, Admin);
+
+pub fn register(routes: &mut Routes) {
+    routes.on_leader_of(|_, _| Ok(BASES_SHARD), was_heard);
+    routes.on_any(heartbeat).on_any(relay::receive);
+    routes.on_any(|node, ListHosts {}| async move { Ok(HostList { hosts: node.hosts.list() }) });
+}
+
+async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
+    check(&beat)?;
+    let (name, revision, known_peers) =
+        (beat.host.name.clone(), beat.servers_revision, beat.peers_version);
+    let is_news = hear(&node, &node.led(), beat.clone());
+    node.relay.pass_on(beat, is_news).await;
+
+    let (roster, cell) = (node.cluster.roster(), node.hosts.cell_of(&name));
+    let members = roster.members.iter().map(|(name, member)| {
+        let shards = roster.shards().filter(|shard| roster.leader_name(*shard) == Some(name));
+        (member.address.clone(), shards.collect())
+    });
+    Ok(HeartbeatReply {
+        is_cut_off: node.relay.is_cut_off(),
+        servers: (revision != roster.revision)
+            .then(|| ServerList { revision: roster.revision, members: members.collect() }),
+        peers_version: cell.as_ref().map_or(known_peers, |cell| cell.version),
+        peers: cell.filter(|cell| cell.version != known_peers).map(|cell| cell.addresses.clone()),
+    })
+}
+
+fn check(beat: &Heartbeat) -> Result<()> {
+    let Heartbeat { host, machine, zone, .. } = beat;
+    let problem = if [&host.name, machine, zone].iter().any(|name| name.len() > NAME_BYTES_MAX) {
+        format!("the name of a host, a machine or a zone has at most {NAME_BYTES_MAX} bytes")
+    } else if host.name == ANY_HOST {
+        format!("no host may be named {ANY_HOST:?}, which lets the cluster choose")
+    } else if beat.capacity == 0 || beat.bases.len() > BaseHint::PER_HOST_MAX {
+        "a heartbeat states no capacity, or too many bases".into()
+    } else {
+        return Ok(());
+    };
+    Err(Error::invalid(problem))
+}
+
+/// Notes a heartbeat, however it came. Returns whether it changes where sessions may go.
+pub fn hear(node: &Arc<Node>, led: &[Arc<Led>], beat: Heartbeat) -> bool {
+    let leader_of = |shard| led.iter().find(|led| led.shard.id() == shard);
+    for &lease in &beat.leases {
+        if let Some(led) = leader_of(lease.session.shard()) {
+            led.holders.claim(lease, &beat.host.address);
+        }
+    }
+    let keeper = leader_of(BASES_SHARD);
+    let heard = node.hosts.hear(beat, keeper.is_some(), tie_break_offset(node));
+    if let Some((keeper, (host, machine))) = keeper.zip(heard.names_to_record) {
+        let keeper = keeper.clone();
+        tokio::spawn(async move {
+            let names = [Name::Host(host.clone()), Name::Machine(machine)];
+            if record_names(&keeper, names).await.is_err() {
+                keeper.node.hosts.record_again(&host);
+            }
+        });
+    }
+    heard.is_news
+}
+
+/// Servers do not see each other's grants until hosts report them. So each starts at its own
+/// part of the ring of equally good hosts, and together they load it evenly.
+fn tie_break_offset(node: &Node) -> u64 {
+    let roster = node.cluster.roster();
+    let index = roster.members.keys().position(|name| name == node.name()).unwrap_or(0);
+    u64::MAX / roster.members.len().max(1) as u64 * index as u64
+}
+
+async fn record_names(led: &Led, names: [Name; 2]) -> Result<()> {
+    let mut unknown = Vec::new();
+    for name in names {
+        if led.shard.row::<Heard>(name.clone()).await?.is_none() {
+            unknown.push(name);
+        }
+    }
+    if unknown.is_empty() {
+        return Ok(());
+    }
+    let mut txn = led.shard.begin(NO_FAMILY_LOCK).await?;
+    for name in unknown {
+        txn.set(name, &Heard);
+    }
+    txn.commit().await
+}
+
+async fn was_heard(led: Arc<Led>, WasHeard(names): WasHeard) -> Result<bool> {
+    for name in names {
+        if led.shard.row::<Heard>(name).await?.is_some() {
+            return Ok(true);
+        }
+    }
+    led.confirmed(Ok(false)).await
+}

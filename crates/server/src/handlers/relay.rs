@@ -1,0 +1,141 @@
+//! Passes the heartbeats that a server receives on to the other servers, in batches.
+//!
+//! Every server places sessions and leads shards, so each must hear of every host. A batch costs a
+//! small part of what its heartbeats would as separate calls. A lost batch is not sent again,
+//! since newer heartbeats follow, and a leader asks a host directly before it trusts a silence.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::Result;
+use forklog_core::limits::HEARTBEAT_INTERVAL;
+use forklog_protocol::node::Heartbeat;
+use forklog_protocol::{Address, call};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::heartbeats;
+use crate::Node;
+
+/// How long heartbeats gather, usually and when a host waits for its news to spread.
+const GATHER: Duration = Duration::from_millis(100);
+const GATHER_NEWS: Duration = Duration::from_millis(5);
+/// Keeps a call far below the largest message, and its handler short.
+const HEARTBEATS_PER_CALL: usize = 1024;
+/// A host does not wait longer than this for a server that may be dead.
+const NEWS_TIMEOUT: Duration = Duration::from_millis(700);
+
+#[derive(Serialize, Deserialize)]
+pub struct Heartbeats(Vec<Heartbeat>);
+call!(Heartbeats => (), "server/heartbeats", Binary, Admin);
+
+#[derive(Default)]
+pub struct Relay {
+    batch: Mutex<Batch>,
+    has_news: Notify,
+    /// Since when every batch has failed to reach every other server.
+    failing_since: Mutex<Option<Instant>>,
+}
+
+#[derive(Default)]
+struct Batch {
+    beats: Vec<Heartbeat>,
+    /// Cancelled once every server has answered or failed.
+    sent: CancellationToken,
+}
+
+impl Relay {
+    /// Waits for the other servers only if `is_news`, so that all know a host once it is ready.
+    pub async fn pass_on(&self, beat: Heartbeat, is_news: bool) {
+        let sent = {
+            let mut batch = self.batch.lock();
+            batch.beats.push(beat);
+            batch.sent.clone()
+        };
+        if is_news {
+            self.has_news.notify_one();
+            let _ = timeout(NEWS_TIMEOUT, sent.cancelled()).await;
+        }
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.failing_since.lock().is_some_and(|since| since.elapsed() > HEARTBEAT_INTERVAL)
+    }
+}
+
+pub async fn receive(node: Arc<Node>, Heartbeats(beats): Heartbeats) -> Result<()> {
+    let led = node.led();
+    for beat in beats {
+        heartbeats::hear(&node, &led, beat);
+    }
+    Ok(())
+}
+
+pub async fn run(node: Arc<Node>) {
+    let (mut sends, mut greeted_runs) = (JoinSet::new(), BTreeSet::new());
+    loop {
+        let revision = node.cluster.roster().revision;
+        tokio::select! {
+            biased;
+            () = node.relay.has_news.notified() => sleep(GATHER_NEWS).await,
+            () = node.cluster.until(|roster| roster.revision != revision) => {}
+            () = sleep(GATHER) => {}
+        }
+        while sends.try_join_next().is_some() {}
+        let roster = node.cluster.roster();
+        let others = Vec::from_iter(roster.members.values().filter(|it| **it != node.cluster.me));
+        // A server that has just joined can place sessions at once, if it is told of every host.
+        for server in others.iter().filter(|server| !greeted_runs.contains(&server.run)) {
+            let (node, to) = (node.clone(), server.address.clone());
+            sends.spawn(async move {
+                send(&node, &to, &calls(node.hosts.recent())).await;
+            });
+        }
+        greeted_runs = others.iter().map(|server| server.run).collect();
+
+        let batch = std::mem::take(&mut *node.relay.batch.lock());
+        if !batch.beats.is_empty() {
+            let others = others.iter().map(|server| server.address.clone()).collect();
+            sends.spawn(broadcast(node.clone(), others, batch));
+        }
+    }
+}
+
+async fn broadcast(node: Arc<Node>, servers: Vec<Address>, Batch { beats, sent }: Batch) {
+    let (started, calls) = (Instant::now(), calls(beats));
+    let reached = join_all(servers.iter().map(|server| async {
+        let is_reached = send(&node, server, &calls).await;
+        if is_reached {
+            node.relay.failing_since.lock().take();
+        }
+        is_reached
+    }));
+    let reached = reached.await;
+    let mut failing_since = node.relay.failing_since.lock();
+    let has_failed = !servers.is_empty() && !reached.contains(&true);
+    *failing_since = has_failed.then(|| failing_since.unwrap_or(started));
+    sent.cancel();
+}
+
+fn calls(beats: Vec<Heartbeat>) -> Vec<Heartbeats> {
+    let mut beats = beats.into_iter();
+    let next = || Heartbeats(beats.by_ref().take(HEARTBEATS_PER_CALL).collect());
+    std::iter::repeat_with(next).take_while(|call| !call.0.is_empty()).collect()
+}
+
+/// Gives up when newer heartbeats are due, which bounds what waits for a slow server.
+async fn send(node: &Node, to: &Address, calls: &[Heartbeats]) -> bool {
+    let all = async {
+        for call in calls {
+            node.net.call(to, call).await.ok()?;
+        }
+        Some(())
+    };
+    timeout(HEARTBEAT_INTERVAL, all).await == Ok(Some(()))
+}

@@ -1,0 +1,225 @@
+//! Chooses hosts for sessions.
+//!
+//! Hosts are ranked by how full they are. When the choice is the cluster's, it follows the data in
+//! two ways. Siblings go to hosts in groups, since a group fetches its parent's data once. And a
+//! group goes to a host that has the base cached, if that host is not much fuller than the emptiest.
+//! No host gets more than half of a call's sessions while another has room, so that one death
+//! does not take a whole fork.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use forklog_core::{Error, Result};
+use forklog_ledger::hosts::Name;
+use forklog_protocol::node::{BaseHint, HostRun};
+use tokio::time::Instant;
+
+use super::{Host, Hosts, State};
+
+/// The name that lets the cluster choose.
+pub const ANY_HOST: &str = "any";
+/// A host that has the base is worth this many more sessions than one that lacks it. The fullest
+/// host decides when a storm ends, so this stays below a group of siblings.
+const CACHED_BASE_WORTH: usize = 3;
+/// Bounds the search among the hosts that have a base.
+const CANDIDATES_MAX: usize = 64;
+
+/// Where a caller wants a session.
+#[derive(Clone, Copy)]
+pub enum Wanted<'a> {
+    Anywhere,
+    Machine(&'a str),
+    /// Each of these in turn.
+    Named(&'a [String]),
+}
+
+impl<'a> Wanted<'a> {
+    pub fn hosts(names: &'a [String]) -> Self {
+        match names.iter().all(|name| name == ANY_HOST) {
+            true => Self::Anywhere,
+            false => Self::Named(names),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Need<'a> {
+    pub wanted: Wanted<'a>,
+    pub base: BaseHint,
+    /// Hosts that have just failed these sessions.
+    pub except: &'a [HostRun],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    is_suspect: bool,
+    /// The share of its capacity that is taken, in units of 2^-32.
+    fullness: u64,
+    tie_break: u64,
+}
+
+impl Host {
+    fn load(&self) -> usize {
+        self.beat.leases.len() + self.grants.len()
+    }
+
+    fn room(&self) -> usize {
+        (self.beat.capacity as usize).saturating_sub(self.load())
+    }
+
+    fn rank_at(&self, load: usize) -> Rank {
+        let fullness = ((load as u64) << 32) / u64::from(self.beat.capacity.max(1));
+        Rank { is_suspect: self.is_suspect, fullness, tie_break: self.tie_break }
+    }
+
+    fn takes_sessions(&self) -> bool {
+        self.is_live() && !self.beat.draining && self.room() > 0
+    }
+
+    pub(super) fn rerank(&mut self, ranked: &mut BTreeSet<(Rank, Arc<str>)>) {
+        let rank = self.takes_sessions().then(|| self.rank_at(self.load()));
+        if rank != self.rank {
+            if let Some(old) = std::mem::replace(&mut self.rank, rank) {
+                ranked.remove(&(old, self.name.clone()));
+            }
+            ranked.extend(rank.map(|rank| (rank, self.name.clone())));
+        }
+    }
+}
+
+impl Hosts {
+    /// Chooses a host for each session, and counts the sessions against their hosts. `turns` are
+    /// their places in the call, which matter only if it names hosts.
+    pub fn choose(&self, need: Need<'_>, turns: &[usize]) -> Result<Vec<HostRun>> {
+        let state = &mut *self.state.lock();
+        let half = turns.len().div_ceil(2);
+        // With few hosts each gets a group anyway, and single sessions balance them better.
+        let has_hosts_to_spare = state.ranked.len() * self.siblings_per_host >= turns.len();
+        let group = match need.wanted {
+            Wanted::Anywhere if has_hosts_to_spare => self.siblings_per_host.min(half),
+            _ => 1,
+        };
+        let mut chosen = Vec::with_capacity(turns.len());
+        let mut shares = BTreeMap::<Arc<str>, usize>::new();
+        while let Some(&turn) = turns.get(chosen.len()) {
+            let below_half = |host: &Host| shares.get(&host.name).is_none_or(|had| *had < half);
+            let best = state.best(need, turn, below_half);
+            let Some(host) = best.or_else(|| state.best(need, turn, |_| true)) else {
+                for (name, share) in shares {
+                    state.change(&name, |host| host.grants.truncate(host.grants.len() - share));
+                }
+                return Err(self.why_none(state, need.wanted));
+            };
+            let (name, share) = (host.name.clone(), shares.entry(host.name.clone()).or_default());
+            let count = group.min(half.saturating_sub(*share).max(1));
+            let count = count.min(host.room()).min(turns.len() - chosen.len());
+            *share += count;
+            chosen.extend(std::iter::repeat_n(host.beat.host.clone(), count));
+            state.grant(&name, count, need.base);
+        }
+        Ok(chosen)
+    }
+
+    /// The names in `wanted`, if this server has heard none of them.
+    pub fn strangers(&self, wanted: Wanted<'_>) -> Option<Vec<Name>> {
+        let state = self.state.lock();
+        match wanted {
+            Wanted::Machine(name) if !state.by_machine.0.contains_key(name) => {
+                Some(vec![Name::Machine(name.to_owned())])
+            }
+            Wanted::Named(names)
+                if !names.iter().any(|name| state.by_name.contains_key(&name[..])) =>
+            {
+                Some(names.iter().cloned().map(Name::Host).collect())
+            }
+            _ => None,
+        }
+    }
+
+    /// Puts a host last in line until it is heard from again.
+    pub fn suspect(&self, run: &HostRun) {
+        self.state.lock().change(&run.name, |host| host.is_suspect |= host.beat.host == *run);
+    }
+
+    fn why_none(&self, state: &State, wanted: Wanted<'_>) -> Error {
+        let is_known = |name: &String| state.by_name.contains_key(name.as_str());
+        let none = |place: String| Error::unavailable(format!("{place} dead, draining or full"));
+        match wanted {
+            Wanted::Anywhere if state.by_name.is_empty() => {
+                Error::unavailable("the cluster has no hosts").with_hint("start `forklog host`")
+            }
+            Wanted::Anywhere => none("every host is".into()),
+            Wanted::Machine(machine) if !state.by_machine.0.contains_key(machine) => {
+                self.unknown(format!("no host runs on machine {machine:?}"))
+            }
+            Wanted::Machine(machine) => none(format!("every host on machine {machine:?} is")),
+            Wanted::Named(names) if !names.iter().any(is_known) => {
+                self.unknown(format!("there is no host {:?}", names[0]))
+            }
+            Wanted::Named([name]) => none(format!("host {name} is")),
+            Wanted::Named(_) => none("every host that was named is".into()),
+        }
+    }
+}
+
+impl State {
+    /// `is_preferred` matters only when the choice is the cluster's.
+    fn best(
+        &self,
+        Need { wanted, base, except }: Need<'_>,
+        turn: usize,
+        is_preferred: impl Fn(&Host) -> bool,
+    ) -> Option<&Host> {
+        let usable = |name: &str| {
+            let host = self.by_name.get(name)?;
+            (host.takes_sessions() && !except.contains(&host.beat.host)).then_some(host)
+        };
+        match wanted {
+            Wanted::Anywhere => {
+                let preferred = |name: &Arc<str>| usable(name).filter(|host| is_preferred(host));
+                let emptiest = self.ranked.iter().find_map(|(_, name)| preferred(name))?;
+                let holders = self.by_base.0.get(&base);
+                let Some(holders) = holders.filter(|names| !names.contains(&emptiest.name)) else {
+                    return Some(emptiest);
+                };
+                // Starting at a name that keeps changing gives every holder its chance.
+                let from = &emptiest.name;
+                let sample = holders.range(from.clone()..).chain(holders.range(..from.clone()));
+                let holder =
+                    sample.take(CANDIDATES_MAX).filter_map(preferred).min_by_key(|host| host.rank);
+                let is_worth_it = |host: &&Host| {
+                    let rank = host.rank_at(host.load().saturating_sub(CACHED_BASE_WORTH));
+                    Some(Rank { tie_break: 0, ..rank }) <= emptiest.rank
+                };
+                holder.filter(is_worth_it).or(Some(emptiest))
+            }
+            Wanted::Machine(machine) => {
+                let names = self.by_machine.0.get(machine)?;
+                names.iter().filter_map(|name| usable(name)).min_by_key(|host| host.rank)
+            }
+            Wanted::Named(names) => {
+                let its_turn = usable(&names[turn % names.len()]).filter(|host| !host.is_suspect);
+                its_turn.or_else(|| {
+                    names.iter().filter_map(|name| usable(name)).min_by_key(|host| host.rank)
+                })
+            }
+        }
+    }
+
+    fn grant(&mut self, name: &Arc<str>, count: usize, base: BaseHint) {
+        self.by_base.insert(base, name);
+        self.change(name, |host| {
+            host.grants.extend(std::iter::repeat_n(Instant::now(), count));
+            if let Err(index) = host.beat.bases.binary_search(&base) {
+                host.beat.bases.insert(index, base);
+            }
+        });
+    }
+
+    fn change(&mut self, name: &str, change: impl FnOnce(&mut Host)) {
+        if let Some(host) = self.by_name.get_mut(name) {
+            change(host);
+            host.rerank(&mut self.ranked);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+use forklog_core::LeaseId;
+use tokio::time::sleep;
+
+use super::cells::CELL_HOSTS_MAX;
+use super::*;
+
+fn base(number: u8) -> BaseHint {
+    forklog_protocol::Wire::Binary.decode(&[number; 6]).unwrap()
+}
+
+fn beat(name: impl ToString, load: usize) -> Heartbeat {
+    let (name, lease) = (name.to_string(), "l-0-1-1-1".parse::<LeaseId>().unwrap());
+    Heartbeat {
+        host: HostRun { address: Address(name.as_str().into()), name, run: 1 },
+        sequence: 1,
+        machine: "machine".into(),
+        zone: String::new(),
+        draining: false,
+        capacity: 100,
+        leases: vec![lease; load],
+        bases: Vec::new(),
+        servers_revision: 0,
+        peers_version: 0,
+    }
+}
+
+fn table(beats: impl IntoIterator<Item = Heartbeat>) -> Hosts {
+    let hosts = Hosts::new(4);
+    for beat in beats {
+        hosts.hear(beat, false, 0);
+    }
+    hosts
+}
+
+/// How many of `count` siblings each host gets.
+fn place(hosts: &Hosts, base: BaseHint, count: usize) -> Result<BTreeMap<String, usize>> {
+    let need = Need { wanted: Wanted::Anywhere, base, except: &[] };
+    let mut shares = BTreeMap::new();
+    for host in hosts.choose(need, &Vec::from_iter(0..count))? {
+        *shares.entry(host.name).or_default() += 1;
+    }
+    Ok(shares)
+}
+
+fn sizes(shares: Result<BTreeMap<String, usize>>) -> Vec<usize> {
+    let mut sizes = Vec::from_iter(shares.unwrap().into_values());
+    sizes.sort_unstable();
+    sizes
+}
+
+#[tokio::test(start_paused = true)]
+async fn siblings_go_in_groups_but_never_all_to_one_host() {
+    let many = || table((0..50).map(|number| beat(number, 0)));
+    assert_eq!(sizes(place(&many(), base(0), 16)), [4; 4]);
+    assert_eq!(sizes(place(&many(), base(0), 4)), [2; 2]);
+    assert_eq!(sizes(place(&many(), base(0), 2)), [1; 2]);
+    assert_eq!(sizes(place(&table((0..3).map(|it| beat(it, 0))), base(0), 16)), [5, 5, 6]);
+    assert_eq!(sizes(place(&table([beat("idle", 0), beat("busy", 80)]), base(0), 16)), [8, 8]);
+    assert_eq!(sizes(place(&table([beat("only", 0)]), base(0), 16)), [16]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_that_has_the_base_is_preferred_until_it_is_much_fuller() {
+    let holder = Heartbeat { bases: vec![base(1)], ..beat("holder", 0) };
+    let hosts = table((0..500).map(|number| beat(number, 0)).chain([holder]));
+    let mut placed = (0..).map(|_| place(&hosts, base(1), 1).unwrap());
+    assert_eq!(placed.position(|shares| !shares.contains_key("holder")), Some(4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_host_is_passed_over_and_a_refusal_takes_no_room() {
+    let hosts = table([beat("a", 99), Heartbeat { capacity: 10, ..beat("b", 5) }]);
+    assert!(place(&hosts, base(0), 7).unwrap_err().is_retryable());
+    assert_eq!(sizes(place(&hosts, base(0), 6)), [1, 5]);
+    let need = Need { wanted: Wanted::Named(&["a".into()]), base: base(0), except: &[] };
+    assert!(hosts.choose(need, &[0]).unwrap_err().message.contains("full"));
+
+    sleep(HEARTBEAT_INTERVAL).await;
+    hosts.hear(beat("a", 0), false, 0);
+    assert_eq!(sizes(place(&hosts, base(0), 100)), [100]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_heartbeat_is_ignored() {
+    let hosts = table([Heartbeat { sequence: 2, draining: true, ..beat("a", 0) }, beat("a", 0)]);
+    assert!(hosts.list()[0].draining);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cells_are_bounded_kept_to_a_zone_and_changed_only_by_their_own_hosts() {
+    let zone = |number: usize| (number % 2).to_string();
+    let beats = |count| (0..count).map(|it| Heartbeat { zone: zone(it), ..beat(it, 0) });
+    let hosts = table([]);
+    let cells = async |count: usize| {
+        for _ in 0..8 {
+            sleep(HEARTBEAT_INTERVAL).await;
+            beats(count).for_each(|beat| drop(hosts.hear(beat, false, 0)));
+        }
+        let mut cells = BTreeSet::new();
+        for number in 0..count {
+            let cell = hosts.cell_of(&number.to_string()).unwrap();
+            assert!(cell.addresses.contains(&Address(number.to_string().into())));
+            if cells.insert(cell.version) {
+                assert!((CELL_HOSTS_MAX / 4..=CELL_HOSTS_MAX).contains(&cell.addresses.len()));
+                let zone_of = |peer: &Address| zone(peer.0.parse().unwrap());
+                assert!(cell.addresses.iter().all(|peer| zone_of(peer) == zone(number)));
+            }
+        }
+        cells
+    };
+    let (before, after) = (cells(3000).await, cells(2999).await);
+    assert_eq!(before.difference(&after).count(), 1);
+}
