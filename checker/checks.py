@@ -58,6 +58,7 @@ LASTS = "a mount ends only for a cause"
 HEARS = "a host hears every signal"
 
 _ENDS_MOUNTS = {"host: kill", "host: wipe", "host: term", "host: drain"}
+_FREEZES_HOST = {"host: freeze", "host: long freeze"}
 _DEAD_MOUNT = {"EIO", "ENOTCONN", "ECONNABORTED", "ESTALE", "EFAULT"}
 _READS = {"enter", "read", "close", "fsync", "fdatasync", "fsync-directory", "syncfs"}
 _GONE_MOUNT = _DEAD_MOUNT | {"ENOENT", "ENODATA", "ENOTSUP", "EOPNOTSUPP"}
@@ -284,6 +285,14 @@ def _may_end(call: Called, leased: Leased) -> bool:
     return call.error is None and call.at > leased.began + SURELY_LIVE_SECONDS
 
 
+def _may_end_lapsed(call: Called, freeze: Fault) -> bool:
+    """Whether a sync or a pause may have found its lease lapsed, because the host was frozen."""
+    lapsed = freeze.began + SURELY_LIVE_SECONDS
+    if freeze.at < max(lapsed, call.began):
+        return False
+    return call.exit == UNAVAILABLE or (call.error == "fenced" and call.at > lapsed)
+
+
 def endings(history: History) -> Verdicts:
     """A mount outlasts upgrades, freezes and outages, and yields only to a takeover while live.
 
@@ -292,15 +301,18 @@ def endings(history: History) -> Verdicts:
     if not history.all(Fault):
         return
     stops = [fault for fault in history.all(Fault) if fault.kind in _ENDS_MOUNTS]
-    ended, claims = {}, defaultdict(list)
+    freezes = [fault for fault in history.all(Fault) if fault.kind in _FREEZES_HOST]
+    ended, claims, flushes = {}, defaultdict(list), defaultdict(list)
     for failure in reversed(history.all(MountFailed)):
         ended[failure.lease] = failure.at
     for call in history.all(Called):
         if call.args[0] in ("resume", "delete"):
             for session in call.args[1:]:
                 claims[session].append(call)
-        elif call.args[0] in ("sync", "pause") and call.error == "fenced":
-            ended.setdefault(call.args[1], call.at)
+        elif call.args[0] in ("sync", "pause"):
+            flushes[call.args[1]].append(call)
+            if call.error == "fenced":
+                ended.setdefault(call.args[1], call.at)
     for lease, tenure in history.leases.items():
         leased, end = tenure.leased, ended.get(lease)
         calls = claims[leased.session]
@@ -308,6 +320,8 @@ def endings(history: History) -> Verdicts:
         spent = {c.key for c in calls if "epoch" in c.answer and c.answer["epoch"] <= leased.epoch}
         causes = [s.began for s in stops if leased.host in s.nodes and s.at > leased.began]
         causes += [c.began for c in calls if c.key not in spent and _may_end(c, leased)]
+        for freeze in (freeze for freeze in freezes if leased.host in freeze.nodes):
+            causes += [c.began for c in flushes[lease] if _may_end_lapsed(c, freeze)]
         explained = end is None or any(began < end for began in causes)
         yield Verdict(LASTS, explained, f"{leased} ended at {end}")
 

@@ -11,7 +11,7 @@ from random import Random
 
 from . import steps
 from .client import Refused, fresh_key
-from .holder import SAVES, SURELY_LIVE_SECONDS, holding
+from .holder import SAVES, holding
 from .merging import Merger
 from .record import Answer, Broken, Counted
 from .sessions import SHARED, Sessions, split
@@ -100,13 +100,11 @@ class Worker:
         self._sessions.delete(session)
 
     def _fork_unsaved(self, about: Answer) -> None:
-        """Forks a session whose holder has not saved, before its lease can have lapsed."""
-        began = time.monotonic()
+        """Forks a session whose holder has not saved. If that succeeds, it has every write."""
         with self._sessions.resume(about["session"], "--takeover") as holder:
             holder.work(self._random, 6)
             child = self._sessions.fork_one(holder.session, SHARED)
-            if time.monotonic() - began < SURELY_LIVE_SECONDS:
-                holder.vouch_for_fork(split(child)[1])
+            holder.vouch_for_fork(split(child)[1])
             holder.pause()
         self._sessions.look(child)
 

@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 
-from checker.checks import HEARS, LASTS, PROMISES, RECOVERS
+from checker.checks import HEARS, LASTS, PROMISES, RECOVERS, endings
 from checker.contents import GARBAGE
 from checker.history import History
 from checker.holder import SAVES
@@ -226,6 +226,19 @@ def test_a_mount_ends_only_if_its_host_stops_or_its_session_is_wanted() -> None:
     assert ended(granted(3)) == {LASTS}
     assert ended(*lapse(), granted(3)) == set()
     assert ended(Fault("host: kill", ["host-0"], 1, True)) == set()
+
+
+def test_a_pause_ends_a_mount_only_while_its_host_has_long_been_frozen() -> None:
+    def is_explained(frozen: str, *events: Event) -> bool:
+        freeze = Fault("host: freeze", [frozen], 10, True)
+        history = in_order(Leased("s", "l2", 2, 0, "host-0"), *events, freeze)
+        freeze.began, freeze.at = 0, 10
+        return all(verdict.kept for verdict in endings(History(history)))
+
+    assert is_explained("host-0", *lapse(), refused("fenced", "pause", "l2"))
+    assert not is_explained("host-1", *lapse(), refused("fenced", "pause", "l2"))
+    assert not is_explained("host-0", refused("fenced", "pause", "l2"))
+    assert not is_explained("host-0", *lapse(), *lapse(), refused("fenced", "pause", "l2"))
 
 
 @pytest.mark.parametrize("kind", ["held", "fenced", "not_found", "key_reused", "denied"])

@@ -100,6 +100,21 @@ def test_a_child_of_a_killed_host_carries_on_elsewhere(own_cluster, tree):
             assert (forks.take_over(0, host="host-1").path / "file").read_text() == "saved"
 
 
+def test_a_killed_holder_is_never_passed_over_in_silence(own_cluster, tree):
+    with own_cluster.client() as client:
+        session = client.create(client.import_dir(tree))
+        workspace = client.resume(session, host="host-0")
+        (workspace.path / "file").write_text("saved")
+        saved = workspace.sync()
+        own_cluster.cli("cluster", "kill", "host-0")
+        with pytest.raises(forklog.Held, match=f"{session}@saved"):
+            client.fork(session)
+        assert client.fork(f"{session}@saved").position == saved.position
+        with pytest.raises(forklog.Fenced) as refusal:
+            workspace.pause()
+        assert refusal.value.position == saved.position
+
+
 def test_a_save_that_advances_outlasts_the_timeout(tree):
     with running("--host-arg=--gbit-max=0.02") as cluster, cluster.client() as patient:
         workspace = patient.resume(patient.create(patient.import_dir(tree)))

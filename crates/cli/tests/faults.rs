@@ -58,6 +58,11 @@ fn a_host_that_only_napped_keeps_its_sessions() {
     eventually("the lease lapses", || {
         (cluster.json(&format!("show {}", mount.session))["holder"]["live"] == false).then_some(())
     });
+    let session = &mount.session;
+    for call in [format!("fork {session}"), format!("cat {session} file")] {
+        cluster.refused(&call, "held");
+    }
+    cluster.fork(&format!("{session}@saved"), 1);
     cluster.ok("cluster thaw host-0");
     cluster.within(&mount, "echo after >> file; forklog pause");
     assert_eq!(cluster.edit(&mount.session, "cat file"), "before\nafter");

@@ -1,7 +1,9 @@
 //! One error type, sorted by what the caller should do next.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
+
+use crate::Position;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -14,7 +16,7 @@ pub enum ErrorKind {
     Corrupt,
     /// Malformed or past a limit. Change the request.
     Invalid,
-    /// A live host holds the session. Wait, or take it over.
+    /// A host holds the session. Wait, or take it over.
     Held,
     /// The lease was lost. Stop writing, and resume again.
     Fenced,
@@ -32,11 +34,52 @@ pub enum ErrorKind {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
+#[serde(remote = "Self")]
 pub struct Error {
     pub kind: ErrorKind,
     pub message: String,
     /// What to try next, when there is something to try.
     pub hint: Option<String>,
+    /// The last position saved under the lease, when a `sync` or a `pause` is `fenced`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub position: Option<Position>,
+}
+
+/// What follows the message in a binary encoding, which cannot leave a field out. Without a
+/// position it has the bytes of an optional hint, as in the state that a host hands to its upgrade.
+#[derive(Serialize, Deserialize)]
+enum Details {
+    None,
+    Hint(String),
+    Position(Position, Option<String>),
+}
+
+impl Serialize for Error {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let details = match (self.position, self.hint.clone()) {
+            (Some(position), hint) => Details::Position(position, hint),
+            (None, hint) => hint.map_or(Details::None, Details::Hint),
+        };
+        (self.kind, &self.message, details).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Error {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let (kind, message, details) = Deserialize::deserialize(deserializer)?;
+        let (position, hint) = match details {
+            Details::None => (None, None),
+            Details::Hint(hint) => (None, Some(hint)),
+            Details::Position(position, hint) => (Some(position), hint),
+        };
+        Ok(Self { kind, message, hint, position })
+    }
 }
 
 macro_rules! constructors {
@@ -49,7 +92,7 @@ macro_rules! constructors {
 
 impl Error {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into(), hint: None }
+        Self { kind, message: message.into(), hint: None, position: None }
     }
 
     constructors! {

@@ -96,8 +96,11 @@ impl Inventory {
                     layout::RECORD => _ = self.records.insert(point()?, decode(value)?),
                     layout::EDITS => _ = self.edits.insert(point()?, decode(value)?),
                     // A session's own row comes before these.
-                    layout::OUTCOME | layout::RELEASED if self.sessions.contains_key(&session) => {}
-                    layout::OUTCOME | layout::RELEASED => self.leftovers.push(key.clone()),
+                    layout::OUTCOME | layout::RELEASED | layout::LOST => {
+                        if !self.sessions.contains_key(&session) {
+                            self.leftovers.push(key.clone());
+                        }
+                    }
                     _ => return Err(Parts::damaged()),
                 }
             }

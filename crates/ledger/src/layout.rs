@@ -17,7 +17,7 @@ use crate::families::{Dirty, Family};
 use crate::history::{Links, Record};
 use crate::hosts::{Heard, Name};
 use crate::keys::{Digest, Outcome, Scope};
-use crate::leases::Released;
+use crate::leases::{Lost, Released};
 use crate::pins::{Pin, Use};
 use crate::sessions::{Labelled, Session};
 use crate::uploads::Upload;
@@ -50,6 +50,7 @@ pub const RECORD: u8 = 2;
 pub const EDITS: u8 = 3;
 pub const OUTCOME: u8 = 4;
 pub const RELEASED: u8 = 5;
+pub const LOST: u8 = 6;
 
 pub struct Key(Vec<u8>);
 
@@ -179,6 +180,7 @@ rows! {
     Record: |point: Point| Key::at(point, RECORD);
     Edits: |point: Point| Key::at(point, EDITS);
     Released: |lease: LeaseId| Key::of_session(lease.session).tag(RELEASED).number(lease.epoch.0);
+    Lost: |lease: LeaseId| Key::of_session(lease.session).tag(LOST).number(lease.epoch.0);
     Outcome: |(scope, key): (Scope, Digest)| match scope {
         Scope::Shard => Key::new(SHARD_KEYS).bytes(&key.0),
         Scope::Session(session) => Key::of_session(session).tag(OUTCOME).bytes(&key.0),

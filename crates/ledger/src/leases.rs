@@ -19,9 +19,13 @@ pub struct Holder {
     pub acquired: Position,
 }
 
-/// Where a lease ended with all its writes saved. A lease that was lost has no such row.
+/// Where a lease ended with all its writes saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Released(Position);
+
+/// The last position saved under a lease that was taken from its host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lost(Position);
 
 impl Session {
     /// The current lease, or the last one if nobody holds the session.
@@ -33,6 +37,14 @@ impl Session {
 pub fn fenced(lease: LeaseId) -> Error {
     Error::fenced(format!("lease {lease} has ended"))
         .with_hint(format!("resume session {} again", lease.session))
+}
+
+/// As [`fenced`], with the last position saved under the lease, which has ended.
+pub async fn fenced_at(from: &impl Reader, lease: LeaseId) -> Result<Error> {
+    let lost = from.row::<Lost>(lease).await?.map(|lost| lost.0);
+    let Some(position) = lost.or(released(from, lease).await?) else { return Ok(fenced(lease)) };
+    let message = format!("lease {lease} has ended, and its last saved position is {position}");
+    Ok(Error { message, position: Some(position), ..fenced(lease) })
 }
 
 /// The session and its holder, if `lease` is the current one. `NotFound` if it was never granted.
@@ -75,6 +87,7 @@ pub async fn acquire(
 pub async fn end(txn: &mut Txn, session: &mut Session) -> Result<()> {
     if let Some(holder) = session.holder.take() {
         uploads::close(txn, holder.upload).await?;
+        txn.set(session.lease(), &Lost(session.head));
         txn.set(session.id, session);
     }
     Ok(())
@@ -85,9 +98,9 @@ pub async fn release(txn: &mut Txn, lease: LeaseId, now: Timestamp) -> Result<Po
     if let Some(position) = released(txn, lease).await? {
         return Ok(position);
     }
-    let (mut session, _) = current(txn, lease).await?;
-    session.touched = now.seconds;
-    end(txn, &mut session).await?;
+    let (session, holder) = current(txn, lease).await?;
+    uploads::close(txn, holder.upload).await?;
+    txn.set(session.id, &Session { holder: None, touched: now.seconds, ..session });
     txn.set(lease, &Released(session.head));
     Ok(session.head)
 }

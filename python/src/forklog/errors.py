@@ -36,7 +36,7 @@ class Invalid(ForklogError):
 
 
 class Held(ForklogError):
-    """A live host holds the session. Wait, or take it over."""
+    """A host holds the session. Wait, take it over, or name `S@saved`."""
 
     kind = "held"
 
@@ -45,6 +45,8 @@ class Fenced(ForklogError):
     """The lease was lost, with the writes after its last save. Resume again."""
 
     kind = "fenced"
+    position: int | None = None
+    """From `sync` and `pause`, the last position saved under the lease."""
 
 
 class NotFound(ForklogError):

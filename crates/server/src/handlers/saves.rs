@@ -23,26 +23,33 @@ async fn flush(led: Arc<Led>, lease: LeaseId, then: AfterFlush) -> Result<Saved>
             return Err(Error::unavailable(format!("lease {lease} is still being mounted")));
         }
         Ok((_, holder)) => {
-            match led.node.net.call(&holder.host.address, &Flush { lease, then }).await {
-                Err(error) if error.kind == ErrorKind::Fenced => {}
-                answer => return answer.map(saved),
+            if let Some(position) = led.flush_holder(&holder.host, Flush { lease, then }).await? {
+                return Ok(saved(position));
             }
         }
         Err(error) if error.kind == ErrorKind::Fenced => {}
         Err(error) => return led.confirmed(Err(error)).await,
     }
     let mut txn = led.begin(lease.session.family).await?;
-    let outcome = end(&led, &mut txn, lease).await;
-    let released = finish(txn, outcome).await?.filter(|_| then == AfterFlush::Pause);
-    released.map(saved).ok_or_else(|| leases::fenced(lease))
+    let outcome = end(&led, &mut txn, lease, then).await;
+    finish(txn, outcome).await?.map(saved)
 }
 
-/// Ends a lease that its host no longer has, so that the answer never changes. Gives the position
-/// at which it was released, if it was.
-async fn end(led: &Led, txn: &mut Txn, lease: LeaseId) -> Result<Option<Position>> {
+/// Ends a lease whose host has lost it or is gone, so that the answer never changes. The inner
+/// result is that answer: `Fenced`, unless it is to the repeat of a pause that succeeded.
+async fn end(
+    led: &Led,
+    txn: &mut Txn,
+    lease: LeaseId,
+    then: AfterFlush,
+) -> Result<Result<Position>> {
     match leases::current(txn, lease).await {
-        Ok((mut session, _)) => led.end_lease(txn, &mut session).await.map(|()| None),
-        Err(error) if error.kind == ErrorKind::Fenced => leases::released(txn, lease).await,
-        Err(error) => Err(error),
+        Ok((mut session, _)) => led.end_lease(txn, &mut session).await?,
+        Err(error) if error.kind == ErrorKind::Fenced => {}
+        Err(error) => return Err(error),
     }
+    Ok(match leases::released(txn, lease).await? {
+        Some(position) if then == AfterFlush::Pause => Ok(position),
+        _ => Err(leases::fenced_at(txn, lease).await?),
+    })
 }

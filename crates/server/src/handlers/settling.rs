@@ -1,11 +1,14 @@
 //! Having a session's holder save before the session is forked, merged or read.
+//!
+//! A plain `S` stands for every finished write. If the holder cannot save them, the call is refused,
+//! because the saved head would look right and be old.
 
 use std::time::Duration;
 
-use forklog_core::{Error, ErrorKind, LeaseId, Result};
-use forklog_ledger::Reader;
+use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
 use forklog_ledger::keys::Keyed;
 use forklog_ledger::sessions::Session;
+use forklog_ledger::{Reader, leases};
 use forklog_protocol::api::{At, When};
 use forklog_protocol::node::{AfterFlush, Flush, HostRun};
 use futures::future::join;
@@ -38,26 +41,40 @@ impl Led {
         let Some(holder) = session.holder.filter(|_| !self.holders.is_mounting(lease)) else {
             return Ok(());
         };
-        let flush = Flush { lease, then };
-        let given_up = async {
-            while !join(sleep(LAPSED_HOLDER_PATIENCE), self.is_gone(lease, &holder.host)).await.1 {}
+        let (id, host) = (at.session, &holder.host.name);
+        let refusal = match self.flush_holder(&holder.host, Flush { lease, then }).await {
+            Ok(Some(_)) => return Ok(()),
+            Ok(None) => match leases::current(&self.shard, lease).await {
+                Ok(_) => Error::held(format!(
+                    "session {id} is held by {host}, which cannot save its last writes"
+                )),
+                // It was paused or taken over meanwhile, so the head has all that it ever will.
+                Err(error) if error.kind == ErrorKind::Fenced => return Ok(()),
+                Err(error) => return Err(error),
+            },
+            Err(error) => Error::new(error.kind, format!("{host} could not save {id}: {error}")),
         };
+        let hint = format!("{id}@saved takes what was last saved, without the holder");
+        self.confirmed(Err(refusal.with_hint(hint))).await
+    }
+
+    /// Has a host save a mount. `None` if it no longer has the lease, or if it does not answer and
+    /// the lease has lapsed.
+    pub(super) async fn flush_holder(
+        &self,
+        host: &HostRun,
+        flush: Flush,
+    ) -> Result<Option<Position>> {
+        let is_gone = || self.is_gone(flush.lease, host);
+        let given_up = async { while !join(sleep(LAPSED_HOLDER_PATIENCE), is_gone()).await.1 {} };
         let answer = tokio::select! {
             biased;
-            answer = self.node.net.call(&holder.host.address, &flush) => Some(answer),
-            () = given_up => None,
+            answer = self.node.net.call(&host.address, &flush) => answer,
+            () = given_up => return Ok(None),
         };
         match answer {
-            Some(Ok(_) | Err(Error { kind: ErrorKind::Fenced, .. })) => Ok(()),
-            Some(Err(error)) if !self.is_gone(lease, &holder.host).await => {
-                let (id, host) = (at.session, holder.host.name);
-                Err(Error::new(error.kind, format!("{host} could not save {id}: {error}"))
-                    .with_hint(format!("{id}@saved does not wait for it")))
-            }
-            answer => {
-                tracing::warn!(%lease, ?answer, "the holder is gone, so the saved head is used");
-                Ok(())
-            }
+            Err(error) if error.kind == ErrorKind::Fenced || is_gone().await => Ok(None),
+            answer => answer.map(Some),
         }
     }
 

@@ -148,7 +148,7 @@ async fn a_lease_that_its_host_has_lost_is_ended_by_a_sync() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_plain_fork_waits_for_the_holder_until_its_lease_lapses() {
+async fn a_plain_fork_waits_for_the_holder_and_is_held_once_its_lease_lapses() {
     let rig = Rig::start().await;
     let session = rig.session().await;
     rig.mount(session).await.write("one", 10).await;
@@ -159,7 +159,70 @@ async fn a_plain_fork_waits_for_the_holder_until_its_lease_lapses() {
     assert_eq!(rig.refused(rig.fork(session, 1)).await, Unavailable);
     assert_eq!(rig.ok(rig.fork(format!("{session}@saved"), 1)).await.position, Position(1));
     sleep(PAST_A_TERM).await;
-    assert_eq!(rig.ok(rig.fork(session, 1)).await.position, Position(1));
+    assert_eq!(rig.refused(rig.fork(session, 1)).await, Held);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_takes_a_plain_session_without_the_writes_of_a_holder_that_is_gone() {
+    for health in [Health::Frozen, Health::Killed, Health::Well] {
+        let rig = Rig::start().await;
+        let base = rig.import(None, &[("readme", 100)]).await;
+        let (target, stranger) = (rig.create(base).await, rig.create(base).await);
+        let session = rig.child(target).await;
+        rig.ok(rig.resume(session, Some("a"))).await;
+        rig.set_health("a", health);
+        if health == Health::Well {
+            rig.host("a", |host| (host.run, host.grants) = (2, Default::default()));
+        }
+        sleep(PAST_A_TERM).await;
+
+        let fork = rig.fork(session, 1);
+        let list = |at: String| OpenFiles { at: at.parse().unwrap() };
+        for refusal in [
+            rig.call(fork.clone()).await.unwrap_err(),
+            rig.call(rig.spawn(session, 1, &["b"])).await.unwrap_err(),
+            rig.call(rig.merge(session, target)).await.unwrap_err(),
+            rig.call(rig.merge(session, stranger)).await.unwrap_err(),
+            rig.call(list(session.to_string())).await.unwrap_err(),
+        ] {
+            assert_eq!(refusal.kind, Held, "{refusal}");
+            assert!(refusal.hint.unwrap().contains(&format!("{session}@saved")));
+        }
+        rig.child(format!("{session}@saved")).await;
+        rig.ok(list(format!("{session}@saved"))).await;
+
+        rig.ok(rig.resume(session, Some("b"))).await;
+        rig.ok(fork).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_or_a_pause_ends_a_lapsed_lease_and_names_its_last_saved_position() {
+    for (health, pauses) in
+        [(Health::Frozen, true), (Health::Killed, true), (Health::Frozen, false)]
+    {
+        let rig = Rig::start().await;
+        let session = rig.session().await;
+        let mut mount = rig.mount(session).await;
+        mount.write("one", 10).await;
+        let (lease, unsaved) = (mount.lease, mount.upload("two", 10).await);
+        let save = async || match pauses {
+            true => rig.call(Pause { lease }).await.unwrap_err(),
+            false => rig.call(Save { lease }).await.unwrap_err(),
+        };
+        rig.set_health("a", health);
+        assert_eq!(save().await.kind, Unavailable);
+        sleep(PAST_A_TERM).await;
+        let refusal = save().await;
+        assert_eq!((refusal.kind, refusal.position), (Fenced, Some(Position(1))));
+
+        rig.set_health("a", Health::Well);
+        rig.restart_server().await;
+        assert!(rig.ok(Show { session }).await.holder.is_none());
+        assert_eq!(rig.refused(unsaved).await, Fenced);
+        rig.write(session, &[("three", 10)]).await;
+        assert_eq!(save().await, refusal);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -173,7 +236,7 @@ async fn a_plain_fork_still_asks_a_holder_whose_heartbeats_are_late() {
     assert_eq!(rig.host("a", |host| host.flushes), 1);
 
     rig.set_health("a", Health::Frozen);
-    rig.child(session).await;
+    assert_eq!(rig.refused(rig.fork(session, 1)).await, Held);
 }
 
 #[tokio::test(start_paused = true)]

@@ -112,11 +112,10 @@ impl<'a> Agent<'a> {
         Ok(self.saved(saved.position))
     }
 
-    /// Forks its own session, which must save every finished write unless the lease has lapsed.
+    /// Forks its own session, which must save every finished write if the lease is still its own.
     pub async fn fork(&self) {
         let at = At { session: self.lease.session, when: When::Latest };
         if let Some(forked) = self.lab.fork(at, 1, false).await
-            && self.lab.is_calm
             && !self.lab.is_over(self.lease).await
         {
             self.saved(forked.position);

@@ -195,6 +195,10 @@ impl Lab {
             Ok(reply) => return Some(reply),
             Err(error) => error,
         };
+        // The holder could not be asked to save, so nothing was forked.
+        if error.kind == ErrorKind::Held && at.when == When::Latest && !self.is_calm {
+            return None;
+        }
         let trimmed = self.history.lock().session(at.session).trim_asked;
         if error.kind == ErrorKind::Trimmed
             && matches!(at.when, When::Exactly(position) if position < trimmed)

@@ -143,7 +143,7 @@ impl Request<'_> {
                 let is_passing = cause.kind == ErrorKind::Fenced;
                 let kind = if is_passing { ErrorKind::Unavailable } else { cause.kind };
                 let message = format!("{} could not mount the session: {cause}", host.name);
-                Err(Error { kind, message, hint: cause.hint.filter(|_| !is_passing) })
+                Err(Error { kind, message, hint: cause.hint.filter(|_| !is_passing), ..cause })
             }
         }
     }
