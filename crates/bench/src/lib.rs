@@ -20,7 +20,7 @@ mod tools;
 
 use std::path::PathBuf;
 
-use forklog_core::Result;
+use forklog_core::{Error, Result};
 use forklog_standin::Profile;
 pub use report::{Goal, Report};
 
@@ -84,6 +84,8 @@ struct Common {
 enum Scale {
     Small,
     Full,
+    /// For `storm` only: many small hosts on one narrow store
+    Wide,
 }
 
 impl Scale {
@@ -93,6 +95,9 @@ impl Scale {
 }
 
 pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
+    if common.scale == Scale::Wide && !matches!(benchmark, Benchmark::Storm(_)) {
+        return Err(Error::invalid("only `storm` has the scale `wide`"));
+    }
     let mut report = match benchmark {
         Benchmark::Storm(args) => storm::run(&args, &common).await?,
         Benchmark::Scale(args) => scale::run(&args, &common).await?,

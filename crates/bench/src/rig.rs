@@ -58,6 +58,7 @@ pub async fn repository(common: &Common, scratch: &Path) -> Result<Repository> {
     compute(move || match (named, scale) {
         (Some(named), _) => Repository::open(&named),
         (None, Scale::Small) => Repository::generate(&dir, 4000, seed),
+        (None, Scale::Wide) => Repository::generate(&dir, 11_000, seed),
         (None, Scale::Full) => Repository::linux(&dir),
     })
     .await

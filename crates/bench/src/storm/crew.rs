@@ -1,6 +1,7 @@
 //! The workers of a storm, one for each host: in this process, or on the hosts' own machines.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -8,11 +9,13 @@ use bytes::Bytes;
 use forklog_core::{Result, Store};
 use forklog_net::Throttle;
 use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Transport};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::worker::{self, HostName, ReadUsage};
 use crate::rig::{HOST_GBIT, Rig};
 use crate::system::Usage;
+
+const SAMPLE_MAX: usize = 16;
 
 pub struct Crew {
     net: Net,
@@ -48,13 +51,14 @@ impl Crew {
         try_join_all((0..self.hosts.len()).map(|host| self.call(host, call))).await
     }
 
-    /// Summed over the hosts' machines.
-    pub async fn usage(&self) -> Result<Usage> {
-        let each = try_join_all((0..self.machines).map(|host| self.call(host, &ReadUsage))).await?;
-        Ok(Usage {
-            cpu_seconds: each.iter().map(|usage| usage.cpu_seconds).sum(),
-            memory_bytes: each.iter().map(|usage| usage.memory_bytes).sum(),
-        })
+    /// For each of the hosts' machines, unless it has died.
+    pub async fn usage(&self) -> Vec<Option<Usage>> {
+        join_all((0..self.machines).map(async |host| self.call(host, &ReadUsage).await.ok())).await
+    }
+
+    /// The hosts that stand for all, where each machine would give the same figure.
+    pub fn sample(&self) -> Range<usize> {
+        0..if self.machines == 1 { self.hosts.len() } else { self.machines.min(SAMPLE_MAX) }
     }
 }
 

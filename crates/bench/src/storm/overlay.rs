@@ -33,6 +33,11 @@ pub struct SaveUpper {
 }
 call!(SaveUpper => Archive, "storm/overlay/save", Binary, Admin);
 
+/// Unpacks an archive into a plain directory, which is no layer of any mount.
+#[derive(Serialize, Deserialize)]
+pub struct UnpackPlain(pub Archive);
+call!(UnpackPlain => PathBuf, "storm/overlay/unpack", Binary, Admin);
+
 /// Unmounts everything, and removes all layers but those named.
 #[derive(Serialize, Deserialize)]
 pub struct Clear {
@@ -55,6 +60,11 @@ impl Host {
         let (mounter, saver) = (host.clone(), host.clone());
         router.on(move |call| mounter.clone().mount(call));
         router.on(move |call| saver.clone().save(call));
+        let unpacker = host.clone();
+        router.on(move |UnpackPlain(archive)| {
+            let (store, dir) = (unpacker.store.clone(), unpacker.dir.join("plain"));
+            async move { archive.unpack(&store, &dir).await.map(|()| dir) }
+        });
         router.on(move |Clear { keep }| {
             let host = host.clone();
             compute(move || host.clear(&keep))

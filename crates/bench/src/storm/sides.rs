@@ -1,24 +1,28 @@
 //! The two systems under comparison, behind the steps that a storm takes.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use forklog_client::{Client, fresh_key};
 use forklog_cluster::LocalCluster;
 use forklog_core::retry::retry;
-use forklog_core::{BaseId, Condition, LeaseId, Result, Store};
+use forklog_core::{BaseId, Condition, ErrorKind, LeaseId, Result, Store};
 use forklog_protocol::Wire;
 use forklog_protocol::api::{At, Resumed, Spawn, When};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use super::crew::Crew;
+use super::drive::FORKS;
 use super::overlay::{Clear, MountLayers, SaveUpper};
 use crate::archive::Archive;
-use crate::system::Context;
+use crate::system::{Context, check};
 
 const PATIENCE: Duration = Duration::from_secs(60);
+const SIBLINGS_PER_HOST: usize = 4;
 
 #[derive(Clone)]
 pub struct Mounted<Id> {
@@ -37,15 +41,15 @@ pub trait Side {
     async fn import(&mut self, dir: &Path) -> Result<()>;
     async fn start(&self, base: usize, host: usize) -> Result<Mounted<Self::Id>>;
     async fn sync(&self, parent: &Mounted<Self::Id>) -> Result<Self::Checkpoint>;
-    async fn fork(&self, from: Self::Checkpoint, hosts: &[usize]) -> Result<Self::Forks>;
+    async fn fork(&self, from: Self::Checkpoint) -> Result<Self::Forks>;
     async fn mount(&self, forks: &Self::Forks, child: usize) -> Result<Mounted<Self::Id>>;
-    /// Ends every session.
-    async fn clear(&self) -> Result<()>;
+    /// Ends every session. One that has been lost is a wrong answer, unless its host was killed.
+    async fn clear(&self, killed: &[usize]) -> Result<()>;
     /// Leaves the hosts with empty disks and caches.
     async fn wipe(&self) -> Result<()>;
 
-    /// Mounts a child again on `host`, since its own has died.
-    async fn recover(&self, _: Mounted<Self::Id>, _host: usize) -> Result<Mounted<Self::Id>> {
+    /// Mounts a session again elsewhere, since its host has died.
+    async fn recover(&self, _: &Mounted<Self::Id>) -> Result<Mounted<Self::Id>> {
         Err("it is never faulted").doing(format_args!("recovering a child of {}", Self::NAME))
     }
 }
@@ -56,14 +60,15 @@ pub struct Forklog<'a> {
     /// `None` on several machines, where whoever starts the hosts also wipes them.
     pub cluster: Option<&'a LocalCluster>,
     pub bases: Vec<BaseId>,
-    pub leases: Mutex<Vec<LeaseId>>,
+    /// Each with its host.
+    pub leases: Mutex<BTreeMap<LeaseId, usize>>,
 }
 
 impl Forklog<'_> {
     fn track(&self, resumed: &Resumed) -> Result<Mounted<LeaseId>> {
-        self.leases.lock().push(resumed.lease);
         let host = self.crew.hosts.iter().position(|host| *host == resumed.host);
         let host = host.ok_or("it has no worker").doing(&resumed.host)?;
+        self.leases.lock().insert(resumed.lease, host);
         Ok(Mounted { id: resumed.lease, host, path: resumed.path.as_str().into() })
     }
 }
@@ -90,11 +95,11 @@ impl Side for Forklog<'_> {
     }
 
     /// One call forks and mounts, so the time of both shows under `fork`.
-    async fn fork(&self, from: At, hosts: &[usize]) -> Result<Vec<Resumed>> {
+    async fn fork(&self, from: At) -> Result<Vec<Resumed>> {
         let spawn = Spawn {
             from,
-            count: hosts.len() as u32,
-            hosts: hosts.iter().map(|host| self.crew.hosts[*host].clone()).collect(),
+            count: FORKS as u32,
+            hosts: Vec::new(),
             owner: None,
             labels: Default::default(),
             key: fresh_key(),
@@ -106,15 +111,20 @@ impl Side for Forklog<'_> {
         self.track(&forks[child])
     }
 
-    async fn recover(&self, lost: Mounted<LeaseId>, host: usize) -> Result<Mounted<LeaseId>> {
-        self.leases.lock().retain(|lease| *lease != lost.id);
-        self.track(&self.client.take_over(lost.id.session, Some(&self.crew.hosts[host])).await?)
+    async fn recover(&self, lost: &Mounted<LeaseId>) -> Result<Mounted<LeaseId>> {
+        self.leases.lock().remove(&lost.id);
+        self.track(&self.client.take_over(lost.id.session, Some("any")).await?)
     }
 
-    async fn clear(&self) -> Result<()> {
+    async fn clear(&self, killed: &[usize]) -> Result<()> {
         let leases = std::mem::take(&mut *self.leases.lock());
-        let end = async |lease: LeaseId| {
-            self.client.pause(lease).await?;
+        let end = async |(lease, host): (LeaseId, usize)| {
+            match self.client.pause(lease).await {
+                Err(error) if error.kind == ErrorKind::Fenced => {
+                    check(killed.contains(&host), format_args!("a healthy host lost {lease}"))?;
+                }
+                paused => paused.map(drop)?,
+            }
             self.client.delete(lease.session).await
         };
         try_join_all(leases.into_iter().map(end)).await.map(drop)
@@ -132,6 +142,7 @@ pub struct Baseline<'a> {
     pub store: Arc<dyn Store>,
     pub bases: Vec<Archive>,
     pub uppers: Mutex<Vec<Archive>>,
+    pub children_placed: AtomicUsize,
 }
 
 impl Baseline<'_> {
@@ -167,12 +178,16 @@ impl Side for Baseline<'_> {
         Ok([&[upper][..], &parent.id].concat())
     }
 
-    /// One pointer serves all the children, and their hosts are spared reading it.
-    async fn fork(&self, layers: Vec<Archive>, hosts: &[usize]) -> Result<Self::Forks> {
+    /// One pointer serves all the children, and their hosts are spared reading it. They are placed
+    /// as forklog aims to: in groups, and perfectly evenly.
+    async fn fork(&self, layers: Vec<Archive>) -> Result<Self::Forks> {
+        let first = self.children_placed.fetch_add(FORKS, Ordering::Relaxed);
+        let host_of = |child| child / SIBLINGS_PER_HOST % self.crew.hosts.len();
+        let hosts = (first..first + FORKS).map(host_of).collect();
         let (key, pointer) =
             (format!("baseline/forks/{}", fresh_key()), Wire::Json.encode(&layers));
         retry(PATIENCE, || self.store.put(&key, pointer.clone(), Condition::Always)).await?;
-        Ok((layers, hosts.to_vec()))
+        Ok((layers, hosts))
     }
 
     async fn mount(
@@ -183,7 +198,7 @@ impl Side for Baseline<'_> {
         self.mount_layers(layers.clone(), hosts[child]).await
     }
 
-    async fn clear(&self) -> Result<()> {
+    async fn clear(&self, _: &[usize]) -> Result<()> {
         let keep = self.bases.iter().map(|base| base.name.clone()).collect();
         self.crew.call_all(&Clear { keep }).await?;
         let keys = Vec::from_iter(self.uppers.lock().drain(..).flat_map(|upper| upper.keys()));
