@@ -3,7 +3,8 @@
 A small project has a failing test. Sixteen candidate fixes are tried at once, each in its own fork,
 across the hosts. One is preempted and carries on elsewhere. The best is merged into the parent.
 
-The hosts must be on this machine. A trainer would give each path to a sandbox on its host instead.
+The hosts must be on this machine. A trainer would start a sandbox on each fork's host instead, set
+up as `forklog enter --spec` says.
 """
 
 import asyncio
@@ -49,11 +50,8 @@ PREEMPTED = 10
 
 
 async def failures(workspace: forklog.AsyncWorkspace) -> int:
-    """Runs the project's tests, with none of this process's variables and so no token."""
-    tests = await asyncio.create_subprocess_exec(
-        sys.executable, "-m", "unittest", cwd=workspace.path, env={}, stderr=asyncio.subprocess.PIPE
-    )
-    report = (await tests.communicate())[1].decode()
+    """Runs the project's tests, which see their own workspace at /workspace, and no other."""
+    report = (await workspace.run(sys.executable, "-m", "unittest")).stderr.decode()
     if "Ran 5 tests" not in report:
         raise RuntimeError(f"the tests did not run:\n{report}")
     return len(re.findall("^(FAIL|ERROR): ", report, re.MULTILINE))

@@ -2,7 +2,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from rig import Cluster, running
+from rig import BINARY, Cluster, running
 
 import forklog
 
@@ -43,3 +43,4 @@ def session(client: forklog.Client, tree: Path) -> str:
 def no_ambient_cluster(monkeypatch: pytest.MonkeyPatch) -> None:
     for name in ["URL", "TOKEN", "TOKEN_FILE", "CA", "CLUSTER"]:
         monkeypatch.delenv(f"FORKLOG_{name}", raising=False)
+    monkeypatch.setenv("FORKLOG_BIN", BINARY)

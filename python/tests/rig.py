@@ -28,6 +28,7 @@ class Cluster:
         self.directory = directory
         ours = {k: v for k, v in os.environ.items() if not k.startswith("FORKLOG_")}
         self.environment = {**ours, "FORKLOG_CLUSTER": str(directory)}
+        self.environment["FORKLOG_BIN"] = BINARY
         self.environment["XDG_CONFIG_HOME"] = str(directory.parent)
         self.http = httpx.Client(trust_env=False, timeout=PATIENCE)
 
@@ -76,7 +77,8 @@ def running(*flags: str) -> Iterator[Cluster]:
         command, stdin=subprocess.PIPE, env=cluster.environment, start_new_session=True
     )
     with janitor, cluster.http:
-        cluster.cli("cluster", "up", *flags)
+        as_any_user = ["--allow-unheard-syncfs"] if os.geteuid() else []
+        cluster.cli("cluster", "up", *as_any_user, *flags)
         yield cluster
     assert janitor.returncode == 0, f"{home} was left behind"
 

@@ -35,6 +35,8 @@ impl Rig {
         let options = Options {
             profile: Some(common.profile),
             host_gbit: Some(HOST_GBIT),
+            // No benchmark saves with `syncfs`.
+            allow_unheard_syncfs: true,
             host_args: Some(own_args.chain(&common.host_arg).cloned().collect()),
             ..options
         };

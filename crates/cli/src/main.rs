@@ -3,6 +3,7 @@
 mod commands;
 mod config;
 mod context;
+mod launch;
 mod nodes;
 mod progress;
 mod report;

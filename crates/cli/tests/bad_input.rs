@@ -163,6 +163,6 @@ fn files_in_the_cluster_directory_are_never_overwritten_or_purged() {
     shell.sh("mkdir cluster; echo mine > cluster/token");
     assert_refused(&shell, &[("cluster up", "invalid", "token is in the way")]);
     shell.sh("forklog cluster down --purge; mv cluster/token cluster/notes");
-    shell.sh("forklog cluster up; forklog cluster down --purge");
+    shell.sh("forklog cluster up $AS_ANY_USER; forklog cluster down --purge");
     assert_eq!(shell.sh("ls -A cluster; cat cluster/notes"), "notes\nmine");
 }

@@ -53,8 +53,10 @@ impl Rig {
     fn up(&self) {
         let args = self.stand_in.store_args();
         let keys = args.store_credentials.unwrap();
-        let up =
-            format!("forklog cluster up --servers 1 --hosts 1 --shards 2 --store {}", args.store);
+        let up = format!(
+            "forklog cluster up $AS_ANY_USER --servers 1 --hosts 1 --shards 2 --store {}",
+            args.store
+        );
         self.shell.sh(&format!("FORKLOG_STORE_CREDENTIALS={} {up}", keys.display()));
     }
 

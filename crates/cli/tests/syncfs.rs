@@ -8,20 +8,19 @@ use common::Shell;
 const UNPRIVILEGED: &str = "unshare --user --map-root-user --mount";
 
 #[test]
-fn a_trial_warns_where_a_host_by_itself_refuses() {
+fn a_cluster_that_would_not_hear_syncfs_starts_only_with_the_flag() {
     let shell = Shell::new();
     let trial = r#"
-        forklog cluster up --servers 1 --hosts 1 >/dev/null
+        forklog cluster up --servers 1 --hosts 1 || echo exit $?
+        test ! -e cluster
+        forklog cluster up --servers 1 --hosts 1 --allow-unheard-syncfs >/dev/null
+        forklog cluster restart host-0
         mkdir tree; echo mounted > tree/file
         forklog run $(forklog create $(forklog import tree)) -- cat file
-        forklog host --name alone --listen 127.0.0.1:0 --servers $(cat cluster/url) \
-            --store http://127.0.0.1:1/unused --store-credentials cluster/secrets/stand-in-keys \
-            --credentials cluster/nodes/host-0/credentials --mount-dir mounts || echo exit $?
-        ls -A mounts
         forklog cluster down --purge >/dev/null"#;
     let output = shell.try_sh(&format!("{UNPRIVILEGED} bash -ec '{trial}'"));
-    assert_eq!(output.stdout, "mounted\nexit 2\n", "{output}");
-    for said in ["warning: `syncfs`", "cannot run safely", "--allow-unheard-syncfs"] {
+    assert_eq!(output.stdout, "exit 2\nmounted\n", "{output}");
+    for said in ["cannot run safely", "--allow-unheard-syncfs"] {
         assert!(output.stderr.contains(said), "{output}");
     }
 }

@@ -8,6 +8,10 @@ use forklog_core::{Error, LeaseId, Result, SessionId};
 use forklog_protocol::UNLEASED_PREFIX;
 use tokio::sync::oneshot;
 
+/// These tell a workspace's command its lease, and the path at which it sees that.
+pub const LEASE_VARIABLE: &str = "FORKLOG_LEASE";
+pub const WORKSPACE_VARIABLE: &str = "FORKLOG_WORKSPACE";
+
 const LEASE_XATTR: &str = "user.forklog.lease";
 /// How long a mount may stay silent before its path speaks for it. Its host may be frozen.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
@@ -28,7 +32,8 @@ pub async fn find_mount(mount: &Path, patience: Duration) -> Result<Found> {
         return Err(Error::invalid(format!("{session} is a session, not a mount"))
             .with_hint("give the lease id or the path that `forklog resume` printed"));
     }
-    let spelled = lease_in_name(&absolute(mount));
+    let whole = absolute(mount);
+    let spelled = lease_in_name(&whole).or_else(|| entered_lease(&whole));
     let patience = if spelled.is_some() { patience.min(SILENCE_MAX) } else { patience };
 
     // Not the runtime's blocking pool, which would wait for a frozen mount at exit.
@@ -63,7 +68,7 @@ fn ask_file_system(path: &Path) -> std::io::Result<Option<Found>> {
         (Some(lease), Some(spelled)) if lease == spelled.lease => Some(spelled),
         (Some(lease), _) => Some(Found { lease, mount_dir: None }),
         (None, None) if is_unleased(&path) => return Err(std::io::Error::other("it has ended")),
-        (None, spelled) => spelled,
+        (None, spelled) => spelled.or_else(|| entered_lease(&path)),
     })
 }
 
@@ -77,6 +82,14 @@ fn lease_in_name(path: &Path) -> Option<Found> {
         Some(Found { lease: parse(dir.file_name()?)?, mount_dir: dir.parent().map(Path::to_owned) })
     });
     found.last()
+}
+
+/// The fixed path does not spell its lease, which matters once the mount is frozen or gone.
+fn entered_lease(path: &Path) -> Option<Found> {
+    let below = path.strip_prefix(std::env::var_os(WORKSPACE_VARIABLE)?).ok()?;
+    let stays_within = !below.components().any(|it| it == Component::ParentDir);
+    let lease = parse(&std::env::var_os(LEASE_VARIABLE)?).filter(|_| stays_within)?;
+    Some(Found { lease, mount_dir: None })
 }
 
 /// A mount that has ended is first renamed, and unmounted a moment later.

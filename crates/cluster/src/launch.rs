@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::Stdio;
-use std::sync::Once;
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
@@ -26,8 +25,6 @@ const DEATH_MAX: Duration = Duration::from_secs(60);
 const IDENTITY: &str = "process.json";
 /// The node's standard output, where it leaves the error that ended it.
 const OUTCOME: &str = "outcome.json";
-
-static WARNED_OF_SYNCFS: Once = Once::new();
 
 impl LocalCluster {
     pub(crate) fn home_of(&self, node: Node) -> PathBuf {
@@ -93,9 +90,7 @@ impl LocalCluster {
                 files::make_dir(&layout.mounts, files::OPEN)?;
                 files::make_dir(&self.mounts_of(node), files::OPEN)?;
                 command.args(["host", "--servers", &layout.server_urls()]);
-                // A trial has to work for any user, on any kernel.
-                command.arg("--allow-unheard-syncfs");
-                WARNED_OF_SYNCFS.call_once(warn_if_syncfs_goes_unheard);
+                command.args(layout.allows_unheard_syncfs.then_some("--allow-unheard-syncfs"));
                 command.arg("--cache-dir").arg(self.disk_of(node));
                 command.arg("--mount-dir").arg(self.mounts_of(node));
                 command.args(layout.host_gbit.map(|cap| format!("--gbit-max={cap}")));
@@ -182,16 +177,5 @@ impl LocalCluster {
                 Err(Error::unavailable(format!("{node} was killed, but is stuck in the kernel")))
             }
         }
-    }
-}
-
-/// A host says so too, but only in its log. If nothing can be mounted, it will say why.
-fn warn_if_syncfs_goes_unheard() {
-    let Ok(scratch) = tempfile::tempdir() else { return };
-    if let Ok(false) = forklog_mount::would_save_on_syncfs(scratch.path()) {
-        eprintln!(
-            "warning: `syncfs` and `sync -f` will save nothing in this cluster's mounts, since \
-             that takes root on Linux 6.18 or later. `fsync` and `forklog sync` do save"
-        );
     }
 }

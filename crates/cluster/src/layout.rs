@@ -88,6 +88,8 @@ pub struct Options {
     pub store: Option<String>,
     /// Caps each host's traffic, to the store and to peers together, in Gbit/s.
     pub host_gbit: Option<f64>,
+    /// Starts hosts even where `syncfs` would save nothing. The directory remembers it.
+    pub allow_unheard_syncfs: bool,
     pub host_args: Option<Vec<String>>,
     pub server_args: Option<Vec<String>>,
     /// The `forklog` binary. By default, the running one.
@@ -106,6 +108,8 @@ pub struct Layout {
     pub profile: Profile,
     pub store: Option<String>,
     pub host_gbit: Option<f64>,
+    #[serde(default)]
+    pub allows_unheard_syncfs: bool,
     pub host_args: Vec<String>,
     pub server_args: Vec<String>,
     pub mounts: PathBuf,
@@ -122,6 +126,7 @@ impl Layout {
             profile: Profile::None,
             store: options.store.clone(),
             host_gbit: None,
+            allows_unheard_syncfs: false,
             host_args: Vec::new(),
             server_args: Vec::new(),
             mounts,
@@ -177,6 +182,7 @@ impl Layout {
             ports: BTreeMap::new(),
             profile: options.profile.unwrap_or(self.profile),
             host_gbit: options.host_gbit.or(self.host_gbit),
+            allows_unheard_syncfs: options.allow_unheard_syncfs || self.allows_unheard_syncfs,
             host_args: options.host_args.unwrap_or(self.host_args.clone()),
             server_args: options.server_args.unwrap_or(self.server_args.clone()),
             ..self.clone()

@@ -30,7 +30,6 @@ use process::Process;
 
 const LAYOUT: &str = "cluster.json";
 const NODES: &str = "nodes";
-/// The keys that sign tokens, and those of the store.
 const SECRETS: &str = "secrets";
 const STAND_IN_KEYS: &str = "stand-in-keys";
 
@@ -87,6 +86,11 @@ impl LocalCluster {
         self.dir.path()
     }
 
+    /// Holds the keys that sign tokens, and those of the store.
+    pub fn secrets_dir(&self) -> PathBuf {
+        self.dir().join(SECRETS)
+    }
+
     /// A client with an admin token and connections of its own.
     pub fn client(&self) -> Result<Client> {
         Ok(self.dir.connect(None)?.with_timeout(self.timeout))
@@ -110,7 +114,7 @@ impl LocalCluster {
             Some(url) => StoreArgs::new(url, None),
             None => {
                 let url = format!("{}/{BUCKET}", self.layout.address(Node::Store));
-                StoreArgs::new(url, Some(self.dir().join(SECRETS).join(STAND_IN_KEYS)))
+                StoreArgs::new(url, Some(self.secrets_dir().join(STAND_IN_KEYS)))
             }
         }
     }

@@ -7,7 +7,7 @@ use forklog_core::{Error, Result};
 use forklog_net::{Authority, Role, write_private};
 use forklog_protocol::Caller;
 
-use crate::{LocalCluster, Node, SECRETS, files};
+use crate::{LocalCluster, Node, files};
 
 /// The variables that give a real bucket's keys, as they were at the last `up` that had any.
 const STORE_ENV: &str = "store-env.json";
@@ -24,7 +24,7 @@ pub fn store_variables() -> impl Iterator<Item = (String, String)> {
 impl LocalCluster {
     /// Makes tokens that this cluster accepts.
     pub fn authority(&self) -> Result<Authority> {
-        Authority::open(&self.dir().join(SECRETS))
+        Authority::open(&self.secrets_dir())
     }
 
     /// Brings the running nodes in line with a change of the authority's keys. Every node must
@@ -42,7 +42,7 @@ impl LocalCluster {
     }
 
     pub(crate) fn make_secrets(&self) -> Result<()> {
-        let secrets = self.dir().join(SECRETS);
+        let secrets = self.secrets_dir();
         self.issue_tokens(&Authority::open_or_create(&secrets)?)?;
         let store_env: BTreeMap<_, _> = store_variables().collect();
         if self.layout.store.is_some() && !store_env.is_empty() {
@@ -52,7 +52,7 @@ impl LocalCluster {
     }
 
     pub(crate) fn saved_store_variables(&self) -> Result<BTreeMap<String, String>> {
-        let path = self.dir().join(SECRETS).join(STORE_ENV);
+        let path = self.secrets_dir().join(STORE_ENV);
         let Some(json) = files::read(&path)? else { return Ok(BTreeMap::new()) };
         serde_json::from_slice(&json)
             .map_err(|_| Error::corrupt(format!("{} is damaged", path.display())))

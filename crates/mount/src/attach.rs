@@ -82,7 +82,7 @@ pub fn detach(path: &Path) -> io::Result<()> {
     run_helper(Command::new(HELPER).args(["-u", "-z", "--"]).arg(path))
 }
 
-fn may_mount() -> bool {
+pub fn may_mount() -> bool {
     rustix::thread::capabilities(None)
         .is_ok_and(|sets| sets.effective.contains(CapabilitySet::SYS_ADMIN))
 }

@@ -80,6 +80,17 @@ impl Place {
     }
 }
 
+/// The host's directory of mounts, if `mount` is at a place in one.
+pub fn mount_dir_of(mount: &Path) -> Option<&Path> {
+    let place = mount.parent().filter(|_| mount.ends_with(MOUNT_POINT))?;
+    place.parent().filter(|_| is_place(place))
+}
+
+pub fn is_place(dir: &Path) -> bool {
+    let name = dir.file_name().unwrap_or_default().to_string_lossy();
+    name.starts_with(UNLEASED_PREFIX) || name.parse::<LeaseId>().is_ok()
+}
+
 fn hidden(mounts: &Path, number: u64) -> PathBuf {
     mounts.join(format!("{UNLEASED_PREFIX}{number}"))
 }

@@ -84,6 +84,7 @@ class Workspace(Mount, _Facade[AsyncWorkspace]):
         Mount.__init__(self, inner.resumed)
         _Facade.__init__(self, inner, maker)
 
+    run = _blocking(AsyncWorkspace.run)
     sync = _blocking(AsyncWorkspace.sync)
     pause = _blocking(AsyncWorkspace.pause)
     __exit__ = _blocking(AsyncWorkspace.__aexit__)

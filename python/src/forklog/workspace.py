@@ -3,11 +3,17 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Iterator
+import contextlib
+import os
+import shutil
+import signal
+from collections.abc import Iterator, Mapping
 from pathlib import Path
+from subprocess import CompletedProcess
 from typing import TYPE_CHECKING, Self
 
-from .errors import ForklogError
+from ._config import StrPath
+from .errors import ForklogError, Invalid
 from .models import Point, Resumed
 
 if TYPE_CHECKING:
@@ -26,6 +32,18 @@ class Mount:
         self.epoch = resumed.epoch
         self.position = resumed.position
         """The position at which it was mounted."""
+
+    def command(self, *words: StrPath, in_place: bool = False) -> list[str]:
+        """The arguments for `subprocess` that run `words` here, as `forklog enter` does.
+
+        The command sees the workspace at its fixed path, and gets no token. The mount must be on
+        this machine, and the `forklog` program in `FORKLOG_BIN` or on the `PATH`.
+        """
+        program = shutil.which(os.environ.get("FORKLOG_BIN") or "forklog")
+        if program is None:
+            raise Invalid("there is no `forklog` program", "put it on the PATH, or set FORKLOG_BIN")
+        flags = ["--in-place"] if in_place else []
+        return [program, "enter", str(self.path), *flags, "--", *(os.fspath(it) for it in words)]
 
     def __repr__(self) -> str:
         return f"<workspace {self.session} on {self.host} at {self.path}>"
@@ -53,6 +71,32 @@ class AsyncWorkspace(Mount, _Pausing):
         self.resumed = resumed
         self.owner = owner
         self._client = client
+
+    async def run(
+        self,
+        *words: StrPath,
+        stdin: bytes = b"",
+        env: Mapping[str, str] | None = None,
+        time_limit: float | None = None,
+        in_place: bool = False,
+    ) -> CompletedProcess[bytes]:
+        """Runs a `command` to its end, and returns its exit status and output.
+
+        The command is killed if the call is cancelled, or with `TimeoutError` after `time_limit`.
+        """
+        arguments, pipe = self.command(*words, in_place=in_place), asyncio.subprocess.PIPE
+        process = await asyncio.create_subprocess_exec(
+            *arguments, stdin=pipe, stdout=pipe, stderr=pipe, env=env, start_new_session=True
+        )
+        try:
+            stdout, stderr = await asyncio.wait_for(process.communicate(stdin), time_limit)
+        except BaseException:
+            # Whatever the command started would hold its pipes open, so the whole group goes.
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+            await process.wait()
+            raise
+        return CompletedProcess(words, await process.wait(), stdout, stderr)
 
     async def sync(self) -> Point:
         """Saves every finished write. Raises `Fenced` if the lease was lost."""

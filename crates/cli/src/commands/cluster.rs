@@ -76,6 +76,10 @@ pub struct UpArgs {
     /// A real bucket to use instead of the stand-in, with keys from the AWS_* variables
     #[arg(long, value_name = "URL")]
     store: Option<String>,
+    /// Start even where `syncfs` and `sync -f` would return 0 and save nothing, as for any user
+    /// but root. Programs must then save with `fsync`
+    #[arg(long)]
+    allow_unheard_syncfs: bool,
     /// A flag to pass to every `forklog host`; may be repeated
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
     host_arg: Option<Vec<String>>,
@@ -120,13 +124,23 @@ impl Command {
 
 impl UpArgs {
     async fn up(self, cx: &Context) -> Result<Report> {
-        let Self { hosts, servers, shards, profile, store, host_arg, server_arg } = self;
+        let Self {
+            hosts,
+            servers,
+            shards,
+            profile,
+            store,
+            allow_unheard_syncfs,
+            host_arg,
+            server_arg,
+        } = self;
         let options = Options {
             hosts,
             servers,
             shards,
             profile,
             store,
+            allow_unheard_syncfs,
             host_args: host_arg,
             server_args: server_arg,
             timeout: Some(cx.timeout),

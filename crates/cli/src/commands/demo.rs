@@ -64,6 +64,8 @@ impl DemoArgs {
             servers: Some(2),
             hosts: Some(4),
             profile: Some(Profile::S3),
+            // Only the demo's own commands run here, and none of them calls `syncfs`.
+            allow_unheard_syncfs: true,
             timeout: Some(cx.timeout),
             ..Options::default()
         };

@@ -6,6 +6,7 @@ mod delete;
 mod demo;
 mod doctor;
 mod drain;
+mod enter;
 mod export;
 mod files;
 pub mod flags;
@@ -36,7 +37,9 @@ pub enum Command {
     Session(sessions::Command),
     /// Merge one session into another, three-way
     Merge(merge::MergeArgs),
-    /// Resume a session, run a command in its mount, and pause
+    /// Run a command with a mounted workspace at its fixed path
+    Enter(enter::EnterArgs),
+    /// Resume a session, enter it to run a command, and pause
     Run(run::RunArgs),
     #[command(flatten)]
     Inspect(inspect::Command),
@@ -85,6 +88,7 @@ impl Command {
         match self {
             Self::Session(command) => command.run(cx).await,
             Self::Merge(args) => args.run(cx).await,
+            Self::Enter(args) => args.run(cx).await,
             Self::Run(args) => args.run(cx).await,
             Self::Import(args) => args.run(cx).await,
             Self::Inspect(command) => command.run(cx).await,

@@ -48,7 +48,7 @@ impl Cluster {
     /// For a test that uses profiles, faults or counters.
     pub fn on_stand_in(flags: &str) -> Self {
         let shell = Shell::new();
-        shell.ok(&format!("cluster up {flags}"));
+        shell.ok(&format!("cluster up $AS_ANY_USER {flags}"));
         Self(shell)
     }
 

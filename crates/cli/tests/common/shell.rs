@@ -137,6 +137,9 @@ fn bash(home: &Path, script: &str) -> Command {
     command.args(["-c", script]).current_dir(home).stdin(Stdio::null());
     command.env("PATH", path).env("HOME", home).env("LC_ALL", "C");
     command.env("FORKLOG_CLUSTER", home.join("cluster"));
+    // `cluster up $AS_ANY_USER` leaves root with the default.
+    let is_root = rustix::process::geteuid().is_root();
+    command.env("AS_ANY_USER", if is_root { "" } else { "--allow-unheard-syncfs" });
     command
 }
 
