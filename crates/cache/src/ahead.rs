@@ -72,6 +72,11 @@ impl Guesser {
         self.history(block.pack).unread_guesses.remove(&block);
     }
 
+    /// A guess that was never fetched must not count as one that is on its way.
+    pub fn dropped(&mut self, block: BlockId) {
+        self.history(block.pack).unread_guesses.remove(&block);
+    }
+
     /// What to fetch now that a reader has had to wait for `block`.
     pub fn missed(&mut self, block: BlockId, has: impl Fn(BlockId) -> bool) -> Vec<BlockId> {
         let most = self.policy.blocks_per_miss_max;

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use forklog_core::flow::{Budget, FlowStats, Pace, Priority};
 use forklog_core::{ChunkRef, Error, Freshness, PackId, Packs, Result, Store, StorePacks};
 use forklog_protocol::node::Files;
 use forklog_protocol::{Address, Net, Router};
@@ -15,18 +17,23 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use crate::Config;
 use crate::ahead::Guesser;
 use crate::block::{BLOCK_BYTES, BlockId};
-use crate::fetch::{Fetch, Route};
+use crate::fetch::{Fetch, FetchKey, Route};
 use crate::peers::Peers;
 use crate::share::{self, Crowds};
 use crate::tiers::{Block, Tiers};
 
-/// Fills 10 Gbit/s at S3's latency. More would only queue in front of the reads that wait.
+/// Fills 10 Gbit/s at S3's latency. More would only queue, here or at the blocks' owners.
 const LANE_WIDTH: usize = 48;
 const LANE_QUEUE_MAX: usize = 4096;
+/// If no link has had room for a guess in this time, the reader has moved on or asked for it.
+const GUESS_LIFETIME: Duration = Duration::from_secs(10);
+/// Finding that a peer is frozen takes two hedges.
+const FREE_HEDGES_PER_SECOND: u32 = 2;
 
 /// A cheap handle. One cache serves every mount of a host.
 #[derive(Clone)]
@@ -39,18 +46,22 @@ pub(crate) struct Shared {
     pub tiers: Tiers,
     /// Readers may poll from threads that have no runtime.
     pub runtime: Handle,
-    /// By block, and whether it is a repair.
-    pub fetches: Mutex<BTreeMap<(BlockId, bool), Fetch>>,
+    pub fetches: Mutex<BTreeMap<FetchKey, Fetch>>,
     pub peers: Mutex<Peers>,
+    /// How long a block takes to come from any peer.
+    pub peer_pace: Pace,
+    /// Pays for passing over a slow peer.
+    pub hedges: Budget,
     pub crowds: Mutex<Crowds>,
     pub counters: Counters,
     guesser: Mutex<Guesser>,
-    /// Blocks that callers have announced never queue behind guesses. Reads queue nowhere.
+    /// Blocks that callers have announced never queue behind guesses. Reads take no lane.
     announced: Arc<Lane>,
     guessed: Arc<Lane>,
 }
 
 struct Lane {
+    priority: Priority,
     queued: Mutex<BTreeSet<BlockId>>,
     turns: Semaphore,
 }
@@ -63,6 +74,9 @@ pub(crate) struct Counters {
     pub bytes_from_store: AtomicU64,
     pub bytes_from_peers: AtomicU64,
     pub bytes_to_peers: AtomicU64,
+    pub peers_passed_over: AtomicU64,
+    pub fetches_dropped: AtomicU64,
+    guesses_dropped: AtomicU64,
 }
 
 pub(crate) fn count(counter: &AtomicU64, amount: usize) {
@@ -81,6 +95,19 @@ pub struct CacheStats {
     pub bytes_to_peers: u64,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
+    /// Blocks that this host is getting, for itself or for a peer.
+    pub fetches: u64,
+    /// Fetches that nobody waited for any more when their turn came.
+    pub fetches_dropped: u64,
+    pub guesses_queued: u64,
+    /// Blocks that were to be fetched ahead, and for which there was no room in time.
+    pub guesses_dropped: u64,
+    /// How often the next source was asked because a peer was slow.
+    pub peers_passed_over: u64,
+    pub store_reads: FlowStats,
+    pub store_writes: FlowStats,
+    pub peer_reads_in_flight: u64,
+    pub peer_reads_queued: u64,
 }
 
 impl HostCache {
@@ -88,17 +115,20 @@ impl HostCache {
     pub fn new(store: Arc<dyn Store>, net: Net, own: Address, config: Config) -> Self {
         let runtime = Handle::current();
         let tiers = Tiers::new(config.memory_bytes, config.disk, runtime.clone());
-        let lane =
-            || Arc::new(Lane { queued: Mutex::default(), turns: Semaphore::new(LANE_WIDTH) });
+        let lane = |priority| {
+            Arc::new(Lane { priority, queued: Mutex::default(), turns: Semaphore::new(LANE_WIDTH) })
+        };
         Self(Arc::new(Shared {
             store: StorePacks::new(store),
             fetches: Mutex::default(),
             peers: Peers::new(own.clone()).into(),
+            peer_pace: Pace::new(Duration::from_millis(30), 80e6),
+            hedges: Budget::new(FREE_HEDGES_PER_SECOND),
             crowds: Mutex::default(),
             counters: Counters::default(),
             guesser: Guesser::new(config.read_ahead, tiers.capacity()).into(),
-            announced: lane(),
-            guessed: lane(),
+            announced: lane(Priority::Announced),
+            guessed: lane(Priority::Guess),
             own,
             net,
             tiers,
@@ -135,6 +165,9 @@ impl HostCache {
     pub fn stats(&self) -> CacheStats {
         let (counters, (memory_bytes, disk_bytes)) = (&self.0.counters, self.0.tiers.usage());
         let read = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
+        let peers = Vec::from_iter(self.0.peers.lock().limiters().map(|limiter| limiter.stats()));
+        let queued = [&self.0.announced, &self.0.guessed].map(|lane| lane.queued.lock().len());
+        let fetches = self.0.fetches.lock().len() as u64;
         CacheStats {
             hits: read(&counters.hits),
             misses: read(&counters.misses),
@@ -144,6 +177,15 @@ impl HostCache {
             bytes_to_peers: read(&counters.bytes_to_peers),
             memory_bytes,
             disk_bytes,
+            fetches,
+            fetches_dropped: read(&counters.fetches_dropped),
+            guesses_queued: queued.into_iter().sum::<usize>() as u64,
+            guesses_dropped: read(&counters.guesses_dropped),
+            peers_passed_over: read(&counters.peers_passed_over),
+            store_reads: self.0.store.reads().stats(),
+            store_writes: self.0.store.writes().stats(),
+            peer_reads_in_flight: peers.iter().map(|peer| peer.in_flight).sum(),
+            peer_reads_queued: peers.iter().map(|peer| peer.queued).sum(),
         }
     }
 }
@@ -162,7 +204,7 @@ impl Shared {
             return Ok(bytes);
         }
         // Only the store, asked afresh, may say that a pack is missing or short.
-        let problem = match self.fetch(block, Route::Repair).await? {
+        let problem = match self.fetch(block, Route::Repair, Priority::Waited).await? {
             Some(fetched) if part.end <= fetched.bytes.len() => return Ok(fetched.part(part)),
             Some(_) => "is cut short",
             None => "is not in the store",
@@ -181,7 +223,7 @@ impl Shared {
             return Ok(Some(bytes));
         }
         count(&self.counters.misses, 1);
-        let fetch = self.fetch(block, Route::Quickest);
+        let fetch = self.fetch(block, Route::Quickest, Priority::Waited);
         let guesses = self.guesser.lock().missed(block, |other| self.tiers.has(other));
         self.enqueue(&self.guessed, guesses);
         Ok(fetch.await?.map(|fetched| fetched.part(part)))
@@ -189,21 +231,33 @@ impl Shared {
 
     fn enqueue(self: &Arc<Self>, lane: &Arc<Lane>, blocks: impl IntoIterator<Item = BlockId>) {
         for block in blocks {
-            let mut queued = lane.queued.lock();
-            if queued.len() >= LANE_QUEUE_MAX || !queued.insert(block) {
+            if lane.queued.lock().len() >= LANE_QUEUE_MAX {
+                self.drop_guess(block);
+                continue;
+            }
+            if !lane.queued.lock().insert(block) {
                 continue;
             }
             let (cache, lane) = (self.clone(), lane.clone());
             self.runtime.spawn(async move {
-                let _turn = lane.turns.acquire().await;
-                cache.tiers.ready().await;
-                if !cache.tiers.has(block) {
-                    // Whoever does need the block will try again, and hear the error.
-                    let _ = cache.fetch(block, Route::Quickest).await;
+                let is_held = timeout(GUESS_LIFETIME, async {
+                    let _turn = lane.turns.acquire().await;
+                    cache.tiers.ready().await;
+                    // Whoever does need the block will try again, and hear any error.
+                    cache.tiers.has(block)
+                        || cache.fetch(block, Route::Quickest, lane.priority).await.is_ok()
+                });
+                if is_held.await != Ok(true) {
+                    cache.drop_guess(block);
                 }
                 lane.queued.lock().remove(&block);
             });
         }
+    }
+
+    fn drop_guess(&self, block: BlockId) {
+        count(&self.counters.guesses_dropped, 1);
+        self.guesser.lock().dropped(block);
     }
 }
 

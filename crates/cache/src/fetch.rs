@@ -1,40 +1,40 @@
-//! Getting a block that this host lacks: once however many wait, and from whoever is quickest.
-//!
-//! The sources, in order, are the host that wrote the pack, the block's owner, its deputy and the
-//! store. Each is asked when the one before fails or is overdue, and the first block wins.
+//! Getting a block that this host lacks: once however many wait, and as urgently as the most
+//! urgent of them. A fetch that nobody waits for is dropped, unless its bytes are on their way.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use forklog_core::flow::{Interest, Priority};
 use forklog_core::{Error, Result};
-use forklog_protocol::{Address, Call};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
+use tracing::Instrument;
 
-use crate::block::{BLOCK_BYTES, BlockId};
+use crate::block::BlockId;
 use crate::cache::{Shared, count};
 use crate::peers::Conduct;
-use crate::share::{Answer, ForgetBlock, GetBlock, Ping, Role};
+use crate::share::{ForgetBlock, HOLD};
 use crate::tiers::Block;
 
-/// A peer that has said nothing for this long is pinged, and then gets as long again.
-const QUIET_MAX: Duration = Duration::from_millis(40);
-/// Its answer may queue behind every block that is on its way to this host.
-const QUIET_PER_FETCH: Duration = Duration::from_millis(1);
-/// How many overdue store reads a live owner may take. It hedges its own read, and if all who
-/// wait for it hedged too, the store's load would grow with the number of hosts.
-const OWNER_PATIENCE: u32 = 5;
+/// A peer waits in a series of calls, and must not lose its place between two of them.
+const GRACE: Duration = HOLD.saturating_mul(3);
 
 /// `None` if the store has no such pack.
-type Fetched = Result<Option<Block>>;
-pub type Fetch = futures::future::Shared<BoxFuture<'static, Fetched>>;
+pub type Fetched = Result<Option<Block>>;
+/// Whoever holds one counts as waiting.
+pub type Outcome = futures::future::Shared<BoxFuture<'static, Fetched>>;
+/// A repair must not join a fetch that may bring a peer's wrong copy again.
+pub type FetchKey = (BlockId, bool);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Fetch {
+    outcome: Outcome,
+    interest: Interest,
+    last_joined: Instant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
     Quickest,
     /// For a peer. It is not passed on, whoever this host thinks that the owner is.
@@ -43,37 +43,80 @@ pub enum Route {
     Repair,
 }
 
+impl Fetch {
+    fn join(&mut self, priority: Priority) -> Outcome {
+        self.interest.raise(priority);
+        self.last_joined = Instant::now();
+        self.outcome.clone()
+    }
+}
+
 impl Shared {
-    pub fn fetch_under_way(&self, block: BlockId) -> Option<Fetch> {
-        self.fetches.lock().get(&(block, false)).cloned()
+    pub fn is_fetching(&self, block: BlockId) -> bool {
+        self.fetches.lock().contains_key(&(block, false))
     }
 
-    /// Starts or joins a fetch, which goes on even if nobody waits for it any more.
-    pub fn fetch(self: &Arc<Self>, block: BlockId, route: Route) -> Fetch {
-        // A repair must not join a fetch that may bring a peer's wrong copy again.
-        let key = (block, route == Route::Repair);
+    pub fn join_fetch(&self, block: BlockId, priority: Priority) -> Option<Outcome> {
+        self.fetches.lock().get_mut(&(block, false)).map(|fetch| fetch.join(priority))
+    }
+
+    /// Starts or joins a fetch.
+    pub fn fetch(self: &Arc<Self>, block: BlockId, route: Route, priority: Priority) -> Outcome {
         let mut fetches = self.fetches.lock();
-        let fetch = fetches.entry(key).or_insert_with(|| {
-            let (cache, (deliver, delivery)) = (self.clone(), oneshot::channel());
-            self.runtime.spawn(async move {
-                let fetched = cache.obtain(block, route).await;
-                cache.fetches.lock().remove(&key);
-                let _ = deliver.send(fetched);
-            });
+        let fetch = fetches.entry((block, route == Route::Repair)).or_insert_with(|| {
+            let (interest, (deliver, delivery)) = (Interest::new(priority), oneshot::channel());
+            let pursuit = self.clone().pursue(block, route, interest.clone());
+            let span = tracing::debug_span!("fetch", %block, ?route, ?priority);
+            self.runtime.spawn(pursuit.map(|fetched| deliver.send(fetched)).instrument(span));
             let stopped = |_| Err(Error::unavailable("the host is shutting down"));
-            delivery.map(move |fetched| fetched.unwrap_or_else(stopped)).boxed().shared()
+            let outcome = delivery.map(move |fetched| fetched.unwrap_or_else(stopped));
+            Fetch { outcome: outcome.boxed().shared(), interest, last_joined: Instant::now() }
         });
-        fetch.clone()
+        fetch.join(priority)
     }
 
-    async fn obtain(&self, block: BlockId, route: Route) -> Fetched {
+    async fn pursue(self: Arc<Self>, block: BlockId, route: Route, interest: Interest) -> Fetched {
+        let key = (block, route == Route::Repair);
+        loop {
+            let mut was_withdrawn = false;
+            let withdraw_if_unwanted = async {
+                loop {
+                    sleep(HOLD).await;
+                    let fetch = &self.fetches.lock()[&key];
+                    if fetch.outcome.strong_count() == Some(1)
+                        && fetch.last_joined.elapsed() > GRACE
+                    {
+                        interest.withdraw();
+                        was_withdrawn = true;
+                    }
+                }
+            };
+            let fetched = tokio::select! {
+                biased;
+                fetched = self.obtain(block, route, &interest) => fetched,
+                never = withdraw_if_unwanted => never,
+            };
+            // Under the lock, so that nobody who has joined since gets the error of the withdrawal.
+            let mut fetches = self.fetches.lock();
+            if fetched.is_ok() || !was_withdrawn || interest.priority().is_none() {
+                count(
+                    &self.counters.fetches_dropped,
+                    usize::from(fetched.is_err() && was_withdrawn),
+                );
+                fetches.remove(&key);
+                return fetched;
+            }
+        }
+    }
+
+    async fn obtain(&self, block: BlockId, route: Route, interest: &Interest) -> Fetched {
         // An earlier fetch may have ended since the caller looked.
         let held = self.tiers.in_memory(block);
         let fetched = match route {
             Route::Quickest | Route::AsOwner if held.is_some() => return Ok(held),
-            Route::Quickest => self.race(block).await?,
-            Route::AsOwner => self.ask_store(block).await?,
-            Route::Repair => self.repair(block).await?,
+            Route::Quickest => self.ask_anyone(block, interest).await?,
+            Route::AsOwner => self.ask_store(block, interest).await?,
+            Route::Repair => self.repair(block, interest).await?,
         };
         if let Some(fetched) = &fetched {
             self.tiers.keep(block, fetched.clone());
@@ -81,130 +124,11 @@ impl Shared {
         Ok(fetched)
     }
 
-    async fn race(&self, block: BlockId) -> Fetched {
-        let store_overdue = self.store.read_overdue_after(BLOCK_BYTES as u64);
-        let writer = self.peers.lock().writer(block);
-        let patience = OWNER_PATIENCE * store_overdue;
-        // All who give up on an owner turn to the same deputy, so the store hears from only one.
-        let from_owners = async {
-            let [owner, deputy] = self.peers.lock().owners(block);
-            let from_deputy =
-                self.ask_or(deputy, Role::Owner, block, patience, self.ask_store(block));
-            self.ask_or(owner, Role::Owner, block, patience, from_deputy).await
-        };
-        self.ask_or(writer, Role::Writer, block, store_overdue, from_owners).await
-    }
-
-    /// Asks `peer`, and starts `fallback` as soon as the peer fails, falls silent or outlasts `patience`.
-    async fn ask_or(
-        &self,
-        peer: Option<Address>,
-        role: Role,
-        block: BlockId,
-        patience: Duration,
-        fallback: impl Future<Output = Fetched>,
-    ) -> Fetched {
-        let Some(peer) = peer else { return fallback.await };
-        let awaited = Mutex::new(peer.clone());
-        let (mut asking, mut fallback) =
-            (pin!(self.ask(&peer, role, block, &awaited)), pin!(fallback));
-        let answer = tokio::select! {
-            biased;
-            answer = &mut asking => answer,
-            _ = timeout(patience, self.silence(&awaited)) => tokio::select! {
-                biased;
-                answer = asking => answer,
-                fetched = &mut fallback => {
-                    if fetched.is_ok() {
-                        self.peers.lock().note(&awaited.lock(), Conduct::Late);
-                    }
-                    return fetched;
-                }
-            },
-        };
-        match answer {
-            Some(block) => Ok(Some(block)),
-            None => fallback.await,
-        }
-    }
-
-    /// Follows one referral. `awaited` tells who is being waited for.
-    async fn ask(
-        &self,
-        peer: &Address,
-        role: Role,
-        block: BlockId,
-        awaited: &Mutex<Address>,
-    ) -> Option<Block> {
-        let call = |peer: Address, role| async move {
-            awaited.lock().clone_from(&peer);
-            let call = GetBlock { block, asker: self.own.clone(), role };
-            self.call(&peer, &call).await.map(|answer| (answer, peer))
-        };
-        let mut answered = call(peer.clone(), role).await?;
-        if let (Answer::Ask(relay), _) = answered {
-            let is_usable = {
-                let peers = self.peers.lock();
-                peers.is_member(&relay) && peers.may_ask(&relay)
-            };
-            let relayed = if is_usable { call(relay, Role::Relay).await } else { None };
-            answered = match relayed {
-                Some(relayed @ (Answer::Block(_), _)) => relayed,
-                _ => call(peer.clone(), role).await?,
-            };
-        }
-        match answered {
-            (Answer::Block(bytes), sender) if bytes.len() <= BLOCK_BYTES => {
-                self.peers.lock().note(&sender, Conduct::Delivered);
-                count(&self.counters.bytes_from_peers, bytes.len());
-                Some(Block { bytes, sender: Some(sender) })
-            }
-            _ => None,
-        }
-    }
-
-    /// Ends when the awaited peer has stopped answering altogether.
-    async fn silence(&self, awaited: &Mutex<Address>) {
-        loop {
-            let (peer, since) = (awaited.lock().clone(), Instant::now());
-            let is_heard =
-                || *awaited.lock() != peer || self.peers.lock().heard_since(&peer, since);
-            let quiet_max = QUIET_MAX + QUIET_PER_FETCH * self.fetches.lock().len() as u32;
-            sleep(quiet_max).await;
-            if !is_heard() {
-                let _ = timeout(quiet_max, self.call(&peer, &Ping)).await;
-            }
-            if !is_heard() {
-                return;
-            }
-        }
-    }
-
-    async fn call<C: Call>(&self, peer: &Address, call: &C) -> Option<C::Reply> {
-        let reply = self.net.call(peer, call).await.ok();
-        self.peers
-            .lock()
-            .note(peer, if reply.is_some() { Conduct::Heard } else { Conduct::Failed });
-        reply
-    }
-
-    async fn ask_store(&self, block: BlockId) -> Fetched {
-        let Some(mut bytes) = self.store.read_range(block.pack, block.range()).await? else {
-            return Ok(None);
-        };
-        count(&self.counters.bytes_from_store, bytes.len());
-        if bytes.len() < BLOCK_BYTES {
-            // A short reply may be a slice of the connection's far larger buffer.
-            bytes = Bytes::copy_from_slice(&bytes);
-        }
-        Ok(Some(Block { bytes, sender: None }))
-    }
-
-    async fn repair(&self, block: BlockId) -> Fetched {
+    async fn repair(&self, block: BlockId, interest: &Interest) -> Fetched {
         count(&self.counters.repairs, 1);
         let suspect = self.tiers.forget(block);
         self.store.forget(block.pack);
-        let fetched = self.ask_store(block).await?;
+        let fetched = self.ask_store(block, interest).await?;
         if let Some(Block { bytes, sender: Some(sender) }) = suspect
             && fetched.as_ref().is_some_and(|good| good.bytes != bytes)
         {

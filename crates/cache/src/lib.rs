@@ -13,6 +13,7 @@ mod fetch;
 mod lru;
 mod peers;
 mod share;
+mod sources;
 mod tiers;
 
 pub use ahead::ReadAhead;

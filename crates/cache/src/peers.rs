@@ -1,9 +1,11 @@
 //! Which host to ask for a block, and which hosts to stay away from.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::FamilyId;
+use forklog_core::flow::Limiter;
 use forklog_protocol::Address;
 use tokio::time::Instant;
 
@@ -16,11 +18,13 @@ const SHUN_MAX: Duration = Duration::from_secs(64);
 /// One late answer may be the store's doing; several in a row are the peer's.
 const LATE_ANSWERS_MAX: u32 = 1;
 const HINTS_MAX: u64 = 4096;
+/// Writers outside this host's cell get records too. Past this many, the idle ones are forgotten.
+const STRANGERS_MAX: usize = 1024;
+/// What may be in flight from a peer before anything is known of it.
+const FIRST_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conduct {
-    /// It answered something, so it is alive.
-    Heard,
     Delivered,
     /// Another source, asked later, answered first.
     Late,
@@ -28,9 +32,8 @@ pub enum Conduct {
     WrongBytes,
 }
 
-#[derive(Default)]
 struct Record {
-    last_heard: Option<Instant>,
+    limiter: Arc<Limiter>,
     late_answers: u32,
     shunned_until: Option<Instant>,
     last_shun: Duration,
@@ -53,8 +56,8 @@ impl Peers {
         hosts.push(self.own.clone());
         hosts.sort();
         hosts.dedup();
-        self.records.retain(|peer, _| hosts.binary_search(peer).is_ok());
         self.hosts = hosts.into_iter().map(|host| (hash(&host.0), host)).collect();
+        self.forget_strangers();
     }
 
     pub fn set_writer(&mut self, family: FamilyId, host: Address) {
@@ -94,20 +97,25 @@ impl Peers {
         self.hosts.binary_search_by(|(_, member)| member.cmp(host)).is_ok()
     }
 
-    pub fn heard_since(&self, peer: &Address, since: Instant) -> bool {
-        self.records.get(peer).is_some_and(|record| record.last_heard > Some(since))
+    /// Bounds the blocks on their way from `peer`.
+    pub fn limiter(&mut self, peer: &Address) -> Arc<Limiter> {
+        self.record(peer).limiter.clone()
+    }
+
+    pub fn limiters(&self) -> impl Iterator<Item = &Arc<Limiter>> {
+        self.records.values().map(|record| &record.limiter)
     }
 
     pub fn note(&mut self, peer: &Address, conduct: Conduct) {
         let is_shunned = self.is_shunned(peer);
-        let record = self.records.entry(peer.clone()).or_default();
+        let record = self.record(peer);
         record.last_shun = match conduct {
-            Conduct::Heard => return record.last_heard = Some(Instant::now()),
             Conduct::WrongBytes => SHUN_MAX,
             // Requests that were already on their way tell nothing new.
             _ if is_shunned => return,
             Conduct::Delivered => {
-                return *record = Record { last_heard: record.last_heard, ..Record::default() };
+                (record.late_answers, record.last_shun) = (0, Duration::ZERO);
+                return;
             }
             Conduct::Late if record.late_answers < LATE_ANSWERS_MAX => {
                 return record.late_answers += 1;
@@ -116,6 +124,25 @@ impl Peers {
         };
         record.shunned_until = Some(Instant::now() + record.last_shun);
         tracing::info!(%peer, ?conduct, time = ?record.last_shun, "avoiding a peer");
+    }
+
+    fn record(&mut self, peer: &Address) -> &mut Record {
+        if self.records.len() > self.hosts.len() + STRANGERS_MAX {
+            self.forget_strangers();
+        }
+        self.records.entry(peer.clone()).or_insert_with(|| Record {
+            limiter: Arc::new(Limiter::new(FIRST_BYTES)),
+            late_answers: 0,
+            shunned_until: None,
+            last_shun: Duration::ZERO,
+        })
+    }
+
+    fn forget_strangers(&mut self) {
+        let mut records = std::mem::take(&mut self.records);
+        records
+            .retain(|peer, record| self.is_member(peer) || Arc::strong_count(&record.limiter) > 1);
+        self.records = records;
     }
 
     fn is_shunned(&self, host: &Address) -> bool {

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use forklog_core::flow::Priority;
 use forklog_core::{Error, Result};
 use forklog_protocol::{Address, Router, call};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::block::{BLOCK_BYTES, BlockId};
 use crate::cache::{Shared, count};
@@ -21,6 +22,10 @@ const FAN_OUT: usize = 8;
 const CROWD_LIFETIME: Duration = Duration::from_secs(5);
 /// Counted in hosts, over all blocks.
 const CROWDS_WEIGHT_MAX: u64 = 1 << 18;
+/// How long [`AwaitBlock`] waits before it answers that the block has yet to come.
+pub const HOLD: Duration = Duration::from_secs(1);
+/// With this many fetches under way, a host starts no more for its peers.
+const FETCHES_MAX: usize = 8192;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetBlock {
@@ -47,6 +52,32 @@ pub enum Answer {
     NotHere,
     /// The block is hot. This host has it, or soon will.
     Ask(Address),
+    /// The host is getting the block, or will once it is asked with [`AwaitBlock`].
+    Busy,
+}
+
+impl Answer {
+    pub fn bytes(&self) -> u64 {
+        if let Self::Block(bytes) = self { bytes.len() as u64 } else { 0 }
+    }
+}
+
+/// Has a peer get a block, and waits a while for that. The peer drops the fetch if no further call
+/// follows.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AwaitBlock {
+    pub block: BlockId,
+    pub role: Role,
+    pub priority: Priority,
+}
+call!(AwaitBlock => Waited, "cache/await", Binary, Host);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Waited {
+    Ready,
+    Busy,
+    NotHere,
+    StoreFailed(Error),
 }
 
 /// Tells a peer that its copy differs from the store's.
@@ -55,11 +86,6 @@ pub struct ForgetBlock {
     pub block: BlockId,
 }
 call!(ForgetBlock => (), "cache/forget", Binary, Host);
-
-/// Tells a frozen peer from one that is waiting for the store.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Ping;
-call!(Ping => (), "cache/ping", Binary, Host);
 
 /// Who has lately asked for each block. The askers of a hot block form a tree in the order of
 /// their arrival, so each one waits only for earlier ones, and no host serves more than a few.
@@ -89,8 +115,8 @@ impl Crowds {
 }
 
 pub fn serve(cache: &Arc<Shared>, router: &mut Router) {
-    let (getting, forgetting) = (cache.clone(), cache.clone());
-    router.on(|Ping| std::future::ready(Ok(())));
+    let (getting, awaiting, forgetting) = (cache.clone(), cache.clone(), cache.clone());
+    router.on(move |call| wait(awaiting.clone(), call));
     router.on(move |call| answer(getting.clone(), call));
     router.on(move |ForgetBlock { block }| {
         forgetting.tiers.forget(block);
@@ -99,25 +125,47 @@ pub fn serve(cache: &Arc<Shared>, router: &mut Router) {
 }
 
 async fn answer(cache: Arc<Shared>, GetBlock { block, asker, role }: GetBlock) -> Result<Answer> {
-    if !block.is_possible() {
-        return Err(Error::invalid(format!("no pack is long enough to have block {block}")));
-    }
-    if role == Role::Writer && !cache.tiers.has(block) {
-        return Ok(Answer::NotHere);
+    check(block)?;
+    // Looked up first, so that a fetch that ends meanwhile is found in one place or the other.
+    let is_coming = role == Role::Owner || role == Role::Relay && cache.is_fetching(block);
+    let lacking = if is_coming { Answer::Busy } else { Answer::NotHere };
+    if !cache.tiers.has(block) {
+        return Ok(lacking);
     }
     if role != Role::Relay
         && let Some(relay) = cache.crowds.lock().join(block, asker)
     {
         return Ok(Answer::Ask(relay));
     }
-    // Looked up first, so that a fetch that ends meanwhile is found in one place or the other.
-    let fetching = cache.fetch_under_way(block);
-    let bytes = match (cache.tiers.read(block, 0..BLOCK_BYTES).await, role, fetching) {
-        (Some(bytes), ..) => Some(bytes),
-        (None, Role::Owner, _) => cache.fetch(block, Route::AsOwner).await?.map(|got| got.bytes),
-        (None, Role::Relay, Some(fetch)) => fetch.await?.map(|got| got.bytes),
-        (None, ..) => None,
+    let answer = cache.tiers.read(block, 0..BLOCK_BYTES).await.map_or(lacking, Answer::Block);
+    count(&cache.counters.bytes_to_peers, answer.bytes() as usize);
+    Ok(answer)
+}
+
+async fn wait(cache: Arc<Shared>, call: AwaitBlock) -> Result<Waited> {
+    let AwaitBlock { block, role, priority } = call;
+    check(block)?;
+    let outcome = match cache.join_fetch(block, priority) {
+        Some(outcome) => outcome,
+        None if cache.tiers.has(block) => return Ok(Waited::Ready),
+        None if role != Role::Owner => return Ok(Waited::NotHere),
+        None if cache.fetches.lock().len() < FETCHES_MAX => {
+            cache.fetch(block, Route::AsOwner, priority)
+        }
+        None => {
+            sleep(HOLD).await;
+            return Ok(Waited::Busy);
+        }
     };
-    count(&cache.counters.bytes_to_peers, bytes.as_ref().map_or(0, Bytes::len));
-    Ok(bytes.map_or(Answer::NotHere, Answer::Block))
+    Ok(match timeout(HOLD, outcome).await {
+        Err(_) => Waited::Busy,
+        Ok(Ok(Some(_))) => Waited::Ready,
+        Ok(Err(error)) if error.is_retryable() && role == Role::Owner => Waited::StoreFailed(error),
+        Ok(_) => Waited::NotHere,
+    })
+}
+
+fn check(block: BlockId) -> Result<()> {
+    let impossible = || Error::invalid(format!("no pack is long enough to have block {block}"));
+    block.is_possible().then_some(()).ok_or_else(impossible)
 }

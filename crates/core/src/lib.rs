@@ -1,9 +1,9 @@
 //! The vocabulary that every part of forklog shares: ids, errors, saved state, and the few
 //! interfaces behind which a simulation can replace the outside world.
 
-mod bandwidth;
 mod env;
 mod error;
+pub mod flow;
 mod ids;
 pub mod limits;
 mod loopback;
@@ -15,13 +15,13 @@ mod store;
 mod store_packs;
 mod work;
 
-pub use bandwidth::Bandwidth;
 pub use env::{Clock, Env, Timestamp, compute};
 pub use error::{Error, ErrorKind, Result};
+pub use flow::Pace;
 pub use ids::{BaseId, Epoch, FamilyId, LeaseId, PackId, Position, SessionId, ShardId, UploadId};
 pub use loopback::is_loopback;
 pub use packs::{ChunkHash, ChunkRef, Freshness, Packs};
 pub use state::{Change, Edits, Snapshot};
 pub use store::{Condition, Listed, Object, PutOutcome, Store, Version};
-pub use store_packs::{Pace, StorePacks, overdue_after, thin_key};
+pub use store_packs::{StorePacks, overdue_after, thin_key};
 pub use work::{Reservation, WorkBudget, offload};

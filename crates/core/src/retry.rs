@@ -1,16 +1,15 @@
 //! Repeating work that is safe to repeat.
 
+use std::mem::take;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
 
+use crate::flow::{Backoff, Budget, Progress};
 use crate::{Error, Result};
 
-const BACKOFF_FIRST: Duration = Duration::from_millis(5);
-/// Short, so that work restarts soon after an outage ends.
-const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// Keeps hedging from multiplying the load on something that is merely overloaded.
 const IN_FLIGHT_MAX: usize = 3;
 
@@ -25,34 +24,55 @@ pub async fn retry<T, F: Future<Output = Result<T>>>(
     hedge(patience, FOREVER, attempt).await
 }
 
-/// As [`retry`], but an attempt slower than `hedge_after` gets a rival, and the first answer wins.
+/// As [`retry`], but an attempt that is silent for `hedge_after` gets a rival, and the first answer
+/// wins.
 pub async fn hedge<T, F: Future<Output = Result<T>>>(
+    patience: Duration,
+    hedge_after: Duration,
+    attempt: impl FnMut() -> F,
+) -> Result<T> {
+    hedge_within(None, patience, hedge_after, attempt).await
+}
+
+/// As [`hedge`], for work of which a node may have any amount going on at once.
+pub async fn hedge_within<T, F: Future<Output = Result<T>>>(
+    budget: Option<&Budget>,
     patience: Duration,
     hedge_after: Duration,
     mut attempt: impl FnMut() -> F,
 ) -> Result<T> {
-    let mut next_start = Instant::now() + hedge_after;
-    let deadline = Instant::now() + patience.min(FOREVER);
-    let mut in_flight = FuturesUnordered::from_iter([attempt()]);
-    let mut backoff = BACKOFF_FIRST;
-    let mut last_error = None;
+    let (started, patience) = (Instant::now(), patience.min(FOREVER));
+    let (mut deadline, mut next_start) = (started + patience, started + hedge_after);
+    let (mut backoff, progress) = (Backoff::default(), Progress::default());
+    let mut in_flight = FuturesUnordered::from_iter([progress.watch(attempt())]);
+    let (mut last_error, mut is_retry_due) = (None, false);
     loop {
+        // An attempt that is making progress outlasts the patience, but no further one starts.
+        let may_start = in_flight.len() < IN_FLIGHT_MAX && next_start < started + patience;
         tokio::select! {
             biased;
             Some(outcome) = in_flight.next() => match outcome {
                 Err(error) if error.is_retryable() => {
-                    last_error = Some(error);
-                    next_start = Instant::now() + backoff;
-                    backoff = BACKOFF_MAX.min(backoff * 2);
+                    (last_error, is_retry_due) = (Some(error), true);
+                    next_start = Instant::now() + backoff.next_pause(budget);
                 }
-                answer => return answer,
+                answer => {
+                    budget.inspect(|budget| budget.succeeded());
+                    return answer;
+                }
             },
             () = sleep_until(deadline) => {
-                let silence = || Error::unavailable(format!("no answer within {patience:.1?}"));
-                return Err(last_error.unwrap_or_else(silence));
+                deadline = progress.last().map_or(deadline, |last| last + patience);
+                if in_flight.is_empty() || deadline <= Instant::now() {
+                    let silence = || Error::unavailable(format!("no answer within {patience:.1?}"));
+                    return Err(last_error.unwrap_or_else(silence));
+                }
             }
-            () = sleep_until(next_start), if in_flight.len() < IN_FLIGHT_MAX => {
-                in_flight.push(attempt());
+            () = sleep_until(next_start), if may_start => {
+                let is_silent = progress.last().is_none_or(|last| last.elapsed() >= hedge_after);
+                if take(&mut is_retry_due) || is_silent && budget.is_none_or(Budget::try_hedge) {
+                    in_flight.push(progress.watch(attempt()));
+                }
                 next_start = Instant::now() + hedge_after;
             }
         }

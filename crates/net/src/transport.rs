@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use forklog_core::flow::Progress;
 use forklog_core::{Error, Result, is_loopback};
 use forklog_protocol::version::{explain_refusal, version_of};
 use forklog_protocol::{Address, Net, Transport};
@@ -67,7 +68,11 @@ impl Transport for Http {
 
         let response = sender.send_request(request).await.map_err(|e| out_of_reach(to, e))?;
         let status = response.status();
-        let reply = response.collect().await.map_err(|e| out_of_reach(to, e))?.to_bytes();
+        let arriving = response.into_body().map_frame(|frame| {
+            Progress::report();
+            frame
+        });
+        let reply = arriving.collect().await.map_err(|e| out_of_reach(to, e))?.to_bytes();
         self.throttle.received(reply.len()).await;
         if status.is_success() {
             return Ok(reply);

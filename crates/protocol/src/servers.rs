@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::retry::hedge;
+use forklog_core::flow::Budget;
+use forklog_core::retry::hedge_within;
 use forklog_core::{Env, Result, ShardId};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep_until};
@@ -13,6 +14,8 @@ use crate::{Address, Call, Net, Series};
 
 /// Far above a commit's usual time, and low enough to get round a frozen server in one failover.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
+/// When a server freezes, every call that waits for it needs a hedge to reach another.
+const FREE_HEDGES_PER_SECOND: u32 = 100;
 
 /// The cluster's servers as a client or a host knows them. What it knows is only a hint, since
 /// any server passes a call on to the right leader.
@@ -22,6 +25,7 @@ pub struct Servers {
     env: Env,
     seeds: Arc<[Address]>,
     known: Arc<RwLock<Known>>,
+    budget: Arc<Budget>,
 }
 
 struct Known {
@@ -36,7 +40,9 @@ impl Servers {
         assert!(!seeds.is_empty(), "no server to call");
         let (leaders, last_answers) = Default::default();
         let known = Known { addresses: seeds.clone(), leaders, last_answers };
-        Self { net, env: Env::real(), seeds: seeds.into(), known: Arc::new(RwLock::new(known)) }
+        let (known, budget) =
+            (RwLock::new(known).into(), Budget::new(FREE_HEDGES_PER_SECOND).into());
+        Self { net, env: Env::real(), seeds: seeds.into(), known, budget }
     }
 
     /// Takes its chance from `env`, as a simulation must.
@@ -87,7 +93,7 @@ impl Servers {
     ) -> Result<C::Reply> {
         let shard = series.call.shard();
         let (mut attempts, waiting_for) = (0, &Mutex::new(None));
-        let reply = hedge(patience, HEDGE_AFTER, || {
+        let reply = hedge_within(Some(&self.budget), patience, HEDGE_AFTER, || {
             let (to, is_first) = (self.candidate(shard, attempts), attempts == 0);
             attempts += 1;
             async move {

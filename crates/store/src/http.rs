@@ -10,10 +10,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use forklog_core::flow::Progress;
 use forklog_core::{Error, Result};
+use futures::{TryStreamExt, stream};
+use http_body_util::BodyExt;
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+    HttpResponseBody, HttpService,
 };
 use url::Url;
 
@@ -21,6 +25,8 @@ use crate::StoreArgs;
 
 /// Under the 20 s or so after which S3 closes an idle connection.
 const IDLE_MAX: Duration = Duration::from_secs(15);
+/// An upload reports progress each time that its connection takes this much more.
+const PIECE_BYTES: usize = 128 << 10;
 
 #[derive(Debug, thiserror::Error)]
 #[error("status {status} {code}")]
@@ -69,6 +75,25 @@ impl Http {
         let failed = |error| Error::invalid(format!("cannot set up TLS for the store: {error:?}"));
         builder.build().map(Self).map_err(failed)
     }
+
+    /// The library would hand over a body in one piece, and so hide how far it has got.
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.body().content_length() <= PIECE_BYTES {
+            return HttpService::call(&self.0, request).await;
+        }
+        let ((head, body), progress) = (request.into_parts(), Progress::current());
+        let pieces = body.into_data_stream().map_ok(|whole| {
+            let starts = (0..whole.len()).step_by(PIECE_BYTES);
+            let piece = move |start| whole.slice(start..whole.len().min(start + PIECE_BYTES));
+            stream::iter(starts.map(piece).map(Ok::<_, HttpError>))
+        });
+        let body = pieces.try_flatten().inspect_ok(move |_| progress.note());
+        let request = self.0.request(head.method, head.uri.to_string()).headers(head.headers);
+        let failed = |error| HttpError::new(HttpErrorKind::Request, error);
+        let response = request.body(reqwest::Body::wrap_stream(body)).send().await;
+        let response = http::Response::from(response.map_err(failed)?);
+        Ok(response.map(|body| HttpResponseBody::new(body.map_err(failed))))
+    }
 }
 
 fn certificates(path: &Path) -> Result<Vec<reqwest::Certificate>> {
@@ -93,10 +118,8 @@ impl HttpService for Http {
         let again = (request.method() == reqwest::Method::GET).then(|| request.clone());
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
         let is_stale = |kind| matches!(kind, HttpErrorKind::Request | HttpErrorKind::Interrupted);
-        let response = match (HttpService::call(&self.0, request).await, again) {
-            (Err(error), Some(again)) if is_stale(error.kind()) => {
-                HttpService::call(&self.0, again).await?
-            }
+        let response = match (self.send(request).await, again) {
+            (Err(error), Some(again)) if is_stale(error.kind()) => self.send(again).await?,
             (outcome, _) => outcome?,
         };
         if response.status().is_success() {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use forklog_core::flow::Progress;
 use forklog_core::{Condition, Error, Listed, Object, PutOutcome, Result, Store, Version};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3;
@@ -18,10 +19,15 @@ use crate::{Location, StoreArgs, identity};
 
 /// Fifty times the p99 of a small request.
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// A transfer gets the time that it would take at this many bytes a second, on top.
-const SLOWEST_TRANSFER: f64 = 500e3;
+/// A body that has begun to arrive may pause for this long, as TCP does on a crowded link.
+const STALL_MAX: Duration = Duration::from_secs(10);
+/// The end of an upload leaves the kernel's buffers unseen. It gets the time that this many bytes
+/// take at the slowest rate, on top.
+const BUFFERED_BYTES_MAX: usize = 4 << 20;
+const SLOWEST_BYTES_PER_SECOND: f64 = 50e3;
 /// The most that S3 deletes in one request.
 const DELETE_BATCH: usize = 1000;
+const DELETE_TIME_PER_KEY: Duration = Duration::from_millis(16);
 const DENIAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct S3Store {
@@ -59,7 +65,7 @@ impl S3Store {
     async fn fetch(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>> {
         let is_ranged = range.is_some();
         let (path, options) = (self.path(key)?, GetOptions::new().with_range(range));
-        let reply = match bounded(0, self.client.get_opts(&path, options)).await? {
+        let reply = match bounded(TIMEOUT, self.client.get_opts(&path, options)).await? {
             Ok(reply) => reply,
             Err(error) => {
                 return match Refusal::behind(&error).map(|no| (no.status, no.code.as_str())) {
@@ -73,8 +79,14 @@ impl S3Store {
         };
         let version = version(reply.meta.e_tag.clone())?;
         let len = reply.range.end - reply.range.start;
-        let bytes = bounded(len, reply.bytes()).await?;
-        let bytes = bytes.map_err(|error| self.explain("read", key, &error))?;
+        let (mut body, mut pieces) = (reply.into_stream(), Vec::new());
+        Progress::report();
+        while let Some(piece) = bounded(STALL_MAX, body.next()).await? {
+            pieces.push(piece.map_err(|error| self.explain("read", key, &error))?);
+            Progress::report();
+        }
+        // A piece is a slice of the connection's buffer, which a copy lets go.
+        let bytes = Bytes::from(pieces.concat());
         if bytes.len() as u64 != len {
             return Err(Error::unavailable(format!("the store sent only part of {key}")));
         }
@@ -92,7 +104,8 @@ impl S3Store {
         let (mut listed, mut page_token) = (Vec::new(), None);
         loop {
             let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-            let page = bounded(0, self.client.list_paginated(Some(&full_prefix), options)).await?;
+            let page =
+                bounded(TIMEOUT, self.client.list_paginated(Some(&full_prefix), options)).await?;
             let page = page.map_err(|error| self.explain("list", prefix, &error))?;
             listed.extend(page.result.objects.iter().filter_map(|object| {
                 let key = object.location.as_ref().strip_prefix(root)?.to_owned();
@@ -164,8 +177,9 @@ impl Store for S3Store {
                 PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
             }
         };
-        let (path, len) = (self.path(key)?, bytes.len() as u64);
-        match bounded(len, self.client.put_opts(&path, bytes.into(), mode.into())).await? {
+        let (path, buffered) = (self.path(key)?, bytes.len().min(BUFFERED_BYTES_MAX));
+        let limit = TIMEOUT + Duration::from_secs_f64(buffered as f64 / SLOWEST_BYTES_PER_SECOND);
+        match bounded(limit, self.client.put_opts(&path, bytes.into(), mode.into())).await? {
             Ok(stored) => Ok(PutOutcome::Stored(version(stored.e_tag)?)),
             Err(error) => match Refusal::behind(&error).map(|no| (no.status, no.code.as_str())) {
                 Some((304 | 409 | 412, _) | (404, "NoSuchKey")) if is_conditional => {
@@ -188,18 +202,18 @@ impl Store for S3Store {
         for batch in keys.chunks(DELETE_BATCH) {
             let paths = batch.iter().map(|key| self.path(key)).collect::<Result<Vec<_>>>()?;
             let deleted = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
-            // Deleting a key takes a store about as long as moving some kilobytes.
-            let outcome = bounded(batch.len() as u64 * 8192, deleted.try_collect::<Vec<_>>());
+            let limit = TIMEOUT + DELETE_TIME_PER_KEY * batch.len() as u32;
+            let outcome = bounded(limit, deleted.try_collect::<Vec<_>>());
             outcome.await?.map_err(|error| self.explain("delete", &batch[0], &error))?;
         }
         Ok(())
     }
 }
 
-async fn bounded<T>(bytes: u64, request: impl Future<Output = T>) -> Result<T> {
-    let limit = TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOWEST_TRANSFER);
-    let silence = |_| Error::unavailable(format!("the store did not answer within {limit:.0?}"));
-    tokio::time::timeout(limit, request).await.map_err(silence)
+/// The time starts afresh whenever the connection takes more of the request's body.
+async fn bounded<T>(limit: Duration, request: impl Future<Output = T>) -> Result<T> {
+    let silence = || Error::unavailable(format!("the store did not answer within {limit:.0?}"));
+    Progress::timeout(limit, request).await.ok_or_else(silence)
 }
 
 fn version(tag: Option<String>) -> Result<Version> {

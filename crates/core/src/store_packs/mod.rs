@@ -1,6 +1,5 @@
-//! Packs in an object store, with passing faults retried and slow requests hedged.
+//! Packs in an object store, under flow control.
 
-mod pace;
 #[cfg(test)]
 mod tests;
 mod thin;
@@ -14,15 +13,18 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-pub use self::pace::Pace;
 use self::thin::ThinPack;
 pub use self::thin::thin_key;
+use crate::flow::{Interest, Limiter, Priority, Transfer};
 use crate::limits::PACK_BYTES_MAX;
-use crate::retry::{hedge, retry};
-use crate::{ChunkRef, Condition, Error, Freshness, PackId, Packs, PutOutcome, Result, Store};
+use crate::{
+    ChunkRef, Condition, Error, Freshness, Object, PackId, Packs, PutOutcome, Result, Store,
+};
 
-/// Outlasts a store's hiccups; in a real outage the caller decides whether to go on waiting.
-const PATIENCE: Duration = Duration::from_secs(30);
+/// What may be in flight before anything is known of the store: a host's read-ahead for one miss,
+/// and a typical session's large save.
+const FIRST_READ_BYTES: u64 = 40 << 20;
+const FIRST_WRITE_BYTES: u64 = 64 << 20;
 /// Damage seen this often in a row is in the object, not in the reply.
 const DAMAGED_READS_MAX: usize = 8;
 /// A thin pack is fetched whole, so the last few are kept for the reads that follow.
@@ -37,34 +39,49 @@ pub fn overdue_after(bytes: usize) -> Duration {
 
 pub struct StorePacks {
     store: Arc<dyn Store>,
-    reads: Pace,
-    writes: Pace,
+    reads: Limiter,
+    writes: Limiter,
     recent_thin: Mutex<VecDeque<(PackId, Arc<ThinPack>)>>,
 }
 
 impl StorePacks {
     pub fn new(store: Arc<dyn Store>) -> Self {
-        let like_s3 = |millis| Pace::new(Duration::from_millis(millis), 80e6);
-        Self { store, reads: like_s3(30), writes: like_s3(35), recent_thin: Mutex::default() }
+        let (reads, writes) = (Limiter::new(FIRST_READ_BYTES), Limiter::new(FIRST_WRITE_BYTES));
+        Self { store, reads, writes, recent_thin: Mutex::default() }
     }
 
-    /// How long a read of this size may take before it counts as slow.
-    pub fn read_overdue_after(&self, bytes: u64) -> Duration {
-        self.reads.overdue_after(bytes)
+    pub fn reads(&self) -> &Limiter {
+        &self.reads
+    }
+
+    pub fn writes(&self) -> &Limiter {
+        &self.writes
     }
 
     /// Part of a pack, cut short at its end; `None` if the store has no such pack.
     pub async fn read_range(&self, pack: PackId, range: Range<u64>) -> Result<Option<Bytes>> {
+        self.read_range_for(&Interest::new(Priority::Waited), pack, range).await
+    }
+
+    /// As [`Self::read_range`], for a read that may be less urgent.
+    pub async fn read_range_for(
+        &self,
+        interest: &Interest,
+        pack: PackId,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>> {
+        let transfer = Transfer { bytes: range.end - range.start, upload: pack.upload, interest };
         let thin = match self.known_thin(pack) {
             Some(thin) => Some(thin),
             None => {
-                let (key, len) = (pack.key(), range.end - range.start);
-                let get = || self.reads.time(len, self.store.get_range(&key, range.clone()));
-                if let Some(bytes) = hedge(PATIENCE, self.reads.overdue_after(len), get).await? {
+                let key = pack.key();
+                let get = || self.store.get_range(&key, range.clone());
+                let len = |got: &Option<Bytes>| got.as_ref().map_or(0, Bytes::len) as u64;
+                if let Some(bytes) = self.reads.run(transfer, len, get).await? {
                     return Ok(Some(bytes));
                 }
                 // The thin pack is stored before the whole one is deleted, so this misses neither.
-                self.fetch_thin(pack).await?
+                self.fetch_thin(pack, transfer).await?
             }
         };
         Ok(thin.map(|thin| thin.read(range.start as usize..range.end as usize)))
@@ -86,7 +103,7 @@ impl StorePacks {
             let thin = read().await?;
             if thin == previous {
                 let bytes = thin.encode();
-                self.put(&thin_key(pack), bytes.clone()).await?;
+                self.put(pack, &thin_key(pack), bytes.clone()).await?;
                 return Ok(bytes.len() as u64);
             }
             previous = thin;
@@ -103,11 +120,16 @@ impl StorePacks {
         self.recent_thin.lock().iter().find(|(id, _)| *id == pack).map(|(_, thin)| thin.clone())
     }
 
-    async fn fetch_thin(&self, pack: PackId) -> Result<Option<Arc<ThinPack>>> {
+    async fn fetch_thin(
+        &self,
+        pack: PackId,
+        transfer: Transfer<'_>,
+    ) -> Result<Option<Arc<ThinPack>>> {
         let key = thin_key(pack);
         let mut reads = 0;
         let thin = loop {
-            let Some(object) = retry(PATIENCE, || self.store.get(&key)).await? else {
+            let len = |got: &Option<Object>| got.as_ref().map_or(0, |it| it.bytes.len()) as u64;
+            let Some(object) = self.reads.run(transfer, len, || self.store.get(&key)).await? else {
                 return Ok(None);
             };
             reads += 1;
@@ -125,7 +147,7 @@ impl StorePacks {
     }
 
     /// Unconditional, because every copy of the request carries the same bytes.
-    async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
+    async fn put(&self, pack: PackId, key: &str, bytes: Bytes) -> Result<()> {
         let len = bytes.len() as u64;
         let put = || async {
             match self.store.put(key, bytes.clone(), Condition::Always).await? {
@@ -133,7 +155,8 @@ impl StorePacks {
                 PutOutcome::Refused => Err(Error::unavailable(format!("the store refused {key}"))),
             }
         };
-        hedge(PATIENCE, self.writes.overdue_after(len), || self.writes.time(len, put())).await
+        let interest = &Interest::new(Priority::Waited);
+        self.writes.run(Transfer { bytes: len, upload: pack.upload, interest }, |()| len, put).await
     }
 }
 
@@ -156,6 +179,6 @@ impl Packs for StorePacks {
     }
 
     async fn write(&self, pack: PackId, bytes: Bytes) -> Result<()> {
-        self.put(&pack.key(), bytes).await
+        self.put(pack, &pack.key(), bytes).await
     }
 }

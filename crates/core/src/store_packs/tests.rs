@@ -2,7 +2,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::memory::MemoryStore;
-use crate::{ChunkHash, ErrorKind};
+use crate::{ChunkHash, ErrorKind, Pace};
 
 const FROZEN_RUNS: &[u8] = b"\x02\x01\x04bcde\x08\x01i";
 

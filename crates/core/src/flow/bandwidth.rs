@@ -5,6 +5,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use super::Progress;
+
 /// Timers fire a millisecond or two late, so a transfer may run this far ahead of the link.
 const LEAD_MAX: Duration = Duration::from_millis(2);
 const PIECE_TIME: Duration = Duration::from_micros(500);
@@ -40,6 +42,7 @@ impl Bandwidth {
             };
             if passed > now + LEAD_MAX {
                 sleep_until(passed - LEAD_MAX).await;
+                Progress::report();
             }
         }
     }

@@ -15,18 +15,31 @@ const OVERDUE_MIN: Duration = Duration::from_millis(15);
 pub struct Pace {
     first_byte: Duration,
     bytes_per_second: f64,
-    /// Recent times over the nominal ones. Congestion raises it, which holds hedging back.
-    slowness: Mutex<f64>,
+    slowness: Mutex<Slowness>,
+}
+
+/// Times over the nominal ones. Congestion raises them, which holds hedging back.
+#[derive(Clone, Copy)]
+struct Slowness {
+    mean: f64,
+    /// The mean takes many transfers to follow a link that has suddenly filled.
+    last: f64,
 }
 
 impl Pace {
     /// Starts from a guess.
     pub fn new(first_byte: Duration, bytes_per_second: f64) -> Self {
-        Self { first_byte, bytes_per_second, slowness: Mutex::new(1.0) }
+        Self {
+            first_byte,
+            bytes_per_second,
+            slowness: Mutex::new(Slowness { mean: 1.0, last: 1.0 }),
+        }
     }
 
     pub fn overdue_after(&self, bytes: u64) -> Duration {
-        self.nominal(bytes).mul_f64(UNUSUAL * *self.slowness.lock()).max(OVERDUE_MIN)
+        let Slowness { mean, last } = *self.slowness.lock();
+        let usual = if last > UNUSUAL * mean { last } else { mean };
+        self.nominal(bytes).mul_f64(UNUSUAL * usual).max(OVERDUE_MIN)
     }
 
     /// Learns from `transfer` if it succeeds.
@@ -37,11 +50,15 @@ impl Pace {
     ) -> Result<T, E> {
         let started = Instant::now();
         let value = transfer.await?;
-        let sample = started.elapsed().div_duration_f64(self.nominal(bytes));
-        let mut slowness = self.slowness.lock();
-        // One frozen transfer must not switch hedging off, nor quick ones make it frantic.
-        *slowness += WEIGHT * (sample.clamp(0.5, 8.0 * *slowness) - *slowness);
+        self.record(bytes, started.elapsed());
         Ok(value)
+    }
+
+    pub fn record(&self, bytes: u64, took: Duration) {
+        let Slowness { mean, last } = &mut *self.slowness.lock();
+        *last = took.div_duration_f64(self.nominal(bytes));
+        // One frozen transfer must not switch hedging off for long, nor quick ones make it frantic.
+        *mean += WEIGHT * (last.clamp(0.5, 8.0 * *mean) - *mean);
     }
 
     fn nominal(&self, bytes: u64) -> Duration {

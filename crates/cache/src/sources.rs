@@ -1,0 +1,221 @@
+//! Where a block comes from: the host that wrote its pack, its owner, its deputy, or the store.
+//!
+//! Each is asked when the one before lacks the block or fails. One that is only slow is waited for,
+//! because under load everything is slow, and if every host then turned to the store it would send
+//! each block once for each host. A slow source is passed over only while this host finds the store
+//! quick, and only as often as the budget for hedges allows.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_core::flow::{Interest, Priority, Progress, Transfer};
+use forklog_core::{Error, Result};
+use forklog_protocol::Address;
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::block::{BLOCK_BYTES, BlockId};
+use crate::cache::{Shared, count};
+use crate::fetch::Fetched;
+use crate::peers::Conduct;
+use crate::share::{Answer, AwaitBlock, GetBlock, HOLD, Role, Waited};
+use crate::tiers::Block;
+
+/// How many times longer than a silent peer a busy one is waited for. An owner hedges its own read,
+/// and if all who wait for it hedged too, the store's load would grow with the number of hosts.
+const BUSY_PATIENCE: u32 = 5;
+/// Two hosts can be each other's relay, by way of different referrers. This ends their wait.
+const RELAY_WAITS_MAX: u32 = 3;
+/// A peer whose cache is too small may evict a block between getting it and being asked for it.
+const ASKS_MAX: u32 = 3;
+
+/// One block, as it is being asked of one source and its relays.
+struct Request<'a> {
+    block: BlockId,
+    interest: &'a Interest,
+    /// `None` while it waits in this host's own queue.
+    awaited: Mutex<Option<Awaited>>,
+}
+
+#[derive(Clone)]
+struct Awaited {
+    peer: Address,
+    since: Instant,
+    /// Of the block's transfer. `None` if the peer has said that it is still getting the block.
+    progress: Option<Progress>,
+}
+
+impl Shared {
+    pub async fn ask_anyone(&self, block: BlockId, interest: &Interest) -> Fetched {
+        let request = || Request { block, interest, awaited: Mutex::default() };
+        // All who give up on an owner turn to the same deputy, so the store hears from only one.
+        let from_owners = async {
+            let [owner, deputy] = self.peers.lock().owners(block);
+            let from_store = Box::pin(self.ask_store(block, interest));
+            let from_deputy = Box::pin(self.ask_or(deputy, Role::Owner, request(), from_store));
+            self.ask_or(owner, Role::Owner, request(), from_deputy).await
+        };
+        let writer = self.peers.lock().writer(block);
+        let fetched = self.ask_or(writer, Role::Writer, request(), Box::pin(from_owners)).await?;
+        self.hedges.succeeded();
+        Ok(fetched)
+    }
+
+    pub async fn ask_store(&self, block: BlockId, interest: &Interest) -> Fetched {
+        let read = self.store.read_range_for(interest, block.pack, block.range());
+        let Some(mut bytes) = read.await? else { return Ok(None) };
+        count(&self.counters.bytes_from_store, bytes.len());
+        if bytes.len() < BLOCK_BYTES {
+            // A short reply may be a slice of the connection's far larger buffer.
+            bytes = Bytes::copy_from_slice(&bytes);
+        }
+        Ok(Some(Block { bytes, sender: None }))
+    }
+
+    /// Asks `peer`, and starts `fallback` if it has no block or is passed over. The first block wins.
+    async fn ask_or(
+        &self,
+        peer: Option<Address>,
+        role: Role,
+        request: Request<'_>,
+        fallback: impl Future<Output = Fetched> + Unpin,
+    ) -> Fetched {
+        let Some(peer) = peer else { return fallback.await };
+        let mut asking = pin!(self.ask(&peer, role, &request));
+        let (late, usual) = tokio::select! {
+            biased;
+            answer = &mut asking => return match answer {
+                Ok(None) => fallback.await,
+                answer => answer,
+            },
+            passed_over = self.pass_over(&request) => passed_over,
+        };
+        count(&self.counters.peers_passed_over, 1);
+        let started = Instant::now();
+        match select(asking, fallback).await {
+            Either::Left((Ok(Some(block)), _)) => Ok(Some(block)),
+            Either::Left((_, fallback)) => fallback.await,
+            Either::Right((Ok(fetched), _)) => {
+                // If the other source was slow too, the peer is not to blame.
+                if started.elapsed() < 2 * usual {
+                    self.peers.lock().note(&late, Conduct::Late);
+                }
+                Ok(fetched)
+            }
+            Either::Right((Err(error), asking)) => asking.await?.map(Some).ok_or(error),
+        }
+    }
+
+    /// Ends when another source should be asked too. Gives the late peer, and what it was allowed.
+    async fn pass_over(&self, request: &Request<'_>) -> (Address, Duration) {
+        let (bytes, store) = (BLOCK_BYTES as u64, self.store.reads());
+        loop {
+            let usual = store.overdue_after(bytes).max(self.peer_pace.overdue_after(bytes));
+            sleep(HOLD.min(usual / 2)).await;
+            let Some(Awaited { peer, since, progress }) = request.awaited.lock().clone() else {
+                continue;
+            };
+            let is_silent = progress.is_some_and(|progress| progress.first().is_none());
+            if since.elapsed() < usual * if is_silent { 1 } else { BUSY_PATIENCE } {
+                continue;
+            }
+            let is_urgent = request.interest.priority().is_some_and(|it| !it.is_speculative());
+            let is_shunned = !self.peers.lock().may_ask(&peer);
+            if is_shunned && is_silent || is_urgent && store.has_room() && self.hedges.try_hedge() {
+                return (peer, usual);
+            }
+        }
+    }
+
+    /// `None` if `peer` is of no help. Follows one referral.
+    async fn ask(&self, peer: &Address, role: Role, request: &Request<'_>) -> Fetched {
+        let (mut answer, mut sender) = (self.get(peer, role, request).await?, peer.clone());
+        if let Answer::Ask(relay) = &answer {
+            sender = relay.clone();
+            if self.peers.lock().is_member(&sender) {
+                answer = self.get(&sender, Role::Relay, request).await?;
+            }
+            if !matches!(answer, Answer::Block(_)) {
+                (answer, sender) = (self.get(peer, role, request).await?, peer.clone());
+            }
+        }
+        match answer {
+            Answer::Block(bytes) if bytes.len() <= BLOCK_BYTES => {
+                self.peers.lock().note(&sender, Conduct::Delivered);
+                count(&self.counters.bytes_from_peers, bytes.len());
+                Ok(Some(Block { bytes, sender: Some(sender) }))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Asks for the block, and waits for as long as `peer` is busy getting it.
+    async fn get(&self, peer: &Address, role: Role, request: &Request<'_>) -> Result<Answer> {
+        for _ in 0..ASKS_MAX {
+            match self.transfer(peer, role, request).await? {
+                Answer::Busy if self.wait_for(peer, role, request).await? => {}
+                answer => return Ok(answer),
+            }
+        }
+        Ok(Answer::NotHere)
+    }
+
+    /// A peer answers this call without waiting for anything, so its time is the link's alone.
+    async fn transfer(&self, peer: &Address, role: Role, request: &Request<'_>) -> Result<Answer> {
+        let Request { block, interest, awaited } = request;
+        *awaited.lock() = None;
+        let limiter = self.peers.lock().limiter(peer);
+        let transfer = Transfer { bytes: BLOCK_BYTES as u64, upload: block.pack.upload, interest };
+        let permit = limiter.acquire(transfer).await?;
+        if !self.peers.lock().may_ask(peer) {
+            return Ok(Answer::NotHere);
+        }
+        let (progress, since) = (Progress::default(), Instant::now());
+        *awaited.lock() =
+            Some(Awaited { peer: peer.clone(), since, progress: Some(progress.clone()) });
+        let call = GetBlock { block: *block, asker: self.own.clone(), role };
+        let answer = permit.send(&progress, Answer::bytes, self.net.call(peer, &call)).await;
+        if let Ok(block @ Answer::Block(_)) = &answer {
+            self.peer_pace.record(block.bytes(), since.elapsed());
+        }
+        Ok(self.unless_failed(peer, answer).unwrap_or(Answer::NotHere))
+    }
+
+    /// Whether `peer` has got the block. Waiting moves no bytes, so it takes no permit.
+    async fn wait_for(&self, peer: &Address, role: Role, request: &Request<'_>) -> Result<bool> {
+        let Request { block, interest, awaited } = request;
+        let since = Instant::now();
+        *awaited.lock() = Some(Awaited { peer: peer.clone(), since, progress: None });
+        while self.peers.lock().may_ask(peer)
+            && (role != Role::Relay || since.elapsed() < RELAY_WAITS_MAX * HOLD)
+        {
+            let dropped = || Error::unavailable(format!("nobody waits for block {block} any more"));
+            let here = interest.priority().ok_or_else(dropped)?;
+            // The peer's own programs come first, but they must not keep ours waiting for ever.
+            let priority = match here.is_speculative() || since.elapsed() < HOLD {
+                true => here.max(Priority::Peer),
+                false => Priority::Waited,
+            };
+            let call = AwaitBlock { block: *block, role, priority };
+            let waited = tokio::select! {
+                biased;
+                waited = self.net.call(peer, &call) => waited,
+                () = interest.changed_from(here) => continue,
+            };
+            match self.unless_failed(peer, waited) {
+                Some(Waited::Ready) => return Ok(true),
+                Some(Waited::Busy) => {}
+                // In an outage everyone keeps to the owners, or all would fetch everything after it.
+                Some(Waited::StoreFailed(error)) => return Err(error),
+                Some(Waited::NotHere) | None => break,
+            }
+        }
+        Ok(false)
+    }
+
+    fn unless_failed<T>(&self, peer: &Address, reply: Result<T>) -> Option<T> {
+        reply.inspect_err(|_| self.peers.lock().note(peer, Conduct::Failed)).ok()
+    }
+}

@@ -1,0 +1,124 @@
+//! Finds how much may be in flight to one destination, from how long transfers take.
+//!
+//! Each transfer has a target: several times what it would take on an idle link. One that meets
+//! its target raises the limit, and one that misses it lowers the limit by the share of its time
+//! that was over. After one round of transfers the limit is then what the link carries within the
+//! target. A failure lowers it too, since that is how a store refuses too many requests.
+//!
+//! While nothing has gone wrong lately, the limit triples with each round. Otherwise it grows by
+//! one transfer a round, which evens out the shares of the nodes that compete for one link.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// A request weighs one, and one more for each of these in its body. So a block weighs 5 and a
+/// pack 17, and one limit suits a store that is short of bandwidth or of requests.
+const BYTES_PER_WEIGHT: u64 = 256 << 10;
+/// Below a block's weight, so that no guess fits on a link that is far too slow.
+const LIMIT_MIN: f64 = 4.0;
+/// 200 blocks or 64 packs, which is more than 10 Gbit/s needs at S3's latency.
+const LIMIT_MAX: f64 = 1088.0;
+
+/// A transfer may take this many times as long as on an idle link. S3's p99 is under three.
+const TOLERANCE: f64 = 6.0;
+const IDLE_BYTES_PER_SECOND: f64 = 80e6;
+/// What the time to the first byte on an idle link may be taken for. A queue that is shorter than
+/// S3's latency harms nobody, and a longer time than the most is a queue and no distance.
+const LATENCY_MIN: Duration = Duration::from_millis(30);
+const LATENCY_MAX: Duration = Duration::from_millis(500);
+/// The least latency seen is forgotten at this pace, in case the destination has really slowed.
+const LATENCY_DOUBLES_IN: Duration = Duration::from_secs(30);
+
+/// How much one outcome moves the share of recent ones that were bad.
+const PRESSURE_WEIGHT: f64 = 1.0 / 16.0;
+const CALM_PRESSURE_MAX: f64 = 0.03;
+/// A limit that is not in use says ever less, and doubles towards the first one at this pace.
+pub const REST: Duration = Duration::from_secs(1);
+
+pub fn weight_of(bytes: u64) -> u32 {
+    1 + (bytes / BYTES_PER_WEIGHT).min(LIMIT_MAX as u64) as u32
+}
+
+/// A transfer that succeeded.
+pub struct Sample {
+    pub bytes: u64,
+    pub took: Duration,
+    pub first_byte: Option<Duration>,
+    /// Whether more would have been in flight, or nearly so, under a higher limit.
+    pub was_binding: bool,
+}
+
+pub struct Limit {
+    weight: f64,
+    initial: f64,
+    least_latency: Option<(Duration, Instant)>,
+    pressure: f64,
+}
+
+impl Limit {
+    pub fn new(initial_bytes: u64) -> Self {
+        let initial = f64::from(weight_of(initial_bytes));
+        Self { weight: initial, initial, least_latency: None, pressure: 0.0 }
+    }
+
+    pub fn weight(&self) -> u32 {
+        self.weight as u32
+    }
+
+    pub fn is_calm(&self) -> bool {
+        self.pressure < CALM_PRESSURE_MAX
+    }
+
+    pub fn target(&self, bytes: u64) -> Duration {
+        let latency = self.least_latency.map_or(LATENCY_MIN, |(latency, _)| latency);
+        (latency + sending_time(bytes)).mul_f64(TOLERANCE)
+    }
+
+    /// Returns whether it met its target.
+    pub fn succeeded(&mut self, Sample { bytes, took, first_byte, was_binding }: Sample) -> bool {
+        self.learn_latency(first_byte.unwrap_or(took.saturating_sub(sending_time(bytes))));
+        let weight = f64::from(weight_of(bytes));
+        let headroom = self.target(bytes).div_duration_f64(took.max(Duration::from_micros(1)));
+        let one_per_round = weight * (weight / self.weight).min(1.0);
+        let change = if headroom < 1.0 {
+            -weight * (1.0 - headroom)
+        } else if self.is_calm() && (was_binding || self.weight < self.initial) {
+            (weight * (headroom - 1.0).min(2.0)).max(one_per_round)
+        } else if was_binding {
+            one_per_round
+        } else {
+            0.0
+        };
+        self.adjust(change, headroom < 1.0);
+        headroom >= 1.0
+    }
+
+    pub fn failed(&mut self, weight: u32) {
+        self.adjust(-f64::from(weight), true);
+    }
+
+    /// Nothing has been in flight for `time`.
+    pub fn rested(&mut self, time: Duration) {
+        let doublings = time.div_duration_f64(REST).min(32.0);
+        self.weight = self.weight.max(self.initial.min(self.weight * doublings.exp2()));
+        self.pressure /= (2.0 * doublings).exp2();
+    }
+
+    fn adjust(&mut self, change: f64, is_bad: bool) {
+        self.weight = (self.weight + change).clamp(LIMIT_MIN, LIMIT_MAX);
+        self.pressure += PRESSURE_WEIGHT * (f64::from(is_bad) - self.pressure);
+    }
+
+    fn learn_latency(&mut self, latency: Duration) {
+        let remembered = self.least_latency.map_or(LATENCY_MAX, |(least, when)| {
+            least.mul_f64(when.elapsed().div_duration_f64(LATENCY_DOUBLES_IN).min(8.0).exp2())
+        });
+        let least = latency.min(remembered).clamp(LATENCY_MIN, LATENCY_MAX);
+        self.least_latency = Some((least, Instant::now()));
+    }
+}
+
+fn sending_time(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / IDLE_BYTES_PER_SECOND)
+}

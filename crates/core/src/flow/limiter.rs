@@ -1,0 +1,244 @@
+//! One node's transfers to one destination: admitted, timed, hedged and retried.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+
+use super::limit::{Limit, REST, Sample, weight_of};
+use super::queue::{Place, Queue};
+use super::{Backoff, Budget, Interest, Pace, Progress};
+use crate::{Error, Result, UploadId};
+
+/// Outlasts a store's hiccups; in a real outage the caller decides whether to go on waiting.
+/// Time in a queue that is moving does not count.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy)]
+pub struct Transfer<'a> {
+    /// The most that it will move.
+    pub bytes: u64,
+    /// Uploads get equal shares.
+    pub upload: UploadId,
+    pub interest: &'a Interest,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct FlowStats {
+    /// In weight: one for each request, and one for each 256 KiB.
+    pub limit: u64,
+    pub in_flight: u64,
+    pub queued: u64,
+    pub retries: u64,
+    pub hedges: u64,
+    /// Transfers that nobody wanted any more before their turn came.
+    pub dropped: u64,
+}
+
+pub struct Limiter {
+    state: Mutex<State>,
+    budget: Budget,
+    pace: Pace,
+}
+
+struct State {
+    limit: Limit,
+    queue: Queue,
+    /// When a transfer last started or ended, or the limit was last credited with a rest.
+    last_active: Instant,
+    last_quick_success: Option<Instant>,
+    /// The latest error and the time of the first, if nothing has succeeded since.
+    failing: Option<(Error, Instant)>,
+    totals: FlowStats,
+}
+
+/// The right to have one transfer in flight, or until then its place in the queue.
+pub struct Permit<'a> {
+    limiter: &'a Limiter,
+    place: Place,
+}
+
+impl Limiter {
+    /// It lets `initial_bytes` be in flight until it knows better.
+    pub fn new(initial_bytes: u64) -> Self {
+        let state = State {
+            limit: Limit::new(initial_bytes),
+            queue: Queue::default(),
+            last_active: Instant::now(),
+            last_quick_success: None,
+            failing: None,
+            totals: FlowStats::default(),
+        };
+        let like_s3 = Pace::new(Duration::from_millis(30), 80e6);
+        Self { state: state.into(), budget: Budget::new(1), pace: like_s3 }
+    }
+
+    /// Repeats `attempt` until it has an answer. `moved` tells how many bytes that took.
+    ///
+    /// Each attempt must end by itself once it stops making progress.
+    pub async fn run<T, F: Future<Output = Result<T>>>(
+        &self,
+        transfer: Transfer<'_>,
+        moved: impl Fn(&T) -> u64,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        let (began, mut backoff, mut spent) = (Instant::now(), Backoff::default(), Duration::ZERO);
+        loop {
+            let permit = self.acquire_since(transfer, began).await?;
+            let (admitted, progress) = (Instant::now(), Progress::default());
+            let first = pin!(permit.send(&progress, &moved, attempt()));
+            let rival = pin!(async {
+                self.hedge_is_due(transfer.bytes, &progress).await;
+                Box::pin(permit.send(&Progress::default(), &moved, attempt())).await
+            });
+            let outcome = match select(first, rival).await {
+                Either::Right((Err(error), first)) if error.is_retryable() => first.await,
+                Either::Left((outcome, _)) | Either::Right((outcome, _)) => outcome,
+            };
+            match outcome {
+                Err(error) if error.is_retryable() && spent + admitted.elapsed() < PATIENCE => {
+                    tracing::debug!(%error, "retrying a transfer");
+                    self.state.lock().totals.retries += 1;
+                    // The permit is kept, so that the whole queue slows and not just this one.
+                    sleep(backoff.next_pause(Some(&self.budget))).await;
+                    spent += admitted.elapsed();
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    /// Waits for the transfer's turn. Fails if nobody wants it any more, or if everything sent has
+    /// failed for a long time.
+    pub async fn acquire(&self, transfer: Transfer<'_>) -> Result<Permit<'_>> {
+        self.acquire_since(transfer, Instant::now()).await
+    }
+
+    async fn acquire_since(&self, transfer: Transfer<'_>, began: Instant) -> Result<Permit<'_>> {
+        let Transfer { bytes, upload, interest } = transfer;
+        while let Some(priority) = interest.priority() {
+            self.state.lock().check_patience(began)?;
+            let (place, mut admitted) =
+                self.update(|state| state.queue.join(priority, upload, weight_of(bytes)));
+            let permit = Permit { limiter: self, place };
+            loop {
+                tokio::select! {
+                    biased;
+                    _ = &mut admitted => return Ok(permit),
+                    () = interest.changed_from(priority) => break,
+                    () = sleep(REST) => self.update(|state| state.check_patience(began))?,
+                }
+            }
+        }
+        self.state.lock().totals.dropped += 1;
+        Err(Error::unavailable("nobody waits for this transfer any more"))
+    }
+
+    /// How long a transfer of this size may take before it counts as unusually slow.
+    pub fn overdue_after(&self, bytes: u64) -> Duration {
+        self.pace.overdue_after(bytes)
+    }
+
+    /// Whether one more transfer would probably be quick, and delay no other.
+    pub fn has_room(&self) -> bool {
+        self.update(|state| {
+            let is_moving = state.queue.in_flight() == 0
+                || state.last_active.elapsed() < state.limit.target(1 << 20);
+            state.limit.is_calm() && state.queue.waiting() == 0 && is_moving
+        })
+    }
+
+    pub fn stats(&self) -> FlowStats {
+        let state = self.state.lock();
+        FlowStats {
+            limit: state.limit.weight().into(),
+            in_flight: state.queue.in_flight() as u64,
+            queued: state.queue.waiting() as u64,
+            ..state.totals
+        }
+    }
+
+    /// A rival helps only a transfer that is late by bad luck. If its bytes are arriving, or all
+    /// the others are late too, the link is full.
+    async fn hedge_is_due(&self, bytes: u64, progress: &Progress) {
+        let started = Instant::now();
+        loop {
+            sleep(self.pace.overdue_after(bytes)).await;
+            let mut state = self.state.lock();
+            let stands_out =
+                state.queue.in_flight() <= 2 || state.last_quick_success > Some(started);
+            if progress.first().is_none() && stands_out && self.budget.try_hedge() {
+                return state.totals.hedges += 1;
+            }
+        }
+    }
+
+    /// Makes a change, and starts whatever may start after it.
+    fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let state = &mut *self.state.lock();
+        let (was_idle, quiet) = (state.queue.in_flight() == 0, state.last_active.elapsed());
+        if was_idle && quiet >= REST {
+            state.limit.rested(quiet);
+            state.last_active = Instant::now();
+        }
+        let value = change(state);
+        state.queue.admit(state.limit.weight());
+        if was_idle != (state.queue.in_flight() == 0) {
+            state.last_active = Instant::now();
+        }
+        value
+    }
+}
+
+impl State {
+    fn check_patience(&self, began: Instant) -> Result<()> {
+        match &self.failing {
+            Some((error, since)) if began.max(*since).elapsed() >= PATIENCE => Err(error.clone()),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Permit<'_> {
+    /// Makes one attempt, and lets the limiter learn from it.
+    pub async fn send<T>(
+        &self,
+        progress: &Progress,
+        moved: impl Fn(&T) -> u64,
+        attempt: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (limiter, started) = (self.limiter, Instant::now());
+        let outcome = progress.watch(attempt).await;
+        let (now, took) = (Instant::now(), started.elapsed());
+        limiter.update(|state| match &outcome {
+            Ok(value) => {
+                let (bytes, queue) = (moved(value), &state.queue);
+                let was_binding =
+                    queue.waiting() > 0 || 2 * queue.weight_in_flight() >= state.limit.weight();
+                let first_byte = progress.first().map(|first| first - started);
+                if state.limit.succeeded(Sample { bytes, took, first_byte, was_binding }) {
+                    state.last_quick_success = Some(now);
+                }
+                (state.failing, state.last_active) = (None, now);
+                limiter.pace.record(bytes, took);
+                limiter.budget.succeeded();
+            }
+            Err(error) if error.is_retryable() => {
+                state.limit.failed(self.place.weight);
+                let since = state.failing.take().map_or(now, |(_, since)| since);
+                state.failing = Some((error.clone(), since));
+            }
+            Err(_) => {}
+        });
+        outcome
+    }
+}
+
+impl Drop for Permit<'_> {
+    fn drop(&mut self) {
+        self.limiter.update(|state| state.queue.leave(self.place));
+    }
+}

@@ -1,0 +1,61 @@
+//! Lets whoever waits for a transfer tell a slow one from a silent one.
+//!
+//! The layer that moves the bytes is several traits away from the one that decides to give up, so
+//! the report travels beside the call, in a task-local value.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+
+tokio::task_local! {
+    static WATCHER: Progress;
+}
+
+#[derive(Clone, Default)]
+pub struct Progress(Arc<Mutex<Option<(Instant, Instant)>>>);
+
+impl Progress {
+    /// Says that some bytes of the transfer that this task is running have got through.
+    pub fn report() {
+        let _ = WATCHER.try_with(Self::note);
+    }
+
+    /// The watcher of this task's transfer, for a part of it that another task will run.
+    pub fn current() -> Self {
+        WATCHER.try_get().unwrap_or_default()
+    }
+
+    pub fn note(&self) {
+        let now = Instant::now();
+        self.0.lock().get_or_insert((now, now)).1 = now;
+    }
+
+    /// Runs `transfer`, and takes its reports.
+    pub fn watch<F: Future>(&self, transfer: F) -> impl Future<Output = F::Output> + use<F> {
+        WATCHER.scope(self.clone(), transfer)
+    }
+
+    /// Runs `transfer` for as long as it is never silent for `silence_max`.
+    pub async fn timeout<T>(silence_max: Duration, transfer: impl Future<Output = T>) -> Option<T> {
+        let (progress, mut deadline) = (Self::default(), Instant::now() + silence_max);
+        let mut transfer = pin!(progress.watch(transfer));
+        loop {
+            if let Ok(value) = timeout_at(deadline, &mut transfer).await {
+                return Some(value);
+            }
+            deadline =
+                progress.last().map(|last| last + silence_max).filter(|it| *it > deadline)?;
+        }
+    }
+
+    pub fn first(&self) -> Option<Instant> {
+        self.0.lock().map(|(first, _)| first)
+    }
+
+    pub fn last(&self) -> Option<Instant> {
+        self.0.lock().map(|(_, last)| last)
+    }
+}

@@ -1,0 +1,99 @@
+//! The order in which waiting transfers start.
+//!
+//! Priorities are strict, and a transfer never waits for one of lower priority, not even for one
+//! that is in flight. Within a priority, uploads share the link equally by start-time fair
+//! queueing, so one session's large backlog does not delay another's small save.
+
+use std::collections::BTreeMap;
+
+use tokio::sync::oneshot;
+
+use super::Priority;
+use crate::UploadId;
+
+/// Sorts in the order of starting.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    priority: Priority,
+    /// In virtual time, which advances with the weight that each upload has sent.
+    start: u64,
+    arrival: u64,
+    upload: UploadId,
+    pub weight: u32,
+}
+
+#[derive(Default)]
+pub struct Queue {
+    waiting: BTreeMap<Place, oneshot::Sender<()>>,
+    /// When the last waiting transfer of each upload ends, in virtual time.
+    ends: BTreeMap<(Priority, UploadId), u64>,
+    virtual_time: [u64; Priority::COUNT],
+    weight_in_flight: [u32; Priority::COUNT],
+    in_flight: usize,
+    arrivals: u64,
+}
+
+impl Queue {
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
+    pub fn weight_in_flight(&self) -> u32 {
+        self.weight_in_flight.iter().sum()
+    }
+
+    /// The receiver hears when the transfer may start. Every place must be given to `leave`.
+    pub fn join(
+        &mut self,
+        priority: Priority,
+        upload: UploadId,
+        weight: u32,
+    ) -> (Place, oneshot::Receiver<()>) {
+        let end = self.ends.entry((priority, upload)).or_default();
+        let start = self.virtual_time[priority as usize].max(*end);
+        *end = start + u64::from(weight);
+        self.arrivals += 1;
+        let place = Place { priority, start, arrival: self.arrivals, upload, weight };
+        let (admit, admitted) = oneshot::channel();
+        self.waiting.insert(place, admit);
+        (place, admitted)
+    }
+
+    pub fn leave(&mut self, place: Place) {
+        if self.waiting.remove(&place).is_some() {
+            self.forget_if_last(place);
+        } else {
+            self.weight_in_flight[place.priority as usize] -= place.weight;
+            self.in_flight -= 1;
+        }
+    }
+
+    /// Starts what `limit` allows. Waited work may pass it by one transfer, so that any size gets
+    /// through. Speculative work must fit.
+    pub fn admit(&mut self, limit: u32) {
+        while let Some(next) = self.waiting.first_entry() {
+            let place @ Place { priority, weight, start, .. } = *next.key();
+            let ahead: u32 = self.weight_in_flight[..=priority as usize].iter().sum();
+            if ahead + if priority.is_speculative() { weight } else { 1 } > limit {
+                return;
+            }
+            let _ = next.remove().send(());
+            self.weight_in_flight[priority as usize] += weight;
+            self.in_flight += 1;
+            // Uploads that come and go must advance it too, or they would pass a backlog for ever.
+            let now = &mut self.virtual_time[priority as usize];
+            *now = start.max(*now + 1);
+            self.forget_if_last(place);
+        }
+    }
+
+    fn forget_if_last(&mut self, Place { priority, upload, start, weight, .. }: Place) {
+        if self.ends.get(&(priority, upload)) == Some(&(start + u64::from(weight))) {
+            self.ends.remove(&(priority, upload));
+        }
+    }
+}

@@ -1,0 +1,182 @@
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use super::*;
+use crate::retry::hedge;
+use crate::{Env, Error, PackId, Result};
+
+const BLOCK: u64 = 1 << 20;
+const SECOND: Duration = Duration::from_secs(1);
+const LATENCY: Duration = Duration::from_millis(30);
+
+fn block(upload: u32, interest: &Interest) -> Transfer<'_> {
+    let pack: PackId = format!("p-0-1-{upload:x}-0").parse().unwrap();
+    Transfer { bytes: BLOCK, upload: pack.upload, interest }
+}
+
+/// A node with one limiter, behind a link.
+struct Node {
+    limiter: Limiter,
+    link: Bandwidth,
+    /// The mean. With no spread, transfers would move in lockstep, as they do on no real store.
+    latency: Duration,
+    chance: Env,
+    attempts: Cell<u64>,
+}
+
+impl Node {
+    fn new(first_blocks: u64, bytes_per_second: f64) -> Self {
+        let (limiter, link) =
+            (Limiter::new(first_blocks * BLOCK), Bandwidth::new(bytes_per_second));
+        let chance = Env::seeded(1, std::sync::Arc::new(Default::default));
+        Self { limiter, link, latency: LATENCY, chance, attempts: Cell::new(0) }
+    }
+
+    async fn run(&self, transfer: Transfer<'_>) -> Result<()> {
+        let attempt = || async {
+            self.attempts.update(|count| count + 1);
+            sleep(self.latency.mul_f64(0.5 + (self.chance.random() % 1000) as f64 / 1e3)).await;
+            Progress::report();
+            self.link.carry(BLOCK).await;
+            Ok(())
+        };
+        self.limiter.run(transfer, |()| BLOCK, attempt).await
+    }
+
+    async fn read(&self, blocks: usize) -> Duration {
+        let (started, waited) = (Instant::now(), Interest::new(Priority::Waited));
+        let outcomes = join_all((0..blocks).map(|_| self.run(block(1, &waited)))).await;
+        assert!(outcomes.iter().all(Result::is_ok));
+        started.elapsed()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_link_is_kept_full_and_carries_each_block_once() {
+    for (bytes_per_second, blocks) in [(1e5, 50), (1e6, 200), (1e7, 500), (1e9, 5000)] {
+        let node = Node::new(32, bytes_per_second);
+        let ideal = (blocks as u64 * BLOCK) as f64 / bytes_per_second;
+        let took = node.read(blocks).await.as_secs_f64();
+        assert!(took < 1.05 * ideal, "{took} s for {ideal} s at {bytes_per_second}");
+        assert_eq!(node.attempts.get(), blocks as u64);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_distant_store_is_not_taken_for_a_full_one() {
+    let node = Node { latency: SECOND / 2, ..Node::new(32, 1e10) };
+    assert!(node.read(2000).await < 7 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_limit_falls_on_a_full_link_and_returns_after_it() {
+    let mut node = Node::new(32, 1e7);
+    node.read(100).await;
+    assert!(node.limiter.stats().limit < 20, "{:?}", node.limiter.stats());
+    node.link = Bandwidth::new(1e10);
+    node.read(300).await;
+    assert!(node.limiter.stats().limit > 300, "{:?}", node.limiter.stats());
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_starts_by_priority_and_then_in_turns_between_uploads() {
+    use Priority::*;
+    let limiter = Limiter::new(BLOCK);
+    let waited = Interest::new(Waited);
+    let busy = limiter.acquire(block(9, &waited)).await.unwrap();
+    let work = [(Guess, 1), (Announced, 1), (Peer, 1), (Waited, 1), (Waited, 1), (Waited, 2)];
+    let order = RefCell::new(Vec::new());
+    let all = join_all(work.map(async |(priority, upload)| {
+        let _permit = limiter.acquire(block(upload, &Interest::new(priority))).await.unwrap();
+        order.borrow_mut().push((priority, upload));
+        sleep(LATENCY).await;
+    }));
+    tokio::join!(biased; all, async { drop(busy) });
+    let expected = [(Waited, 1), (Waited, 2), (Waited, 1), (Peer, 1), (Announced, 1), (Guess, 1)];
+    assert_eq!(order.into_inner(), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guess_holds_up_no_read_and_can_be_promoted_or_dropped() {
+    let limiter = Limiter::new(BLOCK);
+    let [sent, promoted, dropped] = [Priority::Guess; 3].map(Interest::new);
+    let _guess = limiter.acquire(block(1, &sent)).await.unwrap();
+    let change = async {
+        sleep(9 * SECOND).await;
+        assert_eq!((limiter.stats().in_flight, limiter.stats().queued), (1, 2));
+        promoted.raise(Priority::Waited);
+        dropped.withdraw();
+    };
+    let (promoted, dropped, ()) = tokio::join!(
+        limiter.acquire(block(1, &promoted)),
+        limiter.acquire(block(1, &dropped)),
+        change
+    );
+    assert!(promoted.is_ok() && dropped.is_err());
+    let FlowStats { in_flight, queued, dropped, .. } = limiter.stats();
+    assert_eq!((in_flight, queued, dropped), (2, 0, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_is_probed_gently_and_reported_to_every_waiter() {
+    let (limiter, attempts, started) = (Limiter::new(32 * BLOCK), Cell::new(0), Instant::now());
+    let waited = Interest::new(Priority::Waited);
+    let fail = || async {
+        attempts.update(|count| count + 1);
+        Err::<(), _>(Error::unavailable("down"))
+    };
+    let outcomes = join_all((0..1000).map(|_| limiter.run(block(1, &waited), |()| 0, fail))).await;
+    assert!(outcomes.iter().all(|outcome| *outcome == Err(Error::unavailable("down"))));
+    assert!((30..33).contains(&started.elapsed().as_secs()));
+    assert!(attempts.get() < 500, "{attempts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_request_is_hedged_but_a_silent_store_is_not() {
+    for (lost, hedges) in [(1, 1), (20, 0)] {
+        let (limiter, attempts) = (Limiter::new(32 * BLOCK), Cell::new(0));
+        let attempt = || async {
+            attempts.update(|count| count + 1);
+            sleep(if attempts.get() <= lost { 3 * SECOND } else { LATENCY }).await;
+            Ok(())
+        };
+        let waited = Interest::new(Priority::Waited);
+        join_all((0..20).map(|_| limiter.run(block(1, &waited), |()| BLOCK, attempt))).await;
+        assert_eq!(limiter.stats().hedges, hedges);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_that_makes_progress_is_neither_hedged_nor_timed_out() {
+    let (link, attempts) = (Bandwidth::new(1e5), Cell::new(0));
+    let slow = || async {
+        attempts.update(|count| count + 1);
+        link.carry(BLOCK).await;
+        Ok(())
+    };
+    assert_eq!((hedge(2 * SECOND, SECOND, slow).await, attempts.get()), (Ok(()), 1));
+    assert_eq!(Progress::timeout(SECOND, slow()).await, Some(Ok(())));
+    let stalled = async {
+        link.carry(BLOCK).await;
+        sleep(2 * SECOND).await;
+    };
+    assert_eq!(Progress::timeout(SECOND, stalled).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_spread_out_and_slow_down_once_the_budget_is_spent() {
+    let budget = Budget::new(1);
+    let pauses = join_all((0..100).map(async |millis| {
+        let mut backoff = Backoff::default();
+        sleep(Duration::from_millis(millis)).await;
+        backoff.next_pause(Some(&budget))
+    }));
+    let mut pauses = pauses.await;
+    assert_eq!(pauses.iter().filter(|pause| **pause < LATENCY).count(), 20);
+    pauses.sort();
+    pauses.dedup();
+    assert!(pauses.len() > 90);
+}
