@@ -63,6 +63,13 @@ pub fn upload(number: u32) -> UploadId {
     UploadId { family: FamilyId { shard: ShardId(0), number: 1 }, number }
 }
 
+/// Names that all have one [`name_hash`](crate::name_hash). The hash multiplies their numbers by
+/// the difference between their first bytes and its own constant, which is zero.
+pub fn colliding_name(number: u32) -> Vec<u8> {
+    let rest = format!("{number:08}_conftest_xxx.py");
+    [b"\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe", rest.as_bytes()].concat()
+}
+
 /// Stores a tree of these paths and contents, with the directories that they need.
 pub async fn store_files(writer: &PackWriter, files: &[(&str, &[u8])]) -> Result<ChunkRef> {
     let new = |kind, mode| Inode::new(kind, mode, Timestamp { seconds: 1_700_000_000, nanos: 0 });

@@ -113,6 +113,7 @@ async fn check_tree(led: &Led, upload: UploadId, import: &Import, root: ChunkRef
                 "the tree names pack {pack}, which is not its own"
             )));
         }
+        tree.raw().map().check_shape().await?;
         tree.named_inode(Ino::ROOT).await
     };
     read.await.map(drop).map_err(|error| match error.kind {

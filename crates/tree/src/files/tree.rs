@@ -127,11 +127,20 @@ impl Tree {
 
     /// Every name of an inode. The root has none, and any other directory has one.
     pub async fn links(&self, ino: Ino) -> Result<Vec<Link>> {
-        let link = |key, _| match key {
-            Key::Link { parent, name, .. } => Ok(Link { parent, name }),
-            _ => unreachable!("the range holds only links"),
-        };
         self.scan(&Key::links_of(ino), usize::MAX, link).await
+    }
+
+    /// The names of `dir` and of the directories above it, from `dir` upwards.
+    pub async fn way_up(&self, mut dir: Ino) -> Result<Vec<Link>> {
+        let (mut way, mut seen) = (Vec::new(), BTreeSet::new());
+        while dir != Ino::ROOT {
+            let own = self.scan(&Key::links_of(dir), 1, link).await?.pop();
+            let own = own.filter(|_| seen.insert(dir));
+            let own = own.ok_or_else(|| missing("the way to directory", dir))?;
+            dir = own.parent;
+            way.push(own);
+        }
+        Ok(way)
     }
 
     /// Names and values.
@@ -198,17 +207,9 @@ impl Tree {
 
     /// The path of a name, with no leading `/`.
     pub async fn path_of(&self, link: &Link) -> Result<Vec<u8>> {
-        let mut names = vec![link.name.clone()];
-        let mut seen = BTreeSet::new();
-        let mut dir = link.parent;
-        while dir != Ino::ROOT {
-            let above = self.links(dir).await?.pop().filter(|_| seen.insert(dir));
-            let above = above.ok_or_else(|| missing("the way to directory", dir))?;
-            names.push(above.name);
-            dir = above.parent;
-        }
-        names.reverse();
-        Ok(names.join(&b'/'))
+        let above = self.way_up(link.parent).await?;
+        let names = above.iter().rev().chain([link]).map(|link| &link.name[..]);
+        Ok(Vec::from_iter(names).join(&b'/'))
     }
 
     /// The keys whose values differ in `new`, in order, and so grouped by inode.
@@ -303,6 +304,13 @@ impl Chunks {
             bytes[start..][..part.len()].copy_from_slice(&part);
         }
         Ok(bytes.into())
+    }
+}
+
+fn link(key: Key, _: Bytes) -> Result<Link> {
+    match key {
+        Key::Link { parent, name, .. } => Ok(Link { parent, name }),
+        _ => unreachable!("the range holds only links"),
     }
 }
 

@@ -109,7 +109,7 @@ impl Rewrite<'_> {
         let mut rewrites = Vec::new();
         for (index, edits) in edits {
             rewrites.push(async move {
-                let child = self.map.load(&branch.children[index], branch.level - 1).await?;
+                let child = self.map.child(branch, index).await?;
                 Ok::<_, Error>((index, self.items(&child, edits).await?))
             });
         }

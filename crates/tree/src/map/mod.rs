@@ -119,11 +119,16 @@ impl Map {
         // The branches above the current node, each with the child to visit next.
         let mut path: Vec<(Arc<Node>, usize)> = Vec::new();
         let mut node = self.root_node().await?.clone();
+        let mut last_leaf: Option<Arc<Node>> = None;
         loop {
             if node.level > 0 {
                 let first = node.child_for(&range.start);
                 path.push((node, first));
             } else {
+                // Branches that shared a child could make a few nodes yield keys almost without end.
+                if last_leaf.is_some_and(|last| last.key(last.len() - 1) >= node.key(0)) {
+                    return Err(Error::corrupt("a map's leaves are out of order"));
+                }
                 for index in node.search(&range.start).unwrap_or_else(|after| after)..node.len() {
                     if range.ends_before(node.key(index)) {
                         return Ok(());
@@ -133,6 +138,7 @@ impl Map {
                         return Ok(());
                     }
                 }
+                last_leaf = Some(node);
                 while path.pop_if(|(branch, next)| *next == branch.len()).is_some() {}
                 let Some((branch, next)) = path.last() else { return Ok(()) };
                 let ahead = (*next..branch.len()).take(SCAN_AHEAD);
@@ -144,8 +150,14 @@ impl Map {
                 return Ok(());
             }
             *next += 1;
-            node = self.load(&branch.children[*next - 1], branch.level - 1).await?;
+            node = self.child(branch, *next - 1).await?;
         }
+    }
+
+    /// Reads the whole map, and fails unless every node is in its place. A map from outside must pass
+    /// this, since comparing and prefetching take its shape on trust.
+    pub async fn check_shape(&self) -> Result<()> {
+        self.visit(&KeyRange::all(), |_, _| ControlFlow::Continue(())).await
     }
 
     /// Adds to `seen` the nodes that these roots reach, and shows `visit` the items of those leaves
@@ -223,15 +235,16 @@ impl Map {
             if node.level == 0 {
                 return Ok(below.unwrap_or_else(|| root.clone()));
             }
-            below = Some(self.load(&node.children[node.child_for(key)], node.level - 1).await?);
+            below = Some(self.child(node, node.child_for(key)).await?);
         }
     }
 
-    async fn load(&self, chunk: &ChunkRef, level: u8) -> Result<Arc<Node>> {
+    async fn child(&self, branch: &Node, index: usize) -> Result<Arc<Node>> {
+        let chunk = &branch.children[index];
         let node = self.chunks.node(chunk).await?;
-        match node.level == level {
+        match node.level == branch.level - 1 && node.len() > 0 && node.key(0) == branch.key(index) {
             true => Ok(node),
-            false => Err(Error::corrupt(format!("a node in {} is at the wrong level", chunk.pack))),
+            false => Err(Error::corrupt(format!("a node in {} is out of place", chunk.pack))),
         }
     }
 }

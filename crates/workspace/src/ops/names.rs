@@ -231,14 +231,12 @@ async fn check_rename(
 }
 
 /// Whether `dir` is `outer` or somewhere under it.
-async fn contains(txn: &Txn<'_>, outer: Entry, mut dir: Ino) -> Outcome<bool> {
-    while outer.kind == Kind::Directory && dir != outer.ino {
-        match txn.view.live.tree.links(dir).await?.first() {
-            Some(link) => dir = link.parent,
-            None => break,
-        }
+async fn contains(txn: &Txn<'_>, outer: Entry, dir: Ino) -> Outcome<bool> {
+    if outer.kind != Kind::Directory {
+        return Ok(false);
     }
-    Ok(dir == outer.ino)
+    let way_up = txn.view.live.tree.way_up(dir).await?;
+    Ok(dir == outer.ino || way_up.iter().any(|link| link.parent == outer.ino))
 }
 
 async fn give_name(txn: &mut Txn<'_>, dir: Ino, name: &[u8], entry: Entry) -> Outcome<()> {

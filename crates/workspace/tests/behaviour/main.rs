@@ -3,7 +3,9 @@
 mod files;
 mod mapped_pages;
 mod memory;
+mod numbers;
 mod saving;
+mod shapes;
 
 use std::time::Duration;
 

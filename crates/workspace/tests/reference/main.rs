@@ -5,6 +5,7 @@
 
 mod picture;
 mod plain;
+mod shapes;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,16 +17,18 @@ use forklog_workspace::{
     Allocation, Errno, Limits, NewFile, RenameMode, Seek, SetAttr, Workspace, XattrMode,
 };
 use picture::Picture;
-use plain::{DIRECTORY, FIFO, FILE, Node, Plain, SYMLINK, TYPE};
+use plain::{CHAR_DEVICE, DIRECTORY, FIFO, FILE, Node, Plain, SYMLINK, TYPE};
 use proptest::prelude::*;
 use proptest::sample::select;
+use shapes::{AWKWARD_NAMES, Shape, shape};
 
 /// Picks among the inodes that exist, orphans included, mostly of the type that is wanted.
 type Pick = u8;
-type Name = &'static str;
+type Name = &'static [u8];
 
 #[derive(Clone, Debug)]
 enum Op {
+    Grow(Shape, Pick),
     Make(Pick, Name, u32),
     MakeUnnamed(Pick),
     Link(Pick, Pick, Name),
@@ -47,11 +50,15 @@ enum Op {
     HandOver,
 }
 
-fn op() -> impl Strategy<Value = Op> {
-    let (pick, name) = (any::<Pick>, || select(&["a", "b", "c"][..]));
+fn op(names: &'static [Name]) -> impl Strategy<Value = Op> {
+    let (pick, name) = (any::<Pick>, || select(names));
     let size = || prop_oneof![6 => 0..40_usize, 3 => 0..9_000_usize, 1 => 0..300_000_usize];
     let kind = select(&[FILE, FILE, FILE, DIRECTORY, DIRECTORY, SYMLINK, FIFO][..]);
-    let how = select(&[RenameMode::Replace, RenameMode::NoReplace, RenameMode::Exchange][..]);
+    let whiteout = |may_replace| RenameMode::Whiteout { may_replace, creator: OWNER };
+    let how = prop_oneof![
+    3 => select(&[RenameMode::Replace, RenameMode::NoReplace, RenameMode::Exchange][..]),
+    1 => any::<bool>().prop_map(whiteout),
+    ];
     let maybe_size = || proptest::option::of(size());
     prop_oneof![
         8 => (pick(), name(), kind).prop_map(|(dir, name, kind)| Op::Make(dir, name, kind)),
@@ -107,6 +114,7 @@ impl Harness {
 
     async fn apply(&mut self, op: Op) {
         match op {
+            Op::Grow(shape, at) => self.grow(shape, at).await,
             Op::Make(..) | Op::MakeUnnamed(_) | Op::Link(..) | Op::Remove(..) | Op::Rename(..) => {
                 self.apply_to_names(op).await;
             }
@@ -120,7 +128,8 @@ impl Harness {
                 self.plain.node(ino).mode = self.plain.node(ino).mode & TYPE | mode;
             }
             Op::Xattr(ino, name, len) => {
-                let (ino, name) = (self.pick(ino, FILE), format!("user.{name}").into_bytes());
+                let (ino, name) =
+                    (self.pick(ino, FILE), [b"user.", &name[..name.len().min(250)]].concat());
                 if let Some(value) = len.map(|len| self.fresh_bytes(len)) {
                     self.real.set_xattr(ino, &name, &value, XattrMode::Either).await.unwrap();
                     self.plain.node(ino).xattrs.insert(name, value);
@@ -175,20 +184,31 @@ impl Harness {
         }
     }
 
-    async fn apply_to_names(&mut self, op: Op) {
-        let new = |kind| NewFile { target: b"there", ..NewFile::new(kind | 0o644, OWNER) };
-        match op {
-            Op::Make(dir, name, kind) => {
-                let (dir, name) = (self.pick(dir, DIRECTORY), name.as_bytes());
-                let made = self.real.make(dir, name, new(kind)).await;
-                assert_eq!(made.map(drop), self.plain.check_free(dir, name));
-                let Ok(attr) = made else { return };
-                let target = if kind == SYMLINK { new(kind).target } else { b"" };
-                let data = target.iter().copied().map(Some).collect();
-                let node = Node { mode: new(kind).mode, data, ..Node::default() };
-                assert_eq!(self.plain.nodes.insert(attr.ino, node), None);
-                self.plain.node(dir).entries.insert(name.to_vec(), attr.ino);
+    async fn make(&mut self, dir: u64, name: &[u8], kind: u32) -> Option<u64> {
+        let made = self.real.make(dir, name, new(kind)).await;
+        assert_eq!(made.map(drop), self.plain.check_free(dir, name));
+        let ino = made.ok()?.ino;
+        let target = if kind == SYMLINK { new(kind).target } else { b"" };
+        let data = target.iter().copied().map(Some).collect();
+        self.plain.add((dir, name), ino, Node { mode: new(kind).mode, data, ..Node::default() });
+        Some(ino)
+    }
+
+    async fn write(&mut self, ino: u64, at: Option<usize>, len: usize) {
+        let bytes = self.fresh_bytes(len);
+        let at = at.unwrap_or(self.plain.node(ino).data.len());
+        let expected = self.plain.data(ino).map(|data| {
+            if len > 0 {
+                data.resize(data.len().max(at + len), None);
+                data.splice(at..at + len, bytes.iter().copied().map(Some));
             }
+        });
+        assert_eq!(self.real.write(ino, at as u64, &bytes, false).await, expected);
+    }
+
+    async fn apply_to_names(&mut self, op: Op) {
+        match op {
+            Op::Make(dir, name, kind) => _ = self.make(self.pick(dir, DIRECTORY), name, kind).await,
             Op::MakeUnnamed(dir) => {
                 let dir = self.pick(dir, DIRECTORY);
                 let made = self.real.make_unnamed(dir, new(FILE)).await;
@@ -198,11 +218,11 @@ impl Harness {
             }
             Op::Link(ino, dir, name) => {
                 let (ino, dir) = (self.pick(ino, FILE), self.pick(dir, DIRECTORY));
-                let linked = self.real.link(ino, dir, name.as_bytes()).await;
-                assert_eq!(linked.map(drop), self.plain.link(ino, dir, name.as_bytes()));
+                let linked = self.real.link(ino, dir, name).await;
+                assert_eq!(linked.map(drop), self.plain.link(ino, dir, name));
             }
             Op::Remove(dir, name, as_directory) => {
-                let (dir, name) = (self.pick(dir, DIRECTORY), name.as_bytes());
+                let (dir, name) = (self.pick(dir, DIRECTORY), name);
                 let removed = match as_directory {
                     true => self.real.rmdir(dir, name).await,
                     false => self.real.unlink(dir, name).await,
@@ -210,9 +230,16 @@ impl Harness {
                 assert_eq!(removed, self.plain.remove(dir, name, as_directory));
             }
             Op::Rename(from_dir, from_name, to_dir, to_name, how) => {
-                let from = (self.pick(from_dir, DIRECTORY), from_name.as_bytes());
-                let to = (self.pick(to_dir, DIRECTORY), to_name.as_bytes());
-                assert_eq!(self.real.rename(from, to, how).await, self.plain.rename(from, to, how));
+                let from = (self.pick(from_dir, DIRECTORY), from_name);
+                let to = (self.pick(to_dir, DIRECTORY), to_name);
+                let renamed = self.real.rename(from, to, how).await;
+                assert_eq!(renamed, self.plain.rename(from, to, how));
+                if let (Ok(()), RenameMode::Whiteout { .. }) = (renamed, how)
+                    && self.plain.entry(from.0, from.1) == Ok(None)
+                {
+                    let ino = self.real.lookup(from.0, from.1).await.unwrap().unwrap().ino;
+                    self.plain.add(from, ino, Node { mode: CHAR_DEVICE, ..Node::default() });
+                }
             }
             _ => unreachable!(),
         }
@@ -220,17 +247,7 @@ impl Harness {
 
     async fn apply_to_data(&mut self, op: Op) {
         match op {
-            Op::Write(ino, at, len) => {
-                let (ino, bytes) = (self.pick(ino, FILE), self.fresh_bytes(len));
-                let at = at.unwrap_or(self.plain.node(ino).data.len());
-                let expected = self.plain.data(ino).map(|data| {
-                    if len > 0 {
-                        data.resize(data.len().max(at + len), None);
-                        data.splice(at..at + len, bytes.iter().copied().map(Some));
-                    }
-                });
-                assert_eq!(self.real.write(ino, at as u64, &bytes, false).await, expected);
-            }
+            Op::Write(ino, at, len) => self.write(self.pick(ino, FILE), at, len).await,
             Op::Truncate(ino, size) => {
                 let ino = self.pick(ino, FILE);
                 let change = SetAttr { size: Some(size as u64), ..SetAttr::default() };
@@ -277,6 +294,10 @@ impl Harness {
     }
 }
 
+fn new(kind: u32) -> NewFile<'static> {
+    NewFile { target: b"there", ..NewFile::new(kind | 0o644, OWNER) }
+}
+
 fn check(ops: Vec<Op>) {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
@@ -290,8 +311,21 @@ fn check(ops: Vec<Op>) {
 
 proptest! {
     #[test]
-    fn a_workspace_agrees_with_the_reference(ops in proptest::collection::vec(op(), 1..150)) {
+    fn a_workspace_agrees_with_the_reference(ops in proptest::collection::vec(op(&[b"a", b"b", b"c"]), 1..150)) {
         check(ops);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn it_agrees_on_deep_wide_linked_and_fragmented_trees(
+        shapes in proptest::collection::vec(shape(), 1..3),
+        ops in proptest::collection::vec(op(&AWKWARD_NAMES), 1..60),
+        is_saved: bool,
+    ) {
+        check(shapes.into_iter().chain(is_saved.then_some(Op::Save)).chain(ops).collect());
     }
 }
 
@@ -301,13 +335,13 @@ fn a_long_tail_is_folded_beside_further_changes() {
     let rounds = (0..150).flat_map(|n| {
         [round(n).to_vec(), vec![Op::StallAndCut], round(n + 1).to_vec(), vec![Op::Save]]
     });
-    check([Op::Make(0, "a", FILE)].into_iter().chain(rounds.flatten()).collect());
+    check([Op::Make(0, b"a", FILE)].into_iter().chain(rounds.flatten()).collect());
 }
 
 /// A fold once joined neighbouring extents, under a record that then edited one of them.
 #[test]
 fn a_record_made_during_a_fold_means_the_same_after_it() {
-    let mut ops = vec![Op::Make(0, "a", FILE)];
+    let mut ops = vec![Op::Make(0, b"a", FILE)];
     // The third record fills half the tail, so its answer starts a fold just as the next cut is due.
     for save in [Op::Save, Op::Save, Op::StallAndCut] {
         ops.extend([Op::Write(0, None, 45_000), save]);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use forklog_tree::{Entry, Extent, Inode, Key, KeyRange, Tree};
+use forklog_tree::{Entry, Extent, Inode, Key, KeyRange, Numbering, Tree};
 use forklog_workspace::{ListFrom, Workspace};
 
 use crate::plain::{DIRECTORY, FILE, Plain, ROOT, SYMLINK, TYPE};
@@ -75,17 +75,21 @@ pub fn of_plain(plain: &Plain) -> Picture {
     named.map(|ino| (*ino, of_plain_inode(plain, *ino))).collect()
 }
 
-/// Checks what no operation shows: nothing is left of dead inodes, links mirror entries, and
-/// extents neither overlap nor pass the end.
+/// Checks what no operation shows: nothing is left of dead inodes, links mirror entries,
+/// extents neither overlap nor pass the end, and no inode's number is another's or yet to be given.
 pub async fn check_keys(tree: &Tree, picture: &Picture) {
     let (mut links, mut entries) = (BTreeSet::new(), BTreeSet::new());
     let (mut uncovered, mut end) = (BTreeMap::new(), 0);
+    let (mut numbers, next_number) = (BTreeSet::new(), Numbering::of(tree).await.unwrap().take());
     for (key, value) in tree.raw().scan(&KeyRange::all(), usize::MAX).await.unwrap() {
         let key = Key::decode(&key).unwrap();
         let seen = picture.get(&key.ino().0).unwrap_or_else(|| panic!("{key:?} was left behind"));
         match key {
             Key::Inode(ino) => {
-                uncovered.insert(ino, Inode::decode(&value).unwrap().allocated);
+                let inode = Inode::decode(&value).unwrap();
+                let number = inode.shown_number(ino);
+                assert!(numbers.insert(number) && number < next_number, "{key:?}");
+                uncovered.insert(ino, inode.allocated);
                 end = 0;
             }
             Key::Link { ino, parent, name } => drop(links.insert((parent, name, ino))),

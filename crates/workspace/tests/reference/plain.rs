@@ -8,6 +8,7 @@ pub const DIRECTORY: u32 = 0o040_000;
 pub const FILE: u32 = 0o100_000;
 pub const SYMLINK: u32 = 0o120_000;
 pub const FIFO: u32 = 0o010_000;
+pub const CHAR_DEVICE: u32 = 0o020_000;
 pub const TYPE: u32 = 0o170_000;
 pub const ROOT: u64 = 1;
 
@@ -75,6 +76,11 @@ impl Plain {
         refuse_if(self.entry(dir, name)?.is_some(), Errno::EXIST)
     }
 
+    pub fn add(&mut self, (dir, name): (u64, &[u8]), ino: u64, node: Node) {
+        assert_eq!(self.nodes.insert(ino, node), None);
+        self.node(dir).entries.insert(name.to_vec(), ino);
+    }
+
     pub fn link(&mut self, ino: u64, dir: u64, name: &[u8]) -> FsResult<()> {
         self.check_free(dir, name)?;
         refuse_if(self.nodes[&ino].is_directory(), Errno::PERM)?;
@@ -98,7 +104,9 @@ impl Plain {
     ) -> FsResult<()> {
         let (moved, other) = (self.entry(from.0, from.1)?, self.entry(to.0, to.1)?);
         let (moved, exchanges) = (moved.ok_or(Errno::NOENT)?, mode == RenameMode::Exchange);
-        refuse_if(mode == RenameMode::NoReplace && other.is_some(), Errno::EXIST)?;
+        let is_exclusive =
+            matches!(mode, RenameMode::NoReplace | RenameMode::Whiteout { may_replace: false, .. });
+        refuse_if(is_exclusive && other.is_some(), Errno::EXIST)?;
         refuse_if(exchanges && other.is_none(), Errno::NOENT)?;
         refuse_if(self.contains(moved, to.0), Errno::INVAL)?;
         if let Some(other) = other {

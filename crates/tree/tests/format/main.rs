@@ -1,10 +1,11 @@
 //! Stored bytes: frozen samples of each format, and decoders given anything at all.
 
+mod fuzz;
+
 use bytes::Bytes;
 use forklog_core::{ChunkHash, ChunkRef, ErrorKind, Snapshot, Timestamp};
-use forklog_tree::testing::{MemoryPacks, store_files, upload};
+use forklog_tree::testing::{MemoryPacks, upload};
 use forklog_tree::*;
-use proptest::prelude::*;
 
 fn hex(text: &str) -> Bytes {
     let digits: Vec<_> = text.chars().filter_map(|digit| digit.to_digit(16)).collect();
@@ -100,98 +101,22 @@ fn no_stored_name_leads_out_of_its_directory() {
     }
 }
 
-/// `bytes` with some of them overwritten, and perhaps cut short.
-fn mutated(bytes: Bytes) -> impl Strategy<Value = Bytes> {
-    let changes = prop::collection::vec((0..bytes.len(), any::<u8>()), 0..4);
-    (changes, 0..4 * bytes.len()).prop_map(move |(changes, len)| {
-        let mut bytes = bytes.to_vec();
-        changes.into_iter().for_each(|(at, byte)| bytes[at] = byte);
-        bytes.truncate(len);
-        bytes.into()
-    })
-}
+const ACL: &str =
+    "02000000 01000600ffffffff 02000700d2040000 04000400ffffffff 10000500ffffffff 20000000ffffffff";
 
-fn block_on<T>(work: impl Future<Output = T>) -> T {
-    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(work)
-}
+#[tokio::test]
+async fn an_access_list_is_read_with_the_mode_of_its_inode() {
+    let acl = Acl::decode(&hex(ACL)).unwrap();
+    assert_eq!((acl.encode(), acl.mode(), acl.is_minimal()), (hex(ACL), 0o650, false));
 
-fn sample_node() -> Bytes {
-    block_on(async {
-        let writer = PackWriter::new(MemoryPacks::new().chunks(), upload(1));
-        let root = store_files(&writer, &[("a/b", &[1; 300]), ("c", b"c")]).await.unwrap();
-        writer.chunks().read(&root).await.unwrap()
-    })
-}
-
-/// Reads all that can be read of the tree with this root node.
-async fn read_everything(node: Bytes) -> forklog_core::Result<()> {
-    let writer = PackWriter::new(MemoryPacks::new().chunks(), upload(2));
-    let root = writer.put(vec![node]).await?[0];
-    let tree = Tree::open(writer.chunks().clone(), &Snapshot::of_root(root));
-    for ino in (1..5).map(Ino) {
-        let outcomes = [
-            tree.entries_plus(ino, None, 9).await.map(drop),
-            tree.read(ino, 0, 1 << 16).await.map(drop),
-            tree.xattrs(ino).await.map(drop),
-            tree.path_of(&Link { parent: ino, name: "x".into() }).await.map(drop),
-        ];
-        assert!(
-            outcomes
-                .iter()
-                .flat_map(|it| it.as_ref().err())
-                .all(|it| it.kind == ErrorKind::Corrupt)
-        );
-    }
-    tree.reach(&mut Reached::default(), |_| true).await
-}
-
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(2000))]
-
-    #[test]
-    fn numbers_in_keys_sort_as_numbers(a: (u64, u64), b: (u64, u64), shift in 0..64_u32) {
-        let [a, b] = [a, b].map(|(ino, offset)| (ino >> shift, offset >> (63 - shift)));
-        let key = |(ino, offset)| Key::Extent { ino: Ino(ino), offset }.encode();
-        prop_assert_eq!(key(a).cmp(&key(b)), a.cmp(&b));
-    }
-
-    #[test]
-    fn decoders_refuse_or_round_trip(bytes in prop_oneof![
-        prop::collection::vec(0..8_u8, 0..24).prop_map(Bytes::from),
-        mutated(Extent::whole(chunk()).slice(5..7).encode()),
-        mutated(Inode::new(Kind::File, 0o644, Timestamp::default()).encode()),
-    ]) {
-        if let Ok(key) = Key::decode(&bytes) {
-            prop_assert_eq!(key.encode(), bytes.clone());
-        }
-        if let Ok(it) = Inode::decode(&bytes) {
-            prop_assert_eq!(Inode::decode(&it.encode()), Ok(it));
-        }
-        if let Ok(it) = Entry::decode(&bytes) {
-            prop_assert_eq!(Entry::decode(&it.encode()), Ok(it));
-        }
-        if let Ok(it) = Extent::decode(&bytes) {
-            prop_assert_eq!(Extent::decode(&it.encode()), Ok(it));
-        }
-    }
-
-    #[test]
-    fn a_damaged_pack_is_an_error(bytes in mutated(hex(PACK))) {
-        match pack::contents(chunk().pack, &bytes) {
-            Ok(chunks) => for (chunk, stored) in chunks {
-                prop_assert_eq!(&bytes[chunk.offset as usize..][..chunk.stored_len as usize], stored);
-            },
-            Err(error) => prop_assert_eq!(error.kind, ErrorKind::Corrupt),
-        }
-    }
-
-    #[test]
-    fn a_malformed_node_is_an_error(node in prop_oneof![
-        mutated(sample_node()),
-        prop::collection::vec(0..4_u8, 0..24).prop_map(Bytes::from),
-    ]) {
-        if let Err(error) = block_on(read_everything(node)) {
-            prop_assert_eq!(error.kind, ErrorKind::Corrupt);
-        }
-    }
+    // Version 1 changed a mode and left the list as it was.
+    let root = Inode::new(Kind::Directory, 0o701, Timestamp::default());
+    let mut tree = Tree::empty(MemoryPacks::new().chunks(), &root);
+    let key = Key::Xattr { ino: Ino::ROOT, name: ACCESS_ACL.into() };
+    tree.raw_mut().set(key.encode(), Some(hex(ACL)));
+    let expected = hex(
+        "02000000 01000700ffffffff 02000700d2040000 04000400ffffffff 10000000ffffffff 20000100ffffffff",
+    );
+    assert_eq!(tree.xattr(Ino::ROOT, ACCESS_ACL).await, Ok(Some(expected.clone())));
+    assert_eq!(tree.xattrs(Ino::ROOT).await, Ok(vec![(ACCESS_ACL.into(), expected)]));
 }
