@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::flow::{Budget, FlowStats, Pace, Priority};
+use forklog_core::flow::{Budget, Pace, Priority};
 use forklog_core::{ChunkRef, Error, Freshness, PackId, Packs, Result, Store, StorePacks};
 use forklog_protocol::node::Files;
 use forklog_protocol::{Address, Net, Router};
@@ -75,7 +75,6 @@ pub(crate) struct Counters {
     pub bytes_from_peers: AtomicU64,
     pub bytes_to_peers: AtomicU64,
     pub peers_passed_over: AtomicU64,
-    pub fetches_dropped: AtomicU64,
     guesses_dropped: AtomicU64,
 }
 
@@ -97,17 +96,11 @@ pub struct CacheStats {
     pub disk_bytes: u64,
     /// Blocks that this host is getting, for itself or for a peer.
     pub fetches: u64,
-    /// Fetches that nobody waited for any more when their turn came.
-    pub fetches_dropped: u64,
     pub guesses_queued: u64,
     /// Blocks that were to be fetched ahead, and for which there was no room in time.
     pub guesses_dropped: u64,
     /// How often the next source was asked because a peer was slow.
     pub peers_passed_over: u64,
-    pub store_reads: FlowStats,
-    pub store_writes: FlowStats,
-    pub peer_reads_in_flight: u64,
-    pub peer_reads_queued: u64,
 }
 
 impl HostCache {
@@ -165,7 +158,6 @@ impl HostCache {
     pub fn stats(&self) -> CacheStats {
         let (counters, (memory_bytes, disk_bytes)) = (&self.0.counters, self.0.tiers.usage());
         let read = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
-        let peers = Vec::from_iter(self.0.peers.lock().limiters().map(|limiter| limiter.stats()));
         let queued = [&self.0.announced, &self.0.guessed].map(|lane| lane.queued.lock().len());
         let fetches = self.0.fetches.lock().len() as u64;
         CacheStats {
@@ -178,14 +170,9 @@ impl HostCache {
             memory_bytes,
             disk_bytes,
             fetches,
-            fetches_dropped: read(&counters.fetches_dropped),
             guesses_queued: queued.into_iter().sum::<usize>() as u64,
             guesses_dropped: read(&counters.guesses_dropped),
             peers_passed_over: read(&counters.peers_passed_over),
-            store_reads: self.0.store.reads().stats(),
-            store_writes: self.0.store.writes().stats(),
-            peer_reads_in_flight: peers.iter().map(|peer| peer.in_flight).sum(),
-            peer_reads_queued: peers.iter().map(|peer| peer.queued).sum(),
         }
     }
 }

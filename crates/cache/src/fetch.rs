@@ -99,10 +99,6 @@ impl Shared {
             // Under the lock, so that nobody who has joined since gets the error of the withdrawal.
             let mut fetches = self.fetches.lock();
             if fetched.is_ok() || !was_withdrawn || interest.priority().is_none() {
-                count(
-                    &self.counters.fetches_dropped,
-                    usize::from(fetched.is_err() && was_withdrawn),
-                );
                 fetches.remove(&key);
                 return fetched;
             }

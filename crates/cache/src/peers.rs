@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::FamilyId;
-use forklog_core::flow::Limiter;
+use forklog_core::flow::{Limiter, Link};
 use forklog_protocol::Address;
 use tokio::time::Instant;
 
@@ -102,10 +102,6 @@ impl Peers {
         self.record(peer).limiter.clone()
     }
 
-    pub fn limiters(&self) -> impl Iterator<Item = &Arc<Limiter>> {
-        self.records.values().map(|record| &record.limiter)
-    }
-
     pub fn note(&mut self, peer: &Address, conduct: Conduct) {
         let is_shunned = self.is_shunned(peer);
         let record = self.record(peer);
@@ -131,7 +127,7 @@ impl Peers {
             self.forget_strangers();
         }
         self.records.entry(peer.clone()).or_insert_with(|| Record {
-            limiter: Arc::new(Limiter::new(FIRST_BYTES)),
+            limiter: Arc::new(Limiter::new(Link::PeerReads, FIRST_BYTES)),
             late_answers: 0,
             shunned_until: None,
             last_shun: Duration::ZERO,

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use forklog_core::flow::{FlowStats, Link};
 use forklog_core::{Condition, ErrorKind, Listed, Object, PutOutcome, Result, Store};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -57,8 +58,37 @@ impl Metrics {
         registry.register("store_request_seconds", "Requests to the store", store_requests.0);
         registry.register("store_read_bytes", "Bytes read from the store", store_bytes_read);
         registry.register("store_written_bytes", "Bytes sent to the store", store_bytes_written);
+        register_flow(&mut registry);
         Gauges(registry)
     }
+}
+
+fn register_flow(registry: &mut Registry) {
+    for (name, help, of) in [
+        ("flow_limit", "The weight that may be in flight", (|it| it.limit) as fn(FlowStats) -> u64),
+        ("flow_in_flight", "Transfers in flight", |it| it.in_flight),
+        ("flow_queued", "Transfers that wait for their turn", |it| it.queued),
+    ] {
+        registry.register(name, help, by_link(|gauge: &Gauge, stats| gauge.set(of(stats) as i64)));
+    }
+    for (name, help, of) in [
+        ("flow_slow", "Transfers that missed their target", (|it| it.slow) as fn(FlowStats) -> u64),
+        ("flow_retries", "Transfers repeated after a failure", |it| it.retries),
+        ("flow_hedges", "Late transfers that got a rival", |it| it.hedges),
+        ("flow_dropped", "Queued transfers that nobody wanted any more", |it| it.dropped),
+    ] {
+        registry.register(name, help, by_link(|total: &Counter, stats| total.inc_by(of(stats))));
+    }
+}
+
+fn by_link<M: Default, T>(
+    set: impl Fn(&M, FlowStats) -> T,
+) -> Family<[(&'static str, String); 1], M> {
+    let family = Family::default();
+    for link in Link::ALL {
+        set(&family.get_or_create(&[("link", crate::report::word(&link))]), link.stats());
+    }
+    family
 }
 
 /// One scrape, being filled in.

@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use parking_lot::Mutex;
-use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use super::limit::{Limit, REST, Sample, weight_of};
 use super::queue::{Place, Queue};
-use super::{Backoff, Budget, Interest, Pace, Progress};
+use super::{Backoff, Budget, FlowStats, Interest, Link, Pace, Progress};
 use crate::{Error, Result, UploadId};
 
 /// Outlasts a store's hiccups; in a real outage the caller decides whether to go on waiting.
@@ -26,19 +25,8 @@ pub struct Transfer<'a> {
     pub interest: &'a Interest,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct FlowStats {
-    /// In weight: one for each request, and one for each 256 KiB.
-    pub limit: u64,
-    pub in_flight: u64,
-    pub queued: u64,
-    pub retries: u64,
-    pub hedges: u64,
-    /// Transfers that nobody wanted any more before their turn came.
-    pub dropped: u64,
-}
-
 pub struct Limiter {
+    link: Link,
     state: Mutex<State>,
     budget: Budget,
     pace: Pace,
@@ -52,7 +40,7 @@ struct State {
     last_quick_success: Option<Instant>,
     /// The latest error and the time of the first, if nothing has succeeded since.
     failing: Option<(Error, Instant)>,
-    totals: FlowStats,
+    stats: FlowStats,
 }
 
 /// The right to have one transfer in flight, or until then its place in the queue.
@@ -63,17 +51,17 @@ pub struct Permit<'a> {
 
 impl Limiter {
     /// It lets `initial_bytes` be in flight until it knows better.
-    pub fn new(initial_bytes: u64) -> Self {
+    pub fn new(link: Link, initial_bytes: u64) -> Self {
         let state = State {
             limit: Limit::new(initial_bytes),
             queue: Queue::default(),
             last_active: Instant::now(),
             last_quick_success: None,
             failing: None,
-            totals: FlowStats::default(),
+            stats: FlowStats::default(),
         };
         let like_s3 = Pace::new(Duration::from_millis(30), 80e6);
-        Self { state: state.into(), budget: Budget::new(1), pace: like_s3 }
+        Self { link, state: state.into(), budget: Budget::new(1), pace: like_s3 }
     }
 
     /// Repeats `attempt` until it has an answer. `moved` tells how many bytes that took.
@@ -101,7 +89,7 @@ impl Limiter {
             match outcome {
                 Err(error) if error.is_retryable() && spent + admitted.elapsed() < PATIENCE => {
                     tracing::debug!(%error, "retrying a transfer");
-                    self.state.lock().totals.retries += 1;
+                    self.update(|state| state.stats.retries += 1);
                     // The permit is kept, so that the whole queue slows and not just this one.
                     sleep(backoff.next_pause(Some(&self.budget))).await;
                     spent += admitted.elapsed();
@@ -133,7 +121,7 @@ impl Limiter {
                 }
             }
         }
-        self.state.lock().totals.dropped += 1;
+        self.update(|state| state.stats.dropped += 1);
         Err(Error::unavailable("nobody waits for this transfer any more"))
     }
 
@@ -152,13 +140,7 @@ impl Limiter {
     }
 
     pub fn stats(&self) -> FlowStats {
-        let state = self.state.lock();
-        FlowStats {
-            limit: state.limit.weight().into(),
-            in_flight: state.queue.in_flight() as u64,
-            queued: state.queue.waiting() as u64,
-            ..state.totals
-        }
+        self.update(|state| state.stats)
     }
 
     /// A rival helps only a transfer that is late by bad luck. If its bytes are arriving, or all
@@ -167,11 +149,11 @@ impl Limiter {
         let started = Instant::now();
         loop {
             sleep(self.pace.overdue_after(bytes)).await;
-            let mut state = self.state.lock();
-            let stands_out =
-                state.queue.in_flight() <= 2 || state.last_quick_success > Some(started);
+            let stands_out = self.update(|state| {
+                state.queue.in_flight() <= 2 || state.last_quick_success > Some(started)
+            });
             if progress.first().is_none() && stands_out && self.budget.try_hedge() {
-                return state.totals.hedges += 1;
+                return self.update(|state| state.stats.hedges += 1);
             }
         }
     }
@@ -184,12 +166,24 @@ impl Limiter {
             state.limit.rested(quiet);
             state.last_active = Instant::now();
         }
+        let before = state.stats;
         let value = change(state);
         state.queue.admit(state.limit.weight());
         if was_idle != (state.queue.in_flight() == 0) {
             state.last_active = Instant::now();
         }
+        state.stats.limit = state.limit.weight().into();
+        state.stats.in_flight = state.queue.in_flight() as u64;
+        state.stats.queued = state.queue.waiting() as u64;
+        self.link.publish(before, state.stats);
         value
+    }
+}
+
+impl Drop for Limiter {
+    fn drop(&mut self) {
+        let stats = self.state.get_mut().stats;
+        self.link.publish(stats, FlowStats { limit: 0, ..stats });
     }
 }
 
@@ -221,6 +215,8 @@ impl Permit<'_> {
                 let first_byte = progress.first().map(|first| first - started);
                 if state.limit.succeeded(Sample { bytes, took, first_byte, was_binding }) {
                     state.last_quick_success = Some(now);
+                } else {
+                    state.stats.slow += 1;
                 }
                 (state.failing, state.last_active) = (None, now);
                 limiter.pace.record(bytes, took);

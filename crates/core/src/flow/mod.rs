@@ -16,12 +16,14 @@ mod pace;
 mod priority;
 mod progress;
 mod queue;
+mod stats;
 #[cfg(test)]
 mod tests;
 
 pub use bandwidth::Bandwidth;
 pub use budget::{Backoff, Budget};
-pub use limiter::{FlowStats, Limiter, Permit, Transfer};
+pub use limiter::{Limiter, Permit, Transfer};
 pub use pace::Pace;
 pub use priority::{Interest, Priority};
 pub use progress::Progress;
+pub use stats::{FlowStats, Link};

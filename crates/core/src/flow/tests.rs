@@ -29,8 +29,10 @@ struct Node {
 
 impl Node {
     fn new(first_blocks: u64, bytes_per_second: f64) -> Self {
-        let (limiter, link) =
-            (Limiter::new(first_blocks * BLOCK), Bandwidth::new(bytes_per_second));
+        let (limiter, link) = (
+            Limiter::new(Link::StoreReads, first_blocks * BLOCK),
+            Bandwidth::new(bytes_per_second),
+        );
         let chance = Env::seeded(1, std::sync::Arc::new(Default::default));
         Self { limiter, link, latency: LATENCY, chance, attempts: Cell::new(0) }
     }
@@ -84,7 +86,7 @@ async fn the_limit_falls_on_a_full_link_and_returns_after_it() {
 #[tokio::test(start_paused = true)]
 async fn work_starts_by_priority_and_then_in_turns_between_uploads() {
     use Priority::*;
-    let limiter = Limiter::new(BLOCK);
+    let limiter = Limiter::new(Link::StoreReads, BLOCK);
     let waited = Interest::new(Waited);
     let busy = limiter.acquire(block(9, &waited)).await.unwrap();
     let work = [(Guess, 1), (Announced, 1), (Peer, 1), (Waited, 1), (Waited, 1), (Waited, 2)];
@@ -101,7 +103,7 @@ async fn work_starts_by_priority_and_then_in_turns_between_uploads() {
 
 #[tokio::test(start_paused = true)]
 async fn a_guess_holds_up_no_read_and_can_be_promoted_or_dropped() {
-    let limiter = Limiter::new(BLOCK);
+    let limiter = Limiter::new(Link::StoreReads, BLOCK);
     let [sent, promoted, dropped] = [Priority::Guess; 3].map(Interest::new);
     let _guess = limiter.acquire(block(1, &sent)).await.unwrap();
     let change = async {
@@ -122,7 +124,8 @@ async fn a_guess_holds_up_no_read_and_can_be_promoted_or_dropped() {
 
 #[tokio::test(start_paused = true)]
 async fn an_outage_is_probed_gently_and_reported_to_every_waiter() {
-    let (limiter, attempts, started) = (Limiter::new(32 * BLOCK), Cell::new(0), Instant::now());
+    let (limiter, attempts, started) =
+        (Limiter::new(Link::StoreReads, 32 * BLOCK), Cell::new(0), Instant::now());
     let waited = Interest::new(Priority::Waited);
     let fail = || async {
         attempts.update(|count| count + 1);
@@ -137,7 +140,7 @@ async fn an_outage_is_probed_gently_and_reported_to_every_waiter() {
 #[tokio::test(start_paused = true)]
 async fn a_lost_request_is_hedged_but_a_silent_store_is_not() {
     for (lost, hedges) in [(1, 1), (20, 0)] {
-        let (limiter, attempts) = (Limiter::new(32 * BLOCK), Cell::new(0));
+        let (limiter, attempts) = (Limiter::new(Link::StoreReads, 32 * BLOCK), Cell::new(0));
         let attempt = || async {
             attempts.update(|count| count + 1);
             sleep(if attempts.get() <= lost { 3 * SECOND } else { LATENCY }).await;

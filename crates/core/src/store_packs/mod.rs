@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use self::thin::ThinPack;
 pub use self::thin::thin_key;
-use crate::flow::{Interest, Limiter, Priority, Transfer};
+use crate::flow::{Interest, Limiter, Link, Priority, Transfer};
 use crate::limits::PACK_BYTES_MAX;
 use crate::{
     ChunkRef, Condition, Error, Freshness, Object, PackId, Packs, PutOutcome, Result, Store,
@@ -46,16 +46,13 @@ pub struct StorePacks {
 
 impl StorePacks {
     pub fn new(store: Arc<dyn Store>) -> Self {
-        let (reads, writes) = (Limiter::new(FIRST_READ_BYTES), Limiter::new(FIRST_WRITE_BYTES));
+        let reads = Limiter::new(Link::StoreReads, FIRST_READ_BYTES);
+        let writes = Limiter::new(Link::StoreWrites, FIRST_WRITE_BYTES);
         Self { store, reads, writes, recent_thin: Mutex::default() }
     }
 
     pub fn reads(&self) -> &Limiter {
         &self.reads
-    }
-
-    pub fn writes(&self) -> &Limiter {
-        &self.writes
     }
 
     /// Part of a pack, cut short at its end; `None` if the store has no such pack.
