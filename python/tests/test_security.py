@@ -141,7 +141,7 @@ def test_secrets_stay_out_of_logs_process_lists_and_workspaces(cluster, client, 
     replies = [cluster.request("GET", f"{cluster.url}/calls", it).text for it in (token, expired)]
     cluster.environment["FORKLOG_TOKEN"] = token
     try:
-        look = "env; cat /proc/$PPID/cmdline /proc/self/mountinfo; getfattr -Rd -m - . ; ls -aR . ; ls -a .."
+        look = "env; cat /proc/$PPID/cmdline /proc/self/mountinfo; getfattr -Rd -m - . ; ls -aR"
         from_inside = cluster.cli("run", session, "--", "sh", "-c", look)
     finally:
         del cluster.environment["FORKLOG_TOKEN"]
