@@ -7,12 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::{ChunkRef, Result, Snapshot, UploadId};
 use forklog_ledger::history::{Recipe, Record};
-use forklog_ledger::{Reader, Writer, uploads};
+use forklog_ledger::{Reader, Writer, begin, begin_on, uploads};
 use forklog_protocol::api::Point;
 use forklog_tree::{PackWriter, Tree};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::batches::Batches;
 use crate::{Collector, Plan};
 
 const FOLDS_AT_ONCE: usize = 32;
@@ -58,19 +57,20 @@ impl<'a> Compaction<'a> {
             stream::iter(folds).buffer_unordered(FOLDS_AT_ONCE).try_collect().await?;
         writer.flush().await?;
 
-        let mut batches = Batches::new(&collector.shard, family);
         for (point, old) in self.plan.kept_records() {
             let tail = Vec::from_iter(old.recipe.points(family));
             let folded_at = |at: usize| Some((at, *roots.get(&(old.recipe.root, Some(tail[at])))?));
             let Some((at, root)) = (0..tail.len()).rev().find_map(folded_at) else { continue };
             let mut recipe = Recipe::of_root(root);
             tail[at + 1..].iter().try_for_each(|point| recipe.push(*point, edits[point]))?;
-            let txn = batches.next().await?;
+            let mut txn = begin_on(&collector.shard, point.session).await?;
             if txn.row::<Record>(point).await?.as_ref() == Some(old) {
                 txn.set(point, &Record { recipe, ..old.clone() });
+                drop(txn.stage_unsent()?);
             }
         }
-        uploads::close(batches.next().await?, upload).await?;
-        batches.finish().await
+        let mut txn = begin(&collector.shard, family).await?;
+        uploads::close(&mut txn, upload).await?;
+        txn.commit().await
     }
 }

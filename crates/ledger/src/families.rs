@@ -1,7 +1,7 @@
 //! A family: a session made from a base, and all its forks.
 
 use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Result};
-use forklog_log::Txn;
+use forklog_log::{Txn, WHOLE_GROUP};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Digest;
@@ -42,6 +42,19 @@ pub async fn was_allocated(from: &impl Reader, family: FamilyId) -> Result<bool>
 /// The family of a session that is known to exist.
 pub async fn get(from: &impl Reader, family: FamilyId) -> Result<Family> {
     from.row(family).await?.ok_or_else(|| Error::corrupt(format!("family {family} is missing")))
+}
+
+/// Adds the family's lock to `txn`, to change the counts in its row. The row is first read into
+/// the cache, so that no other fork or delete waits for the store behind this one.
+pub(crate) async fn lock(txn: &mut Txn, family: FamilyId) -> Result<Family> {
+    txn.shard().row::<Family>(family).await?;
+    txn.lock(WHOLE_GROUP).await?;
+    get(txn, family).await
+}
+
+/// The family's base and its root. They never change, so no fork can conflict with this read.
+pub async fn base(txn: &Txn, family: FamilyId) -> Result<(BaseId, ChunkRef)> {
+    get(txn.shard(), family).await.map(|family| (family.base, family.base_root))
 }
 
 pub async fn mark_dirty(txn: &mut Txn, family: FamilyId) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Bases, sessions, leases and their history, as rows in a shard's map.
 //!
-//! Every change is a function over a transaction that holds the family's lock. Nothing here knows
+//! Every change is a function over a transaction that holds its session's lock. Nothing here knows
 //! of hosts' health, networks or clocks: the server decides *when*, and the ledger says *what*.
 
 pub mod bases;
@@ -16,4 +16,4 @@ pub mod sessions;
 mod table;
 pub mod uploads;
 
-pub use table::{Reader, Row, Writer, begin, finish};
+pub use table::{Reader, Row, Writer, begin, begin_on, finish, lock};

@@ -72,7 +72,7 @@ pub async fn hold(txn: &mut Txn, upload: UploadId, point: Point) -> Result<Held>
     let mut open = uploads::opened(txn, upload).await?;
     open.holds.push(Hold { point: Some(point), recipe: record.recipe });
     txn.set(upload, &Upload::Open(open));
-    let families::Family { base, base_root, .. } = families::get(txn, family).await?;
+    let (base, base_root) = families::base(txn, family).await?;
     Ok(Held { point, depth: record.depth, snapshot, base, base_root })
 }
 

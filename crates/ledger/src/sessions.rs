@@ -132,7 +132,8 @@ pub async fn fork(
     labels: &Labels,
     now: Timestamp,
 ) -> Result<Vec<Session>> {
-    let mut family = families::get(txn, parent.id.family).await?;
+    let origin = history::record(txn, from).await?;
+    let mut family = families::lock(txn, parent.id.family).await?;
     let numbers = family.sessions_made + 1..=family.sessions_made + u64::from(count);
     family.sessions_made += u64::from(count);
     family.sessions_left += u64::from(count);
@@ -140,7 +141,6 @@ pub async fn fork(
     parent.touched = now.seconds;
     txn.set(parent.id, parent);
 
-    let origin = history::record(txn, from).await?;
     let (at, to_depth, depth) = (from.position, origin.depth, origin.depth + 1);
     let links =
         Links(vec![Link { at, depth, to: from, to_depth, policies: Vec::new(), pin: None }]);
@@ -178,7 +178,7 @@ pub async fn trim(txn: &mut Txn, session: &mut Session, before: Position) -> Res
 /// Deletes a session that nobody holds. The collector removes its history.
 pub async fn delete(txn: &mut Txn, session: &Session) -> Result<()> {
     assert!(session.holder.is_none(), "{} is held", session.id);
-    let mut family = families::get(txn, session.id.family).await?;
+    let mut family = families::lock(txn, session.id.family).await?;
     family.sessions_left -= 1;
     txn.set(session.id.family, &family);
     txn.unset::<Session>(session.id);

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use forklog_core::{Error, FamilyId, Result};
-use forklog_log::{Shard, Txn, View};
+use forklog_core::{Error, FamilyId, Result, SessionId};
+use forklog_log::{Shard, Txn, View, WHOLE_GROUP};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -98,9 +98,24 @@ impl Writer for Txn {
     }
 }
 
-/// Takes the family's lock.
+/// Takes the lock on the rows that a family's sessions share. It keeps no session from changing.
 pub async fn begin(shard: &Shard, family: FamilyId) -> Result<Txn> {
     shard.begin(family.number).await
+}
+
+/// Takes one session's lock.
+pub async fn begin_on(shard: &Shard, session: SessionId) -> Result<Txn> {
+    shard.begin_on(session.family.number, member(session)).await
+}
+
+/// Adds the lock of a session that is newer than those that `txn` has locked.
+pub async fn lock(txn: &mut Txn, session: SessionId) -> Result<()> {
+    txn.lock(member(session)).await
+}
+
+/// A caller may name any number, but no session has one of the highest, which stand for the family.
+fn member(session: SessionId) -> u64 {
+    session.number.min(WHOLE_GROUP - 1)
 }
 
 /// Commits `txn` and gives back `outcome`. A refusal changes nothing but still waits for a commit,

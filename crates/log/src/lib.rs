@@ -23,5 +23,5 @@ pub use checkpoints::is_checkpoint;
 pub use locks::{Guard, Locks};
 pub use reading::read_object;
 pub use shard::{Backend, Shard, prefix_range};
-pub use txn::{Staged, Txn};
+pub use txn::{Staged, Txn, WHOLE_GROUP};
 pub use view::View;

@@ -1,6 +1,7 @@
 //! One first-come, first-served lock for each key that is in use.
 
 use std::collections::HashMap;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use forklog_core::{Error, Result};
@@ -11,7 +12,7 @@ use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
 const WAITERS_MAX: usize = 2 * forklog_core::limits::FORK_COUNT_MAX as usize;
 
 #[derive(Clone, Default)]
-pub struct Locks(Arc<Mutex<HashMap<u64, Lock>>>);
+pub struct Locks<K = u64>(Arc<Mutex<HashMap<K, Lock>>>);
 
 #[derive(Default)]
 struct Lock {
@@ -20,19 +21,19 @@ struct Lock {
 }
 
 /// A place in a lock's queue, and then the lock itself.
-pub struct Guard {
-    locks: Locks,
-    pub key: u64,
+pub struct Guard<K: Eq + Hash = u64> {
+    locks: Locks<K>,
+    pub key: K,
     held: Option<OwnedMutexGuard<()>>,
 }
 
-impl Locks {
-    pub async fn acquire(&self, key: u64) -> Result<Guard> {
+impl<K: Copy + Eq + Hash> Locks<K> {
+    pub async fn acquire(&self, key: K) -> Result<Guard<K>> {
         let queue = {
             let mut locks = self.0.lock();
             let lock = locks.entry(key).or_default();
             if lock.users >= WAITERS_MAX {
-                return Err(Error::unavailable("too many calls wait for this family; retry later"));
+                return Err(Error::unavailable("too many calls wait for one lock; retry later"));
             }
             lock.users += 1;
             lock.queue.clone()
@@ -44,7 +45,7 @@ impl Locks {
     }
 }
 
-impl Drop for Guard {
+impl<K: Eq + Hash> Drop for Guard<K> {
     fn drop(&mut self) {
         let mut locks = self.locks.0.lock();
         let lock = locks.get_mut(&self.key).expect("a lock stays while it has users");

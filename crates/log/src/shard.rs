@@ -17,16 +17,18 @@ use crate::checkpoints::{Checkpointer, Demand};
 use crate::driver::Driver;
 use crate::fencing::{Nonce, Slot};
 use crate::format;
-use crate::locks::Locks;
+use crate::locks::{Guard, Locks};
 use crate::reading::Objects;
 use crate::staging::Staging;
-use crate::txn::Txn;
+use crate::txn::{Txn, WHOLE_GROUP};
 use crate::view::View;
 
 /// How long a caller waits for a lock or a commit before it is told to retry.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How often a busy leader looks for a challenger. It adds to a failover.
 const CHALLENGE_INTERVAL: Duration = Duration::from_millis(250);
+/// The lock, of no member, behind which a group waits for its share of a slot.
+const SHARE_QUEUE: u64 = WHOLE_GROUP + 1;
 
 /// What the shards of one server share.
 #[derive(Clone)]
@@ -52,7 +54,8 @@ struct Inner {
     term: u32,
     backend: Backend,
     staging: Mutex<Staging>,
-    locks: Locks,
+    /// By group and member.
+    locks: Locks<(u64, u64)>,
     /// There may be a slot to send.
     staged: Notify,
     /// A slot left the queue.
@@ -106,15 +109,35 @@ impl Shard {
         self.0.term
     }
 
-    /// Waits for `lock`, and for earlier work under it if that already has its share of a slot.
-    pub async fn begin(&self, lock: u64) -> Result<Txn> {
+    /// Begins a transaction on what the members of `group` share.
+    pub async fn begin(&self, group: u64) -> Result<Txn> {
+        self.begin_on(group, WHOLE_GROUP).await
+    }
+
+    /// Waits for the member's lock, and then for the group to have room in a slot.
+    pub async fn begin_on(&self, group: u64, member: u64) -> Result<Txn> {
+        let lock = self.lock(group, member).await?;
+        self.wait_for_share(group).await?;
+        Ok(Txn::new(self.clone(), lock))
+    }
+
+    pub(crate) async fn lock(&self, group: u64, member: u64) -> Result<Guard<(u64, u64)>> {
+        self.patiently(self.0.locks.acquire((group, member))).await
+    }
+
+    /// Those who wait do so in a queue, so that each slot wakes only the ones that it has room for.
+    pub(crate) async fn wait_for_share(&self, group: u64) -> Result<()> {
+        if !self.staging().is_over_share(group) {
+            return Ok(());
+        }
         self.patiently(async {
-            let guard = self.0.locks.acquire(lock).await?;
+            let _first = self.0.locks.acquire((group, SHARE_QUEUE)).await?;
             loop {
                 let sent = self.0.sent.notified();
-                if !self.staging().is_over_share(lock) {
-                    return Ok(Txn::new(self.clone(), guard));
+                if !self.staging().is_over_share(group) {
+                    return Ok(());
                 }
+                self.send();
                 sent.await;
             }
         })

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::mem::take;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use forklog_core::{Edits, Error, Result};
@@ -17,8 +17,10 @@ use crate::view::{Layer, Layers};
 
 /// A slot takes no further transaction past this. Sending it adds about 20 ms to a PUT.
 const SLOT_BYTES_FULL: usize = 2 << 20;
-/// What one lock key may have waiting before its next transaction has to wait too.
+/// What one group may have waiting before its next transaction has to wait too.
 const SHARE_BYTES: usize = SLOT_BYTES_FULL / 4;
+/// While less than this waits, a group may pass its share, since the slot still has room for others.
+const UNCONTENDED_BYTES: usize = SLOT_BYTES_FULL - SHARE_BYTES;
 /// Has room for the largest fork, and with `SLOT_BYTES_FULL` bounds a slot.
 const TXN_BYTES_MAX: usize = 32 << 20;
 /// About a second of commits. A longer queue would only outlast its callers' patience.
@@ -35,12 +37,19 @@ const TAIL_BYTES_MAX: usize = 16 * TAIL_BYTES_DUE;
 struct Batch {
     edits: Vec<Edit>,
     bytes: usize,
-    bytes_by_lock: HashMap<u64, usize>,
+    bytes_by_group: HashMap<u64, usize>,
     is_closed: bool,
 }
 
+/// The layers that checkpoints fold from some moment on, oldest first. Only the transactions that
+/// began before a layer was folded keep it in memory.
+#[derive(Default)]
+pub struct Folded(OnceLock<(Layer, Arc<Folded>)>);
+
 pub struct Staging {
     pub layers: Layers,
+    /// The end of that list, which is still empty.
+    pub folded: Arc<Folded>,
     /// The size of the edits that went into each layer, overwritten ones included.
     active_bytes: usize,
     frozen_bytes: usize,
@@ -58,6 +67,7 @@ impl Staging {
         let (active, frozen, queue, counters) = Default::default();
         let mut staging = Self {
             layers: Layers { active, frozen, checkpoint: Arc::new(checkpoint) },
+            folded: Arc::default(),
             active_bytes: 0,
             frozen_bytes: 0,
             floor,
@@ -70,14 +80,29 @@ impl Staging {
         staging
     }
 
-    pub fn is_over_share(&self, lock: u64) -> bool {
-        let waiting = self.queue.iter().filter_map(|batch| batch.bytes_by_lock.get(&lock));
-        waiting.sum::<usize>() >= SHARE_BYTES
+    pub fn is_over_share(&self, group: u64) -> bool {
+        let own = self.queue.iter().filter_map(|batch| batch.bytes_by_group.get(&group));
+        own.sum::<usize>() >= SHARE_BYTES
+            && self.queue.iter().map(|batch| batch.bytes).sum::<usize>() >= UNCONTENDED_BYTES
+    }
+
+    /// Refuses unless each key still has the value that was read. That takes no read of the store,
+    /// since a key that has changed is in a recent layer, or in one that was `folded` meanwhile.
+    pub fn check_unchanged(&self, reads: &[Edit], folded: &Folded) -> Result<()> {
+        let folded = || std::iter::successors(folded.0.get(), |(_, next)| next.0.get());
+        let has_changed = |(key, read): &Edit| {
+            let last_folded = || folded().filter_map(|(layer, _)| layer.get(key)).last();
+            self.layers.recent(key).or_else(last_folded).is_some_and(|now| now != read)
+        };
+        match reads.iter().any(has_changed) {
+            true => Err(Error::unavailable("another call changed what this one had read; retry")),
+            false => Ok(()),
+        }
     }
 
     /// Applies a transaction and gives the slot that must be durable before anyone hears of it.
     /// That slot has not been sent, even if there is nothing to write.
-    pub fn stage(&mut self, lock: u64, edits: BTreeMap<Bytes, Option<Bytes>>) -> Result<Slot> {
+    pub fn stage(&mut self, group: u64, edits: BTreeMap<Bytes, Option<Bytes>>) -> Result<Slot> {
         let bytes: usize = edits.iter().map(|(key, value)| Edits::bytes_of(key, value)).sum();
         if bytes > TXN_BYTES_MAX {
             return Err(Error::invalid(format!(
@@ -98,7 +123,7 @@ impl Staging {
             return Ok(self.barrier());
         }
         self.admit()?;
-        *self.open_batch().bytes_by_lock.entry(lock).or_default() += bytes;
+        *self.open_batch().bytes_by_group.entry(group).or_default() += bytes;
         self.push(edits);
         Ok(self.last)
     }
@@ -181,9 +206,11 @@ impl Staging {
 
     /// Replaces the frozen layer with the checkpoint that has it. Freeing the layer takes a while,
     /// so it is handed back, to be dropped with no lock held.
-    pub fn thaw(&mut self, checkpoint: Map) -> Layer {
+    pub fn thaw(&mut self, checkpoint: Map) -> Arc<Folded> {
         self.floor = self.frozen_to.take().expect("a checkpoint starts by freezing");
         (self.layers.checkpoint, self.frozen_bytes) = (Arc::new(checkpoint), 0);
-        take(&mut self.layers.frozen)
+        let folded = take(&mut self.folded);
+        folded.0.get_or_init(|| (take(&mut self.layers.frozen), self.folded.clone()));
+        folded
     }
 }

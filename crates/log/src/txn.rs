@@ -1,24 +1,42 @@
 //! Transactions: read, decide, stage, and wait for the commit before answering.
+//!
+//! A transaction belongs to a *group*, which has one share of each slot, and locks one or more of
+//! the group's *members*. Locks make transactions that use the same keys take turns, but safety does
+//! not rest on them. A transaction remembers every value that it read, and staging compares each
+//! with the current one in the same step that applies the edits. So it takes effect as if it had
+//! run at that instant, or fails as `Unavailable` with no effect.
+//!
+//! A scan guards the entries that it returned. It does not guard against one added to its range.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::Result;
+use parking_lot::Mutex;
 
 use crate::Shard;
 use crate::fencing::Slot;
 use crate::format::Edit;
 use crate::locks::Guard;
+use crate::staging::Folded;
 
-/// Holds one lock key, so no other transaction under that key runs until this one is staged or
-/// dropped. It sees its own edits and all that are staged. Dropping it discards its edits.
+/// The member that stands for what a group's members share. It is locked after any other.
+pub const WHOLE_GROUP: u64 = u64::MAX - 1;
+
+/// It sees its own edits and all that are staged. Dropping it discards its edits and frees its locks.
 ///
 /// What it read may be stale or may never become durable. Nobody may hear of it, not even in a
 /// refusal, until [`Txn::commit`] has succeeded.
 pub struct Txn {
     shard: Shard,
-    lock: Guard,
+    group: u64,
+    /// In the order of their members.
+    locks: Vec<Guard<(u64, u64)>>,
+    reads: Mutex<Vec<Edit>>,
+    /// The edits that checkpoints have taken out of the leader's memory since it began.
+    folded: Arc<Folded>,
     edits: BTreeMap<Bytes, Option<Bytes>>,
 }
 
@@ -30,19 +48,34 @@ pub struct Staged {
 }
 
 impl Txn {
-    pub(crate) fn new(shard: Shard, lock: Guard) -> Self {
-        Self { shard, lock, edits: BTreeMap::new() }
+    pub(crate) fn new(shard: Shard, lock: Guard<(u64, u64)>) -> Self {
+        let (group, folded) = (lock.key.0, shard.staging().folded.clone());
+        let (reads, edits) = Default::default();
+        Self { shard, group, locks: vec![lock], reads, folded, edits }
     }
 
+    /// Reads through it are not checked again, which suits a value that never changes.
     pub fn shard(&self) -> &Shard {
         &self.shard
     }
 
-    pub async fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        match self.edits.get(key) {
-            Some(own) => Ok(own.clone()),
-            None => self.shard.get(key).await,
+    /// Locks one more member, unless it has that lock already. Members must be locked in rising
+    /// order, so that no two transactions wait for each other.
+    pub async fn lock(&mut self, member: u64) -> Result<()> {
+        if let Err(place) = self.locks.binary_search_by_key(&member, |lock| lock.key.1) {
+            assert_eq!(place, self.locks.len(), "member {member} is locked out of order");
+            self.locks.push(self.shard.lock(self.group, member).await?);
         }
+        Ok(())
+    }
+
+    pub async fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        if let Some(own) = self.edits.get(key) {
+            return Ok(own.clone());
+        }
+        let value = self.shard.get(key).await?;
+        self.reads.lock().push((Bytes::copy_from_slice(key), value.clone()));
+        Ok(value)
     }
 
     /// The first `limit` entries of `range`, in key order.
@@ -51,7 +84,10 @@ impl Txn {
             return Ok(Vec::new());
         }
         let own = Vec::from_iter(self.edits.range(range.clone()).map(clone_edit));
-        self.shard.view().scan_under(range, limit, own.into_iter()).await
+        let entries = self.shard.view().scan_under(range, limit, own.into_iter()).await?;
+        let read = entries.iter().filter(|(key, _)| !self.edits.contains_key(key));
+        self.reads.lock().extend(read.map(|(key, value)| (key.clone(), Some(value.clone()))));
+        Ok(entries)
     }
 
     pub fn put(&mut self, key: impl Into<Bytes>, value: impl Into<Bytes>) {
@@ -73,7 +109,7 @@ impl Txn {
         self.shard.count(counter).await
     }
 
-    /// Shows the edits to later transactions and frees the lock. After an error they are gone.
+    /// Shows the edits to later transactions and frees the locks. After an error they are gone.
     pub fn stage(self) -> Result<Staged> {
         self.stage_unsent().inspect(|staged| staged.shard.send())
     }
@@ -81,13 +117,21 @@ impl Txn {
     /// As [`Self::stage`], but it starts no PUT, which the caller's next commit would have to wait
     /// for. The edits keep their place in the log, and go with the next slot that anyone waits for.
     pub fn stage_unsent(self) -> Result<Staged> {
-        let slot = self.shard.stage(|staging| staging.stage(self.lock.key, self.edits))?;
+        let reads = self.reads.into_inner();
+        let slot = self.shard.stage(|staging| {
+            staging.check_unchanged(&reads, &self.folded)?;
+            staging.stage(self.group, self.edits)
+        })?;
         Ok(Staged { shard: self.shard, slot })
     }
 
     /// Returns once a slot PUT that began after this call has succeeded. After `Unavailable` the
     /// edits may or may not take effect.
     pub async fn commit(self) -> Result<()> {
+        // Any number of a group's members may have begun while it still had room.
+        if !self.edits.is_empty() {
+            self.shard.wait_for_share(self.group).await?;
+        }
         self.stage()?.durable().await
     }
 }

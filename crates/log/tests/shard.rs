@@ -210,3 +210,36 @@ async fn a_damaged_or_missing_slot_stops_a_takeover() -> Result<()> {
     assert_eq!(refusal().await, Some((ErrorKind::Corrupt, missing)));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_transaction_fails_if_what_it_read_has_changed_however_many_checkpoints_ago() {
+    for (checkpoints, scans, existed) in
+        (0..12).map(|case| (case % 3, case / 3 % 2 == 0, case / 6 == 0))
+    {
+        let shard = lead(&Arc::default()).await.unwrap();
+        put(&shard, "other", "old").await.unwrap();
+        if existed || scans {
+            put(&shard, "read", "old").await.unwrap();
+        }
+        let mut stale = shard.begin_on(1, 1).await.unwrap();
+        let mut sound = shard.begin_on(1, 2).await.unwrap();
+        match scans {
+            true => drop(stale.scan(prefix_range(b"r"), 10).await.unwrap()),
+            false => drop(stale.get(b"read").await.unwrap()),
+        }
+        sound.get(b"other").await.unwrap();
+        stale.put("stale", "");
+        sound.put("sound", "");
+
+        put(&shard, "read", "new").await.unwrap();
+        for _ in 0..checkpoints {
+            shard.checkpoint().await.unwrap();
+        }
+        assert_eq!(stale.commit().await.unwrap_err().kind, ErrorKind::Unavailable);
+        sound.commit().await.unwrap();
+        assert_eq!(
+            shard.scan(prefix_range(b"s"), 10).await.unwrap(),
+            [("sound".into(), "".into())]
+        );
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use forklog_core::{Error, FamilyId, Result};
+use forklog_core::{Error, FamilyId, Result, SessionId};
 use forklog_gc::Collector;
 use forklog_ledger::leases;
 use forklog_ledger::sessions::Session;
@@ -48,8 +48,21 @@ impl Led {
         led
     }
 
+    /// Locks the rows that a family's sessions share, such as its pins.
     pub(crate) async fn begin(&self, family: FamilyId) -> Result<Txn> {
         forklog_ledger::begin(&self.shard, family).await
+    }
+
+    pub(crate) async fn begin_on(&self, session: SessionId) -> Result<Txn> {
+        forklog_ledger::begin_on(&self.shard, session).await
+    }
+
+    /// Locks `session`, and `other` too if it is in the same family.
+    pub(crate) async fn begin_on_both(&self, session: SessionId, other: SessionId) -> Result<Txn> {
+        let other = if other.family == session.family { other } else { session };
+        let mut txn = self.begin_on(session.min(other)).await?;
+        forklog_ledger::lock(&mut txn, session.max(other)).await?;
+        Ok(txn)
     }
 
     /// Gives back what was read with no transaction, once it is known to have been current.

@@ -66,6 +66,27 @@ fn a_hot_family_does_not_starve_its_neighbour() {
 }
 
 #[test]
+fn a_family_of_many_hot_sessions_does_not_starve_its_neighbour() {
+    World::run(0, async |world| {
+        let shard = lead(&Process::new(&world, "a")).await;
+        let begun = join_all((0..1000).map(|member| shard.begin_on(1, member))).await;
+        let hot = join_all(begun.into_iter().zip(0_u64..).map(|(txn, member)| {
+            let mut txn = txn.unwrap();
+            txn.put(member.to_le_bytes().to_vec(), vec![0; 60_000]);
+            txn.commit()
+        }));
+        let neighbour = async {
+            sleep(SECOND / 10).await;
+            let started = Instant::now();
+            write(&shard, 2, 100).await.unwrap();
+            started.elapsed()
+        };
+        let (commits, waited) = futures::join!(hot, neighbour);
+        assert!(commits.iter().all(Result::is_ok) && waited < SECOND / 4, "{waited:?}");
+    });
+}
+
+#[test]
 fn overload_is_refused_at_once_and_passes() {
     World::run(0, async |world| {
         let shard = lead(&Process::new(&world, "a")).await;

@@ -86,7 +86,7 @@ async fn expire(led: &Led, retention: Duration) -> Result<()> {
     loop {
         let (page, next) = sessions::list(&led.shard, &Labels::new(), after, PAGE_ROWS).await?;
         for id in page.into_iter().filter(is_forgotten).map(|session| session.id) {
-            let mut txn = led.begin(id.family).await?;
+            let mut txn = led.begin_on(id).await?;
             let Some(session) = txn.row(id).await?.filter(is_forgotten) else { continue };
             match led.delete(&mut txn, session).await {
                 Err(error) if error.kind == ErrorKind::Held => continue,

@@ -13,14 +13,14 @@ pub fn register(routes: &mut Routes) {
 }
 
 async fn append(led: Arc<Led>, Append { lease, after, change }: Append) -> Result<Position> {
-    let mut txn = led.begin(lease.session.family).await?;
+    let mut txn = led.begin_on(lease.session).await?;
     let outcome = leases::append(&mut txn, lease, after, change, led.node.env.now()).await;
     led.holders.renew(lease);
     finish(txn, outcome).await
 }
 
 async fn fold(led: Arc<Led>, Fold { lease, position, root }: Fold) -> Result<()> {
-    let mut txn = led.begin(lease.session.family).await?;
+    let mut txn = led.begin_on(lease.session).await?;
     let outcome = leases::fold(&mut txn, lease, position, root).await;
     finish(txn, outcome).await
 }
@@ -30,7 +30,7 @@ async fn confirm_lease(led: Arc<Led>, ConfirmLease { lease }: ConfirmLease) -> R
 }
 
 async fn release(led: Arc<Led>, Release { lease }: Release) -> Result<Position> {
-    let mut txn = led.begin(lease.session.family).await?;
+    let mut txn = led.begin_on(lease.session).await?;
     let outcome = leases::release(&mut txn, lease, led.node.env.now()).await;
     led.holders.forget(lease);
     finish(txn, outcome).await

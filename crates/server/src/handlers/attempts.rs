@@ -75,7 +75,7 @@ async fn remember(led: &Led, series: &Keyed, refusal: &Error) -> Result<()> {
     let mut txn = match series.scope {
         Scope::Shard => led.shard.begin(NO_FAMILY_LOCK).await?,
         Scope::Session(session) => {
-            let txn = led.begin(session.family).await?;
+            let txn = led.begin_on(session).await?;
             // No copy can change a session that is gone, and nothing would collect the row.
             if txn.row::<Session>(session).await?.is_none() {
                 return txn.commit().await;

@@ -86,7 +86,7 @@ async fn pin_base(led: Arc<Led>, call: PinBase) -> Result<(BaseId, ChunkRef)> {
 
 async fn hold_at(led: Arc<Led>, HoldAt { at, user }: HoldAt) -> Result<Held> {
     led.settle(at, AfterFlush::CarryOn).await?;
-    let txn = led.begin(at.session.family).await?;
+    let txn = led.begin_on(at.session).await?;
     match sessions::get(&txn, at.session).await.and_then(|session| session.resolve(at.when)) {
         Ok(point) => pin_point(&led, txn, point, user).await,
         Err(refusal) => finish(txn, Err(refusal)).await,
@@ -94,7 +94,7 @@ async fn hold_at(led: Arc<Led>, HoldAt { at, user }: HoldAt) -> Result<Held> {
 }
 
 async fn hold_point(led: Arc<Led>, HoldPoint { point, user }: HoldPoint) -> Result<Held> {
-    pin_point(&led, led.begin(point.session.family).await?, point, user).await
+    pin_point(&led, led.begin_on(point.session).await?, point, user).await
 }
 
 /// A pin may last for good and can never be compacted, so any tail is folded first. Otherwise it
@@ -108,7 +108,7 @@ async fn pin_point(led: &Led, mut txn: Txn, point: Point, user: UploadId) -> Res
         let root = Tree::open(led.node.chunks.clone(), &held.snapshot).fold(&writer).await?;
         writer.flush().await?;
         held.snapshot = Snapshot::of_root(root);
-        txn = led.begin(point.session.family).await?;
+        txn = led.begin_on(point.session).await?;
     }
     pins::pass_on(&mut txn, work.id, user, point, held.snapshot.root).await?;
     finish(txn, Ok(held)).await

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use forklog_core::limits::FORK_COUNT_MAX;
 use forklog_core::{Error, Result};
 use forklog_ledger::keys::{Keyed, Scope};
-use forklog_ledger::sessions;
+use forklog_ledger::{history, sessions};
 use forklog_log::Txn;
 use forklog_protocol::Attempt;
 use forklog_protocol::api::{Resume, Resumed, Spawn, Spawned};
@@ -31,7 +31,7 @@ async fn resume(led: Arc<Led>, call: Resume, attempt: Attempt) -> Result<Resumed
     let _flight = led.flights.enter(&keyed).await?;
     let _admitted = led.node.mounts.admit(1).await?;
 
-    let mut txn = led.begin(call.session.family).await?;
+    let mut txn = led.begin_on(call.session).await?;
     let plan = match request.recall(&mut txn).await.transpose() {
         Some(repeat) => repeat,
         None => acquire(&request, &mut txn, &call).await,
@@ -65,11 +65,14 @@ async fn spawn(led: Arc<Led>, call: Spawn, attempt: Attempt) -> Result<Spawned> 
     led.settle_unless_repeated(&keyed, call.from).await?;
     let _admitted = led.node.mounts.admit(call.count).await?;
 
-    let mut txn = led.begin(parent.family).await?;
+    let mut txn = led.begin_on(parent).await?;
     let plan = async {
         if let Some(repeat) = request.recall(&mut txn).await? {
             return Ok(repeat);
         }
+        // Read into the cache now, since the fork takes the whole family's lock.
+        let at = sessions::get(&txn, parent).await?.resolve(call.from.when)?;
+        history::snapshot(&txn, at).await?;
         let (from, children) = led.fork(&mut txn, call.from, call.count, &call.labels).await?;
         request.acquire(&mut txn, from, children).await
     }

@@ -30,7 +30,7 @@ async fn flush(led: Arc<Led>, lease: LeaseId, then: AfterFlush) -> Result<Saved>
         Err(error) if error.kind == ErrorKind::Fenced => {}
         Err(error) => return led.confirmed(Err(error)).await,
     }
-    let mut txn = led.begin(lease.session.family).await?;
+    let mut txn = led.begin_on(lease.session).await?;
     let outcome = end(&led, &mut txn, lease, then).await;
     finish(txn, outcome).await?.map(saved)
 }

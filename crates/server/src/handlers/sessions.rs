@@ -34,7 +34,7 @@ async fn fork(led: Arc<Led>, call: Fork) -> Result<Forked> {
     let keyed = Keyed::new(Scope::Session(parent), &call.key, &call)?;
     led.settle_unless_repeated(&keyed, call.from).await?;
 
-    let mut txn = led.begin(parent.family).await?;
+    let mut txn = led.begin_on(parent).await?;
     let outcome = async {
         if let Some(first) = keyed.recall(&txn).await? {
             return Ok(first);
@@ -51,7 +51,7 @@ async fn fork(led: Arc<Led>, call: Fork) -> Result<Forked> {
 }
 
 async fn trim(led: Arc<Led>, call: Trim) -> Result<Trimmed> {
-    let mut txn = led.begin(call.session.family).await?;
+    let mut txn = led.begin_on(call.session).await?;
     let outcome = async {
         let mut session = sessions::get(&txn, call.session).await?;
         sessions::trim(&mut txn, &mut session, call.before).await?;
@@ -62,7 +62,7 @@ async fn trim(led: Arc<Led>, call: Trim) -> Result<Trimmed> {
 }
 
 async fn delete(led: Arc<Led>, Delete { session: id }: Delete) -> Result<Deleted> {
-    let mut txn = led.begin(id.family).await?;
+    let mut txn = led.begin_on(id).await?;
     let outcome = match txn.row::<Session>(id).await? {
         Some(session) => led.delete(&mut txn, session).await,
         None => sessions::check_deleted(&txn, id).await,

@@ -92,7 +92,7 @@ async fn a_mount_that_was_handed_out_is_never_moved() {
     assert_eq!(rig.ok(call).await, first);
 }
 
-/// Resumes, and takes the family's lock so that the server records nothing after the acquire.
+/// Resumes, and takes the session's lock so that the server records nothing after the acquire.
 async fn resume_then_lock(rig: &Rig, call: &Resume) -> (Resumed, Txn) {
     let id = call.session;
     let led = rig.node().led().into_iter().find(|led| led.shard.id() == id.shard()).unwrap();
@@ -101,7 +101,7 @@ async fn resume_then_lock(rig: &Rig, call: &Resume) -> (Resumed, Txn) {
     }
     let lock = async {
         sleep(Duration::from_millis(100)).await;
-        forklog_ledger::begin(&led.shard, id.family).await.unwrap()
+        forklog_ledger::begin_on(&led.shard, id).await.unwrap()
     };
     tokio::join!(rig.ok(call.clone()), lock)
 }

@@ -82,7 +82,7 @@ async fn heartbeats_count_while_a_new_leader_cannot_look_their_leases_up() {
     rig.set_health("a", Health::Late);
     rig.restart_server().await;
     let led = rig.node().led().into_iter().find(|led| led.shard.id() == session.shard()).unwrap();
-    let lock = forklog_ledger::begin(&led.shard, session.family).await.unwrap();
+    let lock = forklog_ledger::begin_on(&led.shard, session).await.unwrap();
     rig.set_health("a", Health::Well);
     sleep(2 * LEASE_TERM).await;
     // Only the heartbeats that came meanwhile can now speak for the host.
@@ -275,4 +275,16 @@ async fn the_tail_is_bounded_across_generations_and_a_fold_changes_no_answer() {
     rig.ok(mount.folded().await).await;
     rig.ok(fold).await;
     assert_eq!(rig.snapshot(rig.head(session).await).await.tail.len(), 0, "a late repeat");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_is_resumed_saved_and_paused_while_its_family_and_its_parent_are_locked() {
+    let rig = Rig::start().await;
+    let parent = rig.session().await;
+    let child = rig.child(parent).await;
+    let led = rig.node().led().into_iter().find(|led| led.shard.id() == child.shard()).unwrap();
+    let _parent = forklog_ledger::begin_on(&led.shard, parent).await.unwrap();
+    let _family = forklog_ledger::begin(&led.shard, parent.family).await.unwrap();
+    rig.write(child, &[("file", 10)]).await;
+    assert_eq!(rig.head(child).await.position, Position(1));
 }

@@ -37,7 +37,7 @@ pub struct Attempt<'a> {
 
 impl<'a> Attempt<'a> {
     pub async fn begin(led: &'a Led, call: &'a Merge) -> Result<Self> {
-        let mut txn = led.begin(call.into.family).await?;
+        let mut txn = led.begin_on_both(call.into, call.from.session).await?;
         let session = sessions::get(&txn, call.into).await?;
         led.check_unheld(&session).await?;
         let work = led.open_work(&mut txn, call.into.family).await?;
@@ -66,7 +66,7 @@ impl<'a> Attempt<'a> {
 
     /// Holds the target as it is now, and says whether it had moved.
     pub async fn follow_target(&mut self) -> Result<bool> {
-        let mut txn = self.led.begin(self.call.into.family).await?;
+        let mut txn = self.led.begin_on(self.call.into).await?;
         let session = sessions::get(&txn, self.call.into).await?;
         self.led.check_unheld(&session).await?;
         if self.is_against(&session) {
@@ -98,7 +98,7 @@ impl<'a> Attempt<'a> {
     pub async fn finish(&self, plan: Plan, keyed: &Keyed) -> Result<Option<(Merged, Staged)>> {
         let Self { led, call, work, source, .. } = self;
         let change = self.change(&plan.action).await?;
-        let mut txn = led.begin(call.into.family).await?;
+        let mut txn = led.begin_on(call.into).await?;
         let mut session = sessions::get(&txn, call.into).await?;
         if !self.is_against(&session) {
             return Ok(None);

@@ -23,7 +23,7 @@ pub fn start_if_long(led: &Arc<Led>, target: SessionId) {
 async fn fold_if_long(led: &Led, target: SessionId) -> Result<()> {
     // A key of its own, since merges go on meanwhile.
     let _alone = led.merge_turns.acquire(!turn_of(target)).await?;
-    let mut txn = led.begin(target.family).await?;
+    let mut txn = led.begin_on(target).await?;
     let head = sessions::get(&txn, target).await?.at_head();
     let recipe = history::record(&txn, head).await?.recipe;
     if recipe.tail_bytes < TAIL_BYTES_MAX / 2
@@ -39,7 +39,7 @@ async fn fold_if_long(led: &Led, target: SessionId) -> Result<()> {
     let root = Tree::open(led.node.chunks.clone(), &held.snapshot).fold(&writer).await?;
     writer.flush().await?;
 
-    let mut txn = led.begin(target.family).await?;
+    let mut txn = led.begin_on(target).await?;
     let session = sessions::get(&txn, target).await?;
     history::fold(&mut txn, &session, head.position, root).await?;
     uploads::close(&mut txn, work.id).await?;

@@ -96,7 +96,7 @@ impl Attempt<'_> {
             self.led.shard.settled().await?;
             return Ok(state(&self.led.hold_point(&self.work, point).await?));
         }
-        let mut txn = self.led.begin(point.session.family).await?;
+        let mut txn = self.led.begin_on(point.session).await?;
         let held = pins::hold(&mut txn, self.work.id, point).await?;
         drop(txn.stage_unsent()?);
         Ok(state(&held))

@@ -42,7 +42,7 @@ impl Request<'_> {
         // Only a repeat can widen it.
         let audience = placement.audience.with(self.attempt);
         if std::mem::replace(&mut placement.audience, audience) != audience {
-            self.commit(self.led.begin(placement.from.session.family).await?, &placement).await?;
+            self.commit(self.led.begin_on(placement.from.session).await?, &placement).await?;
         }
         Ok((placement.from.position, mounts))
     }
@@ -95,10 +95,11 @@ impl Request<'_> {
     async fn relocate(
         &self,
         placement: &mut Placement,
-        group: Vec<Seat>,
+        mut group: Vec<Seat>,
         failed: &[HostRun],
         cause: Error,
     ) -> Result<Vec<Seat>> {
+        group.sort_by_key(|seat| seat.grant.lease);
         let host = &group[0].host;
         tracing::warn!(host = host.name, %cause, "could not mount");
         self.led.node.hosts.suspect(host);
@@ -108,11 +109,12 @@ impl Request<'_> {
         let base = &group[0].grant.files.base;
         let hosts = may_try.then(|| self.choose(base, &indexes, failed).ok()).flatten();
 
-        let mut txn = self.led.begin(placement.from.session.family).await?;
+        let mut txn = self.led.begin_on(placement.from.session).await?;
         let (mut seats, mut lost) = (Vec::new(), None);
         for (number, seat) in group.iter().enumerate() {
-            let mut session = match session_of(&txn, seat.grant.lease).await {
+            let mut session = match session_of(&mut txn, seat.grant.lease).await {
                 Ok(session) => session,
+                Err(error) if error.is_retryable() => return Err(error),
                 Err(error) => {
                     lost = Some(error);
                     continue;

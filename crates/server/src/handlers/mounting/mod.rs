@@ -103,7 +103,7 @@ impl<'a> Request<'a> {
                     Seat::new(lease, holder, self.files(txn, &session, &holds[0].recipe).await?)
                 }
                 None if placement.places[index].given_up => {
-                    let base = families::get(txn, session.id.family).await?.base_root;
+                    let base = families::base(txn, session.id.family).await?.1;
                     let host = self.choose(&base, &[index], &[])?.remove(0);
                     self.reseat(txn, &mut session, host).await?
                 }
@@ -162,8 +162,9 @@ impl<'a> Request<'a> {
     }
 }
 
-/// The session, if no later lease has been granted.
-async fn session_of(txn: &Txn, lease: LeaseId) -> Result<Session> {
+/// Locks the session and gives it, if no later lease has been granted.
+async fn session_of(txn: &mut Txn, lease: LeaseId) -> Result<Session> {
+    forklog_ledger::lock(txn, lease.session).await?;
     let session = txn.row::<Session>(lease.session).await?;
     session.filter(|session| session.lease() == lease).ok_or_else(|| leases::fenced(lease))
 }
