@@ -71,7 +71,7 @@ pub struct LeaseId {
 pub struct UploadId {
     pub family: FamilyId,
     /// Counts from 1 and is never reused in the shard.
-    pub number: u32,
+    pub number: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -162,9 +162,9 @@ id_forms!(LeaseId, "lease", "l", (s: u16, f: u64, n: u64, e: u64) <=> LeaseId {
     session: SessionId { family: FamilyId { shard: ShardId(s), number: f }, number: n },
     epoch: Epoch(e),
 });
-id_forms!(UploadId, "upload", "u", (s: u16, f: u64, u: u32) <=>
+id_forms!(UploadId, "upload", "u", (s: u16, f: u64, u: u64) <=>
     UploadId { family: FamilyId { shard: ShardId(s), number: f }, number: u });
-id_forms!(PackId, "pack", "p", (s: u16, f: u64, u: u32, i: u32) <=> PackId {
+id_forms!(PackId, "pack", "p", (s: u16, f: u64, u: u64, i: u32) <=> PackId {
     upload: UploadId { family: FamilyId { shard: ShardId(s), number: f }, number: u },
     index: i,
 });

@@ -84,7 +84,7 @@ pub async fn finish_import(
     let import = importing(txn, upload).await?;
     if let Some(first) = import.keyed.recall(txn).await? {
         // Left open for the collector, so that a repeat of this call finds the key too.
-        return Ok(first);
+        return Ok(Imported { base: first });
     }
     if root.pack.upload != upload && import.from.is_none() {
         return Err(Error::invalid(format!("the root is not in a pack of upload {upload}")));
@@ -97,7 +97,7 @@ pub async fn finish_import(
         txn.set((from.0, upload), &Use::WhileFamilyLasts);
     }
     uploads::close(txn, upload).await?;
-    import.keyed.remember(txn, &Imported { base: id });
+    import.keyed.remember(txn, &id);
     txn.set(id, &Base { id, root, import, created: now.seconds });
     Ok(Imported { base: id })
 }

@@ -89,7 +89,12 @@ pub enum Cause {
     Created,
     Forked,
     Saved(Epoch),
-    Merged { source: Point, policy: Box<MergePolicy> },
+    Merged {
+        #[serde(with = "crate::stored")]
+        source: Point,
+        #[serde(with = "crate::stored")]
+        policy: Box<MergePolicy>,
+    },
 }
 
 /// An edge from a session at `at` to one of its ancestors.
@@ -97,10 +102,12 @@ pub enum Cause {
 pub struct Link {
     pub at: Position,
     pub depth: u64,
+    #[serde(with = "crate::stored")]
     pub to: Point,
     pub to_depth: u64,
     /// The edge does not count for a path that any of these excludes. There are several once the
     /// collector has joined the edges on either side of a deleted session.
+    #[serde(with = "crate::stored")]
     pub policies: Vec<MergePolicy>,
     /// The upload under which `to` is pinned, if it is in another family.
     pub pin: Option<UploadId>,

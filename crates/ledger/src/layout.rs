@@ -169,11 +169,11 @@ rows! {
 
     Family: |family: FamilyId| Key::of_family(family).tag(FAMILY);
     Upload: |upload: UploadId|
-        Key::of_family(upload.family).tag(UPLOAD).number(upload.number.into());
+        Key::of_family(upload.family).tag(UPLOAD).number(upload.number);
     Pin: |(owner, user): (FamilyId, UploadId)|
-        Key::of_family(owner).tag(PIN).family(user.family).number(user.number.into());
+        Key::of_family(owner).tag(PIN).family(user.family).number(user.number);
     Use: |(owner, user): (FamilyId, UploadId)|
-        Key::of_family(user.family).tag(USE).family(owner).number(user.number.into());
+        Key::of_family(user.family).tag(USE).family(owner).number(user.number);
 
     Session: |session: SessionId| Key::of_session(session).tag(SESSION);
     Links: |point: Point| Key::at(point, LINKS);

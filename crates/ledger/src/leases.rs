@@ -13,6 +13,7 @@ use crate::{Reader, Writer};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holder {
+    #[serde(with = "crate::stored")]
     pub host: HostRun,
     /// Open for as long as the lease, and holding the state that it acquired.
     pub upload: UploadId,

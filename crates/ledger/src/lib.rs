@@ -13,6 +13,7 @@ mod layout;
 pub mod leases;
 pub mod pins;
 pub mod sessions;
+pub mod stored;
 mod table;
 pub mod uploads;
 

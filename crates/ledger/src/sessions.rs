@@ -25,6 +25,7 @@ const EVERY: Digest = Digest([0; 16]);
 pub struct Session {
     pub id: SessionId,
     /// What it was forked from.
+    #[serde(with = "crate::stored")]
     pub parent: Option<Point>,
     /// The positions from `oldest` to `head` are retained.
     pub oldest: Position,
@@ -32,6 +33,7 @@ pub struct Session {
     pub epoch: Epoch,
     pub holder: Option<Holder>,
     /// The host that wrote the newest record.
+    #[serde(with = "crate::stored")]
     pub written_on: Option<Address>,
     pub labels: Labels,
     /// Seconds since the Unix epoch.

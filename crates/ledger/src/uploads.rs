@@ -15,9 +15,6 @@ use crate::history::Recipe;
 use crate::layout::UPLOAD_COUNTER;
 use crate::{Reader, Writer, families};
 
-/// Inode numbers give the upload 30 bits.
-const NUMBER_MAX: u64 = (1 << 30) - 1;
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Upload {
     Open(Open),
@@ -53,6 +50,7 @@ pub struct Closed {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
     /// `None` for a base.
+    #[serde(with = "crate::stored")]
     pub point: Option<Point>,
     pub recipe: Recipe,
 }
@@ -79,12 +77,7 @@ pub(crate) async fn open_holding(
     purpose: Purpose,
     holds: Vec<Hold>,
 ) -> Result<UploadId> {
-    let number = txn.next(UPLOAD_COUNTER).await?;
-    if number > NUMBER_MAX {
-        return Err(Error::invalid(format!("shard {} has used all its uploads", family.shard))
-            .with_hint("add shards, and create new sessions"));
-    }
-    let upload = UploadId { family, number: number as u32 };
+    let upload = UploadId { family, number: txn.next(UPLOAD_COUNTER).await? };
     txn.set(upload, &Upload::Open(Open { purpose, holds }));
     Ok(upload)
 }

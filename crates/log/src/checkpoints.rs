@@ -48,7 +48,7 @@ pub fn is_checkpoint(pack: PackId) -> bool {
 
 impl Checkpointer {
     pub fn new(shard: Shard, driver: Driver, head: Head) -> Self {
-        let upload = UploadId { family: family(shard.id()), number: head.term };
+        let upload = UploadId { family: family(shard.id()), number: head.term.into() };
         let backend = shard.backend();
         let (store, writer) =
             (backend.store.clone(), PackWriter::new(backend.chunks.clone(), upload));
@@ -142,7 +142,7 @@ impl Checkpointer {
             let Some(Ok(pack)) = key.rsplit('/').next().map(str::parse::<PackId>) else { continue };
             if live_bytes.get(&pack).is_some_and(|live: &u64| is_sparse(*live, size)) {
                 self.sparse.insert(pack);
-            } else if pack.upload.number <= self.head.term && !needed.contains(&pack) {
+            } else if pack.upload.number <= u64::from(self.head.term) && !needed.contains(&pack) {
                 unused.push(key);
                 dead.push(pack);
             }

@@ -55,7 +55,7 @@ impl History {
         self.retained.insert(at);
         let Some(to) = to else { return };
         self.made += 1;
-        let upload = UploadId { family: at.session.family, number: self.made };
+        let upload = UploadId { family: at.session.family, number: self.made.into() };
         let pin = (to.session.family != upload.family).then_some(upload);
         self.pins.extend(pin.map(|pin| (pin, to)));
         let to_depth = self.records[&to];

@@ -60,7 +60,7 @@ impl Packs for MemoryPacks {
 
 /// An upload of family 1 in shard 0.
 pub fn upload(number: u32) -> UploadId {
-    UploadId { family: FamilyId { shard: ShardId(0), number: 1 }, number }
+    UploadId { family: FamilyId { shard: ShardId(0), number: 1 }, number: number.into() }
 }
 
 /// Names that all have one [`name_hash`](crate::name_hash). The hash multiplies their numbers by

@@ -39,7 +39,7 @@ pub fn pack(family: u32, index: u32) -> PackId {
 }
 
 pub fn contents(pack: PackId) -> Bytes {
-    let start = (pack.upload.number * 7919 + pack.index) as usize;
+    let start = (pack.upload.number * 7919 + u64::from(pack.index)) as usize;
     NOISE.slice(start..start + PACK_BYTES)
 }
 

@@ -67,7 +67,7 @@ impl Rig {
     /// Each session has empty caches of its own.
     pub fn mount(&self, fuse: &Fuse, snapshot: Snapshot, owner: Owner) -> Session<'_> {
         let upload = upload(self.leases.fetch_add(1, Ordering::Relaxed));
-        let session = SessionId { family: upload.family, number: upload.number.into() };
+        let session = SessionId { family: upload.family, number: upload.number };
         let lease = LeaseId { session, epoch: Epoch(1) };
         let saved = Arc::new(Mutex::new(snapshot.clone()));
         let files = Files { snapshot, owner: Some(owner), base: self.base, written_on: None };

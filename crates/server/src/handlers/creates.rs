@@ -31,7 +31,7 @@ async fn create(led: Arc<Led>, call: Create) -> Result<Created> {
     let keyed = Keyed::new(Scope::Shard, &call.key, &call)?;
     let _flight = led.flights.enter(&keyed).await?;
     if let Some(first) = keyed.recall(&led.shard).await.transpose() {
-        return led.confirmed(first).await;
+        return led.confirmed(first.map(|session| Created { session })).await;
     }
     match next_shard(&led, keyed.key).await? {
         Some(shard) => {
@@ -64,6 +64,6 @@ async fn create_here(led: &Led, call: Create, keyed: Keyed) -> Result<Created> {
     let mut txn = led.begin(family).await?;
     let now = led.node.env.now();
     let session = sessions::create(&mut txn, work.id, base, &call.labels, keyed.key, now).await?;
-    keyed.remember(&mut txn, &Created { session });
+    keyed.remember(&mut txn, &session);
     finish(txn, Ok(Created { session })).await
 }

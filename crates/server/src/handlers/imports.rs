@@ -27,7 +27,7 @@ async fn begin_import(led: Arc<Led>, call: BeginImport) -> Result<ImportBegun> {
     call.name.as_deref().map_or(Ok(()), limits::check_base_name)?;
     let keyed = Keyed::new(Scope::Shard, &call.key, &call)?;
     if let Some(first) = keyed.recall(&led.shard).await.transpose() {
-        return led.confirmed(first.map(ImportBegun::Done)).await;
+        return led.confirmed(first.map(|base| ImportBegun::Done(Imported { base }))).await;
     }
     let (mut txn, from) = match &call.from {
         Some(from) => led.begin_on_base(from).await.map(|(txn, base)| (txn, Some(base)))?,

@@ -39,8 +39,7 @@ impl Editor {
     async fn set(&mut self, name: &str, size: Option<usize>) -> Edits {
         self.files_made += 1;
         let (name, parent) = (Bytes::from(name.to_owned()), Ino::ROOT);
-        let fresh =
-            Ino((u64::from(self.writer.upload().number) << 24) + u64::from(self.files_made));
+        let fresh = Ino((self.writer.upload().number << 24) + u64::from(self.files_made));
         let ino = self.tree.lookup(parent, &name).await.unwrap().map_or(fresh, |entry| entry.ino);
         let old = self.tree.extents(ino, 0..u64::MAX).await.unwrap();
         let mut edits =

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 pub struct Placement {
+    #[serde(with = "forklog_ledger::stored")]
     pub from: Point,
     /// The sessions are numbered on from this one.
     pub first: u64,
