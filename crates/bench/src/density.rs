@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::data::Repository;
 use crate::report::Latencies;
 use crate::rig::Rig;
-use crate::system::{Context, Usage, check, git, numbers_after, output};
+use crate::system::{self, Context, Usage, check, git, numbers_after, output};
 use crate::{Common, Report};
 
 /// The kernel keeps about 1.5 KB for each file of each mount, so a thousand Linux trees do not fit.
@@ -120,11 +120,7 @@ impl Host<'_> {
     async fn idle_cores(&self, rest: Duration) -> Result<f64> {
         let cpu_seconds = async || {
             tokio::time::sleep(rest).await;
-            let stat = fs::read_to_string(self.proc_file("stat")?).doing("reading CPU time")?;
-            let user_and_system =
-                stat.rsplit(") ").next().unwrap_or("").split(' ').skip(11).take(2);
-            let ticks: Result<f64, _> = user_and_system.map(str::parse::<f64>).sum();
-            Result::<_>::Ok(ticks.doing("reading CPU time")? / 100.0)
+            system::cpu_seconds(self.rig.pid("host-0")?)
         };
         let before = cpu_seconds().await?;
         Ok((cpu_seconds().await? - before) / rest.as_secs_f64())
@@ -135,8 +131,7 @@ impl Host<'_> {
     }
 
     fn proc_file(&self, name: &str) -> Result<String> {
-        let pid = self.rig.cluster.pid("host-0")?.ok_or("it has stopped").doing("host-0")?;
-        Ok(format!("/proc/{pid}/{name}"))
+        Ok(format!("/proc/{}/{name}", self.rig.pid("host-0")?))
     }
 }
 

@@ -38,6 +38,8 @@ enum Benchmark {
     Storm(storm::Args),
     /// 80,000 resumes beside 40,000 live sessions, on simulated hosts that mount nothing
     Scale(scale::Args),
+    /// What 30,000 idle simulated hosts cost each server, while some come and go
+    Idle(scale::idle::Args),
     /// Small and large saves, beside a bare PUT and beside tar.zst
     Sync,
     /// Getting back to work after a host or a server is killed
@@ -60,6 +62,9 @@ enum Benchmark {
     Cost(cost::Args),
     /// Plays one host's sandboxes in a storm across several machines
     StormWorker(storm::WorkerArgs),
+    /// Plays some of the hosts of `idle`
+    #[command(hide = true)]
+    IdleWorker(scale::idle::WorkerArgs),
 }
 
 #[derive(Debug, clap::Args)]
@@ -101,6 +106,8 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
     let mut report = match benchmark {
         Benchmark::Storm(args) => storm::run(&args, &common).await?,
         Benchmark::Scale(args) => scale::run(&args, &common).await?,
+        Benchmark::Idle(args) => scale::idle::run(&args, &common).await?,
+        Benchmark::IdleWorker(args) => match scale::idle::work(&args).await? {},
         Benchmark::Sync => sync::run(&common).await?,
         Benchmark::Preempt => preempt::run(&common).await?,
         Benchmark::Growth(args) => growth::run(&args, &common).await?,

@@ -51,6 +51,10 @@ impl Rig {
         let value = outcome?;
         stopped.map(|_| value)
     }
+
+    pub fn pid(&self, node: &str) -> Result<u32> {
+        self.cluster.pid(node)?.ok_or("it has stopped").doing(node)
+    }
 }
 
 /// The base that `--base` names, or else the one for this scale, made in `scratch`.

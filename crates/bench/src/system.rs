@@ -73,6 +73,14 @@ impl Usage {
     }
 }
 
+/// The CPU that a process has used, in the kernel and outside it.
+pub fn cpu_seconds(pid: u32) -> Result<f64> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).doing("reading CPU time")?;
+    let user_and_system = stat.rsplit(") ").next().unwrap_or("").split(' ').skip(11).take(2);
+    let ticks: Result<f64, _> = user_and_system.map(str::parse::<f64>).sum();
+    Ok(ticks.doing("reading CPU time")? / 100.0)
+}
+
 /// The numbers on the line of a `/proc` file that starts with `label`.
 pub fn numbers_after(file: &str, label: &str) -> Result<Vec<f64>> {
     let text = std::fs::read_to_string(file).doing(file)?;

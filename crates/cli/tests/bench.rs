@@ -33,6 +33,11 @@ fn simulated_hosts_serve_a_storm() {
 }
 
 #[test]
+fn every_server_hears_of_every_idle_host() {
+    assert_eq!(bench("idle")["hosts"], 100);
+}
+
+#[test]
 fn an_imported_base_exports_as_it_was() {
     assert_eq!(bench("import")["import"]["count"], 3);
 }

@@ -1,22 +1,25 @@
-//! Thousands of real hosts in one process. Each has its own address, connections and heartbeats,
-//! and keeps its workspaces in a table instead of mounting them.
+//! Thousands of real hosts in one process. Each has its own address, cache, heartbeats and
+//! connections to the servers, and keeps its workspaces in a table instead of mounting them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use forklog_core::{ChunkRef, Env, LeaseId, Result, Store, StorePacks};
+use forklog_cache::HostCache;
+use forklog_core::{ChunkRef, Env, LeaseId, Result, Store};
 use forklog_host::{Config, Host, Limits, Parts};
-use forklog_net::{Listener, Throttle, connect, routes};
+use forklog_net::{Credentials, Listener, Throttle, connect, routes};
 use forklog_protocol::api::Owner;
-use forklog_protocol::{Address, Router, Servers};
+use forklog_protocol::{Address, Net, Router, Servers};
 use forklog_tree::Chunks;
 use forklog_workspace::{Mounted, Mounter, Workspace};
 use parking_lot::Mutex;
 
 use crate::system::Context;
 
-const CACHE_BYTES: u64 = 1 << 30;
+/// Small, since one machine holds thousands, but large enough for the working set.
+const BLOCK_CACHE_BYTES: u64 = 8 << 20;
+const CHUNK_CACHE_BYTES: u64 = 2 << 20;
 pub const OWNER: Owner = Owner { uid: 0, gid: 0 };
 
 pub struct Fleet {
@@ -29,45 +32,75 @@ struct Table(Mutex<HashMap<LeaseId, Workspace>>);
 
 struct Unmounted(LeaseId);
 
+/// What the hosts of one process share.
+pub struct Machine {
+    name: String,
+    address: Address,
+    credentials: Credentials,
+    servers: Vec<Address>,
+    store: Arc<dyn Store>,
+    /// Connections for each pair of hosts would take more descriptors than a process gets.
+    to_peers: Net,
+    table: Arc<Table>,
+}
+
+impl Machine {
+    pub fn new(listener: &Listener, servers: Vec<Address>, store: Arc<dyn Store>) -> Self {
+        let credentials = listener.credentials().clone();
+        Self {
+            name: format!("fleet-{:x}", Env::real().random()),
+            address: listener.address().clone(),
+            to_peers: connect(&credentials, &Throttle::default()),
+            credentials,
+            servers,
+            store,
+            table: Arc::default(),
+        }
+    }
+
+    pub fn start_host(&self, number: usize) -> (Host, HostCache) {
+        let name = format!("{}-{number}", self.name);
+        let address = Address(format!("{}/{name}", self.address).into());
+        let blocks =
+            forklog_cache::Config { memory_bytes: BLOCK_CACHE_BYTES, ..Default::default() };
+        let cache =
+            HostCache::new(self.store.clone(), self.to_peers.clone(), address.clone(), blocks);
+        let config = Config {
+            name,
+            machine: self.name.clone(),
+            zone: String::new(),
+            capacity: 1000,
+            address,
+            owner: OWNER,
+            limits: Limits::default(),
+        };
+        let net = connect(&self.credentials, &Throttle::default());
+        let parts = Parts {
+            env: Env::real(),
+            servers: Servers::new(net, self.servers.clone()),
+            chunks: Chunks::new(Arc::new(cache.clone()), CHUNK_CACHE_BYTES),
+            mounter: self.table.clone(),
+            peers: Some(Arc::new(cache.clone())),
+        };
+        (Host::start(config, parts), cache)
+    }
+}
+
 impl Fleet {
-    pub async fn start(
-        count: usize,
-        listener: Listener,
-        servers: Vec<Address>,
-        store: Arc<dyn Store>,
-    ) -> Self {
-        let (env, throttle, table) = (Env::real(), Throttle::default(), Arc::<Table>::default());
-        let chunks = Chunks::new(Arc::new(StorePacks::new(store)), CACHE_BYTES);
-        let machine = format!("fleet-{:x}", env.random());
-        let names = Vec::from_iter((0..count).map(|number| format!("{machine}-{number}")));
-        let mut all_routes = axum::Router::new();
-        let mut hosts = Vec::new();
-        for name in &names {
-            let config = Config {
-                name: name.clone(),
-                machine: machine.clone(),
-                zone: String::new(),
-                capacity: 1000,
-                address: Address(format!("{}/{name}", listener.address()).into()),
-                owner: OWNER,
-                limits: Limits::default(),
-            };
-            let parts = Parts {
-                env: env.clone(),
-                servers: Servers::new(connect(listener.credentials(), &throttle), servers.clone()),
-                chunks: chunks.clone(),
-                mounter: table.clone(),
-                peers: None,
-            };
-            let (host, mut router) = (Host::start(config, parts), Router::default());
+    pub async fn start(count: usize, machine: Machine, listener: Listener) -> Self {
+        let (mut hosts, mut names, mut all_routes) = (Vec::new(), Vec::new(), axum::Router::new());
+        for (host, cache) in (0..count).map(|number| machine.start_host(number)) {
+            let (name, mut router) = (host.status().name, Router::default());
             host.register(&mut router);
-            let routes = routes(Arc::new(router), listener.credentials(), &throttle);
+            cache.serve(&mut router);
+            let routes = routes(Arc::new(router), &machine.credentials, &Throttle::default());
             all_routes = all_routes.nest_service(&format!("/{name}"), routes);
             hosts.push(host);
+            names.push(name);
         }
         tokio::spawn(listener.serve(all_routes));
         futures::future::join_all(hosts.iter().map(Host::ready)).await;
-        Self { names, table }
+        Self { names, table: machine.table }
     }
 
     pub fn workspace(&self, lease: LeaseId) -> Result<Workspace> {

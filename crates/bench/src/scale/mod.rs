@@ -1,7 +1,9 @@
 //! `scale`: a whole lab, at the protocol level. Nothing is mounted.
 
 mod fleet;
+pub mod idle;
 mod resident;
+mod working_set;
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -24,8 +26,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use self::fleet::Fleet;
+use self::fleet::{Fleet, Machine};
 use self::resident::Resident;
+use self::working_set::WorkingSet;
 use crate::data::{Repository, zipf};
 use crate::report::Latencies;
 use crate::rig::{Remote, Rig};
@@ -36,6 +39,8 @@ const HOSTS: usize = 3000;
 const RESIDENTS: usize = 40_000;
 const PARENTS: usize = 5000;
 const FORKS: usize = 16;
+/// The cluster's own placement could choose hosts of another process, which this one cannot check.
+const HOSTS_PER_FORK: usize = 4;
 const SECONDS_BETWEEN_SYNCS: f64 = 20.0;
 const SET_UP_IN_FLIGHT: usize = 1000;
 
@@ -93,16 +98,16 @@ async fn measure(
     let scratch = tempfile::tempdir().doing("making a scratch directory")?;
     let files = common.scale.pick(400, 40_000);
     let base = Repository::generate(scratch.path(), files, rng.random())?;
+    let files = Arc::new(WorkingSet::new(&base)?);
     let base = client.import(&base.dir, Default::default()).await?;
     store_sessions(&client, base, args.stored).await?;
 
     let (listen, advertise) = (args.listen, args.advertise.clone());
     let listener =
         Listener::bind(&ListenArgs { listen, advertise, credentials: credentials.into() })?;
-    let fleet = Arc::new(
-        Fleet::start(HOSTS / share, listener, client.servers().addresses(), store.open()?).await,
-    );
-    let residents = settle(&client, &fleet, base, RESIDENTS / share).await?;
+    let machine = Machine::new(&listener, client.servers().addresses(), store.open()?);
+    let fleet = Arc::new(Fleet::start(HOSTS / share, machine, listener).await);
+    let residents = settle(&client, &fleet, &files, base, RESIDENTS / share).await?;
     let parents = Vec::from_iter(residents.sample(rng, PARENTS / share).cloned());
 
     let calm_for = Duration::from_secs(common.scale.pick(2, 10));
@@ -116,7 +121,7 @@ async fn measure(
     let syncing = tokio::spawn(keep_syncing(residents, rng.random(), over.clone()));
     sleep_until(storm_at).await;
     let before = Usage::now()?;
-    let families = storm(&client, &fleet, parents, storm_at, rng).await?;
+    let families = storm(&client, &fleet, &files, parents, storm_at, rng).await?;
     let (took, cpu_seconds) = (storm_at.elapsed(), Usage::now()?.cpu_seconds - before.cpu_seconds);
     over.cancel();
     let syncs = syncing.await.doing("syncing")??;
@@ -132,7 +137,8 @@ async fn measure(
     let (calm, stormy) =
         (between(storm_at - calm_for, storm_at), between(storm_at, storm_at + took));
     let served: Latencies = families.iter().map(|family| family.served_after).collect();
-    let (resumes, seconds) = (families.len() * FORKS, took.as_secs_f64());
+    let read: Latencies = families.iter().map(|family| family.read_after).collect();
+    let (resumes, seconds) = (families.len() * FORKS, served.worst);
     let mut report = Report::default();
     report.line(format!(
         "protocol only: {} hosts, {} live sessions",
@@ -145,6 +151,7 @@ async fn measure(
     report.figure("resumes", resumes);
     report.figure("cpu_seconds", cpu_seconds);
     report.latencies("served", served);
+    report.latencies("working_set_read", read);
     report.latencies("calm_sync", calm);
     report.latencies("storm_sync", stormy);
     report.at_most("seconds to serve the storm", seconds, 2.0);
@@ -164,13 +171,16 @@ async fn store_sessions(client: &Client, base: BaseId, count: u32) -> Result<()>
 async fn settle(
     client: &Client,
     fleet: &Arc<Fleet>,
+    files: &Arc<WorkingSet>,
     base: BaseId,
     count: usize,
 ) -> Result<Vec<Arc<Resident>>> {
     let start = async |number: usize| {
-        let (client, fleet) = (client.clone(), fleet.clone());
+        let (client, fleet, files) = (client.clone(), fleet.clone(), files.clone());
         let started = tokio::spawn(async move {
-            Resident::start(&client, &fleet, base, &fleet.names[number % fleet.names.len()]).await
+            let host = &fleet.names[number % fleet.names.len()];
+            let resident = Resident::start(&client, &fleet, base, host).await?;
+            files.read(&resident.workspace, number as u64).await.map(|()| resident)
         });
         started.await.doing("starting a session")?.map(Arc::new)
     };
@@ -201,12 +211,15 @@ struct Family {
     /// What the parent had written when the fork began, and when it returned.
     turns: RangeInclusive<u64>,
     served_after: Duration,
+    /// When the last child had read its working set.
+    read_after: Duration,
 }
 
 /// Every parent has an unsaved write when it is forked.
 async fn storm(
     client: &Client,
-    fleet: &Fleet,
+    fleet: &Arc<Fleet>,
+    files: &Arc<WorkingSet>,
     parents: Vec<Arc<Resident>>,
     started: Instant,
     rng: &mut SmallRng,
@@ -216,17 +229,21 @@ async fn storm(
         let spawn = Spawn {
             from: latest(parent.session),
             count: FORKS as u32,
-            hosts: fleet.names.sample(rng, FORKS).cloned().collect(),
+            hosts: fleet.names.sample(rng, HOSTS_PER_FORK).cloned().collect(),
             owner: None,
             labels: Default::default(),
             key: fresh_key(),
         };
-        let client = client.clone();
+        let (client, fleet, files, seed) =
+            (client.clone(), fleet.clone(), files.clone(), rng.random::<u32>());
         forks.spawn(async move {
             let first_turn = parent.write().await?;
             let spawned = client.call(&spawn).await?;
             let (served_after, turns) = (started.elapsed(), first_turn..=parent.turn().await);
-            Ok(Family { parent, spawned, turns, served_after })
+            for (child, seed) in spawned.children.iter().zip(u64::from(seed)..) {
+                files.read(&fleet.workspace(child.lease)?, seed).await?;
+            }
+            Ok(Family { parent, spawned, turns, served_after, read_after: started.elapsed() })
         });
     }
     forks.join_all().await.into_iter().collect()

@@ -14,7 +14,7 @@ const WRITE_BYTES: usize = 4096;
 
 pub struct Resident {
     pub session: SessionId,
-    workspace: Workspace,
+    pub workspace: Workspace,
     file: u64,
     turn: Mutex<u64>,
 }

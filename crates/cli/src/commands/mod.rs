@@ -101,7 +101,10 @@ impl Command {
             Self::Cluster(command) => command.run(cx).await,
             Self::Node(command) => command.run(cx).await,
             Self::Credentials(command) => command.run(cx).await,
-            Self::Bench(args) => forklog_bench::run(*args).await.map(|it| Report::new(&it, &it)),
+            Self::Bench(args) => {
+                crate::nodes::raise_descriptor_limit();
+                forklog_bench::run(*args).await.map(|it| Report::new(&it, &it))
+            }
             Self::Completions { shell } => Ok(completions(shell)),
         }
     }

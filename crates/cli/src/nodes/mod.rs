@@ -78,12 +78,16 @@ impl<A: clap::Args> Logged<A> {
             logger.init()
         }
 
-        // Each mount and connection takes a descriptor, and the usual soft limit is only 1,024.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-            tracing::warn!(%error, "cannot raise the limit on open files");
-        }
+        raise_descriptor_limit();
         Ok(self.args)
+    }
+}
+
+/// Each mount and connection takes a descriptor, and the usual soft limit is only 1,024.
+pub fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }
 
