@@ -103,8 +103,9 @@ impl Driver {
                 return Ok(Reply::Head(self.known_head()));
             }
             Request::GetSlot(slot) => {
+                let start = self.known_head();
                 return Ok(Reply::Slot(match &mut self.tail {
-                    Some(tail) => tail.stamp(&self.objects, slot).await?,
+                    Some(tail) => tail.stamp(&self.objects, start, slot).await?,
                     None => self.objects.slot(slot).await?.as_ref().map(SlotBody::stamp),
                 }));
             }

@@ -25,6 +25,11 @@ impl Envelope {
         bytes.into()
     }
 
+    /// The version that the bytes claim, for choosing the type to [`Self::open`] them as.
+    pub fn version_of(&self, bytes: &[u8]) -> Option<u8> {
+        bytes.get(self.magic.len()).copied()
+    }
+
     /// `Corrupt` for damaged bytes, and `Invalid` for sound ones in a newer format.
     pub fn open<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T> {
         let damaged = |how: &str| Error::corrupt(format!("a stored {} {how}", self.noun));

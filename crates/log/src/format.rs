@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::envelope::{Envelope, OVERHEAD_BYTES};
 use crate::fencing::{Nonce, Slot, Stamp};
 
-pub const HEAD: Envelope = Envelope { noun: "shard head", magic: *b"FLhd", version: 1 };
-const SLOT: Envelope = Envelope { noun: "log slot", magic: *b"FLsl", version: 1 };
+// Version 2 has the bodies of version 1. Its number stops a server that could not read the rows.
+pub const HEAD: Envelope = Envelope { noun: "shard head", magic: *b"FLhd", version: 2 };
+const SLOT: Envelope = Envelope { noun: "log slot", magic: *b"FLsl", version: 2 };
 
 /// Every fence has this size and every other slot is larger, so a listing tells them apart.
 pub const FENCE_BYTES: u64 = (OVERHEAD_BYTES + size_of::<Slot>() + size_of::<Nonce>() + 1) as u64;
@@ -89,18 +90,24 @@ mod tests {
     }
 
     #[test]
-    fn version_1_is_frozen() {
+    fn both_versions_are_frozen() {
         let pack = "p-3-0-2-5".parse().unwrap();
         let root = ChunkRef { pack, offset: 1, stored_len: 2, len: 3, hash: ChunkHash([9; 32]) };
         let head =
             Head { term: 2, leader: Nonce([1; 16]), floor: Slot(300), checkpoint: Some(root) };
+        let old_head = Envelope { version: 1, ..HEAD }.seal(&head);
+        let old_slot = Envelope { version: 1, ..SLOT }.seal(&slot());
+        assert_eq!(HEAD.open(&old_head), Ok(head));
+        assert_eq!(SlotBody::decode(Slot(7), &old_slot), Ok(slot()));
+        assert!(HEAD.seal(&head).starts_with(b"FLhd\x02"));
+        assert!(slot().encode().starts_with(b"FLsl\x02"));
         assert_eq!(
-            hex(&HEAD.seal(&head)),
+            hex(&old_head),
             "464c6864010201010101010101010101010101010101ac0201030002050102030909090909090909\
              090909090909090909090909090909090909090909090909608a9b009a9588c289b4e3f8fc76778a"
         );
         assert_eq!(
-            hex(&slot().encode()),
+            hex(&old_slot),
             "464c736c0107000000000000000101010101010101010101010101010101\
              0201610101620163007333f1a17eb74fb0695a5ea3161db837"
         );
@@ -116,7 +123,7 @@ mod tests {
 
     #[test]
     fn a_newer_format_and_a_misplaced_slot_are_refused() {
-        let newer = Envelope { version: 2, ..SLOT }.seal(&slot());
+        let newer = Envelope { version: 3, ..SLOT }.seal(&slot());
         let error = SlotBody::decode(Slot(7), &newer).unwrap_err();
         assert_eq!((error.kind, error.hint), (ErrorKind::Invalid, Some("upgrade forklog".into())));
         assert_eq!(

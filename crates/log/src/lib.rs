@@ -13,6 +13,7 @@ pub mod envelope;
 pub mod fencing;
 mod format;
 mod locks;
+mod losses;
 mod reading;
 mod shard;
 mod staging;
@@ -21,6 +22,7 @@ mod view;
 
 pub use checkpoints::is_checkpoint;
 pub use locks::{Guard, Locks};
+pub use losses::{lost, require_head};
 pub use reading::read_object;
 pub use shard::{Backend, Shard, prefix_range};
 pub use txn::{Staged, Txn, WHOLE_GROUP};

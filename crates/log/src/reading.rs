@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, hedge};
 use forklog_core::{Error, ErrorKind, Result, ShardId, Store, Version, overdue_after};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 
 use crate::fencing::{Head, Slot, Stamp};
 use crate::format::{self, Edit, SlotBody};
+use crate::losses::check_slots;
 
 /// Damage that survives this many reads is in the object, not in the reply.
 const DAMAGED_READS_MAX: u32 = 8;
@@ -64,19 +65,36 @@ pub struct Tail {
     fetched: BTreeMap<Slot, Option<SlotBody>>,
     /// Slots found in a row. The longer the run, the further ahead it reads.
     run: u64,
+    /// The last slot of a listing that was made when the replay began.
+    listed_end: Option<Slot>,
 }
 
 impl Tail {
     /// A slot may be reported missing although it has just been written, but only once.
-    pub async fn stamp(&mut self, objects: &Objects, slot: Slot) -> Result<Option<Stamp>> {
+    /// `start` is the head that the replay began from.
+    pub async fn stamp(
+        &mut self,
+        objects: &Objects,
+        start: Head,
+        slot: Slot,
+    ) -> Result<Option<Stamp>> {
         if !self.fetched.contains_key(&slot) {
             let count = (self.run * READ_AHEAD_MIN).clamp(READ_AHEAD_MIN, READ_AHEAD_MAX);
             let slots = (slot.0..slot.0 + count).map(Slot);
-            let bodies = try_join_all(slots.clone().map(|slot| objects.slot(slot))).await?;
+            let bodies = try_join_all(slots.clone().map(|slot| objects.slot(slot)));
+            let listed_end = async {
+                match self.listed_end {
+                    Some(end) => Ok(end),
+                    None => check_slots(objects, start).await,
+                }
+            };
+            let (bodies, listed_end) = try_join(bodies, listed_end).await?;
             self.fetched.extend(slots.zip(bodies));
+            self.listed_end = Some(listed_end);
         }
         let mut ahead = self.fetched.range(slot..).map(|(_, body)| body.is_some());
-        if ahead.next() == Some(false) && ahead.any(|is_there| is_there) {
+        let is_missing = ahead.next() == Some(false);
+        if is_missing && (self.listed_end > Some(slot) || ahead.any(|is_there| is_there)) {
             self.fetched.insert(slot, explain_gap(objects, slot).await?);
         }
         let stamp = self.fetched[&slot].as_ref().map(SlotBody::stamp);

@@ -14,7 +14,7 @@ mod node;
 mod routes;
 mod server;
 
-pub use cluster::store_check::require_atomic_writes;
+pub use cluster::store_check::require_sound_store;
 pub use collector::Collection;
 pub use led::Led;
 pub use node::Node;

@@ -101,7 +101,7 @@ async fn check_store(args: StoreArgs, patience: Duration) -> Result<String> {
     retry(patience, || store.get("doctor/absent")).await?;
     let round_trip = started.elapsed();
     let env = Env::real();
-    retry(patience, || forklog_server::require_atomic_writes(&*store, &env)).await?;
+    retry(patience, || forklog_server::require_sound_store(&*store, &env)).await?;
     Ok(format!("conditional writes are atomic, and a read takes {round_trip:.0?}"))
 }
 

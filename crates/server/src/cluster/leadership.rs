@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Result, ShardId};
-use forklog_log::{Backend, Shard};
+use forklog_log::{Backend, Shard, require_head};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -68,10 +68,14 @@ struct Term<'a> {
 impl Term<'_> {
     /// Returns when another server has taken the shard.
     async fn serve(&mut self) -> Result<()> {
-        let Node { env, store, chunks, .. } = &**self.node;
+        let Node { env, store, chunks, cluster, .. } = &**self.node;
         let backend = Backend { env: env.clone(), store: store.clone(), chunks: chunks.clone() };
+        if cluster.roster().started.contains(&self.id) {
+            require_head(store.clone(), self.id).await?;
+        }
         let shard = Shard::take_over(&backend, self.id).await?;
         self.shard = Some(shard.clone());
+        cluster.list_as_started(self.id).await?;
         self.publish(Ok(Led::start(self.node.clone(), shard.clone())));
         tracing::info!(shard = self.id.0, term = shard.term(), "leading");
         shard.ended().await;

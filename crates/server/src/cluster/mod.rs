@@ -6,17 +6,18 @@
 mod departures;
 mod leadership;
 mod membership;
+mod opening;
 mod roster;
 mod status;
 pub(crate) mod store_check;
 mod watchman;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use departures::Departures;
-use forklog_core::retry::retry;
+use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{Condition, Env, Error, PutOutcome, Result, ShardId, Store, Version};
 use forklog_log::read_object;
 pub use leadership::lead_assigned_shards;
@@ -42,6 +43,10 @@ pub struct Cluster {
     roster: watch::Sender<Arc<Roster>>,
     /// Held by the one read that is fetching a revision that a peer mentioned.
     catching_up: tokio::sync::Mutex<()>,
+    /// The shards that are known here to have started, which the roster may not list yet.
+    started: Mutex<BTreeSet<ShardId>>,
+    /// Held by the one write that is listing them.
+    listing_started: tokio::sync::Mutex<()>,
     /// The shards led now, and those that cannot be opened.
     pub terms: watch::Sender<BTreeMap<ShardId, Result<Arc<Led>>>>,
     watchman: Mutex<Watchman>,
@@ -63,12 +68,14 @@ impl Cluster {
             store,
             roster: watch::Sender::new(Arc::new(Roster::new(config.shards)?)),
             catching_up: Default::default(),
+            started: Default::default(),
+            listing_started: Default::default(),
             terms: Default::default(),
             departures: Default::default(),
         };
-        // Reading first means that a store in a newer format is not written to at all.
-        retry(START_PATIENCE, || cluster.read()).await?;
-        store_check::require_atomic_writes(&*cluster.store, env).await?;
+        // Reading first means that a damaged store, or one in a newer format, is not written to.
+        retry(START_PATIENCE, || cluster.inspect_store()).await?;
+        store_check::require_sound_store(&*cluster.store, env).await?;
         let arrive = |roster: &mut Roster| {
             let is_earlier_run = |name: &String, member: &mut Member| {
                 *name == cluster.name || member.address == cluster.me.address
@@ -136,6 +143,20 @@ impl Cluster {
         }
     }
 
+    /// Returns once the roster says that `shard` has started. Shards that start together share a write.
+    async fn list_as_started(&self, shard: ShardId) -> Result<()> {
+        let is_listed = || self.roster.borrow().started.contains(&shard);
+        if is_listed() {
+            return Ok(());
+        }
+        self.started.lock().insert(shard);
+        let _turn = self.listing_started.lock().await;
+        if is_listed() {
+            return Ok(());
+        }
+        retry(FOREVER, || self.amend(|_| ())).await
+    }
+
     fn is_assigned(&self, roster: &Roster, shard: ShardId) -> bool {
         roster.leader_of(shard) == Some(&self.me)
     }
@@ -148,14 +169,17 @@ impl Cluster {
         Ok(found)
     }
 
-    /// Makes one attempt to change the stored roster, sharing the shards out again.
+    /// Makes one attempt to change the stored roster, sharing the shards out again. It also
+    /// brings the roster to version 2, and lists the shards that this server knows to have started.
     async fn amend(&self, change: impl FnOnce(&mut Roster)) -> Result<()> {
         let (before, condition) = match self.read().await? {
             Some((roster, version)) => (roster, Condition::Matches(version)),
             None => (Roster::clone(&self.roster()), Condition::Absent),
         };
         let mut after = before.clone();
+        after.is_version_1 = false;
         change(&mut after);
+        after.started.extend(&*self.started.lock());
         after.share_out();
         if after == before {
             return Ok(());

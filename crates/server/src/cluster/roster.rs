@@ -1,6 +1,6 @@
 //! The cluster's description: one object in the store, changed by compare-and-swap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use forklog_core::limits::SHARDS_MAX;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub const KEY: &str = "cluster/roster";
 /// Every server reads this first, so its version stands for the format of the whole store.
-const ENVELOPE: Envelope = Envelope { noun: "cluster", magic: *b"FLcl", version: 1 };
+const ENVELOPE: Envelope = Envelope { noun: "cluster", magic: *b"FLcl", version: 2 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
@@ -22,6 +22,14 @@ pub struct Roster {
     /// The name of the member that should lead each shard.
     leaders: Vec<Option<String>>,
     pub doubt: Option<Doubt>,
+    /// The bucket that holds the log, if it is not the roster's own. This release makes no such
+    /// cluster, and must not take one for a cluster with no log.
+    log_bucket: Option<String>,
+    /// The shards that have stored a head. A shard answers no call before it is listed here.
+    pub started: BTreeSet<ShardId>,
+    /// It was read in version 1, and is yet to be stored in version 2.
+    #[serde(skip)]
+    pub is_version_1: bool,
 }
 
 /// One run of a server process.
@@ -49,6 +57,9 @@ impl Roster {
             members: BTreeMap::new(),
             leaders,
             doubt: None,
+            log_bucket: None,
+            started: BTreeSet::new(),
+            is_version_1: false,
         })
     }
 
@@ -57,12 +68,36 @@ impl Roster {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let roster: Self = ENVELOPE.open(bytes)?;
+        let roster: Self = match ENVELOPE.version_of(bytes) {
+            Some(1) => Self::decode_version_1(bytes)?,
+            _ => ENVELOPE.open(bytes)?,
+        };
+        if let Some(bucket) = &roster.log_bucket {
+            return Err(Error::corrupt(format!(
+                "this cluster's log is in another bucket, {bucket}"
+            ))
+            .with_hint("upgrade forklog"));
+        }
         let (initial, total) = (usize::from(roster.initial_shards), roster.leaders.len());
         if initial == 0 || initial > total || total > SHARDS_MAX.into() {
             return Err(Error::corrupt(format!("the cluster has {initial}, then {total} shards")));
         }
         Ok(roster)
+    }
+
+    /// Its members are left out, since they cannot follow the cluster into version 2. The server
+    /// that stores it again is therefore given every shard, and fences them all.
+    fn decode_version_1(bytes: &[u8]) -> Result<Self> {
+        type Members = BTreeMap<String, Member>;
+        let (revision, initial_shards, _, leaders, _): (
+            _,
+            _,
+            Members,
+            Vec<Option<String>>,
+            Option<Doubt>,
+        ) = ENVELOPE.open(bytes)?;
+        let leaders = vec![None; leaders.len()];
+        Ok(Self { revision, initial_shards, leaders, is_version_1: true, ..Self::new(1)? })
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
@@ -130,19 +165,30 @@ mod tests {
     }
 
     #[test]
-    fn version_1_is_frozen_and_a_newer_one_refused() {
+    fn version_2_is_frozen_and_a_newer_one_refused() {
         let mut roster = Roster::new(2).unwrap();
         roster.members.extend([member("a")]);
         roster.share_out();
-        let frozen = b"FLcl\x01\x00\x02\x01\x01a\x01u\x07\x02\x01\x01a\x01\x01a\x00";
+        roster.started.insert(ShardId(1));
+        let frozen = b"FLcl\x02\x00\x02\x01\x01a\x01u\x07\x02\x01\x01a\x01\x01a\x00\x00\x01\x01";
         assert_eq!(roster.encode()[..frozen.len()], *frozen);
         assert_eq!(Roster::decode(&roster.encode()).as_ref(), Ok(&roster));
 
-        let error = Roster::decode(&Envelope { version: 2, ..ENVELOPE }.seal(&roster)).unwrap_err();
+        let error = Roster::decode(&Envelope { version: 3, ..ENVELOPE }.seal(&roster)).unwrap_err();
         assert_eq!(
             error.message,
-            "the stored cluster has format version 2, but this forklog reads up to 1"
+            "the stored cluster has format version 3, but this forklog reads up to 2"
         );
+        roster.log_bucket = Some("fast".into());
+        assert_eq!(Roster::decode(&roster.encode()).unwrap_err().hint.unwrap(), "upgrade forklog");
+    }
+
+    #[test]
+    fn version_1_keeps_its_shards_and_loses_its_members() {
+        let body = *b"\x05\x01\x01\x01a\x01u\x07\x02\x01\x01a\x01\x01a\x00";
+        let mut expected = Roster { revision: 5, is_version_1: true, ..Roster::new(1).unwrap() };
+        expected.grow_to(2);
+        assert_eq!(Roster::decode(&Envelope { version: 1, ..ENVELOPE }.seal(&body)), Ok(expected));
     }
 
     proptest! {

@@ -1,0 +1,123 @@
+//! A store that has lost objects of its cluster is refused, and nothing in it is deleted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::memory::MemoryStore;
+use forklog_core::{Condition, Env, Error, ErrorKind, Listed, Result, ShardId, Store};
+use forklog_log::envelope::Envelope;
+use forklog_log::{Backend, Shard};
+use forklog_protocol::{Address, Net, Transport};
+use forklog_server::{Config, Server};
+use tokio::time::sleep;
+
+const PACK: &str = "packs/0/1/p-0-1-1-0";
+
+struct Alone;
+
+#[async_trait]
+impl Transport for Alone {
+    async fn send(&self, _: &Address, _: &str, _: Bytes) -> Result<Bytes> {
+        Err(Error::unavailable("there is no other node"))
+    }
+}
+
+/// Runs a server of two shards for long enough to survey its packs, and gives those that it led.
+async fn run(store: &Arc<MemoryStore>) -> Result<Vec<u16>> {
+    let config = Config {
+        name: "server".into(),
+        address: Address("server".into()),
+        shards: 2,
+        siblings_per_host: 1,
+        cache_bytes: 1 << 20,
+        work_bytes: 64 << 20,
+        collection: forklog_server::Collection { delay: Duration::from_secs(1), retention: None },
+    };
+    let server = Server::start(config, Env::real(), store.clone(), Net(Arc::new(Alone))).await?;
+    sleep(Duration::from_secs(300)).await;
+    Ok(server.node().led().iter().map(|led| led.shard.id().0).collect())
+}
+
+/// Two shards with a row each. Shard 0 also has a pack, and shard 1 has none.
+async fn used_store(version: u8) -> Arc<MemoryStore> {
+    let store = Arc::<MemoryStore>::default();
+    assert_eq!(run(&store).await, Ok(vec![0, 1]));
+    for id in [0, 1].map(ShardId) {
+        let backend = Backend::new(Env::real(), store.clone(), 1 << 20);
+        let shard = Shard::take_over(&backend, id).await.unwrap();
+        let mut txn = shard.begin(0).await.unwrap();
+        txn.put("~row", "");
+        txn.commit().await.unwrap();
+        shard.resign();
+    }
+    store.put(PACK, "data".into(), Condition::Absent).await.unwrap();
+    if version == 1 {
+        let envelope = Envelope { noun: "cluster", magic: *b"FLcl", version };
+        // Revision 9 and two shards, with no members, leaders or doubt.
+        let roster = envelope.seal(&[9u8, 2, 0, 2, 0, 0, 0]);
+        store.put("cluster/roster", roster, Condition::Always).await.unwrap();
+    }
+    store
+}
+
+/// Deletes every object under the prefixes, and gives those that remain.
+async fn lose(store: &MemoryStore, prefixes: &[&str]) -> Vec<Listed> {
+    for prefix in prefixes {
+        let keys = Vec::from_iter(store.list(prefix).await.unwrap().into_iter().map(|it| it.key));
+        assert!(!keys.is_empty(), "{prefix}");
+        store.delete(&keys).await.unwrap();
+    }
+    store.list("").await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sound_store_opens_and_its_stray_pack_is_collected() {
+    for version in [1, 2] {
+        let store = used_store(version).await;
+        assert_eq!(run(&store).await, Ok(vec![0, 1]));
+        assert!(store.get(PACK).await.unwrap().is_none());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_does_not_start_without_the_roster_or_the_log() {
+    let cases: [(u8, &[&str]); 7] = [
+        (2, &["log/"]),
+        (2, &["log/", "packs/"]),
+        (2, &["cluster/"]),
+        (2, &["cluster/", "packs/"]),
+        (2, &["cluster/", "log/"]),
+        (1, &["log/"]),
+        (1, &["log/1/"]),
+    ];
+    for (version, lost) in cases {
+        let store = used_store(version).await;
+        let left = lose(&store, lost).await;
+        assert_eq!(run(&store).await.map_err(|it| it.kind), Err(ErrorKind::Corrupt), "{lost:?}");
+        assert_eq!(store.list("").await.unwrap(), left, "{lost:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_has_lost_objects_stays_closed_and_the_other_serves() {
+    for (version, shard, lost) in [
+        (2, 0, ""),
+        (2, 1, ""),
+        (2, 0, "head"),
+        (2, 0, "slots/"),
+        (1, 0, "slots/"),
+        (2, 1, "slots/0000000000000001"),
+    ] {
+        let (store, lost) = (used_store(version).await, format!("log/{shard}/{lost}"));
+        lose(&store, &[&lost]).await;
+        let owned = async || {
+            let (slots, packs) = (format!("log/{shard}/slots/"), format!("packs/{shard}/"));
+            (store.list(&slots).await, store.list(&packs).await)
+        };
+        let left = owned().await;
+        assert_eq!(run(&store).await, Ok(vec![1 - shard]), "{lost}");
+        assert_eq!(owned().await, left, "{lost}");
+    }
+}
