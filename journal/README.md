@@ -31,6 +31,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 
 - [tree-format](tree-format.md): one Merkle map keyed by inode, in packs
 - [git-index-refresh](git-index-refresh.md): keeping git's index valid across an import
+- [imports-and-archives](imports-and-archives.md): owners, repositories that lead outside, sparse members, and deep directories
 - [looking-without-a-mount](looking-without-a-mount.md): who reads the tree for `ls`, `cat`, `diff`, `export` and `check`
 
 ## Mounts and saving

@@ -20,7 +20,7 @@ AWKWARD = r"""
     touch -d '1960-01-01 00:00:00.25' old
     ln file deep/hard; ln -s /etc/absent absolute; ln -s $'../\xfe\n' deep/relative; mkfifo pipe
     truncate -s 9M holes; echo middle | dd of=holes bs=1M seek=3 conv=notrunc status=none
-    setfattr -n user.note -v 0x000aff file
+    setfattr -n user.note -v 0x000aff file; setfattr -n user.a=b%3D -v 1 file
 """
 
 LISTING = """find . -printf '%p %y %m %n %l %T@\\0' | sort -z
@@ -61,7 +61,9 @@ def test_an_export_gives_a_workspace_no_power_here(client, session, tmp_path):
             "mkdir sub; cd sub; truncate -s 1T huge; touch setuid; chmod 4755 setuid",
             workspace.path,
         )
-    client.export(session, tmp_path / "out", path="sub")
+    assert client.export(session, tmp_path / "all", path="sub", privileged=True) == 0
+    assert (tmp_path / "all/setuid").stat().st_mode & 0o7777 == 0o4755
+    assert client.export(session, tmp_path / "out", path="sub") == 1
     huge, setuid = (tmp_path / "out/huge").stat(), (tmp_path / "out/setuid").stat()
     assert (huge.st_size, huge.st_blocks, setuid.st_mode & 0o7777) == (1 << 40, 0, 0o755)
     with pytest.raises(forklog.Invalid, match="not an empty directory"):
@@ -119,6 +121,7 @@ BAD_ARCHIVES = {
     "not a directory": archive_of(("a", LINK_OUT), ("a/b", {})),
     "no earlier file": archive_of(("a", {"type": tarfile.LNKTYPE, "linkname": "b"})),
     "not supported": archive_of(("a", {"type": tarfile.CHRTYPE})),
+    "after the end-of-archive block": archive_of(("a", {})) + archive_of(("b", {})),
     "header is over": archive_of(("a", {"pax_headers": {"comment": "x" * (1 << 20)}})),
 }
 

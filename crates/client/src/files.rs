@@ -26,18 +26,22 @@ impl Client {
         Ok((at, Tree::open(Chunks::new(Arc::new(Gathering(reads)), CACHE_BYTES), &snapshot)))
     }
 
-    /// Nothing holds the files that were opened on `root`, so a chunk that is missing or refused
-    /// may only mean that they were deleted, trimmed or compacted, and then collected.
     async fn read_chunks(&self, call: ReadChunks, root: ChunkRef) -> Result<Vec<Bytes>> {
         match self.call_long(&call).await {
             Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Denied) => {
-                let OpenedFiles { at, snapshot } = self.call(&OpenFiles { at: call.at }).await?;
-                Err(match snapshot.root == root {
-                    true => error,
-                    false => Error::unavailable(format!("{at} was compacted during the read")),
-                })
+                Err(self.explain_loss(call.at, root, error).await)
             }
             answer => answer,
+        }
+    }
+
+    /// Nothing holds the files that were opened on `root`, so a chunk that is missing or refused
+    /// may only mean that they were deleted, trimmed or compacted, and then collected.
+    pub async fn explain_loss(&self, at: Subject, root: ChunkRef, error: Error) -> Error {
+        match self.call(&OpenFiles { at }).await {
+            Ok(now) if now.snapshot.root == root => error,
+            Ok(now) => Error::unavailable(format!("{} was compacted during the read", now.at)),
+            Err(gone) => gone,
         }
     }
 }

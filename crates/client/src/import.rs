@@ -40,8 +40,9 @@ impl Client {
         let owner = refresh_git_index.as_ref().map(|owner| (owner.uid, owner.gid));
         let source = format!("{dir:?} {owner:?}");
         let begin = BeginImport { source, name, from, key: key.unwrap_or_else(fresh_key) };
+        let fixed_path = at.clone().unwrap_or_default();
         let build = async |writer, from| {
-            let options = ImportOptions { from, refresh_git_index, progress };
+            let options = ImportOptions { from, at: fixed_path, refresh_git_index, progress };
             forklog_tree::import(&dir, &writer, options).await
         };
         self.import_with(begin, at, build).await

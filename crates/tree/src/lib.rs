@@ -8,6 +8,7 @@
 //!
 //! Every read completes on its first poll when what it needs is cached.
 
+mod budgeted;
 mod chunk;
 mod chunks;
 mod disk;
@@ -21,8 +22,8 @@ mod writer;
 
 pub use chunks::Chunks;
 pub use disk::{
-    ExportOptions, Exported, GitOwner, ImportOptions, OnProgress, Progress, export, export_archive,
-    import, import_archive,
+    ArchiveOptions, ArchivePlan, ExportOptions, Exported, GitOwner, ImportOptions, OnProgress,
+    Progress, Quoted, export, import, import_archive,
 };
 pub use files::*;
 pub use fixed_path::{FixedPath, WORKSPACE_INO};

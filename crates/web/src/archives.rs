@@ -1,9 +1,8 @@
-//! `import` and `export` for any HTTP client. The server runs the library's client on the caller's
-//! behalf and with the caller's rights, and moves the files as a tar stream.
+//! `import` and `export` for any HTTP client. The server does the work on the caller's behalf and
+//! with the caller's rights, and moves the files as a tar stream.
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
 use axum::extract::rejection::QueryRejection;
@@ -14,23 +13,26 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
 use forklog_client::Client;
-use forklog_core::{Error, Result};
+use forklog_core::{Error, ErrorKind, Result, Snapshot, WorkBudget, offload};
 use forklog_net::{Credentials, Refusal, authorize};
-use forklog_protocol::api::{BeginImport, FilePath, Imported, Subject};
+use forklog_protocol::api::{
+    BeginImport, FilePath, Imported, OpenFiles, OpenedFiles, Owner, Subject,
+};
 use forklog_protocol::{Access, Address, Caller, Incoming, Net, Router, Servers, Transport, Wire};
-use forklog_tree::{Kind, export_archive, import_archive};
+use forklog_tree::{ArchiveOptions, ArchivePlan, Chunks, FixedPath, Kind, Tree, import_archive};
 use futures::stream::BoxStream;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::timeout;
+use tokio::sync::mpsc;
 use tokio_util::io::StreamReader;
 use utoipa::{IntoParams, ToSchema};
 
-/// Each keeps a tree's metadata and a cache of chunks in memory.
-const ARCHIVES_AT_ONCE: usize = 4;
-/// A caller that sends or takes nothing for this long gives up its turn.
-const SILENCE_MAX: Duration = Duration::from_secs(60);
+use crate::turns::{Turn, Turns};
+
+/// What an import holds of its file data: the batches being cut, and the packs not yet stored.
+const IMPORT_BUFFER_BYTES: u64 = 96 << 20;
+/// Enough to plan the export of most workspaces without waiting a second time.
+const PLAN_BYTES: u64 = 8 << 20;
 const EXPORT_REQUEST_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Deserialize, IntoParams)]
@@ -49,7 +51,7 @@ pub struct ImportQuery {
     source: Option<String>,
 }
 
-/// The files of a session or a base as a pax archive, with no setuid bits, devices or sockets.
+/// The files of a session or a base as a pax archive.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Export {
@@ -57,18 +59,31 @@ pub struct Export {
     /// A directory. Its path is empty for the whole workspace.
     #[serde(flatten)]
     path: FilePath,
+    /// The ids to write for the workspace's owner. The default is 0 for both.
+    owner: Option<Owner>,
+    /// Also keeps setuid and setgid bits, devices, and xattrs other than `user.*` and ACLs.
+    #[serde(default)]
+    privileged: bool,
 }
 
 #[derive(Clone)]
 struct Archives {
     calls: Arc<Router>,
     credentials: Credentials,
-    turns: Arc<Semaphore>,
+    chunks: Chunks,
+    work: WorkBudget,
+    turns: Turns,
 }
 
-pub fn routes(calls: Arc<Router>, credentials: &Credentials) -> axum::Router {
-    let turns = Arc::new(Semaphore::new(ARCHIVES_AT_ONCE));
-    let archives = Archives { calls, credentials: credentials.clone(), turns };
+pub fn routes(
+    calls: Arc<Router>,
+    credentials: &Credentials,
+    chunks: Chunks,
+    work: WorkBudget,
+) -> axum::Router {
+    // A transfer lasts as long as its caller likes, so together they leave room for merges.
+    let turns = Turns::new((work.job_bytes_max() / 2 / IMPORT_BUFFER_BYTES).max(1) as usize);
+    let archives = Archives { calls, credentials: credentials.clone(), chunks, work, turns };
     let routes = axum::Router::new().route("/v1/import", post(import));
     routes.route("/v1/export", post(export)).with_state(archives)
 }
@@ -92,40 +107,64 @@ async fn export(State(archives): State<Archives>, request: Request) -> Result<Re
 impl Archives {
     async fn import(&self, client: Client, query: ImportQuery, body: Body) -> Result<Imported> {
         let ImportQuery { key, name, from, at, source } = query;
-        let at = at.as_deref().map(str::parse).transpose()?;
-        let _turn = self.turn()?;
+        let at: Option<FixedPath> = at.as_deref().map(str::parse).transpose()?;
         let begin = BeginImport { source: source.unwrap_or_default(), name, from, key };
-        let input = StreamReader::new(unless_silent(body));
-        let build = |writer, from| async move { import_archive(input, &writer, from).await };
+        let (Self { work, turns, .. }, fixed_path) = (self.clone(), at.clone().unwrap_or_default());
+        // The reservation ends with the archive, before the server reserves to check the tree.
+        let build = |writer, from| {
+            offload(async move {
+                let input = StreamReader::new(paced(body, turns.wait().await?));
+                let job = work.reserve(IMPORT_BUFFER_BYTES).await?;
+                job.charge(IMPORT_BUFFER_BYTES).await?;
+                import_archive(input, &writer, from, &fixed_path, &job).await
+            })
+        };
         Ok(Imported { base: client.import_with(begin, at, build).await? })
     }
 
     async fn export(&self, client: Client, body: Body) -> Result<Response> {
         let body = axum::body::to_bytes(body, EXPORT_REQUEST_BYTES_MAX).await;
         let body = body.map_err(|cause| Error::invalid(format!("bad request: {cause}")))?;
-        let Export { at, path } = Wire::Json.decode(&body)?;
-        let turn = self.turn()?;
-        let (at, tree) = client.open_files(at).await?;
-        let top = tree.resolve(&path.bytes()?).await?.filter(|it| it.kind == Kind::Directory);
-        let top = top.ok_or_else(|| Error::not_found(format!("{at} has no directory {path}")))?;
-        let mut archive = export_archive(tree, top.ino).await?;
+        let export: Export = Wire::Json.decode(&body)?;
+        let mut turn = self.turns.wait().await?;
+        let OpenedFiles { at, snapshot } = client.call(&OpenFiles { at: export.at }).await?;
+        let plan = self.clone().plan(Export { at: at.clone(), ..export }, snapshot.clone());
+        let plan = match offload(plan).await {
+            Err(error) if error.kind == ErrorKind::Corrupt => {
+                return Err(client.explain_loss(at, snapshot.root, error).await);
+            }
+            plan => plan?,
+        };
+        let headers =
+            [("forklog-at", at.to_string()), ("forklog-restricted", plan.restricted.to_string())];
+        let job = self.work.reserve(plan.memory_bytes).await?;
 
-        // On a task of its own, which can drop the archive if the caller stops reading.
+        // On a task of its own, which can drop the archive if the caller falls behind.
         let (sender, mut receiver) = mpsc::channel(1);
-        let sending = tokio::spawn(async move {
-            let _turn = turn;
-            while let Some(part) = archive.next().await {
-                let sent = sender.send_timeout(part?, SILENCE_MAX).await;
-                sent.map_err(|_| Error::unavailable("the caller stopped reading"))?;
+        let sending = tokio::spawn(offload(async move {
+            let (_job, mut archive) = (job, plan.write());
+            while let Some(part) = archive.try_next().await? {
+                turn.count(part.len());
+                let sent = turn.wait_for_caller(sender.send(part)).await?;
+                sent.map_err(|_| Error::unavailable("the caller has gone away"))?;
             }
             Ok::<_, Error>(Bytes::new())
-        });
+        }));
         // A failure breaks the response off, so that it cannot pass for a whole archive.
         let end = async { sending.await.map_err(|cause| Error::internal(cause.to_string()))? };
         let parts = stream::poll_fn(move |cx| receiver.poll_recv(cx)).map(Ok);
         let body = Body::from_stream(parts.chain(stream::once(end)));
-        let at = [("forklog-at", at.to_string())];
-        Ok(([(CONTENT_TYPE, "application/x-tar")], at, body).into_response())
+        Ok(([(CONTENT_TYPE, "application/x-tar")], headers, body).into_response())
+    }
+
+    async fn plan(self, export: Export, snapshot: Snapshot) -> Result<ArchivePlan> {
+        let Export { at, path, owner, privileged } = export;
+        let job = self.work.reserve(PLAN_BYTES).await?;
+        let tree = Tree::open(self.chunks, &snapshot);
+        let top = tree.resolve(&path.bytes()?).await?.filter(|it| it.kind == Kind::Directory);
+        let top = top.ok_or_else(|| Error::not_found(format!("{at} has no directory {path}")))?;
+        let owner = owner.map_or((0, 0), |owner| (owner.uid, owner.gid));
+        ArchivePlan::new(tree, top.ino, ArchiveOptions { privileged, owner }, &job).await
     }
 
     fn client(&self, headers: &HeaderMap, access: Access, name: &str) -> Result<Client, Refusal> {
@@ -133,21 +172,17 @@ impl Archives {
         let net = Net(Arc::new(InProcess { calls: self.calls.clone(), caller }));
         Ok(Client::new(Servers::new(net, vec![Address("this server".into())])))
     }
-
-    fn turn(&self) -> Result<OwnedSemaphorePermit> {
-        self.turns.clone().try_acquire_owned().map_err(|_| {
-            Error::unavailable(format!("a server moves {ARCHIVES_AT_ONCE} archives at once"))
-                .with_hint("retry later, or on another server")
-        })
-    }
 }
 
-fn unless_silent(body: Body) -> BoxStream<'static, io::Result<Bytes>> {
-    let next = |mut body: BodyDataStream| async move {
-        let part = timeout(SILENCE_MAX, body.next()).await?.transpose();
-        Ok(part.map_err(io::Error::other)?.map(|part| (part, body)))
+/// The body, which holds the turn and fails if the caller falls behind.
+fn paced(body: Body, turn: Turn) -> BoxStream<'static, io::Result<Bytes>> {
+    let next = |(mut body, mut turn): (BodyDataStream, Turn)| async move {
+        let part = turn.wait_for_caller(body.try_next()).await.map_err(io::Error::other)?;
+        let Some(part) = part.map_err(io::Error::other)? else { return Ok(None) };
+        turn.count(part.len());
+        Ok(Some((part, (body, turn))))
     };
-    stream::try_unfold(body.into_data_stream(), next).boxed()
+    stream::try_unfold((body.into_data_stream(), turn), next).boxed()
 }
 
 struct InProcess {

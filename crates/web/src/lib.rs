@@ -4,13 +4,22 @@
 mod archives;
 mod openapi;
 mod page;
+mod turns;
 
 use std::sync::Arc;
 
+use forklog_core::WorkBudget;
 use forklog_net::Credentials;
 use forklog_protocol::Router;
+use forklog_tree::Chunks;
 
-/// `calls` are the server's own.
-pub fn routes(calls: Arc<Router>, credentials: &Credentials) -> axum::Router {
-    archives::routes(calls, credentials).merge(openapi::routes(credentials)).merge(page::routes())
+/// `calls`, `chunks` and `work` are the server's own.
+pub fn routes(
+    calls: Arc<Router>,
+    credentials: &Credentials,
+    chunks: Chunks,
+    work: WorkBudget,
+) -> axum::Router {
+    let archives = archives::routes(calls, credentials, chunks, work);
+    archives.merge(openapi::routes(credentials)).merge(page::routes())
 }

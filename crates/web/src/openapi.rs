@@ -84,9 +84,15 @@ impl Api {
         let request = self.json::<Export>();
         let description = self.schemas["Export"]["description"].clone();
         let export = self.operation("export", Access::Read, description, request, tar);
-        export["responses"]["200"]["headers"] = json!({ "forklog-at": {
-            "description": "The exact position or base.", "schema": { "type": "string" },
-        }});
+        export["responses"]["200"]["headers"] = json!({
+            "forklog-at": {
+                "description": "The exact position or base.", "schema": { "type": "string" },
+            },
+            "forklog-restricted": {
+                "description": "How many paths are left out, or lack a setuid bit or an xattr.",
+                "schema": { "type": "integer" },
+            },
+        });
     }
 
     fn operation(

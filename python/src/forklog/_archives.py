@@ -58,7 +58,12 @@ def _xattrs(path: Path) -> dict[str, str]:
             raise
         return {}
     read = {name: os.getxattr(path, name, follow_symlinks=False) for name in names}
-    return {XATTR_PREFIX + name: os.fsdecode(value) for name, value in read.items()}
+    return {_xattr_key(name): os.fsdecode(value) for name, value in read.items()}
+
+
+def _xattr_key(name: str) -> str:
+    """A key ends at the first `=`, so GNU tar escapes that and its own escape."""
+    return XATTR_PREFIX + name.replace("%", "%25").replace("=", "%3D")
 
 
 def _contents(path: Path, size: int, before: os.stat_result) -> Iterator[bytes]:
@@ -79,14 +84,29 @@ def check_empty(directory: Path) -> None:
         raise Invalid(f"{directory} is not an empty directory", "an export overwrites nothing")
 
 
-def unpack(archive: IO[bytes], directory: Path) -> None:
+def unpack(archive: IO[bytes], directory: Path) -> int:
+    """Returns the number of paths whose owner this user may not set."""
     archive.seek(0)
     with tarfile.open(fileobj=archive, mode="r:", errorlevel=2) as members:
         members.extractall(directory, filter=_confined)
         # tarfile sets no xattrs, and times only as floats. Modes may shut us out, so go upwards.
+        restricted = 0
         for member in reversed(members.getmembers()):
             if not member.islnk():
+                restricted += not _set_owner(directory / member.name, member)
                 _set_attributes(directory / member.name, member)
+    return restricted
+
+
+def _set_owner(path: Path, member: tarfile.TarInfo) -> bool:
+    try:
+        os.chown(path, member.uid, member.gid, follow_symlinks=False)
+    except OSError as cause:
+        # The second is for an id that this user namespace lacks.
+        if cause.errno not in (errno.EPERM, errno.EINVAL):
+            raise
+        return False
+    return True
 
 
 def _confined(member: tarfile.TarInfo, directory: str) -> tarfile.TarInfo:
@@ -98,7 +118,7 @@ def _confined(member: tarfile.TarInfo, directory: str) -> tarfile.TarInfo:
 def _set_attributes(path: Path, member: tarfile.TarInfo) -> None:
     for key, value in member.pax_headers.items():
         if key.startswith(XATTR_PREFIX):
-            name = key.removeprefix(XATTR_PREFIX)
+            name = key.removeprefix(XATTR_PREFIX).replace("%3D", "=").replace("%25", "%")
             os.setxattr(path, name, os.fsencode(value), follow_symlinks=False)
     mtime = int(member.pax_headers["mtime"].replace(".", ""))
     os.utime(path, ns=(mtime, mtime), follow_symlinks=False)

@@ -91,21 +91,29 @@ class AsyncClient:
 
         return await self._servers.persist(attempt, key=key, long=True)
 
-    async def export(self, at: At, directory: StrPath, *, path: StrPath = "") -> None:
-        """Copies a session, a base, or the directory `path` in one, into a new directory."""
+    async def export(
+        self, at: At, directory: StrPath, *, path: StrPath = "", privileged: bool = False
+    ) -> int:
+        """Copies a session, a base, or the directory `path` in one, into a new directory.
+
+        Setuid bits, devices and security xattrs are kept only if `privileged`. It returns how many
+        paths lost one of those, or an owner that this user may not set.
+        """
         await asyncio.to_thread(_archives.check_empty, Path(directory))
-        body = {"at": str(at), **_file(path)}
+        owner = {"uid": os.geteuid(), "gid": os.getegid()}
+        body = {"at": str(at), **_file(path), "owner": owner, "privileged": privileged}
         with tempfile.TemporaryFile() as archive:
 
-            async def attempt(url: str) -> None:
+            async def attempt(url: str) -> int:
                 archive.seek(0)
                 archive.truncate()
                 async with self._servers.post(f"{url}/v1/export", json=body) as response:
                     async for part in response.content.iter_chunked(_archives.PART_BYTES):
                         await asyncio.to_thread(archive.write, part)
+                    return int(response.headers["forklog-restricted"])
 
-            await self._servers.persist(attempt, long=True)
-            await asyncio.to_thread(_archives.unpack, archive, Path(directory))
+            restricted = await self._servers.persist(attempt, long=True)
+            return restricted + await asyncio.to_thread(_archives.unpack, archive, Path(directory))
 
     async def create(
         self, base: str, *, labels: Labels | None = None, key: str | None = None

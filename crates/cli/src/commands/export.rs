@@ -21,7 +21,7 @@ pub struct ExportArgs {
     /// Export only this directory of the workspace
     #[arg(long, default_value = ".")]
     path: OsString,
-    /// Also keep setuid and setgid bits, devices, owners and security xattrs
+    /// Also keep setuid and setgid bits, devices and security xattrs
     #[arg(long)]
     privileged: bool,
 }
@@ -44,8 +44,8 @@ impl ExportArgs {
             exported.restricted.iter().map(|path| FilePath::new(path)).collect();
         if let Some(first) = restricted.first() {
             note(format_args!(
-                "note: left out setuid bits, devices or security xattrs at {} paths, such as {first}; \
-                 --privileged keeps them",
+                "note: left out setuid bits, devices, security xattrs or owners at {} paths, such as \
+                 {first}; --privileged keeps them, if you are root",
                 restricted.len()
             ));
         }

@@ -82,7 +82,8 @@ impl ServerArgs {
         };
 
         let routes = forklog_net::routes(server.router(), &credentials, &throttle);
-        let routes = routes.merge(forklog_web::routes(server.router(), &credentials));
+        let (chunks, work) = (server.node().chunks.clone(), server.node().work.clone());
+        let routes = routes.merge(forklog_web::routes(server.router(), &credentials, chunks, work));
         let vitals = Arc::new(ServerVitals(server.router()));
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
         signals.next().await;

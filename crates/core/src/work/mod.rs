@@ -84,12 +84,7 @@ impl WorkBudget {
 
     /// Starts a job once `bytes` are free. It can charge that much without waiting again.
     pub async fn reserve(&self, bytes: u64) -> Result<Reservation> {
-        let mut job = Reservation {
-            budget: self.clone(),
-            used: AtomicU64::new(0),
-            granted: AtomicU64::new(0),
-            permits: Mutex::default(),
-        };
+        let mut job = Reservation::empty(self.clone());
         if bytes > self.total / 4 {
             job.grow_to(bytes).await?;
             return Ok(job);
@@ -115,6 +110,19 @@ impl Default for WorkBudget {
 }
 
 impl Reservation {
+    /// For work that has a process to itself, such as a command's.
+    pub fn unlimited() -> Self {
+        const BYTES: u64 = 1 << 56;
+        let job = Self::empty(WorkBudget::new(2 * BYTES));
+        job.grant(BYTES);
+        job
+    }
+
+    fn empty(budget: WorkBudget) -> Self {
+        let (used, granted) = (AtomicU64::new(0), AtomicU64::new(0));
+        Self { budget, used, granted, permits: Mutex::default() }
+    }
+
     /// Counts `bytes` more as in use, and waits if the reservation must grow for them. Within the
     /// reservation it costs one atomic addition. It is `Invalid` if the job outgrows the limit.
     pub async fn charge(&self, bytes: u64) -> Result<()> {

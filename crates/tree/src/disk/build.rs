@@ -3,95 +3,49 @@
 use std::collections::{HashMap, hash_map};
 
 use bytes::{Bytes, BytesMut};
-use forklog_core::{ChunkHash, ChunkRef, Result, Snapshot};
+use forklog_core::{ChunkHash, ChunkRef, Reservation, Result, Snapshot, compute};
 
-use super::split;
 use crate::chunk::{self, Encoded};
-use crate::{
-    EXTENT_BYTES_MAX, Entry, Extent, INLINE_BYTES_MAX, Ino, Inode, Key, Kind, Map, PackWriter,
-    Reached, Tree,
-};
+use crate::{EXTENT_BYTES_MAX, Extent, INLINE_BYTES_MAX, Ino, Key, Map, PackWriter, Tree};
 
-/// The keys and values of a new tree, apart from its extents.
-pub(super) struct Items {
-    items: Vec<(Bytes, Bytes)>,
-    dirs: HashMap<Bytes, Ino>,
-    nlinks: HashMap<Ino, u32>,
-}
-
-impl Items {
-    pub fn new() -> Self {
-        let dirs = HashMap::from([(Bytes::new(), Ino::ROOT)]);
-        Self { items: Vec::new(), dirs, nlinks: HashMap::from([(Ino::ROOT, 2)]) }
-    }
-
-    /// Its directory must have been added.
-    pub fn add_name(&mut self, path: &Bytes, entry: Entry) {
-        let (dir, name) = split(path);
-        let (ino, parent, name) = (entry.ino, self.dirs[dir], path.slice_ref(name));
-        self.put(Key::Link { ino, parent, name: name.clone() }, Bytes::new());
-        self.put(Key::Entry { dir: parent, name }, entry.encode());
-        let mut count = |ino| *self.nlinks.entry(ino).or_default() += 1;
-        count(ino);
-        if entry.kind == Kind::Directory {
-            count(ino);
-            count(parent);
-            self.dirs.insert(path.clone(), ino);
-        }
-    }
-
-    /// Every name must have been added, since this counts the links.
-    pub fn add_inode(
-        &mut self,
-        ino: Ino,
-        inode: Inode,
-        xattrs: &[(Bytes, Bytes)],
-        target: Option<Bytes>,
-    ) {
-        self.put(Key::Inode(ino), Inode { nlink: self.nlinks[&ino], ..inode }.encode());
-        for (name, value) in xattrs.iter().cloned() {
-            self.put(Key::Xattr { ino, name }, value);
-        }
-        if let Some(target) = target {
-            self.put(Key::Target(ino), target);
-        }
-    }
-
-    pub fn sorted(mut self) -> Vec<(Bytes, Bytes)> {
-        self.items.sort_unstable();
-        self.items
-    }
-
-    fn put(&mut self, key: Key, value: Bytes) {
-        self.items.push((key.encode(), value));
-    }
-}
+/// An encoded key and its value.
+pub(super) type Item = (Bytes, Bytes);
 
 /// Puts the map in packs of its own, and returns its root once everything is durable.
-pub(super) async fn store_map(
-    items: impl IntoIterator<Item = (Bytes, Bytes)>,
-    writer: &PackWriter,
-) -> Result<ChunkRef> {
+pub(super) async fn store_map(mut items: Vec<Item>, writer: &PackWriter) -> Result<ChunkRef> {
     writer.seal();
-    let mut items = Vec::from_iter(items);
-    // This sort only merges the runs that are in order already.
-    items.sort_by(|a, b| a.0.cmp(&b.0));
-    // An archive may give one xattr twice.
-    items.dedup_by(|a, b| a.0 == b.0);
-    let root = Map::build(items, writer).await?;
+    let sorted = compute(move || {
+        // This sort only merges the runs that are in order already.
+        items.sort_by(|a, b| a.0.cmp(&b.0));
+        items
+    });
+    let root = Map::build(sorted.await, writer).await?;
     writer.flush().await?;
     Ok(root)
+}
+
+/// Stores the contents that a file has in place of its own, and returns their extents.
+pub(super) async fn store_file(ino: Ino, bytes: Bytes, writer: &PackWriter) -> Result<Vec<Item>> {
+    let mut end = 0;
+    let item = |extent: Extent| {
+        let offset = end;
+        end += extent.len();
+        (Key::Extent { ino, offset }.encode(), extent.encode())
+    };
+    Ok(writer.put_data(vec![bytes]).await?.into_iter().flatten().map(item).collect())
 }
 
 /// Chunks that need not be stored again.
 pub(super) type Known = HashMap<ChunkHash, ChunkRef>;
 
-pub(super) async fn chunks_of(root: Option<ChunkRef>, writer: &PackWriter) -> Result<Known> {
-    let mut reached = Reached::default();
-    if let Some(root) = root {
-        let tree = Tree::open(writer.chunks().clone(), &Snapshot::of_root(root));
-        tree.reach(&mut reached, |_| true).await?;
-    }
+pub(super) async fn chunks_of(
+    root: Option<ChunkRef>,
+    writer: &PackWriter,
+    job: &Reservation,
+) -> Result<Known> {
+    let Some(root) = root else { return Ok(Known::new()) };
+    let tree = Tree::open(writer.chunks().clone(), &Snapshot::of_root(root));
+    let reached = tree.reach_within(job, |_| true).await?;
     Ok(reached.data.into_iter().map(|chunk| (chunk.hash, chunk)).collect())
 }
 

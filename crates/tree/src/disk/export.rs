@@ -1,29 +1,29 @@
 //! Writes a tree out as a directory.
 
-use std::collections::HashMap;
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::{Error, Result, Timestamp, compute};
+use forklog_core::{Error, Reservation, Result, Timestamp, compute};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rustix::fs::{self, AtFlags, FileType, Gid, Mode, OFlags, Timespec, Uid, XattrFlags};
+use rustix::io::Errno;
 
-use super::root::{Cursor, Root};
-use super::{OnProgress, Progress, batches, in_parallel, join};
+use super::root::{Place, Root};
+use super::walk::{Name, Walk};
+use super::{Attributes, OnProgress, Progress, batches, in_parallel};
 use crate::{Extent, Ino, Inode, Kind, Tree};
 
 /// With the size of a batch, this bounds the file data in memory.
 const FETCHES_AT_ONCE: usize = 16;
-const SETUID_AND_SETGID: u16 = 0o6000;
 
 #[derive(Clone, Default)]
 pub struct ExportOptions {
     /// Also writes what would give a workspace's code power over this machine: setuid and setgid
-    /// files, devices, other owners, and xattrs other than `user.*` and ACLs.
+    /// files, devices, and xattrs other than `user.*` and ACLs.
     pub privileged: bool,
     pub progress: Option<OnProgress>,
 }
@@ -33,149 +33,104 @@ pub struct Exported {
     /// Names of every kind.
     pub entries: u64,
     pub bytes: u64,
-    /// The paths that lost something, or were left out, because `privileged` was off.
+    /// The paths that lost something, or were left out, because `privileged` was off. That includes
+    /// those whose owner this user may not set.
     pub restricted: Vec<Bytes>,
 }
 
 /// One name to make.
-pub(super) struct Planned {
-    pub path: Bytes,
-    pub inode: Inode,
-    pub xattrs: Vec<(Bytes, Bytes)>,
-    pub target: Bytes,
-    pub extents: Vec<(u64, Extent)>,
-    /// An earlier name of the same inode.
-    pub same_as: Option<Bytes>,
+struct Planned {
+    name: Name,
+    /// Its place in a depth-first walk.
+    rank: usize,
+    extents: Vec<(u64, Extent)>,
 }
 
 /// Makes `dir`, which must be absent or empty, a copy of the directory `top` of `tree`.
 pub async fn export(tree: &Tree, top: Ino, dir: &Path, options: ExportOptions) -> Result<Exported> {
-    let is_usable = match std::fs::read_dir(dir) {
-        Ok(mut names) => names.next().is_none(),
-        Err(error) => error.kind() == io::ErrorKind::NotFound,
+    let unusable = |cause: io::Error| Error::invalid(format!("cannot export to {dir:?}: {cause}"));
+    let has_names = match std::fs::read_dir(dir) {
+        Ok(mut names) => names.next().is_some(),
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => false,
+        Err(cause) => return Err(unusable(cause)),
     };
-    if !is_usable {
+    if has_names {
         return Err(Error::invalid(format!("{dir:?} is not an empty directory"))
             .with_hint("an export never overwrites anything: name a new directory"));
     }
-    let mut exported = Exported::default();
-    let levels = plan(tree, top, options.privileged, &mut exported).await?;
+    let privileged = options.privileged;
+    let (names, mut exported) = plan(tree, top, privileged).await?;
+    let (links, firsts): (Vec<_>, Vec<_>) =
+        names.into_iter().partition(|it| it.name.first.is_some());
+    let (mut dirs, files): (Vec<_>, Vec<_>) =
+        firsts.into_iter().partition(|it| it.name.attributes.inode.kind == Kind::Directory);
 
     // Everything stays private to this user until its bytes are in place.
-    let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
-    made.map_err(|cause| Error::invalid(format!("cannot export to {dir:?}: {cause}")))?;
+    std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(unusable)?;
     let root = Root::open(dir, "export to")?;
-    let (firsts, links): (Vec<Vec<_>>, Vec<Vec<_>>) = levels
-        .iter()
-        .map(|level| level.iter().cloned().partition(|name| name.same_as.is_none()))
-        .unzip();
-    for level in &firsts[1..] {
-        for_each(&root, level, create).await?;
+    let in_batches = |names: &[Arc<Planned>]| batches(names.to_vec(), |_| 0);
+    // The directories go in one batch, since each must wait for the one above it.
+    for batches in [vec![dirs[1..].to_vec()], in_batches(&files), in_batches(&links)] {
+        let root = root.clone();
+        in_parallel(batches, move |names| create_all(&root, &names)).try_collect::<()>().await?;
     }
-    for_each(&root, &links.concat(), create).await?;
-    write_data(tree, &root, &firsts, options.progress).await?;
+    write_data(tree, &root, &files, options.progress).await?;
     // From the bottom up, since a directory's own mode may shut us out of it.
-    for level in firsts.iter().rev() {
-        for_each(&root, level, finish).await?;
+    dirs.reverse();
+    for batches in [in_batches(&files), vec![dirs]] {
+        let root = root.clone();
+        let finish = move |names: Vec<_>| finish_all(&root, &names, privileged);
+        exported.restricted.extend(in_parallel(batches, finish).try_concat().await?);
     }
+    exported.restricted.sort();
+    exported.restricted.dedup();
     Ok(exported)
 }
 
-/// The names at each depth, starting with `top` alone.
-pub(super) async fn plan(
-    tree: &Tree,
-    top: Ino,
-    privileged: bool,
-    exported: &mut Exported,
-) -> Result<Vec<Vec<Arc<Planned>>>> {
-    if top == Ino::ROOT {
-        tree.prefetch().await?;
-    }
-    let mut first_paths: HashMap<Ino, Bytes> = HashMap::new();
-    let mut levels = Vec::new();
-    let mut names = vec![(top, Bytes::new(), tree.named_inode(top).await?)];
-    while !names.is_empty() {
-        let mut level = Vec::new();
-        // An import numbers files in the order of their data in the packs.
-        names.sort_by_key(|(ino, ..)| *ino);
-        for (ino, path, inode) in std::mem::take(&mut names) {
-            let first = first_paths.entry(ino).or_insert_with(|| path.clone());
-            let same_as = (*first != path).then(|| first.clone());
-            let (xattrs, target, extents) = (tree.xattrs(ino).await?, Bytes::new(), Vec::new());
-            let mut name = Planned { path, inode, xattrs, target, extents, same_as };
-            match (inode.kind, &name.same_as) {
-                (Kind::Directory, Some(_)) => {
-                    return Err(Error::corrupt(format!("directory {ino} has two names")));
-                }
-                (Kind::Directory, None) => {
-                    for (child, inode) in tree.entries_plus(ino, None, usize::MAX).await? {
-                        names.push((child.entry.ino, join(&name.path, &child.name), inode));
-                    }
-                }
-                (Kind::File, None) => name.extents = tree.extents(ino, 0..inode.size).await?,
-                (Kind::Symlink, None) => name.target = tree.target(ino).await?,
-                _ => {}
-            }
-            let is_device = matches!(inode.kind, Kind::CharDevice | Kind::BlockDevice);
-            if !privileged && (is_device || name.drop_privileges()) {
-                exported.restricted.push(name.path.clone());
-            }
-            if privileged || !is_device {
-                exported.entries += u64::from(ino != top);
-                exported.bytes += name.extents.iter().map(|(_, part)| part.len()).sum::<u64>();
-                level.push(Arc::new(name));
-            }
+/// Every name in depth-first order, starting with `top`.
+async fn plan(tree: &Tree, top: Ino, privileged: bool) -> Result<(Vec<Arc<Planned>>, Exported)> {
+    let (mut planned, mut exported) = (Vec::new(), Exported::default());
+    let job = Reservation::unlimited();
+    let mut walk = Walk::start(tree, top, &job).await?;
+    while let Some(mut name) = walk.next().await? {
+        if !privileged && name.drop_privileges() {
+            exported.restricted.push(name.location.path().into());
         }
-        levels.push(level);
+        let inode = name.attributes.inode;
+        if privileged || !name.is_device() {
+            let has_data = inode.kind == Kind::File && name.first.is_none();
+            let extents = tree.extents(name.ino, 0..if has_data { inode.size } else { 0 }).await?;
+            exported.entries += u64::from(name.ino != top);
+            exported.bytes += extents.iter().map(|(_, part)| part.len()).sum::<u64>();
+            planned.push(Arc::new(Planned { name, rank: planned.len(), extents }));
+        }
     }
-    Ok(levels)
+    Ok((planned, exported))
 }
 
-impl Planned {
-    /// Returns whether there was any mode bit or xattr to drop.
-    fn drop_privileges(&mut self) -> bool {
-        let before = (self.inode.mode, self.xattrs.len());
-        (self.inode.uid, self.inode.gid) = (None, None);
-        if self.inode.kind != Kind::Directory {
-            self.inode.mode &= !SETUID_AND_SETGID;
-        }
-        let harmless: [&[u8]; 2] = [b"user.", b"system.posix_acl_"];
-        self.xattrs.retain(|(name, _)| harmless.iter().any(|prefix| name.starts_with(prefix)));
-        before != (self.inode.mode, self.xattrs.len())
-    }
-}
-
-async fn for_each(
-    root: &Arc<Root>,
-    names: &[Arc<Planned>],
-    step: fn(&Root, &mut Cursor, &Planned) -> io::Result<()>,
-) -> Result<()> {
-    let root = root.clone();
-    let run = move |names: Vec<Arc<Planned>>| {
-        let mut cursor = root.cursor();
-        names.iter().try_for_each(|name| {
-            step(&root, &mut cursor, name).map_err(|cause| root.error(&name.path, cause))
+fn create_all(root: &Root, names: &[Arc<Planned>]) -> Result<()> {
+    let (mut cursor, mut first_cursor) = (root.cursor(), root.cursor());
+    names.iter().try_for_each(|planned| {
+        cursor.at(&planned.name.location, |place| match &planned.name.first {
+            Some(first) => {
+                let first = first_cursor.place(first)?;
+                Ok(fs::linkat(first.dir, first.name, place.dir, place.name, AtFlags::empty())?)
+            }
+            None => create(place, &planned.name.attributes),
         })
-    };
-    in_parallel(batches(names.to_vec(), |_| 0), run).try_collect().await
+    })
 }
 
-fn create(root: &Root, cursor: &mut Cursor, planned: &Planned) -> io::Result<()> {
-    let place = cursor.place(&planned.path)?;
+fn create(place: Place, Attributes { inode, target, .. }: &Attributes) -> io::Result<()> {
     let (dir, name) = (place.dir, place.name);
-    if let Some(first) = &planned.same_as {
-        let mut other = root.cursor();
-        let first = other.place(first)?;
-        return Ok(fs::linkat(first.dir, first.name, dir, name, AtFlags::empty())?);
-    }
-    let node = |kind| fs::mknodat(dir, name, kind, Mode::empty(), planned.inode.rdev.into());
-    Ok(match planned.inode.kind {
+    let node = |kind| fs::mknodat(dir, name, kind, Mode::empty(), inode.rdev.into());
+    Ok(match inode.kind {
         Kind::File => {
             let file = place.open(OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
-            fs::ftruncate(file, planned.inode.size)
+            fs::ftruncate(file, inode.size)
         }
         Kind::Directory => fs::mkdirat(dir, name, Mode::RWXU),
-        Kind::Symlink => fs::symlinkat(&planned.target[..], dir, name),
+        Kind::Symlink => fs::symlinkat(target.as_deref().unwrap_or_default(), dir, name),
         Kind::Fifo => node(FileType::Fifo),
         Kind::Socket => node(FileType::Socket),
         Kind::CharDevice => node(FileType::CharacterDevice),
@@ -189,11 +144,11 @@ type Part = (Arc<Planned>, usize);
 async fn write_data(
     tree: &Tree,
     root: &Arc<Root>,
-    levels: &[Vec<Arc<Planned>>],
+    files: &[Arc<Planned>],
     on_progress: Option<OnProgress>,
 ) -> Result<()> {
     let mut parts: Vec<Part> = Vec::new();
-    for file in levels.iter().flatten() {
+    for file in files {
         parts.extend((0..file.extents.len()).map(|index| (file.clone(), index)));
     }
     parts.sort_by_key(|(file, index)| file.extents[*index].1.chunk());
@@ -205,7 +160,8 @@ async fn write_data(
     let (files_total, bytes_total) = count(&parts);
     let mut progress = Progress { files_total, bytes_total, ..Progress::default() };
 
-    let start = |parts: Vec<Part>| {
+    let start = |mut parts: Vec<Part>| {
+        parts.sort_by_key(|(file, _)| file.rank);
         let (counted, chunks, root) = (count(&parts), tree.chunks().clone(), root.clone());
         // A task of its own, so that decoding uses every core.
         let task = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(async move {
@@ -230,22 +186,43 @@ async fn write_data(
 fn write_parts(root: &Root, parts: &[Part], data: &[Bytes]) -> Result<()> {
     let mut cursor = root.cursor();
     parts.iter().zip(data).try_for_each(|((file, index), bytes)| {
-        let opened = cursor.place(&file.path).and_then(|place| place.open(OFlags::WRONLY));
-        let written = opened.and_then(|opened| opened.write_all_at(bytes, file.extents[*index].0));
-        written.map_err(|cause| root.error(&file.path, cause))
+        let offset = file.extents[*index].0;
+        let write = |place: Place| place.open(OFlags::WRONLY)?.write_all_at(bytes, offset);
+        cursor.at(&file.name.location, write)
     })
 }
 
-/// Sets the attributes. The owner goes first, since changing it clears setuid and capabilities.
-fn finish(_: &Root, cursor: &mut Cursor, planned: &Planned) -> io::Result<()> {
-    let Inode { kind, mode, uid, gid, atime, mtime, .. } = planned.inode;
-    let place = cursor.place(&planned.path)?;
-    let (dir, name) = (place.dir, place.name);
-    if uid.is_some() || gid.is_some() {
-        let (uid, gid) = (uid.map(Uid::from_raw_unchecked), gid.map(Gid::from_raw_unchecked));
-        fs::chownat(dir, name, uid, gid, AtFlags::SYMLINK_NOFOLLOW)?;
+/// Sets the attributes, and returns the paths whose owner could not be set.
+fn finish_all(root: &Root, names: &[Arc<Planned>], privileged: bool) -> Result<Vec<Bytes>> {
+    let (mut cursor, mut restricted) = (root.cursor(), Vec::new());
+    for Planned { name: Name { location, attributes, .. }, .. } in names.iter().map(Arc::as_ref) {
+        cursor.at(location, |place| {
+            // The owner goes first, since changing it clears setuid and capabilities.
+            match set_owner(place, &attributes.inode) {
+                // `EINVAL` is for an id that this user namespace lacks.
+                Err(Errno::PERM | Errno::INVAL) if !privileged => {
+                    restricted.push(location.path().into());
+                }
+                outcome => outcome?,
+            }
+            finish(place, attributes)
+        })?;
     }
-    for (xattr, value) in &planned.xattrs {
+    Ok(restricted)
+}
+
+/// What belongs to the workspace's owner stays this user's.
+fn set_owner(place: Place, inode: &Inode) -> Result<(), Errno> {
+    match (inode.uid.map(Uid::from_raw_unchecked), inode.gid.map(Gid::from_raw_unchecked)) {
+        (None, None) => Ok(()),
+        (uid, gid) => fs::chownat(place.dir, place.name, uid, gid, AtFlags::SYMLINK_NOFOLLOW),
+    }
+}
+
+fn finish(place: Place, attributes: &Attributes) -> io::Result<()> {
+    let Inode { kind, mode, atime, mtime, .. } = attributes.inode;
+    let (dir, name) = (place.dir, place.name);
+    for (xattr, value) in &attributes.xattrs {
         fs::lsetxattr(place.proc_path(), &xattr[..], value, XattrFlags::empty())?;
     }
     let time = |at: Timestamp| Timespec { tv_sec: at.seconds, tv_nsec: at.nanos.into() };

@@ -2,23 +2,31 @@
 
 mod archive;
 mod build;
+mod draft;
 mod export;
 mod git_index;
+mod git_links;
 mod import;
+mod location;
 mod root;
 mod scan;
+mod walk;
 
 use std::num::NonZero;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use forklog_core::{Result, compute};
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::Semaphore;
 
-pub use archive::{export_archive, import_archive};
+pub use archive::{ArchiveOptions, ArchivePlan, import_archive};
 pub use export::{ExportOptions, Exported, export};
 pub use git_index::GitOwner;
 pub use import::{ImportOptions, import};
+pub use location::Quoted;
+
+use crate::Inode;
 
 /// How much file data one thread takes at a time.
 const BATCH_BYTES: u64 = 4 << 20;
@@ -67,15 +75,19 @@ fn in_parallel<T: Send + 'static, U: Send + 'static>(
     stream::iter(batches).map(start).buffered(BATCHES_PER_THREAD * threads()).boxed()
 }
 
-/// The path of `name` in `dir`, where the top directory's path is empty.
-fn join(dir: &[u8], name: &[u8]) -> bytes::Bytes {
-    if dir.is_empty() { name.to_vec() } else { [dir, b"/", name].concat() }.into()
+/// Names and values.
+type Xattrs = Vec<(Bytes, Bytes)>;
+
+/// What is stored for an inode, apart from its names and its data.
+#[derive(Clone)]
+struct Attributes {
+    inode: Inode,
+    xattrs: Xattrs,
+    /// Where a symlink points.
+    target: Option<Bytes>,
 }
 
-/// The reverse of [`join`].
-fn split(path: &[u8]) -> (&[u8], &[u8]) {
-    match path.iter().rposition(|&byte| byte == b'/') {
-        Some(slash) => (&path[..slash], &path[slash + 1..]),
-        None => (&[], path),
-    }
+/// The names in a path, without the empty ones and `.`.
+fn components(path: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
+    path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b"."))
 }

@@ -3,8 +3,10 @@
 use std::ffi::OsStr;
 use std::fmt::Display;
 use std::fs::File;
+use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,7 +14,7 @@ use forklog_core::{Error, Result};
 use rustix::fs::{Mode, OFlags, open, openat};
 use rustix::io::Errno;
 
-use super::split;
+use super::location::{Location, Quoted};
 
 pub(super) struct Root {
     fd: OwnedFd,
@@ -35,20 +37,30 @@ impl Root {
 
     pub fn error(&self, path: &[u8], cause: impl Display) -> Error {
         let path = self.path.join(OsStr::from_bytes(path));
-        Error::invalid(format!("cannot {} {path:?}: {cause}", self.verb))
+        let path = Quoted(path.as_os_str().as_bytes());
+        Error::invalid(format!("cannot {} {path}: {cause}", self.verb))
     }
 
     pub fn cursor(&self) -> Cursor<'_> {
-        Cursor { root: self, dir: Vec::new(), fd: None }
+        Cursor { root: self, open: OpenDir::default() }
     }
 }
 
 /// Opens paths one component at a time and follows no symlink, so one that is swapped in
-/// meanwhile leads nowhere, and no path is too long. It keeps the last directory open.
+/// meanwhile leads nowhere, and no path is too long. It keeps the last directory open and moves on
+/// from there, so a visit to a whole tree takes a few steps for each directory.
 pub(super) struct Cursor<'a> {
     root: &'a Root,
-    dir: Vec<u8>,
-    fd: Option<OwnedFd>,
+    open: OpenDir,
+}
+
+#[derive(Default)]
+struct OpenDir {
+    location: Location,
+    /// `None` at the root.
+    file: Option<File>,
+    /// The device and inode of each directory on the way down, so that `..` can be checked.
+    trail: Vec<(u64, u64)>,
 }
 
 /// A name in an open directory.
@@ -59,30 +71,81 @@ pub(super) struct Place<'a> {
 }
 
 impl Cursor<'_> {
-    /// The top directory's path is empty.
-    pub fn place<'a>(&'a mut self, path: &'a [u8]) -> std::io::Result<Place<'a>> {
-        let (dir, name) = if path.is_empty() { (path, &b"."[..]) } else { split(path) };
-        if self.dir != dir {
-            let mut fd: Option<OwnedFd> = None;
-            for name in dir.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
-                let dir = fd.as_ref().unwrap_or(&self.root.fd).as_fd();
-                fd = Some(Place { dir, name }.open(OFlags::PATH | OFlags::DIRECTORY)?.into());
-            }
-            (self.dir, self.fd) = (dir.to_vec(), fd);
+    /// Runs `step` on the name at `location`, and adds its path to any error.
+    pub fn at<T>(
+        &mut self,
+        location: &Location,
+        step: impl FnOnce(Place) -> io::Result<T>,
+    ) -> Result<T> {
+        let root = self.root;
+        self.place(location).and_then(step).map_err(|cause| root.error(&location.path(), cause))
+    }
+
+    pub fn place<'a>(&'a mut self, location: &'a Location) -> io::Result<Place<'a>> {
+        let Some((dir, name)) = location.split() else {
+            return Ok(Place { dir: self.root.fd.as_fd(), name: b"." });
+        };
+        if self.open.location.id() != dir.id() {
+            // After an error the cursor is back at the root.
+            let from = std::mem::take(&mut self.open);
+            self.open = self.travel(from, dir)?;
         }
-        Ok(Place { dir: self.fd.as_ref().unwrap_or(&self.root.fd).as_fd(), name })
+        Ok(Place { dir: self.fd(&self.open.file), name })
+    }
+
+    fn travel(&self, from: OpenDir, to: &Location) -> io::Result<OpenDir> {
+        let OpenDir { location, mut file, mut trail } = from;
+        let top = Location::default();
+        let (mut left, mut common, mut down) = (&location, to, Vec::new());
+        // Climbing stops where the paths meet, or as soon as starting at the root is shorter.
+        while left.id() != common.id() {
+            match (left.split(), common.split()) {
+                (Some(_), _) if 2 * left.depth() < location.depth() => left = &top,
+                (Some((above, _)), _) if left.depth() > common.depth() => left = above,
+                (_, Some((above, name))) => {
+                    down.push(name);
+                    common = above;
+                }
+                (_, None) => unreachable!("every path starts at the top"),
+            }
+        }
+        if common.depth() == 0 {
+            (file, trail) = (None, Vec::new());
+        }
+        let open = |file: &Option<File>, name: &[u8]| {
+            let dir = Place { dir: self.fd(file), name }.open(OFlags::PATH | OFlags::DIRECTORY)?;
+            dir.metadata().map(|found| (Some(dir), (found.dev(), found.ino())))
+        };
+        while trail.len() > common.depth() {
+            let identity;
+            (file, identity) = open(&file, b"..")?;
+            trail.pop();
+            if trail.last() != Some(&identity) {
+                return Err(io::Error::other("a directory near it was moved meanwhile"));
+            }
+        }
+        for name in down.into_iter().rev() {
+            let identity;
+            (file, identity) = open(&file, name)?;
+            trail.push(identity);
+        }
+        Ok(OpenDir { location: to.clone(), file, trail })
+    }
+
+    fn fd<'a>(&'a self, file: &'a Option<File>) -> BorrowedFd<'a> {
+        file.as_ref().map_or(self.root.fd.as_fd(), File::as_fd)
     }
 }
 
 impl Place<'_> {
-    pub fn open(self, flags: OFlags) -> std::io::Result<File> {
+    pub fn open(self, flags: OFlags) -> io::Result<File> {
         // Opening a fifo that was swapped in must not wait for its other end.
         let always = OFlags::NOFOLLOW | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
         Ok(openat(self.dir, self.name, flags | always, Mode::RUSR | Mode::WUSR)?.into())
     }
 
     /// `chmod` follows symlinks, so this goes through a descriptor, which does not.
-    pub fn set_mode(self, mode: Mode) -> std::io::Result<()> {
+    pub fn set_mode(self, mode: Mode) -> io::Result<()> {
         let file = self.open(OFlags::PATH)?;
         if file.metadata()?.is_symlink() {
             return Err(Errno::LOOP.into());

@@ -1,5 +1,6 @@
 //! Finds everything under a directory, short of the bytes of its files.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -9,67 +10,141 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_core::{Result, Timestamp, compute};
 use futures::TryStreamExt;
-use rustix::fs::{self, AtFlags, FileType, OFlags, SeekFrom, Stat};
+use rustix::fs::{self, AtFlags, FileType, OFlags, SeekFrom, Statx, StatxFlags, StatxTimestamp};
 use rustix::io::Errno;
 
-use super::root::{Cursor, Place, Root};
-use super::{in_parallel, join, split};
+use super::location::Location;
+use super::root::{Place, Root};
+use super::{Xattrs, in_parallel};
 use crate::{Inode, Kind};
 
 const NAMES_PER_BATCH: usize = 256;
-
-pub(super) type Xattrs = Vec<(Bytes, Bytes)>;
+/// A batch starts by opening every directory above its first name. Below this depth it makes up
+/// for that by going on downwards, and does not leave the next level to another batch.
+const DEEP: usize = 32;
 
 /// One name on disk, and what it stood for when it was scanned.
 pub(super) struct Found {
-    /// From the top directory, whose own path is empty.
-    pub path: Bytes,
-    pub stat: Stat,
-    pub kind: Kind,
+    pub location: Location,
+    /// The index of its directory among all that was found.
+    pub parent: usize,
+    /// The device and inode numbers on disk.
+    pub identity: (u64, u64),
+    /// With the owner and the count of links that it has on disk.
+    pub inode: Inode,
     /// `None` if they are left for whoever reads the file.
     pub xattrs: Option<Xattrs>,
     pub target: Option<Bytes>,
     /// The parts of a file that are not holes.
     pub data: Vec<Range<u64>>,
-    /// The names in a directory.
-    names: Vec<Bytes>,
 }
 
 /// The top directory, and then the contents of each directory together, in depth-first order.
 pub(super) async fn scan(root: &Arc<Root>) -> Result<Vec<Found>> {
     let mut all = Vec::new();
-    let mut level = vec![Bytes::new()];
-    while !level.is_empty() {
+    let mut pending = vec![Location::default()];
+    while !pending.is_empty() {
         let root = root.clone();
-        let describe_all = move |paths: Vec<Bytes>| {
-            let mut cursor = root.cursor();
-            let describe =
-                |path: &Bytes| describe(&mut cursor, path).map_err(|cause| root.error(path, cause));
-            paths.iter().map(describe).collect::<Result<Vec<_>>>()
-        };
-        let batches = level.chunks(NAMES_PER_BATCH).map(<[_]>::to_vec).collect();
-        let mut described = in_parallel(batches, describe_all);
-        level.clear();
-        while let Some(batch) = described.try_next().await? {
-            for mut found in batch {
-                level.extend(found.names.drain(..).map(|name| join(&found.path, &name)));
-                all.push(found);
-            }
+        let batches = pending.chunks(NAMES_PER_BATCH).map(<[_]>::to_vec).collect();
+        let mut described = in_parallel(batches, move |batch| describe_batch(&root, batch));
+        pending.clear();
+        while let Some((found, left)) = described.try_next().await? {
+            all.extend(found);
+            pending.extend(left);
         }
     }
-    Ok(compute(move || {
-        // With `/` as the lowest byte, a directory's descendants follow it.
-        let lower = |&byte: &u8| if byte == b'/' { 0 } else { byte };
-        all.sort_by_cached_key(|found| split(&found.path).0.iter().map(lower).collect::<Vec<_>>());
-        all
-    })
-    .await)
+    Ok(compute(move || in_order(all)).await)
 }
 
-fn describe(cursor: &mut Cursor, path: &Bytes) -> io::Result<Found> {
-    let place = cursor.place(path)?;
-    let stat = fs::statat(place.dir, place.name, AtFlags::SYMLINK_NOFOLLOW)?;
-    let kind = match FileType::from_raw_mode(stat.st_mode) {
+/// Also returns the names that it came upon and left for later.
+fn describe_batch(root: &Root, mut stack: Vec<Location>) -> Result<(Vec<Found>, Vec<Location>)> {
+    let (mut cursor, mut all, mut left) = (root.cursor(), Vec::new(), Vec::new());
+    let limit = stack.len() + stack.iter().map(Location::depth).max().unwrap_or(0);
+    stack.reverse();
+    while let Some(location) = stack.pop_if(|_| all.len() < limit) {
+        let (found, names) = cursor.at(&location, |place| describe(place, &location))?;
+        let below = names.into_iter().map(|name| location.join(name));
+        if location.depth() < DEEP {
+            left.extend(below);
+        } else {
+            stack.extend(below.rev());
+        }
+        all.push(found);
+    }
+    left.extend(stack.into_iter().rev());
+    Ok((all, left))
+}
+
+fn in_order(all: Vec<Found>) -> Vec<Found> {
+    let mut sorted = Vec::with_capacity(all.len());
+    let mut contents: HashMap<usize, Vec<Found>> = HashMap::new();
+    for found in all {
+        match found.location.split() {
+            Some((dir, _)) => contents.entry(dir.id()).or_default().push(found),
+            None => sorted.push(found),
+        }
+    }
+    let mut dirs = vec![0];
+    while let Some(parent) = dirs.pop() {
+        let mut names = contents.remove(&sorted[parent].location.id()).unwrap_or_default();
+        names.sort_by(|a, b| a.name().cmp(&b.name()));
+        let start = sorted.len();
+        sorted.extend(names.into_iter().map(|found| Found { parent, ..found }));
+        let added = (start..sorted.len()).rev();
+        dirs.extend(added.filter(|&index| sorted[index].inode.kind == Kind::Directory));
+    }
+    sorted
+}
+
+/// Also returns the names in a directory.
+fn describe(place: Place, location: &Location) -> io::Result<(Found, Vec<Bytes>)> {
+    let stat = stat(place.dir, place.name)?;
+    let (identity, inode) = (identity_of(&stat), inode_of(&stat)?);
+    let (location, data, mut names) = (location.clone(), Vec::new(), Vec::new());
+    let mut found =
+        Found { location, parent: 0, identity, inode, xattrs: None, target: None, data };
+    match inode.kind {
+        // Threads that do little but open files queue for their process's table of descriptors. So
+        // a file with blocks enough for its size is taken to have no holes, as `cp` and `tar` do.
+        Kind::File if (1..=stat.stx_blocks * 512).contains(&inode.size) => {
+            found.data.push(0..inode.size);
+        }
+        Kind::File | Kind::Directory => {
+            let file = place.open(OFlags::RDONLY)?;
+            found.xattrs = Some(xattrs_of(&file)?);
+            match inode.kind {
+                Kind::File => found.data = data_ranges(&file, inode.size)?,
+                _ => names = names_in(&file)?,
+            }
+            found.check_unchanged(&file)?;
+        }
+        _ => {
+            let path = place.proc_path();
+            let list = |buffer: &mut [u8]| fs::llistxattr(&path[..], buffer);
+            let get = |name: &[u8], buffer: &mut [u8]| fs::lgetxattr(&path[..], name, buffer);
+            found.xattrs = Some(read_xattrs(list, get)?);
+        }
+    }
+    if inode.kind == Kind::Symlink {
+        let target = fs::readlinkat(place.dir, place.name, Vec::new())?.into_bytes();
+        (found.inode.size, found.target) = (target.len() as u64, Some(target.into()));
+    }
+    found.inode.allocated = found.data.iter().map(|range| range.end - range.start).sum();
+    Ok((found, names))
+}
+
+fn stat(dir: impl std::os::fd::AsFd, name: &[u8]) -> io::Result<Statx> {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
+    Ok(fs::statx(dir, name, flags, StatxFlags::BASIC_STATS | StatxFlags::BTIME)?)
+}
+
+fn identity_of(stat: &Statx) -> (u64, u64) {
+    (fs::makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino)
+}
+
+/// Reading a file changes its atime, so that is not kept.
+fn inode_of(stat: &Statx) -> io::Result<Inode> {
+    let kind = match FileType::from_raw_mode(stat.stx_mode.into()) {
         FileType::RegularFile => Kind::File,
         FileType::Directory => Kind::Directory,
         FileType::Symlink => Kind::Symlink,
@@ -79,33 +154,18 @@ fn describe(cursor: &mut Cursor, path: &Bytes) -> io::Result<Found> {
         FileType::BlockDevice => Kind::BlockDevice,
         FileType::Unknown => return Err(io::Error::other("it is of an unknown kind")),
     };
-    let (path, data, names) = (path.clone(), Vec::new(), Vec::new());
-    let mut found = Found { path, stat, kind, xattrs: None, target: None, data, names };
-    // Threads that do little but open files queue for their process's table of descriptors. So a
-    // file with blocks enough for its size is taken to have no holes, as `cp` and `tar` do.
-    if kind == Kind::File && (1..=stat.st_blocks as i64 * 512).contains(&stat.st_size) {
-        found.data.push(0..stat.st_size as u64);
-        return Ok(found);
-    }
-    if !matches!(kind, Kind::File | Kind::Directory) {
-        let path = place.proc_path();
-        let list = |buffer: &mut [u8]| fs::llistxattr(&path[..], buffer);
-        let get = |name: &[u8], buffer: &mut [u8]| fs::lgetxattr(&path[..], name, buffer);
-        found.xattrs = Some(read_xattrs(list, get)?);
-        if kind == Kind::Symlink {
-            let target = fs::readlinkat(place.dir, place.name, Vec::new())?;
-            found.target = Some(target.into_bytes().into());
-        }
-        return Ok(found);
-    }
-    let file = place.open(OFlags::RDONLY)?;
-    found.xattrs = Some(xattrs_of(&file)?);
-    match kind {
-        Kind::File => found.data = data_ranges(&file, stat.st_size as u64)?,
-        _ => found.names = names_in(&file)?,
-    }
-    found.check_unchanged(&file)?;
-    Ok(found)
+    let time = |at: StatxTimestamp| Timestamp { seconds: at.tv_sec, nanos: at.tv_nsec };
+    let has_btime = stat.stx_mask & StatxFlags::BTIME.bits() != 0;
+    Ok(Inode {
+        uid: Some(stat.stx_uid),
+        gid: Some(stat.stx_gid),
+        nlink: stat.stx_nlink,
+        size: if kind == Kind::File { stat.stx_size } else { 0 },
+        rdev: fs::makedev(stat.stx_rdev_major, stat.stx_rdev_minor) as u32,
+        ctime: time(stat.stx_ctime),
+        btime: has_btime.then(|| time(stat.stx_btime)),
+        ..Inode::new(kind, stat.stx_mode & 0o7777, time(stat.stx_mtime))
+    })
 }
 
 fn names_in(dir: &File) -> io::Result<Vec<Bytes>> {
@@ -161,20 +221,9 @@ fn read_xattrs(
 }
 
 impl Found {
-    /// As if it had one name. Reading a file changes its atime, so that is not kept.
-    pub fn inode(&self) -> Inode {
-        let stat = &self.stat;
-        let mtime = Timestamp { seconds: stat.st_mtime, nanos: stat.st_mtime_nsec as u32 };
-        Inode {
-            size: match self.kind {
-                Kind::File => stat.st_size as u64,
-                _ => self.target.as_ref().map_or(0, |target| target.len() as u64),
-            },
-            allocated: self.data.iter().map(|range| range.end - range.start).sum(),
-            rdev: stat.st_rdev as u32,
-            ctime: Timestamp { seconds: stat.st_ctime, nanos: stat.st_ctime_nsec as u32 },
-            ..Inode::new(self.kind, (stat.st_mode & 0o7777) as u16, mtime)
-        }
+    /// The top directory has none.
+    pub fn name(&self) -> Option<&Bytes> {
+        self.location.split().map(|(_, name)| name)
     }
 
     /// Part of a file, as it was when it was scanned.
@@ -197,11 +246,9 @@ impl Found {
     }
 
     fn check_unchanged(&self, file: &File) -> io::Result<()> {
-        let stamp = |stat: &Stat| {
-            let times = (stat.st_mtime, stat.st_mtime_nsec, stat.st_ctime, stat.st_ctime_nsec);
-            (stat.st_dev, stat.st_ino, stat.st_size, times)
-        };
-        match stamp(&fs::fstat(file)?) == stamp(&self.stat) {
+        let stamp = |inode: &Inode| (inode.size, inode.mtime, inode.ctime);
+        let now = stat(file, b"")?;
+        match (identity_of(&now), stamp(&inode_of(&now)?)) == (self.identity, stamp(&self.inode)) {
             true => Ok(()),
             false => Err(io::Error::other("it changed during the import")),
         }

@@ -4,34 +4,20 @@
 //! a pax value at a line break and reads an extension of any size into memory.
 
 mod export;
+mod headers;
 mod import;
+mod pax;
 mod read;
 
-use std::ops::Range;
+use forklog_core::Error;
 
-use bytes::Bytes;
-use forklog_core::{Error, Timestamp};
-use tar::EntryType;
-
-pub use self::export::export_archive;
+pub use self::export::{ArchiveOptions, ArchivePlan};
 pub use self::import::import_archive;
 
 const BLOCK_BYTES: usize = 512;
-const XATTR_PREFIX: &[u8] = b"SCHILY.xattr.";
-
-/// What an archive says of one name.
-struct Member {
-    path: Bytes,
-    kind: EntryType,
-    mode: u16,
-    mtime: Timestamp,
-    /// What a symlink or a hard link points to.
-    link: Bytes,
-    xattrs: Vec<(Bytes, Bytes)>,
-    size: u64,
-    /// The parts of a file that are not holes. Their bytes follow the header, end to end.
-    data: Vec<Range<u64>>,
-}
+/// Each member carries its whole path, so an archive of nested directories grows as the square of
+/// their depth. This is twice what a system call takes.
+const PATH_BYTES_MAX: usize = 8 << 10;
 
 /// The zeros that follow `len` bytes.
 fn padding(len: u64) -> usize {

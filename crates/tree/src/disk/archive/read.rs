@@ -1,49 +1,72 @@
 //! Reads the members of a ustar, GNU or pax archive.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind::UnexpectedEof;
+use std::io::{self, ErrorKind::UnexpectedEof};
 use std::ops::Range;
 
 use bytes::Bytes;
-use forklog_core::{Error, Result, Timestamp};
-use tar::{EntryType, Header};
+use forklog_core::{Error, Reservation, Result, Timestamp};
+use tar::{EntryType, GnuExtSparseHeader, GnuHeader, GnuSparseHeader, Header};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::{BLOCK_BYTES, Member, XATTR_PREFIX, malformed, padding};
+use super::pax::{self, parse};
+use super::{BLOCK_BYTES, malformed, padding};
 
-/// For all the extensions of one member, and again for its map of holes.
+/// For all the extensions of one member.
 const EXTENSION_BYTES_MAX: u64 = 1 << 20;
+/// Far more than any blocking factor pads an archive with.
+const TRAILER_BYTES_MAX: u64 = 64 << 20;
+/// What one run of a sparse file costs until its data is read.
+const RUN_COST_BYTES: u64 = 64;
 
-type Extensions = BTreeMap<Bytes, Bytes>;
-
-pub(super) struct Reader<R> {
-    input: R,
-    position: u64,
+/// What an archive says of one name.
+pub(super) struct Member {
+    pub path: Bytes,
+    pub kind: EntryType,
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    pub mtime: Timestamp,
+    pub btime: Option<Timestamp>,
+    /// What a symlink or a hard link points to.
+    pub link: Bytes,
+    pub size: u64,
+    /// The parts of a file that are not holes. Their bytes follow the header, end to end.
+    pub data: Vec<Range<u64>>,
+    /// Everything in its pax header. Its xattrs and ACLs are only here.
+    pub records: BTreeMap<Bytes, Bytes>,
 }
 
-impl<R: AsyncRead + Unpin> Reader<R> {
-    pub fn new(input: R) -> Self {
-        Self { input, position: 0 }
+pub(super) struct Reader<'a, R> {
+    input: R,
+    position: u64,
+    job: &'a Reservation,
+}
+
+/// The runs of a sparse file, as offsets and lengths in turn.
+type SparseMap = Vec<u64>;
+
+impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
+    pub fn new(input: R, job: &'a Reservation) -> Self {
+        Self { input, position: 0, job }
     }
 
     pub async fn bytes(&mut self, len: usize) -> Result<Bytes> {
         let mut bytes = vec![0; len];
-        self.input.read_exact(&mut bytes).await.map_err(|cause| match cause.kind() {
-            UnexpectedEof => malformed("it is cut short"),
-            _ => Error::unavailable(format!("the archive stopped arriving: {cause}")),
-        })?;
+        self.input.read_exact(&mut bytes).await.map_err(unreadable)?;
         self.position += len as u64;
         Ok(bytes.into())
     }
 
     /// The caller reads each member's data before it asks for the next.
     pub async fn next(&mut self) -> Result<Option<Member>> {
-        let (mut extensions, start) = (Extensions::new(), self.position);
+        self.bytes(padding(self.position)).await?;
+        let (mut records, start) = (Vec::new(), self.position);
         loop {
             self.bytes(padding(self.position)).await?;
             let block = self.bytes(BLOCK_BYTES).await?;
-            if block.iter().all(|&byte| byte == 0) {
-                return Ok(None);
+            if is_zeros(&block) && records.is_empty() {
+                return self.read_trailer().await.map(|()| None);
             }
             let header = Header::from_byte_slice(&block);
             let mut summed = header.clone();
@@ -51,12 +74,12 @@ impl<R: AsyncRead + Unpin> Reader<R> {
             if header.cksum().ok() != summed.cksum().ok() {
                 return Err(malformed("it is damaged, or not an uncompressed tar archive"));
             }
-            let (kind, size) = (header.entry_type(), header.entry_size().map_err(malformed)?);
+            let (kind, size) = (header.entry_type(), header.entry_size().map_err(bad("size"))?);
             let key = match kind {
                 EntryType::GNULongName => Some("path"),
                 EntryType::GNULongLink => Some("linkpath"),
                 EntryType::XHeader | EntryType::XGlobalHeader => None,
-                _ => return self.member(header, size, extensions).await.map(Some),
+                _ => return self.member(header, size, records).await.map(Some),
             };
             if size.saturating_add(self.position - start) > EXTENSION_BYTES_MAX {
                 return Err(malformed(format!("a header is over {EXTENSION_BYTES_MAX} bytes")));
@@ -64,98 +87,166 @@ impl<R: AsyncRead + Unpin> Reader<R> {
             let mut value = self.bytes(size as usize).await?;
             if let Some(key) = key {
                 value.truncate(value.iter().position(|&byte| byte == 0).unwrap_or(value.len()));
-                extensions.insert(key.into(), value);
+                records.push((key.into(), value));
             } else if kind == EntryType::XHeader {
-                parse_pax(value, &mut extensions).ok_or_else(|| malformed("bad pax header"))?;
+                records.extend(pax::parse_records(value).ok_or(()).map_err(bad("pax header"))?);
             }
         }
     }
 
-    async fn member(&mut self, header: &Header, size: u64, pax: Extensions) -> Result<Member> {
-        let get = |key: &str| pax.get(key.as_bytes()).cloned();
-        let number = |key: &str| {
-            let bad = || malformed(format!("bad {key}"));
-            get(key).map(|text| parse::<u64>(&text).ok_or_else(bad)).transpose()
-        };
-        let mtime = match get("mtime") {
-            Some(text) => parse_time(&text).ok_or_else(|| malformed("bad mtime"))?,
-            None => Timestamp { seconds: header.mtime().map_err(malformed)? as i64, nanos: 0 },
-        };
-        let stored = number("size")?.unwrap_or(size);
-        let (size, data) = match (number("GNU.sparse.major")?, number("GNU.sparse.realsize")?) {
-            (Some(1), Some(size)) => (size, self.sparse_map(stored, size).await?),
-            _ if pax.keys().any(|key| key.starts_with(b"GNU.sparse.")) => {
-                return Err(malformed("only sparse files of pax version 1.0 can be read"));
+    /// Only zeros may follow the end. Anything else means that a header was wiped, or that another
+    /// archive follows, and stopping here would silently lose files.
+    async fn read_trailer(&mut self) -> Result<()> {
+        let (end, mut buffer) = (self.position - BLOCK_BYTES as u64, vec![0; 64 << 10]);
+        while self.position - end < TRAILER_BYTES_MAX {
+            match self.input.read(&mut buffer).await.map_err(unreadable)? {
+                0 => return Ok(()),
+                len if is_zeros(&buffer[..len]) => self.position += len as u64,
+                _ => break,
             }
-            _ => (stored, Vec::from_iter((stored > 0).then_some(0..stored))),
+        }
+        Err(malformed(format!("it goes on after the end-of-archive block at byte {end}"))
+            .with_hint(
+                "it is damaged, or is several archives: join those with `tar --concatenate`",
+            ))
+    }
+
+    async fn member(
+        &mut self,
+        header: &Header,
+        size: u64,
+        in_order: Vec<(Bytes, Bytes)>,
+    ) -> Result<Member> {
+        let records = BTreeMap::from_iter(in_order.iter().cloned());
+        let get = |key: &str| records.get(key.as_bytes()).cloned();
+        let number = |key| get(key).map(|it| parse(&it).ok_or(()).map_err(bad(key))).transpose();
+        let time =
+            |key| get(key).map(|it| pax::parse_time(&it).ok_or(()).map_err(bad(key))).transpose();
+        // Some writers leave an owner's field blank. To `chown`, the largest id means no change.
+        let id = |key, field: io::Result<u64>| {
+            let id = u32::try_from(number(key)?.or(field.ok()).unwrap_or(0)).ok();
+            id.filter(|id| *id != u32::MAX).ok_or(()).map_err(bad(key))
         };
-        let xattr = |(key, value): (&Bytes, &Bytes)| {
-            Some((key.slice_ref(key.strip_prefix(XATTR_PREFIX)?), value.clone()))
+        let mtime = match time("mtime")? {
+            Some(mtime) => mtime,
+            None => Timestamp { seconds: header.mtime().map_err(bad("mtime"))? as i64, nanos: 0 },
+        };
+
+        let (stored, kind) = (number("size")?.unwrap_or(size), header.entry_type());
+        let real_size = number("GNU.sparse.realsize")?.or(number("GNU.sparse.size")?);
+        let (size, map, stored) = match (header.as_gnu(), number("GNU.sparse.major")?, real_size) {
+            (Some(gnu), ..) if kind.is_gnu_sparse() => {
+                (gnu.real_size().map_err(bad("size"))?, self.gnu_map(gnu).await?, stored)
+            }
+            (_, Some(1), Some(size)) => {
+                let start = self.position;
+                let map = self.leading_map(stored).await?;
+                (size, map, stored - (self.position - start))
+            }
+            (_, None | Some(0), Some(size)) => (size, header_map(&in_order)?, stored),
+            _ if kind.is_gnu_sparse()
+                || records.keys().any(|it| it.starts_with(b"GNU.sparse.")) =>
+            {
+                return Err(malformed("a sparse file is in an unknown form"));
+            }
+            _ => (stored, vec![0, stored], stored),
         };
         let short_link = || header.link_name_bytes().unwrap_or_default().into_owned().into();
         Ok(Member {
             path: (get("GNU.sparse.name").or_else(|| get("path")))
                 .unwrap_or_else(|| header.path_bytes().into_owned().into()),
-            kind: header.entry_type(),
-            mode: (header.mode().map_err(malformed)? & 0o7777) as u16,
+            kind,
+            mode: (header.mode().map_err(bad("mode"))? & 0o7777) as u16,
+            uid: id("uid", header.uid())?,
+            gid: id("gid", header.gid())?,
             mtime,
+            btime: time("LIBARCHIVE.creationtime")?,
             link: get("linkpath").unwrap_or_else(short_link),
-            xattrs: pax.iter().filter_map(xattr).collect(),
             size,
-            data,
+            data: runs_of(&map, size, stored).ok_or(()).map_err(bad(SPARSE_MAP))?,
+            records,
         })
     }
 
-    /// A count, and then that many offsets and lengths, one to a line, padded to a whole block.
-    async fn sparse_map(&mut self, stored: u64, size: u64) -> Result<Vec<Range<u64>>> {
-        let bad = || malformed("bad map of a sparse file");
-        let (mut numbers, mut line, mut len) = (Vec::<u64>::new(), Vec::new(), 0);
+    /// In GNU tar's own format the map starts in the header, and goes on in blocks after it.
+    async fn gnu_map(&mut self, header: &GnuHeader) -> Result<SparseMap> {
+        let mut map = SparseMap::new();
+        let mut add = |runs: &[GnuSparseHeader]| {
+            for run in runs.iter().filter(|run| !run.is_empty()) {
+                map.extend([run.offset()?, run.length()?]);
+            }
+            io::Result::Ok(())
+        };
+        add(&header.sparse).map_err(bad(SPARSE_MAP))?;
+        let mut is_extended = header.is_extended();
+        while is_extended {
+            let mut block = GnuExtSparseHeader::new();
+            self.job.charge(RUN_COST_BYTES * block.sparse.len() as u64).await?;
+            block.as_mut_bytes().copy_from_slice(&self.bytes(BLOCK_BYTES).await?);
+            add(&block.sparse).map_err(bad(SPARSE_MAP))?;
+            is_extended = block.is_extended();
+        }
+        Ok(map)
+    }
+
+    /// In pax version 1.0 the data starts with a count, and then that many offsets and lengths, one
+    /// to a line, padded to a whole block.
+    async fn leading_map(&mut self, stored: u64) -> Result<SparseMap> {
+        let (mut numbers, mut line, start) = (Vec::<u64>::new(), Vec::new(), self.position);
         let is_whole = |all: &[u64]| all.len() % 2 == 1 && all[0] == all.len() as u64 / 2;
         while !is_whole(&numbers) {
-            len += BLOCK_BYTES as u64;
-            if len > stored.min(EXTENSION_BYTES_MAX) {
-                return Err(bad());
+            if self.position - start + BLOCK_BYTES as u64 > stored || line.len() > BLOCK_BYTES {
+                return Err(bad(SPARSE_MAP)(()));
             }
+            let before = numbers.len();
             for byte in self.bytes(BLOCK_BYTES).await? {
-                match byte {
-                    b'\n' => numbers.push(parse(&std::mem::take(&mut line)).ok_or_else(bad)?),
-                    _ => line.push(byte),
+                if byte != b'\n' {
+                    line.push(byte);
+                } else {
+                    let number = parse(&std::mem::take(&mut line));
+                    numbers.push(number.ok_or(()).map_err(bad(SPARSE_MAP))?);
                 }
             }
+            self.job.charge(RUN_COST_BYTES / 2 * (numbers.len() - before) as u64).await?;
         }
-        let (mut data, mut end) = (Vec::new(), 0);
-        for &[start, run] in numbers[1..].as_chunks().0 {
-            let next = start.checked_add(run).filter(|&next| end <= start && next <= size);
-            (end, len) = (next.ok_or_else(bad)?, len.saturating_add(run));
-            data.push(start..end);
-        }
-        if len == stored { Ok(data) } else { Err(bad()) }
+        Ok(numbers.split_off(1))
     }
 }
 
-/// Each record is `LENGTH KEY=VALUE\n`, and its length counts all of that.
-fn parse_pax(mut rest: Bytes, extensions: &mut Extensions) -> Option<()> {
-    while !rest.is_empty() {
-        let space = rest.iter().position(|&byte| byte == b' ')?;
-        let len: usize = parse(&rest[..space])?;
-        let record = rest.get(space + 1..len)?.strip_suffix(b"\n")?;
-        let equals = record.iter().position(|&byte| byte == b'=')?;
-        extensions.insert(rest.slice_ref(&record[..equals]), rest.slice_ref(&record[equals + 1..]));
-        rest = rest.slice(len..);
+const SPARSE_MAP: &str = "map of a sparse file";
+
+/// Pax version 0.0 has a record for each number, and version 0.1 has one for them all.
+fn header_map(records: &[(Bytes, Bytes)]) -> Result<SparseMap> {
+    let keys: [&[u8]; 3] = [b"GNU.sparse.offset", b"GNU.sparse.numbytes", b"GNU.sparse.map"];
+    let lists = records.iter().filter(|(key, _)| keys.contains(&&key[..]));
+    let numbers = lists.flat_map(|(_, list)| list.split(|&byte| byte == b','));
+    numbers.map(parse).collect::<Option<_>>().ok_or(()).map_err(bad(SPARSE_MAP))
+}
+
+/// `None` unless the runs are in order, lie within `size`, and add up to `stored`.
+fn runs_of(map: &[u64], size: u64, stored: u64) -> Option<Vec<Range<u64>>> {
+    let (pairs, []) = map.as_chunks() else { return None };
+    let (mut runs, mut end, mut sum) = (Vec::new(), 0, 0);
+    for &[start, len] in pairs {
+        end = start.checked_add(len).filter(|&next| end <= start && next <= size)?;
+        sum += len;
+        runs.extend((len > 0).then_some(start..end));
     }
-    Some(())
+    (sum == stored).then_some(runs)
 }
 
-fn parse<T: std::str::FromStr>(text: &[u8]) -> Option<T> {
-    str::from_utf8(text).ok()?.parse().ok()
+fn is_zeros(bytes: &[u8]) -> bool {
+    bytes.iter().all(|&byte| byte == 0)
 }
 
-/// Decimal seconds, which may be negative.
-fn parse_time(text: &[u8]) -> Option<Timestamp> {
-    const NANOS: i128 = 1_000_000_000;
-    let text = str::from_utf8(text).ok()?;
-    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-    let nanos: i128 = format!("{whole}{fraction:0<9.9}").parse().ok()?;
-    let seconds = nanos.div_euclid(NANOS).try_into().ok()?;
-    Some(Timestamp { seconds, nanos: nanos.rem_euclid(NANOS) as u32 })
+/// The library's own messages are left out, since they quote the archive's text unescaped.
+fn bad<E>(what: &str) -> impl Fn(E) -> Error {
+    move |_| malformed(format!("bad {what}"))
+}
+
+fn unreadable(cause: io::Error) -> Error {
+    match cause.kind() {
+        UnexpectedEof => malformed("it is cut short"),
+        _ => Error::unavailable(format!("the archive stopped arriving: {cause}")),
+    }
 }

@@ -6,7 +6,6 @@
 
 mod format;
 
-use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,11 +15,12 @@ use forklog_core::{Env, Result, Timestamp};
 use futures::TryStreamExt;
 
 use self::format::{DEV, Hash, Index, IndexEntry, MODE, MTIME, StatData};
+use super::draft::Draft;
 use super::import::{Replacements, Source};
-use super::root::Cursor;
+use super::root::Place;
 use super::scan::Found;
-use super::{BATCH_BYTES, batches, in_parallel, join};
-use crate::{Inode, Kind};
+use super::{BATCH_BYTES, batches, in_parallel};
+use crate::{Ino, Inode, Kind};
 
 /// The user and group that mounts will show as owning the files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,26 +29,25 @@ pub struct GitOwner {
     pub gid: u32,
 }
 
-/// A new index for every repository in `source`.
-pub(super) async fn refresh(source: &Arc<Source>, owner: GitOwner) -> Result<Replacements> {
-    let by_path: HashMap<_, _> =
-        source.found.iter().enumerate().map(|(at, found)| (&found.path[..], at)).collect();
+/// A new index for every repository in `source`. Their times are changed in `draft`.
+pub(super) async fn refresh(
+    source: &Arc<Source>,
+    draft: &mut Draft,
+    owner: GitOwner,
+) -> Result<Replacements> {
     let mut replacements = Replacements::new();
     let mut first_error = None;
-    for (at, found) in source.found.iter().enumerate().filter(|(_, found)| found.kind == Kind::File)
-    {
-        let top = match found.path.strip_suffix(b".git/index") {
-            Some([]) => &[],
-            Some([top @ .., b'/']) => top,
-            _ => continue,
-        };
-        match read_index(source, found) {
+    for top in draft.holders_of(b".git") {
+        let Some(ino) = draft.file_at(top, b".git/index") else { continue };
+        let unreadable = |cause| source.root.error(&draft.path_of(ino), cause);
+        match Index::parse(source.read(ino)?).map_err(unreadable) {
             Ok(index) => {
-                let locate = |path: &[u8]| by_path.get(&join(top, path)[..]).copied();
-                let refreshed = refresh_one(source, found.inode(), index, locate, owner).await?;
-                replacements.insert(source.inos[at], refreshed);
+                let (mtime, bytes) = refresh_one(source, draft, (top, ino), index, owner).await?;
+                let inode = &mut draft.attributes_mut(ino).inode;
+                (inode.mtime, inode.atime) = (mtime, mtime);
+                replacements.insert(ino, bytes);
             }
-            Err(error) if top.is_empty() => return Err(error),
+            Err(error) if top == Ino::ROOT => return Err(error),
             // A project may keep broken repositories among its test data.
             Err(error) => first_error = first_error.or(Some(error)),
         }
@@ -62,34 +61,32 @@ pub(super) async fn refresh(source: &Arc<Source>, owner: GitOwner) -> Result<Rep
     }
 }
 
-fn read_index(source: &Source, found: &Found) -> Result<Index> {
-    let read = || {
-        let bytes = found.read(source.root.cursor().place(&found.path)?, 0..found.inode().size)?;
-        Index::parse(bytes).map_err(io::Error::other)
-    };
-    read().map_err(|cause| source.root.error(&found.path, cause))
-}
+/// A file that an entry names, with its inode as the tree will have it.
+type Tracked = Option<(Ino, Inode)>;
 
+/// The new mtime and contents of the index `own`, whose work tree is `top`.
 async fn refresh_one(
     source: &Arc<Source>,
-    inode: Inode,
+    draft: &Draft,
+    (top, own): (Ino, Ino),
     Index { bytes, hash, entries }: Index,
-    locate: impl Fn(&[u8]) -> Option<usize>,
     owner: GitOwner,
-) -> Result<(Inode, Bytes)> {
+) -> Result<(Timestamp, Bytes)> {
+    let index_mtime = draft.attributes(own).inode.mtime;
+    let locate = |path: &[u8]| draft.find(top, path).map(|ino| (ino, draft.stored_inode(ino)));
     let entries = entries.into_iter().map(|entry| (locate(&entry.path), entry));
-    let batches = batches(entries, |(at, _)| at.map_or(0, |at| source.found[at].inode().size));
+    let batches = batches(entries, |(file, _)| file.map_or(0, |(_, inode)| inode.size));
     let source = source.clone();
-    let restat = move |entries: Vec<(Option<usize>, IndexEntry)>| {
+    let restat = move |entries: Vec<(Tracked, IndexEntry)>| {
         let mut cursor = source.root.cursor();
-        let restat = |(at, entry): (Option<usize>, IndexEntry)| {
+        let restat = |(file, entry): (Tracked, IndexEntry)| {
             // With no stat data, git compares the contents of whatever was not shown to be clean.
             let mut stat = StatData::default();
-            if let Some(at) = at {
-                let found = &source.found[at];
-                let is_clean = entry.is_clean(found, inode.mtime, hash, &mut cursor);
-                if is_clean.map_err(|cause| source.root.error(&found.path, cause))? {
-                    stat = stat_data(&found.inode(), source.inos[at].0, owner);
+            if let Some((ino, inode)) = file {
+                let found = source.found(ino);
+                let is_clean = |place: Place| entry.is_clean(found, index_mtime, hash, place);
+                if cursor.at(&found.location, is_clean)? {
+                    stat = stat_data(&inode, ino.0, owner);
                 }
             }
             stat[MODE] = entry.stat[MODE];
@@ -108,8 +105,7 @@ async fn refresh_one(
     bytes.extend(hash.of([Ok(Bytes::copy_from_slice(&bytes))]).expect("nothing is read"));
 
     let mtimes = stats.iter().map(|(_, stat)| i64::from(stat[MTIME]));
-    let mtime = time_past(mtimes, inode.mtime).await;
-    Ok((Inode { mtime, atime: mtime, ..inode }, bytes.into()))
+    Ok((time_past(mtimes, index_mtime).await, bytes.into()))
 }
 
 /// Git rereads every file that is not a whole second older than the index. The index must not be
@@ -124,7 +120,8 @@ async fn time_past(mtimes: impl Iterator<Item = i64>, own: Timestamp) -> Timesta
 }
 
 /// Git keeps the low 32 bits of each field, and does not compare `dev`.
-fn stat_data(inode: &Inode, ino: u64, GitOwner { uid, gid }: GitOwner) -> StatData {
+fn stat_data(inode: &Inode, ino: u64, owner: GitOwner) -> StatData {
+    let (uid, gid) = (inode.uid.unwrap_or(owner.uid), inode.gid.unwrap_or(owner.gid));
     let Inode { ctime, mtime, size, .. } = *inode;
     let (ctime_seconds, mtime_seconds) = (ctime.seconds as u32, mtime.seconds as u32);
     [
@@ -147,11 +144,11 @@ impl IndexEntry {
         found: &Found,
         index_mtime: Timestamp,
         hash: Hash,
-        cursor: &mut Cursor,
+        place: Place,
     ) -> io::Result<bool> {
-        let inode = found.inode();
-        let owner = GitOwner { uid: found.stat.st_uid, gid: found.stat.st_gid };
-        let mut actual = stat_data(&inode, found.stat.st_ino, owner);
+        let inode = found.inode;
+        // What is found on disk has both of its ids, so the owner plays no part.
+        let mut actual = stat_data(&inode, found.identity.1, GitOwner { uid: 0, gid: 0 });
         (actual[DEV], actual[MODE]) = (self.stat[DEV], self.stat[MODE]);
         let is_racy = inode.mtime.seconds >= index_mtime.seconds;
         // Git sets the size of a racy entry to zero, so an empty file proves nothing.
@@ -159,10 +156,9 @@ impl IndexEntry {
             return Ok(true);
         }
         let header = Ok(Bytes::from(format!("blob {}\0", inode.size)));
-        let object = match (&found.target, found.kind) {
+        let object = match (&found.target, inode.kind) {
             (Some(target), _) => hash.of([header, Ok(target.clone())])?,
             (None, Kind::File) => {
-                let place = cursor.place(&found.path)?;
                 let read = |start| found.read(place, start..inode.size.min(start + BATCH_BYTES));
                 let parts = (0..inode.size).step_by(BATCH_BYTES as usize).map(read);
                 hash.of([header].into_iter().chain(parts))?

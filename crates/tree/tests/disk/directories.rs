@@ -1,41 +1,10 @@
-//! Import and export, on real directories and against real git.
-
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 
-use forklog_core::{ErrorKind, Result, Snapshot};
-use forklog_tree::testing::{MemoryPacks, upload};
-use forklog_tree::*;
-use rustix::fs::{XattrFlags, lsetxattr};
-use tempfile::{TempDir, tempdir};
+use forklog_core::ErrorKind;
+use rustix::fs::{Mode, OFlags, XattrFlags, lsetxattr, mkdirat, open, openat};
 
-fn sh(dir: &Path, script: &str) -> String {
-    let mut command = Command::new("bash");
-    command.args(["-euc", script]).current_dir(dir);
-    command.envs([("GIT_CONFIG_GLOBAL", "/dev/null"), ("GIT_CONFIG_SYSTEM", "/dev/null")]);
-    let output = command.output().unwrap();
-    assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
-    output.stdout.escape_ascii().to_string().replace("\\n", "\n")
-}
-
-fn made_by(script: &str) -> TempDir {
-    let dir = tempdir().unwrap();
-    sh(dir.path(), script);
-    dir
-}
-
-async fn imported(dir: &Path, options: ImportOptions) -> Result<Tree> {
-    let packs = MemoryPacks::new();
-    let root = import(dir, &PackWriter::new(packs.chunks(), upload(1)), options).await?;
-    Ok(Tree::open(packs.chunks(), &Snapshot::of_root(root)))
-}
-
-async fn inode_at(tree: &Tree, path: &str) -> (Ino, Inode) {
-    let ino = tree.resolve(path.as_bytes()).await.unwrap().unwrap().ino;
-    (ino, tree.named_inode(ino).await.unwrap())
-}
+use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn export_is_the_inverse_of_import() {
@@ -119,59 +88,79 @@ async fn a_file_that_changes_fails_the_import() {
     assert_eq!(absent.err().unwrap().kind, ErrorKind::NotFound);
 }
 
-fn refreshing() -> ImportOptions {
-    ImportOptions { refresh_git_index: Some(GitOwner { uid: 12, gid: 34 }), ..Default::default() }
-}
-
+/// Only root can give files away, so for anyone else this checks that the export says what it lost.
 #[tokio::test]
-async fn a_refreshed_index_vouches_only_for_clean_files() {
-    let variants = [
-        "git init -q",
-        "git init -q --object-format=sha256",
-        "git init -q; git config index.version 4; git config core.untrackedCache true",
-        "git init -q; git config index.skipHash true; git config index.threads 2",
-    ];
-    for init in variants {
-        // `racy` is edited within its recorded time and size, and `touched` only looks edited.
-        let source = made_by(&format!(
-            "{init}; mkdir dir; for f in dir/clean dir/touched racy gone; do echo old > $f; done
-            ln -s racy link; git add .; git -c user.name=a -c user.email=a@b commit -qm first
-            echo x > intended; git add -N intended; git status > /dev/null
-            touch -r racy .git/time; echo new > racy; touch -r .git/time racy .git/index
-            touch -d 2001-01-01 dir/touched; rm gone"
-        ));
-        let before = sh(source.path(), "cksum .git/index");
-        let tree = imported(source.path(), refreshing()).await.unwrap();
-        assert_eq!(sh(source.path(), "cksum .git/index"), before);
-
-        let out = tempdir().unwrap();
-        export(&tree, Ino::ROOT, out.path(), Default::default()).await.unwrap();
-        let index_time = inode_at(&tree, ".git/index").await.1.mtime;
-        for path in ["dir/clean", "dir/touched", "link"] {
-            let (ino, Inode { ctime, mtime, size, .. }) = inode_at(&tree, path).await;
-            let shown = sh(out.path(), &format!("echo $(git ls-files --debug {path})"));
-            let expected = format!(
-                "{path} ctime: {}:{} mtime: {}:{} dev: 0 ino: {ino} uid: 12 gid: 34 size: {size} ",
-                ctime.seconds, ctime.nanos, mtime.seconds, mtime.nanos
-            );
-            assert!(shown.starts_with(&expected), "{init}: {shown}");
-            assert!(mtime.seconds < index_time.seconds);
+async fn only_the_top_directorys_owner_becomes_the_workspaces() {
+    let source = made_by("touch own other group");
+    let flags = "--no-recursion --owner=7 --group=8 . own";
+    let append = |ids: &str, name| format!("; tar -rf $_tar {ids} {name}");
+    let out = made_by(&format!(
+        "_tar=$PWD/tar; cd {}; tar -cf $_tar {flags}{}{}",
+        source.path().display(),
+        append("--owner=0 --group=3000000", "other"),
+        append("--owner=7 --group=42", "group")
+    ));
+    let tree = from_tar(&std::fs::read(out.path().join("tar")).unwrap()).await.unwrap();
+    let owners = async |tree: &Tree| {
+        let mut owners = Vec::new();
+        for path in [".", "own", "other", "group"] {
+            let Inode { uid, gid, .. } = inode_at(tree, path).await.1;
+            owners.push((uid, gid));
         }
-        assert!(index_time <= forklog_core::Env::real().now());
-        let status = "git fsck --no-progress; git -c core.checkStat=minimal -c core.trustctime=false status -s";
-        assert_eq!(sh(out.path(), status), " D gone\n A intended\n M racy\n", "{init}");
+        owners
+    };
+    let expected = [(None, None), (None, None), (Some(0), Some(3_000_000)), (None, Some(42))];
+    assert_eq!(owners(&tree).await, expected);
+    let archive = to_tar(&tree, ArchiveOptions { owner: (5, 6), privileged: false }).await.unwrap();
+    assert_eq!(owners(&from_tar(&archive).await.unwrap()).await, expected);
+
+    let copy = tempdir().unwrap();
+    let lost = export(&tree, Ino::ROOT, copy.path(), Default::default()).await.unwrap().restricted;
+    if rustix::process::geteuid().is_root() {
+        sh(copy.path(), "chown 9:9 . own; chown 9 group");
+        assert_eq!(
+            owners(&imported(copy.path(), Default::default()).await.unwrap()).await,
+            expected
+        );
+    } else {
+        assert_eq!(lost, ["group", "other"]);
     }
 }
 
 #[tokio::test]
-async fn an_index_that_cannot_be_refreshed_is_refused() {
-    let cases = [
-        ("true", "no .git/index"),
-        ("git init -q; echo x > f; git add f; git update-index --split-index", "is split"),
-        ("git init -q; echo x > f; git add f; truncate -s -3 .git/index", "not a git index"),
-    ];
-    for (script, cause) in cases {
-        let error = imported(made_by(script).path(), refreshing()).await.err().unwrap();
-        assert!(error.kind == ErrorKind::Invalid && error.message.contains(cause), "{error}");
+async fn an_import_keeps_birth_times() {
+    let source = made_by("touch -d 2001-01-01 file");
+    let tree = imported(source.path(), ImportOptions::default()).await.unwrap();
+    let born = source.path().join("file").metadata().unwrap().created().ok();
+    let born = born.map(|time| time.duration_since(std::time::UNIX_EPOCH).unwrap());
+    let stored = inode_at(&tree, "file").await.1.btime;
+    assert_eq!(stored.map(|at| std::time::Duration::new(at.seconds as u64, at.nanos)), born);
+}
+
+/// Whole paths for these would take 13 GB, and opening each from the top 200 million calls.
+#[tokio::test(flavor = "multi_thread")]
+async fn deep_directories_go_in_and_out() {
+    const DEPTH: usize = 10_000;
+    let (scratch, name) = (made_by("mkdir in"), "d".repeat(255));
+    let mut dir = open(scratch.path().join("in"), OFlags::PATH, Mode::empty()).unwrap();
+    for _ in 0..DEPTH {
+        mkdirat(&dir, "side", Mode::RWXU).unwrap();
+        mkdirat(&dir, &name, Mode::RWXU).unwrap();
+        let file = openat(&dir, "side/file", OFlags::CREATE | OFlags::WRONLY, Mode::RWXU).unwrap();
+        rustix::io::write(file, b"data").unwrap();
+        dir = openat(&dir, &name, OFlags::PATH, Mode::empty()).unwrap();
     }
+    drop(dir);
+    let tree = imported(&scratch.path().join("in"), ImportOptions::default()).await.unwrap();
+    let refusal = to_tar(&tree, ArchiveOptions::default()).await.unwrap_err();
+    assert!(refusal.kind == ErrorKind::Invalid && refusal.message.len() < 500, "{refusal}");
+
+    let out = scratch.path().join("out");
+    let entries = export(&tree, Ino::ROOT, &out, Default::default()).await.unwrap().entries;
+    let again = imported(&out, ImportOptions::default()).await.unwrap();
+    sh(scratch.path(), "rm -rf in out");
+    let deepest =
+        inode_at(&again, &format!("{}side/file", format!("{name}/").repeat(DEPTH - 1))).await.0;
+    assert_eq!(again.read(deepest, 0, 9).await.unwrap(), "data");
+    assert_eq!(entries, 3 * DEPTH as u64);
 }

@@ -1,0 +1,260 @@
+//! Keeps the git repositories of an import from leading outside the workspace.
+//!
+//! Git follows paths that it finds in files. One that leaves the imported directory would make a
+//! session's commit move a branch of the user's real repository, or fail on another host. These are
+//! all of them (see `gitrepository-layout`):
+//!
+//! | where | leads to | if it leads outside |
+//! |---|---|---|
+//! | `.git`, as a file or a symlink | the git directory | refused |
+//! | `commondir` | the main git directory of a linked work tree | refused |
+//! | `core.worktree` | the work tree | refused |
+//! | `objects/info/alternates` | more objects | refused |
+//! | a symlink in a git directory | that part of it | refused |
+//! | `worktrees/NAME/gitdir` | a linked work tree, which `git worktree repair` writes to | emptied |
+//!
+//! An absolute path counts as outside, with one exception. `git worktree add` joins a work tree to
+//! its git directory with two absolute paths, and if both ends are in the import they are rewritten.
+//!
+//! Only what a `.git` leads to is looked at. Git never tracks such files, so the repositories that
+//! a project keeps as test data under other names are imported as they are.
+
+use std::collections::{HashSet, VecDeque};
+
+use bytes::Bytes;
+use forklog_core::{Error, Result};
+use futures::future::BoxFuture;
+
+use super::draft::Draft;
+use super::import::Replacements;
+use super::{Quoted, components};
+use crate::{FixedPath, Ino, Kind};
+
+const FILE_BYTES_MAX: u64 = 4 << 20;
+/// A path that takes more steps than this, symlinks included, counts as leading outside.
+const STEPS_MAX: usize = 4096;
+/// Git only reads these, and people link them to files that they share among repositories.
+const READ_ONLY: [&[u8]; 3] = [b"hooks", b"info", b"description"];
+
+const CLONE: &str = "import a directory that holds the whole repository, or a `git clone` of it";
+const REPACK: &str = "run `git repack -a -d` in it and remove that file, or import a `git clone` \
+                      made with --no-local";
+const UNSET: &str = "run `git config --unset core.worktree` in it, or make that path relative";
+
+/// Gives all of a regular file.
+type Read<'a> = &'a (dyn Fn(Ino) -> BoxFuture<'a, Result<Bytes>> + Sync);
+/// Makes the error for a path and what is wrong with it.
+type Refuse<'a> = &'a (dyn Fn(&[u8], String) -> Error + Sync);
+
+/// The files that must change, or an error if that is not enough.
+pub(super) async fn confine<'a>(
+    draft: &'a Draft,
+    at: &'a FixedPath,
+    read: Read<'a>,
+    refuse: Refuse<'a>,
+) -> Result<Replacements> {
+    let (replacements, pending) = (Replacements::new(), Vec::new());
+    let mut links = Links { draft, at, read, refuse, replacements, pending };
+    for work_tree in draft.holders_of(b".git") {
+        links.check_dot_git(work_tree).await?;
+    }
+    if links.is_git_dir(Ino::ROOT) {
+        links.pending.push(Ino::ROOT);
+    }
+    let mut seen = HashSet::new();
+    while let Some(dir) = links.pending.pop() {
+        if seen.insert(dir) {
+            links.check_dir(dir).await?;
+        }
+    }
+    Ok(links.replacements)
+}
+
+struct Links<'a> {
+    draft: &'a Draft,
+    at: &'a FixedPath,
+    read: Read<'a>,
+    refuse: Refuse<'a>,
+    replacements: Replacements,
+    /// Directories of git's own that are still to be checked.
+    pending: Vec<Ino>,
+}
+
+/// Where a path leads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Target {
+    Inside(Ino),
+    Nowhere,
+    Outside,
+}
+
+impl Links<'_> {
+    async fn check_dot_git(&mut self, work_tree: Ino) -> Result<()> {
+        let Some(dot_git) = self.follow_entry(work_tree, b".git")? else { return Ok(()) };
+        if self.draft.kind(dot_git) != Kind::File {
+            self.pending.push(dot_git);
+            return Ok(());
+        }
+        let text = self.text(dot_git).await?;
+        let Some(path) = text.strip_prefix(b"gitdir: ") else { return Ok(()) };
+        let own_path = self.draft.path_of(work_tree);
+        let git_dir = match self.paired_git_dir(&own_path, path).await? {
+            Some(git_dir) => {
+                let up = b"../".repeat(components(&own_path).count());
+                let text = [b"gitdir: ", &up[..], &self.draft.path_of(git_dir), b"\n"].concat();
+                self.replacements.insert(dot_git, text.into());
+                Some(git_dir)
+            }
+            None => self.follow(dot_git, work_tree, path, CLONE)?,
+        };
+        let Some(git_dir) = git_dir else { return Ok(()) };
+        self.pending.push(git_dir);
+        // Git before 2.48 takes only an absolute path for the way back.
+        if let Some(back_link) = self.outward_back_link(git_dir).await? {
+            let at = self.at.to_string();
+            let names = [at.as_bytes()].into_iter().chain(components(&own_path));
+            let text = Vec::from_iter(names.chain([&b".git\n"[..]])).join(&b'/');
+            self.replacements.insert(back_link, text.into());
+        }
+        Ok(())
+    }
+
+    /// The git directory that the absolute `path` stood for where the two were made. It has a link
+    /// back to `work_tree`, and both paths start with the same directory.
+    async fn paired_git_dir(&self, work_tree: &[u8], path: &[u8]) -> Result<Option<Ino>> {
+        let names = Vec::from_iter(components(path).take(STEPS_MAX));
+        for top_depth in (0..names.len()).filter(|_| path.starts_with(b"/")) {
+            let (top, rest) = names.split_at(top_depth);
+            let find = |dir, name: &&[u8]| self.draft.lookup(dir, name);
+            let Some(git_dir) = rest.iter().try_fold(Ino::ROOT, find) else { continue };
+            let Some(back_link) = self.draft.file_at(git_dir, b"gitdir") else { continue };
+            let expected = top.iter().copied().chain(components(work_tree)).chain([&b".git"[..]]);
+            if components(&self.text(back_link).await?).eq(expected) {
+                return Ok(Some(git_dir));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn outward_back_link(&self, git_dir: Ino) -> Result<Option<Ino>> {
+        let Some(file) = self.draft.file_at(git_dir, b"gitdir") else { return Ok(None) };
+        let leads_to = self.resolve(git_dir, &self.text(file).await?);
+        Ok((leads_to == Target::Outside).then_some(file))
+    }
+
+    async fn check_dir(&mut self, dir: Ino) -> Result<()> {
+        let (draft, is_git_dir) = (self.draft, self.is_git_dir(dir));
+        for (name, ino) in draft.entries(dir) {
+            match draft.kind(ino) {
+                _ if is_git_dir && READ_ONLY.contains(&&name[..]) => {}
+                // Some tools keep work trees in the git directory. Their files are the user's own.
+                Kind::Directory if draft.lookup(ino, b".git").is_none() => self.pending.push(ino),
+                Kind::Symlink => {
+                    let target = self.follow_entry(dir, name)?;
+                    self.pending.extend(target.filter(|_| is_git_dir));
+                }
+                _ => {}
+            }
+        }
+        if let Some((file, text)) = self.file(dir, b"info/alternates").await? {
+            for line in text.split(|&byte| byte == b'\n').filter(|it| !it.starts_with(b"#")) {
+                let unquoted = gix_quote::ansi_c::undo(line.into()).map(|(path, _)| path);
+                let path = unquoted.as_deref().map_or(line, |path| path);
+                self.pending.extend(self.follow(file, dir, path, REPACK)?);
+            }
+        }
+        if is_git_dir { self.check_git_dir(dir).await } else { Ok(()) }
+    }
+
+    async fn check_git_dir(&mut self, dir: Ino) -> Result<()> {
+        if let Some((file, path)) = self.file(dir, b"commondir").await? {
+            self.pending.extend(self.follow(file, dir, &path, CLONE)?);
+        }
+        for name in [&b"config"[..], b"config.worktree"] {
+            let Some((file, text)) = self.file(dir, name).await? else { continue };
+            let source = gix_config::file::Metadata::api();
+            // Git does nothing in a repository whose configuration it cannot read.
+            let config =
+                gix_config::File::from_bytes_no_includes(&text, source, Default::default());
+            if let Some(path) = config.ok().and_then(|config| config.string("core.worktree")) {
+                self.follow(file, dir, &path, UNSET)?;
+            }
+        }
+        // With this file empty, git passes over the work tree, and prunes it in time.
+        if let Some(back_link) = self.outward_back_link(dir).await? {
+            self.replacements.entry(back_link).or_default();
+        }
+        Ok(())
+    }
+
+    fn is_git_dir(&self, dir: Ino) -> bool {
+        let has = |name: &[u8]| self.draft.lookup(dir, name).is_some();
+        has(b"HEAD") && (has(b"commondir") || has(b"objects") && has(b"refs"))
+    }
+
+    /// The regular file that `path` leads to, if any, and its text.
+    async fn file(&self, dir: Ino, path: &[u8]) -> Result<Option<(Ino, Bytes)>> {
+        match self.resolve(dir, path) {
+            Target::Inside(ino) if self.draft.kind(ino) == Kind::File => {
+                Ok(Some((ino, self.text(ino).await?)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// A file's contents, without the line break at the end.
+    async fn text(&self, file: Ino) -> Result<Bytes> {
+        if self.draft.attributes(file).inode.size > FILE_BYTES_MAX {
+            let cause = format!("it is one of git's own files, and is over {FILE_BYTES_MAX} bytes");
+            return Err((self.refuse)(&self.draft.path_of(file), cause));
+        }
+        let mut text = (self.read)(file).await?;
+        text.truncate(text.iter().rposition(|it| !b"\r\n".contains(it)).map_or(0, |last| last + 1));
+        Ok(text)
+    }
+
+    /// What the entry `name` of `dir` is, or leads to if it is a symlink.
+    fn follow_entry(&self, dir: Ino, name: &[u8]) -> Result<Option<Ino>> {
+        let Some(ino) = self.draft.lookup(dir, name) else { return Ok(None) };
+        match &self.draft.attributes(ino).target {
+            Some(target) => self.follow(ino, dir, target, CLONE),
+            None => Ok(Some(ino)),
+        }
+    }
+
+    /// Refuses the import if the `path` in `holder` leads outside from `dir`.
+    fn follow(&self, holder: Ino, dir: Ino, path: &[u8], hint: &str) -> Result<Option<Ino>> {
+        match self.resolve(dir, path) {
+            Target::Inside(ino) => Ok(Some(ino)),
+            Target::Nowhere => Ok(None),
+            Target::Outside => {
+                let cause = format!("it would lead git out of the workspace, to {}", Quoted(path));
+                Err((self.refuse)(&self.draft.path_of(holder), cause).with_hint(hint))
+            }
+        }
+    }
+
+    /// Follows symlinks and `..` as the kernel would.
+    fn resolve(&self, mut dir: Ino, path: &[u8]) -> Target {
+        let mut names = VecDeque::from_iter(components(path));
+        if path.starts_with(b"/") {
+            return Target::Outside;
+        }
+        for _ in 0..STEPS_MAX {
+            let next = match names.pop_front() {
+                None => return Target::Inside(dir),
+                Some(b"..") => self.draft.parent(dir).ok_or(Target::Outside),
+                Some(name) => self.draft.lookup(dir, name).ok_or(Target::Nowhere),
+            };
+            match next.map(|ino| (ino, &self.draft.attributes(ino).target)) {
+                Err(end) => return end,
+                Ok((ino, None)) => dir = ino,
+                Ok((_, Some(target))) if target.starts_with(b"/") => return Target::Outside,
+                Ok((_, Some(target))) => {
+                    components(target).rev().for_each(|it| names.push_front(it))
+                }
+            }
+        }
+        Target::Outside
+    }
+}

@@ -1,0 +1,183 @@
+use std::os::unix::fs::{FileExt, MetadataExt};
+
+use forklog_core::{ErrorKind, WorkBudget};
+use proptest::prelude::*;
+use proptest::test_runner::{Config, TestRunner};
+use rustix::fs::{XattrFlags, lsetxattr};
+
+use super::*;
+
+const SUMS: &str = "find . -type f | sort | xargs cksum";
+
+/// It has more runs than one GNU header block holds.
+const SPARSE: &str = "truncate -s 9M hole; echo x > tail; truncate -s 3M tail
+    for at in $(seq 60); do echo $at | dd of=runs bs=64K seek=$at status=none; done";
+
+fn unpacked(archive: &[u8], command: &str) -> TempDir {
+    let out = made_by("mkdir files");
+    std::fs::write(out.path().join("tar"), archive).unwrap();
+    sh(&out.path().join("files"), &format!("{command} ../tar"));
+    out
+}
+
+#[tokio::test]
+async fn every_form_of_sparse_file_is_imported() {
+    let source = made_by(SPARSE);
+    let pax = ["0.0", "0.1", "1.0"].map(|version| format!("posix --sparse-version={version}"));
+    for format in pax.iter().map(String::as_str).chain(["gnu", "oldgnu"]) {
+        let tree = from_tar(&tar(source.path(), &format!("-S --format={format} ."))).await.unwrap();
+        assert_eq!(sh(exported(&tree).await.path(), SUMS), sh(source.path(), SUMS), "{format}");
+        assert!(inode_at(&tree, "runs").await.1.allocated < 1 << 20, "{format}");
+    }
+}
+
+#[tokio::test]
+async fn readers_agree_on_an_exported_sparse_file_or_refuse_it() {
+    let source = made_by(&format!("{SPARSE}; echo x > a; truncate -s 100K a"));
+    let tree = imported(source.path(), ImportOptions::default()).await.unwrap();
+    // A mount makes extents that start and end anywhere.
+    let (ino, inode) = inode_at(&tree, "hole").await;
+    let file = std::fs::File::options().write(true).open(source.path().join("hole")).unwrap();
+    let mut tree = tree;
+    for offset in (1..3000).map(|number| number * 3001) {
+        file.write_all_at(b"odd", offset).unwrap();
+        let extent = Extent::Inline("odd".into()).encode();
+        tree.raw_mut().set(Key::Extent { ino, offset }.encode(), Some(extent));
+    }
+    tree.raw_mut().set(Key::Inode(ino).encode(), Some(Inode { allocated: 8997, ..inode }.encode()));
+
+    let archive = to_tar(&tree, ArchiveOptions::default()).await.unwrap();
+    let sums = sh(source.path(), SUMS);
+    for reader in ["tar -xf", "python3 -W ignore -m tarfile -e"] {
+        let files = unpacked(&archive, reader);
+        assert_eq!(sh(&files.path().join("files"), SUMS), sums, "{reader}");
+        assert!(files.path().join("files/tail").metadata().unwrap().blocks() < 100, "{reader}");
+    }
+    assert_eq!(sh(exported(&from_tar(&archive).await.unwrap()).await.path(), SUMS), sums);
+
+    // Busybox knows no holes. It gets small ones as zeros, and stops at the first large one.
+    let files = unpacked(&archive, "! busybox tar -xf");
+    assert_eq!(sh(&files.path().join("files"), SUMS), sh(source.path(), "cksum ./a"));
+}
+
+#[tokio::test]
+async fn nothing_but_zeros_may_follow_the_end() {
+    let source = made_by("echo x | tee a b c");
+    let whole = tar(source.path(), "--format=ustar a b c");
+    let with_zeros = |archive: &[u8], range: std::ops::Range<usize>| {
+        let mut archive = archive.to_vec();
+        archive[range].fill(0);
+        archive
+    };
+    let after_pax = with_zeros(&tar(source.path(), "--format=posix a"), 1024..2048);
+    for bad in
+        [with_zeros(&whole, 1024..1536), with_zeros(&whole, 0..2048), whole.repeat(2), after_pax]
+    {
+        assert_eq!(from_tar(&bad).await.err().unwrap().kind, ErrorKind::Invalid);
+    }
+    let padded = from_tar(&tar(source.path(), "-b 2048 a b c")).await.unwrap();
+    assert_eq!(padded.entries(Ino::ROOT, None, 9).await.unwrap().len(), 3);
+}
+
+#[tokio::test]
+async fn acls_and_odd_xattrs_survive_tar() {
+    let source = made_by(
+        "mkdir dir; touch file; setfacl -m u:54321:rw,g:54322:r file; setfacl -d -m u:54321:rx dir",
+    );
+    lsetxattr(source.path().join("file"), "user.a=b%3D", b"\n\0", XattrFlags::empty()).unwrap();
+    let shown = "getfacl -n dir file; stat -c %a file";
+    let (acls, xattrs) = (sh(source.path(), shown), sh(source.path(), "getfattr -d -e hex file"));
+    for flags in ["--acls", "--xattrs", "--acls --xattrs"] {
+        let tree =
+            from_tar(&tar(source.path(), &format!("--format=posix {flags} ."))).await.unwrap();
+        assert_eq!(sh(exported(&tree).await.path(), shown), acls, "{flags}");
+    }
+    let tree = imported(source.path(), ImportOptions::default()).await.unwrap();
+    let archive = to_tar(&tree, ArchiveOptions::default()).await.unwrap();
+    let by_tar = unpacked(&archive, "tar --acls --xattrs --no-same-owner -xpf");
+    let by_us = exported(&from_tar(&archive).await.unwrap()).await;
+    for copy in [&by_tar.path().join("files"), by_us.path()] {
+        assert_eq!(
+            (sh(copy, shown), sh(copy, "getfattr -d -e hex file")),
+            (acls.clone(), xattrs.clone())
+        );
+    }
+
+    sh(source.path(), "setfacl -m u:root:r file");
+    let by_name = from_tar(&tar(source.path(), "--format=posix --acls .")).await;
+    assert!(by_name.err().unwrap().message.contains("--xattrs"));
+}
+
+#[tokio::test]
+async fn an_export_counts_what_it_leaves_out() {
+    let source = made_by("touch plain capable");
+    let mut tree = imported(source.path(), ImportOptions::default()).await.unwrap();
+    let (ino, name) = (inode_at(&tree, "capable").await.0, "security.capability");
+    tree.raw_mut().set(Key::Xattr { ino, name: name.into() }.encode(), Some("x".into()));
+    for privileged in [false, true] {
+        let (options, job) =
+            (ArchiveOptions { privileged, owner: (0, 0) }, Reservation::unlimited());
+        let plan = ArchivePlan::new(tree.clone(), Ino::ROOT, options, &job).await.unwrap();
+        assert_eq!(plan.restricted, u64::from(!privileged));
+        let again = from_tar(&to_tar(&tree, options).await.unwrap()).await.unwrap();
+        let kept = again.xattr(inode_at(&again, "capable").await.0, name.as_bytes()).await.unwrap();
+        assert_eq!(kept.is_some(), privileged);
+    }
+}
+
+#[tokio::test]
+async fn an_archive_with_more_names_than_the_budget_holds_is_refused() {
+    let source = made_by("mkdir d; cd d; seq 2000 | xargs touch");
+    let (archive, budget) = (tar(source.path(), "."), WorkBudget::new(1 << 20));
+    let (writer, at) =
+        (PackWriter::new(MemoryPacks::new().chunks(), upload(1)), FixedPath::default());
+    let job = budget.reserve(0).await.unwrap();
+    let refusal = import_archive(&archive[..], &writer, None, &at, &job).await.unwrap_err();
+    assert!(
+        refusal.kind == ErrorKind::Invalid && refusal.message.contains("too many"),
+        "{refusal}"
+    );
+}
+
+/// Checksums are mended after the damage, so that it reaches every field.
+#[test]
+fn a_damaged_archive_is_refused_or_makes_a_tree_that_can_be_exported() {
+    let source = made_by(
+        "mkdir -p d/.git; echo 'gitdir: d/.git' > .git; ln -s ../$(printf %0120d 0) d/link; touch f
+        ln f hard; setfacl -m u:54321:r f; truncate -s 2M s
+        for at in 1 2 3 4 5 6; do echo x | dd of=s bs=64K seek=$at conv=notrunc status=none; done",
+    );
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    for format in ["gnu", "posix --acls", "posix --xattrs --sparse-version=0.1"] {
+        let intact = tar(source.path(), &format!("-S -b 1 --format={format} ."));
+        let places = Vec::from_iter((0..intact.len()).filter(|&at| intact[at] != 0));
+        let bytes = prop_oneof![any::<u8>(), prop::sample::select(&b"0179-\n=/.,SxL\x80\0"[..])];
+        let damage = prop::collection::vec((prop::sample::select(places), bytes), 1..4);
+        let cases = Config::default().cases * 4;
+        let outcome = TestRunner::new(Config::with_cases(cases)).run(&damage, |damage| {
+            let mut archive = intact.clone();
+            damage.into_iter().for_each(|(at, byte)| archive[at] = byte);
+            for (block, before) in archive.chunks_mut(512).zip(intact.chunks(512)) {
+                if before[257..].starts_with(b"ustar") {
+                    let mut header = tar::Header::from_byte_slice(block).clone();
+                    header.set_cksum();
+                    block.copy_from_slice(header.as_bytes());
+                }
+            }
+            runtime.block_on(async {
+                match from_tar(&archive).await {
+                    Ok(tree) => {
+                        let again = to_tar(&tree, ArchiveOptions::default()).await.unwrap();
+                        from_tar(&again).await.unwrap();
+                    }
+                    Err(error) => {
+                        assert_eq!(error.kind, ErrorKind::Invalid, "{error}");
+                        assert!(!error.message.contains(char::is_control), "{error:?}");
+                    }
+                }
+            });
+            Ok(())
+        });
+        outcome.unwrap();
+    }
+}
