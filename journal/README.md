@@ -30,6 +30,9 @@ the bugs that checks found. Entries describe the code as it was when they were w
 ## Stored files
 
 - [tree-format](tree-format.md): one Merkle map keyed by inode, in packs
+- [inode-numbers](inode-numbers.md): an id for merges, and a small number for programs
+- [readdir-cookies](readdir-cookies.md): listing names whose hashes collide, with offsets of 31 bits
+- [acls-and-birth-times](acls-and-birth-times.md): enforcing access control lists, and what they and birth times cost
 - [git-index-refresh](git-index-refresh.md): keeping git's index valid across an import
 - [imports-and-archives](imports-and-archives.md): owners, repositories that lead outside, sparse members, and deep directories
 - [looking-without-a-mount](looking-without-a-mount.md): who reads the tree for `ls`, `cat`, `diff`, `export` and `check`
