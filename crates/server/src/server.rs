@@ -33,6 +33,19 @@ impl Config {
     pub const DEFAULT_SHARDS: u16 = 8;
     pub const DEFAULT_SIBLINGS_PER_HOST: u16 = 4;
     pub const DEFAULT_CACHE_BYTES: u64 = 1 << 30;
+
+    /// Every other setting has its default.
+    pub fn new(name: String, address: Address) -> Self {
+        Self {
+            name,
+            address,
+            shards: Self::DEFAULT_SHARDS,
+            siblings_per_host: Self::DEFAULT_SIBLINGS_PER_HOST,
+            cache_bytes: Self::DEFAULT_CACHE_BYTES,
+            work_bytes: WorkBudget::DEFAULT_BYTES,
+            collection: Collection::default(),
+        }
+    }
 }
 
 /// Dropping it is like a crash: its shards are taken over once its peers notice.

@@ -10,7 +10,7 @@ use forklog_core::{Condition, Env, Error, ErrorKind, Listed, Result, ShardId, St
 use forklog_log::envelope::Envelope;
 use forklog_log::{Backend, Shard};
 use forklog_protocol::{Address, Net, Transport};
-use forklog_server::{Config, Server};
+use forklog_server::{Collection, Config, Server};
 use tokio::time::sleep;
 
 const PACK: &str = "packs/0/1/p-0-1-1-0";
@@ -27,13 +27,9 @@ impl Transport for Alone {
 /// Runs a server of two shards for long enough to survey its packs, and gives those that it led.
 async fn run(store: &Arc<MemoryStore>) -> Result<Vec<u16>> {
     let config = Config {
-        name: "server".into(),
-        address: Address("server".into()),
         shards: 2,
-        siblings_per_host: 1,
-        cache_bytes: 1 << 20,
-        work_bytes: 64 << 20,
-        collection: forklog_server::Collection { delay: Duration::from_secs(1), retention: None },
+        collection: Collection { delay: Duration::from_secs(1), retention: None },
+        ..Config::new("server".into(), Address("server".into()))
     };
     let server = Server::start(config, Env::real(), store.clone(), Net(Arc::new(Alone))).await?;
     sleep(Duration::from_secs(300)).await;

@@ -3,11 +3,14 @@
 //! `KEEP_STORE=NAME cargo test --test old_stores` adds one, written by this version. Do that when
 //! a stored format changes, and leave the others as they are.
 
+#[path = "../common/mod.rs"]
 mod common;
+mod migration;
 
 use std::fs;
 use std::path::Path;
 
+use bytes::Bytes;
 use common::{LISTING, Shell};
 use forklog_core::Condition;
 use forklog_standin::{Args, StandIn};
@@ -70,13 +73,10 @@ impl Rig {
         }
     }
 
-    fn upload(&self, from: &Path) {
+    fn upload(&self, objects: impl IntoIterator<Item = (String, Bytes)>) {
         let store = self.stand_in.store_args().open().unwrap();
-        for key in
-            self.shell.sh(&format!("find '{}' -type f -printf '%P\\n'", from.display())).lines()
-        {
-            let bytes = fs::read(from.join(key)).unwrap().into();
-            self.runtime.block_on(store.put(key, bytes, Condition::Absent)).unwrap();
+        for (key, bytes) in objects {
+            self.runtime.block_on(store.put(&key, bytes, Condition::Absent)).unwrap();
         }
     }
 
@@ -101,6 +101,21 @@ impl Rig {
     }
 }
 
+/// The objects that are kept in `dir`, with their keys.
+fn objects_in(dir: &Path) -> Vec<(String, Bytes)> {
+    let (root, mut objects) = (dir.join("objects"), Vec::new());
+    let mut unread = vec![root.clone()];
+    while let Some(path) = unread.pop() {
+        if path.is_dir() {
+            unread.extend(fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path()));
+        } else {
+            let key = path.strip_prefix(&root).unwrap().to_str().unwrap().to_owned();
+            objects.push((key, fs::read(&path).unwrap().into()));
+        }
+    }
+    objects
+}
+
 fn write_store(dir: &Path) {
     let rig = Rig::new();
     rig.up();
@@ -112,7 +127,7 @@ fn write_store(dir: &Path) {
 
 fn check_store(dir: &Path) {
     let rig = Rig::new();
-    rig.upload(&dir.join("objects"));
+    rig.upload(objects_in(dir));
     rig.up();
     let (shell, parent, child) = (&rig.shell, rig.labelled("parent"), rig.labelled("child"));
     assert_eq!(rig.contents(), fs::read_to_string(dir.join("contents.txt")).unwrap());
@@ -138,7 +153,9 @@ fn a_store_written_now_opens_from_a_copy_of_its_objects() {
 
 #[test]
 fn the_stores_of_earlier_versions_open() {
-    let stores: Vec<_> = fs::read_dir(KEPT).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let stores = fs::read_dir(KEPT).unwrap().map(|entry| entry.unwrap().path());
+    // The others come with questions of their own, which `migration` asks.
+    let stores = Vec::from_iter(stores.filter(|dir| !dir.join("questions.sh").exists()));
     assert!(!stores.is_empty());
     stores.iter().for_each(|dir| check_store(dir));
 }

@@ -1,0 +1,11 @@
+main=s-2-1-1
+abroad=s-0-3-1
+try=2
+later=s-2-3-1
+left=s-2-1-2
+right=s-2-1-3
+picky=s-2-1-4
+rival=s-2-1-5
+gone=s-2-1-6
+preset=s-2-1-7
+heir=s-2-1-8
