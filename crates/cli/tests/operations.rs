@@ -234,9 +234,10 @@ fn a_command_that_outlives_a_rotation_is_still_saved_and_released() {
     let cluster = Cluster::with("--servers 1 --hosts 1");
     let session = cluster.session("");
     cluster.sh("forklog token > old; cp old token");
-    let rotate = r#"echo kept > file; cd; forklog token --rotate-key; forklog token --retire-keys
+    let rotate = r#"echo kept > file; cd; export FORKLOG_CLUSTER=cluster
+        forklog token --rotate-key; forklog token --retire-keys
         forklog token > token; while forklog list --token-file old; do sleep 0.1; done"#;
-    cluster.ok(&format!("run {session} --token-file token -- sh -ec '{rotate}'"));
+    cluster.ok(&format!("run {session} --in-place --token-file token -- sh -ec '{rotate}'"));
     assert_eq!(cluster.json(&format!("show {session}"))["holder"], json!(null));
     assert_eq!(cluster.ok(&format!("cat {session} file")), "kept");
 }
