@@ -201,7 +201,9 @@ pub async fn merge(
 ) -> Result<Position> {
     let MergeRecord { upload, source, source_depth, change, policy, excludes } = merge;
     uploads::opened(txn, upload).await?;
-    let policies = Vec::from_iter(excludes.then(|| policy.clone()));
+    // A link that names the preset stands for the paths that it excluded in stored format 1.
+    let exclusion = MergePolicy { exclude: policy.exclude.clone(), ..MergePolicy::default() };
+    let policies = Vec::from_iter(excludes.then_some(exclusion));
     let cause = Cause::Merged { source, policy: Box::new(policy) };
     let depth = extend(txn, target, change, cause, source_depth, now).await?;
     target.written_on = None;

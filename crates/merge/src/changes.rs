@@ -33,6 +33,28 @@ pub async fn changed_paths(old: &Tree, new: &Tree) -> Result<BTreeSet<Path>> {
     Ok(edited.into_iter().flatten().chain(removed).chain(added).collect())
 }
 
+/// As [`changed_paths`], but a directory that only one tree has at a path stands for all below it.
+pub async fn outermost_changes(old: &Tree, new: &Tree) -> Result<BTreeSet<Path>> {
+    let (mut entries, mut edited, mut one_sided) = (Vec::new(), BTreeSet::new(), None);
+    for difference in old.diff(new).await? {
+        match Key::decode(&difference.key)? {
+            // An inode's own key comes before its others.
+            Key::Inode(ino) if difference.old.is_none() || difference.new.is_none() => {
+                one_sided = Some(ino);
+            }
+            key if one_sided == Some(key.ino()) => {}
+            Key::Entry { dir, name } => entries.push(Link { parent: dir, name }),
+            Key::Link { .. } => {}
+            key => drop(edited.insert(key.ino())),
+        }
+    }
+    check_count(edited.len().max(entries.len()))?;
+    let edited = in_batches(edited.into_iter().map(|ino| paths_of(new, ino)).collect());
+    let entries = in_batches(entries.iter().map(|link| path_of(new, link)).collect());
+    let (edited, entries) = try_join(edited, entries).await?;
+    Ok(edited.into_iter().flatten().chain(entries).collect())
+}
+
 /// Every name of an inode, and none if the tree lacks it.
 pub async fn paths_of(tree: &Tree, ino: Ino) -> Result<Vec<Path>> {
     if ino == Ino::ROOT {

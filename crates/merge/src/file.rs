@@ -96,6 +96,14 @@ impl File {
     }
 }
 
+/// The start of a regular file, which is empty if there is none at that path.
+pub async fn read_file(tree: &Tree, path: &[u8], limit: u64) -> Result<Bytes> {
+    match File::at(tree, path).await? {
+        Some(file) if file.is_regular() => file.read(tree.chunks(), limit).await,
+        _ => Ok(Bytes::new()),
+    }
+}
+
 pub fn is_dir(version: &Version) -> bool {
     version.as_ref().is_some_and(|file| file.is_dir())
 }

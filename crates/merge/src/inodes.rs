@@ -1,7 +1,7 @@
 //! Gathers the paths of a result into inodes, so that hard links survive and no others appear.
 //!
-//! Paths that name the same inode on each side and end with the same bytes form a [`Group`]. A new
-//! name joins the group of the file that it was given to, and then each side's new links join groups.
+//! Paths that name the same inode on each side and end with the same bytes form a [`Group`], and
+//! then each side's new links join groups. What a path holds is decided before this, and stays.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -49,27 +49,20 @@ pub fn place(rows: &Rows) -> Vec<Placed> {
     number(groups)
 }
 
-/// Those that are one inode on both sides come first.
+/// Those that are one inode on both sides come first, so that they keep its number.
 fn group(mut named: Vec<Named>) -> Vec<Group> {
     named.sort_by_key(|(_, row)| shared_ino(row).is_none());
     let mut groups: Vec<Group> = Vec::new();
     let mut by_inodes: BTreeMap<_, Vec<usize>> = BTreeMap::new();
-    // For each inode that both sides have at one path, the group of the first such path.
-    let mut leaders = BTreeMap::new();
     for (path, row) in named {
-        let leader = newly_named(row).and_then(|ino| leaders.get(&ino).copied());
-        let index = leader.unwrap_or_else(|| {
-            let alike = by_inodes.entry(Side::BOTH.map(|side| ino_in(row, side))).or_default();
-            let ends_alike = |other: &Row| !row.differs || row.outcome == other.outcome;
+        let alike = by_inodes.entry(Side::BOTH.map(|side| ino_in(row, side))).or_default();
+        let ends_alike = |other: &Row| !row.differs || row.outcome == other.outcome;
+        let index =
             alike.iter().copied().find(|&it| ends_alike(groups[it].row())).unwrap_or_else(|| {
                 alike.push(groups.len());
                 groups.push(Group::default());
                 groups.len() - 1
-            })
-        });
-        if let Some(ino) = shared_ino(row) {
-            leaders.entry(ino).or_insert(index);
-        }
+            });
         groups[index].named.push((path, row));
         groups[index].origins.extend(row.ancestor_inos.iter().filter(|_| owner(row).is_none()));
     }
@@ -169,11 +162,4 @@ fn ino_in(row: &Row, side: Side) -> Option<Ino> {
 
 fn shared_ino(row: &Row) -> Option<Ino> {
     ino_in(row, Side::Source).filter(|ino| Some(*ino) == ino_in(row, Side::Target))
-}
-
-/// The inode that one side gave this name to, in place of nothing or of other bytes.
-fn newly_named(row: &Row) -> Option<Ino> {
-    let Outcome::Take(side) = row.outcome else { return None };
-    let is_new = row.differs && owner(row).is_none() && shared_ino(row).is_none();
-    ino_in(row, side).filter(|ino| is_new && !row.ancestor_inos.contains(ino))
 }

@@ -3,19 +3,23 @@
 //! A merge is a table with one row for each path that may change, and passes over that table:
 //!
 //! 1. `table` finds the rows, and `verdict` decides each by itself, strictly.
-//! 2. `resolve` lets the caller's policy decide conflicts, and `git` does so inside repositories.
+//! 2. `git` decides the insides of repositories, and `preset` and `resolve` apply the policy.
 //! 3. `structure` makes sure that every path lies in a directory.
-//! 4. `inodes` gathers paths into inodes, and `write` turns those into edits of the target.
+//! 4. `dates` chooses the files' times.
+//! 5. `inodes` gathers paths into inodes, and `write` turns those into edits of the target.
 //!
 //! Until the last step there are only paths, so no result can hold a cycle or a lost directory.
 
 mod ancestors;
 mod changes;
+mod dates;
 mod file;
 mod git;
+mod globs;
 mod inodes;
 mod lineage;
 mod lines;
+mod makefiles;
 mod outputs;
 pub mod path;
 mod policy;
@@ -33,7 +37,7 @@ use std::sync::Arc;
 use forklog_core::{Result, SessionId};
 use forklog_protocol::api::{Conflict, Decision, FilePath, Rule};
 use forklog_tree::{Chunks, Tree};
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 
 pub use ancestors::{Graph, Link, newest_common_ancestors};
 pub use changes::changed_paths;
@@ -45,6 +49,8 @@ pub use policy::{Exclusion, Policy};
 pub use stamp::choose_stamp;
 pub use write::Rewrite;
 
+use crate::dates::Dates;
+use crate::git::Git;
 use crate::lineage::Lineage;
 use crate::row::{Outcome, Row, Rows, Side};
 use crate::table::Table;
@@ -81,7 +87,11 @@ impl Plan {
 }
 
 /// Works out a merge. It writes nothing, and the same inputs always give the same plan.
-pub async fn plan(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
+pub fn plan(inputs: Inputs<'_, impl Ancestry>) -> BoxFuture<'_, Result<Plan>> {
+    Box::pin(run_passes(inputs))
+}
+
+async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
     let Inputs { chunks, source, target, ancestry, policy, source_session } = inputs;
     let fast_forward = Plan { action: Action::FastForward, decided: Vec::new() };
     let lineage = Lineage::new(chunks, ancestry).await?;
@@ -90,35 +100,43 @@ pub async fn plan(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
         return Ok(Plan { action: Action::Nothing, decided: Vec::new() });
     }
     let target_is_ancestor = lineage.ends_at(target).await?;
-    if target_is_ancestor && !lineage.has_exclusions() && policy.exclusion().is_empty() {
+    let is_plain = policy.exclusion().is_empty() && !policy.is_for_code();
+    if target_is_ancestor && !lineage.has_exclusions() && is_plain {
         return Ok(fast_forward);
     }
 
     let open = |state: &State| Tree::open(chunks.clone(), &state.snapshot);
     let mut table = Table::new(open(source), open(target), lineage, policy);
     table.add_changes().await?;
+    let git = Git::find(&table).await?;
+    if policy.is_for_code() {
+        git.leave_locks(&mut table.rows);
+    }
     let ends_as_source = |row: &Row| row.rule.is_none() && row.ends_as(Side::Source);
     if target_is_ancestor && table.rows.values().all(ends_as_source) {
         return Ok(fast_forward);
     }
 
+    let mut refused = Vec::new();
+    if policy.is_for_code() {
+        refused = git.merge_repositories(&mut table, source_session).await?;
+        preset::keep_target_outputs(&mut table, &git).await?;
+    }
     if policy.merges_lines() {
-        resolve::merge_texts(&mut table.rows).await?;
+        resolve::merge_texts(&mut table.rows, &git).await?;
     }
     resolve::prefer_sides(&mut table.rows, policy);
-    if policy.is_for_code() {
-        git::merge_repositories(&mut table, source_session).await?;
-        preset::keep_target_outputs(&mut table).await?;
-    }
     structure::attach_orphans(&mut table.rows, policy);
     structure::list_additions_below_conflicts(&mut table.rows, policy);
+    resolve::refuse(&mut table.rows, &refused);
 
     let (conflicts, decided) = report(&table.rows);
-    let action = match conflicts.is_empty() {
-        true => Action::Rewrite(Arc::new(Rewrite::new(&table.sides.target, table.rows).await?)),
-        false => Action::Refuse(conflicts),
-    };
-    Ok(Plan { action, decided })
+    if !conflicts.is_empty() {
+        return Ok(Plan { action: Action::Refuse(conflicts), decided });
+    }
+    let dates = Dates::choose(&mut table, &git).await?;
+    let rewrite = Rewrite::new(&table.sides.target, table.rows, dates).await?;
+    Ok(Plan { action: Action::Rewrite(Arc::new(rewrite)), decided })
 }
 
 fn report(rows: &Rows) -> (Vec<Conflict>, Vec<Decision>) {

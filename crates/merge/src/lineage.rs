@@ -10,6 +10,7 @@ use forklog_core::{Position, Result, Snapshot};
 use forklog_tree::{Chunks, Tree};
 
 use crate::Exclusion;
+use crate::globs::Matcher;
 
 /// A session's files, and its position when it had them. A base is at position 0.
 #[derive(Clone, Debug)]
@@ -40,7 +41,7 @@ pub struct Lineage<'a, A> {
     ancestry: &'a A,
     /// The ancestors of a path that was never excluded.
     usual: Vec<State>,
-    met: BTreeSet<Exclusion>,
+    met: BTreeMap<Exclusion, Matcher>,
     classes: BTreeMap<Class, Arc<[Tree]>>,
     /// The ancestors of all classes so far, each once.
     found: Vec<Snapshot>,
@@ -52,6 +53,7 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         let usual = ancestry.ancestors(&BTreeSet::new(), &mut met).await?;
         let classes = BTreeMap::from([(BTreeSet::new(), open(chunks, &usual))]);
         let found = usual.iter().map(|state| state.snapshot.clone()).collect();
+        let met = met.into_iter().map(|it| (it.clone(), it.matcher())).collect();
         Ok(Self { chunks, ancestry, usual, met, classes, found })
     }
 
@@ -80,8 +82,8 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
 
     /// Whether a path of any kind with this name may have other ancestors than the usual.
     pub fn may_be_excluded(&self, path: &[u8]) -> bool {
-        let matches = |it: &Exclusion| it.matches(path, true) || it.matches(path, false);
-        self.met.iter().any(matches)
+        let matches = |it: &Matcher| it.matches(path, true) || it.matches(path, false);
+        self.met.values().any(matches)
     }
 
     /// Adds the ancestors that only excluded paths have, and says whether that is all of them.
@@ -99,8 +101,12 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
     pub async fn of(&mut self, path: &[u8], is_dir: bool) -> Result<Arc<[Tree]>> {
         // A search that goes further back can meet more exclusions that match.
         loop {
-            let class: Class =
-                self.met.iter().filter(|it| it.matches(path, is_dir)).cloned().collect();
+            let class: Class = self
+                .met
+                .iter()
+                .filter(|it| it.1.matches(path, is_dir))
+                .map(|it| it.0.clone())
+                .collect();
             match self.classes.get(&class) {
                 Some(trees) => return Ok(trees.clone()),
                 None => self.search(class).await?,
@@ -110,14 +116,18 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
 
     fn unsearched(&self) -> Option<Class> {
         let widen = |class: &Class| {
-            let mut wider = self.met.iter().map(|it| class | &Class::from([it.clone()]));
+            let mut wider = self.met.keys().map(|it| class | &Class::from([it.clone()]));
             wider.find(|class| !self.classes.contains_key(class))
         };
         self.classes.keys().find_map(widen)
     }
 
     async fn search(&mut self, class: Class) -> Result<()> {
-        let states = self.ancestry.ancestors(&class, &mut self.met).await?;
+        let mut met = BTreeSet::new();
+        let states = self.ancestry.ancestors(&class, &mut met).await?;
+        for exclusion in met {
+            self.met.entry(exclusion).or_insert_with_key(Exclusion::matcher);
+        }
         self.classes.insert(class, open(self.chunks, &states));
         for State { snapshot, .. } in states {
             if !self.found.contains(&snapshot) {

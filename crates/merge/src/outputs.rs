@@ -1,15 +1,14 @@
 //! Tells what a build has made from what an agent wrote, by name or else by its first bytes.
 
 use std::collections::BTreeSet;
-use std::sync::LazyLock;
 
 use forklog_core::{Result, Timestamp};
-use forklog_tree::Chunks;
+use forklog_tree::{Chunks, Tree};
 
 use crate::file::File;
-use crate::inodes::Placed;
-use crate::path::split;
-use crate::policy::Globs;
+use crate::globs::{Globs, Matcher};
+use crate::makefiles::Makefiles;
+use crate::path::{Path, split};
 use crate::row::Rows;
 
 /// The start of 2000: older than any edit, and still a date that every archive format can hold.
@@ -18,16 +17,37 @@ use crate::row::Rows;
 /// look newer than they are, and the next build would keep it.
 pub const OUTPUT_TIME: Timestamp = Timestamp { seconds: 946_684_800, nanos: 0 };
 
-/// Those of the preset's exclusions whose times decide what a build skips.
-const OUTPUTS: &[&str] = &[
-    "*.o",
-    "*.lo",
-    "*.gch",
+const OBJECTS: &[&str] = &["*.o", "*.lo", "*.gch"];
+/// A bare `build/` or `target/` is not here, since people keep sources in those too.
+const BUILT: &[&str] = &[
+    "*.gcda",
+    "*.gcno",
+    "*.o.d",
+    ".*.cmd",
+    ".ninja_deps",
+    ".ninja_log",
     "**/target/debug/",
     "**/target/release/",
+    "**/target/doc/",
     "**/target/*-*-*/debug/",
     "**/target/*-*-*/release/",
+    "**/target/.future-incompat-report.json",
+    "**/target/.rustc_info.json",
+    "**/target/.rustdoc_fingerprint.json",
+    "*.pyc",
+    "*.tsbuildinfo",
 ];
+const CACHES: &[&str] = &[
+    "__pycache__/",
+    ".pytest_cache/",
+    ".mypy_cache/",
+    ".ruff_cache/",
+    ".coverage",
+    "**/node_modules/.cache/",
+    "**/node_modules/.package-lock.json",
+];
+/// A package manager put these here, and no build would make them again.
+const INSTALLED: &[&str] = &["node_modules/", "site-packages/"];
 /// Telling a script by its name saves a merge the round trip that reading it would take.
 const SCRIPTS: &[&str] = &[".sh", ".bash", ".py", ".pl", ".rb", ".js", ".mjs", ".ts", ".awk"];
 
@@ -39,17 +59,68 @@ const THIN_ARCHIVE: &[u8] = b"!<thin>\n";
 /// How far into an archive its members are looked for.
 const ARCHIVE_BYTES_MAX: u64 = 16 << 20;
 
-/// The last components of the objects' paths among some rows.
-pub struct Objects<'a>(BTreeSet<&'a [u8]>);
+pub struct Outputs {
+    objects: Matcher,
+    named: Matcher,
+    caches: Matcher,
+    installed: Matcher,
+    pub makefiles: Makefiles,
+    /// The last components of the objects' paths among the merge's rows.
+    object_names: BTreeSet<Path>,
+}
 
-impl<'a> Objects<'a> {
-    pub fn among(rows: &'a Rows) -> Self {
+impl Outputs {
+    pub fn among(rows: &Rows, source: &Tree) -> Self {
+        let globs = |lists: &[&[&str]]| Globs::new(lists.concat()).matcher();
         let names = rows.keys().filter_map(|path| Some(split(path)?.1));
-        Self(names.filter(|name| name.ends_with(b".o")).collect())
+        Self {
+            objects: globs(&[OBJECTS]),
+            named: globs(&[OBJECTS, BUILT, CACHES]),
+            caches: globs(&[CACHES]),
+            installed: globs(&[INSTALLED]),
+            makefiles: Makefiles::new(source.clone()),
+            object_names: names.filter(|it| it.ends_with(b".o")).map(Path::from).collect(),
+        }
     }
 
-    /// Whether it is an archive of some of these, and so not a prebuilt library.
-    fn are_archived_in(&self, archive: &[u8]) -> bool {
+    pub fn is_object(&self, path: &[u8]) -> bool {
+        self.objects.matches(path, false)
+    }
+
+    /// Whether its name, or that of a directory above it, is one that tools give their outputs.
+    pub fn is_named(&self, path: &[u8], is_dir: bool) -> bool {
+        self.named.matches(path, is_dir)
+    }
+
+    /// The outermost such directory above it.
+    pub fn named_directory<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
+        self.named.directory_above(path)
+    }
+
+    pub fn is_installed(&self, path: &[u8], is_dir: bool) -> bool {
+        self.installed.matches(path, is_dir) && !self.caches.matches(path, is_dir)
+    }
+
+    /// Whether its name or its first bytes say that a build made this regular file.
+    pub async fn looks_built(&self, path: &[u8], file: &File, chunks: &Chunks) -> Result<bool> {
+        let is_program = file.inode.mode & 0o100 != 0 && !ends_with_any(path, SCRIPTS);
+        if self.is_named(path, false) {
+            Ok(true)
+        } else if path.ends_with(b".a") {
+            // One that an earlier merge brought may have come without its objects.
+            Ok(file.inode.mtime == OUTPUT_TIME
+                || starts_with_any(file, &[THIN_ARCHIVE], chunks).await?
+                || !self.object_names.is_empty()
+                    && self.has_objects_in(&file.read(chunks, ARCHIVE_BYTES_MAX).await?))
+        } else if is_program || ends_with_any(path, &[".so", ".ko", ".class"]) {
+            starts_with_any(file, &[ELF, JAVA_CLASS], chunks).await
+        } else {
+            Ok(false)
+        }
+    }
+
+    /// Whether it is an archive of some of the merge's objects, and so not a prebuilt library.
+    fn has_objects_in(&self, archive: &[u8]) -> bool {
         const HEADER_BYTES: usize = 60;
         let mut rest = archive.strip_prefix(ARCHIVE).unwrap_or_default();
         while let Some(header) = rest.split_off(..HEADER_BYTES) {
@@ -58,34 +129,15 @@ impl<'a> Objects<'a> {
             let size = size.unwrap_or(usize::MAX).min(rest.len());
             // The member `//` holds the names that are too long for a header.
             let names = if header.starts_with(b"//") { &rest[..size] } else { &header[..16] };
-            if names.split(|byte| b"/\n ".contains(byte)).any(|name| self.0.contains(name)) {
+            if names
+                .split(|byte| b"/\n ".contains(byte))
+                .any(|name| self.object_names.contains(name))
+            {
                 return true;
             }
             rest = rest.get(size.next_multiple_of(2)..).unwrap_or_default();
         }
         false
-    }
-}
-
-/// Whether it comes from the source, and a build would make it again if it were out of date.
-pub async fn is_brought(placed: &Placed, objects: &Objects<'_>, chunks: &Chunks) -> Result<bool> {
-    static GLOBS: LazyLock<Globs> = LazyLock::new(|| Globs::new(OUTPUTS.iter().copied()));
-    let Placed { file, paths, is_changed, .. } = placed;
-    let is_named = |endings| paths.iter().any(|path| ends_with_any(path, endings));
-    if !is_changed || !file.is_regular() {
-        Ok(false)
-    } else if paths.iter().all(|path| GLOBS.matches(path, false)) {
-        Ok(true)
-    } else if is_named(&[".a"]) {
-        // One that an earlier merge brought has come without its objects.
-        Ok(file.inode.mtime == OUTPUT_TIME
-            || starts_with_any(file, &[THIN_ARCHIVE], chunks).await?
-            || !objects.0.is_empty()
-                && objects.are_archived_in(&file.read(chunks, ARCHIVE_BYTES_MAX).await?))
-    } else if is_named(&[".so", ".ko"]) || (file.inode.mode & 0o100 != 0 && !is_named(SCRIPTS)) {
-        starts_with_any(file, &[ELF], chunks).await
-    } else {
-        Ok(false)
     }
 }
 

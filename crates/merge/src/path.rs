@@ -47,3 +47,8 @@ pub fn parents(path: &[u8]) -> impl Iterator<Item = &[u8]> {
 pub fn below<'a>(dir: &[u8], path: &'a [u8]) -> Option<&'a [u8]> {
     path.strip_prefix(dir)?.strip_prefix(b"/")
 }
+
+/// The rest of a path that is known to lie under `dir`, which may be the root.
+pub fn relative<'a>(dir: &[u8], path: &'a [u8]) -> &'a [u8] {
+    &path[dir.len() + usize::from(!dir.is_empty())..]
+}

@@ -1,10 +1,14 @@
 //! The caller's policy, applied to rows that the strict rule has decided or refused.
 
+use std::sync::Arc;
+
 use forklog_core::Result;
-use forklog_protocol::api::Rule;
+use forklog_protocol::api::{ConflictKind, Rule};
 use futures::future::try_join_all;
 
 use crate::Policy;
+use crate::file::File;
+use crate::git::Git;
 use crate::lines::merge_row;
 use crate::path::Path;
 use crate::row::{Outcome, Row, Rows, Side};
@@ -19,10 +23,10 @@ pub fn exclude(path: &[u8], row: &mut Row, policy: &Policy) {
     }
 }
 
-pub async fn merge_texts(rows: &mut Rows) -> Result<()> {
+pub async fn merge_texts(rows: &mut Rows, git: &Git) -> Result<()> {
     let mut conflicts: Vec<_> = rows.iter_mut().filter(|(_, row)| row.is_conflict()).collect();
     for batch in conflicts.chunks_mut(TEXTS_AT_ONCE) {
-        let merges: Vec<_> = batch.iter().map(|(path, row)| merge_row(path, row)).collect();
+        let merges: Vec<_> = batch.iter().map(|(path, row)| merge_text(path, row, git)).collect();
         let merged = try_join_all(merges).await?;
         for ((_, row), file) in batch.iter_mut().zip(merged) {
             if let Some(file) = file {
@@ -31,6 +35,15 @@ pub async fn merge_texts(rows: &mut Rows) -> Result<()> {
         }
     }
     Ok(())
+}
+
+async fn merge_text(path: &[u8], row: &Row, git: &Git) -> Result<Option<Arc<File>>> {
+    let are_files =
+        [&row.source, &row.target].iter().all(|it| it.as_ref().is_some_and(|it| it.is_regular()));
+    match are_files && git.merges_as_text(path).await? {
+        true => merge_row(path, row).await,
+        false => Ok(None),
+    }
 }
 
 pub fn prefer_sides(rows: &mut Rows, policy: &Policy) {
@@ -42,6 +55,16 @@ pub fn prefer_sides(rows: &mut Rows, policy: &Policy) {
         .collect();
     for (path, side) in winners {
         settle(rows, &path, side, policy);
+    }
+}
+
+/// Makes conflicts of these paths, whatever has been decided for them.
+pub fn refuse(rows: &mut Rows, paths: &[Path]) {
+    for path in paths {
+        let row = rows.get_mut(path).expect("a refused path has a row");
+        if !row.is_conflict() {
+            row.outcome = Outcome::conflict(ConflictKind::EditEdit);
+        }
     }
 }
 

@@ -29,7 +29,7 @@ pub struct Row {
     pub rule: Option<Rule>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Side {
     Source,
     Target,
@@ -41,6 +41,8 @@ pub enum Outcome {
     Take(Side),
     /// Something that neither side has.
     Make(Arc<File>),
+    /// Nothing, whatever the sides have.
+    Remove,
     Conflict(Clash),
 }
 
@@ -98,7 +100,7 @@ impl Row {
         match &self.outcome {
             Outcome::Take(side) => self.version(*side).as_ref(),
             Outcome::Make(file) => Some(file),
-            Outcome::Conflict(_) => None,
+            Outcome::Remove | Outcome::Conflict(_) => None,
         }
     }
 
@@ -110,7 +112,7 @@ impl Row {
     pub fn changes_target(&self) -> bool {
         match self.outcome {
             Outcome::Take(side) => side == Side::Source && self.differs,
-            Outcome::Make(_) => true,
+            Outcome::Make(_) | Outcome::Remove => true,
             Outcome::Conflict(_) => false,
         }
     }

@@ -2,17 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::mem;
+use std::sync::Arc;
 
 use forklog_core::Result;
 use forklog_tree::{Chunks, Ino, Tree};
 
-use crate::changes::{changed_paths, children, paths_of};
+use crate::changes::{changed_paths, children, outermost_changes, paths_of};
 use crate::file::is_dir;
 use crate::lineage::Lineage;
 use crate::path::{Path, check_count, split};
 use crate::row::{Outcome, Row, Rows};
 use crate::verdict::Sides;
-use crate::{Ancestry, Policy, git, in_batches, resolve};
+use crate::{Ancestry, Policy, in_batches, resolve};
 
 pub struct Table<'a, A> {
     pub sides: Sides,
@@ -21,16 +22,29 @@ pub struct Table<'a, A> {
     lineage: Lineage<'a, A>,
     /// The inodes whose names all have rows, or are about to.
     named: BTreeSet<Ino>,
+    target_changes: Option<Arc<BTreeSet<Path>>>,
 }
 
 impl<'a, A: Ancestry> Table<'a, A> {
     pub fn new(source: Tree, target: Tree, lineage: Lineage<'a, A>, policy: &'a Policy) -> Self {
         let sides = Sides { source, target };
-        Self { sides, policy, rows: Rows::new(), lineage, named: BTreeSet::new() }
+        Self {
+            sides,
+            policy,
+            rows: Rows::new(),
+            lineage,
+            named: BTreeSet::new(),
+            target_changes: None,
+        }
     }
 
     pub fn chunks(&self) -> &Chunks {
         self.sides.target.chunks()
+    }
+
+    /// The ancestors of a path that no merge has excluded.
+    pub fn usual_ancestors(&self) -> Arc<[Tree]> {
+        self.lineage.usual()
     }
 
     /// Adds every path that the source changed since an ancestor of that path.
@@ -46,13 +60,23 @@ impl<'a, A: Ancestry> Table<'a, A> {
             let changed = changed_paths(ancestor, source).await?.into_iter();
             paths.extend(changed.filter(|path| self.lineage.may_be_excluded(path)));
         }
-        // Git objects that the target dropped come back, since the source's commits may need them.
-        if !is_complete || self.policy.is_for_code() {
-            let is_object = |path: &[u8]| self.policy.is_for_code() && git::may_be_object(path);
+        if !is_complete {
             let differing = changed_paths(target, source).await?.into_iter();
-            paths.extend(differing.filter(|it| self.lineage.may_be_excluded(it) || is_object(it)));
+            paths.extend(differing.filter(|it| self.lineage.may_be_excluded(it)));
         }
         self.add(paths).await
+    }
+
+    /// What the target changed, as [`outermost_changes`] gives it. Most merges need not ask.
+    pub async fn target_changes(&mut self) -> Result<Arc<BTreeSet<Path>>> {
+        if self.target_changes.is_none() {
+            let mut paths = BTreeSet::new();
+            for ancestor in self.lineage.usual().iter() {
+                paths.extend(outermost_changes(ancestor, &self.sides.target).await?);
+            }
+            self.target_changes = Some(Arc::new(paths));
+        }
+        Ok(self.target_changes.clone().expect("they were just found"))
     }
 
     /// Adds these paths, and the others that [`Rows`] promises with them.

@@ -19,6 +19,13 @@ pub struct Sides {
 }
 
 impl Sides {
+    pub fn of(&self, side: Side) -> &Tree {
+        match side {
+            Side::Source => &self.source,
+            Side::Target => &self.target,
+        }
+    }
+
     pub async fn versions(&self, path: &[u8]) -> Result<(Version, Version)> {
         try_join(File::at(&self.source, path), File::at(&self.target, path)).await
     }

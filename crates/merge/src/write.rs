@@ -7,18 +7,17 @@ use bytes::Bytes;
 use forklog_core::{Edits, Error, Result, Timestamp};
 use forklog_tree::{Entry, Ino, Inode, Key, Kind, Numbering, Tree};
 
+use crate::dates::{Date, Dates};
 use crate::file::File;
-use crate::in_batches;
 use crate::inodes::{Placed, UNNUMBERED, place};
-use crate::outputs::{self, OUTPUT_TIME, Objects};
 use crate::path::split;
 use crate::row::Rows;
 
 /// A merge with no conflict, which lacks only its time.
 pub struct Rewrite {
     rows: Rows,
-    /// Each with whether it is a build output from the source.
-    placed: Vec<(Placed, bool)>,
+    placed: Vec<Placed>,
+    dates: Dates,
     /// The target's, which numbers the inodes that are new to it.
     numbering: Numbering,
 }
@@ -29,24 +28,27 @@ type Items = BTreeMap<Bytes, Bytes>;
 type Names<'a> = BTreeMap<&'a [u8], Entry>;
 
 impl Rewrite {
-    pub(crate) async fn new(target: &Tree, rows: Rows) -> Result<Self> {
-        let (chunks, mut placed) = (target.chunks(), place(&rows));
+    pub(crate) async fn new(target: &Tree, rows: Rows, dates: Dates) -> Result<Self> {
+        let mut placed = place(&rows);
         let numbering = give_ids(&mut placed, target).await?;
-        let objects = Objects::among(&rows);
-        let outputs = placed.iter().map(|it| outputs::is_brought(it, &objects, chunks)).collect();
-        let outputs = in_batches(outputs).await?;
-        Ok(Self { rows, placed: placed.into_iter().zip(outputs).collect(), numbering })
+        Ok(Self { rows, placed, dates, numbering })
     }
 
     /// The whole seconds in which files were written that this replaces by others of their size.
     pub fn seconds_to_avoid(&self) -> BTreeSet<i64> {
-        let mut seconds = BTreeSet::new();
-        for (placed, _) in self.placed.iter().filter(|(it, _)| it.is_changed && !it.file.is_dir()) {
+        let mut seconds = self.dates.seconds_to_avoid.clone();
+        for placed in self.placed.iter().filter(|it| it.is_changed && !it.file.is_dir()) {
             let replaced = placed.paths.iter().filter_map(|path| self.rows[path].target.as_ref());
             let same_sized = replaced.filter(|old| old.inode.size == placed.file.inode.size);
             seconds.extend(same_sized.map(|old| old.inode.mtime.seconds));
         }
         seconds
+    }
+
+    /// Of several names, the one that is most likely an input decides.
+    fn date_of(&self, placed: &Placed) -> Date {
+        let date = |path| self.dates.changed.get(path).copied().unwrap_or(Date::Stamp);
+        placed.paths.iter().map(date).max().unwrap_or(Date::Stamp)
     }
 
     /// In key order.
@@ -57,7 +59,7 @@ impl Rewrite {
         let old_names: Names = targets().map(|(path, it)| (&path[..], entry(it.ino, it))).collect();
 
         let mut new_names = Names::new();
-        for (placed, _) in &self.placed {
+        for placed in &self.placed {
             let ino = placed.ino.expect("every inode was given an id");
             new_names.extend(placed.paths.iter().map(|it| (&it[..], entry(ino, &placed.file))));
         }
@@ -67,8 +69,15 @@ impl Rewrite {
         for file in old_files.values() {
             write_file(&mut old, file.ino, &file.inode, file);
         }
-        let mut numbering = self.numbering;
-        for (placed, is_output) in &self.placed {
+        let (mut numbering, time_of) = (self.numbering, self.dates.times(stamp));
+        let stamp = time_of(Date::Stamp);
+        for (ino, (inode, date)) in &self.dates.unchanged {
+            if !old_files.contains_key(ino) {
+                let inode = Inode { mtime: time_of(*date), ctime: stamp, ..*inode };
+                new.insert(Key::Inode(*ino).encode(), inode.encode());
+            }
+        }
+        for placed in &self.placed {
             let ino = new_names[&placed.paths[0][..]].ino;
             let before = old_files.get(&ino).copied();
             let file = &placed.file;
@@ -83,8 +92,9 @@ impl Rewrite {
                 false => placed.paths.len() as u32,
             };
             if placed.is_changed || directories.edited.contains(&ino) {
-                inode.mtime = if *is_output { OUTPUT_TIME } else { stamp };
-                inode.ctime = stamp;
+                (inode.mtime, inode.ctime) = (time_of(self.date_of(placed)), stamp);
+            } else if let Some((_, date)) = self.dates.unchanged.get(&file.ino) {
+                (inode.mtime, inode.ctime) = (time_of(*date), stamp);
             } else if before.is_none_or(|before| before.inode != inode) {
                 inode.ctime = stamp;
             }

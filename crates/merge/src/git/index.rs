@@ -1,12 +1,15 @@
 //! Git's index, read from a stored tree.
 
-use bytes::Buf;
+use std::collections::BTreeSet;
+
+use bytes::{Buf, Bytes};
 use forklog_core::{Result, compute};
 use forklog_tree::Tree;
-use gix_index::entry::Flags;
+use gix_index::entry::{Flags, Stat};
 use gix_index::hash::Kind as HashKind;
-use gix_index::{State, decode};
+use gix_index::{Entry, State, decode, write};
 
+use super::layout::INDEX;
 use crate::file::File;
 use crate::path::join;
 
@@ -15,11 +18,18 @@ const INDEX_BYTES_MAX: usize = 64 << 20;
 
 pub struct Index(State);
 
+/// An index that holds what both sides staged or committed.
+pub enum Merged {
+    Own,
+    Other,
+    Both(Bytes),
+}
+
 impl Index {
     /// Reads the index of the checkout whose git directory is `dir`. A missing one is empty, and
     /// one that is damaged or too large is `None`.
     pub async fn read(tree: &Tree, dir: &[u8]) -> Result<Option<Self>> {
-        let Some(file) = File::at(tree, &join(dir, b"index")).await? else {
+        let Some(file) = File::at(tree, &join(dir, INDEX)).await? else {
             return Ok(Some(Self(State::new(HashKind::Sha1))));
         };
         let Some(state) = read_state(tree, &file).await? else { return Ok(None) };
@@ -40,6 +50,77 @@ impl Index {
         self.0.entry_range(path.into()).is_some()
             || is_dir && self.0.prefixed_entries(join(path, b"")[..].into()).is_some()
     }
+
+    /// Takes each entry that only `other` changed. Where both changed one, this one's stands, and
+    /// the merged file shows as not staged. It is `None` if the entries cannot be put together.
+    pub fn merge(mut self, other: &Self, ancestors: &[Self]) -> Option<Merged> {
+        let differing = self.paths_that_differ_in(other);
+        let is_taken = |path: &&Vec<u8>| ancestors.iter().all(|old| old.agrees_on(&self, path));
+        let taken = BTreeSet::from_iter(differing.iter().filter(is_taken).map(|it| &it[..]));
+        if taken.is_empty() {
+            return Some(Merged::Own);
+        } else if taken.len() == differing.len() {
+            return Some(Merged::Other);
+        }
+        let hash = self.0.object_hash();
+        if self.0.is_sparse() || other.0.is_sparse() || other.0.object_hash() != hash {
+            return None;
+        }
+        self.0.remove_entries(|_, path, _| taken.contains(&**path));
+        let fits = |path: &&[u8]| self.0.file_directory_conflict((*path).into()).is_none();
+        for path in Vec::from_iter(taken.into_iter().filter(fits)) {
+            for it in other.entries(path) {
+                // With no stat data, git compares the file's contents.
+                self.0.dangerously_push_entry(
+                    Stat::default(),
+                    it.id,
+                    it.flags,
+                    it.mode,
+                    path.into(),
+                );
+            }
+        }
+        self.0.sort_entries();
+        let options = write::Options { extensions: write::Extensions::None, skip_hash: false };
+        let mut bytes = Vec::new();
+        gix_index::File::from_state(self.0, "").write_to(&mut bytes, options).ok()?;
+        Some(Merged::Both(bytes.into()))
+    }
+
+    /// A path has several entries while git's own merge of it is unresolved.
+    fn entries(&self, path: &[u8]) -> &[Entry] {
+        &self.0.entries()[self.0.entry_range(path.into()).unwrap_or_default()]
+    }
+
+    fn agrees_on(&self, other: &Self, path: &[u8]) -> bool {
+        self.entries(path).iter().map(staged).eq(other.entries(path).iter().map(staged))
+    }
+
+    fn paths_that_differ_in(&self, other: &Self) -> BTreeSet<Vec<u8>> {
+        let [mut left, mut right] = [&self.0, &other.0]
+            .map(|state| state.entries().iter().map(|it| (it.path(state), staged(it))).peekable());
+        let mut paths = BTreeSet::new();
+        loop {
+            let next = match (left.peek(), right.peek()) {
+                (Some(a), Some(b)) if a == b => {
+                    _ = (left.next(), right.next());
+                    continue;
+                }
+                (Some(a), Some(b)) if a.0 > b.0 => right.next(),
+                (Some(_), _) => left.next(),
+                (None, Some(_)) => right.next(),
+                (None, None) => return paths,
+            };
+            paths.extend(next.map(|(path, _)| path.to_vec()));
+        }
+    }
+}
+
+/// All that an entry says, less its stat data.
+fn staged(entry: &Entry) -> impl PartialEq + use<> {
+    let meant =
+        Flags::STAGE_MASK | Flags::ASSUME_VALID | Flags::INTENT_TO_ADD | Flags::SKIP_WORKTREE;
+    (entry.id, entry.mode, entry.flags & meant)
 }
 
 async fn read_state(tree: &Tree, file: &File) -> Result<Option<State>> {

@@ -6,96 +6,108 @@ use bytes::Bytes;
 use forklog_core::Result;
 use forklog_tree::{Kind, Tree};
 
+use super::layout::{HEAD, PACKED_REFS, Part, REFTABLE, UNFINISHED, WORKTREES};
+use super::{lines, read_file};
 use crate::changes::children;
 use crate::file::File;
 use crate::in_batches;
-use crate::path::{Path, below, join, parents};
+use crate::path::{Path, below, check_count, join, parents, relative};
 
 /// Holds some 500,000 packed refs.
 const PACKED_BYTES_MAX: u64 = 64 << 20;
 /// A ref is a hash, or the name of another.
 const LOOSE_BYTES_MAX: u64 = 4 << 10;
-pub const HEAD: &[u8] = b"HEAD";
-pub const PACKED_REFS: &[u8] = b"packed-refs";
 
-/// Each of these says that a command has stopped halfway.
-const UNFINISHED: [&[u8]; 7] = [
-    b"MERGE_HEAD",
-    b"CHERRY_PICK_HEAD",
-    b"REVERT_HEAD",
-    b"BISECT_START",
-    b"rebase-merge",
-    b"rebase-apply",
-    b"sequencer",
-];
-
-/// Whether a file of a repository describes its checkout, and so is true only of one side.
-pub fn is_of_checkout(name: &[u8]) -> bool {
-    let top = name.split(|&byte| byte == b'/').next().unwrap_or(name);
-    UNFINISHED.contains(&top)
-        || [HEAD, b"index", b"AUTO_MERGE", b"REBASE_HEAD", b"SQUASH_MSG"].contains(&top)
-        || top.starts_with(b"MERGE_")
-        || top.starts_with(b"BISECT_")
-}
-
-/// Each ref's hash, or `ref: ` and the name of another. `HEAD` is among them.
 #[derive(Default)]
 pub struct Refs {
+    /// Each ref's hash, or `ref: ` and the name of another. Every checkout's `HEAD` is among them.
     pub values: BTreeMap<Path, Bytes>,
     pub packed: BTreeSet<Path>,
+    /// By their directories within the repository's. The main one's is empty.
+    pub checkouts: BTreeMap<Path, Checkout>,
+    /// The lists of tables, if the refs are in reftables. Those are not read.
+    pub reftables: Vec<Bytes>,
     packed_text: Bytes,
-    unfinished: Vec<&'static [u8]>,
+}
+
+#[derive(Default, PartialEq, Eq)]
+pub struct Checkout {
+    head: Bytes,
+    /// What each command that has stopped halfway is doing.
+    unfinished: Vec<(&'static [u8], Bytes)>,
+    /// The branch that a rebase will move when it ends.
+    rebased: Option<Bytes>,
 }
 
 impl Refs {
-    /// Empty unless `dir` is a repository.
-    pub async fn read(tree: &Tree, dir: &[u8]) -> Result<Self> {
+    /// It has no checkout unless `dir` is a repository, and is `None` if the refs are too many.
+    pub async fn read(tree: &Tree, dir: &[u8]) -> Result<Option<Self>> {
         let mut refs = Self::default();
         let (head, loose) = (join(dir, HEAD), join(dir, b"refs"));
         let (Some(_), Some(top)) = (tree.resolve(&head).await?, tree.resolve(&loose).await?) else {
-            return Ok(refs);
+            return Ok(Some(refs));
         };
-        let packed = read_file(tree, &join(dir, PACKED_REFS), PACKED_BYTES_MAX).await?;
-        for line in packed.split(|&byte| byte == b'\n') {
-            if let Some((hash, name)) = packed_ref(line) {
-                refs.values.insert(name.to_vec(), packed.slice_ref(hash));
-                refs.packed.insert(name.to_vec());
+        if let Some(file) = File::at(tree, &join(dir, PACKED_REFS)).await? {
+            if !file.is_regular() || file.inode.size > PACKED_BYTES_MAX {
+                return Ok(None);
             }
+            refs.packed_text = file.read(tree.chunks(), PACKED_BYTES_MAX).await?;
         }
-        refs.packed_text = packed;
-        for name in UNFINISHED {
-            refs.unfinished.extend(tree.resolve(&join(dir, name)).await?.map(|_| name));
+        for (hash, name) in lines(&refs.packed_text).filter_map(packed_ref) {
+            refs.values.insert(name.to_vec(), refs.packed_text.slice_ref(hash));
+            refs.packed.insert(name.to_vec());
         }
 
-        let (mut files, mut unlisted) = (vec![head], vec![(loose, top)]);
+        let (mut files, mut unlisted) = (Vec::new(), vec![(loose, top)]);
         while let Some((path, entry)) = unlisted.pop() {
             match entry.kind {
+                _ if Part::of(relative(dir, &path)) != Part::Ref => {}
                 Kind::Directory => unlisted.extend(children(tree, &path, entry.ino).await?),
-                _ if path.ends_with(b".lock") => {}
                 _ => files.push(path),
             }
+            check_count(files.len() + unlisted.len())?;
         }
-        let texts = files.iter().map(|path| read_file(tree, path, LOOSE_BYTES_MAX)).collect();
+        let texts = files.iter().map(|path| read_value(tree, path.clone())).collect();
         for (path, text) in files.iter().zip(in_batches(texts).await?) {
-            if let Some(name) = below(dir, path).filter(|_| !text.is_empty()) {
-                refs.values.insert(name.to_vec(), text.slice_ref(text.trim_ascii()));
+            if !text.is_empty() {
+                refs.values.insert(relative(dir, path).to_vec(), text);
             }
         }
-        Ok(refs)
+
+        let mut names = vec![Path::new()];
+        if let Some(linked) = tree.resolve(&join(dir, WORKTREES)).await? {
+            names.extend(children(tree, WORKTREES, linked.ino).await?.into_iter().map(|it| it.0));
+        }
+        for name in names {
+            let own = if name.is_empty() { dir.to_vec() } else { join(dir, &name) };
+            let checkout = Checkout::read(tree, &own).await?;
+            if tree.resolve(&join(&own, REFTABLE)).await?.is_some() {
+                refs.reftables.push(read_value(tree, join(&own, REFTABLE)).await?);
+            }
+            if !checkout.head.is_empty() {
+                refs.values.insert(join(&name, HEAD), checkout.head.clone());
+                refs.checkouts.insert(name, checkout);
+            }
+        }
+        Ok(Some(refs))
     }
 
-    /// The one that is checked out.
-    pub fn branch(&self) -> Option<&[u8]> {
-        self.values.get(HEAD)?.strip_prefix(b"ref: ")
+    /// Where the branch of that checkout points.
+    pub fn tip(&self, checkout: &[u8]) -> Option<&Bytes> {
+        self.values.get(self.checkouts.get(checkout)?.branch()?)
     }
 
-    pub fn is_in_mid_command(&self) -> bool {
-        !self.unfinished.is_empty()
+    /// The commit that is checked out there.
+    pub fn commit(&self, checkout: &[u8]) -> Option<&Bytes> {
+        let head = &self.checkouts.get(checkout)?.head;
+        if is_hash(head) { Some(head) } else { self.tip(checkout) }
     }
 
-    pub fn has_checkout_of(&self, other: &Self) -> bool {
-        let agree = |name: &[u8]| self.values.get(name) == other.values.get(name);
-        agree(HEAD) && self.branch().is_none_or(agree) && self.unfinished == other.unfinished
+    /// A reftable hides its refs, so any change to one may have moved the checkout.
+    pub fn has_checkout_of(&self, other: &Self, name: &[u8]) -> bool {
+        self.checkouts.get(name) == other.checkouts.get(name)
+            && self.tip(name) == other.tip(name)
+            && self.reftables == other.reftables
     }
 
     /// Git takes names for paths, so `a` and `a/b` cannot both be refs.
@@ -119,6 +131,32 @@ impl Refs {
     }
 }
 
+impl Checkout {
+    async fn read(tree: &Tree, dir: &[u8]) -> Result<Self> {
+        let mut checkout =
+            Self { head: read_value(tree, join(dir, HEAD)).await?, ..Self::default() };
+        for name in UNFINISHED {
+            let path = join(dir, name);
+            let Some(entry) = tree.resolve(&path).await? else { continue };
+            if entry.kind == Kind::Directory {
+                let branch = read_value(tree, join(&path, b"head-name")).await?;
+                checkout.rebased = checkout.rebased.or(Some(branch).filter(|it| is_ref_name(it)));
+            }
+            checkout.unfinished.push((name, read_value(tree, path).await?));
+        }
+        Ok(checkout)
+    }
+
+    /// The branch that its next commit, or the end of its rebase, moves.
+    pub fn branch(&self) -> Option<&[u8]> {
+        self.head.strip_prefix(b"ref: ").or(self.rebased.as_deref())
+    }
+
+    pub fn is_in_mid_command(&self) -> bool {
+        !self.unfinished.is_empty()
+    }
+}
+
 pub fn is_hash(value: &[u8]) -> bool {
     matches!(value.len(), 40 | 64) && value.iter().all(u8::is_ascii_hexdigit)
 }
@@ -126,7 +164,7 @@ pub fn is_hash(value: &[u8]) -> bool {
 /// A line's hash and name.
 fn packed_ref(line: &[u8]) -> Option<(&[u8], &[u8])> {
     let mut words = line.trim_ascii_end().split(|&byte| byte == b' ');
-    words.next().zip(words.next()).filter(|(_, name)| is_ref_name(name))
+    words.next().zip(words.next()).filter(|(hash, name)| is_hash(hash) && is_ref_name(name))
 }
 
 /// An agent wrote the name, and it is about to become a path.
@@ -140,10 +178,7 @@ fn is_ref_name(name: &[u8]) -> bool {
         && name.split(|&byte| byte == b'/').all(is_part)
 }
 
-/// Empty if there is no such file.
-pub async fn read_file(tree: &Tree, path: &[u8], limit: u64) -> Result<Bytes> {
-    match File::at(tree, path).await? {
-        Some(file) if file.is_regular() => file.read(tree.chunks(), limit).await,
-        _ => Ok(Bytes::new()),
-    }
+async fn read_value(tree: &Tree, path: Path) -> Result<Bytes> {
+    let text = read_file(tree, &path, LOOSE_BYTES_MAX).await?;
+    Ok(text.slice_ref(text.trim_ascii()))
 }

@@ -18,15 +18,17 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::index::Index;
-use super::refs::{HEAD, read_file};
-use crate::path::{Path, join, parents, split};
-use crate::policy::Globs;
+use super::layout::HEAD;
+use super::read_file;
+use crate::globs::Globs;
+use crate::path::{Path, join, parents, relative, split};
 
 /// Rules past this point of one file are not read.
 const RULES_BYTES_MAX: u64 = 1 << 20;
 const POINTER_BYTES_MAX: u64 = 4 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The earlier that one comes, the more git claims of the path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Status {
     /// It is a `.git`, or lies in one.
     Internal,
@@ -258,9 +260,4 @@ impl Dir {
     fn upwards(&self) -> impl Iterator<Item = &Self> {
         successors(Some(self), |dir| dir.parent.as_deref())
     }
-}
-
-/// The rest of a path that lies under `dir`.
-fn relative<'a>(dir: &[u8], path: &'a [u8]) -> &'a [u8] {
-    &path[dir.len() + usize::from(!dir.is_empty())..]
 }

@@ -11,15 +11,15 @@ fn linked_pair(fs: &mut Fs) {
 }
 
 #[tokio::test]
-async fn a_new_name_follows_the_other_sides_edit() {
+async fn a_new_name_keeps_its_bytes_when_the_other_side_edits_the_file() {
     for (from, into) in [(SOURCE, TARGET), (TARGET, SOURCE)] {
         let mut world =
             World::diverged_from(linked_pair, |fs| fs.link("a", "c"), |fs| fs.write("b", "new"))
                 .await;
         world.merge(from, into).await;
         let fs = world.fs(into);
-        assert_eq!(fs.listing(), ["a=new", "b=new", "c=new"]);
-        assert_eq!(fs.names_of(fs.names["a"]).len(), 3);
+        assert_eq!(fs.listing(), ["a=new", "b=new", "c=old"]);
+        assert_eq!(fs.names_of(fs.names["a"]), ["a", "b"].into());
     }
 }
 
@@ -85,12 +85,11 @@ async fn names_that_both_sides_link_stay_linked() {
 }
 
 #[tokio::test]
-async fn a_link_over_another_file_follows_the_other_sides_edit() {
+async fn a_link_over_another_file_keeps_its_bytes_when_the_other_side_edits() {
     for (from, into) in [(SOURCE, TARGET), (TARGET, SOURCE)] {
         let mut world = World::diverged(|fs| fs.link("a", "b"), |fs| fs.write("a", "new")).await;
         world.merge(from, into).await;
-        assert_eq!(world.fs(into).listing()[..2], ["a=new", "b=new"]);
-        assert!(world.fs(into).are_linked("a", "b"));
+        assert_eq!(world.fs(into).listing()[..2], ["a=new", "b=a"]);
     }
 }
 

@@ -19,7 +19,8 @@ fn excluding(exclude: &[&str]) -> MergePolicy {
 #[test]
 fn globs_are_as_in_gitignore() {
     let exclusion =
-        Exclusion::excluded_by(&excluding(&["*.o", "!keep.o", "/top", "out/", "!out/x", "a/**/z"]));
+        Exclusion::excluded_by(&excluding(&["*.o", "!keep.o", "/top", "out/", "!out/x", "a/**/z"]))
+            .matcher();
     let matches = |path: &[u8]| exclusion.matches(path, false);
     for path in
         [&b"x.o"[..], b"d/\xff.o", b"top", b"top/x", b"d/out/x", b"out/x", b"a/z", b"a/b/c/z"]
@@ -39,6 +40,29 @@ fn a_glob_that_could_never_match_is_refused() {
     }
     assert!(Policy::new(&excluding(&["x"; 300])).is_err());
     assert!(Policy::new(&excluding(&["\\[", "[]]", "**", "/a/"])).is_ok());
+}
+
+#[test]
+fn globs_from_a_file_are_read_as_git_reads_them() {
+    let read = |text| Policy::new(&excluding(&[text])).map(|it| it.as_read().exclude.clone());
+    for text in ["*.env\r", "*.env  ", "\u{feff}*.env", "*.env \r\n", "# see a//b\r\n\r\n*.env"] {
+        assert_eq!(read(text), Ok(globs(&["*.env"])), "{text:?}");
+    }
+    assert_eq!(read("*.env\nbuild/ \n"), Ok(globs(&["*.env", "build/"])));
+    assert_eq!(read("a\\  "), Ok(globs(&["a\\ "])));
+    assert_eq!(read("#*#"), Ok(globs(&["#*#"])));
+    assert!(read(" \r").is_err());
+}
+
+#[test]
+fn the_order_of_questions_changes_no_answer() {
+    let policy = excluding(&["/a/b", "c/", "!/a/c"]);
+    let paths = ["a/b/x", "a/bb/x", "a/b", "a/c/x", "a/c/c/x", "a/x", "c/a/x", "cc/x", "x"];
+    let exclusion = Exclusion::excluded_by(&policy).matcher();
+    for path in paths.iter().flat_map(|first| paths.iter().flat_map(move |next| [first, next])) {
+        let alone = Exclusion::excluded_by(&policy).matcher().matches(path.as_bytes(), false);
+        assert_eq!(exclusion.matches(path.as_bytes(), false), alone, "{path}");
+    }
 }
 
 #[tokio::test]

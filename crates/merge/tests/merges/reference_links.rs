@@ -82,7 +82,7 @@ impl<'a> Names<'a> {
     }
 
     fn value(&self, path: &str) -> &Value {
-        &self.all[self.leader(path)].value
+        &self.all[path].value
     }
 
     /// What the source did to an excluded path counts for nothing.
@@ -92,28 +92,15 @@ impl<'a> Names<'a> {
     }
 
     fn has_bytes_of(&self, side: usize, path: &str) -> bool {
-        self.leader(path) == path && self.sides[side].value(path) == Some(self.value(path))
-    }
-
-    /// The name that both sides have for a file, if `path` is a new name that one side gave it.
-    fn leader<'p>(&'p self, path: &'p str) -> &'p str {
-        let Name { value, ancestors, is_excluded } = &self.all[path];
-        let won = |side: &usize| self.sides[1 - side].value(path) != Some(value);
-        let ino = [SOURCE, TARGET].into_iter().find(won).and_then(|side| self.ino(side, path));
-        let is_new = !is_excluded
-            && self.ino(SOURCE, path) != self.ino(TARGET, path)
-            && ancestors.iter().all(|it| it.names.get(path).copied() != ino);
-        let is_shared = |old: &&str| [SOURCE, TARGET].iter().all(|&it| self.ino(it, old) == ino);
-        self.files().find(is_shared).filter(|_| is_new && ino.is_some()).unwrap_or(path)
+        self.sides[side].value(path) == Some(self.value(path))
     }
 
     fn links(&self, side: usize, left: &str, right: &str) -> bool {
         self.ino(side, left).is_some() && self.ino(side, left) == self.ino(side, right)
     }
 
-    /// Both sides link them, or they are new names for files that both sides link.
+    /// Both sides link them, and they end with the same bytes.
     fn is_firm(&self, left: &str, right: &str) -> bool {
-        let (left, right) = (self.leader(left), self.leader(right));
         let is_on_both = self.links(SOURCE, left, right) && self.links(TARGET, left, right);
         left == right || (is_on_both && self.value(left) == self.value(right))
     }

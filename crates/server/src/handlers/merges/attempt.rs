@@ -95,7 +95,12 @@ impl<'a> Attempt<'a> {
     }
 
     /// `None` if the target has moved, and the merge must be planned again.
-    pub async fn finish(&self, plan: Plan, keyed: &Keyed) -> Result<Option<(Merged, Staged)>> {
+    pub async fn finish(
+        &self,
+        plan: Plan,
+        policy: &Policy,
+        keyed: &Keyed,
+    ) -> Result<Option<(Merged, Staged)>> {
         let Self { led, call, work, source, .. } = self;
         let change = self.change(&plan.action).await?;
         let mut txn = led.begin_on(call.into).await?;
@@ -117,7 +122,7 @@ impl<'a> Attempt<'a> {
                     source: source.point,
                     source_depth: source.depth,
                     change,
-                    policy: call.policy.clone(),
+                    policy: policy.as_read().clone(),
                     excludes,
                 };
                 let now = led.node.env.now();

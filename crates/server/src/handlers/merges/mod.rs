@@ -68,7 +68,7 @@ async fn stage(led: &Led, call: &Merge, keyed: &Keyed) -> Result<(Merged, Staged
             (false, Some(plan)) => plan,
             _ => attempt.plan(&policy).await?,
         };
-        if let Some(staged) = attempt.finish(plan, keyed).await? {
+        if let Some(staged) = attempt.finish(plan, &policy, keyed).await? {
             return Ok(staged);
         }
     }

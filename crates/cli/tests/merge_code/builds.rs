@@ -1,0 +1,170 @@
+//! What make, cargo and Python give after a merge.
+
+use std::path::Path;
+
+use crate::common::Cluster;
+use crate::{C_PROJECT, CODE, MAKE, pair, work, work_on_code};
+
+const RUST_PROJECT: &str = r#"
+    printf '[package]\nname = "app"\nedition = "2021"\n[workspace]\n' > Cargo.toml
+    mkdir src; for it in a b; do echo 'pub const IT: u8 = 0;' > src/$it.rs; done
+    echo 'mod a; mod b; fn main() { println!("{} {}", a::IT, b::IT); }' > src/main.rs
+    echo /target > .gitignore; git init -q; git add .; git commit -qm first"#;
+
+fn cargo(command: &str) -> String {
+    let toolchain = Path::new(env!("CARGO")).parent().unwrap().display();
+    format!("PATH='{toolchain}':$PATH CARGO_TARGET_DIR=target cargo {command} -q --offline")
+}
+
+#[test]
+fn lists_of_dependencies_do_not_conflict_but_programs_in_d_do() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    cluster.edit(&parent, "printf 'CFLAGS = -MMD\\n-include main.d\\n' >> Makefile; touch prog.d");
+    cluster.edit(&parent, "touch a.h; sed -i '1i #include \"a.h\"' main.c; make -s");
+    let (inner, value) = (
+        "touch b.h; echo '#include \"b.h\"' > a.h; make -s",
+        "echo '#define HEADER 3' > c.h; echo '#include \"c.h\"' > value.h; make -s",
+    );
+    work_on_code(&cluster, &parent, &[inner, value]);
+    assert_eq!(cluster.edit(&parent, MAKE), "3 0 0");
+
+    let source = cluster.fork(&parent, 1).remove(0);
+    cluster.edit(&source, "echo 'int a;' > prog.d");
+    cluster.edit(&parent, "echo 'int b;' > prog.d");
+    assert_eq!(
+        cluster.forklog(&format!("merge {source} --into {parent} --preset code")).stdout,
+        "edit/edit: prog.d\n"
+    );
+}
+
+#[test]
+fn cleaning_in_the_source_does_not_hide_what_the_targets_objects_depend_on() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    cluster.edit(
+        &parent,
+        "sed -i '$d' Makefile; printf 'CFLAGS = -MMD\\n-include *.d\\n' >> Makefile; make -s",
+    );
+    work_on_code(&cluster, &parent, &["touch new", "rm *.o *.d app; sed -i s/0/3/ value.h"]);
+    assert_eq!(cluster.edit(&parent, MAKE), "3 0 0");
+}
+
+#[test]
+fn a_built_library_is_made_again_and_a_prebuilt_one_is_linked_again() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let prebuild = |value| {
+        format!(
+            "echo 'int b(void) {{ return {value}; }}' | cc -xc -c -o ~/vendor.o -; ar rcs vendor.a ~/vendor.o"
+        )
+    };
+    let rules = "printf 'app: main.o own.a vendor.a\\n\\tcc -o $@ $^\\nown.a: a.o\\n\\tar rcs $@ $^\\n' > Makefile";
+    cluster.edit(&parent, &format!("{rules}; {}; make -s", prebuild(0)));
+    let [fork, courier] = cluster.fork(&parent, 2).try_into().unwrap();
+    let merge =
+        |from: &str, into: &str| cluster.ok(&format!("merge {from} --into {into} --preset code"));
+    cluster.edit(&parent, "sed -i s/0/1/ a.c; make -s");
+    cluster.edit(&fork, "make -sB CFLAGS=-O2");
+    // The fork keeps its own library, which then looks like a change of the parent's newer one.
+    merge(&parent, &fork);
+    merge(&parent, &courier);
+    merge(&fork, &courier);
+    for from in [&fork, &courier] {
+        let target = cluster.fork(&parent, 1).remove(0);
+        cluster.edit(&target, "touch new");
+        merge(from, &target);
+        assert_eq!(cluster.edit(&target, MAKE), "0 1 0");
+    }
+
+    work_on_code(&cluster, &parent, &["touch new", &format!("{}; touch other.o", prebuild(2))]);
+    assert_eq!(cluster.edit(&parent, MAKE), "0 1 2");
+}
+
+#[test]
+fn make_gives_the_merged_program_when_only_one_side_built() {
+    let cluster = Cluster::start();
+    let unbuilt = cluster.session(C_PROJECT);
+    let built = cluster.fork(&unbuilt, 1).remove(0);
+    cluster.edit(&built, MAKE);
+    // The header is edited first, so that the other side's objects are the newer files.
+    let scripts = ["sed -i s/0/3/ value.h", "sed -i s/0/1/ a.c; make -sB"];
+    for (start, flags) in
+        [&unbuilt, &built].into_iter().flat_map(|it| [(it, ""), (it, "--preset code")])
+    {
+        let target = cluster.fork(start, 1).remove(0);
+        let (forks, _) = work(&cluster, &target, "--dry-run", &scripts);
+        let other = cluster.fork(&forks[0], 1).remove(0);
+        for (from, into) in [(&forks[1], &forks[0]), (&other, &forks[1])] {
+            cluster.ok(&format!("merge {from} --into {into} {flags}"));
+            assert_eq!(cluster.edit(into, MAKE), "3 1 0", "{flags}");
+        }
+    }
+}
+
+#[test]
+fn cargo_gives_the_merged_program() {
+    let cluster = Cluster::start();
+    let (parent, run) = (cluster.session(RUST_PROJECT), cargo("run"));
+    let edit = |file: &str, value| format!("sed -i 's/= .;/= {value};/' src/{file}.rs");
+    work(&cluster, &parent, "", &[&edit("a", 1), &format!("{}; {run}", edit("b", 2))]);
+    assert_eq!(cluster.edit(&parent, &run), "1 2");
+
+    let doc = cargo("doc");
+    let both_build =
+        [("a", 3), ("b", 4)].map(|it| format!("{}; {run}; {doc}; git status", edit(it.0, it.1)));
+    work_on_code(&cluster, &parent, &[&both_build[0], &both_build[1]]);
+    assert_eq!(cluster.edit(&parent, &run), "3 4");
+}
+
+#[test]
+fn a_file_that_may_be_an_input_or_an_output_leaves_nothing_stale() {
+    let cluster = Cluster::start();
+    let project = r"seq 2 > a.in; echo old > local; cp $(which cat) tool
+        printf 'OUT = out\n$(OUT): tool local $(wildcard *.in)\n' > Makefile
+        printf '\t./tool local *.in > $@\n' >> Makefile";
+    let cases = [
+        ("make -sB", "echo 3 >> a.in"),
+        ("make -sB", "echo 3 > b.in"),
+        ("echo 3 > b.in", "make -sB"),
+        ("echo new > local", "make -sB"),
+        ("make -sB; echo 3 >> a.in", "touch other"),
+        ("cp $(which tac) tool", "make -sB"),
+    ];
+    let git = "git init -q; git add Makefile a.in";
+    for (setup, cases) in [
+        (format!("{git} tool"), &cases[..]),
+        (format!("{git}; make -s"), &cases),
+        (format!("{git}; printf 'out\\nlocal\\ntool\\n' > .gitignore"), &cases),
+        // With no repository, a program is taken for an output.
+        ("true".to_owned(), &cases[..5]),
+    ] {
+        let parent = cluster.session(&format!("{project}; {setup}"));
+        for (source, target) in cases {
+            let merged = pair(&cluster, &parent, source, target, "").unwrap();
+            let stale = "make -s; mv out built; make -s; diff built out || true";
+            assert_eq!(cluster.edit(&merged, stale), "", "{setup}: {source} into {target}");
+        }
+    }
+}
+
+#[test]
+fn python_does_not_run_the_sources_bytecode_for_the_targets_edit() {
+    let cluster = Cluster::start();
+    let write = |value| format!("echo 'print({value})' > m.py; touch -d 2020-01-01 m.py");
+    let parent = cluster.session(&write(1));
+    let run = "PYTHONDONTWRITEBYTECODE= python3 -c 'import m'; ls -d __pycache__";
+    let merged = pair(&cluster, &parent, run, &write(2), CODE).unwrap();
+    assert_eq!(cluster.edit(&merged, run), "2\n__pycache__");
+}
+
+#[test]
+fn caches_do_not_keep_a_directory_from_being_deleted() {
+    let cluster = Cluster::start();
+    let parent = cluster.session("mkdir old; touch old/m.py");
+    let cache = "mkdir old/__pycache__; touch old/__pycache__/m.pyc";
+    let merged = pair(&cluster, &parent, cache, "rm -r old", CODE).unwrap();
+    assert_eq!(cluster.edit(&merged, "ls"), "");
+    let merged = pair(&cluster, &parent, "rm -r old", cache, CODE).unwrap();
+    assert_eq!(cluster.edit(&merged, "ls old"), "__pycache__");
+}

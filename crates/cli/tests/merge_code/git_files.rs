@@ -1,0 +1,134 @@
+//! The index, and the other files that git keeps, after a merge.
+
+use crate::common::Cluster;
+use crate::{C_PROJECT, CODE, conflict, pair};
+
+/// Ends with an error unless every object that a ref needs is there.
+const VALID: &str = "git gc -q --prune=now; git fsck --no-dangling";
+
+#[test]
+fn no_file_is_dropped_for_its_name() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let paths = "fixture.o src/target/debug/mod.rs node_modules/a/target/release/tool";
+    let add = format!(
+        "for it in {paths}; do mkdir -p $(dirname $it); echo 1 > $it; done
+        echo node_modules >> .gitignore; git add -f fixture.o src; git commit -qam add"
+    );
+    let merged = pair(&cluster, &parent, &add, "touch *.c; git status", CODE).unwrap();
+    assert_eq!(cluster.edit(&merged, &format!("cat {paths}; git status -s")), "1\n1\n1");
+    for path in paths.split(' ') {
+        let [source, target] = [2, 3].map(|it| format!("printf '\\177ELF{it}' > {path}"));
+        assert_eq!(pair(&cluster, &merged, &source, &target, CODE), conflict(path));
+    }
+}
+
+#[test]
+fn files_marked_binary_do_not_merge_by_line() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let (top, bottom) = ("sed -i 2s/$/!/ notes", "sed -i 19s/$/!/ notes");
+    for flags in [CODE, "--lines"] {
+        let marked = format!("{top}; echo 'notes binary' > .gitattributes");
+        assert_eq!(pair(&cluster, &parent, &marked, bottom, flags), conflict("notes"));
+        assert_eq!(pair(&cluster, &parent, bottom, &marked, flags), conflict("notes"));
+        assert!(pair(&cluster, &parent, top, bottom, flags).is_ok());
+    }
+}
+
+#[test]
+fn the_index_holds_what_both_sides_staged() {
+    let cluster = Cluster::start();
+    for setting in ["index.version 4", "core.splitIndex true"] {
+        let parent = cluster.session(&format!("git init -q; git config {setting}; {C_PROJECT}"));
+        let source = "echo >> a.c; git commit -qam one; touch s; git add s";
+        let target = "git rm -q --cached notes; touch t later; git add t; git add -N later";
+        let merged = pair(&cluster, &parent, source, target, CODE).unwrap();
+        assert_eq!(
+            cluster.edit(&merged, "git log -1 --format=%s; git status -s"),
+            "one\n A later\nD  notes\nA  s\nA  t\n?? notes"
+        );
+    }
+}
+
+#[test]
+fn the_sources_index_hides_no_edit_of_the_target() {
+    let cluster = Cluster::start();
+    // Git then compares only sizes and the dates that the scripts choose.
+    let parent = cluster.session(&format!(
+        "{C_PROJECT}; git config core.checkStat minimal; git config core.trustCtime false
+        touch -d 2020-01-01 a.c; git add a.c; touch -d 2020-01-01 .git/index"
+    ));
+    let edit = "sed -i s/0/1/ a.c; touch -d 2020-01-01 a.c";
+    let commit = "touch new; git add new; git commit -qm new";
+    for (target, flags) in [(edit.to_owned(), ""), (format!("{edit}; git status"), CODE)] {
+        let merged = pair(&cluster, &parent, commit, &target, flags).unwrap();
+        assert_eq!(cluster.edit(&merged, "git status -s"), " M a.c", "{flags}");
+    }
+}
+
+#[test]
+fn reftables_merge_only_if_one_side_changed_them() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(&format!("git init -q --ref-format=reftable; {C_PROJECT}"));
+    let commit = "echo >> a.c; git commit -qam two";
+    let merged = pair(&cluster, &parent, commit, "touch t *.c; git add t", CODE).unwrap();
+    assert_eq!(cluster.edit(&merged, "git log -1 --format=%s; git status -s"), "two\nA  t");
+    let both = pair(&cluster, &parent, commit, "git tag v1", CODE);
+    assert_eq!(both, conflict(".git/reftable/tables.list"));
+}
+
+#[test]
+fn a_shallow_repository_has_all_the_history_that_either_side_fetched() {
+    let cluster = Cluster::start();
+    cluster.sh("git init -q up; cd up; for it in x y main; do git checkout -q --orphan $it
+        for n in 1 2 3; do git commit -q --allow-empty -m $it$n; done; done");
+    let parent = cluster
+        .session("git clone -q --depth 1 file://$HOME/up .; git fetch -q --depth 1 origin y:y");
+    let prune = "git branch -D y; git reflog expire --expire=now --all; git gc -q --prune=now";
+    for (one, other, expected) in [
+        ("git fetch --depth 1 origin x:x", "git fetch --depth 2 origin main", "main2 main3 x3 y3"),
+        ("git fetch --depth 1 origin x:a", "git fetch origin x:b; git gc -q", "main3 x1 x2 x3 y3"),
+        ("git fetch --unshallow origin main y", "git tag t", "main1 main2 main3 y1 y2 y3"),
+        (prune, "git branch z y", "main3 y3"),
+    ] {
+        for (source, target) in [(one, other), (other, one)] {
+            let merged = pair(&cluster, &parent, source, target, CODE).unwrap();
+            let log = format!("{VALID}; git log --all --format=%s | sort | xargs");
+            assert_eq!(cluster.edit(&merged, &log), expected, "{source} into {target}");
+        }
+    }
+}
+
+#[test]
+fn settings_merge_by_name_and_unknown_files_do_not_merge() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(&format!("{C_PROJECT}; seq 9 > .git/state"));
+    let set = |name: &str| format!("git remote add {name} /{name}; git config alias.{name} log");
+    let source = format!("{}; touch .git/index.lock", set("s"));
+    let merged = pair(&cluster, &parent, &source, &set("t"), CODE).unwrap();
+    let settings = "git add .; git remote; git config alias.s; git config alias.t";
+    assert_eq!(cluster.edit(&merged, settings), "s\nt\nlog\nlog");
+    for (source, target, path) in [
+        ("git config a.b 1", "git config a.b 2", ".git/config"),
+        ("sed -i 1d .git/state", "sed -i 9d .git/state", ".git/state"),
+    ] {
+        assert_eq!(pair(&cluster, &parent, source, target, CODE), conflict(path));
+    }
+}
+
+#[test]
+fn submodules_and_bare_repositories_merge_as_repositories() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(&format!(
+        "{C_PROJECT}; git clone -q --bare . bare.git
+        git -c protocol.file.allow=always submodule -q add $PWD lib/sub; git commit -qm sub"
+    ));
+    let source = "git -C bare.git branch s; git -C bare.git gc -q
+        cd lib/sub; touch s; git add s; git commit -qm s; cd ../..; git commit -qam moved";
+    let target = "git -C bare.git branch t; git -C bare.git gc -q
+        touch lib/sub/*; git -C lib/sub status";
+    let merged = pair(&cluster, &parent, source, target, CODE).unwrap();
+    let state = "git status -s; git -C lib/sub log -1 --format=%s; git -C bare.git branch";
+    assert_eq!(cluster.edit(&merged, state), "?? bare.git/\ns\n* main\n  s\n  t");
+}

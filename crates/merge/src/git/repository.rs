@@ -1,0 +1,341 @@
+//! Merges one git directory, so that it stays valid and means what both sides did.
+//!
+//! Objects only add up. Each checkout comes from one side, but its index holds what both staged.
+//! Refs merge by name. A file that has no rule here merges as any other does, so if both sides
+//! changed it, that is a conflict.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_core::{Result, SessionId, Timestamp, compute};
+use forklog_protocol::api::Rule;
+use forklog_tree::{Inode, Kind, Tree};
+
+use super::checkouts::{Leaders, Versions};
+use super::index::{Index, Merged};
+use super::layout::{HEAD, INDEX, PACKED_REFS, Part, REFTABLE, locate};
+use super::refs::{Refs, is_hash};
+use super::{config, read_file};
+use crate::Ancestry;
+use crate::changes::children;
+use crate::file::{File, is_dir};
+use crate::inodes::UNNUMBERED;
+use crate::path::{Path, join, parents, relative};
+use crate::row::{Outcome, Row, Side};
+use crate::table::Table;
+
+/// Bounds each of the lists and settings that merge by their contents.
+const TEXT_BYTES_MAX: u64 = 8 << 20;
+
+pub struct Repository<'t, 'a, A> {
+    pub table: &'t mut Table<'a, A>,
+    pub dir: &'t [u8],
+    pub source_session: SessionId,
+    ancestors: Arc<[Tree]>,
+    conflicts: Vec<Path>,
+}
+
+/// One file's text in the two sides and their ancestors. A missing file is empty.
+pub struct Texts {
+    pub source: Bytes,
+    pub target: Bytes,
+    pub ancestors: Vec<Bytes>,
+}
+
+impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
+    /// Returns the paths that must end as conflicts.
+    pub async fn merge(
+        table: &'t mut Table<'a, A>,
+        dir: &'t [u8],
+        source_session: SessionId,
+    ) -> Result<Vec<Path>> {
+        let ancestors = table.rows[dir].ancestors.clone();
+        let mut repository = Self { table, dir, source_session, ancestors, conflicts: Vec::new() };
+        match repository.read_refs().await? {
+            Some(versions)
+                if Side::BOTH.iter().any(|it| versions.side(*it).checkouts.is_empty()) => {}
+            Some(versions) => repository.merge_parts(versions).await?,
+            None => repository.refuse(PACKED_REFS).await?,
+        }
+        Ok(repository.conflicts)
+    }
+
+    async fn read_refs(&self) -> Result<Option<Versions>> {
+        let (sides, mut all) = (&self.table.sides, Vec::new());
+        for tree in self.ancestors.iter().chain([&sides.source, &sides.target]) {
+            let Some(refs) = Refs::read(tree, self.dir).await? else { return Ok(None) };
+            all.push(refs);
+        }
+        let (target, source) = (all.pop().expect("it was read"), all.pop().expect("it was read"));
+        Ok(Some(Versions { source, target, ancestors: all }))
+    }
+
+    async fn merge_parts(&mut self, versions: Versions) -> Result<()> {
+        let hash_len = |refs: &Refs| refs.values.values().find(|it| is_hash(it)).map(Bytes::len);
+        if hash_len(&versions.source).zip(hash_len(&versions.target)).is_some_and(|(a, b)| a != b) {
+            return self.refuse(config::FILE).await;
+        }
+        // After a refusal the target leads, so that the answer lists only the cause.
+        let reftable_leader = match versions.uses_reftables().then(|| versions.reftable_leader()) {
+            Some(None) => self.refuse(REFTABLE).await.map(|()| Some(Side::Target))?,
+            leader => leader.flatten(),
+        };
+        self.keep_objects().await?;
+        self.merge_shallow().await?;
+        self.merge_config().await?;
+
+        let mut leaders = versions.added_checkouts();
+        let shared = versions.source.checkouts.keys();
+        for name in shared.filter(|name| versions.target.checkouts.contains_key(*name)) {
+            let branch = versions.source.checkouts[name].branch();
+            let preferred = self.winner(&join(name, HEAD)).or_else(|| self.winner(branch?));
+            let leader = match versions.leader(name, preferred) {
+                Some(leader) => reftable_leader.unwrap_or(leader),
+                None => self.refuse(&join(name, HEAD)).await.map(|()| Side::Target)?,
+            };
+            self.merge_checkout(&versions, name, leader).await?;
+            leaders.insert(name.clone(), leader);
+        }
+        if reftable_leader.is_none() {
+            self.merge_refs(versions, &leaders).await?;
+        }
+        self.settle_the_rest(&leaders);
+        Ok(())
+    }
+
+    /// What either side has stays, since a commit of the other may need it. So do the directories
+    /// of reflogs, which git removes whenever they are empty.
+    async fn keep_objects(&mut self) -> Result<()> {
+        let (changed, prefix) = (self.table.target_changes().await?, join(self.dir, b""));
+        let changed = changed.range(prefix.clone()..).take_while(|it| it.starts_with(&prefix));
+        let is_object = |path: &&Path| Part::of(relative(self.dir, path)) == Part::Object;
+        let mut paths = BTreeSet::from_iter(changed.filter(is_object).cloned());
+        while !paths.is_empty() {
+            self.table.add(paths.clone()).await?;
+            for path in std::mem::take(&mut paths) {
+                if let Row { source: Some(dir), target: None, .. } = &self.table.rows[&path]
+                    && dir.is_dir()
+                {
+                    let dropped = children(&self.table.sides.source, &path, dir.ino).await?;
+                    paths.extend(dropped.into_iter().map(|it| it.0));
+                }
+            }
+        }
+        let stays = |name: &[u8], row: &Row| match Part::of(name) {
+            Part::Object => true,
+            Part::Log | Part::Scratch => row.is_dir_on_a_side(),
+            _ => false,
+        };
+        self.undecided(b"", stays).for_each(keep_either);
+        Ok(())
+    }
+
+    async fn merge_config(&mut self) -> Result<()> {
+        let path = join(self.dir, config::FILE);
+        if self.table.rows.get(&path).is_some_and(Row::is_conflict)
+            && let Some(texts) = self.texts(config::FILE).await?
+            && let Some(merged) = config::merge(&texts)
+        {
+            self.combine(config::FILE, merged.into()).await?;
+        }
+        Ok(())
+    }
+
+    async fn merge_checkout(
+        &mut self,
+        versions: &Versions,
+        name: &[u8],
+        leader: Side,
+    ) -> Result<()> {
+        if Side::BOTH.iter().any(|side| versions.has_moved(*side, name)) {
+            self.row(&join(name, HEAD)).await?;
+            let is_own = |name: &[u8], _: &Row| Part::of(name) == Part::Checkout;
+            self.undecided(name, is_own).for_each(|row| row.overrule(leader));
+        }
+        if !name.is_empty() {
+            self.keep_shared_indexes(name).await?;
+        }
+        // Its commit reaches the files unstaged, since `git merge` refuses to start otherwise.
+        if versions.has_left_commit(leader.other(), name) {
+            let row = self.row(&join(name, INDEX)).await?;
+            if is_undecided(row) {
+                row.overrule(leader);
+            }
+            return Ok(());
+        }
+        self.merge_index(name, leader).await
+    }
+
+    /// A linked checkout has the shared parts of its split index to itself.
+    async fn keep_shared_indexes(&mut self, checkout: &[u8]) -> Result<()> {
+        let (source, dir) = (&self.table.sides.source, join(self.dir, checkout));
+        let Some(entry) = source.resolve(&dir).await? else { return Ok(()) };
+        let paths = children(source, &dir, entry.ino).await?.into_iter().map(|it| it.0);
+        self.table
+            .add(paths.filter(|it| Part::of(relative(&dir, it)) == Part::Object).collect())
+            .await?;
+        self.undecided(checkout, |name, _| Part::of(name) == Part::Object).for_each(keep_either);
+        Ok(())
+    }
+
+    async fn merge_index(&mut self, checkout: &[u8], leader: Side) -> Result<()> {
+        let name = join(checkout, INDEX);
+        let path = join(self.dir, &name);
+        if !self.table.rows.get(&path).is_some_and(Row::is_conflict) {
+            return Ok(());
+        }
+        let (sides, dir) = (&self.table.sides, parents(&path).next().unwrap_or_default());
+        let mut indexes = Vec::new();
+        for tree in self.ancestors.iter().chain([sides.of(leader.other()), sides.of(leader)]) {
+            indexes.push(Index::read(tree, dir).await?);
+        }
+        let merge = move || {
+            let mut indexes: Vec<Index> = indexes.into_iter().collect::<Option<_>>()?;
+            let (own, other) = (indexes.pop()?, indexes.pop()?);
+            own.merge(&other, &indexes)
+        };
+        match compute(merge).await {
+            Some(Merged::Own) => self.row(&name).await?.award(leader),
+            Some(Merged::Other) => self.row(&name).await?.award(leader.other()),
+            Some(Merged::Both(bytes)) => self.combine(&name, bytes).await?,
+            None => self.refuse(&name).await?,
+        }
+        Ok(())
+    }
+
+    /// Nothing depends on which side's these are. A work tree that one side removed has no leader,
+    /// so what the other did in it stays a conflict.
+    fn settle_the_rest(&mut self, leaders: &Leaders) {
+        for (checkout, &leader) in leaders {
+            let is_loose = |name: &[u8], row: &Row| {
+                let is_of_head = [&b"ORIG_HEAD"[..], b"logs/HEAD", b"AUTO_MERGE"].contains(&name);
+                row.is_conflict() && (is_of_head || Part::of(name) == Part::Scratch)
+            };
+            self.undecided(checkout, is_loose).for_each(|row| row.award(leader));
+        }
+        // Two objects of one name differ only in how they are compressed or indexed.
+        let is_either = |name: &[u8], row: &Row| {
+            let is_object = Part::of(name) == Part::Object && !name.starts_with(b"objects/info/");
+            row.is_conflict() && (is_object || Part::of(name) == Part::Log)
+        };
+        self.undecided(b"", is_either).for_each(|row| row.award(Side::Target));
+    }
+
+    /// The rows of one checkout's directory that `is_chosen` picks by their names within it.
+    pub fn undecided(
+        &mut self,
+        checkout: &[u8],
+        is_chosen: impl Fn(&[u8], &Row) -> bool,
+    ) -> impl Iterator<Item = &mut Row> {
+        let (dir, start) = (self.dir, join(self.dir, &join(checkout, b"")));
+        let inside = self.table.rows.range_mut(start.clone()..);
+        inside.take_while(move |(path, _)| path.starts_with(&start)).filter_map(
+            move |(path, row)| {
+                let (own, name) = locate(relative(dir, path));
+                (own == checkout && is_undecided(row) && is_chosen(name, row)).then_some(row)
+            },
+        )
+    }
+
+    pub async fn row(&mut self, name: &[u8]) -> Result<&mut Row> {
+        let path = join(self.dir, name);
+        self.table.add([path.clone()].into()).await?;
+        Ok(self.table.rows.get_mut(&path).expect("it was just added"))
+    }
+
+    /// The side that the caller's globs let win a conflict in this file.
+    pub fn winner(&self, name: &[u8]) -> Option<Side> {
+        self.table.policy.winner(&join(self.dir, name), false)
+    }
+
+    pub async fn refuse(&mut self, name: &[u8]) -> Result<()> {
+        self.row(name).await?;
+        self.conflicts.push(join(self.dir, name));
+        Ok(())
+    }
+
+    /// `None` if one is too large.
+    pub async fn texts(&self, name: &[u8]) -> Result<Option<Texts>> {
+        let path = join(self.dir, name);
+        let read = async |tree| read_file(tree, &path, TEXT_BYTES_MAX).await;
+        let (source, target) = (&self.table.sides.source, &self.table.sides.target);
+        let (source, target, mut ancestors) =
+            (read(source).await?, read(target).await?, Vec::new());
+        for tree in self.ancestors.iter() {
+            ancestors.push(read(tree).await?);
+        }
+        let is_whole = |text: &Bytes| (text.len() as u64) < TEXT_BYTES_MAX;
+        let are_whole = [&source, &target].into_iter().chain(&ancestors).all(is_whole);
+        Ok(are_whole.then_some(Texts { source, target, ancestors }))
+    }
+
+    /// Writes a file that holds the entries of both sides.
+    pub async fn combine(&mut self, name: &[u8], bytes: Bytes) -> Result<()> {
+        if self.write(name, &bytes).await? {
+            self.row(name).await?.rule = Some(Rule::Lines);
+        }
+        Ok(())
+    }
+
+    /// Says false if another file or the caller's exclusion is in the way.
+    pub async fn write(&mut self, name: &[u8], bytes: &Bytes) -> Result<bool> {
+        let row = self.row(name).await?;
+        if row.is_excluded || row.result().is_some_and(|it| it.is_dir()) && !self.clear(name) {
+            return Ok(false);
+        }
+        let row = self.row(name).await?;
+        // The mode and the owner stay, since a repository may be private or shared by a group.
+        let like = [&row.target, &row.source].into_iter().flatten().find(|it| it.is_regular());
+        let file = like
+            .map_or_else(|| new_file(Kind::File), |it| File { ino: UNNUMBERED, ..File::clone(it) });
+        let dirs = || parents(name).filter(|dir| !dir.is_empty());
+        for dir in dirs() {
+            if self.row(dir).await?.result().is_some_and(|file| !file.is_dir()) {
+                return Ok(false);
+            }
+        }
+        for dir in dirs() {
+            let row = self.row(dir).await?;
+            if row.result().is_none() {
+                row.outcome = Outcome::Make(Arc::new(new_file(Kind::Directory)));
+            }
+        }
+        self.row(name).await?.outcome = Outcome::Make(Arc::new(file.with_bytes(bytes)));
+        Ok(true)
+    }
+
+    /// Removes what is below a directory that the source lacks, if that is only directories.
+    fn clear(&mut self, name: &[u8]) -> bool {
+        let (path, start) = (join(self.dir, name), join(self.dir, &join(name, b"")));
+        if is_dir(&self.table.rows[&path].source) {
+            return false;
+        }
+        let below =
+            self.table.rows.range_mut(start.clone()..).take_while(|it| it.0.starts_with(&start));
+        let below = Vec::from_iter(below.map(|(_, row)| row));
+        let is_empty = below.iter().all(|row| row.result().is_none_or(|it| it.is_dir()));
+        if is_empty {
+            below.into_iter().for_each(|row| row.outcome = Outcome::Remove);
+        }
+        is_empty
+    }
+}
+
+/// Whether neither the caller's exclusion nor an earlier rule has decided it.
+pub fn is_undecided(row: &Row) -> bool {
+    row.rule.is_none() && !row.is_excluded
+}
+
+fn keep_either(row: &mut Row) {
+    match (&row.source, &row.target) {
+        (Some(_), None) => row.overrule(Side::Source),
+        (None, _) => row.overrule(Side::Target),
+        _ => {}
+    }
+}
+
+fn new_file(kind: Kind) -> File {
+    let mode = if kind == Kind::Directory { 0o755 } else { 0o644 };
+    File::empty(UNNUMBERED, Inode::new(kind, mode, Timestamp::default()))
+}

@@ -1,0 +1,139 @@
+//! Globs as in a `.gitignore` file.
+
+use std::sync::Arc;
+
+use forklog_core::{Error, Result};
+use gix_glob::Pattern;
+use gix_glob::pattern::Case;
+use gix_glob::wildmatch::Mode;
+use parking_lot::Mutex;
+
+use crate::path::{Path, split};
+
+const GLOB_BYTES_MAX: usize = 1 << 10;
+
+/// The lines of a `.gitignore` file at the root of the workspace.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Globs(Arc<[Pattern]>);
+
+/// Matches many paths. They mostly come in order, so it matches each directory about once.
+pub struct Matcher {
+    globs: Globs,
+    last: Mutex<LastDirectory>,
+}
+
+#[derive(Debug, Default)]
+struct LastDirectory {
+    /// With a slash at its end, unless it is the root.
+    path: Path,
+    /// The length of the outermost directory on the way to it that matches.
+    matched: Option<usize>,
+}
+
+impl Globs {
+    pub fn new<'a>(globs: impl IntoIterator<Item = &'a str>) -> Self {
+        globs.into_iter().filter_map(|glob| Pattern::from_bytes(glob.as_bytes())).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn matcher(&self) -> Matcher {
+        Matcher { globs: self.clone(), last: Mutex::default() }
+    }
+
+    /// Whether the last glob that names this very path takes it in, or takes it back with `!`.
+    pub(crate) fn last_match(&self, path: &[u8], is_dir: bool) -> Option<bool> {
+        let (dir, name) = split(path)?;
+        let name_start = (!dir.is_empty()).then_some(path.len() - name.len());
+        let (case, mode) = (Case::Sensitive, Mode::NO_MATCH_SLASH_LITERAL);
+        let last = self.0.iter().rfind(|pattern| {
+            pattern.matches_repo_relative_path(path.into(), name_start, Some(is_dir), case, mode)
+        });
+        last.map(|pattern| !pattern.is_negative())
+    }
+}
+
+impl Matcher {
+    pub fn is_empty(&self) -> bool {
+        self.globs.is_empty()
+    }
+
+    /// As in git, a directory that matches takes everything below it along.
+    pub fn matches(&self, path: &[u8], is_dir: bool) -> bool {
+        !self.is_empty()
+            && (self.directory_above(path).is_some()
+                || self.globs.last_match(path, is_dir) == Some(true))
+    }
+
+    /// The outermost directory above `path` that matches.
+    pub(crate) fn directory_above<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
+        let dir = &path[..path.iter().rposition(|&byte| byte == b'/')? + 1];
+        let mut last = self.last.lock();
+        let shared = dir.iter().zip(&last.path).take_while(|(a, b)| a == b).count();
+        let matched = last.matched.filter(|len| *len < shared).or_else(|| {
+            let mut ends = (shared..dir.len()).filter(|end| dir[*end] == b'/');
+            ends.find(|end| self.globs.last_match(&dir[..*end], true) == Some(true))
+        });
+        last.path.truncate(shared);
+        last.path.extend(&dir[shared..]);
+        last.matched = matched;
+        matched.map(|len| &path[..len])
+    }
+}
+
+impl FromIterator<Pattern> for Globs {
+    fn from_iter<I: IntoIterator<Item = Pattern>>(patterns: I) -> Self {
+        Self(patterns.into_iter().collect())
+    }
+}
+
+/// The globs in a text that may come from a file, as git reads one: with no byte order mark, line
+/// ends or trailing spaces. Among several lines, comments and blank ones are passed over.
+pub fn read(text: &str) -> Result<Vec<String>> {
+    let lines = text.lines().flat_map(|line| line.split('\r'));
+    let lines = lines.map(|line| trim(line.trim_start_matches('\u{feff}')));
+    let mut globs = Vec::from_iter(lines.filter(|line| !line.is_empty()));
+    if globs.len() > 1 {
+        globs.retain(|glob| !glob.starts_with('#'));
+    } else if globs.is_empty() {
+        globs.push("");
+    }
+    globs.into_iter().map(|glob| check(glob).map(|()| glob.to_owned())).collect()
+}
+
+/// A space stays if a backslash quotes it.
+fn trim(line: &str) -> &str {
+    let bare = line.trim_end_matches(' ');
+    let backslashes = bare.len() - bare.trim_end_matches('\\').len();
+    &line[..line.len().min(bare.len() + backslashes % 2)]
+}
+
+/// Refuses what `.gitignore` would silently let match nothing.
+fn check(glob: &str) -> Result<()> {
+    if glob.len() > GLOB_BYTES_MAX {
+        return Err(Error::invalid(format!("a glob is longer than {GLOB_BYTES_MAX} bytes")));
+    }
+    let body = glob.strip_prefix('!').unwrap_or(glob);
+    let body = body.strip_prefix('/').unwrap_or(body);
+    let body = body.strip_suffix('/').unwrap_or(body);
+    if body.split('/').any(|name| matches!(name, "" | "." | "..")) {
+        return Err(Error::invalid(format!("the glob {glob:?} can match no path"))
+            .with_hint("globs are as in .gitignore, such as `*.o`, `/build/` or `docs/**/*.png`"));
+    }
+    let (mut in_brackets, mut chars) = (false, body.chars());
+    while let Some(char) = chars.next() {
+        match char {
+            '\\' if chars.next().is_none() => {
+                return Err(Error::invalid(format!("the glob {glob:?} ends in a backslash")));
+            }
+            '[' | ']' => in_brackets = char == '[',
+            _ => {}
+        }
+    }
+    match in_brackets {
+        true => Err(Error::invalid(format!("the glob {glob:?} has a `[` with no `]`"))),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,102 @@
+//! Finds the files that a makefile says it can make, where neither git nor a name tells.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use forklog_core::Result;
+use forklog_tree::Tree;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::file::read_file;
+use crate::path::{Path, join, parents, split};
+
+const NAMES: [&[u8]; 3] = [b"GNUmakefile", b"makefile", b"Makefile"];
+const MAKEFILE_BYTES_MAX: u64 = 1 << 20;
+/// How many directories above a file are searched, besides the root.
+const LEVELS_MAX: usize = 4;
+/// Bounds the work of matching one name.
+const PATTERNS_MAX: usize = 256;
+
+pub struct Makefiles {
+    tree: Tree,
+    by_dir: Mutex<HashMap<Path, Arc<OnceCell<Targets>>>>,
+}
+
+/// The last components of one makefile's targets.
+#[derive(Default)]
+struct Targets {
+    names: HashSet<Vec<u8>>,
+    /// What comes before and after the `%`.
+    patterns: Vec<(Vec<u8>, Vec<u8>)>,
+}
+
+impl Makefiles {
+    pub fn new(tree: Tree) -> Self {
+        Self { tree, by_dir: Mutex::default() }
+    }
+
+    /// Whether a makefile above it has a rule for its name.
+    pub async fn have_rule_for(&self, path: &[u8]) -> Result<bool> {
+        let Some((_, name)) = split(path) else { return Ok(false) };
+        let dirs = parents(path).take(LEVELS_MAX).chain([&b""[..]]);
+        let answers = Vec::from_iter(dirs.map(|dir| self.has_rule_in(dir, name)));
+        Ok(try_join_all(answers).await?.contains(&true))
+    }
+
+    async fn has_rule_in(&self, dir: &[u8], name: &[u8]) -> Result<bool> {
+        let cell = self.by_dir.lock().entry(dir.to_vec()).or_default().clone();
+        let Targets { names, patterns } = cell.get_or_try_init(|| self.read(dir)).await?;
+        let fits =
+            |(start, end): &(Vec<u8>, Vec<u8>)| name.starts_with(start) && name.ends_with(end);
+        Ok(names.contains(name) || patterns.iter().any(fits))
+    }
+
+    async fn read(&self, dir: &[u8]) -> Result<Targets> {
+        for name in NAMES {
+            let text = read_file(&self.tree, &join(dir, name), MAKEFILE_BYTES_MAX).await?;
+            if !text.is_empty() {
+                return Ok(Targets::of(&String::from_utf8_lossy(&text)));
+            }
+        }
+        Ok(Targets::default())
+    }
+}
+
+impl Targets {
+    /// It expands a target that is one variable, once, and follows no `include`.
+    fn of(text: &str) -> Self {
+        let text = text.replace("\\\r\n", " ").replace("\\\n", " ");
+        let (mut words, mut variables) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+        for line in text.lines().filter(|line| !line.starts_with(['\t', '#'])) {
+            let Some((left, right)) = line.find([':', '=']).map(|at| line.split_at(at)) else {
+                continue;
+            };
+            match right.trim_start_matches(':').strip_prefix('=') {
+                Some(value) => {
+                    let name = left.trim_matches(['+', '?', ' ', '\t']);
+                    variables.entry(name).or_default().extend(value.split_whitespace());
+                }
+                None => words.extend(left.split_whitespace()),
+            }
+        }
+        let mut targets = Self::default();
+        for word in words {
+            let variable = word.strip_prefix('$').map(|it| it.trim_matches(['(', ')', '{', '}']));
+            for word in variable.and_then(|name| variables.remove(name)).unwrap_or(vec![word]) {
+                targets.add(word.rsplit('/').next().unwrap_or(word));
+            }
+        }
+        targets
+    }
+
+    fn add(&mut self, name: &str) {
+        match name.split_once('%') {
+            None => drop(self.names.insert(name.into())),
+            Some(("", "")) => {}
+            Some(_) if self.patterns.len() == PATTERNS_MAX => {}
+            Some((start, end)) => self.patterns.push((start.into(), end.into())),
+        }
+    }
+}
