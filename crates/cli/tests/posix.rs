@@ -50,7 +50,9 @@ fn inode_numbers_are_small_and_distinct_after_merges_and_last_through_forks() {
 #[test]
 fn a_birth_time_is_when_the_file_was_made_whatever_happens_to_it() {
     let cluster = cluster();
-    let session = cluster.session("echo old > old");
+    let session =
+        cluster.session("echo old > old; sleep 0.02; touch old; stat -c %.9W old > ~/born");
+    assert_eq!(cluster.edit(&session, "stat -c %.9W old"), cluster.sh("cat born"));
     let [source] = &cluster.fork(&session, 1)[..] else { unreachable!() };
     let made = cluster.edit(source, ": > new; stat -c '%.9W %.9Y' new");
     let (birth, modified) = made.split_once(' ').unwrap();
@@ -60,6 +62,28 @@ fn a_birth_time_is_when_the_file_was_made_whatever_happens_to_it() {
     cluster.edit(&session, "touch other");
     cluster.ok(&format!("merge {source} --into {session}"));
     assert_eq!(cluster.edit(&session, "stat -c %.9W moved"), birth);
+}
+
+/// Makes as many files as `count` says, whose names all have one hash.
+fn colliding_files(count: u32) -> String {
+    format!(
+        r"printf '\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe%08d_conftest_xxx.py\0' $(seq {count}) | xargs -0 touch"
+    )
+}
+
+#[test]
+fn names_with_one_hash_are_listed_and_removed_also_across_an_upgrade() {
+    let cluster = cluster();
+    let mount = cluster.resume(&cluster.session(&colliding_files(3000)), "");
+    let mut listing = std::fs::read_dir(&mount.path).unwrap();
+    let mut remove = |count| {
+        let paths = listing.by_ref().take(count).map(|entry| entry.unwrap().path());
+        paths.map(|path| std::fs::remove_file(path).unwrap()).count()
+    };
+    assert_eq!(remove(1000), 1000);
+    cluster.ok("cluster restart host-0 --keep-mounts");
+    assert_eq!(remove(usize::MAX), 2000);
+    assert_eq!(cluster.within(&mount, "ls -A"), "");
 }
 
 /// Without large-file support, the C library refuses an inode number or an offset that does not fit.
@@ -90,9 +114,7 @@ fn a_32_bit_program_can_stat_list_and_seek() {
     let cluster = cluster();
     std::fs::write(cluster.home().join("list.c"), PROGRAM).unwrap();
     cluster.sh("gcc -m32 list.c -o list");
-    // The names in the loop all have one hash.
-    let fill = r"cd dir; seq 500 | xargs touch
-        for n in $(seq 50); do touch $'\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe'$(printf %08d $n)_conftest_xxx.py; done";
+    let fill = format!("cd dir; seq 500 | xargs touch; {}", colliding_files(50));
     let session = cluster.session("mkdir dir; touch dir/imported");
     assert_eq!(cluster.edit(&session, &format!("{fill}; ~/list")), "553");
     assert_eq!(cluster.edit(&session, "cd dir; ~/list"), "553");
