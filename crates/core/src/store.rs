@@ -51,6 +51,16 @@ pub trait Store: Send + Sync + 'static {
     /// Every object under `prefix`, which ends in `/`, in key order. Never a partial answer.
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>>;
 
+    /// One page of that listing, in no order, and the token for the next unless it is the last. A
+    /// store whose listings fit in memory may give them as one page.
+    async fn list_page(
+        &self,
+        prefix: &str,
+        _token: Option<String>,
+    ) -> Result<(Vec<Listed>, Option<String>)> {
+        Ok((self.list(prefix).await?, None))
+    }
+
     /// Whether any object lies under `prefix`. A real store answers without listing them all.
     async fn has_any(&self, prefix: &str) -> Result<bool> {
         Ok(!self.list(prefix).await?.is_empty())

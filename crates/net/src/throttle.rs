@@ -108,6 +108,14 @@ impl Store for ThrottledStore {
         self.store.list(prefix).await
     }
 
+    async fn list_page(
+        &self,
+        prefix: &str,
+        token: Option<String>,
+    ) -> Result<(Vec<Listed>, Option<String>)> {
+        self.store.list_page(prefix, token).await
+    }
+
     async fn delete(&self, keys: &[String]) -> Result<()> {
         self.store.delete(keys).await
     }

@@ -99,20 +99,11 @@ impl S3Store {
         prefix: &str,
         is_enough: fn(&[Listed]) -> bool,
     ) -> Result<Vec<Listed>> {
-        let root = &self.location.prefix;
-        let full_prefix = format!("{root}{prefix}");
         let (mut listed, mut page_token) = (Vec::new(), None);
         loop {
-            let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-            let page =
-                bounded(TIMEOUT, self.client.list_paginated(Some(&full_prefix), options)).await?;
-            let page = page.map_err(|error| self.explain("list", prefix, &error))?;
-            listed.extend(page.result.objects.iter().filter_map(|object| {
-                let key = object.location.as_ref().strip_prefix(root)?.to_owned();
-                Some(Listed { key, size: object.size })
-            }));
-            // An empty token ends a listing too. Sending it back could start it over.
-            page_token = page.page_token.filter(|token| !token.is_empty());
+            let page;
+            (page, page_token) = self.list_page(prefix, page_token).await?;
+            listed.extend(page);
             if page_token.is_none() || is_enough(&listed) {
                 // Directory buckets list in no particular order.
                 listed.sort_by(|a, b| a.key.cmp(&b.key));
@@ -192,6 +183,25 @@ impl Store for S3Store {
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
         self.list_until(prefix, |_| false).await
+    }
+
+    async fn list_page(
+        &self,
+        prefix: &str,
+        page_token: Option<String>,
+    ) -> Result<(Vec<Listed>, Option<String>)> {
+        let root = &self.location.prefix;
+        let full_prefix = format!("{root}{prefix}");
+        let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
+        let page =
+            bounded(TIMEOUT, self.client.list_paginated(Some(&full_prefix), options)).await?;
+        let page = page.map_err(|error| self.explain("list", prefix, &error))?;
+        let listed = page.result.objects.iter().filter_map(|object| {
+            let key = object.location.as_ref().strip_prefix(root)?.to_owned();
+            Some(Listed { key, size: object.size })
+        });
+        // An empty token ends a listing too. Sending it back could start it over.
+        Ok((listed.collect(), page.page_token.filter(|token| !token.is_empty())))
     }
 
     async fn has_any(&self, prefix: &str) -> Result<bool> {

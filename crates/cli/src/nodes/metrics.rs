@@ -167,6 +167,14 @@ impl Store for MeasuredStore {
         self.timed("list", self.store.list(prefix)).await
     }
 
+    async fn list_page(
+        &self,
+        prefix: &str,
+        token: Option<String>,
+    ) -> Result<(Vec<Listed>, Option<String>)> {
+        self.timed("list", self.store.list_page(prefix, token)).await
+    }
+
     async fn has_any(&self, prefix: &str) -> Result<bool> {
         self.timed("list", self.store.has_any(prefix)).await
     }
