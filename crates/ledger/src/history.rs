@@ -47,10 +47,8 @@ impl Recipe {
     }
 
     pub async fn snapshot(&self, from: &impl Reader, family: FamilyId) -> Result<Snapshot> {
-        let mut tail = Vec::new();
-        for point in self.points(family) {
-            tail.push(edits(from, point).await?);
-        }
+        let tail = Vec::from_iter(self.points(family).map(|point| edits(from, point)));
+        let tail = futures::future::try_join_all(tail).await?;
         Ok(Snapshot { root: self.root, tail })
     }
 

@@ -2,12 +2,14 @@
 //!
 //! Transactions are staged in memory and group-committed into numbered, create-only *slots*.
 //! *Checkpoints* fold slots into a Merkle map that is read on demand, and the shard's *head* names
-//! the latest one. Nothing here knows what the keys and values mean.
+//! the latest one. Large values lie beside that map, in *segments*.
+//! Nothing here knows what the keys and values mean.
 //!
 //! [`fencing`] is the protocol, free of I/O. `driver` carries out its requests, `staging` decides
 //! what goes into each slot, and [`Shard`] ties them together.
 
 mod checkpoints;
+mod cleaner;
 mod driver;
 pub mod envelope;
 pub mod fencing;
@@ -15,6 +17,7 @@ mod format;
 mod locks;
 mod losses;
 mod reading;
+mod segments;
 mod shard;
 mod staging;
 mod txn;
@@ -24,6 +27,7 @@ pub use checkpoints::is_checkpoint;
 pub use locks::{Guard, Locks};
 pub use losses::{lost, require_head};
 pub use reading::read_object;
+pub use segments::{INLINE_BYTES_MAX, Value};
 pub use shard::{Backend, Shard, prefix_range};
 pub use txn::{Staged, Txn, WHOLE_GROUP};
 pub use view::View;

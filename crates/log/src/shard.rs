@@ -16,12 +16,12 @@ use tokio_util::sync::CancellationToken;
 use crate::checkpoints::{Checkpointer, Demand};
 use crate::driver::Driver;
 use crate::fencing::{Nonce, Slot};
-use crate::format;
 use crate::locks::{Guard, Locks};
 use crate::reading::Objects;
 use crate::staging::Staging;
 use crate::txn::{Txn, WHOLE_GROUP};
 use crate::view::View;
+use crate::{format, segments};
 
 /// How long a caller waits for a lock or a commit before it is told to retry.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -153,7 +153,7 @@ impl Shard {
                 None => layers.checkpoint.clone(),
             }
         };
-        self.unless_deposed(checkpoint.get(key)).await
+        self.unless_deposed(segments::get(&checkpoint, key)).await
     }
 
     /// The first `limit` entries of `range`, in key order, read as [`Self::get`] does.

@@ -13,6 +13,7 @@ use forklog_tree::{KEY_BYTES_MAX, Map, VALUE_BYTES_MAX};
 
 use crate::fencing::Slot;
 use crate::format::Edit;
+use crate::segments::INDEX;
 use crate::view::{Layer, Layers};
 
 /// A slot takes no further transaction past this. Sending it adds about 20 ms to a PUT.
@@ -119,6 +120,7 @@ impl Staging {
                  {VALUE_BYTES_MAX}"
             )));
         }
+        assert!(edits.keys().next_back().is_none_or(|last| **last < *INDEX), "a key is reserved");
         if edits.is_empty() {
             return Ok(self.barrier());
         }

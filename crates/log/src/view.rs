@@ -6,10 +6,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_tree::{KeyRange, Map};
+use futures::{StreamExt, TryStreamExt, stream};
 use imbl::OrdMap;
 
 use crate::Shard;
 use crate::format::Edit;
+use crate::segments::{self, Value};
+
+/// A page ends at whichever of these it reaches first. Most rows are about 64 bytes.
+const PAGE_ENTRIES: usize = 1 << 15;
+const PAGE_BYTES: usize = 2 << 20;
+/// About twice what a page takes, so that reading one seldom waits for the store again.
+const PAGE_LEAVES: usize = 128;
+const LOADS_AT_ONCE: usize = 64;
 
 /// The latest edit of each key.
 pub type Layer = OrdMap<Bytes, Option<Bytes>>;
@@ -43,13 +52,26 @@ impl View {
     pub async fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         match self.layers.recent(key) {
             Some(recent) => Ok(recent.clone()),
-            None => self.shard.unless_deposed(self.layers.checkpoint.get(key)).await,
+            None => self.shard.unless_deposed(segments::get(&self.layers.checkpoint, key)).await,
         }
     }
 
     /// The first `limit` entries of `range`, in key order.
     pub async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<(Bytes, Bytes)>> {
         self.scan_under(range, limit, std::iter::empty()).await
+    }
+
+    /// The first few megabytes of `range`, for reading a long range with little memory. It reads no
+    /// segment, and is empty only if the range is.
+    pub async fn page(&self, range: Range<Bytes>) -> Result<Vec<(Bytes, Value)>> {
+        let stored = stored_part(&range);
+        self.shard.unless_deposed(self.layers.checkpoint.read_ahead(&stored, PAGE_LEAVES)).await?;
+        self.entries(range, PAGE_ENTRIES, PAGE_BYTES, std::iter::empty()).await
+    }
+
+    /// The bytes of a value that this view has given.
+    pub async fn load(&self, value: Value) -> Result<Bytes> {
+        self.shard.unless_deposed(value.load(self.layers.checkpoint.chunks())).await
     }
 
     /// As [`Self::scan`], with `own` edits on top, which are within `range` and in key order.
@@ -59,28 +81,55 @@ impl View {
         limit: usize,
         own: impl Iterator<Item = Edit>,
     ) -> Result<Vec<(Bytes, Bytes)>> {
+        let entries = self.entries(range, limit, usize::MAX, own).await?;
+        let load = |(key, value)| async move { Ok((key, self.load(value).await?)) };
+        stream::iter(entries).map(load).buffered(LOADS_AT_ONCE).try_collect().await
+    }
+
+    async fn entries(
+        &self,
+        range: Range<Bytes>,
+        limit: usize,
+        mut room: usize,
+        own: impl Iterator<Item = Edit>,
+    ) -> Result<Vec<(Bytes, Value)>> {
         let mut entries = Vec::new();
         if range.is_empty() {
-            return Ok(entries);
+            return Ok(Vec::new());
         }
         let Layers { active, frozen, checkpoint } = &self.layers;
         let staged = newer_first(edits_in(active, &range), edits_in(frozen, &range));
         let mut edits = newer_first(own, staged).peekable();
-        let mut push = |(key, value): Edit| {
-            if entries.len() < limit {
-                entries.extend(value.map(|value| (key, value)));
+        let mut push = |(key, value): Edit, is_stored: bool| {
+            if let Some(value) = value.filter(|_| entries.len() < limit && room > 0) {
+                room = room.saturating_sub(key.len() + value.len());
+                entries.push((key, value, is_stored));
             }
-            if entries.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            let has_room = entries.len() < limit && room > 0;
+            if has_room { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
-        let stored = KeyRange { start: range.start.clone(), end: Some(range.end.clone()) };
+        let stored = stored_part(&range);
         let merge = checkpoint.visit(&stored, |key, value| {
-            std::iter::from_fn(|| edits.next_if(|edit| edit.0 < key)).try_for_each(&mut push)?;
-            push(edits.next_if(|edit| edit.0 == key).unwrap_or((key, Some(value))))
+            let mut earlier = std::iter::from_fn(|| edits.next_if(|edit| edit.0 < key));
+            earlier.try_for_each(|edit| push(edit, false))?;
+            match edits.next_if(|edit| edit.0 == key) {
+                Some(newer) => push(newer, false),
+                None => push((key, Some(value)), true),
+            }
         });
         self.shard.unless_deposed(merge).await?;
-        let _ = edits.try_for_each(push);
-        Ok(entries)
+        let _ = edits.try_for_each(|edit| push(edit, false));
+        let entry = |(key, value, is_stored)| {
+            Ok((key, if is_stored { Value::of_stored(value)? } else { Value::Loaded(value) }))
+        };
+        entries.into_iter().map(entry).collect()
     }
+}
+
+/// The keys of the checkpoint's map that are in `range`, without its index of segments.
+fn stored_part(range: &Range<Bytes>) -> KeyRange {
+    let end = range.end.clone().min(Bytes::from_static(segments::INDEX));
+    KeyRange { start: range.start.clone(), end: Some(end) }
 }
 
 impl Shard {

@@ -29,7 +29,8 @@ enum Step {
 }
 
 fn step() -> impl Strategy<Value = Step> {
-    let edits = prop::collection::vec((0..60u8, prop::option::of(0..9000u16)), 0..12);
+    let edits =
+        prop::collection::vec((0..60u8, prop::option::of(prop_oneof![0..4u16, 0..9000u16])), 0..12);
     prop_oneof![
         6 => (edits, (0..60u8, 0..61u8, 0..30usize)).prop_map(|(edits, scan)| Step::Txn(edits, scan)),
         1 => Just(Step::Checkpoint),
@@ -50,7 +51,8 @@ async fn compare_with_a_plain_map(steps: Vec<Step>) -> Result<()> {
                 let mut txn = shard.begin(0).await?;
                 for (name, length) in edits {
                     assert_eq!(txn.get(&[name]).await?.as_ref(), plain.get(&key(name)));
-                    match length.map(|length| Bytes::from(vec![number as u8; length.into()])) {
+                    match length.map(|length| Bytes::from(vec![!(number as u8 / 4); length.into()]))
+                    {
                         Some(value) => {
                             (txn.put(key(name), value.clone()), plain.insert(key(name), value))
                         }
@@ -178,6 +180,30 @@ async fn stored_bytes_level_off_under_churn() -> Result<()> {
     assert!(most < 5 * ROWS * ROW_BYTES / 2, "{most}");
     shard.checkpoint().await?;
     assert!(store.bytes_stored() < 3 * ROWS * ROW_BYTES / 2, "{}", store.bytes_stored());
+    Ok(())
+}
+
+#[tokio::test]
+async fn large_values_are_stored_once_and_are_not_read_with_their_neighbours() -> Result<()> {
+    let (store, chance) = (Arc::default(), Env::seeded(0, Arc::new(Default::default)));
+    let noise = || Bytes::from_iter((0..5000).flat_map(|_| chance.random().to_le_bytes()));
+    let (shard, large) = (lead(&store).await?, Vec::from_iter((0..100).map(|_| noise())));
+    for (row, value) in (0_u8..).zip(&large) {
+        put(&shard, vec![row, 1], value.clone()).await?;
+    }
+    shard.checkpoint().await?;
+    let segments = store.list("packs/").await?.into_iter().filter(|pack| pack.size > 40_000);
+    let segments = Vec::from_iter(segments.map(|pack| pack.key));
+    for row in 0..100 {
+        put(&shard, vec![row, 0], "small").await?;
+    }
+    shard.checkpoint().await?;
+    assert_eq!(lead(&store).await?.get(&[7, 1]).await?.as_ref(), Some(&large[7]));
+
+    store.delete(&segments).await?;
+    assert!(store.bytes_stored() < 40_000, "{}", store.bytes_stored());
+    let page = lead(&store).await?.view().page(vec![0].into()..vec![100].into()).await?;
+    assert_eq!(page.len(), 200);
     Ok(())
 }
 

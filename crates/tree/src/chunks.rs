@@ -106,6 +106,11 @@ impl Chunks {
         Ok(Box::pin(self.0.nodes.get_or_insert_async(&chunk.hash, load)).await?.1)
     }
 
+    /// Caches a chunk that was just written, so that reading it back takes no request.
+    pub fn remember(&self, chunk: &ChunkRef, plain: Bytes) {
+        self.0.data.insert(chunk.hash, (chunk.pack, plain));
+    }
+
     pub(crate) fn remember_node(&self, chunk: &ChunkRef, node: Node) {
         self.0.nodes.insert(chunk.hash, (chunk.pack, Arc::new(node)));
     }

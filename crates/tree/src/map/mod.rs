@@ -1,11 +1,11 @@
 //! An ordered map of bytes to bytes: a copy-on-write B-tree whose nodes are chunks.
 
 mod apply;
+mod branches;
 mod build;
 mod diff;
 mod layered;
 mod node;
-mod relocate;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;

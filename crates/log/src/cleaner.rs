@@ -1,0 +1,174 @@
+//! Deletes the slots and packs that checkpoints leave unused, and finds the sparse packs.
+//!
+//! Finding which packs are live takes every branch of the map and its index of segments, which is
+//! about a hundredth of the shard. So that *survey* waits until an eighth of the stored bytes may
+//! have died, and its cost stays in proportion to what has changed.
+//!
+//! All of this is safe even for a leader that was deposed long ago: its successors start from its
+//! last head, and write only above its floor and under later terms.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_core::retry::retry;
+use forklog_core::{Listed, PackId, Result, ShardId};
+use forklog_tree::Map;
+use forklog_tree::pack::INDEX_ROW_BYTES;
+
+use crate::checkpoints::family;
+use crate::fencing::Head;
+use crate::{Backend, format, segments};
+
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+/// What is live moves out of any pack that is less than this much in use.
+const LIVE_PERCENT_MIN: u64 = 75;
+/// A survey is due once one in this many of the stored bytes may be dead.
+const BYTES_PER_DEAD_BYTE: u64 = 8;
+
+pub struct Cleaner {
+    backend: Backend,
+    shard: ShardId,
+    /// How many more bytes may die before a survey, once that is known.
+    allowance: Option<u64>,
+    /// Checkpoints that have been replaced, but that a reader may still hold.
+    replaced: Vec<Weak<Map>>,
+    /// Dead packs, with the checkpoints that may still name them.
+    dead: Vec<(Vec<PackId>, Vec<Weak<Map>>)>,
+    sparse: VecDeque<Sparse>,
+}
+
+struct Sparse {
+    pack: PackId,
+    size: u64,
+    live: u64,
+    /// Rewriting these keys moves its nodes.
+    keys: Vec<Bytes>,
+}
+
+impl Cleaner {
+    pub fn new(backend: Backend, shard: ShardId) -> Self {
+        let (allowance, replaced, dead, sparse) = Default::default();
+        Self { backend, shard, allowance, replaced, dead, sparse }
+    }
+
+    pub fn note_replaced(&mut self, checkpoint: &Arc<Map>) {
+        self.replaced.retain(|map| map.strong_count() > 0);
+        self.replaced.push(Arc::downgrade(checkpoint));
+    }
+
+    /// Counts bytes that may have died towards the next survey.
+    pub fn note_dead(&mut self, bytes: u64) {
+        self.allowance = self.allowance.map(|left| left.saturating_sub(bytes));
+    }
+
+    pub fn survey_next_time(&mut self) {
+        self.allowance = Some(0);
+    }
+
+    pub fn has_sparse_packs(&self) -> bool {
+        !self.sparse.is_empty()
+    }
+
+    /// Sparse packs with about `bytes` live in all, and the keys to rewrite so that they are left dead.
+    pub async fn take_sparse(
+        &mut self,
+        map: &Map,
+        bytes: u64,
+    ) -> Result<(BTreeSet<PackId>, Vec<Bytes>)> {
+        let (mut packs, mut keys, mut taken) = (BTreeSet::new(), BTreeSet::new(), 0);
+        while taken < bytes
+            && let Some(sparse) = self.sparse.pop_front()
+        {
+            let add = |_, _, key: &[u8]| _ = keys.insert(Bytes::copy_from_slice(key));
+            segments::visit_index(map, Some(sparse.pack), add).await?;
+            keys.extend(sparse.keys);
+            packs.insert(sparse.pack);
+            taken += sparse.live;
+            self.note_dead(sparse.size);
+        }
+        Ok((packs, keys.into_iter().collect()))
+    }
+
+    /// `current` is the checkpoint that `head` names, and no later one may be in the making.
+    pub async fn clean(&mut self, head: &Head, current: &Map) -> Result<()> {
+        if self.allowance.is_none() {
+            // What earlier terms left is unknown. Starting at random gives short terms their share
+            // of surveys, and spares most new leaders one.
+            let stored: u64 = self.packs().await?.iter().map(|(_, size)| size).sum();
+            self.allowance = Some(self.backend.env.random() % (stored / BYTES_PER_DEAD_BYTE + 1));
+        }
+        if self.allowance == Some(0) {
+            self.survey(head, current).await?;
+        }
+        let is_spent = |object: &Listed| {
+            let is_fence = object.size == format::FENCE_BYTES;
+            format::slot_of_key(&object.key).is_some_and(|slot| head.may_delete(slot, is_fence))
+        };
+        let slots = self.list(&format::slot_prefix(self.shard)).await?;
+        let mut unused = Vec::from_iter(slots.into_iter().filter(is_spent).map(|slot| slot.key));
+        let is_unread = |maps: &[Weak<Map>]| maps.iter().all(|map| map.strong_count() == 0);
+        for (packs, _) in self.dead.extract_if(.., |(_, maps)| is_unread(maps)) {
+            unused.extend(packs.iter().map(|pack| pack.key()));
+            self.backend.chunks.forget(packs);
+        }
+        if unused.is_empty() {
+            return Ok(());
+        }
+        retry(STORE_TIMEOUT, || self.backend.store.delete(&unused)).await
+    }
+
+    /// The size of the shard's slots and of its checkpoints' packs.
+    pub async fn stored_bytes(&self) -> Result<u64> {
+        let slots = self.list(&format::slot_prefix(self.shard)).await?;
+        let packs = self.packs().await?.into_iter().map(|(_, size)| size);
+        Ok(slots.iter().map(|slot| slot.size).chain(packs).sum())
+    }
+
+    async fn survey(&mut self, head: &Head, current: &Map) -> Result<()> {
+        let mut live = BTreeMap::<PackId, u64>::new();
+        let mut add = |pack, bytes: u32| {
+            *live.entry(pack).or_default() += u64::from(bytes) + INDEX_ROW_BYTES as u64;
+        };
+        current.nodes().await?.iter().for_each(|node| add(node.pack, node.stored_len));
+        segments::visit_index(current, None, |pack, bytes, _| add(pack, bytes)).await?;
+
+        let known = BTreeSet::from_iter(self.dead.iter().flat_map(|(packs, _)| packs));
+        let (mut dead, mut sparse) = (Vec::new(), BTreeMap::new());
+        for (pack, size) in self.packs().await? {
+            match live.get(&pack) {
+                Some(live) if is_sparse(*live, size) => {
+                    sparse.insert(pack, Sparse { pack, size, live: *live, keys: Vec::new() });
+                }
+                None if pack.upload.number <= head.term.into() && !known.contains(&pack) => {
+                    dead.push(pack);
+                }
+                _ => {}
+            }
+        }
+        for (node, key) in current.first_keys(|node| sparse.contains_key(&node.pack)).await? {
+            sparse.entry(node.pack).and_modify(|sparse| sparse.keys.push(key));
+        }
+        self.sparse = sparse.into_values().collect();
+        self.dead.push((dead, self.replaced.clone()));
+        self.allowance = Some(live.values().sum::<u64>() / BYTES_PER_DEAD_BYTE);
+        Ok(())
+    }
+
+    async fn packs(&self) -> Result<Vec<(PackId, u64)>> {
+        let pack = |it: Listed| Some((it.key.rsplit('/').next()?.parse().ok()?, it.size));
+        let listed = self.list(&family(self.shard).pack_prefix()).await?;
+        Ok(listed.into_iter().filter_map(pack).collect())
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+        retry(STORE_TIMEOUT, || self.backend.store.list(prefix)).await
+    }
+}
+
+fn is_sparse(live: u64, size: u64) -> bool {
+    /// A pack's own header makes a tiny one look sparse for ever.
+    const WASTE_IGNORED: u64 = 1 << 10;
+    (live + WASTE_IGNORED) * 100 < size * LIVE_PERCENT_MIN
+}

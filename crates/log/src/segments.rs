@@ -1,0 +1,175 @@
+//! Keeps large values out of the checkpoint's map, so that its leaves hold many rows each.
+//!
+//! A checkpoint writes its large values, in key order, into packs of their own: the *segments*. The
+//! map holds a reference in place of each. A large value is thus stored once, and not again each
+//! time that a neighbour in its leaf changes.
+//!
+//! The map also has an *index* entry for each such value, filed under its place in its segment, so
+//! that the live part of a segment can be found without reading the rows.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use forklog_core::{ChunkRef, Error, PackId, Result};
+use forklog_tree::{Chunks, KeyRange, Map, PackWriter};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::format::Edit;
+
+/// A reference and its index entry take about a fifth of this.
+pub const INLINE_BYTES_MAX: usize = 512;
+/// Starts a reference. A value that starts with it goes to a segment, however short it is.
+const REFERENCE: u8 = 0xff;
+/// Starts the keys of the index. No key of a user's may sort at or after it.
+pub const INDEX: &[u8] = b"\xff\xffindex";
+
+const READS_AT_ONCE: usize = 256;
+const INDEX_PAGE_ENTRIES: usize = 1 << 15;
+const INDEX_PAGE_LEAVES: usize = 64;
+
+/// A value as a scan finds it.
+#[derive(Clone, Debug)]
+pub enum Value {
+    Loaded(Bytes),
+    InSegment(ChunkRef),
+}
+
+impl Value {
+    /// From the bytes that a checkpoint's map has for it.
+    pub(crate) fn of_stored(stored: Bytes) -> Result<Self> {
+        match &stored[..] {
+            [REFERENCE, reference @ ..] => decode(reference).map(Self::InSegment),
+            _ => Ok(Self::Loaded(stored)),
+        }
+    }
+
+    pub(crate) async fn load(self, chunks: &Chunks) -> Result<Bytes> {
+        match self {
+            Self::Loaded(bytes) => Ok(bytes),
+            Self::InSegment(chunk) => chunks.read(&chunk).await,
+        }
+    }
+
+    fn chunk(&self) -> Option<ChunkRef> {
+        match self {
+            Self::Loaded(_) => None,
+            Self::InSegment(chunk) => Some(*chunk),
+        }
+    }
+}
+
+pub async fn get(map: &Map, key: &[u8]) -> Result<Option<Bytes>> {
+    match find(map, key).await? {
+        Some(value) => value.load(map.chunks()).await.map(Some),
+        None => Ok(None),
+    }
+}
+
+async fn find(map: &Map, key: &[u8]) -> Result<Option<Value>> {
+    map.get(key).await?.map(Value::of_stored).transpose()
+}
+
+/// Writes the large values among `edits` to segments, and leaves references in their place.
+pub async fn store(edits: &mut [Edit], writer: &PackWriter) -> Result<()> {
+    let is_large = |it: &&mut Bytes| it.len() > INLINE_BYTES_MAX || it.starts_with(&[REFERENCE]);
+    let large = Vec::from_iter(edits.iter_mut().filter_map(|it| it.1.as_mut()).filter(is_large));
+    if large.is_empty() {
+        return Ok(());
+    }
+    // Nodes die much sooner than these do, and would leave the segments sparse.
+    writer.seal();
+    let chunks = writer.put(large.iter().map(|value| Bytes::clone(value)).collect()).await?;
+    writer.seal();
+    for (value, chunk) in large.into_iter().zip(chunks) {
+        let reference = postcard::to_extend(&chunk, vec![REFERENCE]).expect("a vector has room");
+        writer.chunks().remember(&chunk, std::mem::replace(value, reference.into()));
+    }
+    Ok(())
+}
+
+/// What must change in the index when `edits`, in their stored form, are applied to `map`. Also
+/// gives the bytes of segments that they leave dead.
+pub async fn reindex(map: &Map, edits: &[Edit]) -> Result<(Vec<Edit>, u64)> {
+    let keys = Vec::from_iter(edits.iter().map(|(key, _)| key.clone()));
+    let old = stream::iter(keys).map(|key| async move { find(map, &key).await });
+    let old: Vec<_> = old.buffered(READS_AT_ONCE).try_collect().await?;
+    let (mut index, mut dead) = (Vec::new(), 0);
+    for ((key, new), old) in edits.iter().zip(old) {
+        let new = new.clone().map(Value::of_stored).transpose()?.and_then(|it| it.chunk());
+        let old = old.and_then(|it| it.chunk());
+        if let Some(old) = old.filter(|old| Some(*old) != new) {
+            index.push((index_key(&old), None));
+            dead += u64::from(old.stored_len);
+        }
+        if let Some(new) = new {
+            let entry = postcard::to_stdvec(&(new.pack, new.stored_len, key));
+            index.push((index_key(&new), Some(entry.expect("a vector has room").into())));
+        }
+    }
+    Ok((index, dead))
+}
+
+/// Edits, in stored form, that set each key to the value that it has. A value in one of the
+/// `leaving` segments is written to a new one.
+pub async fn rewrite(
+    map: &Map,
+    keys: Vec<Bytes>,
+    leaving: &BTreeSet<PackId>,
+    writer: &PackWriter,
+) -> Result<Vec<Edit>> {
+    let read = stream::iter(keys).map(|key| async move {
+        let stored = map.get(&key).await?;
+        let chunk = stored.clone().map(Value::of_stored).transpose()?.and_then(|it| it.chunk());
+        Ok::<_, Error>(match chunk.filter(|chunk| leaving.contains(&chunk.pack)) {
+            Some(chunk) => (true, (key, Some(map.chunks().read(&chunk).await?))),
+            None => (false, (key, stored.as_deref().map(Bytes::copy_from_slice))),
+        })
+    });
+    let (mut read, mut moved, mut edits) = (read.buffered(READS_AT_ONCE), Vec::new(), Vec::new());
+    while let Some((is_moved, edit)) = read.try_next().await? {
+        if is_moved { moved.push(edit) } else { edits.push(edit) }
+    }
+    store(&mut moved, writer).await?;
+    edits.extend(moved);
+    edits.sort_unstable();
+    Ok(edits)
+}
+
+/// Shows `visit` the pack, the stored size and the key of each value in one segment, or in all.
+pub async fn visit_index(
+    map: &Map,
+    segment: Option<PackId>,
+    mut visit: impl FnMut(PackId, u32, &[u8]),
+) -> Result<()> {
+    let mut range = KeyRange::prefix(segment.map_or(INDEX.to_vec(), index_prefix));
+    loop {
+        map.read_ahead(&range, INDEX_PAGE_LEAVES).await?;
+        let (mut count, mut stop) = (0, None);
+        let page = map.visit(&range, |at, entry| {
+            count += 1;
+            match decode(&entry).map(|(pack, bytes, key)| visit(pack, bytes, key)) {
+                Ok(()) if count < INDEX_PAGE_ENTRIES => return ControlFlow::Continue(()),
+                outcome => stop = Some(outcome.map(|()| at)),
+            }
+            ControlFlow::Break(())
+        });
+        page.await?;
+        match stop.transpose()? {
+            Some(last) => range = range.after(&last),
+            None => return Ok(()),
+        }
+    }
+}
+
+fn index_prefix(pack: PackId) -> Vec<u8> {
+    [INDEX, &pack.upload.number.to_be_bytes(), &pack.index.to_be_bytes()].concat()
+}
+
+fn index_key(chunk: &ChunkRef) -> Bytes {
+    [&index_prefix(chunk.pack)[..], &chunk.offset.to_be_bytes()].concat().into()
+}
+
+fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|_| Error::corrupt("a checkpoint misnames a segment"))
+}
