@@ -20,8 +20,8 @@ use crate::view::{Layer, Layers};
 const SLOT_BYTES_FULL: usize = 2 << 20;
 /// What one group may have waiting before its next transaction has to wait too.
 const SHARE_BYTES: usize = SLOT_BYTES_FULL / 4;
-/// While less than this waits, a group may pass its share, since the slot still has room for others.
-const UNCONTENDED_BYTES: usize = SLOT_BYTES_FULL - SHARE_BYTES;
+/// While less than this waits, a group may pass its share. That slows its neighbours by about 10 ms.
+const UNCONTENDED_BYTES: usize = SLOT_BYTES_FULL / 2;
 /// Has room for the largest fork, and with `SLOT_BYTES_FULL` bounds a slot.
 const TXN_BYTES_MAX: usize = 32 << 20;
 /// About a second of commits. A longer queue would only outlast its callers' patience.
