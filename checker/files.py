@@ -26,7 +26,6 @@ UMASK = 0o022
 """What the model takes the process's to be."""
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
-_PUNCH_HOLE_KEEP_SIZE = 3
 _XATTR = "user.checker"
 
 
@@ -112,8 +111,9 @@ class Directory:
                 self._write(step, getattr(os, saving) if saving else 0)
             case "store":
                 self._store(step, saving)
-            case "truncate" | "punch":
-                self._cut(step)
+            case "truncate":
+                with self._opened(step.path, os.O_WRONLY) as file:
+                    os.ftruncate(file, step.length * code_of(step.path).unit)
             case "chmod":
                 os.chmod(step.path, step.value, dir_fd=self._root)
             case "utime":
@@ -146,15 +146,6 @@ class Directory:
                 os.unlink(step.path, dir_fd=root)
             case "rmdir":
                 os.rmdir(step.path, dir_fd=root)
-
-    def _cut(self, step: Step) -> None:
-        unit = code_of(step.path).unit
-        with self._opened(step.path, os.O_WRONLY) as file:
-            if step.op == "truncate":
-                os.ftruncate(file, step.length * unit)
-            else:
-                span = (ctypes.c_int64(count * unit) for count in (step.offset, step.length))
-                _libc("fallocate", file, _PUNCH_HOLE_KEEP_SIZE, *span)
 
     def _write(self, step: Step, flags: int) -> None:
         code, appending = code_of(step.path), step.op == "append"

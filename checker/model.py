@@ -76,7 +76,7 @@ def _changed(node: Node, step: Step) -> Node:
             return node._replace(xattr=step.text)
         case "truncate":
             runs = part(node.runs, 0, step.length)
-        case "write" | "append" | "store" | "punch":
+        case "write" | "append" | "store":
             runs = overwritten(node.runs, step.value, step.offset, step.length)
         case _:
             raise ValueError(f"unknown step {step.op}")

@@ -21,7 +21,6 @@ _WEIGHTS = {
     "write": 50,
     "store": 8,
     "truncate": 6,
-    "punch": 2,
     "delete": 6,
     "rename": 9,
     "link": 4,
@@ -46,7 +45,7 @@ FILES = Scope(_FILES)
 DIRECTORIES = Scope([*_MOVABLE, *_ASIDE, *_NESTED])
 LOGS = Scope(
     [path for path in _FILES if code_of(path) is BYTES],
-    never=("store", "punch", "link", "chmod", "utime", "xattr", "symlink"),
+    never=("store", "link", "chmod", "utime", "xattr", "symlink"),
 )
 
 
@@ -100,9 +99,6 @@ def _change(random: Random, tree: Tree, op: str, path: str, paths: list[str]) ->
             return store(random, tree, path)
         case "truncate":
             return Step(op, path, length=random.randint(0, end + 4))
-        case "punch" if end:
-            offset = random.randrange(end)
-            return Step(op, path, offset, random.randint(1, end - offset))
         case "chmod":
             return Step(op, path, value=random.choice([0o600, 0o640, 0o644, 0o664, 0o755]))
         case "utime":

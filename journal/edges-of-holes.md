@@ -1,5 +1,7 @@
 # The edges of holes
 
+The watch described here is gone, and holes are refused: see [one-path-for-file-data.md](one-path-for-file-data.md).
+
 ## Problem
 
 For `fallocate` the kernel writes back the range, asks us for the hole, and only then zeroes its own

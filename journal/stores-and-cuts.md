@@ -1,5 +1,7 @@
 # Stores to mapped pages, and cuts
 
+The gate's timeouts and its limit of three flushes were later [replaced](one-path-for-file-data.md#the-gate-stays).
+
 ## Problem
 
 Unsynced writes may be lost only as a trailing suffix. A store to a mapped page sends no message, so a save first has the kernel write dirty pages back, and then cuts. Three things broke the promise.

@@ -2,8 +2,6 @@
 
 use std::path::PathBuf;
 
-use forklog_core::Result;
-
 use crate::{Disk, ReadAhead};
 
 const MEMORY_MIB_DEFAULT: u32 = 256;
@@ -37,12 +35,17 @@ pub struct CacheArgs {
 }
 
 impl CacheArgs {
-    pub fn open(&self) -> Result<Config> {
+    /// A directory that cannot be used costs only speed, so the cache then does without a disk.
+    pub fn open(&self) -> Config {
         let disk_bytes = u64::from(self.cache_disk_mib) << 20;
-        Ok(Config {
+        let open = |dir| {
+            let disk = Disk::open(dir, disk_bytes);
+            disk.inspect_err(|cause| tracing::error!(%cause, "caching in memory only")).ok()
+        };
+        Config {
             memory_bytes: u64::from(self.cache_memory_mib) << 20,
-            disk: self.cache_dir.as_ref().map(|dir| Disk::open(dir, disk_bytes)).transpose()?,
+            disk: self.cache_dir.as_deref().and_then(open),
             read_ahead: ReadAhead::default(),
-        })
+        }
     }
 }

@@ -4,25 +4,67 @@ mod common;
 
 use std::fs::File;
 use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use common::{Cluster, eventually};
-use rustix::fs::{FallocateFlags, fallocate};
+use common::Cluster;
+
+const UPGRADE: &str = "cluster restart host-0 --keep-mounts";
 
 #[test]
-fn a_mount_that_was_taken_off_its_path_ends_with_an_upgrade_and_loses_nothing() {
+fn an_upgrade_that_would_end_a_mount_is_refused() {
     let cluster = Cluster::with("--servers 1 --hosts 1");
     let mount = cluster.resume(&cluster.session(""), "");
     let mut file = File::create(mount.path.join("file")).unwrap();
     file.write_all(b"kept").unwrap();
     cluster.sh(&format!("umount -l '{0}' || fusermount3 -uz '{0}'", mount.path.display()));
 
-    cluster.ok("cluster restart host-0 --keep-mounts");
-    eventually("its programs get errors", || file.sync_all().err());
-    assert_eq!(cluster.edit(&mount.session, "cat file"), "kept");
+    assert!(cluster.refused(UPGRADE, "invalid").contains("someone else has unmounted"));
+    file.write_all(b" on").unwrap();
+    cluster.pause(&mount);
+    assert_eq!(cluster.edit(&mount.session, "cat file"), "kept on");
+    cluster.ok(UPGRADE);
+}
+
+#[test]
+fn a_host_keeps_its_mounts_and_starts_again_without_its_cache_directory() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let mount = cluster.resume(&cluster.session("echo old >file"), "");
+    let disk = cluster.cluster_dir().join("nodes/host-0/disk");
+    cluster.sh(&format!("rm -r '{0}'; ln -s gone '{0}'", disk.display()));
+    cluster.ok(UPGRADE);
+    cluster.within(&mount, "echo new >>file");
+    cluster.pause(&mount);
+    cluster.ok("cluster restart host-0");
+    assert_eq!(cluster.edit(&mount.session, "cat file"), "old\nnew");
+}
+
+#[test]
+fn a_program_that_could_not_adopt_the_mounts_is_not_started() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    cluster.sh("cp \"$(command -v forklog)\" installed; ./installed cluster restart host-0");
+    let mount = cluster.resume(&cluster.session(""), "");
+    let install = |script: &str| {
+        std::fs::write(cluster.home().join("new"), format!("#!/bin/sh\n{script}\n")).unwrap();
+        cluster.sh("chmod +x new; mv new installed");
+    };
+    for (script, why) in [
+        ("echo broken >&2; exit 1", "would not start: broken"),
+        // The first release passes its check, and knows nothing of the offer.
+        ("exit 0", "cannot adopt"),
+        ("FORKLOG_HAND_OVER_FORMAT=0.0 exec forklog \"$@\"", "cannot adopt"),
+        // The first release makes no offer either.
+        ("unset FORKLOG_HAND_OVER_FORMAT; exec forklog \"$@\"", "cannot adopt"),
+        ("FORKLOG_HAND_OVER_IDENTITY=other exec forklog \"$@\"", "cannot change"),
+    ] {
+        install(script);
+        let refusal = cluster.refused(UPGRADE, "invalid");
+        assert!(refusal.contains(why), "{refusal}");
+        cluster.within(&mount, "echo >>file; sync file");
+    }
 }
 
 /// Repeats `step`, under a rain of handled signals, while the host is upgraded again and again.
@@ -42,7 +84,7 @@ fn through_upgrades(cluster: &Cluster, mut step: impl FnMut()) {
                 unsafe { libc::pthread_kill(stepper, libc::SIGURG) };
             }
         });
-        let upgrade = || _ = cluster.ok("cluster restart host-0 --keep-mounts");
+        let upgrade = || _ = cluster.ok(UPGRADE);
         let upgrades = scope.spawn(move || (0..40).for_each(|_| upgrade()));
         while !upgrades.is_finished() {
             step();
@@ -58,14 +100,30 @@ fn a_host_hears_every_signal_while_it_is_saving() {
 }
 
 #[test]
-fn a_hole_that_is_asked_for_during_an_upgrade_is_punched_after_it() {
+fn no_upgrade_saves_a_write_without_the_store_before_it() {
     let cluster = Cluster::with("--servers 1 --hosts 1");
-    let mount = cluster.resume(&cluster.session(""), "");
-    let file = File::create_new(mount.path.join("file")).unwrap();
+    let mount = cluster.resume(&cluster.session("truncate -s 8 stored written"), "");
+    let open = |name| File::options().read(true).write(true).open(mount.path.join(name)).unwrap();
+    let (stored, written, mut number) = (open("stored"), open("written"), 0);
+    let access = libc::PROT_READ | libc::PROT_WRITE;
+    // SAFETY: the kernel picks unused addresses.
+    let page = unsafe {
+        libc::mmap(std::ptr::null_mut(), 8, access, libc::MAP_SHARED, stored.as_raw_fd(), 0)
+    };
     through_upgrades(&cluster, || {
-        file.write_all_at(b"abc", 0).unwrap();
-        fallocate(&file, FallocateFlags::ZERO_RANGE, 1, 1).unwrap();
+        number += 1;
+        let digits: [u8; 8] = format!("{number:8}").into_bytes().try_into().unwrap();
+        // SAFETY: it is mapped and aligned.
+        unsafe { page.cast::<u64>().write_volatile(u64::from_ne_bytes(digits)) };
+        written.write_all_at(&digits, 0).unwrap();
     });
-    cluster.pause(&mount);
-    assert_eq!(cluster.edit(&mount.session, "tr '\\0' - <file"), "a-c");
+    // SAFETY: nothing uses it any more.
+    unsafe { libc::munmap(page, 8) };
+    for position in 1..=cluster.pause(&mount) {
+        let [stored, written] = ["stored", "written"].map(|name| {
+            let digits = cluster.ok(&format!("cat {}@{position} {name}", mount.session));
+            digits.trim().parse::<u64>().unwrap_or_default()
+        });
+        assert!([written, written + 1].contains(&stored), "{stored} and {written} at {position}");
+    }
 }

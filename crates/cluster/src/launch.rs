@@ -54,7 +54,12 @@ impl LocalCluster {
 
     pub(crate) fn start(&self, node: Node) -> Result<()> {
         let home = self.home_of(node);
-        files::make_dir(&self.disk_of(node), files::PRIVATE)?;
+        files::make_dir(&self.home_of(node), files::PRIVATE)?;
+        match (files::make_dir(&self.disk_of(node), files::PRIVATE), node) {
+            // A host does without a cache that is damaged.
+            (Err(_), Node::Host(_)) => {}
+            (made, _) => made?,
+        }
         let log = File::options().create(true).append(true).open(self.log_of(node));
         let mut command = self.command(node)?;
         command.stdin(Stdio::null()).stderr(log.map_err(files::failed("write to", &home))?);

@@ -148,15 +148,21 @@ impl LocalCluster {
         let process = self.process(node).ok_or_else(not_running)?;
         let (client, address) = (self.client()?, self.layout.address(node));
         let status = || client.servers().net().call(&address, &HostStatus {});
-        let before = retry(self.timeout, status).await?.hand_overs;
+        let before = retry(self.timeout, status).await?;
         process.signal(Signal::USR2)?;
         retry(self.timeout, || async {
             let now = status().await?;
             let waiting = || Error::unavailable(format!("{host} has not handed over"));
-            let is_done = now.hand_overs > before && now.ready;
-            is_done.then_some(()).ok_or_else(|| waiting().with_hint(self.last_words(node)))
+            if let Some(cause) =
+                now.hand_over_failure.filter(|_| now.failed_hand_overs > before.failed_hand_overs)
+            {
+                let message = format!("{host} could not be upgraded: {}", cause.message);
+                return Ok(Err(Error { message, ..cause }));
+            }
+            let is_done = now.hand_overs > before.hand_overs && now.ready;
+            is_done.then_some(Ok(())).ok_or_else(|| waiting().with_hint(self.last_words(node)))
         })
-        .await
+        .await?
     }
 
     /// Pauses what it can, unmounts and stops everything. `purge` removes the directory's data

@@ -3,6 +3,7 @@
 //! The successor is the same run of the host, so servers notice nothing. Everything is saved first:
 //! if the successor never starts, that is a crash which loses no write.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_protocol::node::Grant;
 use forklog_workspace::Remains;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedRwLockWriteGuard;
 use tokio::time::timeout;
@@ -19,13 +20,35 @@ use crate::host::Shared;
 use crate::lease::Lease;
 use crate::table::Ending;
 
-const VERSION: u8 = 1;
+/// Raise it with any change to the bytes of a [`Legacy`], so that an upgrade across it is refused.
+pub const LEGACY_FORMAT: u8 = 2;
+/// A mount whose save takes longer than this is frozen before the others, which then do not wait
+/// for it.
+const SLOW_SAVE: Duration = Duration::from_millis(500);
+
+/// How the hand-overs of one run have gone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HandOvers {
+    /// How many programs have followed the first.
+    pub successors: u32,
+    /// How many of those kept every mount.
+    pub done: u32,
+    pub failed: u32,
+    /// Why the last one failed.
+    pub failure: Option<Error>,
+}
+
+impl HandOvers {
+    pub fn fail(&mut self, cause: Error) {
+        (self.failed, self.failure) = (self.failed + 1, Some(cause));
+    }
+}
 
 /// What a host leaves to its successor.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Legacy {
     pub(crate) run: u64,
-    pub(crate) hand_overs: u32,
+    pub(crate) hand_overs: HandOvers,
     pub(crate) draining: bool,
     pub(crate) held: Vec<(Grant, Frozen)>,
     pub(crate) ended: Vec<(LeaseId, Ending)>,
@@ -43,13 +66,13 @@ impl Legacy {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![VERSION]).expect("a vector has room")
+        postcard::to_extend(self, vec![LEGACY_FORMAT]).expect("a vector has room")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let damaged = || Error::corrupt("what the last host process handed over is damaged");
         match bytes.split_first().ok_or_else(damaged)? {
-            (&VERSION, rest) => postcard::from_bytes(rest).map_err(|_| damaged()),
+            (&LEGACY_FORMAT, rest) => postcard::from_bytes(rest).map_err(|_| damaged()),
             (version, _) => Err(Error::invalid(format!(
                 "the last host process handed over in format {version}, which this one cannot read"
             ))),
@@ -70,15 +93,46 @@ impl Drop for Standstill {
     }
 }
 
+/// Counts the hand-over once each of the `inherited` mounts is served again, or has ended.
+pub async fn conclude(host: Arc<Shared>, inherited: Vec<LeaseId>) {
+    let mut lost = None;
+    for id in inherited {
+        let adopted = match host.table.get_or_end(id, || Error::internal("it was not inherited")) {
+            Ok(lease) => lease.path().await.map(drop),
+            Err(ending) => ending.map(drop),
+        };
+        if let Err(cause) = adopted {
+            lost = Some(Error::internal(format!("the upgrade ended the mount of {id}: {cause}")));
+        }
+    }
+    let hand_overs = &mut *host.hand_overs.lock();
+    match lost {
+        Some(cause) => hand_overs.fail(cause),
+        None => hand_overs.done += 1,
+    }
+}
+
 pub async fn prepare(host: &Shared, patience: Duration) -> Result<(Legacy, Standstill)> {
     let freeze_all = async {
+        let leases = host.table.leases();
+        let took = join_all(leases.iter().map(|lease| lease.save_ahead())).await;
+        let slow = leases.iter().zip(took).filter(|(_, took)| *took > SLOW_SAVE);
+        let slow: BTreeSet<_> = slow.map(|(lease, _)| lease.id).collect();
+
         host.mounter.make_way().await;
         let _calls = host.calls.clone().write_owned().await;
         let standstill = Standstill { leases: host.table.leases(), _calls };
-        let held = try_join_all(standstill.leases.iter().map(|lease| lease.freeze())).await?;
+        let mut held = Vec::new();
+        for is_slow in [true, false] {
+            let due = standstill.leases.iter().filter(|lease| slow.contains(&lease.id) == is_slow);
+            held.extend(try_join_all(due.map(|lease| lease.freeze())).await?);
+        }
+        host.mounter.finish_visits().await;
+        let mut hand_overs = host.hand_overs.lock().clone();
+        hand_overs.successors += 1;
         let legacy = Legacy {
             run: host.run.run,
-            hand_overs: host.hand_overs + 1,
+            hand_overs,
             draining: *host.draining.borrow(),
             held: held.into_iter().flatten().collect(),
             ended: host.table.endings(),

@@ -13,15 +13,16 @@ use forklog_protocol::{Address, Router, Servers};
 use forklog_tree::{Chunks, Tree};
 use forklog_workspace::{Limits, Mounter, Resources};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::hand_over::{self, Legacy, Standstill};
+use crate::hand_over::{self, HandOvers, Legacy, Standstill};
 use crate::heartbeat;
 use crate::hints::{Hints, Peers};
-use crate::lease::Lease;
+use crate::lease::{Lease, answer_after};
 use crate::table::Table;
 
 /// A fork can ask for a flush between a resume's commit and its `Mount`. Waiting this long lets
@@ -71,7 +72,7 @@ pub(crate) struct Shared {
     pub stopped: CancellationToken,
     /// Shared by whatever starts, saves or ends a lease. A hand-over takes it whole.
     pub calls: Arc<RwLock<()>>,
-    pub hand_overs: u32,
+    pub hand_overs: Mutex<HandOvers>,
     /// One task for each lease, which ends once it is unmounted.
     pub tenures: TaskTracker,
 }
@@ -80,11 +81,18 @@ impl Host {
     pub fn start(config: Config, parts: Parts) -> Self {
         let (hand_overs, draining, held, ended) = Default::default();
         let legacy = Legacy { run: parts.env.random(), hand_overs, draining, held, ended };
-        Self::inherit(config, parts, legacy)
+        Self::with(config, parts, legacy)
     }
 
     /// Carries on where [`hand_over`](Self::hand_over) stopped.
     pub fn inherit(config: Config, parts: Parts, legacy: Legacy) -> Self {
+        let leases = legacy.leases();
+        let host = Self::with(config, parts, legacy);
+        tokio::spawn(hand_over::conclude(host.0.clone(), leases));
+        host
+    }
+
+    fn with(config: Config, parts: Parts, legacy: Legacy) -> Self {
         let Legacy { run, hand_overs, draining, held, ended } = legacy;
         let Parts { env, servers, chunks, mounter, peers } = parts;
         let (name, address) = (config.name.clone(), config.address.clone());
@@ -97,8 +105,8 @@ impl Host {
             table: Table::default(),
             draining: watch::Sender::new(draining),
             calls: Arc::default(),
-            hand_overs,
-            heartbeats: AtomicU64::new(u64::from(hand_overs) << 40),
+            hand_overs: Mutex::new(hand_overs.clone()),
+            heartbeats: AtomicU64::new(u64::from(hand_overs.successors) << 40),
             known: CancellationToken::new(),
             stopped: CancellationToken::new(),
             tenures: TaskTracker::new(),
@@ -146,11 +154,19 @@ impl Host {
 
     pub fn status(&self) -> HostReport {
         let shared = &self.0;
+        let HandOvers {
+            done: hand_overs,
+            failed: failed_hand_overs,
+            failure: hand_over_failure,
+            ..
+        } = shared.hand_overs.lock().clone();
         HostReport {
             name: shared.run.name.clone(),
             ready: self.is_ready(),
             draining: *shared.draining.borrow(),
-            hand_overs: shared.hand_overs,
+            hand_overs,
+            failed_hand_overs,
+            hand_over_failure,
             unsaved_bytes: shared.resources.unsaved_bytes(),
             mounts: shared.table.leases().iter().filter_map(|lease| lease.report()).collect(),
         }
@@ -164,6 +180,11 @@ impl Host {
     /// Saves and freezes every mount, for a successor in this process to [`inherit`](Self::inherit).
     pub async fn hand_over(&self, patience: Duration) -> Result<(Legacy, Standstill)> {
         hand_over::prepare(&self.0, patience).await
+    }
+
+    /// Lets whoever asked for a hand-over see why there was none.
+    pub fn note_failed_hand_over(&self, cause: Error) {
+        self.0.hand_overs.lock().fail(cause);
     }
 
     /// Saves, releases and unmounts every lease. Whatever is not saved within `patience` is
@@ -216,7 +237,7 @@ impl Host {
         let never_held = || Error::fenced(format!("this host does not hold lease {lease}"));
         match table.get_or_end(lease, never_held) {
             Ok(lease) => lease.flush(then).await,
-            Err(ending) => ending,
+            Err(ending) => answer_after(lease, ending, then),
         }
     }
 }

@@ -8,6 +8,7 @@ use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
 use forklog_protocol::node::{AfterFlush, Grant, MountReport, Release};
 use forklog_workspace::{Mounted, Workspace};
 use tokio::sync::SetOnce;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::hand_over::Frozen;
@@ -54,22 +55,20 @@ impl Lease {
     }
 
     pub async fn flush(&self, then: AfterFlush) -> Result<Position> {
-        let workspace = match self.opened().await {
-            Ok(open) => &open.workspace,
-            Err(ending) => return ending.map_err(as_fenced),
-        };
-        let saved = match then {
-            AfterFlush::CarryOn => workspace.save().await.ok(),
-            AfterFlush::Fork => workspace.save_for_fork().await.ok(),
-            AfterFlush::Pause => {
+        let saved = match (self.opened().await, then) {
+            (Err(_), _) => None,
+            (Ok(open), AfterFlush::CarryOn) => open.workspace.save().await.ok(),
+            (Ok(open), AfterFlush::Fork) => open.workspace.save_for_fork().await.ok(),
+            (Ok(_), AfterFlush::Pause) => {
                 self.pause_wanted.cancel();
                 None
             }
         };
-        // A save fails only when the lease is ending, and a pause may yet have saved everything.
+        // A save fails only when the lease is ending. Saying so at once would have the server end it
+        // under a pause that is still saving.
         match saved {
             Some(position) => Ok(position),
-            None => self.ending.wait().await.clone(),
+            None => answer_after(self.id, self.ending.wait().await.clone(), then),
         }
     }
 
@@ -80,30 +79,47 @@ impl Lease {
         let _ = self.revoked.set(cause);
     }
 
+    /// Does most of the saving for a hand-over while programs carry on. Returns how long it took.
+    pub async fn save_ahead(&self) -> Duration {
+        let started = Instant::now();
+        if let Ok(open) = self.opened().await {
+            // The freeze meets any failure again.
+            let _ = open.workspace.save().await;
+        }
+        started.elapsed()
+    }
+
     /// What a successor needs to carry on with it, unless it has ended.
     pub async fn freeze(&self) -> Result<Option<(Grant, Frozen)>> {
         let Ok(Open { workspace, mount }) = self.opened().await else { return Ok(None) };
         let freeze = async {
-            // Programs carry on while most of the saving is done.
-            workspace.save().await?;
+            mount.quiesce().await?;
+            let last_save = workspace.freeze().await?;
             let mount = mount.freeze().await?;
-            Ok(Frozen { mount, workspace: workspace.hand_over().await? })
+            Ok(Frozen { mount, workspace: workspace.hand_over(last_save).await? })
         };
         let mut grant = self.grant.clone();
         grant.files.owner = Some(workspace.owner());
-        match freeze.await {
+        // A lease that ends for a cause of its own is no reason to give up.
+        let frozen = tokio::select! {
+            biased;
+            _ = workspace.failed() => None,
+            frozen = freeze => Some(frozen),
+        };
+        match frozen {
             // Left frozen, it would outlast the `exec` with nobody to serve it.
-            Err(Error { kind: ErrorKind::Fenced, .. }) => {
-                mount.thaw();
+            None | Some(Err(Error { kind: ErrorKind::Fenced, .. })) => {
+                self.thaw();
                 Ok(None)
             }
-            frozen => Ok(Some((grant, frozen?))),
+            Some(frozen) => Ok(Some((grant, frozen?))),
         }
     }
 
     pub fn thaw(&self) {
         if let Some(open) = self.open.get() {
             open.mount.thaw();
+            open.workspace.thaw();
         }
     }
 
@@ -206,6 +222,14 @@ impl Lease {
     fn end(&self, host: &Shared, ending: Ending) {
         host.table.end(self.id, ending.clone().map_err(as_fenced));
         let _ = self.ending.set(ending);
+    }
+}
+
+/// A pause's last save does not vouch for what programs have stored to mapped pages since.
+pub fn answer_after(id: LeaseId, ending: Ending, then: AfterFlush) -> Result<Position> {
+    match (ending, then) {
+        (Ok(_), AfterFlush::CarryOn) => Err(paused(id)),
+        (ending, _) => ending.map_err(as_fenced),
     }
 }
 

@@ -10,6 +10,6 @@ mod lease;
 mod table;
 
 pub use forklog_workspace::Limits;
-pub use hand_over::{Legacy, Standstill};
+pub use hand_over::{LEGACY_FORMAT, Legacy, Standstill};
 pub use hints::Peers;
 pub use host::{Config, Host, Parts};

@@ -1,5 +1,7 @@
 //! The messages of the kernel's FUSE protocol that a mount uses, laid out as in `<linux/fuse.h>`.
 
+use std::ops::Range;
+
 use rustix::io::Errno;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -90,8 +92,8 @@ pub mod notice {
 
 pub const FOPEN_KEEP_CACHE: u32 = 1 << 1;
 pub const FOPEN_NOFLUSH: u32 = 1 << 5;
-/// The write is of pages that were dirtied through `mmap`.
-pub const WRITE_CACHE: u32 = 1 << 0;
+const WRITE_CACHE: u32 = 1 << 0;
+const WRITE_LOCKOWNER: u32 = 1 << 1;
 pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
 /// The caller who sets an access control list is not in the file's group.
 pub const SETXATTR_ACL_KILL_SGID: u32 = 1 << 0;
@@ -182,9 +184,45 @@ const _: () = {
     assert!(size_of::<StatfsOut>() == 80 && size_of::<StatxOut>() == 288);
 };
 
-pub fn writes_mapped_pages(header: InHeader, mut args: Args<'_>) -> bool {
-    header.opcode == opcode::WRITE
-        && args.take().is_ok_and(|write: TransferIn| write.flags & WRITE_CACHE != 0)
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WriteKind {
+    /// The kernel has copied a program's bytes to its pages, and sends them from there.
+    Cached,
+    /// It sends a program's bytes and leaves its pages out, as `O_DIRECT` asks.
+    Direct,
+    /// It sends pages that were dirtied through `mmap`.
+    WriteBack,
+}
+
+impl TransferIn {
+    pub fn range(self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.size.into())
+    }
+
+    /// The file's flags cannot tell, since a direct write may go on as a cached one.
+    pub fn write_kind(self) -> WriteKind {
+        match self.flags & (WRITE_CACHE | WRITE_LOCKOWNER) {
+            0 => WriteKind::Cached,
+            WRITE_LOCKOWNER => WriteKind::Direct,
+            _ => WriteKind::WriteBack,
+        }
+    }
+}
+
+pub fn write_of_kind(header: InHeader, mut args: Args<'_>, kind: WriteKind) -> Option<TransferIn> {
+    let write: TransferIn = (header.opcode == opcode::WRITE).then(|| args.take().ok())??;
+    (write.write_kind() == kind).then_some(write)
+}
+
+pub fn writes_mapped_pages(header: InHeader, args: Args<'_>) -> bool {
+    write_of_kind(header, args, WriteKind::WriteBack).is_some()
+}
+
+/// The kernel asks this before it writes to a file or truncates it, unless it has written to the
+/// file since it was last given the file's attributes.
+pub fn asks_for_capabilities(header: InHeader, mut args: Args<'_>) -> bool {
+    header.opcode == opcode::GETXATTR
+        && args.take::<Size>().and_then(|_| args.name()) == Ok(b"security.capability")
 }
 
 /// What is left of a request.

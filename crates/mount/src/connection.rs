@@ -8,7 +8,7 @@ use forklog_workspace::Workspace;
 use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
-use crate::abi::{self, Args, InHeader, opcode};
+use crate::abi::{self, Args, InHeader, WriteKind, opcode};
 use crate::cookies::Cookies;
 use crate::device::{Answer, Device, answer_with};
 use crate::habits::Watch;
@@ -16,9 +16,10 @@ use crate::lookups::Lookups;
 use crate::nodes::ino_of;
 use crate::notices::Notices;
 use crate::operations::Operation;
-use crate::parking::{Parked, Parking};
+use crate::stale_pages::StalePages;
 use crate::visitors::Visitors;
-use crate::waiting::Waiting;
+use crate::waiting::{Request, Waiting};
+use crate::write_order::WriteOrder;
 
 /// What a mount answers from.
 #[derive(Clone)]
@@ -37,14 +38,24 @@ pub struct Connection {
     pub lookups: Mutex<Lookups>,
     pub cookies: Mutex<Cookies>,
     pub watch: Mutex<Watch>,
-    pub parking: Parking,
-    notices: Notices,
+    pub notices: Notices,
+    pub write_order: WriteOrder,
+    pub stale: Arc<StalePages>,
+    /// Shared by each crawl and eviction, which need the mount to be served.
+    pub visits: Arc<tokio::sync::RwLock<()>>,
+    /// Shared while the kernel is dropping a file's pages.
+    pub evictions: Arc<tokio::sync::RwLock<()>>,
     waiting: Waiting,
     /// Shared from before a request is read until it is answered or waiting.
     intake: RwLock<()>,
+    /// Held while a request is read and its place in the order is noted.
+    reading: Mutex<()>,
     /// While set, requests stay in the kernel.
     is_frozen: AtomicBool,
+    /// The requests that were waiting when it froze.
+    recalled: Mutex<Vec<Request>>,
     page_writes: AtomicU64,
+    hears_syncfs: AtomicBool,
 }
 
 impl Connection {
@@ -56,7 +67,13 @@ impl Connection {
             lookups: Mutex::default(),
             cookies: Mutex::default(),
             watch: Mutex::default(),
-            parking: Parking::default(),
+            write_order: WriteOrder::default(),
+            stale: Arc::default(),
+            visits: Arc::default(),
+            evictions: Arc::default(),
+            reading: Mutex::default(),
+            recalled: Mutex::default(),
+            hears_syncfs: AtomicBool::default(),
             notices: Notices::default(),
             waiting: Waiting::default(),
             intake: RwLock::default(),
@@ -91,19 +108,34 @@ impl Connection {
         self.waiting.answered(|waiter| waiter.writes_pages).await;
     }
 
-    /// Returns once every request that has been read from the kernel is answered.
-    pub async fn all_answered(&self) {
+    /// Whether the kernel has passed on a flush's `syncfs`.
+    pub fn hears_syncfs(&self) -> bool {
+        self.hears_syncfs.load(Ordering::Relaxed)
+    }
+
+    /// Stops taking requests, and returns those that wait, none of which has changed anything.
+    pub async fn freeze(&self) -> Vec<Request> {
+        self.is_frozen.store(true, Ordering::SeqCst);
         drop(self.intake.write());
+        self.waiting.recall_all();
         self.waiting.answered(|_| true).await;
+        self.recalled.lock().clone()
     }
 
-    pub fn is_frozen(&self) -> bool {
-        self.is_frozen.load(Ordering::SeqCst)
+    /// Takes over what a predecessor's [`Self::freeze`] returned, to serve at the next thaw.
+    pub fn inherit(&self, requests: Vec<Request>) {
+        requests.iter().for_each(|request| self.note_write(request.header(), request.args()));
+        *self.recalled.lock() = requests;
     }
 
-    /// Returns whether it was.
-    pub fn set_frozen(&self, is_frozen: bool) -> bool {
-        self.is_frozen.swap(is_frozen, Ordering::SeqCst)
+    /// Serves the recalled requests. Returns whether it was frozen.
+    pub fn thaw(self: &Arc<Self>) -> bool {
+        let (was_frozen, recalled) = {
+            let recalled = &mut *self.recalled.lock();
+            (self.is_frozen.swap(false, Ordering::SeqCst), std::mem::take(recalled))
+        };
+        recalled.iter().for_each(|request| self.serve_again(request));
+        was_frozen
     }
 
     pub fn is_visitor(&self, header: InHeader) -> bool {
@@ -117,10 +149,23 @@ impl Connection {
         serve: impl FnOnce(InHeader, Args<'_>),
     ) -> Result<(), Errno> {
         let _intake = self.intake.read();
-        if self.is_frozen() {
+        if self.is_frozen.load(Ordering::SeqCst) {
             return Err(Errno::AGAIN);
         }
-        self.device.receive(buffer).map(|(header, args)| serve(header, args))
+        let reading = self.reading.lock();
+        let (header, args) = self.device.receive(buffer)?;
+        self.stale.note_request(header);
+        self.note_write(header, args);
+        drop(reading);
+        serve(header, args);
+        Ok(())
+    }
+
+    fn note_write(&self, header: InHeader, args: Args<'_>) {
+        if let Some(write) = abi::write_of_kind(header, args, WriteKind::Cached) {
+            self.write_order.begin(header, write.range());
+            self.stale.note_writable(ino_of(header.node));
+        }
     }
 
     /// The thread must have entered the Tokio runtime.
@@ -135,10 +180,7 @@ impl Connection {
                 return self.forget((0..count).map_while(|_| args.take().ok()));
             }
             opcode::INTERRUPT => {
-                let unique = args.take().unwrap_or_default();
-                // Only a request that is being served can be given up.
-                self.serve_parked(self.parking.remove_if_dying(unique));
-                if self.parking.has(unique) || self.waiting.signal(unique) {
+                if self.waiting.signal(args.take().unwrap_or_default()) {
                     return;
                 }
                 // Another thread may be about to make it wait. The kernel asks again if so.
@@ -148,8 +190,10 @@ impl Connection {
             opcode::OPEN | opcode::OPENDIR | opcode::FLUSH => Err(Errno::NOSYS),
             opcode::RELEASE => Ok(Vec::new()),
             // A save is flushing mapped pages, and must not wait for another save.
-            opcode::SYNCFS if self.is_visitor(header) => Ok(Vec::new()),
-            opcode::FALLOCATE if self.parking.park(header, args) => return,
+            opcode::SYNCFS if self.is_visitor(header) => {
+                self.hears_syncfs.store(true, Ordering::Relaxed);
+                Ok(Vec::new())
+            }
             _ => return self.serve_files(header, args),
         };
         self.device.answer(header.unique, answer);
@@ -160,23 +204,22 @@ impl Connection {
             Shown::ToAll(files) => self.start(header, args, files),
             Shown::ToVisitors(files) if self.is_visitor(header) => self.start(header, args, files),
             Shown::ToVisitors(_) | Shown::Nothing => {
-                self.device.answer(header.unique, answer_blank(header));
+                self.answer(header, answer_blank(header));
             }
         }
     }
 
-    /// Serves what was parked, and parks no more.
-    pub fn unpark(self: &Arc<Self>) {
-        self.serve_parked(self.parking.close());
+    fn serve_again(self: &Arc<Self>, request: &Request) {
+        self.serve_files(request.header(), request.args());
+        // The kernel tells of one signal only, and that may have come already.
+        self.waiting.signal(request.header().unique);
     }
 
-    fn serve_parked(self: &Arc<Self>, requests: impl IntoIterator<Item = Parked>) {
-        for parked in requests {
-            let Some((header, args)) = parked.request() else { continue };
-            self.serve_files(header, args);
-            // The kernel tells of one signal only, and that may have come while it was parked.
-            self.waiting.signal(header.unique);
+    fn answer(&self, header: InHeader, answer: Answer) {
+        if header.opcode == opcode::WRITE && self.write_order.end(header) && answer.is_err() {
+            self.stale.mark(ino_of(header.node));
         }
+        self.device.answer(header.unique, answer);
     }
 
     fn forget(&self, references: impl IntoIterator<Item = abi::ForgetOne>) {
@@ -187,6 +230,7 @@ impl Connection {
             let ino = ino_of(node);
             if let (true, Shown::ToAll(files)) = (lookups.remove(ino, count), &shown) {
                 files.forget(ino);
+                self.stale.forget(ino);
             }
         }
     }
@@ -194,21 +238,10 @@ impl Connection {
     /// Runs an operation here, which is the whole of it if all that it needs is in memory.
     /// Handing it to another thread would cost more than it does.
     fn start(self: &Arc<Self>, header: InHeader, args: Args<'_>, files: Workspace) {
-        let (this, body) = (self.clone(), args.0.to_vec());
+        let request = Request::new(header, args);
+        let (this, kept) = (self.clone(), request.clone());
         let mut operation = Box::pin(async move {
-            let Self { device, lookups, cookies, notices, watch, .. } = &*this;
-            Operation {
-                header,
-                args: Args(&body),
-                device,
-                files: &files,
-                lookups,
-                cookies,
-                notices,
-                watch,
-            }
-            .run()
-            .await
+            Operation { header, args: kept.args(), connection: &this, files: &files }.run().await
         });
         let writes_pages = abi::writes_mapped_pages(header, args);
         if writes_pages {
@@ -217,19 +250,38 @@ impl Connection {
         if let Poll::Ready(answer) =
             operation.as_mut().poll(&mut Context::from_waker(Waker::noop()))
         {
-            return self.device.answer(header.unique, answer);
+            return self.answer(header, answer);
         }
         let waiter = self.waiting.add(header.unique, header.thread, writes_pages);
         let this = self.clone();
         tokio::spawn(async move {
             let answer = tokio::select! {
                 biased;
-                answer = operation => answer,
-                errno = waiter.abandoned() => Err(errno),
+                answer = operation => Some(answer),
+                errno = waiter.abandoned() => {
+                    if header.opcode == opcode::FSYNC {
+                        drop(this.evictions.write().await);
+                    }
+                    Some(Err(errno))
+                }
+                () = waiter.recalled.cancelled() => None,
             };
-            this.device.answer(header.unique, answer);
+            let Some(answer) = answer else { return this.put_aside(request) };
+            this.answer(header, answer);
             this.waiting.remove(header.unique);
         });
+    }
+
+    fn put_aside(self: &Arc<Self>, request: Request) {
+        let mut recalled = self.recalled.lock();
+        self.waiting.remove(request.header().unique);
+        if self.is_frozen.load(Ordering::SeqCst) {
+            recalled.push(request);
+        } else {
+            // The hand-over was given up meanwhile.
+            drop(recalled);
+            self.serve_again(&request);
+        }
     }
 }
 
@@ -239,7 +291,8 @@ fn answer_blank(header: InHeader) -> Answer {
         (opcode::GETATTR, abi::ROOT) => {
             let attr = abi::Attr {
                 ino: abi::ROOT,
-                mode: libc::S_IFDIR | 0o555,
+                // With no bits for the group, the kernel does not ask for an access control list.
+                mode: libc::S_IFDIR | 0o505,
                 nlink: 2,
                 ..Default::default()
             };

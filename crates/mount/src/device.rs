@@ -16,6 +16,8 @@ use crate::nodes::node_of;
 const TRANSFER_BYTES_MAX: usize = 1 << 20;
 /// The kernel refuses to put any request in a buffer that the largest write would not fit.
 pub const REQUEST_BYTES_MAX: usize = TRANSFER_BYTES_MAX + 4096;
+/// How many write-backs and reads ahead the kernel may queue, which is all that it can.
+pub const BACKGROUND_REQUESTS_MAX: u16 = u16::MAX;
 /// Keeps an answer well within the number of pieces that one `writev` takes.
 const PIECES_MAX: usize = 256;
 
@@ -81,8 +83,8 @@ impl Device {
             flags: agreed as u32,
             flags2: (agreed >> 32) as u32,
             // Nothing is held back in the kernel, so requests arrive in the order of their making.
-            max_background: u16::MAX,
-            congestion_threshold: u16::MAX,
+            max_background: BACKGROUND_REQUESTS_MAX,
+            congestion_threshold: BACKGROUND_REQUESTS_MAX,
             max_write: TRANSFER_BYTES_MAX as u32,
             max_pages: (TRANSFER_BYTES_MAX / 4096) as u16,
             time_gran: 1,

@@ -37,7 +37,7 @@ pub async fn crawl(
     let Ok(sole_crawl) = mount.crawling.clone().try_lock_owned() else {
         return Err(Errno::ALREADY.into());
     };
-    let visiting = mount.visits.clone().read_owned().await;
+    let visiting = mount.connection.visits.clone().read_owned().await;
     if mount.halts_crawls.load(SeqCst) {
         return Err(Errno::CANCELED.into());
     }

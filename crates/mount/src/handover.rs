@@ -1,29 +1,38 @@
 //! Carries a mount through an `exec` of its daemon. Programs wait meanwhile, and notice nothing.
 //!
+//! The workspace is frozen first, with an ordinary cut. Requests that come after that cut wait, and
+//! are handed over as the kernel sent them, so the last save is a state that programs really saw.
+//!
 //! The device stays open in the one process throughout, so a crash at any step still aborts the
 //! mount at once.
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_workspace::Workspace;
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::connection::{Connection, Shown};
 use crate::cookies::Cookies;
 use crate::device::Device;
 use crate::lookups::Lookups;
-use crate::mount::{Mount, failed, poll_until};
-use crate::parking::Parked;
+use crate::mount::{Mount, blocking, failed};
 use crate::place::Place;
 use crate::site::Site;
+use crate::stale_pages::FrozenStalePages;
+use crate::waiting::Request;
 
 /// It also stands for what the kernel was told: the features agreed, and how inodes get their ids.
-const VERSION: u8 = 3;
+pub const FROZEN_FORMAT: u8 = 3;
+/// A visit can be waiting for a program that waits for a new visit, so those are let in this often.
+const QUIESCE_RETRY: Duration = Duration::from_millis(100);
 /// The device numbers of `/dev/fuse`.
 const FUSE_DEVICE: (u32, u32) = (10, 229);
 const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
@@ -32,17 +41,18 @@ const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
 struct Frozen {
     device: RawFd,
     lookups: Lookups,
-    parked: Vec<Parked>,
+    requests: Vec<Request>,
     cookies: Cookies,
+    stale: FrozenStalePages,
 }
 
 impl Frozen {
     fn encode(&self) -> Bytes {
-        postcard::to_extend(self, vec![VERSION]).expect("a Vec has room").into()
+        postcard::to_extend(self, vec![FROZEN_FORMAT]).expect("a Vec has room").into()
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let Some((&VERSION, rest)) = bytes.split_first() else {
+        let Some((&FROZEN_FORMAT, rest)) = bytes.split_first() else {
             return Err(Error::invalid("the mount was frozen by an incompatible version"));
         };
         postcard::from_bytes(rest)
@@ -51,37 +61,56 @@ impl Frozen {
 }
 
 impl Mount {
-    pub async fn freeze(self: &Arc<Self>) -> Result<Bytes> {
+    /// `path` is where a successor will look for the mount.
+    pub async fn quiesce(self: &Arc<Self>, path: PathBuf) -> Result<()> {
+        let this = self.clone();
+        blocking(move || this.check_is_mounted(path)).await?;
         self.halts_crawls.store(true, SeqCst);
-        self.connection.parking.open(Vec::new());
-        self.connection.all_answered().await;
-        self.hole_watches.all_finished().await;
-        {
-            let no_other_visits = Arc::new(self.visits.clone().write_owned().await);
-            self.flush_holding(no_other_visits.clone()).await?;
-            self.site.workers.remove(&self.connection);
-            self.connection.set_frozen(true);
+        loop {
+            if let Ok(no_visits) =
+                timeout(QUIESCE_RETRY, self.connection.visits.clone().write_owned()).await
+            {
+                *self.quiesced.lock() = Some(no_visits);
+                return Ok(());
+            }
         }
-        self.connection.all_answered().await;
-        // An `exec` waits for every thread, and a visitor for an answer that would never come.
-        poll_until(|| self.site.visitors.are_idle()).await;
-        let device = self.connection.device.as_fd();
+    }
+
+    pub async fn freeze(&self) -> Result<Bytes> {
+        let connection = &self.connection;
+        self.site.workers.remove(connection);
+        let requests = connection.freeze().await;
+        let device = connection.device.as_fd();
         fcntl_setfd(device, FdFlags::empty()).map_err(|errno| failed(errno.into()))?;
-        let lookups = self.connection.lookups.lock().clone();
-        let parked = self.connection.parking.list();
-        let cookies = self.connection.cookies.lock().clone();
-        Ok(Frozen { device: device.as_raw_fd(), lookups, parked, cookies }.encode())
+        let frozen = Frozen {
+            device: device.as_raw_fd(),
+            lookups: connection.lookups.lock().clone(),
+            requests,
+            cookies: connection.cookies.lock().clone(),
+            stale: connection.stale.freeze(),
+        };
+        Ok(frozen.encode())
     }
 
     pub fn thaw(&self) {
         self.halts_crawls.store(false, SeqCst);
         let _ = fcntl_setfd(&self.connection.device, FdFlags::CLOEXEC);
-        if self.connection.set_frozen(false)
+        if self.connection.thaw()
             && let Err(error) = self.site.workers.add(&self.connection)
         {
             tracing::error!(%error, "could not serve a mount again");
         }
-        self.connection.unpark();
+        self.quiesced.lock().take();
+    }
+
+    /// Flushing the bare directory would succeed, and bring no mapped page. Blocks.
+    fn check_is_mounted(&self, path: PathBuf) -> Result<()> {
+        let visited = path.clone();
+        match self.root.visit(move |_| Ok(rustix::fs::statfs(visited)?.f_type)) {
+            Ok(FUSE_MAGIC) => Ok(()),
+            _ => Err(Error::invalid(format!("someone else has unmounted {}", path.display()))
+                .with_hint("pause its lease, and upgrade again")),
+        }
     }
 
     /// Blocks.
@@ -91,20 +120,19 @@ impl Mount {
         workspace: Workspace,
         frozen: &[u8],
     ) -> Result<Arc<Self>> {
-        let Frozen { device, lookups, parked, cookies } = Frozen::decode(frozen)?;
+        let Frozen { device, lookups, requests, cookies, stale } = Frozen::decode(frozen)?;
         let connection = Connection::new(Device(inherit(device)?), site.visitors.clone());
         *connection.lookups.lock() = lookups;
         *connection.cookies.lock() = cookies;
-        connection.parking.open(parked);
+        connection.stale.inherit(stale);
+        connection.inherit(requests);
         connection.show(Shown::ToAll(workspace));
         let place = Place::published(&site.dir, site.next_number(), lease);
+        // These go first, since the kernel would repeat an interrupt for one until it was served.
+        connection.thaw();
+        let path = place.path();
         let mount = Self::serve(site, place, Ok(connection))?;
-        // Flushing the bare directory would succeed, and bring no mapped page.
-        let found = mount.root.visit(|root| Ok(rustix::fs::fstatfs(root)?)).map_err(failed)?;
-        if found.f_type != FUSE_MAGIC {
-            return Err(Error::invalid("someone else has unmounted it"));
-        }
-        mount.connection.unpark();
+        mount.check_is_mounted(path)?;
         Ok(mount)
     }
 
@@ -139,7 +167,7 @@ mod tests {
     use super::*;
 
     fn sample() -> Vec<u8> {
-        [&[3, 18, 1, 1, 0, 3][..], &[0; 30], &[1, 2, 7, 7], &[5, 1, 1, b'a']].concat()
+        [&[3, 18, 1, 1, 0, 3][..], &[0; 30], &[1, 2, 7, 7], &[5, 1, 1, b'a'], &[0; 5]].concat()
     }
 
     #[test]
@@ -147,7 +175,7 @@ mod tests {
         let mut frozen = Frozen::decode(&sample()).unwrap();
         assert_eq!((frozen.device, frozen.encode()), (9, sample().into()));
         assert!(frozen.lookups.remove(33, 3));
-        assert_eq!(frozen.parked[0].0, [7, 7]);
+        assert_eq!(*frozen.requests[0].0, [7, 7]);
         assert!(Frozen::decode(&[&[4], &sample()[1..]].concat()).is_err());
     }
 
@@ -158,7 +186,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn damage_is_an_error_or_another_state(at in 0..44usize, junk: Vec<u8>) {
+        fn damage_is_an_error_or_another_state(at in 0..49usize, junk: Vec<u8>) {
             let mut bytes = sample();
             bytes.splice(at..(at + junk.len()).min(bytes.len()), junk);
             if let Ok(frozen) = Frozen::decode(&bytes) {

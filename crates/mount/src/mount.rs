@@ -2,19 +2,20 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use forklog_core::{Error, LeaseId, Result};
 use parking_lot::Mutex;
-use tokio::sync::RwLock;
+use tokio::sync::OwnedRwLockWriteGuard;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::attach::Kind;
 use crate::connection::Connection;
 use crate::device::Device;
-use crate::hole_watch::HoleWatches;
+use crate::eviction::evict_stale_files;
 use crate::place::Place;
 use crate::site::Site;
 use crate::visitors::Root;
@@ -23,11 +24,11 @@ pub struct Mount {
     pub connection: Arc<Connection>,
     pub root: Root,
     pub site: Arc<Site>,
-    /// Shared by each flush and crawl, which need the mount to be served.
-    pub visits: Arc<RwLock<()>>,
+    /// Keeps visits out during a hand-over.
+    pub quiesced: Mutex<Option<OwnedRwLockWriteGuard<()>>>,
     pub crawling: Arc<tokio::sync::Mutex<()>>,
     pub halts_crawls: Arc<AtomicBool>,
-    pub hole_watches: HoleWatches,
+    evicting: OnceLock<AbortOnDropHandle<()>>,
     /// `None` once unmounted.
     place: Mutex<Option<Place>>,
 }
@@ -62,18 +63,19 @@ impl Mount {
             Ok(served) => served,
             Err(error) => return place.unmount().and(Err(error)),
         };
-        let (site, place) = (site.clone(), Mutex::new(Some(place)));
-        let (visits, crawling, halts_crawls, hole_watches) = Default::default();
-        Ok(Arc::new(Self {
+        let mount = Arc::new(Self {
             connection,
             root,
-            site,
-            visits,
-            crawling,
-            halts_crawls,
-            hole_watches,
-            place,
-        }))
+            site: site.clone(),
+            quiesced: Mutex::default(),
+            crawling: Arc::default(),
+            halts_crawls: Arc::default(),
+            evicting: OnceLock::new(),
+            place: Mutex::new(Some(place)),
+        });
+        let evict = evict_stale_files(mount.connection.stale.clone(), Arc::downgrade(&mount));
+        mount.evicting.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(evict)));
+        Ok(mount)
     }
 
     /// Moves the mount to its lease's path, unless it is there, and returns that.

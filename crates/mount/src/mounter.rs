@@ -8,7 +8,7 @@ use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, LeaseId, Result};
 use forklog_protocol::api::Owner;
 use forklog_tree::Tree;
-use forklog_workspace::{Errno, FsResult, HoleWatch, Mounted, Mounter, Workspace};
+use forklog_workspace::{Mounted, Mounter, Workspace};
 use parking_lot::Mutex;
 
 use crate::attach::check;
@@ -117,6 +117,10 @@ impl Mounter for Fuse {
         self.site.visitors.reaper.finish().await;
     }
 
+    async fn finish_visits(&self) {
+        poll_until(|| self.site.visitors.are_idle()).await;
+    }
+
     async fn adopt(
         &self,
         lease: LeaseId,
@@ -164,8 +168,14 @@ impl Mounted for Leased {
         self.mount()?.flush_mapped_pages().await
     }
 
-    async fn watch_hole(&self, ino: u64) -> FsResult<Option<Arc<dyn HoleWatch>>> {
-        self.mount().or(Err(Errno::IO))?.watch_hole(ino).await
+    async fn evict_stale_pages(&self) {
+        if let Ok(mount) = self.mount() {
+            mount.connection.stale.evicted().await;
+        }
+    }
+
+    async fn quiesce(&self) -> Result<()> {
+        self.mount()?.quiesce(self.path.clone()).await
     }
 
     async fn freeze(&self) -> Result<Bytes> {

@@ -1,23 +1,21 @@
 //! Turns each request of the kernel into a call on a workspace, and its result into an answer.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use forklog_protocol::api::Owner;
 use forklog_tree::is_acl;
 use forklog_workspace::{
-    Allocation, Attr, DirEntry, ListFrom, NewFile, RenameMode, Seek, Workspace, XattrMode,
+    Attr, DirEntry, ListFrom, NewFile, RenameMode, Seek, Workspace, XattrMode,
 };
-use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, RenameFlags, XattrFlags};
+use rustix::fs::{RenameFlags, XattrFlags};
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
 use crate::abi::{self, Args, InHeader, opcode};
 use crate::attributes::{FOREVER_SECONDS, attributes, change, entry_out, extended_attributes};
-use crate::cookies::Cookies;
-use crate::device::{Answer, Device, answer_with};
-use crate::habits::Watch;
-use crate::hole_watch::fires_watches;
-use crate::lookups::Lookups;
+use crate::connection::Connection;
+use crate::device::{Answer, answer_with};
 use crate::nodes::ino_of;
 use crate::notices::Notices;
 
@@ -29,18 +27,18 @@ const DONE: Answer = Ok(Vec::new());
 pub struct Operation<'a> {
     pub header: InHeader,
     pub args: Args<'a>,
-    pub device: &'a Device,
+    pub connection: &'a Arc<Connection>,
     pub files: &'a Workspace,
-    pub lookups: &'a Mutex<Lookups>,
-    pub cookies: &'a Mutex<Cookies>,
-    pub notices: &'a Notices,
-    pub watch: &'a Mutex<Watch>,
 }
 
 impl Operation<'_> {
     pub async fn run(self) -> Answer {
-        let Self { device, notices, header, args, .. } = self;
+        let Self { connection, header, args, files } = self;
+        let Connection { device, notices, .. } = &**connection;
         notices.note_request(header);
+        if let Some(answer) = connection.answer_visit(header, args, files).await {
+            return answer;
+        }
         let answer = self.carry_out().await?;
         notices.tell_of_change(device, header, args);
         Ok(answer)
@@ -86,35 +84,25 @@ impl Operation<'_> {
                 let abi::TransferIn { offset, size, .. } = self.args.take()?;
                 files.read(ino, offset, size).await
             }
-            opcode::WRITE => {
-                let abi::TransferIn { offset, size, flags, .. } = self.args.take()?;
-                let data = self.args.bytes(size)?;
-                match flags & abi::WRITE_CACHE {
-                    0 => {
-                        files.write(ino, offset, data, flags & abi::WRITE_KILL_SUIDGID != 0).await?
-                    }
-                    _ => files.write_back(ino, offset, data).await?,
-                }
-                answer_with(abi::Size { size, padding: 0 })
-            }
-            opcode::FALLOCATE => {
-                let abi::FallocateIn { offset, len, mode, .. } = self.args.take()?;
-                // Here the kernel does not say whether the caller may keep set-id bits.
-                let drop_privileges = self.header.uid != 0;
-                let how = allocation(mode, self.header.thread)?;
-                files.allocate(ino, offset, len, how, drop_privileges).await.and(DONE)
-            }
+            opcode::WRITE => self.connection.write(self.header, self.args, files).await,
+            opcode::FALLOCATE => self.connection.allocate(self.header, self.args, files).await,
             opcode::LSEEK => {
                 let abi::LseekIn { offset, whence, .. } = self.args.take()?;
                 let to = if whence == libc::SEEK_DATA { Seek::Data } else { Seek::Hole };
                 answer_with(files.seek(ino, offset, to).await?)
             }
             opcode::FSYNC | opcode::FSYNCDIR | opcode::SYNCFS => {
-                files.save().await.or(Err(Errno::IO)).and(DONE)
+                files.fsync().await?;
+                Box::pin(self.connection.evict_for(self.header)).await;
+                DONE
             }
             opcode::STATFS => statistics(files),
 
             opcode::GETXATTR => {
+                if abi::asks_for_capabilities(self.header, self.args) {
+                    self.connection.stale.note_writable(ino);
+                    files.pass_gate().await;
+                }
                 let room: abi::Size = self.args.take()?;
                 fit(room, vec![files.get_xattr(ino, self.args.name()?).await?])
             }
@@ -146,18 +134,18 @@ impl Operation<'_> {
 
     /// Hands the kernel a reference to an inode.
     fn entry(&self, attr: Attr) -> Answer {
-        self.lookups.lock().add(attr.ino);
+        self.connection.lookups.lock().add(attr.ino);
         answer_with(entry_out(attr))
     }
 
     async fn look_up(mut self) -> Answer {
         let name = self.args.name()?;
         let Some(attr) = self.files.lookup(self.ino(), name).await? else {
-            self.watch.lock().missed(name);
+            self.connection.watch.lock().missed(name);
             let absent = abi::EntryOut { entry_valid: FOREVER_SECONDS, ..Default::default() };
             return answer_with(absent);
         };
-        self.watch.lock().found();
+        self.connection.watch.lock().found();
         self.entry(attr)
     }
 
@@ -197,7 +185,9 @@ impl Operation<'_> {
         self.files.rename(from, to, mode).await?;
         for (moved, into) in [(moved, to.0), (exchanged, from.0)] {
             let into = (from.0 != to.0).then_some(into);
-            moved.into_iter().for_each(|moved| Notices::tell_of_move(self.device, moved, into));
+            moved
+                .into_iter()
+                .for_each(|moved| Notices::tell_of_move(&self.connection.device, moved, into));
         }
         DONE
     }
@@ -212,7 +202,7 @@ impl Operation<'_> {
             }
             let (name_len, kind) = (name.len() as u32, attr.mode >> 12);
             let entry = entry_out(attr);
-            let cookie = cookie.unwrap_or_else(|| self.cookies.lock().issue(name));
+            let cookie = cookie.unwrap_or_else(|| self.connection.cookies.lock().issue(name));
             let dirent = abi::DirentPlus { entry, ino: attr.number, cookie, name_len, kind };
             listing.extend_from_slice(dirent.as_bytes());
             listing.extend_from_slice(name);
@@ -223,11 +213,11 @@ impl Operation<'_> {
             }
             true
         };
-        let after = self.cookies.lock().name_of(offset)?;
+        let after = self.connection.cookies.lock().name_of(offset)?;
         let from = after.as_deref().map_or(ListFrom::Cookie(offset), ListFrom::Name);
         self.files.read_dir(self.ino(), from, take).await?;
-        self.watch.lock().found();
-        let mut lookups = self.lookups.lock();
+        self.connection.watch.lock().found();
+        let mut lookups = self.connection.lookups.lock();
         listed.into_iter().for_each(|ino| lookups.add(ino));
         Ok(vec![listing.into()])
     }
@@ -245,18 +235,6 @@ impl Operation<'_> {
             return self.files.set_acl(self.ino(), name, Some(value), drop_set_gid).await.and(DONE);
         }
         self.files.set_xattr(self.ino(), name, value, mode).await.and(DONE)
-    }
-}
-
-fn allocation(mode: u32, thread: u32) -> Result<Allocation, Errno> {
-    let mode = FallocateFlags::from_bits_retain(mode);
-    let keep_size = mode.contains(FallocateFlags::KEEP_SIZE);
-    match mode - FallocateFlags::KEEP_SIZE {
-        none if none.is_empty() => Ok(Allocation::Reserve { keep_size }),
-        FallocateFlags::PUNCH_HOLE | FallocateFlags::ZERO_RANGE => {
-            Ok(Allocation::Zero { keep_size, is_watchable: fires_watches(thread) })
-        }
-        _ => Err(Errno::OPNOTSUPP),
     }
 }
 

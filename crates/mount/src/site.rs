@@ -12,7 +12,6 @@ use tokio::sync::Semaphore;
 
 use crate::attach::Kind;
 use crate::clearing::clear_mounts;
-use crate::hole_watch::Inotify;
 use crate::mount::{Mount, failed};
 use crate::turns::TURNS;
 use crate::visitors::Visitors;
@@ -24,7 +23,6 @@ pub struct Site {
     hears_syncfs: OnceLock<Kind>,
     pub workers: Workers,
     pub visitors: Visitors,
-    pub inotify: Arc<Inotify>,
     pub crawl_line: Semaphore,
     mounts_made: AtomicU64,
 }
@@ -42,7 +40,6 @@ impl Site {
             hears_syncfs: OnceLock::new(),
             visitors: Visitors::start().map_err(failed)?,
             workers: Workers::start().map_err(failed)?,
-            inotify: Arc::default(),
             crawl_line: Semaphore::new(TURNS - 1),
             mounts_made: AtomicU64::default(),
         });

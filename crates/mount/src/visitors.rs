@@ -27,8 +27,6 @@ type Visit = Box<dyn FnOnce() + Send>;
 pub struct Visitors {
     visits: Sender<Visit>,
     threads: Arc<Mutex<HashSet<u32>>>,
-    /// It has their table, and lasts as long as they do.
-    pub first_thread: i32,
     pub reaper: Reaper,
 }
 
@@ -40,14 +38,14 @@ impl Visitors {
             block_signals();
             let reaper = leave_descriptors_behind().and_then(|()| Reaper::start());
             let may_visit = reaper.is_ok();
-            let _ = report.send(reaper.map(|reaper| (reaper, gettid().as_raw_pid())));
+            let _ = report.send(reaper);
             for visit in queue.iter().take_while(|_| may_visit) {
                 // A new thread shares this one's table. If there is none, the visit's caller hears.
                 let _ = std::thread::Builder::new().name("fuse-visitor".into()).spawn(visit);
             }
         })?;
-        let (reaper, first_thread) = started.recv().map_err(io::Error::other)??;
-        Ok(Self { visits, threads: Arc::default(), first_thread, reaper })
+        let reaper = started.recv().map_err(io::Error::other)??;
+        Ok(Self { visits, threads: Arc::default(), reaper })
     }
 
     pub fn include(&self, thread: u32) -> bool {

@@ -1,14 +1,37 @@
 //! The requests of one mount that could not be answered at once.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
+use zerocopy::IntoBytes;
+
+use crate::abi::{Args, InHeader};
 
 /// The kernel tells of a caller's first signal only, so a later `SIGKILL` has to be looked for.
 const KILL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A request as the kernel sent it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Request(pub Arc<Vec<u8>>);
+
+impl Request {
+    pub fn new(header: InHeader, args: Args<'_>) -> Self {
+        Self([header.as_bytes(), args.0].concat().into())
+    }
+
+    pub fn args(&self) -> Args<'_> {
+        Args(self.0.get(size_of::<InHeader>()..).unwrap_or_default())
+    }
+
+    pub fn header(&self) -> InHeader {
+        Args(&self.0).take().unwrap_or_default()
+    }
+}
 
 #[derive(Default)]
 pub struct Waiting {
@@ -20,6 +43,8 @@ pub struct Waiting {
 pub struct Waiter {
     thread: u32,
     pub writes_pages: bool,
+    /// Cancelled when the request is wanted back unanswered, for a successor to serve.
+    pub recalled: CancellationToken,
     signalled: CancellationToken,
     answered: CancellationToken,
     closed: CancellationToken,
@@ -27,9 +52,15 @@ pub struct Waiter {
 
 impl Waiting {
     pub fn add(&self, unique: u64, thread: u32, writes_pages: bool) -> Waiter {
-        let (signalled, answered) = Default::default();
-        let waiter =
-            Waiter { thread, writes_pages, signalled, answered, closed: self.closed.clone() };
+        let (recalled, signalled, answered) = Default::default();
+        let waiter = Waiter {
+            thread,
+            writes_pages,
+            recalled,
+            signalled,
+            answered,
+            closed: self.closed.clone(),
+        };
         self.requests.lock().insert(unique, waiter.clone());
         waiter
     }
@@ -43,6 +74,10 @@ impl Waiting {
     /// Notes that a request's caller got a signal. False if no such request waits.
     pub fn signal(&self, unique: u64) -> bool {
         self.requests.lock().get(&unique).map(|waiter| waiter.signalled.cancel()).is_some()
+    }
+
+    pub fn recall_all(&self) {
+        self.requests.lock().values().for_each(|waiter| waiter.recalled.cancel());
     }
 
     /// Gives up every request that waits, now or later.
@@ -81,7 +116,7 @@ impl Waiter {
 
 /// The kernel turns each signal that ends a process into a `SIGKILL` for every thread. A thread
 /// that cannot be seen counts as dying, since it could never be killed otherwise.
-pub fn is_dying(thread: u32) -> bool {
+fn is_dying(thread: u32) -> bool {
     let status = std::fs::read_to_string(format!("/proc/{thread}/status")).unwrap_or_default();
     let signals = |field: &str| {
         let mask = status.lines().find_map(|line| line.strip_prefix(field))?;

@@ -8,7 +8,7 @@ use forklog_core::{ChunkRef, Error, LeaseId, Result};
 use forklog_protocol::api::Owner;
 use forklog_tree::Tree;
 
-use crate::{FsResult, Workspace};
+use crate::Workspace;
 
 #[async_trait]
 pub trait Mounter: Send + Sync + 'static {
@@ -29,6 +29,10 @@ pub trait Mounter: Send + Sync + 'static {
 
     /// Does now, while mounts are still served, whatever would hold up an `exec`.
     async fn make_way(&self) {}
+
+    /// Returns once none of its threads is in a call to a mount. An `exec` waits for every thread,
+    /// and such a one for an answer that would never come.
+    async fn finish_visits(&self) {}
 
     /// Carries on with a mount that this process froze before its `exec`.
     async fn adopt(
@@ -51,25 +55,24 @@ pub trait Mounted: Send + Sync + 'static {
     /// Returns once every page dirtied through `mmap` so far has been written to the workspace.
     async fn flush_mapped_pages(&self) -> Result<()>;
 
-    /// Watches the call that is now punching a hole in `ino`, if this mount can.
-    async fn watch_hole(&self, _ino: u64) -> FsResult<Option<Arc<dyn HoleWatch>>> {
-        Ok(None)
-    }
+    /// Returns once the kernel shows nothing that is left over from a write that has failed.
+    async fn evict_stale_pages(&self) {}
 
     /// Fails whatever still uses the mount, and removes it.
     async fn unmount(&self);
 
-    /// Flushes mapped pages and stops taking requests, so that programs wait and the workspace
-    /// changes no more. Returns what [`Mounter::adopt`] needs after an `exec`.
+    /// Checks that a successor could adopt the mount, and ends the host's own work inside it, which
+    /// could not finish once the workspace is frozen.
+    async fn quiesce(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Stops taking requests, and takes back those that wait. Call it once the workspace is frozen.
+    /// Returns what [`Mounter::adopt`] needs after an `exec`.
     async fn freeze(&self) -> Result<Bytes> {
         Err(Error::invalid("this mount cannot be handed over"))
     }
 
-    /// Undoes a [`freeze`](Self::freeze), whether that finished or was dropped.
+    /// Undoes [`quiesce`](Self::quiesce) and [`freeze`](Self::freeze), finished or dropped.
     fn thaw(&self) {}
-}
-
-pub trait HoleWatch: Send + Sync + 'static {
-    /// Never true once the call has returned to its program.
-    fn is_unfinished(&self) -> bool;
 }

@@ -10,6 +10,12 @@ use crate::files::Files;
 use crate::pieces::{Piece, WHOLE_FILE};
 use crate::view::{Growth, Orphan, View};
 
+/// The save with which a workspace was frozen.
+pub struct LastSave {
+    pub(crate) position: Position,
+    pub(crate) snapshot: Snapshot,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Remains {
     pub(crate) position: Position,

@@ -86,15 +86,6 @@ pub enum XattrMode {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Allocation {
-    /// Reserves nothing, since space is not a disk's: it can only grow the file.
-    Reserve { keep_size: bool },
-    /// Makes the range a hole. `is_watchable` if a [`HoleWatch`](crate::HoleWatch) would see the
-    /// call end.
-    Zero { keep_size: bool, is_watchable: bool },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Seek {
     Data,
     Hole,

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::blob::Blob;
 use crate::files::{Files, edits_since};
-use crate::holes::NewHole;
 use crate::pieces::{Cut, Piece, WHOLE_FILE};
 
 /// What an unsaved key takes in memory besides its bytes.
@@ -38,7 +37,6 @@ pub struct View {
     pub growth: Growth,
     /// How many pieces orphans have. No save frees those.
     pub orphan_pieces: usize,
-    pub new_holes: OrdMap<Ino, NewHole>,
     edit_bytes: usize,
 }
 
@@ -70,7 +68,6 @@ pub enum Step<'a> {
         ino: Ino,
         range: Range<u64>,
     },
-    Watch(Ino, NewHole),
     /// An inode's data and xattrs take this many more bytes.
     Grew(Ino, i64),
     /// An inode has this many more names beside its first. Each counts as an inode in the quota.
@@ -100,7 +97,6 @@ impl View {
             last_number: 0,
             growth: Growth::default(),
             orphan_pieces: 0,
-            new_holes: OrdMap::new(),
             edit_bytes: 0,
         }
     }
@@ -139,7 +135,6 @@ impl View {
             Step::Punch { ino, range } => {
                 self.edit_data(ino, |files| files.pieces.put(ino, Piece::new(range, cut, None)));
             }
-            Step::Watch(ino, hole) => _ = self.new_holes.insert(ino, hole),
             Step::Grew(ino, bytes) => {
                 self.growth.bytes += bytes;
                 if let Some(orphan) = self.orphan_mut(ino) {
@@ -169,7 +164,6 @@ impl View {
     }
 
     pub fn forget(&mut self, ino: Ino) {
-        self.new_holes.remove(&ino);
         if let Some(orphan) = self.remove_orphan(ino) {
             self.growth.bytes -= orphan.bytes;
             self.growth.inodes -= 1;

@@ -1,6 +1,5 @@
 //! How operations reach a workspace's files: reads with no lock held, and changes one at a time.
 
-use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
@@ -14,12 +13,11 @@ use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing};
-use crate::holes::{NewHole, edges_of};
 use crate::read_ahead::Streams;
 use crate::save::{Purpose, Saver, Touches};
 use crate::txn::{Plan, Txn};
 use crate::view::View;
-use crate::{Errno, FsResult, Limits, Mounted, Remains, Resources, Space};
+use crate::{Errno, FsResult, LastSave, Limits, Mounted, Remains, Resources, Space};
 
 /// The files of one lease. Clones share them.
 ///
@@ -149,25 +147,44 @@ impl Workspace {
         (quota, Space { bytes, inodes })
     }
 
-    /// Returns once every change that finished before the call is saved, however long that takes.
+    /// Returns once every change that finished before the call is saved, however long that takes,
+    /// and the mount shows nothing else.
     pub async fn save(&self) -> Result<Position> {
-        self.save_for(Purpose::Sync).await
+        self.save_as_shown(Purpose::Sync).await
     }
 
     /// As [`save`](Self::save), and leaves a state that is cheap to send to many hosts.
     pub async fn save_for_fork(&self) -> Result<Position> {
-        self.save_for(Purpose::Fork).await
+        self.save_as_shown(Purpose::Fork).await
     }
 
-    /// Saves for the last time. Every change is either in that save or fails with `EROFS`.
+    /// Saves for a program. The kernel holds locks meanwhile, so stale pages are left to the mount.
+    pub async fn fsync(&self) -> FsResult<()> {
+        self.save_for(Purpose::Sync).await.map(drop).or(Err(Errno::IO))
+    }
+
+    /// Saves for the last time. Every change is either in that save or fails with `EROFS`, and a
+    /// later save fails if a program has stored to a mapped page since.
     pub async fn close(&self) -> Result<Position> {
         self.save_for(Purpose::Close).await
     }
 
-    /// Saves, and stores the data of open but unlinked files too. The remains are good only as long
-    /// as nothing more is asked of this workspace.
-    pub async fn hand_over(&self) -> Result<Remains> {
-        self.leased()?.hand_over().await
+    /// Saves, and makes every later change and save wait for a [`thaw`](Self::thaw).
+    pub async fn freeze(&self) -> Result<LastSave> {
+        self.leased()?.freeze().await
+    }
+
+    /// Undoes a [`freeze`](Self::freeze), whether that finished or was dropped.
+    pub fn thaw(&self) {
+        if let Some(saver) = &self.saver {
+            saver.thaw();
+        }
+    }
+
+    /// Stores the data of open but unlinked files. The remains are good only as long as nothing
+    /// more is asked of this workspace.
+    pub async fn hand_over(&self, last: LastSave) -> Result<Remains> {
+        self.leased()?.hand_over(last).await
     }
 
     /// Makes every later operation fail with `EIO`, and every save with `cause`.
@@ -183,17 +200,24 @@ impl Workspace {
     /// The kernel no longer knows `ino`, so it can go if it has no name.
     pub fn forget(&self, ino: u64) {
         let ino = Ino(ino);
-        let is_noted = |view: &View| view.is_orphan(ino) || view.new_holes.contains_key(&ino);
-        if is_noted(&self.shared.view.read()) {
+        if self.shared.view.read().is_orphan(ino) {
             self.shared.edit(|view| view.forget(ino));
         }
+    }
+
+    async fn save_as_shown(&self, purpose: Purpose) -> Result<Position> {
+        let position = self.save_for(purpose).await?;
+        if let Some(mount) = self.leased()?.mount() {
+            mount.evict_stale_pages().await;
+        }
+        Ok(position)
     }
 
     async fn save_for(&self, purpose: Purpose) -> Result<Position> {
         Ok(self.leased()?.save(purpose).await?.0)
     }
 
-    fn leased(&self) -> Result<&Arc<Saver>> {
+    pub(crate) fn leased(&self) -> Result<&Arc<Saver>> {
         self.saver.as_ref().ok_or_else(|| Error::fenced("this mount has no lease"))
     }
 
@@ -233,6 +257,10 @@ impl Workspace {
             let mut planned = plan(begin(view.clone())).await;
             if planned.is_ok() {
                 let _turn = self.shared.turn.lock().await;
+                if saver.is_frozen() {
+                    self.check_alive()?;
+                    continue;
+                }
                 if !Arc::ptr_eq(&view, &self.shared.view.read()) {
                     planned = plan(begin(self.shared.view())).await;
                 }
@@ -251,17 +279,14 @@ impl Workspace {
     /// Makes what programs have stored to mapped pages visible to a query.
     pub(crate) async fn take_in_stores(&self) -> FsResult<()> {
         let Some(saver) = &self.saver else { return Ok(()) };
-        Box::pin(saver.flush_mapped_pages()).await.or(Err(Errno::IO))
+        Box::pin(saver.flush_for_query()).await.or(Err(Errno::IO))
     }
 
-    /// `None` if the hole has no edge, or cannot be watched.
-    pub(crate) async fn watch_hole(&self, ino: Ino, hole: Range<u64>) -> FsResult<Option<NewHole>> {
-        let edges = edges_of(hole);
-        let Some(saver) = self.saver.as_ref().filter(|_| !edges.is_empty()) else {
-            return Ok(None);
-        };
-        let Some(mount) = saver.open_mount().await else { return Ok(None) };
-        Ok(mount.watch_hole(ino.0).await?.map(|watch| NewHole { edges, watch }))
+    /// Waits for the cut whose flush is under way, if there is one.
+    pub async fn pass_gate(&self) {
+        if let Some(saver) = &self.saver {
+            saver.pass_gate(Touches::Metadata).await;
+        }
     }
 
     fn check_alive(&self) -> FsResult<()> {

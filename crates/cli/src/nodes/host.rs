@@ -84,11 +84,30 @@ impl HostArgs {
     pub fn check(&self) -> Result<()> {
         self.store.open()?;
         addresses(&self.servers.join(","))?;
-        self.listen.check().map(drop)
+        self.listen.check()?;
+        if Succession::accept_offer(&self.identity())? {
+            // A successor that could not make a mount would stop, and end those it has inherited.
+            let scratch = self.mount_dir.join(".trial");
+            let tried = forklog_mount::would_save_on_syncfs(&scratch);
+            let _ = std::fs::remove_dir(scratch);
+            tried?;
+        }
+        Ok(())
+    }
+
+    /// The settings by which servers know this host, and its successor finds its mounts.
+    fn identity(&self) -> String {
+        let name = self.name.clone().unwrap_or_else(machine_name);
+        let (ListenArgs { listen, advertise, .. }, dir) = (&self.listen, self.mount_dir.display());
+        let advertise = advertise.as_ref().map(|url| format!(" --advertise {url}"));
+        format!(
+            "`--name {name} --listen {listen}{} --mount-dir {dir}`",
+            advertise.unwrap_or_default()
+        )
     }
 
     pub async fn run(self, signals: &mut Signals, patience: Duration) -> Result<()> {
-        let (succession, legacy) = (Succession::listen()?, Succession::legacy()?);
+        let (succession, legacy) = (Succession::listen(self.identity())?, Succession::legacy()?);
         let inherited = legacy.as_ref().map(Legacy::leases).unwrap_or_default();
         let (metrics, throttle) = (Metrics::default(), Throttle::new(self.gbit_max));
         let store = throttle.store(metrics.measure(self.store.open()?));
@@ -97,7 +116,7 @@ impl HostArgs {
         let _claim = claim(&self.mount_dir).await?;
         let (address, credentials) = (listener.address().clone(), listener.credentials().clone());
         let net = forklog_net::connect(&credentials, &throttle);
-        let cache = HostCache::new(store, net.clone(), address.clone(), self.cache.open()?);
+        let cache = HostCache::new(store, net.clone(), address.clone(), self.cache.open());
         let fuse = Arc::new(Fuse::inherit(self.mount_dir, self.mounts, &inherited)?);
         // Refusing after an upgrade would break every program in the inherited mounts.
         check_syncfs(&fuse, self.allow_unheard_syncfs || legacy.is_some())?;

@@ -1,32 +1,41 @@
 //! Replaces a host's program in place, keeping its process id and its mounts.
 
+use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::os::fd::AsFd;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, parent_id};
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
-use forklog_host::{Host, Legacy};
+use forklog_host::{Host, LEGACY_FORMAT, Legacy};
+use forklog_mount::FROZEN_FORMAT;
 use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::timeout;
 
 /// Holds the id of the process whose standard input is a [`Legacy`].
 const HEIR: &str = "FORKLOG_HEIR";
+/// Set for the trial of a new program, to the format in which the running one would hand over.
+const OFFERED_FORMAT: &str = "FORKLOG_HAND_OVER_FORMAT";
+/// Set with it, to the settings that must not change under the mounts.
+const OFFERED_IDENTITY: &str = "FORKLOG_HAND_OVER_IDENTITY";
+const RESTART_HINT: &str = "drain the host, and then restart it";
 
 pub struct Succession {
     /// Noted at the start, since the kernel's answer changes once the file is replaced.
     program: PathBuf,
+    identity: String,
     requests: Signal,
 }
 
 impl Succession {
-    pub fn listen() -> Result<Self> {
+    pub fn listen(identity: String) -> Result<Self> {
         let program = std::env::current_exe().map_err(failed("find this program"))?;
         let requests = signal(SignalKind::user_defined2()).map_err(failed("catch SIGUSR2"))?;
-        Ok(Self { program, requests })
+        Ok(Self { program, identity, requests })
     }
 
     /// What this process held before its `exec`, if it has had one.
@@ -50,16 +59,12 @@ impl Succession {
             tracing::info!(program = %self.program.display(), "handing over");
             let Err(cause) = self.hand_over(host, patience).await;
             tracing::error!(%cause, "could not hand over; carrying on");
+            host.note_failed_hand_over(cause);
         }
     }
 
     async fn hand_over(&self, host: &Host, patience: Duration) -> Result<std::convert::Infallible> {
-        // Once this program is gone, a new one that stops would take every mount with it.
-        let mut trial = tokio::process::Command::from(self.command());
-        let trial = trial.arg("--check").stdout(Stdio::null()).status().await;
-        if !trial.map_err(failed("run the new program"))?.success() {
-            return Err(Error::invalid(format!("{} would not start", self.program.display())));
-        }
+        self.try_successor(patience).await?;
         let (legacy, _standstill) = host.hand_over(patience).await?;
         let exec = || {
             let mut file = File::from(memfd_create("legacy", MemfdFlags::CLOEXEC)?);
@@ -72,11 +77,72 @@ impl Succession {
         exec().map_err(failed("start the new program"))
     }
 
+    /// Once this program is gone, a new one that stops would take every mount with it.
+    async fn try_successor(&self, patience: Duration) -> Result<()> {
+        let mut trial = tokio::process::Command::from(self.command());
+        trial.arg("--check").env(OFFERED_FORMAT, format()).env(OFFERED_IDENTITY, &self.identity);
+        trial.stdin(Stdio::null()).kill_on_drop(true);
+        let output =
+            timeout(patience, trial.output()).await.unwrap_or_else(|late| Err(late.into()));
+        let Output { status, stdout, stderr } = output.map_err(failed("run the new program"))?;
+        let program = self.program.display();
+        if !status.success() {
+            let why = String::from_utf8_lossy(&[stderr, stdout].concat()).into_owned();
+            let why = why.lines().rfind(|line| line.contains("error")).unwrap_or(&why);
+            return Err(Error::invalid(format!("{program} would not start: {}", why.trim())));
+        }
+        // A program that knows nothing of the offer passes the check, and says nothing.
+        let acceptance = acceptance();
+        if !String::from_utf8_lossy(&stdout).lines().any(|line| line == acceptance) {
+            return Err(incompatible(program));
+        }
+        Ok(())
+    }
+
+    /// The new program's side of [`Self::try_successor`]. Returns whether this is such a trial.
+    pub fn accept_offer(identity: &str) -> Result<bool> {
+        match std::env::var(OFFERED_FORMAT) {
+            Ok(offered) if offered == format() => {
+                let running = std::env::var(OFFERED_IDENTITY).unwrap_or_default();
+                if running != identity {
+                    let message = format!("an upgrade cannot change {running} to {identity}");
+                    return Err(Error::invalid(message).with_hint(RESTART_HINT));
+                }
+                writeln!(io::stdout(), "{}", acceptance()).map_err(failed("answer the host"))?;
+                Ok(true)
+            }
+            Err(_) if !is_tried_by_host() => Ok(false),
+            _ => Err(incompatible("the new program")),
+        }
+    }
+
     fn command(&self) -> Command {
         let mut command = Command::new(&self.program);
         command.args(std::env::args_os().skip(1));
         command
     }
+}
+
+fn format() -> String {
+    format!("{LEGACY_FORMAT}.{FROZEN_FORMAT}")
+}
+
+fn acceptance() -> String {
+    format!("adopts mounts of format {}", format())
+}
+
+fn incompatible(program: impl Display) -> Error {
+    Error::invalid(format!("{program} cannot adopt the mounts of the running version"))
+        .with_hint(RESTART_HINT)
+}
+
+/// The first release makes no offer. It shows only as a parent with our arguments, less the last.
+fn is_tried_by_host() -> bool {
+    let arguments = |process: &dyn Display| {
+        let line = std::fs::read(format!("/proc/{process}/cmdline")).unwrap_or_default();
+        line.into_iter().skip_while(|byte| *byte != 0).collect::<Vec<_>>()
+    };
+    arguments(&"self") == [arguments(&parent_id()), b"--check\0".to_vec()].concat()
 }
 
 /// An `exec` makes a caught signal fatal again, but an ignored one stays ignored until the heir

@@ -58,9 +58,11 @@ async fn a_pause_saves_releases_and_can_be_repeated() {
     rig.assert_gone(&grant).await;
 
     rig.call(Revoke { lease: grant.lease }).await.unwrap();
-    for then in [AfterFlush::Pause, AfterFlush::CarryOn] {
+    for then in [AfterFlush::Pause, AfterFlush::Fork] {
         assert_eq!(rig.flush(&grant, then).await, Ok(Position(1)));
     }
+    // A program may have stored to a mapped page since.
+    assert_eq!(kind(rig.flush(&grant, AfterFlush::CarryOn).await), ErrorKind::Fenced);
 }
 
 #[tokio::test(start_paused = true)]

@@ -86,10 +86,7 @@ fn a_file_shows_its_last_change() {
         3 => rustix::fs::setxattr(at("file"), "user.a", b"", XattrFlags::empty()).unwrap(),
         4 => rustix::fs::removexattr(at("file"), "user.a").unwrap(),
         5 => fs::write(at("file"), "data").unwrap(),
-        6 => {
-            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            rustix::fs::fallocate(open(&at("file"), 0), punch, 0, 2).unwrap();
-        }
+        6 => rustix::fs::fallocate(open(&at("file"), 0), FallocateFlags::empty(), 0, 2).unwrap(),
         _ => {
             mapping.store(0, &round.to_ne_bytes()[..1]);
             File::open(at("file")).unwrap().sync_all().unwrap();

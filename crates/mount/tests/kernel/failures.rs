@@ -136,11 +136,18 @@ fn a_frozen_mount_changes_nothing_and_fails_nobody() {
             }
         });
         while !writer.is_finished() {
-            rig.runtime.block_on(session.mounted.freeze()).unwrap();
-            let (before, frozen) = (written.load(Ordering::SeqCst), session.save());
-            assert!(session.saved_file("log").map_or(0, |saved| saved.len()) >= before);
-            assert_eq!(session.save(), frozen);
-            session.mounted.thaw();
+            rig.runtime.block_on(async {
+                session.mounted.quiesce().await.unwrap();
+                session.workspace.freeze().await.unwrap();
+                session.mounted.freeze().await.unwrap();
+            });
+            let before = written.load(Ordering::SeqCst);
+            let saved = session.saved_file("log").map_or(0, |saved| saved.len());
+            assert!(saved >= before && session.workspace.unsaved_bytes() == 0);
+            rig.runtime.block_on(async {
+                session.mounted.thaw();
+                session.workspace.thaw();
+            });
             wait_until("it writes", || {
                 written.load(Ordering::SeqCst) > before || writer.is_finished()
             });

@@ -43,9 +43,12 @@ fn attributes_and_holes_are_kept() {
     let path = session.path.join("file");
     let file = File::create_new(&path).unwrap();
 
-    file.write_all_at(&vec![7; 3 << 20], 0).unwrap();
+    file.write_all_at(&vec![7; 1 << 20], 0).unwrap();
+    file.write_all_at(&vec![7; 1 << 20], 2 << 20).unwrap();
     let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    rustix::fs::fallocate(&file, punch, 1 << 20, 1 << 20).unwrap();
+    for mode in [punch, FallocateFlags::ZERO_RANGE] {
+        assert_eq!(rustix::fs::fallocate(&file, mode, 0, 1 << 20), Err(Errno::OPNOTSUPP));
+    }
     assert_eq!(rustix::fs::seek(&file, SeekFrom::Hole(0)), Ok(1 << 20));
     assert_eq!(rustix::fs::seek(&file, SeekFrom::Data(1 << 20)), Ok(2 << 20));
 

@@ -5,6 +5,8 @@ mod failures;
 mod files;
 mod mapped_pages;
 mod mapping;
+mod races;
 mod rig;
 mod saves;
+mod stale_pages;
 mod warm_caches;

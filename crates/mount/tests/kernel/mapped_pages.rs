@@ -1,16 +1,13 @@
 //! Stores to mapped pages, which the host hears of only when the kernel writes them back.
 
 use std::fs::{self, File};
-use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::sync::Barrier;
 use std::sync::atomic::Ordering;
 
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate};
+use rustix::fs::SeekFrom;
 
 use crate::mapping::{Mapping, PAGE, Program, map};
-use crate::rig::{Rig, is_kernel_older_than, open, wait_until};
+use crate::rig::{Rig, open, wait_until};
 
 #[test]
 fn a_save_takes_in_every_page_that_was_stored_to() {
@@ -52,6 +49,8 @@ fn a_background_save_keeps_a_store_before_a_later_write() {
 struct Saved {
     stored: u64,
     written: u64,
+    /// How much the other file has grown.
+    grown: u64,
     /// The last step that had ended before the save was asked for.
     done_before: u64,
 }
@@ -76,7 +75,8 @@ fn saves_beside(step: fn(&File, &File, u64)) -> Vec<Saved> {
         wait_until("it goes on", || storer.report() > earlier);
         let (done_before, saved) = (storer.report(), session.save());
         let number = |name| number_in(&rig.file_in(&saved, name).unwrap());
-        Saved { stored: number("mapped"), written: number("other"), done_before }
+        let grown = rig.file_in(&saved, "other").unwrap().len() as u64 - 8;
+        Saved { stored: number("mapped"), written: number("other"), grown, done_before }
     };
     (0..100).map(save).collect()
 }
@@ -99,6 +99,57 @@ fn a_save_has_every_earlier_store_while_the_file_is_resized() {
         saves_beside(|mapped, _, number| mapped.set_len(PAGE as u64 + number % 2).unwrap());
     saves.retain(|saved| saved.stored < saved.done_before);
     assert!(saves.is_empty(), "{} times, as in {:?}", saves.len(), saves[0]);
+}
+
+#[test]
+fn no_save_has_a_truncation_without_the_store_before_it() {
+    let mut saves = saves_beside(|mapped, other, number| {
+        mapped.set_len(PAGE as u64 + number % 2).unwrap();
+        other.set_len(8 + number).unwrap();
+    });
+    saves.retain(|saved| ![saved.grown, saved.grown + 1].contains(&saved.stored));
+    assert!(saves.is_empty(), "{} times, as in {:?}", saves.len(), saves[0]);
+}
+
+#[test]
+fn saves_end_while_programs_dirty_pages_faster_than_they_are_written() {
+    const PAGES: usize = 2048;
+    let rig = Rig::new(&[("a", &[0; PAGES * PAGE]), ("b", &[0; PAGES * PAGE])]);
+    let session = rig.mount_base();
+    let _busy = ["a", "b"].map(|name| {
+        Program::start(|passes| {
+            let pages = map(&open(&session.path.join(name), 0), PAGES * PAGE);
+            loop {
+                let pass = passes.fetch_add(1, Ordering::SeqCst) as u8;
+                // SAFETY: each page is mapped. Every other one takes a write of its own.
+                (0..PAGES)
+                    .step_by(2)
+                    .for_each(|at| unsafe { pages.add(at * PAGE).write_volatile(pass) });
+            }
+        })
+    });
+    for text in ["first", "second", "third"] {
+        fs::write(session.path.join("note"), text).unwrap();
+        File::open(session.path.join("note")).unwrap().sync_all().unwrap();
+        assert_eq!(session.saved_file("note").unwrap(), text);
+    }
+}
+
+#[test]
+fn no_save_after_the_last_succeeds_once_a_store_is_lost() {
+    let rig = Rig::new(&[("mapped", &[0; PAGE]), ("other", b"")]);
+    let session = rig.mount_base();
+    let mapping = Mapping::new(&session.path.join("mapped"));
+    let fsync = |name| File::open(session.path.join(name)).unwrap().sync_all();
+    rig.runtime.block_on(session.workspace.close()).unwrap();
+    fsync("other").unwrap();
+
+    mapping.store(0, &[1]);
+    for name in ["other", ".", "mapped", "mapped"] {
+        assert!(fsync(name).is_err(), "{name}");
+    }
+    assert!(rig.runtime.block_on(session.workspace.save()).is_err());
+    assert!(rig.runtime.block_on(session.workspace.close()).is_ok());
 }
 
 #[test]
@@ -137,47 +188,4 @@ fn no_save_succeeds_without_a_store_that_was_over_quota() {
     let failure = rig.runtime.block_on(session.workspace.save()).unwrap_err();
     assert!(failure.message.contains("quota"), "{failure}");
     assert_eq!(session.saved_file("file").unwrap()[0], 1);
-}
-
-#[test]
-fn a_hole_is_saved_though_the_rest_of_its_page_is_written_back_meanwhile() {
-    const PAGES: usize = 4096;
-    const HOLE: Range<usize> = 100..200;
-    let mut expected = vec![1; PAGES * PAGE];
-    let rig = Rig::new(&[("file", &expected)]);
-    let session = rig.mount_base();
-    let path = session.path.join("file");
-    let racer = Program::start(|done| {
-        let (file, in_step) = (open(&path, 0), Barrier::new(2));
-        let pages = || (0..PAGES * PAGE).step_by(PAGE).inspect(|_| _ = in_step.wait());
-        std::thread::scope(|scope| {
-            scope.spawn(|| {
-                let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-                for page in pages() {
-                    fallocate(&file, mode, (page + HOLE.start) as u64, HOLE.len() as u64).unwrap();
-                }
-            });
-            let bytes = map(&file, PAGES * PAGE);
-            // SAFETY: each page is mapped, and the call takes no pointer.
-            pages().for_each(|page| unsafe {
-                bytes.add(page).write_volatile(2);
-                libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE);
-            });
-        });
-        done.store(1, Ordering::SeqCst);
-    });
-    drop(racer);
-    for page in expected.chunks_mut(PAGE) {
-        page[0] = 2;
-        page[HOLE].fill(0);
-    }
-    session.save();
-    let wrong_pages = |bytes: &[u8]| {
-        bytes.chunks(PAGE).zip(expected.chunks(PAGE)).filter(|(found, due)| found != due).count()
-    };
-    assert_eq!(wrong_pages(&fs::read(&path).unwrap()), 0, "in the mount");
-    // Only root can watch the call, and an older kernel's does not wait for page writes.
-    if rustix::process::geteuid().is_root() && !is_kernel_older_than([6, 16]) {
-        assert_eq!(wrong_pages(&session.saved_file("file").unwrap()), 0, "in the save");
-    }
 }

@@ -4,6 +4,7 @@
 //! need. So each program is a process of its own.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -22,6 +23,17 @@ pub fn map(file: &File, len: usize) -> *mut u8 {
     unsafe { mmap(std::ptr::null_mut(), len, ACCESS, MapFlags::SHARED, file, 0).unwrap().cast() }
 }
 
+/// Counters that start at 0, and that programs started afterwards share with this process.
+pub fn shared<T: Default>() -> &'static T {
+    // SAFETY: new pages are aligned, and these are never unmapped.
+    unsafe {
+        let pages = mmap_anonymous(std::ptr::null_mut(), size_of::<T>(), ACCESS, MapFlags::SHARED);
+        let shared = pages.unwrap().cast::<T>();
+        shared.write(T::default());
+        &*shared
+    }
+}
+
 /// A child of this process, which is killed when this is dropped.
 pub struct Program {
     process: Pid,
@@ -31,10 +43,7 @@ pub struct Program {
 impl Program {
     /// Returns once `run`, which starts with no descriptors, has reported something.
     pub fn start(run: impl FnOnce(&AtomicU64)) -> Self {
-        // SAFETY: a new page is aligned and zero, and this one is never unmapped.
-        let report: &AtomicU64 = unsafe {
-            &*mmap_anonymous(std::ptr::null_mut(), PAGE, ACCESS, MapFlags::SHARED).unwrap().cast()
-        };
+        let report: &AtomicU64 = shared();
         // SAFETY: the child takes no lock but the allocator's, which `fork` leaves free.
         if let Some(process) = Pid::from_raw(unsafe { libc::fork() }) {
             wait_until("the program reports", || report.load(Ordering::SeqCst) != 0);
@@ -52,11 +61,21 @@ impl Program {
     pub fn report(&self) -> u64 {
         self.report.load(Ordering::SeqCst)
     }
+
+    pub fn kill(&self) {
+        kill_process(self.process, Signal::KILL).unwrap();
+    }
+
+    /// Whether it has left its last system call, and given up its memory.
+    pub fn is_exiting(&self) -> bool {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.as_raw_pid()));
+        !status.unwrap().contains("VmSize")
+    }
 }
 
 impl Drop for Program {
     fn drop(&mut self) {
-        kill_process(self.process, Signal::KILL).unwrap();
+        self.kill();
         waitpid(Some(self.process), WaitOptions::empty()).unwrap();
     }
 }
@@ -76,6 +95,12 @@ impl Mapping {
         });
         let memory = open(format!("/proc/{}/mem", program.process.as_raw_pid()).as_ref(), 0);
         Self { program, memory }
+    }
+
+    pub fn load(&self, range: Range<usize>) -> Vec<u8> {
+        let mut bytes = vec![0; range.len()];
+        self.memory.read_exact_at(&mut bytes, self.program.report() + range.start as u64).unwrap();
+        bytes
     }
 
     pub fn store(&self, at: usize, bytes: &[u8]) {

@@ -93,6 +93,9 @@ pub struct HostReport {
     pub draining: bool,
     /// How often this run has replaced its program while keeping its mounts.
     pub hand_overs: u32,
+    /// How often that was given up or cost a mount, and why it last did.
+    pub failed_hand_overs: u32,
+    pub hand_over_failure: Option<forklog_core::Error>,
     /// The memory taken by changes that are not yet saved.
     pub unsaved_bytes: u64,
     pub mounts: Vec<MountReport>,

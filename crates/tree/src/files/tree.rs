@@ -14,6 +14,9 @@ use super::{
 use crate::map::Finger;
 use crate::{Chunks, Difference, KeyRange, Layered, Map, PackWriter};
 
+/// Tiny writes can leave an extent for each byte, which is too many to pass over one by one.
+const FEW_EXTENTS: usize = 64;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DirEntry {
     pub name: Bytes,
@@ -175,13 +178,25 @@ impl Tree {
             return Ok(Vec::new());
         }
         let key = |offset| Key::Extent { ino, offset }.encode();
-        let start = key(range.start.saturating_sub(EXTENT_BYTES_MAX as u64 - 1));
         let extent = |key, value| match key {
             Key::Extent { offset, .. } => Extent::decode(&value).map(|extent| (offset, extent)),
             _ => unreachable!("the range holds only extents"),
         };
-        let keys = KeyRange { start, end: Some(key(range.end)) };
-        let mut extents = self.scan(&keys, usize::MAX, extent).await?;
+        let keys = |start, end| KeyRange { start: key(start), end: Some(key(end)) };
+        let mut from = range.start.saturating_sub(EXTENT_BYTES_MAX as u64 - 1);
+        let mut extents = self.scan(&keys(from, range.end), FEW_EXTENTS, extent).await?;
+        if extents.len() == FEW_EXTENTS {
+            // Bisects for the last extent that starts by `range.start`. No earlier one reaches it.
+            let mut until = range.start + 1;
+            while from + FEW_EXTENTS as u64 <= until {
+                let middle = from.midpoint(until);
+                match self.scan(&keys(middle, until), 1, extent).await?.first() {
+                    Some((offset, _)) => from = *offset,
+                    None => until = middle,
+                }
+            }
+            extents = self.scan(&keys(from, range.end), usize::MAX, extent).await?;
+        }
         extents.retain(|(offset, extent)| offset.saturating_add(extent.len()) > range.start);
         Ok(extents)
     }

@@ -13,8 +13,7 @@ use crate::fault::ensure;
 use crate::files::{Files, Run};
 use crate::read_ahead::{Ahead, RUN_BYTES_MIN};
 use crate::save::Touches;
-use crate::view::Step;
-use crate::{Allocation, Errno, FsResult, Seek, Workspace};
+use crate::{Errno, FsResult, Seek, Workspace};
 
 /// Bounds the extents that one step of a seek lists.
 const SEEK_WINDOW_BYTES: u64 = 1 << 20;
@@ -48,12 +47,30 @@ impl Workspace {
         self.write_as(Touches::Data, Ino(ino), offset, data, drops_privileges).await
     }
 
+    /// As [`write`](Self::write), for a write that a write-back of the same pages is waiting for.
+    /// It does not wait for a cut, which would be waiting for that write-back.
+    pub async fn write_before_write_back(
+        &self,
+        ino: u64,
+        offset: u64,
+        data: &[u8],
+        drops_privileges: bool,
+    ) -> FsResult<()> {
+        self.write_as(Touches::MappedPages, Ino(ino), offset, data, drops_privileges).await
+    }
+
     /// Takes pages that a program has stored to. It was never asked and cannot be told, so if they
-    /// cannot be kept the workspace fails: a later save would have a gap in it.
+    /// cannot be kept no later save succeeds: it would have a gap in it.
     pub async fn write_back(&self, ino: u64, offset: u64, data: &[u8]) -> FsResult<()> {
         let written = self.write_as(Touches::MappedPages, Ino(ino), offset, data, false).await;
-        if let Err(errno @ (Errno::DQUOT | Errno::NOSPC | Errno::IO)) = written {
-            self.fail(Error::invalid(format!("stores to a mapped file cannot be kept: {errno}")));
+        match (written, self.leased()) {
+            (Err(Errno::ROFS), Ok(saver)) => saver.note_lost_stores(),
+            (Err(errno @ (Errno::DQUOT | Errno::NOSPC | Errno::IO)), _) => {
+                self.fail(Error::invalid(format!(
+                    "stores to a mapped file cannot be kept: {errno}"
+                )));
+            }
+            _ => {}
         }
         written
     }
@@ -66,7 +83,7 @@ impl Workspace {
         data: &[u8],
         drops_privileges: bool,
     ) -> FsResult<()> {
-        let end = end_of(offset, data.len() as u64)?;
+        end_of(offset, data.len() as u64)?;
         self.change(touches, |mut txn| async move {
             if touches == Touches::MappedPages {
                 txn.allow_overdraft();
@@ -74,16 +91,7 @@ impl Workspace {
             let mut inode = txn.inode(ino).await?;
             check_is_file(&inode)?;
             if !data.is_empty() {
-                match txn.view.new_holes.get(&ino).filter(|_| touches == Touches::MappedPages) {
-                    None => txn.write(ino, &mut inode, offset, data).await?,
-                    Some(hole) => {
-                        for part in hole.parts_to_keep(offset..end) {
-                            let within =
-                                (part.start - offset) as usize..(part.end - offset) as usize;
-                            txn.write(ino, &mut inode, part.start, &data[within]).await?;
-                        }
-                    }
-                }
+                txn.write(ino, &mut inode, offset, data).await?;
                 if drops_privileges {
                     drop_privileges(&mut inode);
                 }
@@ -94,31 +102,21 @@ impl Workspace {
         .await
     }
 
+    /// Reserves nothing, since space is not a disk's: it can only grow the file.
     pub async fn allocate(
         &self,
         ino: u64,
         offset: u64,
         len: u64,
-        how: Allocation,
+        keep_size: bool,
         drops_privileges: bool,
     ) -> FsResult<()> {
         let ino = Ino(ino);
         ensure(len > 0, Errno::INVAL)?;
         let end = end_of(offset, len)?;
-        let new_hole = &match how {
-            Allocation::Zero { is_watchable: true, .. } => {
-                self.watch_hole(ino, offset..end).await?
-            }
-            Allocation::Zero { .. } | Allocation::Reserve { .. } => None,
-        };
-        self.change(Touches::Data, |mut txn| async move {
+        self.change(Touches::Metadata, |mut txn| async move {
             let mut inode = txn.inode(ino).await?;
             check_is_file(&inode)?;
-            if let Allocation::Zero { .. } = how {
-                txn.punch(ino, &mut inode, offset..end).await?;
-            }
-            new_hole.iter().for_each(|hole| txn.push(Step::Watch(ino, hole.clone())));
-            let (Allocation::Reserve { keep_size } | Allocation::Zero { keep_size, .. }) = how;
             if !keep_size {
                 inode.size = inode.size.max(end);
             }

@@ -1,22 +1,23 @@
 //! Keeps a cut from holding a change without the stores to mapped pages that came before it.
 //!
-//! A flush brings in only what was stored when it began. So a change that arrives later waits for
-//! the cut, unless the flush may be waiting for that change. Then the flush is done again.
+//! A flush brings in only what was stored when it began, so a change that arrives later waits for
+//! the cut. Its program waits with it, and so makes no later store either.
+//!
+//! A truncation cannot wait, since the kernel writes back none of a file's pages until it is
+//! answered. It goes ahead, and the flush is done again. That comes to an end because the kernel
+//! asks for a file's capabilities before every truncation that follows another, and that question
+//! does wait.
 
 use std::pin::pin;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-/// A program that truncates a mapped file without pause could otherwise put off a save for ever.
-const FLUSHES_MAX: u32 = 3;
-/// Far longer than a flush takes when nothing is in its way.
-const RESIZE_PATIENCE: Duration = Duration::from_millis(10);
-/// A flush that takes this long is waiting for the store, or for a page that a write has locked.
-const CHANGE_PATIENCE: Duration = Duration::from_secs(1);
+/// A flush that brings no page for this long may be waiting for one that a write has locked.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the kernel holds while it waits for a change.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,9 +34,11 @@ pub enum Touches {
 
 #[derive(Default)]
 pub struct Gate {
-    /// How many flushes the coming cut has begun. It is open at 0.
-    flushes: AtomicU32,
+    is_shut: AtomicBool,
     is_overtaken: AtomicBool,
+    /// Each stall of one cut doubles the timeout, so that a flush that is only slow still ends.
+    stalls: AtomicU32,
+    page_writes: AtomicU64,
     opened: Notify,
 }
 
@@ -44,30 +47,39 @@ pub struct Shut<'a>(&'a Gate);
 
 impl Gate {
     pub fn is_shut(&self) -> bool {
-        self.flushes.load(SeqCst) > 0
+        self.is_shut.load(SeqCst)
     }
 
     /// Call it before the first flush.
     pub fn shut(&self) -> Shut<'_> {
         self.is_overtaken.store(false, SeqCst);
-        self.flushes.store(1, SeqCst);
+        self.stalls.store(0, SeqCst);
+        self.is_shut.store(true, SeqCst);
         Shut(self)
     }
 
     /// Waits for one cut at most.
     pub async fn pass(&self, touches: Touches) {
-        let opened = pin!(self.opened.notified());
-        let patience = match (touches, self.flushes.load(SeqCst)) {
-            (Touches::MappedPages, _) | (_, 0) => return,
-            // This flush will be done again anyway.
-            (_, ..FLUSHES_MAX) if self.is_overtaken.load(SeqCst) => return,
-            (Touches::Metadata | Touches::Data, _) => CHANGE_PATIENCE,
-            // Some kernels end a flush without the pages that this keeps back.
-            (Touches::Size, 1) => return self.is_overtaken.store(true, SeqCst),
-            (Touches::Size, _) => RESIZE_PATIENCE,
-        };
-        if timeout(patience, opened).await.is_err() {
-            self.is_overtaken.store(true, SeqCst);
+        let mut opened = pin!(self.opened.notified());
+        if !self.is_shut() {
+            return;
+        }
+        match touches {
+            Touches::MappedPages => _ = self.page_writes.fetch_add(1, SeqCst),
+            Touches::Metadata => opened.await,
+            Touches::Size => self.is_overtaken.store(true, SeqCst),
+            Touches::Data => loop {
+                let (page_writes, stalls) =
+                    (self.page_writes.load(SeqCst), self.stalls.load(SeqCst));
+                if timeout(STALL_TIMEOUT * 2_u32.saturating_pow(stalls), &mut opened).await.is_ok()
+                {
+                    return;
+                }
+                if self.page_writes.load(SeqCst) == page_writes {
+                    self.stalls.fetch_max(stalls + 1, SeqCst);
+                    return self.is_overtaken.store(true, SeqCst);
+                }
+            },
         }
     }
 }
@@ -75,13 +87,13 @@ impl Gate {
 impl Shut<'_> {
     /// Asked after each flush, while no change can be applied.
     pub fn needs_another_flush(&self) -> bool {
-        self.0.is_overtaken.swap(false, SeqCst) && self.0.flushes.fetch_add(1, SeqCst) < FLUSHES_MAX
+        self.0.is_overtaken.swap(false, SeqCst)
     }
 }
 
 impl Drop for Shut<'_> {
     fn drop(&mut self) {
-        self.0.flushes.store(0, SeqCst);
+        self.0.is_shut.store(false, SeqCst);
         self.0.opened.notify_waiters();
     }
 }

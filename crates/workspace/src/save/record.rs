@@ -1,7 +1,5 @@
 //! What a cut changed, in the form that is saved.
 
-use std::ops::Range;
-
 use forklog_core::limits::RECORD_BYTES_MAX;
 use forklog_core::{Edits, Result};
 use forklog_tree::{Extent, Ino, Key, Tree};
@@ -32,10 +30,25 @@ pub fn has_fresh_data_within(cut: &Files, bytes_max: u64) -> bool {
 pub async fn flatten(cut: &Files, rewritten: &Rewritten) -> Result<Tree> {
     let mut tree = cut.tree.clone();
     let pieces: Vec<(Ino, &Piece)> = cut.pieces.iter().collect();
-    for (index, (ino, piece)) in pieces.into_iter().enumerate() {
+    for (index, &(ino, piece)) in pieces.iter().enumerate() {
         // Most pieces are of new files or are appends, and hide nothing.
         if cut.saved.inode(ino).await?.is_some_and(|saved| piece.start < saved.size) {
-            punch(&mut tree, ino, piece.start..piece.end).await?;
+            let neighbour = |at: usize| pieces.get(at).filter(|it| it.0 == ino).map(|it| it.1);
+            let room_before = neighbour(index.wrapping_sub(1)).map_or(0, |before| before.end);
+            let room_after = neighbour(index + 1).map_or(u64::MAX, |after| after.start);
+            for (offset, extent) in cut.saved.extents(ino, piece.start..piece.end).await? {
+                // An earlier piece that cuts the same extent has dealt with its start.
+                if offset >= room_before {
+                    let head =
+                        (offset < piece.start).then(|| extent.slice(0..piece.start - offset));
+                    set_extent(&mut tree, ino, offset, head);
+                }
+                let end = room_after.min(offset + extent.len());
+                if end > piece.end {
+                    let tail = extent.slice(piece.end - offset..end - offset);
+                    set_extent(&mut tree, ino, piece.end, Some(tail));
+                }
+            }
         }
         let extents = rewritten.get(&(ino, piece.start)).cloned();
         for (offset, extent) in extents.unwrap_or_else(|| piece.extents()) {
@@ -68,17 +81,6 @@ pub async fn net_edits(saved: &Tree, next: &Tree) -> Result<Option<Edits>> {
 /// Whether `edits` point to any chunk, which must then be stored before they are appended.
 pub fn names_chunks(edits: &Edits) -> bool {
     edits.0.iter().any(|(key, value)| !matches!(Key::chunk_named(key, value.as_ref()), Ok(None)))
-}
-
-async fn punch(tree: &mut Tree, ino: Ino, range: Range<u64>) -> Result<()> {
-    for (offset, extent) in tree.extents(ino, range.clone()).await? {
-        let head = (offset < range.start).then(|| extent.slice(0..range.start - offset));
-        set_extent(tree, ino, offset, head);
-        if offset + extent.len() > range.end {
-            set_extent(tree, ino, range.end, Some(extent.slice(range.end - offset..extent.len())));
-        }
-    }
-    Ok(())
 }
 
 fn set_extent(tree: &mut Tree, ino: Ino, offset: u64, extent: Option<Extent>) {

@@ -11,7 +11,7 @@ use forklog_core::{Error, LeaseId, PackId, Position, Result, Snapshot, UploadId}
 use forklog_protocol::node::{ConfirmLease, Grant};
 use forklog_tree::PackWriter;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, SetOnce, oneshot};
+use tokio::sync::{Notify, RwLock, SetOnce, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::gate::{Gate, Touches};
@@ -23,7 +23,7 @@ use crate::budget::{Account, Charge};
 use crate::fault::{ensure, persist};
 use crate::view::{Step, View};
 use crate::workspace::Shared;
-use crate::{Errno, FsResult, Mounted, Remains, Resources};
+use crate::{Errno, FsResult, LastSave, Mounted, Remains, Resources};
 
 /// Bounds what a crash loses, together with the time that one save takes.
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -41,6 +41,19 @@ pub enum Purpose {
     HandOver,
 }
 
+/// How far a hand-over has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Running,
+    /// The cut for the hand-over is yet to be made.
+    Freezing,
+    /// That cut is made, and nothing may change.
+    Frozen,
+}
+
+type Saved = Result<(Position, Snapshot)>;
+type Waiters = Vec<(Purpose, oneshot::Sender<Saved>)>;
+
 pub struct Saver {
     pub resources: Arc<Resources>,
     pub lease: LeaseId,
@@ -54,6 +67,11 @@ pub struct Saver {
     gate: Gate,
     /// Whether mapped pages have been written back since the last cut.
     saw_stores: AtomicBool,
+    /// Whether mapped pages have come too late for the last cut of all.
+    lost_stores: AtomicBool,
+    phase: watch::Sender<Phase>,
+    /// Shared by each flush that is not for a cut. None of those could end while frozen.
+    query_flushes: Arc<RwLock<()>>,
     agenda: Mutex<Agenda>,
     agenda_changed: Notify,
 }
@@ -64,7 +82,7 @@ struct Agenda {
     due: Option<Instant>,
     /// Whether somebody waits for it, so that it is not put off.
     is_urgent: bool,
-    waiters: Vec<(Purpose, oneshot::Sender<(Position, Snapshot)>)>,
+    waiters: Waiters,
     /// The saving task takes it, and puts it back when it has nothing left to do.
     idle_log: Option<Log>,
 }
@@ -96,6 +114,9 @@ impl Saver {
             expects_mount: AtomicBool::default(),
             gate: Gate::default(),
             saw_stores: AtomicBool::default(),
+            lost_stores: AtomicBool::default(),
+            phase: watch::Sender::new(Phase::Running),
+            query_flushes: Arc::default(),
             agenda: Mutex::new(Agenda {
                 position,
                 due: None,
@@ -127,7 +148,7 @@ impl Saver {
         self.uploader.writer.stored_bytes()
     }
 
-    pub async fn save(self: &Arc<Self>, purpose: Purpose) -> Result<(Position, Snapshot)> {
+    pub async fn save(self: &Arc<Self>, purpose: Purpose) -> Saved {
         let (answer, answered) = oneshot::channel();
         if self.shared.failure.get().is_none() {
             // The data need not wait for an earlier save, or for mapped pages.
@@ -140,13 +161,37 @@ impl Saver {
         }
         tokio::select! {
             biased;
-            Ok(saved) = answered => Ok(saved),
+            Ok(saved) = answered => saved,
             cause = self.shared.failure.wait() => Err(cause.clone()),
         }
     }
 
-    pub async fn hand_over(self: &Arc<Self>) -> Result<Remains> {
+    pub async fn freeze(self: &Arc<Self>) -> Result<LastSave> {
+        self.phase.send_replace(Phase::Freezing);
+        drop(self.query_flushes.write().await);
         let (position, snapshot) = self.save(Purpose::HandOver).await?;
+        Ok(LastSave { position, snapshot })
+    }
+
+    pub fn thaw(&self) {
+        self.phase.send_replace(Phase::Running);
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        *self.phase.borrow() == Phase::Frozen
+    }
+
+    /// Returns once the phase is a chosen one, or the workspace has failed.
+    async fn reach(&self, is_chosen: fn(&Phase) -> bool) {
+        let mut phase = self.phase.subscribe();
+        tokio::select! {
+            biased;
+            _ = phase.wait_for(is_chosen) => {}
+            _ = self.shared.failure.wait() => {}
+        }
+    }
+
+    pub async fn hand_over(&self, LastSave { position, snapshot }: LastSave) -> Result<Remains> {
         let (view, writer) = (self.shared.view(), &self.uploader.writer);
         // Dropping this half way would leave blobs that nobody goes on to chunk.
         let (uploader, cut) = (self.uploader.clone(), view.cut);
@@ -193,12 +238,24 @@ impl Saver {
     pub async fn admit(self: &Arc<Self>, touches: Touches) {
         if touches == Touches::MappedPages {
             self.saw_stores.store(true, SeqCst);
-        } else if self.gate.is_shut() {
-            Box::pin(self.gate.pass(touches)).await;
+        }
+        self.pass_gate(touches).await;
+        if self.is_frozen() {
+            Box::pin(self.reach(|phase| *phase != Phase::Frozen)).await;
         }
         if !self.has_room(touches) {
             Box::pin(self.make_room(touches)).await;
         }
+    }
+
+    pub async fn pass_gate(&self, touches: Touches) {
+        if self.gate.is_shut() {
+            Box::pin(self.gate.pass(touches)).await;
+        }
+    }
+
+    pub fn note_lost_stores(&self) {
+        self.lost_stores.store(true, SeqCst);
     }
 
     async fn make_room(self: &Arc<Self>, touches: Touches) {
@@ -264,14 +321,19 @@ impl Saver {
         }
     }
 
+    #[tracing::instrument(name = "save", skip_all, fields(lease = %self.lease))]
     async fn save_once(self: &Arc<Self>, log: &mut Log) -> Result<()> {
+        self.reach(|phase| *phase != Phase::Frozen).await;
         let waiters = {
             let agenda = &mut *self.agenda.lock();
             (agenda.due, agenda.is_urgent) = (None, false);
             mem::take(&mut agenda.waiters)
         };
         let is_for = |purpose| waiters.iter().any(|waiter| waiter.0 == purpose);
-        let cut = self.cut(is_for(Purpose::Close)).await?;
+        if self.shared.view().closed {
+            return self.answer_after_close(waiters, log).await;
+        }
+        let cut = self.cut(is_for(Purpose::Close), is_for(Purpose::HandOver)).await?;
         // Nothing tells of further stores, and a program that has made some is likely to make more.
         if self.saw_stores.swap(false, SeqCst) {
             self.cut_within(SAVE_INTERVAL);
@@ -290,25 +352,59 @@ impl Saver {
             log.fold_if_long();
         }
         for (_, answer) in waiters {
-            let _ = answer.send((log.position, log.snapshot.clone()));
+            let _ = answer.send(Ok((log.position, log.snapshot.clone())));
         }
         Ok(())
     }
 
-    pub async fn flush_mapped_pages(&self) -> Result<()> {
-        let Some(mount) = self.open_mount().await else { return Ok(()) };
-        persist(|| mount.flush_mapped_pages()).await
+    /// Nothing more can be saved. A store to a mapped page is the one change that could not be
+    /// refused, so a save may succeed only if a flush finds that there has been none.
+    async fn answer_after_close(&self, waiters: Waiters, log: &Log) -> Result<()> {
+        for (purpose, answer) in waiters {
+            let vouch = async {
+                if matches!(purpose, Purpose::Sync | Purpose::Fork) {
+                    self.flush_mapped_pages().await?;
+                    if self.lost_stores.load(SeqCst) {
+                        return Err(Error::fenced("a mapped file changed after the last save"));
+                    }
+                }
+                Ok((log.position, log.snapshot.clone()))
+            };
+            let _ = answer.send(vouch.await);
+        }
+        Ok(())
     }
 
-    pub async fn open_mount(&self) -> Option<Arc<dyn Mounted>> {
+    pub async fn flush_for_query(self: &Arc<Self>) -> Result<()> {
+        let flushing = loop {
+            let flushing = self.query_flushes.clone().read_owned().await;
+            if *self.phase.borrow() == Phase::Running {
+                break flushing;
+            }
+            drop(flushing);
+            self.reach(|phase| *phase == Phase::Running).await;
+            self.shared.failure.get().cloned().map_or(Ok(()), Err)?;
+        };
+        // The flush goes on if the query is dropped, so its guard must too.
+        let saver = self.clone();
+        let flush = tokio::spawn(async move { (saver.flush_mapped_pages().await, flushing).0 });
+        flush.await.map_err(|cause| Error::internal(format!("flushing: {cause}")))?
+    }
+
+    async fn flush_mapped_pages(&self) -> Result<()> {
         if self.expects_mount.load(SeqCst) {
             self.mount.wait().await;
         }
-        self.mount.get().and_then(Weak::upgrade).filter(|_| !self.shared.view().closed)
+        let Some(mount) = self.mount() else { return Ok(()) };
+        persist(|| mount.flush_mapped_pages()).await
+    }
+
+    pub fn mount(&self) -> Option<Arc<dyn Mounted>> {
+        self.mount.get().and_then(Weak::upgrade)
     }
 
     /// The view that ends the current cut, unless nothing has changed since the last one.
-    async fn cut(&self, is_last: bool) -> Result<Option<Arc<View>>> {
+    async fn cut(&self, is_last: bool, freezes: bool) -> Result<Option<Arc<View>>> {
         let shut = self.gate.shut();
         self.resources.budget.changed.notify_waiters();
         let _turn = loop {
@@ -325,6 +421,14 @@ impl Saver {
             self.shared.edit(|view| {
                 view.end_cut();
                 view.closed |= is_last;
+            });
+        }
+        if freezes {
+            // A hand-over that has been given up may have left its waiter behind.
+            self.phase.send_modify(|phase| {
+                if *phase == Phase::Freezing {
+                    *phase = Phase::Frozen;
+                }
             });
         }
         Ok(cut)

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use forklog_core::Timestamp;
 use forklog_protocol::api::Owner;
 use forklog_workspace::testing::FakeSession;
-use forklog_workspace::{Allocation, Errno, Limits, ListFrom, Seek, SetAttr, SetTime, XattrMode};
+use forklog_workspace::{Errno, Limits, ListFrom, Seek, SetAttr, SetTime, XattrMode};
 use futures::FutureExt;
 
 use crate::*;
@@ -168,12 +168,11 @@ async fn cached_operations_finish_on_their_first_poll() {
 }
 
 #[tokio::test]
-async fn punching_a_hole_clears_set_id_bits_unless_the_caller_may_keep_them() {
+async fn allocating_clears_set_id_bits_unless_the_caller_may_keep_them() {
     let workspace = FakeSession::new(&[]).await.resume();
     let ino = workspace.make(ROOT, b"tool", NewFile { mode: 0o106_755, ..FILE }).await.unwrap().ino;
     for (drops_privileges, mode) in [(false, 0o106_755), (true, 0o100_755)] {
-        let hole = Allocation::Zero { keep_size: true, is_watchable: false };
-        workspace.allocate(ino, 0, 1, hole, drops_privileges).await.unwrap();
+        workspace.allocate(ino, 0, 1, true, drops_privileges).await.unwrap();
         assert_eq!(workspace.getattr(ino).await.unwrap().mode, mode);
     }
 }

@@ -1,13 +1,11 @@
 //! Stores to mapped pages, which reach a workspace only when a flush brings them.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 
 use async_trait::async_trait;
 use forklog_core::Result;
 use forklog_workspace::testing::FakeSession;
-use forklog_workspace::{Allocation, FsResult, HoleWatch, Mounted, SetAttr};
+use forklog_workspace::{Mounted, SetAttr};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -57,20 +55,19 @@ async fn a_change_that_comes_during_a_flush_is_left_for_the_next_cut() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_flush_that_is_stuck_does_not_stop_changes() {
+async fn a_flush_that_is_stuck_does_not_stop_a_change_that_it_may_be_waiting_for() {
     let session = FakeSession::new(&[]).await;
     let workspace = session.resume();
+    let ino = put(&workspace, "file", b"").await;
     let mount = slow_flush(&workspace);
     let changes = async {
         sleep(Duration::from_millis(1)).await;
-        for number in 0..1000 {
-            let ino = put(&workspace, &number.to_string(), b"data").await;
-            workspace.setattr(ino, SetAttr { size: Some(1), ..SetAttr::default() }).await.unwrap();
-        }
+        workspace.write(ino, 0, b"data", false).await.unwrap();
+        workspace.setattr(ino, SetAttr { size: Some(1), ..SetAttr::default() }).await.unwrap();
         mount.0.send_replace(true);
     };
     timeout(OUTAGE, async { tokio::join!(workspace.save(), changes).0 }).await.unwrap().unwrap();
-    assert_eq!(get(&session.saved(), "999").await.unwrap(), b"d");
+    assert_eq!(get(&session.saved(), "file").await.unwrap(), b"d");
 }
 
 #[tokio::test(start_paused = true)]
@@ -86,54 +83,22 @@ async fn a_program_that_keeps_storing_keeps_being_saved() {
     }
 }
 
-/// A mount whose kernel finishes a hole when it is told to.
-#[derive(Clone, Default)]
-struct SlowHole {
-    is_finished: Arc<AtomicBool>,
-}
-
-#[async_trait]
-impl Mounted for SlowHole {
-    fn path(&self) -> String {
-        unreachable!()
-    }
-
-    async fn flush_mapped_pages(&self) -> Result<()> {
-        Ok(())
-    }
-
-    async fn watch_hole(&self, _: u64) -> FsResult<Option<Arc<dyn HoleWatch>>> {
-        Ok(Some(Arc::new(self.clone())))
-    }
-
-    async fn unmount(&self) {}
-}
-
-impl HoleWatch for SlowHole {
-    fn is_unfinished(&self) -> bool {
-        !self.is_finished.load(SeqCst)
-    }
-}
-
 #[tokio::test(start_paused = true)]
-async fn a_page_refills_the_edge_of_a_hole_only_once_the_hole_is_finished() {
+async fn a_frozen_workspace_changes_only_once_it_is_thawed() {
     let session = FakeSession::new(&[]).await;
-    let (workspace, kernel) = (session.resume(), SlowHole::default());
-    let mount: Arc<dyn Mounted> = Arc::new(kernel.clone());
-    workspace.attach(&mount);
-    let ino = put(&workspace, "file", &[1; 4096]).await;
-    let punch = Allocation::Zero { keep_size: true, is_watchable: true };
-    workspace.allocate(ino, 100, 100, punch, false).await.unwrap();
-
-    let mut page = [2; 4096];
-    workspace.write_back(ino, 0, &page).await.unwrap();
-    page[100..200].fill(0);
-    assert_eq!(read_all(&workspace, ino).await, page);
-
-    kernel.is_finished.store(true, SeqCst);
-    page[100..200].fill(1);
-    workspace.write_back(ino, 0, &page).await.unwrap();
-    assert_eq!(read_all(&workspace, ino).await, page);
+    let workspace = session.resume();
+    let ino = put(&workspace, "file", b"old").await;
+    workspace.freeze().await.unwrap();
+    assert!(timeout(OUTAGE, workspace.write_back(ino, 0, b"new")).await.is_err());
+    assert!(timeout(OUTAGE, workspace.fsync()).await.is_err());
+    let thaw = async {
+        sleep(OUTAGE).await;
+        assert_eq!(read_all(&workspace, ino).await, b"old");
+        workspace.thaw();
+    };
+    tokio::join!(workspace.write(ino, 0, b"new", false), thaw).0.unwrap();
+    workspace.save().await.unwrap();
+    assert_eq!(get(&session.saved(), "file").await.unwrap(), b"new");
 }
 
 #[tokio::test(start_paused = true)]

@@ -13,9 +13,7 @@ use std::time::Duration;
 use forklog_core::{Error, Position};
 use forklog_protocol::node::Grant;
 use forklog_workspace::testing::{FakeSession, OWNER};
-use forklog_workspace::{
-    Allocation, Errno, Limits, NewFile, RenameMode, Seek, SetAttr, Workspace, XattrMode,
-};
+use forklog_workspace::{Errno, Limits, NewFile, RenameMode, Seek, SetAttr, Workspace, XattrMode};
 use picture::Picture;
 use plain::{CHAR_DEVICE, DIRECTORY, FIFO, FILE, Node, Plain, SYMLINK, TYPE};
 use proptest::prelude::*;
@@ -37,7 +35,8 @@ enum Op {
     /// At the end, unless it has an offset.
     Write(Pick, Option<usize>, usize),
     Truncate(Pick, usize),
-    Punch(Pick, usize, usize),
+    /// Overwrites every third byte of a range, one write for each.
+    Speckle(Pick, usize, usize),
     Read(Pick, usize, usize),
     Chmod(Pick, u32),
     Xattr(Pick, Name, Option<usize>),
@@ -68,7 +67,7 @@ fn op(names: &'static [Name]) -> impl Strategy<Value = Op> {
         5 => (pick(), name(), pick(), name(), how).prop_map(|(a, b, c, d, e)| Op::Rename(a, b, c, d, e)),
         14 => (pick(), maybe_size(), size()).prop_map(|(ino, at, len)| Op::Write(ino, at, len)),
         2 => (pick(), size()).prop_map(|(ino, size)| Op::Truncate(ino, size)),
-        2 => (pick(), size(), size()).prop_map(|(ino, at, len)| Op::Punch(ino, at, len + 1)),
+        2 => (pick(), size(), 1..20_usize).prop_map(|(ino, at, len)| Op::Speckle(ino, at, len)),
         3 => (pick(), size(), size()).prop_map(|(ino, at, len)| Op::Read(ino, at, len)),
         1 => (pick(), 0..0o777_u32).prop_map(|(ino, mode)| Op::Chmod(ino, mode)),
         2 => (pick(), name(), proptest::option::of(0..300_usize)).prop_map(|(a, b, c)| Op::Xattr(a, b, c)),
@@ -118,7 +117,7 @@ impl Harness {
             Op::Make(..) | Op::MakeUnnamed(_) | Op::Link(..) | Op::Remove(..) | Op::Rename(..) => {
                 self.apply_to_names(op).await;
             }
-            Op::Write(..) | Op::Truncate(..) | Op::Punch(..) | Op::Read(..) => {
+            Op::Write(..) | Op::Truncate(..) | Op::Speckle(..) | Op::Read(..) => {
                 self.apply_to_data(op).await;
             }
             Op::Chmod(ino, mode) => {
@@ -160,7 +159,9 @@ impl Harness {
             }
             Op::HandOver => {
                 self.session.stall(false);
-                let (remains, space) = (self.real.hand_over().await.unwrap(), self.real.space());
+                let last_save = self.real.freeze().await.unwrap();
+                let (remains, space) =
+                    (self.real.hand_over(last_save).await.unwrap(), self.real.space());
                 let host = self.session.host(Limits::default());
                 self.real = Workspace::inherit(&host, &self.grant, OWNER, remains).unwrap();
                 assert_eq!(self.real.space(), space);
@@ -254,17 +255,10 @@ impl Harness {
                 let expected = self.plain.data(ino).map(|data| data.resize(size, None));
                 assert_eq!(self.real.setattr(ino, change).await.map(drop), expected);
             }
-            Op::Punch(ino, at, len) => {
-                let (ino, how) = (
-                    self.pick(ino, FILE),
-                    Allocation::Zero { keep_size: true, is_watchable: false },
-                );
-                let bytes = self.plain.data(ino).map(|data| data.iter_mut().skip(at).take(len));
-                let expected = bytes.map(|bytes| bytes.for_each(|byte| *byte = None));
-                assert_eq!(
-                    self.real.allocate(ino, at as u64, len as u64, how, false).await,
-                    expected
-                );
+            Op::Speckle(ino, at, len) => {
+                for at in (at..at + len).step_by(3) {
+                    Box::pin(self.apply(Op::Write(ino, Some(at), 1))).await;
+                }
             }
             Op::Read(ino, at, len) => {
                 let ino = self.pick(ino, FILE);
@@ -346,6 +340,6 @@ fn a_record_made_during_a_fold_means_the_same_after_it() {
     for save in [Op::Save, Op::Save, Op::StallAndCut] {
         ops.extend([Op::Write(0, None, 45_000), save]);
     }
-    ops.extend([Op::Punch(0, 100_000, 10), Op::StallAndCut]);
+    ops.extend([Op::Speckle(0, 100_000, 10), Op::StallAndCut]);
     check(ops);
 }

@@ -1,0 +1,200 @@
+//! Finds the files of which the kernel may cache bytes that the workspace never got.
+//!
+//! The kernel copies a write into its cached page before it sends the request, and may leave the
+//! bytes there if the write fails. There are three ways to such a page:
+//!
+//! - We refuse the write.
+//! - Its program is killed before the request is read, and the kernel takes the request back. All
+//!   that we see is a gap in the numbers of the requests, so every file that may have been written
+//!   to is then stale. The kernel asks for a file's capabilities before the first write to it.
+//! - A program stores past the end of a file, within its last page. A write-back leaves those bytes
+//!   out, and the kernel shows them once the file grows.
+//!
+//! The `eviction` module has the kernel drop a stale file's pages.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::pin::pin;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use crate::abi::{InHeader, opcode};
+
+/// The kernel numbers its requests in steps of this.
+const UNIQUE_STEP: u64 = 2;
+
+#[derive(Default)]
+pub struct StalePages {
+    state: Mutex<State>,
+    queued: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    history: History,
+    /// Each token is cancelled once its file is no longer stale.
+    stale: BTreeMap<u64, CancellationToken>,
+    /// The stale files that nobody has set out to evict, oldest first.
+    queue: VecDeque<(u64, CancellationToken)>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct History {
+    /// The number of the last request other than a `FORGET`.
+    last_unique: Option<u64>,
+    /// A `FORGET` gets its number when it is read, and so ahead of the requests that are queued.
+    forgets_ahead: VecDeque<u64>,
+    /// The files that the kernel could write to without first asking anything.
+    writable: BTreeSet<u64>,
+    /// Where the write-back of each file's last page ended, if that was inside the page.
+    cropped_at: BTreeMap<u64, u64>,
+}
+
+/// What a successor needs to carry on.
+#[derive(Default, Serialize, Deserialize)]
+pub struct FrozenStalePages {
+    history: History,
+    stale: Vec<u64>,
+}
+
+impl StalePages {
+    /// Call it for every request, in the order of their reading.
+    pub fn note_request(&self, request: InHeader) {
+        let state = &mut *self.state.lock();
+        if state.history.follows_gap(request) {
+            for ino in state.history.writable.clone() {
+                self.mark_in(state, ino);
+            }
+        }
+    }
+
+    pub fn note_writable(&self, ino: u64) {
+        self.state.lock().history.writable.insert(ino);
+    }
+
+    /// Call it while the file is locked, before an answer with its attributes. That makes the
+    /// kernel ask for its capabilities again.
+    pub fn note_unwritable(&self, ino: u64) {
+        self.state.lock().history.writable.remove(&ino);
+    }
+
+    pub fn note_cropped(&self, ino: u64, end: u64) {
+        self.state.lock().history.cropped_at.insert(ino, end);
+    }
+
+    /// Notes that a file now reaches at least to `size`.
+    pub fn note_size(&self, ino: u64, size: u64) {
+        let state = &mut *self.state.lock();
+        if state.history.cropped_at.get(&ino).is_some_and(|end| size > *end) {
+            state.history.cropped_at.remove(&ino);
+            self.mark_in(state, ino);
+        }
+    }
+
+    pub fn mark(&self, ino: u64) {
+        self.mark_in(&mut self.state.lock(), ino);
+    }
+
+    pub fn contains(&self, ino: u64) -> bool {
+        self.state.lock().stale.contains_key(&ino)
+    }
+
+    pub fn unmark(&self, ino: u64) {
+        if let Some(evicted) = self.state.lock().stale.remove(&ino) {
+            evicted.cancel();
+        }
+    }
+
+    /// The kernel no longer knows `ino`, and so has none of its pages.
+    pub fn forget(&self, ino: u64) {
+        self.unmark(ino);
+        let history = &mut self.state.lock().history;
+        history.writable.remove(&ino);
+        history.cropped_at.remove(&ino);
+    }
+
+    /// The next file to evict, and a token that is cancelled once that is done.
+    pub async fn next(&self) -> (u64, CancellationToken) {
+        loop {
+            let queued = pin!(self.queued.notified());
+            if let Some(next) = self.state.lock().queue.pop_front() {
+                return next;
+            }
+            queued.await;
+        }
+    }
+
+    /// Waits for the files that are stale at the time of the call, and for no later ones.
+    pub fn evicted(&self) -> impl Future<Output = ()> + use<> {
+        let stale = Vec::from_iter(self.state.lock().stale.values().cloned());
+        async move {
+            for evicted in stale {
+                evicted.cancelled().await;
+            }
+        }
+    }
+
+    pub fn freeze(&self) -> FrozenStalePages {
+        let State { history, stale, .. } = &*self.state.lock();
+        FrozenStalePages { history: history.clone(), stale: stale.keys().copied().collect() }
+    }
+
+    pub fn inherit(&self, FrozenStalePages { history, stale }: FrozenStalePages) {
+        self.state.lock().history = history;
+        stale.into_iter().for_each(|ino| self.mark(ino));
+    }
+
+    fn mark_in(&self, state: &mut State, ino: u64) {
+        state.stale.entry(ino).or_insert_with(|| {
+            let evicted = CancellationToken::new();
+            state.queue.push_back((ino, evicted.clone()));
+            self.queued.notify_waiters();
+            evicted
+        });
+    }
+}
+
+impl History {
+    /// Whether the kernel has taken back a request since the last one.
+    fn follows_gap(&mut self, InHeader { opcode, unique, .. }: InHeader) -> bool {
+        match opcode {
+            // It has the number of the request that it is about.
+            opcode::INTERRUPT => false,
+            opcode::FORGET | opcode::BATCH_FORGET => {
+                self.forgets_ahead.push_back(unique);
+                false
+            }
+            _ => {
+                let forgets = self.forgets_ahead.partition_point(|forget| *forget < unique);
+                self.forgets_ahead.drain(..forgets);
+                let step = (forgets as u64 + 1) * UNIQUE_STEP;
+                self.last_unique.replace(unique).is_some_and(|last| last + step != unique)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn gaps(requests: &[(u32, u64)]) -> Vec<u64> {
+        let mut history = History::default();
+        let headers = requests.iter().map(|&(opcode, unique)| InHeader {
+            opcode,
+            unique,
+            ..Default::default()
+        });
+        headers.filter(|header| history.follows_gap(*header)).map(|it| it.unique).collect()
+    }
+
+    #[test]
+    fn only_a_number_that_no_request_had_is_a_gap() {
+        use opcode::{FORGET, INTERRUPT, READ};
+        let whole = [(READ, 4), (FORGET, 10), (READ, 6), (INTERRUPT, 7), (READ, 8), (READ, 12)];
+        assert_eq!(gaps(&whole), [] as [u64; 0]);
+        assert_eq!(gaps(&[(READ, 4), (FORGET, 8), (READ, 10), (READ, 12), (READ, 16)]), [10, 16]);
+    }
+}

@@ -1,0 +1,74 @@
+//! Takes file data from the kernel, so that the workspace holds what the kernel's pages do.
+//!
+//! The rule is that the bytes of a file change only by way of its cached pages, in the order in
+//! which the kernel sends them. A write and a store through a mapping then meet in one place, the
+//! page, and we only have to keep that order (`write_order`). Two calls would change a file behind
+//! its pages' back, and a write-back could then bring old bytes over them. A direct write is
+//! therefore sent round through the cache, and a hole is refused. Where a page has bytes that never
+//! reached us, it is dropped (`stale_pages`).
+
+use forklog_workspace::Workspace;
+use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
+
+use crate::abi::{self, Args, InHeader, WriteKind};
+use crate::connection::Connection;
+use crate::device::{Answer, answer_with};
+use crate::nodes::ino_of;
+
+impl Connection {
+    pub async fn write(&self, header: InHeader, mut args: Args<'_>, files: &Workspace) -> Answer {
+        let request: abi::TransferIn = args.take()?;
+        let (ino, data, range) = (ino_of(header.node), args.bytes(request.size)?, request.range());
+        match request.write_kind() {
+            // The kernel writes through its cache whatever a direct write leaves over.
+            WriteKind::Direct => return answer_with(abi::Size::default()),
+            WriteKind::Cached => {
+                let drops = request.flags & abi::WRITE_KILL_SUIDGID != 0;
+                let ordinary = async {
+                    tokio::select! {
+                        biased;
+                        written = files.write(ino, range.start, data, drops) => Some(written),
+                        () = self.write_order.awaited(header) => None,
+                    }
+                };
+                match ordinary.await {
+                    Some(written) => written?,
+                    None => files.write_before_write_back(ino, range.start, data, drops).await?,
+                }
+                self.stale.note_size(ino, range.end);
+            }
+            WriteKind::WriteBack => {
+                self.write_order.wait_for_earlier(header, range.clone()).await;
+                files.write_back(ino, range.start, data).await?;
+                if !range.end.is_multiple_of(rustix::param::page_size() as u64) {
+                    self.stale.note_cropped(ino, range.end);
+                    self.stale.note_size(ino, files.getattr(ino).await?.size);
+                }
+            }
+        }
+        answer_with(abi::Size { size: request.size, padding: 0 })
+    }
+
+    pub async fn allocate(
+        &self,
+        header: InHeader,
+        mut args: Args<'_>,
+        files: &Workspace,
+    ) -> Answer {
+        let abi::FallocateIn { offset, len, mode, .. } = args.take()?;
+        let mode = FallocateFlags::from_bits_retain(mode);
+        // The kernel clears a hole in its pages only after our answer, and never says when.
+        if !(mode - FallocateFlags::KEEP_SIZE).is_empty() {
+            return Err(Errno::OPNOTSUPP);
+        }
+        // Here the kernel does not say whether the caller may keep set-id bits.
+        let (ino, drops_privileges) = (ino_of(header.node), header.uid != 0);
+        let keep_size = mode.contains(FallocateFlags::KEEP_SIZE);
+        files.allocate(ino, offset, len, keep_size, drops_privileges).await?;
+        if !keep_size {
+            self.stale.note_size(ino, offset + len);
+        }
+        Ok(Vec::new())
+    }
+}

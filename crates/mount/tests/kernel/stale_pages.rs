@@ -1,0 +1,123 @@
+//! Bytes that are in the kernel's pages, and that the workspace never got.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+
+use rustix::fs::{FallocateFlags, fallocate};
+
+use crate::mapping::{Mapping, PAGE, Program, shared};
+use crate::rig::{Rig, Session, open, wait_until};
+
+/// Kills a program whose write is in the kernel's page, and not yet read by the host.
+fn kill_a_write(rig: &Rig, session: &Session<'_>, path: &Path, mapping: &Mapping) {
+    let go: &std::sync::atomic::AtomicU64 = shared();
+    let writer = Program::start(|ready| {
+        let file = open(path, 0);
+        file.write_all_at(b"w", 3000).unwrap();
+        ready.store(1, SeqCst);
+        wait_until("the host stops reading", || go.load(SeqCst) == 1);
+        file.write_all_at(b"doomed", 0).unwrap();
+    });
+    mapping.load(0..6);
+    rig.runtime.block_on(session.mounted.freeze()).unwrap();
+    go.store(1, SeqCst);
+    wait_until("the page has the bytes", || mapping.load(0..6) == b"doomed");
+    writer.kill();
+    wait_until("it takes its request back", || writer.is_exiting());
+    rig.runtime.block_on(async { session.mounted.thaw() });
+}
+
+#[test]
+fn a_killed_write_does_not_show_after_any_kind_of_save() {
+    let rig = Rig::new(&[("file", &[b'-'; PAGE]), ("other", b"")]);
+    let session = rig.mount_base();
+    let path = session.path.join("file");
+    let mapping = Mapping::new(&path);
+    let fsync = |name| File::open(session.path.join(name)).unwrap().sync_all().unwrap();
+    let saves: [&dyn Fn(); 3] = [&|| fsync("file"), &|| fsync("other"), &|| drop(session.save())];
+    for save in saves.repeat(2) {
+        kill_a_write(&rig, &session, &path, &mapping);
+        save();
+        assert_eq!(mapping.load(0..6), b"------");
+        assert_eq!(fs::read(&path).unwrap(), session.saved_file("file").unwrap());
+    }
+}
+
+#[test]
+fn dropping_the_pages_of_a_file_changes_nothing_else_and_lets_it_go() {
+    let rig = Rig::new(&[("file", &[b'-'; PAGE]), ("tool", b"")]);
+    let session = rig.mount_base();
+    let [path, tool] = ["file", "tool"].map(|name| session.path.join(name));
+    let free = || rustix::fs::statvfs(&session.path).unwrap().f_bfree;
+    let (mapping, free_before) = (Mapping::new(&path), free());
+    let mut writing = open(&tool, 0);
+    writing.set_permissions(PermissionsExt::from_mode(0o4755)).unwrap();
+    std::io::Write::write_all(&mut writing, &[1; 8 * PAGE]).unwrap();
+    let attributes = || fs::metadata(&tool).map(|it| (it.mode(), it.ctime(), it.ctime_nsec()));
+    let before = attributes().unwrap();
+
+    kill_a_write(&rig, &session, &path, &mapping);
+    session.save();
+    assert_eq!(attributes().unwrap(), before);
+    assert_eq!(fs::read_dir(&session.path).unwrap().count(), 2);
+    drop(writing);
+    fs::remove_file(&tool).unwrap();
+    wait_until("its space is free", || free() == free_before);
+}
+
+#[test]
+fn a_refused_write_does_not_show() {
+    let mut rig = Rig::new(&[]);
+    rig.limits.quota_bytes = 0;
+    let session = rig.mount_base();
+    let path = session.path.join("file");
+    let file = File::create_new(&path).unwrap();
+    file.set_len(PAGE as u64).unwrap();
+    let mapping = Mapping::new(&path);
+    mapping.load(0..1);
+    assert_eq!(file.write_at(b"refused", 0).unwrap_err().raw_os_error(), Some(libc::EDQUOT));
+    session.save();
+    assert_eq!(mapping.load(0..PAGE), [0; PAGE]);
+    assert_eq!(fs::read(&path).unwrap(), [0; PAGE]);
+}
+
+#[test]
+fn a_store_past_the_end_is_saved_as_it_shows_once_the_file_grows() {
+    let grow: [fn(&File); 3] = [
+        |file| file.write_all_at(b"end", 200).unwrap(),
+        |file| fallocate(file, FallocateFlags::empty(), 0, 200).unwrap(),
+        |file| file.set_len(200).unwrap(),
+    ];
+    for grow in grow {
+        let rig = Rig::new(&[("file", b"short")]);
+        let session = rig.mount_base();
+        let path = session.path.join("file");
+        let mapping = Mapping::new(&path);
+        mapping.store(100, b"past");
+        session.save();
+        grow(&open(&path, 0));
+        session.save();
+        assert_eq!(fs::read(&path).unwrap(), session.saved_file("file").unwrap());
+    }
+}
+
+#[test]
+fn written_files_stay_cached_while_no_write_fails() {
+    let rig = Rig::new(&[]);
+    let session = rig.mount_base();
+    let path = session.path.join("file");
+    let file = File::create_new(&path).unwrap();
+    file.write_all_at(&[1; PAGE], 0).unwrap();
+    // Each of these makes the kernel forget an inode, which takes a number out of turn.
+    for _ in 0..100 {
+        fs::write(session.path.join("brief"), "data").unwrap();
+        fs::remove_file(session.path.join("brief")).unwrap();
+    }
+    session.save();
+    file.metadata().unwrap();
+    // Only the kernel's copy can answer now.
+    session.workspace.fail(forklog_core::Error::fenced("taken over"));
+    assert_eq!(file.read_at(&mut [0; 100], 0).unwrap(), 100);
+}
