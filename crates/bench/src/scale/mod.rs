@@ -107,7 +107,9 @@ async fn measure(
         Listener::bind(&ListenArgs { listen, advertise, credentials: credentials.into() })?;
     let machine = Machine::new(&listener, client.servers().addresses(), store.open()?);
     let fleet = Arc::new(Fleet::start(HOSTS / share, machine, listener).await);
+    let started = Instant::now();
     let residents = settle(&client, &fleet, &files, base, RESIDENTS / share).await?;
+    eprintln!("{} sessions started in {:.1?}", residents.len(), started.elapsed());
     let parents = Vec::from_iter(residents.sample(rng, PARENTS / share).cloned());
 
     let calm_for = Duration::from_secs(common.scale.pick(2, 10));
