@@ -9,7 +9,7 @@ use forklog_core::{Error, Result};
 use forklog_protocol::Caller;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PKCS_ED25519,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PKCS_ED25519,
 };
 
 use crate::credentials::{CA, HOST_TOKEN, TLS, TOKEN, TOKEN_KEYS};
@@ -40,7 +40,7 @@ impl Authority {
     pub fn open_or_create(dir: &Path) -> Result<Self> {
         let authority = Self { dir: dir.to_owned() };
         if !dir.join(CA).exists() {
-            let key = KeyPair::generate().map_err(key_error)?;
+            let key = certificate_key().map_err(key_error)?;
             write_private(&dir.join(CA_KEY), key.serialize_pem())?;
             write_private(&dir.join(CA), ca_params().self_signed(&key).map_err(key_error)?.pem())?;
         }
@@ -98,7 +98,7 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, "forklog node");
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate().map_err(key_error)?;
+        let key = certificate_key().map_err(key_error)?;
         Ok(params.signed_by(&key, &issuer).map_err(key_error)?.pem() + &key.serialize_pem())
     }
 
@@ -123,6 +123,11 @@ fn ca_params() -> CertificateParams {
 
 fn public_line(key: &KeyPair) -> String {
     BASE64_URL_SAFE_NO_PAD.encode(key.public_key_raw()) + "\n"
+}
+
+/// Browsers accept P-256, and its handshakes cost a small part of what the library's default does.
+fn certificate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
 fn key_error(error: rcgen::Error) -> Error {
