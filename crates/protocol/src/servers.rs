@@ -124,7 +124,9 @@ impl Servers {
         let known = self.known.read();
         let leader = shard.and_then(|shard| known.leaders.get(&shard));
         let first = known.addresses.iter().position(|address| Some(address) == leader);
-        known.addresses[(first.unwrap_or(0) + attempt) % known.addresses.len()].clone()
+        // With no leader known, each server gets its share of the calls to pass on.
+        let first = first.or(shard.map(|shard| shard.0.into())).unwrap_or(0);
+        known.addresses[(first + attempt) % known.addresses.len()].clone()
     }
 
     fn prefer(&self, shard: Option<ShardId>, server: Address) {
