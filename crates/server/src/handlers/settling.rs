@@ -5,17 +5,16 @@
 
 use std::time::Duration;
 
-use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
+use forklog_core::{Error, ErrorKind, Position, Result};
 use forklog_ledger::keys::Keyed;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, leases};
 use forklog_protocol::api::{At, When};
 use forklog_protocol::node::{AfterFlush, Flush, HostRun};
 use futures::future::join;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::Led;
-use crate::memory::ping;
 
 /// A holder whose lease has lapsed is still asked to save, since it may only be late.
 const LAPSED_HOLDER_PATIENCE: Duration = Duration::from_secs(2);
@@ -65,7 +64,7 @@ impl Led {
         host: &HostRun,
         flush: Flush,
     ) -> Result<Option<Position>> {
-        let is_gone = || self.is_gone(flush.lease, host);
+        let is_gone = || self.has_lapsed(flush.lease, host);
         let given_up = async { while !join(sleep(LAPSED_HOLDER_PATIENCE), is_gone()).await.1 {} };
         let answer = tokio::select! {
             biased;
@@ -76,15 +75,5 @@ impl Led {
             Err(error) if error.kind == ErrorKind::Fenced || is_gone().await => Ok(None),
             answer => answer.map(Some),
         }
-    }
-
-    /// A lapse alone does not show it, since heartbeats may be stuck in this server's own queues.
-    async fn is_gone(&self, lease: LeaseId, host: &HostRun) -> bool {
-        let has_lapsed = || !self.holders.is_live(lease) && !self.node.mounts.is_heavy();
-        if !has_lapsed() {
-            return false;
-        }
-        let answer = timeout(LAPSED_HOLDER_PATIENCE, ping(&self.node.net, host));
-        !matches!(answer.await, Ok(Ok(()))) && has_lapsed()
     }
 }

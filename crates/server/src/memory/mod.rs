@@ -9,5 +9,5 @@ mod workers;
 pub use flights::Flights;
 pub use holders::Holders;
 pub use hosts::{ANY_HOST, Hosts, Need, Wanted};
-pub use mounts::{Mounts, ping};
+pub use mounts::Mounts;
 pub use workers::{Work, Workers};

@@ -62,7 +62,7 @@ impl Mounts {
 }
 
 /// Succeeds if this run of the host still takes calls.
-pub async fn ping(net: &Net, host: &HostRun) -> Result<()> {
+async fn ping(net: &Net, host: &HostRun) -> Result<()> {
     net.call(&host.address, &Mount { host: host.clone(), grants: Vec::new() }).await.map(drop)
 }
 
