@@ -15,6 +15,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 ## Sessions
 
 - [fencing-hosts](fencing-hosts.md): epochs, heartbeats, and a host that dies during a resume
+- [heartbeats](heartbeats.md): why a healthy host lost its leases, relayed heartbeats, and cells
 - [compaction-and-the-tail](compaction-and-the-tail.md): a resume that costs the same at any depth
 - [keys](keys.md): making a repeated call act once
 - [garbage-collection](garbage-collection.md): freeing space with no clock and no grace period
