@@ -154,6 +154,8 @@ messages! {
     MknodIn { mode: u32, rdev: u32, umask: u32, padding: u32 }
     MkdirIn { mode: u32, umask: u32 }
     CreateIn { flags: u32, mode: u32, umask: u32, open_flags: u32 }
+    OpenIn { flags: u32, open_flags: u32 }
+    ReleaseIn { handle: u64, flags: u32, release_flags: u32 }
     OpenOut { handle: u64, flags: u32, padding: u32 }
     Rename2In { new_dir: u64, flags: u32, padding: u32 }
     /// Starts a read, a write or a listing.

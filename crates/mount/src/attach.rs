@@ -16,28 +16,12 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::{getegid, geteuid};
 use rustix::thread::CapabilitySet;
 
-use crate::loop_device::LoopDevice;
-
 const DEVICE: &str = "/dev/fuse";
 const HELPER: &str = "fusermount3";
 const NAME: &str = "forklog";
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Kind {
-    Plain,
-    /// It stands on a loop device, so only root can make one.
-    Block,
-}
-
-impl Kind {
-    /// Its name in the mount table.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Plain => "fuse.forklog",
-            Self::Block => "fuseblk.forklog",
-        }
-    }
-}
+/// The types of our mounts in the mount table, without a block device and with one.
+pub const PLAIN_TYPE: &str = "fuse.forklog";
+pub const BLOCK_TYPE: &str = "fuseblk.forklog";
 
 /// Says why this machine, or this user, cannot mount workspaces.
 pub fn check() -> Result<()> {
@@ -48,25 +32,23 @@ pub fn check() -> Result<()> {
     Ok(())
 }
 
-/// Mounts a FUSE file system on `path`, and returns its device.
-pub fn attach(path: &Path, kind: Kind) -> Result<OwnedFd> {
+/// Mounts a FUSE file system on `path`, and returns its device. Only root can give it a `disk`.
+pub fn attach(path: &Path, disk: Option<&str>) -> Result<OwnedFd> {
     let device = open_device()?;
-    if kind == Kind::Plain && !may_mount() {
+    if disk.is_none() && !may_mount() {
         return attach_through_helper(path).map_err(helper_failed);
     }
     let (fd, uid, gid) = (device.as_raw_fd(), geteuid().as_raw(), getegid().as_raw());
     let mut options = format!(
         "fd={fd},rootmode=40000,user_id={uid},group_id={gid},default_permissions,allow_other"
     );
-    let block = (kind == Kind::Block).then(LoopDevice::claim).transpose();
-    let block = block.map_err(|error| Error::unavailable(format!("no loop device: {error}")))?;
-    if block.is_some() {
+    if disk.is_some() {
         options.push_str(",blksize=4096");
     }
-    let source = block.as_ref().map_or(NAME, |block| &block.path);
+    let (source, kind) = disk.map_or((NAME, PLAIN_TYPE), |disk| (disk, BLOCK_TYPE));
     let options = CString::new(options).expect("no NUL in the options");
     let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
-    rustix::mount::mount(source, path, kind.name(), flags, options.as_c_str())
+    rustix::mount::mount(source, path, kind, flags, options.as_c_str())
         .map_err(|errno| Error::internal(format!("cannot mount {}: {errno}", path.display())))?;
     Ok(device)
 }

@@ -15,6 +15,7 @@ use crate::habits::Watch;
 use crate::lookups::Lookups;
 use crate::nodes::ino_of;
 use crate::notices::Notices;
+use crate::open_files::OpenFiles;
 use crate::operations::Operation;
 use crate::stale_pages::StalePages;
 use crate::visitors::Visitors;
@@ -38,6 +39,8 @@ pub struct Connection {
     pub lookups: Mutex<Lookups>,
     pub cookies: Mutex<Cookies>,
     pub watch: Mutex<Watch>,
+    /// Counted only in a mount that has a doorbell.
+    pub open_files: Mutex<Option<OpenFiles>>,
     pub notices: Notices,
     pub write_order: WriteOrder,
     pub stale: Arc<StalePages>,
@@ -67,6 +70,7 @@ impl Connection {
             lookups: Mutex::default(),
             cookies: Mutex::default(),
             watch: Mutex::default(),
+            open_files: Mutex::default(),
             write_order: WriteOrder::default(),
             stale: Arc::default(),
             visits: Arc::default(),
@@ -89,6 +93,10 @@ impl Connection {
 
     fn shown(&self) -> Shown {
         self.shown.read().clone()
+    }
+
+    pub fn has_unsaved_changes(&self) -> bool {
+        matches!(self.shown(), Shown::ToAll(files) if files.unsaved_bytes() > 0)
     }
 
     /// Fails every request from now on, those that wait included.
@@ -186,9 +194,11 @@ impl Connection {
                 // Another thread may be about to make it wait. The kernel asks again if so.
                 Err(Errno::AGAIN)
             }
+            opcode::OPEN => self.open(header, args),
+            opcode::RELEASE => self.release(header, args),
             // The kernel never sends these again, and keeps its caches from one open to the next.
-            opcode::OPEN | opcode::OPENDIR | opcode::FLUSH => Err(Errno::NOSYS),
-            opcode::RELEASE => Ok(Vec::new()),
+            opcode::OPENDIR | opcode::FLUSH => Err(Errno::NOSYS),
+            opcode::SYNCFS if self.open_files.lock().is_some() => Err(Errno::NOSYS),
             // A save is flushing mapped pages, and must not wait for another save.
             opcode::SYNCFS if self.is_visitor(header) => {
                 self.hears_syncfs.store(true, Ordering::Relaxed);
@@ -197,6 +207,19 @@ impl Connection {
             _ => return self.serve_files(header, args),
         };
         self.device.answer(header.unique, answer);
+    }
+
+    /// Does what a program's `syncfs` asks for, where the kernel sends no request for it.
+    pub async fn sync_fs(self: &Arc<Self>) -> Answer {
+        let header = InHeader { opcode: opcode::SYNCFS, node: abi::ROOT, ..Default::default() };
+        match self.shown() {
+            Shown::ToAll(files) => {
+                Operation { header, args: Args(&[]), connection: self, files: &files }.run().await
+            }
+            _ if self.waiting.is_closed() => Err(Errno::IO),
+            // The kernel would keep an error from now for the mount's first program.
+            Shown::ToVisitors(_) | Shown::Nothing => Ok(Vec::new()),
+        }
     }
 
     fn serve_files(self: &Arc<Self>, header: InHeader, args: Args<'_>) {

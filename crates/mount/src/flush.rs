@@ -1,7 +1,8 @@
 //! Brings what programs have stored to mapped pages into the workspace.
 //!
 //! A `syncfs` of the mount starts the write-back of every dirty page. A kernel that passes `syncfs`
-//! on first waits for those writes. Any other is asked again until its queue has drained.
+//! on first waits for those writes. Any other is asked again until its queue has drained. A
+//! mount with a doorbell names each file that may have such pages instead.
 
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use forklog_core::{Error, Result};
 
 use crate::device::BACKGROUND_REQUESTS_MAX;
 use crate::mount::{Mount, blocking, failed};
+use crate::open_files::{OpenFiles, write_back};
 
 /// A round that brings fewer writes than this cannot have filled the queue of any user's mount.
 const FEW_PAGE_WRITES: u64 = 256;
@@ -21,10 +23,14 @@ impl Mount {
     pub async fn flush_mapped_pages(self: &Arc<Self>) -> Result<()> {
         for round in 0..ROUNDS_MAX {
             let (this, before) = (self.clone(), self.connection.page_writes());
+            let open_files = self.connection.open_files.lock().as_ref().map(OpenFiles::nodes);
             let flush = move || {
                 this.root.visit(|root| {
-                    // The workspace knows of any page that it refused.
-                    let _ = rustix::fs::syncfs(root);
+                    match open_files {
+                        Some(nodes) => nodes.into_iter().try_for_each(|it| write_back(root, it))?,
+                        // The workspace knows of any page that it refused.
+                        None => drop(rustix::fs::syncfs(root)),
+                    }
                     // The writes may only be queued. They have been read once a later request has.
                     Ok(rustix::fs::fstatfs(root).map(drop)?)
                 })

@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_workspace::Workspace;
+use futures::future::OptionFuture;
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -22,8 +23,10 @@ use tokio::time::timeout;
 use crate::connection::{Connection, Shown};
 use crate::cookies::Cookies;
 use crate::device::Device;
+use crate::doorbell::{Doorbell, FrozenDoorbell};
 use crate::lookups::Lookups;
 use crate::mount::{Mount, blocking, failed};
+use crate::open_files::OpenFiles;
 use crate::place::Place;
 use crate::site::Site;
 use crate::stale_pages::FrozenStalePages;
@@ -44,6 +47,8 @@ struct Frozen {
     requests: Vec<Request>,
     cookies: Cookies,
     stale: FrozenStalePages,
+    open_files: Option<OpenFiles>,
+    doorbell: Option<FrozenDoorbell>,
 }
 
 impl Frozen {
@@ -78,6 +83,7 @@ impl Mount {
 
     pub async fn freeze(&self) -> Result<Bytes> {
         let connection = &self.connection;
+        let doorbell = OptionFuture::from(self.doorbell.get().map(Doorbell::freeze)).await;
         self.site.workers.remove(connection);
         let requests = connection.freeze().await;
         let device = connection.device.as_fd();
@@ -88,6 +94,8 @@ impl Mount {
             requests,
             cookies: connection.cookies.lock().clone(),
             stale: connection.stale.freeze(),
+            open_files: connection.open_files.lock().clone(),
+            doorbell: doorbell.transpose()?,
         };
         Ok(frozen.encode())
     }
@@ -101,6 +109,9 @@ impl Mount {
             tracing::error!(%error, "could not serve a mount again");
         }
         self.quiesced.lock().take();
+        if let Some(doorbell) = self.doorbell.get() {
+            doorbell.thaw();
+        }
     }
 
     /// Flushing the bare directory would succeed, and bring no mapped page. Blocks.
@@ -120,8 +131,10 @@ impl Mount {
         workspace: Workspace,
         frozen: &[u8],
     ) -> Result<Arc<Self>> {
-        let Frozen { device, lookups, requests, cookies, stale } = Frozen::decode(frozen)?;
+        let Frozen { device, lookups, requests, cookies, stale, open_files, doorbell } =
+            Frozen::decode(frozen)?;
         let connection = Connection::new(Device(inherit(device)?), site.visitors.clone());
+        *connection.open_files.lock() = open_files;
         *connection.lookups.lock() = lookups;
         *connection.cookies.lock() = cookies;
         connection.stale.inherit(stale);
@@ -132,13 +145,20 @@ impl Mount {
         connection.thaw();
         let path = place.path();
         let mount = Self::serve(site, place, Ok(connection))?;
+        if let Some(it) = doorbell {
+            let adopted =
+                Doorbell::adopt(inherit(it.device)?, it, &mount.connection, &site.visitors)?;
+            mount.doorbell.get_or_init(|| adopted);
+        }
         mount.check_is_mounted(path)?;
         Ok(mount)
     }
 
     /// Root's unmount aborts the mount, and anyone's closing of its device does. Blocks.
     pub fn disown(site: &Site, lease: LeaseId, frozen: &[u8]) {
-        drop(Frozen::decode(frozen).and_then(|frozen| inherit(frozen.device)));
+        if let Ok(Frozen { device, doorbell, .. }) = Frozen::decode(frozen) {
+            drop((inherit(device), doorbell.map(|it| inherit(it.device))));
+        }
         if let Err(error) = Place::published(&site.dir, site.next_number(), lease).unmount() {
             tracing::warn!(%error, "a mount was left behind");
         }
@@ -167,7 +187,7 @@ mod tests {
     use super::*;
 
     fn sample() -> Vec<u8> {
-        [&[3, 18, 1, 1, 0, 3][..], &[0; 30], &[1, 2, 7, 7], &[5, 1, 1, b'a'], &[0; 5]].concat()
+        [&[3, 18, 1, 1, 0, 3][..], &[0; 30], &[1, 2, 7, 7], &[5, 1, 1, b'a'], &[0; 7]].concat()
     }
 
     #[test]

@@ -1,10 +1,11 @@
-//! An empty loop device, for a mount of type `fuseblk` to stand on.
+//! A loop device, for a mount of type `fuseblk` to stand on.
 //!
-//! Nothing is ever read from it. Some kernels pass `syncfs` on only to mounts that have one.
+//! It holds no files. Recent kernels pass `syncfs` on only to mounts that have one, and older ones
+//! can be heard through it, as the `doorbell` module explains.
 
 use std::fs::File;
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use zerocopy::{FromZeros, IntoBytes};
@@ -29,14 +30,18 @@ const _: () = assert!(size_of::<Config>() == 304);
 
 pub struct LoopDevice {
     pub path: String,
-    _open: File,
+    pub open: File,
 }
 
 impl LoopDevice {
-    pub fn claim() -> io::Result<Self> {
+    pub fn empty() -> io::Result<Self> {
+        Self::claim(memfd_create("", MemfdFlags::CLOEXEC)?.as_fd())
+    }
+
+    pub fn claim(backing_file: BorrowedFd<'_>) -> io::Result<Self> {
         let open = |path: &str| File::options().read(true).write(true).open(path);
-        let (control, empty) = (open("/dev/loop-control")?, memfd_create("", MemfdFlags::CLOEXEC)?);
-        let backing_file = empty.as_raw_fd() as u32;
+        let control = open("/dev/loop-control")?;
+        let backing_file = backing_file.as_raw_fd() as u32;
         let config = Config { backing_file, flags: AUTOCLEAR, ..Config::new_zeroed() };
         for _ in 0..ATTEMPTS {
             // SAFETY: this request takes no argument.
@@ -49,7 +54,7 @@ impl LoopDevice {
             });
             match configured {
                 Err(error) if matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENXIO)) => {}
-                configured => return Ok(Self { path, _open: configured? }),
+                configured => return Ok(Self { path, open: configured? }),
             }
         }
         Err(io::Error::other("others took every free loop device"))

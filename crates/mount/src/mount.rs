@@ -12,18 +12,20 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedRwLockWriteGuard;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::attach::Kind;
 use crate::connection::Connection;
 use crate::device::Device;
+use crate::doorbell::Doorbell;
 use crate::eviction::evict_stale_files;
+use crate::loop_device::LoopDevice;
 use crate::place::Place;
-use crate::site::Site;
+use crate::site::{Kind, Site};
 use crate::visitors::Root;
 
 pub struct Mount {
     pub connection: Arc<Connection>,
     pub root: Root,
     pub site: Arc<Site>,
+    pub doorbell: OnceLock<Doorbell>,
     /// Keeps visits out during a hand-over.
     pub quiesced: Mutex<Option<OwnedRwLockWriteGuard<()>>>,
     pub crawling: Arc<tokio::sync::Mutex<()>>,
@@ -40,9 +42,18 @@ impl Mount {
     }
 
     pub fn of_kind(site: &Arc<Site>, kind: Kind) -> Result<Arc<Self>> {
-        let (place, fd) = Place::mount(&site.dir, site.next_number(), kind)?;
+        let empty = (kind == Kind::Block).then(LoopDevice::empty).transpose().map_err(failed)?;
+        let doorbell =
+            (kind == Kind::Doorbell).then(|| Doorbell::new(&site.visitors)).transpose()?;
+        let disk = empty.as_ref().map(|it| &it.path[..]).or(doorbell.as_ref().map(Doorbell::disk));
+        let (place, fd) = Place::mount(&site.dir, site.next_number(), disk)?;
         let connect = |device| Connection::new(device, site.visitors.clone());
-        Self::serve(site, place, Device::greet(fd).map(connect))
+        let mount = Self::serve(site, place, Device::greet(fd).map(connect))?;
+        if let Some(doorbell) = doorbell {
+            *mount.connection.open_files.lock() = Some(Default::default());
+            mount.doorbell.get_or_init(|| doorbell).connect(&mount.connection)?;
+        }
+        Ok(mount)
     }
 
     /// Unmounts `place` if it cannot be served. Blocks.
@@ -67,6 +78,7 @@ impl Mount {
             connection,
             root,
             site: site.clone(),
+            doorbell: OnceLock::new(),
             quiesced: Mutex::default(),
             crawling: Arc::default(),
             halts_crawls: Arc::default(),
@@ -89,10 +101,14 @@ impl Mount {
     pub fn unmount(&self) {
         let Some(mut place) = self.place.lock().take() else { return };
         place.hide();
+        let loses_writes = self.connection.has_unsaved_changes();
         self.connection.close();
         self.connection.device.invalidate_all_entries();
         self.thaw();
         self.halts_crawls.store(true, SeqCst);
+        if let Some(doorbell) = self.doorbell.get().filter(|_| !loses_writes) {
+            doorbell.silence();
+        }
         if let Err(error) = place.unmount() {
             tracing::warn!(%error, "a mount was left behind");
         }

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use crate::attach::Kind;
+use crate::attach::{BLOCK_TYPE, PLAIN_TYPE};
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct MountEntry {
@@ -26,7 +26,7 @@ fn parse(table: &[u8]) -> Vec<MountEntry> {
         let mut fields = line.split(|&byte| byte == b' ').skip(3);
         let (root, path) = (fields.next()?, fields.next()?);
         let kind = fields.skip_while(|field| *field != b"-").nth(1)?;
-        let is_workspace = [Kind::Plain, Kind::Block].iter().any(|it| it.name().as_bytes() == kind);
+        let is_workspace = [PLAIN_TYPE, BLOCK_TYPE].iter().any(|it| it.as_bytes() == kind);
         Some(MountEntry { path: unescape(path), is_workspace, is_whole: root == b"/" })
     };
     table.split(|&byte| byte == b'\n').filter_map(entry).collect()

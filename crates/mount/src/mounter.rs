@@ -16,7 +16,7 @@ use crate::connection::Shown;
 use crate::escort::crawl;
 use crate::habits::{Habits, Watch};
 use crate::mount::{Mount, blocking, poll_until};
-use crate::site::Site;
+use crate::site::{Kind, Site};
 use crate::spares::{Spares, Status};
 use crate::turns::Urgency;
 
@@ -29,6 +29,9 @@ pub struct MountArgs {
     /// back when short [default: a quarter of the machine's]
     #[arg(long, env = "FORKLOG_SPARE_MOUNTS_MIB", value_name = "MIB")]
     pub spare_mounts_mib: Option<u32>,
+    /// Hear `syncfs` as on a kernel before 6.18, so that any kernel can test that way
+    #[arg(long, hide = true)]
+    pub hear_syncfs_by_doorbell: bool,
 }
 
 /// Mounts workspaces through FUSE.
@@ -47,7 +50,8 @@ impl Fuse {
     /// As [`start`](Self::start), but leaves the mounts of `leases` to be adopted.
     pub fn inherit(dir: impl Into<PathBuf>, args: MountArgs, leases: &[LeaseId]) -> Result<Self> {
         check()?;
-        let site = Site::start(&dir.into(), leases)?;
+        let kinds = if args.hear_syncfs_by_doorbell { &[Kind::Doorbell] } else { &Kind::ALL[..] };
+        let site = Site::start(&dir.into(), leases, kinds)?;
         let machine = rustix::system::sysinfo();
         let by_default = machine.totalram * u64::from(machine.mem_unit) / SPARE_SHARE;
         let budget = args.spare_mounts_mib.map_or(by_default, |mib| u64::from(mib) << 20);
@@ -58,7 +62,7 @@ impl Fuse {
         self.spares.status()
     }
 
-    /// Whether the kernel passes `syncfs` on. That takes root, and Linux 6.18 or later.
+    /// Whether `syncfs` reaches the mounts. That takes root, and loop devices.
     pub fn saves_on_syncfs(&self) -> bool {
         self.site.saves_on_syncfs()
     }

@@ -16,7 +16,7 @@ use crate::abi::{self, Args, InHeader, opcode};
 use crate::attributes::{FOREVER_SECONDS, attributes, change, entry_out, extended_attributes};
 use crate::connection::Connection;
 use crate::device::{Answer, answer_with};
-use crate::nodes::ino_of;
+use crate::nodes::{ino_of, node_of};
 use crate::notices::Notices;
 
 const BLOCK_BYTES: u32 = 4096;
@@ -150,15 +150,13 @@ impl Operation<'_> {
     }
 
     async fn create(mut self) -> Answer {
-        let abi::CreateIn { mode, umask, .. } = self.args.take()?;
+        let abi::CreateIn { flags, mode, umask, .. } = self.args.take()?;
         let (dir, new) = (self.ino(), self.new_file(mode, umask));
         let attr = match self.header.opcode {
             opcode::TMPFILE => self.files.make_unnamed(dir, new).await?,
             _ => self.files.make(dir, self.args.name()?, new).await?,
         };
-        let flags = abi::FOPEN_KEEP_CACHE | abi::FOPEN_NOFLUSH;
-        let opened = abi::OpenOut { flags, ..Default::default() };
-        Ok([self.entry(attr)?, answer_with(opened)?].concat())
+        Ok([self.entry(attr)?, self.connection.opened(node_of(attr.ino), flags)?].concat())
     }
 
     async fn rename(mut self) -> Answer {

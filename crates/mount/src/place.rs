@@ -13,7 +13,7 @@ use forklog_core::{Error, LeaseId, Result};
 use forklog_protocol::UNLEASED_PREFIX;
 use rustix::fs::{CWD, IFlags, RenameFlags, ioctl_getflags, ioctl_setflags, renameat_with};
 
-use crate::attach::{Kind, attach, detach};
+use crate::attach::{attach, detach};
 
 pub const MOUNT_POINT: &str = "files";
 
@@ -24,14 +24,14 @@ pub struct Place {
 
 impl Place {
     /// Mounts in a directory that only this user may enter, and returns the mount's device.
-    pub fn mount(mounts: &Path, number: u64, kind: Kind) -> Result<(Self, OwnedFd)> {
+    pub fn mount(mounts: &Path, number: u64, disk: Option<&str>) -> Result<(Self, OwnedFd)> {
         let hidden = hidden(mounts, number);
         let place = Self { current: hidden.clone(), hidden };
         let made = DirBuilder::new().recursive(true).mode(0o700).create(place.path());
         let bare = made.and_then(|()| File::open(place.path()));
         let bare = bare.map_err(|error| failed("make", &place.path(), error))?;
         let device =
-            attach(&place.path(), kind).inspect_err(|_| drop(remove_bare(&place.current)))?;
+            attach(&place.path(), disk).inspect_err(|_| drop(remove_bare(&place.current)))?;
         // Only now, since `fusermount3` wants to be able to write there.
         seal(&bare);
         Ok((place, device))

@@ -10,16 +10,32 @@ use forklog_core::{Error, LeaseId, Result};
 use rustix::io::Errno;
 use tokio::sync::Semaphore;
 
-use crate::attach::Kind;
+use crate::abi::ROOT;
 use crate::clearing::clear_mounts;
 use crate::mount::{Mount, failed};
+use crate::open_files::write_back;
 use crate::turns::TURNS;
 use crate::visitors::Visitors;
 use crate::workers::Workers;
 
+/// The ways to mount, of which each kernel lets at most some hear `syncfs`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Plain,
+    /// It stands on a loop device, so only root can make one.
+    Block,
+    /// Its loop device also tells it of the call, which the kernel need not pass on.
+    Doorbell,
+}
+
+impl Kind {
+    /// The cheapest comes first.
+    pub const ALL: [Self; 3] = [Self::Plain, Self::Block, Self::Doorbell];
+}
+
 pub struct Site {
     pub dir: PathBuf,
-    /// Empty if the kernel passes `syncfs` on to no kind of mount that this user can make.
+    /// Empty if no kind of mount that this user can make hears `syncfs`.
     hears_syncfs: OnceLock<Kind>,
     pub workers: Workers,
     pub visitors: Visitors,
@@ -28,8 +44,9 @@ pub struct Site {
 }
 
 impl Site {
-    /// Clears every mount in `dir` but those of the leases to `keep`. Blocks.
-    pub fn start(dir: &Path, keep: &[LeaseId]) -> Result<Arc<Self>> {
+    /// Clears every mount in `dir` but those of the leases to `keep`, and takes the first of
+    /// `kinds` that hears `syncfs`. Blocks.
+    pub fn start(dir: &Path, keep: &[LeaseId], kinds: &[Kind]) -> Result<Arc<Self>> {
         let dir =
             std::fs::create_dir_all(dir).and_then(|()| dir.canonicalize()).map_err(|error| {
                 Error::invalid(format!("cannot keep mounts in {}: {error}", dir.display()))
@@ -43,10 +60,16 @@ impl Site {
             crawl_line: Semaphore::new(TURNS - 1),
             mounts_made: AtomicU64::default(),
         });
-        if site.try_syncfs(Kind::Plain)? {
-            site.hears_syncfs.get_or_init(|| Kind::Plain);
-        } else if site.try_syncfs(Kind::Block).unwrap_or(false) {
-            site.hears_syncfs.get_or_init(|| Kind::Block);
+        for &kind in kinds {
+            match site.try_syncfs(kind) {
+                Ok(true) => {
+                    site.hears_syncfs.get_or_init(|| kind);
+                    break;
+                }
+                Ok(false) => {}
+                Err(error) if kind == Kind::Plain => return Err(error),
+                Err(error) => tracing::debug!(%error, "cannot mount on a loop device"),
+            }
         }
         Ok(site)
     }
@@ -66,18 +89,24 @@ impl Site {
     /// A mount that shows nothing fails a `syncfs` that reaches it. A version number would be only
     /// a guess, since distributions carry features back.
     fn try_syncfs(self: &Arc<Self>, kind: Kind) -> Result<bool> {
-        let outcome = Mount::of_kind(self, kind)?.root.visit(|root| {
+        let mount = Mount::of_kind(self, kind)?;
+        let outcome = mount.root.visit(|root| {
             // A visitor's own call would be taken for a flush, and succeed.
             let called =
                 std::thread::scope(|scope| scope.spawn(|| rustix::fs::syncfs(root)).join());
             called.map_err(|_| io::Error::other("a thread panicked"))
         });
-        Ok(outcome.map_err(failed)? == Err(Errno::IO))
+        let Some(doorbell) = mount.doorbell.get() else {
+            return Ok(outcome.map_err(failed)? == Err(Errno::IO));
+        };
+        // Its flushes open files by their handles, which a container may forbid even to root.
+        mount.root.visit(|root| write_back(root, ROOT)).map_err(failed)?;
+        Ok(doorbell.has_rung())
     }
 }
 
 /// Whether `syncfs` would save the mounts of a host that this user ran. It tries, in the empty
 /// directory `scratch`, and must be called in a Tokio runtime.
 pub fn would_save_on_syncfs(scratch: &Path) -> Result<bool> {
-    Ok(Site::start(scratch, &[])?.saves_on_syncfs())
+    Ok(Site::start(scratch, &[], &Kind::ALL)?.saves_on_syncfs())
 }

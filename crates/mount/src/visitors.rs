@@ -59,8 +59,16 @@ impl Visitors {
     /// Blocks until the visit is over.
     pub fn open(&self, path: PathBuf) -> io::Result<Root> {
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let fd = self.run(move || Ok(Arc::new(rustix::fs::open(path, flags, Mode::empty())?)))?;
-        Ok(Root { fd: Some(fd), visitors: self.clone() })
+        Ok(self.hold(move || Ok(((), rustix::fs::open(path, flags, Mode::empty())?)))?.1)
+    }
+
+    /// Keeps the descriptor that `open` makes among the visitors. Blocks.
+    pub fn hold<T: Send + 'static>(
+        &self,
+        open: impl FnOnce() -> io::Result<(T, OwnedFd)> + Send + 'static,
+    ) -> io::Result<(T, Root)> {
+        let (found, fd) = self.run(open)?;
+        Ok((found, Root { fd: Some(Arc::new(fd)), visitors: self.clone() }))
     }
 
     fn run<T: Send + 'static>(
@@ -101,7 +109,7 @@ fn leave_descriptors_behind() -> io::Result<()> {
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// The root directory of a mount, held open by the visitors.
+/// The root directory of a mount, or its loop device, held open by the visitors.
 ///
 /// It is the mount's last reference, so the work of emptying the kernel's caches falls to the
 /// reaper, and not to whoever unmounts.

@@ -54,7 +54,7 @@ pub struct HostArgs {
     #[arg(long, value_name = "UID:GID", value_parser = owner)]
     owner: Option<Owner>,
     /// Start even where `syncfs` and `sync -f` would return 0 and save nothing: as an ordinary
-    /// user, or before Linux 6.18. Programs must then save with `fsync`
+    /// user, or with no loop devices. Programs must then save with `fsync`
     #[arg(long)]
     allow_unheard_syncfs: bool,
     #[command(flatten)]
@@ -165,7 +165,7 @@ fn check_syncfs(fuse: &Fuse, may_go_unheard: bool) -> Result<()> {
         (false, true) => tracing::warn!("this host runs although {LOSS}"),
         (false, false) => {
             return Err(Error::invalid(format!("this host cannot run safely: {LOSS}")).with_hint(
-                "run it as root on Linux 6.18 or later, with loop devices; \
+                "run it as root, with loop devices; \
                  or pass --allow-unheard-syncfs, if no program relies on those calls",
             ));
         }

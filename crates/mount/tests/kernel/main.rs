@@ -9,4 +9,5 @@ mod races;
 mod rig;
 mod saves;
 mod stale_pages;
+mod syncfs;
 mod warm_caches;

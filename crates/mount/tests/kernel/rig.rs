@@ -97,6 +97,10 @@ impl Session<'_> {
         self.saved.lock().clone()
     }
 
+    pub fn unmount(&self) {
+        self.rig.runtime.block_on(self.mounted.unmount());
+    }
+
     /// What another host would find at `path` if this one died now.
     pub fn saved_file(&self, path: &str) -> Option<Bytes> {
         self.rig.file_in(&self.saved.lock().clone(), path)
@@ -105,7 +109,7 @@ impl Session<'_> {
 
 impl Drop for Session<'_> {
     fn drop(&mut self) {
-        self.rig.runtime.block_on(self.mounted.unmount());
+        self.unmount();
     }
 }
 

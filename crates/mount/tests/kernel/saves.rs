@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use rustix::mm::{MsyncFlags, msync};
 
 use crate::mapping::{PAGE, Program, map};
-use crate::rig::{Rig, is_kernel_older_than, me, open};
+use crate::rig::{Rig, open};
 
 fn is_saved_by(ask: impl Fn(&Path)) -> bool {
     let rig = Rig::new(&[("other", &[0; PAGE])]);
@@ -55,7 +55,4 @@ fn syncfs_saves_wherever_the_kernel_allows() {
     let rig = Rig::new(&[]);
     let saves = is_saved_by(|other| rustix::fs::syncfs(File::open(other).unwrap()).unwrap());
     assert_eq!(saves, rig.fuse.saves_on_syncfs());
-
-    let has_loop_devices = File::open("/dev/loop-control").is_ok();
-    assert!(saves || is_kernel_older_than([6, 18]) || me().uid != 0 || !has_loop_devices);
 }

@@ -142,7 +142,11 @@ fn change_at_random(root: &Path, rng: &mut SmallRng) {
 
 fn without_spares(rig: &Rig) -> Fuse {
     let _runtime = rig.runtime.enter();
-    Fuse::start(rig.dir.path().join("plain"), MountArgs { spare_mounts_mib: Some(0) }).unwrap()
+    Fuse::start(
+        rig.dir.path().join("plain"),
+        MountArgs { spare_mounts_mib: Some(0), ..MountArgs::default() },
+    )
+    .unwrap()
 }
 
 #[test]

@@ -1,0 +1,39 @@
+# One fixed path for every lease
+
+## Problem
+
+Each lease has its own path, so that an old process never lands in a new mount. Tools record that path. A fork's `pip install` ran the parent's interpreter and installed into the parent, and after a resume `pip` did not start at all.
+
+## Where the path is stored
+
+It could have been a field of the base's row, and then of each grant and each answer to a resume. It is instead an attribute of inode 0 in the tree, which no file has. Forks, merges and collection carry it with no change, and `enter` reads it from the mount, with no token and no server. An import with `--at` costs one more small pack.
+
+## Hiding other leases
+
+A new mount namespace starts with a copy of every mount. Medians of 21 starts of `true`, with a debug build on a busy 32-core machine (load 25):
+
+| | 2 mounts | 1,002 mounts |
+|---|---|---|
+| `enter --in-place`, which makes no namespace | 12 ms | 22 ms |
+| `enter`, as root and as `nobody` | 22 ms | 50 and 56 ms |
+| a script that only unmounts each lease in a new namespace | 8 ms | 515 ms |
+
+Each unmount waits for an RCU grace period. So `enter` builds a new root from copies of everything else, and detaches the old one in one call.
+
+Making the host's directory of mounts a mount itself would also take one call. But each host on the machine would need one, it changes what a crashed host leaves behind, and an ordinary user could not use it.
+
+The namespace is private. As a slave it would receive every later lease, and each new mount would cost the host a copy for each running command.
+
+## Ordinary users
+
+In a user namespace the kernel locks inherited mounts to their parents, so that nobody uncovers what root covered. No lease can be unmounted there, and no directory above one can be copied without it. Only the whole old root can go. So each directory on the way to a lease becomes a tmpfs with a copy of each entry.
+
+That cannot be done to a directory that the user writes to. A file made in a stand-in for `/tmp` or the home would vanish, and a read-only stand-in would break most programs. There the leases are covered. We expected covered mounts to stay alive, and they do not: when the host removes a mount point, the kernel detaches it in every namespace. A test holds us to that.
+
+Stand-ins are read-only for root too. A writable one for `/` is what a container has, but `run -- mkdir /out` used to leave a directory, and would now have lost it silently.
+
+## Nesting
+
+Inside a private namespace, a nested `run` cannot see the mount that it has just asked for. It finds the nearest ancestor process that can, and a thread joins that namespace to copy the mount. The kernel allows that only to root. For other users the outer command could have served such requests, but would then hand any lease to the workspace's code, which is what the namespace is there to prevent.
+
+A nested `run` also needs a token. A token that the caller gave is never passed on. The directory of a local cluster is, when its owner gave none, since nothing would nest otherwise.
