@@ -5,6 +5,7 @@ mod failures;
 mod files;
 mod mapped_pages;
 mod mapping;
+mod permissions;
 mod races;
 mod rig;
 mod saves;
