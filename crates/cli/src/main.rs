@@ -12,6 +12,7 @@ mod signals;
 use std::ffi::OsString;
 use std::process::ExitCode;
 
+use clap::error::{ContextKind, ContextValue};
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser};
 use forklog_core::{Error, Result};
 use serde_json::json;
@@ -19,7 +20,7 @@ use tokio::runtime::Builder;
 
 use commands::Command;
 use context::Context;
-use report::{Report, print_error};
+use report::{Report, escape, print_error};
 
 /// It gives back what bursts leave behind, so that a node's memory levels off.
 #[global_allocator]
@@ -48,7 +49,7 @@ fn main() -> ExitCode {
                 as_json = cli.context.json;
                 run(cli)
             }
-            Err(usage) => explain(&usage, as_json),
+            Err(usage) => explain(usage, as_json),
         }
     });
     outcome.map_or_else(|error| print_error(&error, as_json), |report| report.print(as_json))
@@ -92,11 +93,21 @@ fn run(Cli { command, context }: Cli) -> Result<Report> {
 }
 
 /// Clap stops for `--help` and `--version` as well as for mistakes.
-fn explain(usage: &clap::Error, as_json: bool) -> Result<Report> {
+fn explain(mut usage: clap::Error, as_json: bool) -> Result<Report> {
     // An id that does not parse keeps its own kind and hint.
-    if let Some(error) = std::error::Error::source(usage).and_then(|it| it.downcast_ref::<Error>())
+    if let Some(error) = std::error::Error::source(&usage).and_then(|it| it.downcast_ref::<Error>())
     {
         return Err(error.clone());
+    }
+    for kind in [ContextKind::InvalidArg, ContextKind::InvalidValue, ContextKind::InvalidSubcommand]
+    {
+        if let Some(ContextValue::String(typed)) = usage.get(kind)
+            && escape(typed) != *typed
+        {
+            usage.insert(kind, ContextValue::String(escape(typed)));
+            // Its tips would repeat the word as it was typed.
+            usage.remove(ContextKind::Suggested);
+        }
     }
     if !as_json {
         let _ = usage.print();

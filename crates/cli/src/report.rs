@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use forklog_core::{Error, ErrorKind};
+use forklog_protocol::api::steers_terminal;
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -41,7 +42,7 @@ impl Report {
     }
 
     pub fn print(self, as_json: bool) -> ExitCode {
-        let mut text = if as_json { self.json.to_string() } else { self.text };
+        let mut text = if as_json { self.json.to_string() } else { escape_lines(&self.text) };
         if !text.is_empty() && !text.ends_with('\n') {
             text.push('\n');
         }
@@ -60,19 +61,37 @@ pub fn print_error(error: &Error, as_json: bool) -> ExitCode {
         let _ = writeln!(io::stdout(), "{}", json!({ "error": error }));
     } else {
         note(format_args!("error: {error}"));
-        error.hint.iter().for_each(|hint| note(format_args!("hint: {hint}")));
+        for line in error.hint.iter().flat_map(|hint| hint.lines()) {
+            note(format_args!("hint: {line}"));
+        }
     }
     exit_code(error.kind).into()
 }
 
 /// Prints a part of the plain result, ahead of the rest.
 pub fn say(text: impl Display) {
-    let _ = writeln!(io::stdout(), "{text}");
+    let _ = writeln!(io::stdout(), "{}", escape_lines(&text.to_string()));
 }
 
 /// Tells a person something that is not the result. Unlike `eprintln!`, it cannot panic.
 pub fn note(text: impl Display) {
-    let _ = writeln!(io::stderr(), "{text}");
+    let _ = writeln!(io::stderr(), "{}", escape(&text.to_string()));
+}
+
+/// Messages quote names that users and agents chose. This keeps one on its line, and as text.
+pub fn escape(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        match steers_terminal(character) {
+            true => escaped.extend(character.escape_default()),
+            false => escaped.push(character),
+        }
+    }
+    escaped
+}
+
+fn escape_lines(text: &str) -> String {
+    Vec::from_iter(text.split('\n').map(escape)).join("\n")
 }
 
 pub fn exit_code(kind: ErrorKind) -> u8 {
@@ -90,9 +109,13 @@ pub fn table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
+    /// One long cell must not pad every row. `format!` also panics past a width of 65,535.
+    const WIDTH_MAX: usize = 200;
+    let rows = rows.into_iter().map(|row| row.map(|cell| escape(&cell)));
     let rows: Vec<_> = [header.map(str::to_owned)].into_iter().chain(rows).collect();
     let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
-    let widths: [usize; N] = std::array::from_fn(|column| width(column).unwrap_or(0));
+    let widths: [usize; N] =
+        std::array::from_fn(|column| width(column).unwrap_or(0).min(WIDTH_MAX));
     let line = |row: &[String; N]| {
         let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
         format!("{}\n", cells.collect::<String>().trim_end())

@@ -166,3 +166,42 @@ fn files_in_the_cluster_directory_are_never_overwritten_or_purged() {
     shell.sh("forklog cluster up $AS_ANY_USER; forklog cluster down --purge");
     assert_eq!(shell.sh("ls -A cluster; cat cluster/notes"), "notes\nmine");
 }
+
+#[test]
+fn no_word_steers_the_terminal_or_crashes_a_command() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let session = cluster.session("touch file");
+    let lines = [
+        "import $W",
+        "import . --name $W",
+        "create $W",
+        "sync $W",
+        "fork $S@$W",
+        "ls $S $W",
+        "cat $S $W",
+        "diff $S -- $W",
+        "export $S $W",
+        "export $S out --path $W",
+        "run $S -- $W",
+        "list --label $W",
+        "--config $W list",
+        "--cluster $W list",
+        "$W",
+        "ls $S --$W",
+    ];
+    let words =
+        [r"$'a\e[2J\r\nforged'", r"$'\xff'", r"$'\xc2\x9b\xe2\x80\xae'", "$(printf %070000d 0)"];
+    for (line, word) in lines.iter().flat_map(|line| words.map(|word| (line, word))) {
+        let output = cluster.try_sh(&format!("S={session} W={word}; IFS=; exec forklog {line}"));
+        let text = output.stdout + &output.stderr;
+        let is_text = !text.replace('\n', "").contains(forklog_protocol::api::steers_terminal);
+        assert!(is_text && !text.contains("\nforged"), "{line} with {word}: {text:?}");
+        assert!(![-1, 1, 101].contains(&output.code), "{line} with {word}: {text}");
+    }
+
+    let name = "$(printf %0255d 0)";
+    cluster.edit(&session, &format!("for _ in $(seq 270); do mkdir {name}; cd -P {name}; done"));
+    let listing =
+        cluster.sh(&format!("forklog ls -l {session} $(printf %0255d/ $(yes 0 | head -269))"));
+    assert!(listing.len() > 1 << 16);
+}

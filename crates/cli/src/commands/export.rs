@@ -49,8 +49,12 @@ impl ExportArgs {
                 restricted.len()
             ));
         }
-        let (path, entries, bytes) = (dir.to_string_lossy(), exported.entries, exported.bytes);
-        let json = json!({ "at": at, "path": path, "entries": entries, "bytes": bytes, "restricted": restricted });
+        let path = FilePath::new(dir.as_os_str().as_bytes());
+        let (entries, bytes) = (exported.entries, exported.bytes);
+        let mut json = json!({ "at": at, "path": path.path, "entries": entries, "bytes": bytes, "restricted": restricted });
+        if let Some(exact) = &path.path_base64 {
+            json["path_base64"] = json!(exact);
+        }
         Ok(Report::new(&json, path))
     }
 }

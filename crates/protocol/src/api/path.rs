@@ -37,16 +37,23 @@ impl FilePath {
     }
 }
 
-/// For a terminal. Names are written by agents, so control characters are escaped.
+/// For a terminal. Names are written by agents, so one that could steer it is quoted and escaped.
+/// So is one that only looks as if it had been.
 impl fmt::Display for FilePath {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let is_odd = self.path.starts_with('"') || self.path.contains(steers_terminal);
         match self.bytes() {
-            Ok(bytes) if self.path_base64.is_some() || self.path.contains(char::is_control) => {
+            Ok(bytes) if self.path_base64.is_some() || is_odd => {
                 write!(f, "\"{}\"", bytes.escape_ascii())
             }
             _ => f.pad(&self.path),
         }
     }
+}
+
+/// Whether it is a control character, breaks a line, or changes the direction of the text after it.
+pub fn steers_terminal(character: char) -> bool {
+    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 #[cfg(test)]
