@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use forklog_core::{Error, Result};
+use forklog_core::{Error, Result, offload};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
@@ -43,12 +43,26 @@ impl Router {
         C: Call,
         F: Future<Output = Result<C::Reply>> + Send + 'static,
     {
+        self.add(move |call: C| handler(call).map(encode::<C>).boxed())
+    }
+
+    /// As [`Self::on`], for a handler that computes much and changes nothing. It runs on the threads
+    /// for such work, and is dropped if its caller goes away.
+    pub fn on_work<C, F>(&mut self, handler: impl Fn(C) -> F + Send + Sync + 'static) -> &mut Self
+    where
+        C: Call,
+        F: Future<Output = Result<C::Reply>> + Send + 'static,
+    {
+        self.add(move |call: C| while_wanted(offload(handler(call).map(encode::<C>))).boxed())
+    }
+
+    fn add<C: Call>(&mut self, handler: impl Fn(C) -> Answer + Send + Sync + 'static) -> &mut Self {
         let checked: Handler = Box::new(move |caller, body| {
             let call: C = C::WIRE.decode(body)?;
             if !caller.may(C::ACCESS, &call.families()) {
                 return Err(not_allowed(C::NAME));
             }
-            Ok(handler(call).map(|reply| Ok(C::WIRE.encode(&reply?))).boxed())
+            Ok(handler(call))
         });
         let served = Served { name: C::NAME, wire: C::WIRE, access: C::ACCESS };
         let earlier = self.handlers.insert(C::NAME, (served, checked));
@@ -75,6 +89,10 @@ impl Router {
             }
         })?
     }
+}
+
+fn encode<C: Call>(reply: Result<C::Reply>) -> Result<Bytes> {
+    Ok(C::WIRE.encode(&reply?))
 }
 
 tokio::task_local! {

@@ -58,6 +58,20 @@ impl Routes {
         self
     }
 
+    /// As [`Self::on_any`], for work on trees that only reads. See [`Router::on_work`].
+    pub fn on_work<C, F>(
+        &mut self,
+        handler: impl Fn(Arc<Node>, C) -> F + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        C: Call,
+        F: Future<Output = Result<C::Reply>> + Send + 'static,
+    {
+        let node = self.node.clone();
+        self.router.on_work(move |call| handler(node.clone(), call));
+        self
+    }
+
     /// Answers on the leader of [`Call::shard`].
     pub fn on_leader<C, F>(
         &mut self,

@@ -1,20 +1,26 @@
 //! Reads of a tree whose size the workspace decides. Each charges a job before it allocates much.
 
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Reservation, Result};
 use futures::stream::BoxStream;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{DirEntry, Extent, Ino, Key, KeyRange, Reached, Tree};
+use crate::{DirEntry, EXTENT_BYTES_MAX, Extent, Ino, Key, KeyRange, Reached, Tree, batches};
 
 /// How many keys are read before they are charged for.
 const PAGE_LEN: usize = 1024;
 /// A set of references is at most this much larger than the leaves that they came from.
 const REACHED_BYTES_PER_NODE_BYTE: u64 = 2;
 const FIRST_REACH_BYTES: u64 = 4 << 20;
+/// How many bytes of chunks one step of a read brings into memory.
+const STEP_BYTES: u64 = 8 << 20;
+
+/// Extents with their offsets.
+type ExtentPages<'a> = BoxStream<'a, Result<Vec<(u64, Extent)>>>;
 
 impl Tree {
     /// A whole directory in the order of its names. Each entry is charged its name and `cost`.
@@ -38,8 +44,9 @@ impl Tree {
         Ok(all)
     }
 
-    /// A file's extents in order, each with its offset, a bounded number at a time.
-    pub fn extent_pages(&self, ino: Ino) -> BoxStream<'_, Result<Vec<(u64, Extent)>>> {
+    /// The extents that overlap `bytes`, whole and in order, a bounded number at a time. Some that
+    /// lie just before it may come too.
+    pub fn extent_pages(&self, ino: Ino, bytes: Range<u64>) -> ExtentPages<'_> {
         let next = move |range: Option<KeyRange>| async move {
             let Some(range) = range else { return Ok(None) };
             let page = self.raw().scan(&range, PAGE_LEN).await?;
@@ -50,7 +57,29 @@ impl Tree {
             };
             Ok(Some((page.into_iter().map(extent).collect::<Result<_>>()?, rest)))
         };
-        stream::try_unfold(Some(Key::extents_of(ino)), next).boxed()
+        let key = |offset| Key::Extent { ino, offset }.encode();
+        let start = key(bytes.start.saturating_sub(EXTENT_BYTES_MAX as u64 - 1));
+        let keys = KeyRange { start, end: Some(key(bytes.end)) };
+        stream::try_unfold(Some(keys), next).fuse().boxed()
+    }
+
+    /// The bytes in `range`, which lies within the file. Unlike [`Self::read`], it needs little
+    /// memory besides them, even if each byte is an extent or comes from a chunk of its own.
+    pub async fn read_in_steps(&self, ino: Ino, range: Range<u64>) -> Result<Bytes> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        let mut pages = self.extent_pages(ino, range.clone());
+        let held = |(_, it): &(u64, Extent)| it.chunk().map_or(0, |chunk| chunk.len.into());
+        while let Some(mut page) = pages.try_next().await? {
+            page.retain(|(offset, extent)| offset.saturating_add(extent.len()) > range.start);
+            for step in batches(page, STEP_BYTES, held) {
+                let (first, (last, extent)) = (step[0].0, &step[step.len() - 1]);
+                let part = first.max(range.start)..last.saturating_add(extent.len()).min(range.end);
+                let read = self.chunks().read_extents(&step, part.clone()).await?;
+                bytes[(part.start - range.start) as usize..][..read.len()].copy_from_slice(&read);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(bytes.into())
     }
 
     /// As [`Self::reach`]. A walk that outgrows what it was charged stops at the branches, which

@@ -141,7 +141,9 @@ pub struct FileChange {
     pub change: ChangeKind,
     /// What it is now, or else what it was.
     pub kind: FileKind,
-    /// In git's format, if one was asked for. Bytes that are not UTF-8 are replaced.
+    /// In git's format, if one was asked for. It is empty for what git would not record. That of a
+    /// large file goes on in the next page, which lists the path again. Bytes that are not UTF-8 are
+    /// replaced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub patch: Option<String>,
     /// The exact patch, only if it is not UTF-8.

@@ -3,7 +3,6 @@
 mod check;
 mod chunks;
 mod diff;
-mod patch;
 
 use std::sync::Arc;
 
@@ -11,15 +10,25 @@ use forklog_core::{Error, ErrorKind, Result, ShardId, Snapshot};
 use forklog_ledger::bases;
 use forklog_merge::path::join;
 use forklog_protocol::api::*;
-use forklog_tree::{Entry, Ino, Key, Kind, Tree};
+use forklog_tree::{DirEntry, Entry, Ino, Key, Kind, Tree};
 use futures::future::try_join_all;
 
 use crate::handlers::limits;
 use crate::{Led, Node, Routes};
 
+/// A page ends once its paths and patches reach this size.
+const PAGE_BYTES: usize = 2 << 20;
+/// A full page of a listing, with its encoding.
+const LISTING_MEMORY_BYTES: u64 = 3 * PAGE_BYTES as u64;
+/// A read is held as it is, in base64, and in the answer, besides the chunks that it comes from.
+const MEMORY_PER_BYTE_READ: u64 = 4;
+/// The longest that a symlink's target can be.
+const TARGET_BYTES_MAX: usize = 4096;
+
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, call: &OpenFiles| Ok(shard_of(&call.at)), open_files);
-    routes.on_any(list_files).on_any(read_file).on_any(diff::diff_files);
+    routes.on_work(list_files).on_work(read_file);
+    diff::register(routes);
     check::register(routes);
     chunks::register(routes);
 }
@@ -97,6 +106,7 @@ async fn list_files(node: Arc<Node>, call: ListFiles) -> Result<FilePage> {
     let after = call.after.as_ref().map(Base64::bytes).transpose()?;
     let files = Files::open(&node, call.at).await?;
     let list = async {
+        let _job = node.work.reserve(LISTING_MEMORY_BYTES).await?;
         let (at, Entry { ino, kind }) = (files.at.clone(), files.find(&path).await?);
         if kind != Kind::Directory {
             return Ok(FilePage { at, files: vec![files.describe(path, ino).await?], next: None });
@@ -106,8 +116,16 @@ async fn list_files(node: Arc<Node>, call: ListFiles) -> Result<FilePage> {
             range = range.after(&Key::Entry { dir: ino, name: name.into() }.encode());
         }
         let entries = files.tree.entries_in(&range, limit + 1).await?;
-        let next = (entries.len() > limit).then(|| Base64::new(&entries[limit - 1].name));
-        let page = entries.iter().take(limit);
+        let mut bytes = 0;
+        let fits = |named: &&DirEntry| {
+            let target_bytes = if named.entry.kind == Kind::Symlink { TARGET_BYTES_MAX } else { 0 };
+            let before = bytes;
+            bytes += path.len() + named.name.len() + target_bytes;
+            before < PAGE_BYTES
+        };
+        let len = entries.iter().take(limit).take_while(fits).count();
+        let next = (entries.len() > len).then(|| Base64::new(&entries[len - 1].name));
+        let page = entries.iter().take(len);
         let page = page.map(|named| files.describe(join(&path, &named.name), named.entry.ino));
         Ok(FilePage { at, files: try_join_all(page).await?, next })
     };
@@ -127,7 +145,9 @@ async fn read_file(node: Arc<Node>, call: ReadFile) -> Result<FileData> {
                 .with_hint("`forklog ls` shows what it is"));
         }
         let size = files.tree.named_inode(ino).await?.size;
-        let data = files.tree.read(ino, call.offset, length as usize).await?;
+        let range = call.offset.min(size)..call.offset.saturating_add(length).min(size);
+        let _job = node.work.reserve(MEMORY_PER_BYTE_READ * (range.end - range.start)).await?;
+        let data = files.tree.read_in_steps(ino, range).await?;
         Ok(FileData { at: files.at.clone(), size, data_base64: Base64::new(&data) })
     };
     files.explain(&node, read.await).await

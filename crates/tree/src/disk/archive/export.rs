@@ -127,10 +127,10 @@ async fn layout_of(tree: &Tree, name: &Name, job: &Reservation) -> Result<Layout
             is_sparse: false,
         });
     }
-    let (mut runs, mut pages) = (Vec::<Range<u64>>::new(), tree.extent_pages(name.ino));
+    let (mut runs, mut pages) = (Vec::<Range<u64>>::new(), tree.extent_pages(name.ino, 0..size));
     while let Some(page) = pages.try_next().await? {
         let before = runs.len();
-        for (offset, extent) in page.iter().filter(|(offset, _)| *offset < size) {
+        for (offset, extent) in page {
             // GNU tar starts each run at a block of the archive, and other readers do not. They
             // agree only on runs of whole blocks.
             let (start, end) = (offset / BLOCK * BLOCK, offset + extent.len());
@@ -147,7 +147,8 @@ async fn layout_of(tree: &Tree, name: &Name, job: &Reservation) -> Result<Layout
 
 /// The runs end to end, with zeros wherever the file has no extent in them, and then the padding.
 async fn list_data(tree: &Tree, ino: Ino, layout: &Layout, parts: &mut Parts) -> Result<()> {
-    let (mut runs, mut pages) = (layout.runs.iter().peekable(), tree.extent_pages(ino));
+    let (mut runs, mut pages) =
+        (layout.runs.iter().peekable(), tree.extent_pages(ino, 0..u64::MAX));
     // Both count stored bytes: those before the current run, and those that are listed.
     let (mut run_start, mut listed) = (0, 0);
     while let Some(page) = pages.try_next().await? {

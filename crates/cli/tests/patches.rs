@@ -1,0 +1,59 @@
+//! What `diff -p` prints, applied with real git.
+
+mod common;
+
+use common::Cluster;
+
+/// Applies the patch of `session` to a clone of the repository at `top` as it started. Git must
+/// then see there what it sees in the session.
+fn assert_applies(cluster: &Cluster, session: &str, top: &str) {
+    let strip = 1 + top.split('/').filter(|name| *name != ".").count();
+    let tree = "git add -A; git write-tree";
+    let trees = cluster.sh(&format!(
+        "rm -rf old new clone; forklog export {session}@0 old >&2; forklog export {session} new >&2
+        forklog diff {session} -p > patch; git clone -q old/{top} clone
+        (cd clone; git apply -p{strip} --whitespace=nowarn ../patch; git add -Af; git write-tree)
+        cd new/{top}; {tree}"
+    ));
+    let (applied, wanted) = trees.split_once('\n').unwrap();
+    assert_eq!(applied, wanted, "{}", cluster.sh("grep -a '^diff' patch"));
+}
+
+const START: &str = r#"printf 'a\0' > bin; cp bin gone.bin; cp bin to-text; seq 100 > text; : > empty
+    printf 'a\r\nb\r\n' > crlf; printf x > bare; echo x | tee mode to-link to-dir forced.log > /dev/null
+    mkdir dir moved cache; echo x | tee dir/file moved/file > /dev/null; ln -s text link; ln -s dir link-dir
+    seq 500000 > large; cp bin mode.bin; printf '*.log\ncache/\n' > .gitignore
+    git add -A; git add -f forced.log; git commit -qm one; echo x | tee cache/old stale.log"#;
+
+const EDITS: &str = r#"printf 'b\0' > bin; rm gone.bin empty; echo x > to-text; printf '\0' >> text; : > new-empty
+    printf 'a\r\nc\r\n' > crlf; printf 'x\n\xe9' > bare; chmod +x mode mode.bin; ln -sf bin to-link
+    rm -r to-dir dir link link-dir; mkdir to-dir link-dir; echo x | tee to-dir/file link-dir/file dir link
+    mv moved elsewhere; echo y > forced.log; echo y > added.log; git add -f added.log
+    echo y | tee cache/old cache/new new.log; rm stale.log; git init -q cache/nested; echo y > cache/nested/file
+    for name in 'a b' $'tab\t' $'new\nline' $'\xff' 'quo"te' 'back\slash' é ' ' -dash; do echo x > "./$name"; done
+    echo x >> large; head -c 5000000 /dev/urandom > random; truncate -s 4M zeros; git commit -qam two"#;
+
+#[test]
+fn a_patch_makes_every_change_that_git_would_record() {
+    let cluster = Cluster::with("--servers 2 --hosts 1");
+    for (top, flags) in [(".", ""), ("sub/repo", ""), (".", "--object-format=sha256")] {
+        let enter = format!("mkdir -p {top}; cd {top}");
+        let session = cluster.session(&format!("{enter}; git init -q {flags}; {START}"));
+        cluster.edit(&session, &format!("{enter}; {EDITS}"));
+        assert_applies(&cluster, &session, top);
+    }
+}
+
+#[test]
+fn a_patch_leaves_out_what_git_would_refuse_and_keeps_what_may_be_tracked() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let session = cluster.session("echo '*.log' > .gitignore; echo x > old.log");
+    let edits = "mkdir .GIT; echo y | tee old.log new.log .GIT/file git~1; ln -s x .gitmodules; mkfifo fifo";
+    cluster.edit(&session, edits);
+    let headers = cluster.sh(&format!("forklog diff {session} -p | grep ^diff"));
+    assert_eq!(headers, "diff --git a/old.log b/old.log");
+
+    cluster.edit(&session, "truncate -s 1G zeros");
+    assert!(cluster.refused(&format!("diff {session} -p"), "invalid").contains("zeros"));
+    cluster.ok(&format!("diff {session} -p -- old.log"));
+}

@@ -1,0 +1,217 @@
+//! The paths at which two sets of files differ, a page at a time.
+//!
+//! The list of changes is computed once and cached for the later pages. It is only a cache: any
+//! server can answer any page, since a cursor is a path.
+
+mod binary;
+mod changes;
+mod compare;
+mod git;
+mod patch;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut};
+use forklog_core::{Error, Position, Reservation, Result};
+use forklog_protocol::api::*;
+use forklog_tree::{Quoted, Tree};
+use futures::future::{try_join, try_join_all};
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+
+use self::binary::Progress;
+use self::changes::{Change, ChangeList, LIST_BYTES_MAX};
+use self::git::GitView;
+use super::{Files, PAGE_BYTES, file_kind, normalize};
+use crate::handlers::limits;
+use crate::{Node, Routes};
+
+/// Holds a page, and what it takes to find and patch a usual set of changes.
+const FIRST_RESERVATION_BYTES: u64 = 12 << 20;
+/// The leaves that a comparison holds, and the page in its several encodings.
+const FIXED_COST_BYTES: u64 = 4 << 20;
+/// The patches that are made at once stop at either of these.
+const PATCHES_AT_ONCE: usize = 32;
+const PATCH_MEMORY_BYTES: u64 = 6 << 20;
+const CACHE_BYTES: u64 = 128 << 20;
+const _: () = assert!(LIST_BYTES_MAX < CACHE_BYTES / 10 * 9);
+
+/// The exact ends, the paths that were asked for, and whether patches were.
+type Question = (String, String, BTreeSet<Vec<u8>>, bool);
+type Lists = Cache<Question, Arc<ChangeList>, BySize>;
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<Question, Arc<ChangeList>> for BySize {
+    fn weight(&self, (.., only, _): &Question, list: &Arc<ChangeList>) -> u64 {
+        1024 + list.memory_bytes + only.iter().map(|path| 64 + path.len() as u64).sum::<u64>()
+    }
+}
+
+pub fn register(routes: &mut Routes) {
+    let mut options = OptionsBuilder::new();
+    options.weight_capacity(CACHE_BYTES).estimated_items_capacity(64).shards(1);
+    let options = options.build().expect("both capacities are set");
+    let lists =
+        Lists::with_options(options, BySize, Default::default(), DefaultLifecycle::default());
+    let lists = Arc::new(lists);
+    routes.on_work(move |node, call| diff_files(node, lists.clone(), call));
+}
+
+async fn diff_files(node: Arc<Node>, lists: Arc<Lists>, call: DiffFiles) -> Result<ChangePage> {
+    let limit = limits::page_size(call.limit)?;
+    let mut only = call.paths.iter().map(normalize).collect::<Result<BTreeSet<_>>>()?;
+    only.extend(call.paths.is_empty().then(Vec::new));
+    let after = call.after.as_ref().map(Cursor::decode).transpose()?;
+    let from = match call.from {
+        Some(from) => from,
+        None => start_of(&node, &call.to).await?,
+    };
+    let (old, new) = try_join(Files::open(&node, from), Files::open(&node, call.to)).await?;
+
+    let compare = async {
+        let job = node.work.reserve(FIRST_RESERVATION_BYTES).await?;
+        job.charge(FIXED_COST_BYTES).await?;
+        let trees = [&old.tree, &new.tree];
+        let git = call.patch.then(|| GitView::new(trees));
+        let question = (old.at.to_string(), new.at.to_string(), only, call.patch);
+        let list = match lists.get(&question) {
+            Some(list) => list,
+            None => {
+                let list = ChangeList::find(trees, &question.2, git.as_ref(), &job).await?;
+                check_sizes(&list, trees).await?;
+                Arc::new(list)
+            }
+        };
+        let (changes, next) = page(&list, trees, git.as_ref(), after, limit, &job).await?;
+        match next {
+            Some(_) => lists.insert(question, list),
+            None => drop(lists.remove(&question)),
+        }
+        let (from, to, next) = (old.at.clone(), new.at.clone(), next.map(Cursor::encode));
+        Ok(ChangePage { from, to, changes, next })
+    };
+    old.explain(&node, new.explain(&node, compare.await).await).await
+}
+
+/// Refuses before the first page, since a patch that broke off might still apply.
+async fn check_sizes(list: &ChangeList, trees: [&Tree; 2]) -> Result<()> {
+    for change in list.changes.iter().filter(|change| change.is_in_patch) {
+        let blobs = patch::blobs(trees, change.entries).await?;
+        if patch::sizes(&blobs).any(|size| size >= patch::FILE_BYTES_MAX) {
+            let path = list.path_of(change);
+            return Err(Error::invalid(format!("{} is too large for a patch", Quoted(&path)))
+                .with_hint("git applies none of 1 GiB or more: name the paths to compare"));
+        }
+    }
+    Ok(())
+}
+
+/// The last path of a page, and how far its patch got if that goes on in the next page.
+struct Cursor {
+    path: Vec<u8>,
+    unfinished: Option<Progress>,
+}
+
+impl Cursor {
+    fn encode(self) -> Base64 {
+        let mut bytes = self.path;
+        if let Some(Progress { offset, checksum }) = self.unfinished {
+            // No path has a zero byte.
+            bytes.put_u8(0);
+            bytes.put_u64(offset);
+            bytes.put_u32(checksum);
+        }
+        Base64::new(&bytes)
+    }
+
+    fn decode(text: &Base64) -> Result<Self> {
+        let bytes = text.bytes()?;
+        let mut parts = bytes.splitn(2, |&byte| byte == 0);
+        let path = parts.next().unwrap_or_default().to_vec();
+        let progress = |mut rest: &[u8]| match (rest.try_get_u64(), rest.try_get_u32()) {
+            (Ok(offset), Ok(checksum)) => Ok(Progress { offset, checksum }),
+            _ => Err(Error::invalid("`after` is not the `next` of a page")),
+        };
+        Ok(Self { path, unfinished: parts.next().map(progress).transpose()? })
+    }
+}
+
+async fn page(
+    list: &ChangeList,
+    trees: [&Tree; 2],
+    git: Option<&GitView>,
+    after: Option<Cursor>,
+    limit: usize,
+    job: &Reservation,
+) -> Result<(Vec<FileChange>, Option<Cursor>)> {
+    let is_done = |change: &Change| match &after {
+        Some(Cursor { path, unfinished: None }) => list.path_of(change) <= *path,
+        Some(Cursor { path, .. }) => list.path_of(change) < *path,
+        None => false,
+    };
+    let rest = &list.changes[list.changes.partition_point(is_done)..];
+    let mut from = after.and_then(|after| after.unfinished);
+    let (mut page, mut page_bytes) = (Vec::new(), 0);
+    while page.len() < rest.len() {
+        let (mut patches, mut memory_bytes) = (Vec::new(), 0);
+        for change in rest[page.len()..].iter().take(PATCHES_AT_ONCE.min(limit - page.len())) {
+            let entries = if change.is_in_patch { change.entries } else { [None; 2] };
+            let (path, blobs) = (list.path_of(change), patch::blobs(trees, entries).await?);
+            let from = from.take().unwrap_or(Progress::START);
+            memory_bytes += patch::memory_bytes(&blobs);
+            patches.push(async move {
+                let Some(git) = git else { return Ok((change, path, None)) };
+                let patch = patch::between(&path, blobs, from, git).await?;
+                Ok::<_, Error>((change, path, Some(patch)))
+            });
+            if memory_bytes >= PATCH_MEMORY_BYTES {
+                break;
+            }
+        }
+        job.charge(memory_bytes).await?;
+        for (change, path, patch) in try_join_all(patches).await? {
+            let (patch, unfinished) = patch.unzip();
+            page_bytes += path.len() + patch.as_ref().map_or(0, Vec::len);
+            page.push(describe(change, &path, patch.as_deref()));
+            let is_full = page.len() == limit || page_bytes >= PAGE_BYTES;
+            let unfinished = unfinished.flatten();
+            if unfinished.is_some() || is_full && page.len() < rest.len() {
+                return Ok((page, Some(Cursor { path, unfinished })));
+            }
+        }
+        job.refund(memory_bytes);
+        tokio::task::yield_now().await;
+    }
+    Ok((page, None))
+}
+
+fn describe(change: &Change, path: &[u8], patch: Option<&[u8]>) -> FileChange {
+    let (change, entry) = match change.entries {
+        [None, Some(new)] => (ChangeKind::Added, new),
+        [Some(_), Some(new)] => (ChangeKind::Modified, new),
+        [Some(old), None] => (ChangeKind::Deleted, old),
+        [None, None] => unreachable!("a name is in one of the trees"),
+    };
+    FileChange {
+        path: FilePath::new(if path.is_empty() { b"." } else { path }),
+        change,
+        kind: file_kind(entry.kind),
+        patch: patch.map(|patch| String::from_utf8_lossy(patch).into_owned()),
+        patch_base64: patch.filter(|patch| str::from_utf8(patch).is_err()).map(Base64::new),
+    }
+}
+
+async fn start_of(node: &Node, to: &Subject) -> Result<Subject> {
+    let &Subject::Session(At { session, .. }) = to else {
+        return Err(Error::invalid(format!("{to} is not a session, so it has no start"))
+            .with_hint("name two things to compare"));
+    };
+    let parent = node.call(session.shard(), &Show { session }).await?.parent;
+    let start = parent.map_or(Position(0), |parent| parent.position);
+    Ok(Subject::Session(At { session, when: When::Exactly(start) }))
+}
