@@ -30,6 +30,14 @@ const LATENCY_MAX: Duration = Duration::from_millis(500);
 /// The least latency seen is forgotten at this pace, in case the destination has really slowed.
 const LATENCY_DOUBLES_IN: Duration = Duration::from_secs(30);
 
+/// Without this cap, nodes that are down to a transfer or two would have half of them refused.
+const GROWTH_AFTER_FAILURE_MAX: f64 = 1.0 / 16.0;
+/// A failure takes this many transfers off the limit. Were it one, nodes would keep a store that is
+/// short of connections full at all times, and a commit would never find a free one.
+const FAILURE_COST: f64 = 3.0;
+/// Quick transfers raise the limit to this many times the first one even if it is not in use.
+const UNUSED_GROWTH_MAX: f64 = 3.0;
+
 /// How much one outcome moves the share of recent ones that were bad.
 const PRESSURE_WEIGHT: f64 = 1.0 / 16.0;
 const CALM_PRESSURE_MAX: f64 = 0.03;
@@ -54,12 +62,19 @@ pub struct Limit {
     initial: f64,
     least_latency: Option<(Duration, Instant)>,
     pressure: f64,
+    last_trouble_was_failure: bool,
 }
 
 impl Limit {
     pub fn new(initial_bytes: u64) -> Self {
         let initial = f64::from(weight_of(initial_bytes));
-        Self { weight: initial, initial, least_latency: None, pressure: 0.0 }
+        Self {
+            weight: initial,
+            initial,
+            least_latency: None,
+            pressure: 0.0,
+            last_trouble_was_failure: false,
+        }
     }
 
     pub fn weight(&self) -> u32 {
@@ -80,10 +95,13 @@ impl Limit {
         self.learn_latency(first_byte.unwrap_or(took.saturating_sub(sending_time(bytes))));
         let weight = f64::from(weight_of(bytes));
         let headroom = self.target(bytes).div_duration_f64(took.max(Duration::from_micros(1)));
-        let one_per_round = weight * (weight / self.weight).min(1.0);
+        self.last_trouble_was_failure &= headroom >= 1.0;
+        let growth_max = if self.last_trouble_was_failure { GROWTH_AFTER_FAILURE_MAX } else { 1.0 };
+        let one_per_round = weight * (weight / self.weight).min(growth_max);
         let change = if headroom < 1.0 {
             -weight * (1.0 - headroom)
-        } else if self.is_calm() && (was_binding || self.weight < self.initial) {
+        } else if self.is_calm() && (was_binding || self.weight < UNUSED_GROWTH_MAX * self.initial)
+        {
             (weight * (headroom - 1.0).min(2.0)).max(one_per_round)
         } else if was_binding {
             one_per_round
@@ -95,7 +113,8 @@ impl Limit {
     }
 
     pub fn failed(&mut self, weight: u32) {
-        self.adjust(-f64::from(weight), true);
+        self.last_trouble_was_failure = true;
+        self.adjust(-FAILURE_COST * f64::from(weight), true);
     }
 
     /// Nothing has been in flight for `time`.

@@ -21,9 +21,9 @@ use crate::{
     ChunkRef, Condition, Error, Freshness, Object, PackId, Packs, PutOutcome, Result, Store,
 };
 
-/// What may be in flight before anything is known of the store: a host's read-ahead for one miss,
-/// and a typical session's large save.
-const FIRST_READ_BYTES: u64 = 40 << 20;
+/// What may be in flight before anything is known of the store. Every host of a storm starts
+/// with this much at once. A typical session's large save should still take one round trip.
+const FIRST_READ_BYTES: u64 = 16 << 20;
 const FIRST_WRITE_BYTES: u64 = 64 << 20;
 /// Damage seen this often in a row is in the object, not in the reply.
 const DAMAGED_READS_MAX: usize = 8;
