@@ -142,6 +142,7 @@ impl HostCache {
     /// Says that one more session with these files is arriving on this host.
     pub fn expect(&self, files: &Files) {
         let (cache, root, base) = (&self.0, files.snapshot.root.pack, files.base.pack);
+        cache.tiers.yield_disk_room();
         let has = |block| cache.tiers.has(block);
         if root.upload != base.upload {
             if let Some(writer) = &files.written_on {

@@ -1,11 +1,12 @@
 //! Blocks on the host's disk, one bare file each.
 //!
 //! Nothing is synced or checksummed, because readers check every chunk anyway. Any failure is a
-//! miss.
+//! miss. The disk may also hold mount points and logs, so the cache leaves part of it free, and
+//! gives up its oldest blocks when something else eats into that part.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, IoSliceMut};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::{Error, Result};
 use parking_lot::Mutex;
+use rustix::fs::statvfs;
 use rustix::io::{ReadWriteFlags, preadv2};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -27,6 +29,9 @@ const DIRECTORY: &str = "blocks-1";
 const FILE_OVERHEAD_BYTES: u64 = 4096;
 /// Bounds the memory that a slow disk can pin. Further blocks are simply not kept.
 const WRITES_PENDING_MAX: usize = 128;
+/// A tenth of the file system stays free, within these bounds. The least covers a few blocks that
+/// are being written at once.
+const FREE_BYTES: RangeInclusive<u64> = 8 << 20..=2 << 30;
 
 #[derive(Clone)]
 pub struct Disk(Arc<Shared>);
@@ -36,13 +41,21 @@ struct Shared {
     capacity: u64,
     lengths: Mutex<Lru<BlockId, usize>>,
     writes: Arc<Semaphore>,
+    /// Bytes that have been given room and may not yet show as used.
+    being_written: Mutex<u64>,
 }
 
 impl Disk {
     /// Adopts the blocks that an earlier run left in `dir`.
     pub fn open(dir: &Path, capacity: u64) -> Result<Self> {
         let (lengths, writes) = (Lru::new(capacity).into(), Semaphore::new(WRITES_PENDING_MAX));
-        let disk = Shared { dir: dir.join(DIRECTORY), capacity, lengths, writes: writes.into() };
+        let disk = Shared {
+            dir: dir.join(DIRECTORY),
+            capacity,
+            lengths,
+            writes: writes.into(),
+            being_written: Mutex::new(0),
+        };
         match disk.adopt() {
             Err(error) if !is_full(&error) => {
                 Err(Error::invalid(format!("cannot keep a cache in {}: {error}", dir.display())))
@@ -95,6 +108,12 @@ impl Disk {
         });
     }
 
+    /// Gives back room that something else has come to need since the last write.
+    pub(crate) fn yield_room(&self, runtime: &Handle) {
+        let disk = self.0.clone();
+        runtime.spawn_blocking(move || disk.make_room(0));
+    }
+
     pub(crate) async fn ready(&self) {
         while self.0.writes.available_permits() < WRITES_PENDING_MAX * 3 / 4 {
             tokio::time::sleep(Duration::from_millis(2)).await;
@@ -123,22 +142,50 @@ impl Shared {
         }
         found.sort();
         found.into_iter().for_each(|(_, block, len)| self.record(block, len));
+        self.make_room(0);
         Ok(())
     }
 
     fn write(&self, block: BlockId, bytes: &[u8]) {
-        let Err(error) = fs::write(self.path(block), bytes) else {
-            return self.record(block, bytes.len());
-        };
+        let size = bytes.len() as u64 + FILE_OVERHEAD_BYTES;
+        if !self.make_room(size) {
+            return;
+        }
+        let written = fs::write(self.path(block), bytes);
+        *self.being_written.lock() -= size;
+        let Err(error) = written else { return self.record(block, bytes.len()) };
         tracing::debug!(%error, %block, "cannot cache a block on disk");
+        self.lengths.lock().remove(&block);
+        self.unlink([block]);
+        // A quota, or a lack of inodes, shows only now. Old blocks make room for the next ones.
+        if is_full(&error) {
+            self.evict(2 * BLOCK_BYTES as u64);
+        }
+    }
+
+    /// Whether `size` more bytes may be written, after evicting what that takes.
+    fn make_room(&self, size: u64) -> bool {
+        let mut being_written = self.being_written.lock();
+        let Ok(space) = statvfs(&self.dir) else { return false };
+        let kept_free =
+            (space.f_blocks * space.f_frsize / 10).clamp(*FREE_BYTES.start(), *FREE_BYTES.end());
+        let lacking =
+            (kept_free + *being_written + size).saturating_sub(space.f_bavail * space.f_frsize);
+        // A file system with no fixed size reports none.
+        let has_room = space.f_blocks == 0 || self.evict(lacking) >= lacking;
+        *being_written += if has_room { size } else { 0 };
+        has_room
+    }
+
+    /// Removes the oldest blocks until `bytes` are freed or none is left. Gives the bytes freed.
+    fn evict(&self, bytes: u64) -> u64 {
         let mut lengths = self.lengths.lock();
-        lengths.remove(&block);
-        // On a full disk, old blocks make room for the next ones.
-        let room = if is_full(&error) { 2 * BLOCK_BYTES as u64 } else { 0 };
-        let weight = lengths.weight().saturating_sub(room);
-        let dropped = lengths.shrink_to(weight);
+        let before = lengths.weight();
+        let dropped = lengths.shrink_to(before.saturating_sub(bytes));
+        let freed = before - lengths.weight();
         drop(lengths);
-        self.unlink(dropped.into_iter().chain([block]));
+        self.unlink(dropped);
+        freed
     }
 
     fn record(&self, block: BlockId, len: usize) {

@@ -78,6 +78,12 @@ impl Tiers {
         }
     }
 
+    pub fn yield_disk_room(&self) {
+        if let Some(disk) = &self.disk {
+            disk.yield_room(&self.runtime);
+        }
+    }
+
     /// Waits until the disk has caught up enough to take more blocks.
     pub async fn ready(&self) {
         OptionFuture::from(self.disk.as_ref().map(Disk::ready)).await;

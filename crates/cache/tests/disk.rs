@@ -4,12 +4,13 @@ mod world;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_cache::{BLOCK_BYTES, Config, Disk, HostCache, ReadAhead};
 use futures::future::try_join_all;
-use world::{PACK_BYTES, World, chunk, pack, read};
+use world::{PACK_BYTES, World, chunk, files, pack, read};
 
 /// It has no memory to speak of, so what it does not fetch comes from the disk.
 fn host(world: &Arc<World>, dir: &Path, capacity: u64) -> HostCache {
@@ -89,5 +90,41 @@ async fn a_smaller_limit_drops_blocks_and_nothing_else() {
     let host = host(&world, dir.path(), 3 << 20);
     let used: u64 = block_files(dir.path()).iter().map(|file| file.metadata().unwrap().len()).sum();
     assert!((1..=3 << 20).contains(&used) && foreign.exists());
+    read_two_packs(&host).await;
+}
+
+/// It runs itself again in a mount namespace of its own, on a file system of 32 MiB.
+#[tokio::test]
+async fn a_cache_that_is_larger_than_its_disk_leaves_room_there() {
+    const NAME: &str = "a_cache_that_is_larger_than_its_disk_leaves_room_there";
+    let Some(dir) = std::env::var_os("SMALL_DISK").map(PathBuf::from) else {
+        let dir = tempfile::tempdir().unwrap();
+        let script = r#"mount -t tmpfs -o size=32m small "$SMALL_DISK" && exec "$0" --exact "$1""#;
+        let mut again = Command::new("unshare");
+        again.args(["--map-root-user", "--mount", "sh", "-c", script]);
+        again.arg(std::env::current_exe().unwrap()).arg(NAME).env("SMALL_DISK", dir.path());
+        let output = again.output().unwrap();
+        return assert!(
+            String::from_utf8_lossy(&output.stdout).contains(" 1 passed"),
+            "{output:?}"
+        );
+    };
+    let free_mib =
+        || rustix::fs::statvfs(&dir).map(|it| (it.f_bavail * it.f_frsize) >> 20).unwrap();
+    let world = World::new(1);
+    world.store_packs(1, 20).await;
+    let host = host(&world, &dir, 1 << 30);
+    let packs = (0..20).map(|index| read(&host, chunk(pack(1, index), 0, PACK_BYTES)));
+    try_join_all(packs).await.unwrap();
+    assert!(free_mib() >= 8 && host.stats().disk_bytes > 0, "{} MiB are free", free_mib());
+
+    // Something else takes that room, and gets more as soon as a session arrives.
+    for file in ["log", "another log", "a third"] {
+        fs::write(dir.join(file), vec![1; 7 << 20]).unwrap();
+        while free_mib() < 8 {
+            host.expect(&files(pack(2, 0), pack(2, 0), None));
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
     read_two_packs(&host).await;
 }

@@ -118,5 +118,11 @@ pub fn remove_bare(place: &Path) -> io::Result<()> {
 }
 
 pub fn failed(verb: &str, path: &Path, error: io::Error) -> Error {
-    Error::internal(format!("cannot {verb} {}: {error}", path.display()))
+    let message = format!("cannot {verb} {}: {error}", path.display());
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+            Error::unavailable(message).with_hint("free some space on the host's disk")
+        }
+        _ => Error::internal(message),
+    }
 }
