@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use forklog_core::retry::retry_while;
 use forklog_core::{Error, ErrorKind, Result, SessionId};
 use forklog_protocol::Call;
 use forklog_protocol::api::{ListBases, ShowUnsaved};
@@ -40,18 +41,15 @@ impl Client {
     async fn take_turns<C: Call>(&self, call: &C) -> Result<C::Reply> {
         let mut first_failure = None;
         let mut servers = self.servers.addresses().into_iter().cycle();
-        loop {
+        let attempt = || {
             let server = servers.next().expect("there is always a server");
-            match self.servers.net().call(&server, call).await {
-                Err(error) if error.is_retryable() => {
-                    if first_failure.get_or_insert_with(Instant::now).elapsed() >= self.timeout {
-                        return Err(error);
-                    }
-                    sleep(POLL).await;
-                }
-                answer => return answer,
-            }
-        }
+            async move { self.servers.net().call(&server, call).await }
+        };
+        let should_repeat = |error: &Error| {
+            error.is_retryable()
+                && first_failure.get_or_insert_with(Instant::now).elapsed() < self.timeout
+        };
+        retry_while(attempt, should_repeat).await
     }
 
     /// As [`Self::call`], but waits for a live holder to leave. `Held` if it stays for

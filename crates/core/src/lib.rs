@@ -17,7 +17,6 @@ mod work;
 
 pub use env::{Clock, Env, Timestamp, compute};
 pub use error::{Error, ErrorKind, Result};
-pub use flow::Pace;
 pub use ids::{BaseId, Epoch, FamilyId, LeaseId, PackId, Position, SessionId, ShardId, UploadId};
 pub use loopback::is_loopback;
 pub use packs::{ChunkHash, ChunkRef, Freshness, Packs};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::flow::{Backoff, Budget, Progress};
 use crate::{Error, Result};
@@ -22,6 +22,21 @@ pub async fn retry<T, F: Future<Output = Result<T>>>(
     attempt: impl FnMut() -> F,
 ) -> Result<T> {
     hedge(patience, FOREVER, attempt).await
+}
+
+/// Repeats `attempt` for as long as `should_repeat` says of its error. Unlike [`retry`], it never
+/// cuts off an attempt.
+pub async fn retry_while<T, F: Future<Output = Result<T>>>(
+    mut attempt: impl FnMut() -> F,
+    mut should_repeat: impl FnMut(&Error) -> bool,
+) -> Result<T> {
+    let mut backoff = Backoff::default();
+    loop {
+        match attempt().await {
+            Err(error) if should_repeat(&error) => sleep(backoff.next_pause(None)).await,
+            answer => return answer,
+        }
+    }
 }
 
 /// As [`retry`], but an attempt that is silent for `hedge_after` gets a rival, and the first answer

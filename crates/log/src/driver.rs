@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::{Condition, Env, Error, Pace, PutOutcome, Result, Version};
+use forklog_core::flow::{Backoff, Pace};
+use forklog_core::{Condition, Env, Error, PutOutcome, Result, Version};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -14,15 +15,17 @@ use crate::fencing::{
 use crate::format::{self, Edit, SlotBody};
 use crate::reading::{Objects, Tail};
 
-/// Keeps a store that refuses writes but serves reads from being hammered.
-const RESEND_BACKOFF_MAX: Duration = Duration::from_millis(250);
 /// Two copies of a write that are both this many times overdue are read back and sent again.
 const ABANDON_AFTER: u32 = 6;
+/// Each time in a row that this happens, the time for sending the bytes doubles, up to this often.
+/// Otherwise copies of a large slot would pile up on a slow link, and slow it further.
+const DOUBLINGS_MAX: u32 = 10;
 
 #[derive(Clone)]
 pub struct Driver {
     objects: Objects,
     pace: Arc<Pace>,
+    doublings: u32,
     /// The head as last read or stored, with the version that swapping it needs.
     head: Option<(Head, Version)>,
     /// Only during the takeover.
@@ -42,8 +45,14 @@ pub struct Replayed {
 impl Driver {
     pub async fn take_over(objects: Objects, env: &Env) -> Result<(Self, Replayed)> {
         let like_s3 = Arc::new(Pace::new(Duration::from_millis(35), 80e6));
-        let mut driver =
-            Self { objects, pace: like_s3, head: None, tail: None, outgoing: Bytes::new() };
+        let mut driver = Self {
+            objects,
+            pace: like_s3,
+            doublings: 0,
+            head: None,
+            tail: None,
+            outgoing: Bytes::new(),
+        };
         loop {
             let nonce = u128::from(env.random()) << 64 | u128::from(env.random());
             driver.tail = Some(Tail::default());
@@ -78,12 +87,12 @@ impl Driver {
     }
 
     async fn run<M: Machine>(&mut self, mut machine: M) -> Result<M::Outcome> {
-        let (mut last_unclear, mut backoff) = (None, Duration::ZERO);
+        let (mut last_unclear, mut backoff) = (None, Backoff::default());
         loop {
             let request = machine.request();
             if last_unclear == Some(request) {
-                sleep(backoff).await;
-                backoff = RESEND_BACKOFF_MAX.min(backoff * 2 + Duration::from_millis(2));
+                // A store that refuses writes but serves reads must not be hammered.
+                sleep(backoff.next_pause(None)).await;
             }
             let reply = self.carry_out(request).await?;
             if reply == Reply::Unclear {
@@ -141,8 +150,8 @@ impl Driver {
     }
 
     /// Sends the same bytes again if the first copy is late. `None` is an unclear outcome.
-    async fn put(&self, key: String, bytes: Bytes, condition: Condition) -> Option<Version> {
-        let overdue = self.pace.overdue_after(bytes.len() as u64);
+    async fn put(&mut self, key: String, bytes: Bytes, condition: Condition) -> Option<Version> {
+        let overdue = self.pace.overdue_after((bytes.len() as u64) << self.doublings);
         let send = || self.send(key.clone(), bytes.clone(), condition.clone());
         let second = async {
             sleep(overdue).await;
@@ -152,8 +161,12 @@ impl Driver {
             biased;
             outcome = send() => outcome,
             outcome = second => outcome,
-            () = sleep(overdue * ABANDON_AFTER) => return None,
+            () = sleep(overdue * ABANDON_AFTER) => {
+                self.doublings = DOUBLINGS_MAX.min(self.doublings + 1);
+                return None;
+            }
         };
+        self.doublings = 0;
         match outcome {
             Ok(Ok(PutOutcome::Stored(version))) => Some(version),
             outcome => {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use forklog_core::retry::retry_while;
 use forklog_core::{Error, ErrorKind, Result};
-use tokio::time::sleep;
 
 use crate::Errno;
 
@@ -41,18 +41,14 @@ pub fn is_passing(error: &Error) -> bool {
 }
 
 /// Repeats a step of saving for as long as it takes, since giving up would lose writes.
-pub async fn persist<T, F: Future<Output = Result<T>>>(mut step: impl FnMut() -> F) -> Result<T> {
+pub async fn persist<T, F: Future<Output = Result<T>>>(step: impl FnMut() -> F) -> Result<T> {
     let mut failures = 0_u64;
-    loop {
-        match step().await {
-            Err(cause) if is_passing(&cause) => {
-                failures += 1;
-                if failures.is_power_of_two() {
-                    tracing::warn!(%cause, failures, "saving is held up");
-                }
-                sleep(RETRY_PAUSE).await;
-            }
-            outcome => return outcome,
+    let should_repeat = |cause: &Error| {
+        failures += 1;
+        if is_passing(cause) && failures.is_power_of_two() {
+            tracing::warn!(%cause, failures, "saving is held up");
         }
-    }
+        is_passing(cause)
+    };
+    retry_while(step, should_repeat).await
 }

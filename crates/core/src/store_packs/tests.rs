@@ -1,8 +1,9 @@
 use proptest::prelude::*;
 
 use super::*;
+use crate::flow::Pace;
 use crate::memory::MemoryStore;
-use crate::{ChunkHash, ErrorKind, Pace};
+use crate::{ChunkHash, ErrorKind};
 
 const FROZEN_RUNS: &[u8] = b"\x02\x01\x04bcde\x08\x01i";
 
