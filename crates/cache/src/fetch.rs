@@ -15,7 +15,7 @@ use tracing::Instrument;
 use crate::block::BlockId;
 use crate::cache::{Shared, count};
 use crate::peers::Conduct;
-use crate::share::{ForgetBlock, HOLD};
+use crate::share::{ForgetBlock, HOLD, Role};
 use crate::tiers::Block;
 
 /// A peer waits in a series of calls, and must not lose its place between two of them.
@@ -32,6 +32,8 @@ pub struct Fetch {
     outcome: Outcome,
     interest: Interest,
     last_joined: Instant,
+    /// Whether a peer has asked for it as its owner, and so has given up on every other source.
+    is_owed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,8 +58,15 @@ impl Shared {
         self.fetches.lock().contains_key(&(block, false))
     }
 
-    pub fn join_fetch(&self, block: BlockId, priority: Priority) -> Option<Outcome> {
-        self.fetches.lock().get_mut(&(block, false)).map(|fetch| fetch.join(priority))
+    pub fn is_owed(&self, block: BlockId) -> bool {
+        self.fetches.lock().get(&(block, false)).is_some_and(|fetch| fetch.is_owed)
+    }
+
+    pub fn join_for_peer(&self, block: BlockId, role: Role, priority: Priority) -> Option<Outcome> {
+        let mut fetches = self.fetches.lock();
+        let fetch = fetches.get_mut(&(block, false))?;
+        fetch.is_owed |= role == Role::Owner;
+        Some(fetch.join(priority))
     }
 
     /// Starts or joins a fetch.
@@ -70,7 +79,12 @@ impl Shared {
             self.runtime.spawn(pursuit.map(|fetched| deliver.send(fetched)).instrument(span));
             let stopped = |_| Err(Error::unavailable("the host is shutting down"));
             let outcome = delivery.map(move |fetched| fetched.unwrap_or_else(stopped));
-            Fetch { outcome: outcome.boxed().shared(), interest, last_joined: Instant::now() }
+            Fetch {
+                outcome: outcome.boxed().shared(),
+                interest,
+                last_joined: Instant::now(),
+                is_owed: false,
+            }
         });
         fetch.join(priority)
     }

@@ -145,7 +145,7 @@ async fn answer(cache: Arc<Shared>, GetBlock { block, asker, role }: GetBlock) -
 async fn wait(cache: Arc<Shared>, call: AwaitBlock) -> Result<Waited> {
     let AwaitBlock { block, role, priority } = call;
     check(block)?;
-    let outcome = match cache.join_fetch(block, priority) {
+    let outcome = match cache.join_for_peer(block, role, priority) {
         Some(outcome) => outcome,
         None if cache.tiers.has(block) => return Ok(Waited::Ready),
         None if role != Role::Owner => return Ok(Waited::NotHere),

@@ -90,7 +90,7 @@ impl Shared {
                 Ok(None) => fallback.await,
                 answer => answer,
             },
-            passed_over = self.pass_over(&request) => passed_over,
+            passed_over = self.pass_over(role, &request) => passed_over,
         };
         count(&self.counters.peers_passed_over, 1);
         let started = Instant::now();
@@ -109,7 +109,7 @@ impl Shared {
     }
 
     /// Ends when another source should be asked too. Gives the late peer, and what it was allowed.
-    async fn pass_over(&self, request: &Request<'_>) -> (Address, Duration) {
+    async fn pass_over(&self, role: Role, request: &Request<'_>) -> (Address, Duration) {
         let (bytes, store) = (BLOCK_BYTES as u64, self.store.reads());
         loop {
             let usual = store.overdue_after(bytes).max(self.peer_pace.overdue_after(bytes));
@@ -118,12 +118,19 @@ impl Shared {
                 continue;
             };
             let is_silent = progress.is_some_and(|progress| progress.first().is_none());
-            if since.elapsed() < usual * if is_silent { 1 } else { BUSY_PATIENCE } {
+            let is_late = since.elapsed() >= usual * if is_silent { 1 } else { BUSY_PATIENCE };
+            // A deputy that went on waiting for the owner would send its askers to the store.
+            if (is_late || role == Role::Owner) && self.is_owed(request.block) {
+                return (peer, usual);
+            }
+            if !is_late {
                 continue;
             }
             let is_urgent = request.interest.priority().is_some_and(|it| !it.is_speculative());
             let is_shunned = !self.peers.lock().may_ask(&peer);
-            if is_shunned && is_silent || is_urgent && store.has_room() && self.hedges.try_hedge() {
+            if is_shunned && is_silent
+                || is_urgent && store.has_room(bytes) && self.hedges.try_hedge()
+            {
                 return (peer, usual);
             }
         }

@@ -169,6 +169,7 @@ async fn main() {
         },
         // A block holds a connection for 41 ms on average.
         Case { connections: 32, best: 32.0 / 0.041, ..fast("16 hosts, 32 connections", 16) },
+        Case { connections: 8, best: 8.0 / 0.041, ..fast("4 hosts, 8 connections", 4) },
     ] {
         run(case, seed).await;
     }

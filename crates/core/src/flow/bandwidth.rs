@@ -10,7 +10,8 @@ use super::Progress;
 /// Timers fire a millisecond or two late, so a transfer may run this far ahead of the link.
 const LEAD_MAX: Duration = Duration::from_millis(2);
 const PIECE_TIME: Duration = Duration::from_micros(500);
-const PIECE_BYTES: std::ops::RangeInclusive<f64> = 16e3..=512e3;
+/// On a slow link a piece is one packet.
+const PIECE_BYTES: std::ops::RangeInclusive<f64> = 1500.0..=512e3;
 
 /// Transfers take turns piece by piece, so each gets an equal share, as TCP connections do.
 pub struct Bandwidth {

@@ -31,12 +31,14 @@ const LATENCY_MAX: Duration = Duration::from_millis(500);
 const LATENCY_DOUBLES_IN: Duration = Duration::from_secs(30);
 
 /// Without this cap, nodes that are down to a transfer or two would have half of them refused.
-const GROWTH_AFTER_FAILURE_MAX: f64 = 1.0 / 16.0;
+const GROWTH_AFTER_FAILURE_MAX: f64 = 1.0 / 8.0;
 /// A failure takes this many transfers off the limit. Were it one, nodes would keep a store that is
 /// short of connections full at all times, and a commit would never find a free one.
 const FAILURE_COST: f64 = 3.0;
-/// Quick transfers raise the limit to this many times the first one even if it is not in use.
-const UNUSED_GROWTH_MAX: f64 = 3.0;
+/// One large transfer that is nearly as quick as on an idle link shows that the link is wide, and
+/// raises the limit to this at once: a typical large save then takes a single round.
+const WIDE_LINK_LIMIT: f64 = 256.0;
+const WIDE_LINK_HEADROOM: f64 = TOLERANCE / 2.0;
 
 /// How much one outcome moves the share of recent ones that were bad.
 const PRESSURE_WEIGHT: f64 = 1.0 / 16.0;
@@ -85,7 +87,7 @@ impl Limit {
         self.pressure < CALM_PRESSURE_MAX
     }
 
-    pub fn target(&self, bytes: u64) -> Duration {
+    fn target(&self, bytes: u64) -> Duration {
         let latency = self.least_latency.map_or(LATENCY_MIN, |(latency, _)| latency);
         (latency + sending_time(bytes)).mul_f64(TOLERANCE)
     }
@@ -100,8 +102,7 @@ impl Limit {
         let one_per_round = weight * (weight / self.weight).min(growth_max);
         let change = if headroom < 1.0 {
             -weight * (1.0 - headroom)
-        } else if self.is_calm() && (was_binding || self.weight < UNUSED_GROWTH_MAX * self.initial)
-        {
+        } else if self.is_calm() && was_binding {
             (weight * (headroom - 1.0).min(2.0)).max(one_per_round)
         } else if was_binding {
             one_per_round
@@ -109,6 +110,10 @@ impl Limit {
             0.0
         };
         self.adjust(change, headroom < 1.0);
+        let is_wide = weight > 1.0 && headroom >= WIDE_LINK_HEADROOM;
+        if is_wide && self.is_calm() && !self.last_trouble_was_failure {
+            self.weight = self.weight.max(WIDE_LINK_LIMIT);
+        }
         headroom >= 1.0
     }
 
@@ -122,6 +127,7 @@ impl Limit {
         let doublings = time.div_duration_f64(REST).min(32.0);
         self.weight = self.weight.max(self.initial.min(self.weight * doublings.exp2()));
         self.pressure /= (2.0 * doublings).exp2();
+        self.last_trouble_was_failure &= !self.is_calm();
     }
 
     fn adjust(&mut self, change: f64, is_bad: bool) {

@@ -130,11 +130,11 @@ impl Limiter {
         self.pace.overdue_after(bytes)
     }
 
-    /// Whether one more transfer would probably be quick, and delay no other.
-    pub fn has_room(&self) -> bool {
+    /// Whether one more transfer of this size would probably be quick, and delay no other.
+    pub fn has_room(&self, bytes: u64) -> bool {
         self.update(|state| {
             let is_moving = state.queue.in_flight() == 0
-                || state.last_active.elapsed() < state.limit.target(1 << 20);
+                || state.last_active.elapsed() < self.pace.overdue_after(bytes);
             state.limit.is_calm() && state.queue.waiting() == 0 && is_moving
         })
     }

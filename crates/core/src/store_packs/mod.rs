@@ -21,10 +21,11 @@ use crate::{
     ChunkRef, Condition, Error, Freshness, Object, PackId, Packs, PutOutcome, Result, Store,
 };
 
-/// What may be in flight before anything is known of the store. Every host of a storm starts
-/// with this much at once. A typical session's large save should still take one round trip.
+/// What may be in flight before anything is known of the store. Every host of a storm starts with
+/// this much at once. Reads need room for what a resume fetches ahead. Uploads share their link with
+/// commits, and begin while the program still writes, so the first goes alone.
 const FIRST_READ_BYTES: u64 = 16 << 20;
-const FIRST_WRITE_BYTES: u64 = 64 << 20;
+const FIRST_WRITE_BYTES: u64 = 1 << 20;
 /// Damage seen this often in a row is in the object, not in the reply.
 const DAMAGED_READS_MAX: usize = 8;
 /// A thin pack is fetched whole, so the last few are kept for the reads that follow.
