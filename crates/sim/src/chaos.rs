@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fleet::Fleet;
-use crate::world::{Life, Process};
+use crate::world::{Life, Link, Process};
 
 /// Long enough for a zombie to sleep through many leases, failovers and collections.
 const FAULT_TIME_MAX: Duration = Duration::from_secs(100);
@@ -48,7 +48,7 @@ async fn strike(fleet: Arc<Fleet>, lasting: Duration) {
     let name = name.expect("there is a node of each kind");
     let process = fleet.process(&name);
     let count = |on_server, on_host| world.strike(if is_server { on_server } else { on_host });
-    match world.below(17) {
+    match world.below(19) {
         0..=2 => {
             count("server killed", "host killed");
             fleet.kill(&name);
@@ -98,8 +98,25 @@ async fn strike(fleet: Arc<Fleet>, lasting: Duration) {
             let call = AddShards { total: fleet.shape.shards + 1 + world.below(2) as u16 };
             let _ = fleet.connect(&Process::new(world, "client")).call(&call, lasting).await;
         }
+        15 => {
+            world.strike("store: narrow link");
+            world.store_weather.lock().link = Some(narrow_link(&fleet));
+            sleep(lasting).await;
+            world.store_weather.lock().link = None;
+        }
+        16 => {
+            world.strike("network: narrow link");
+            world.net_weather.lock().links.insert(process.address.clone(), narrow_link(&fleet));
+            sleep(lasting).await;
+            world.net_weather.lock().links.remove(&process.address);
+        }
         _ => checkpoint_all(&fleet).await,
     }
+}
+
+/// From about what the workload needs to a hundredth of that.
+fn narrow_link(fleet: &Fleet) -> Arc<Link> {
+    Link::new([5e3, 5e4, 5e5][fleet.world.below(3)])
 }
 
 async fn checkpoint_all(fleet: &Fleet) {

@@ -7,6 +7,7 @@ mod chaos;
 mod checker;
 pub mod fleet;
 mod history;
+mod overload;
 mod workload;
 pub mod world;
 
@@ -25,6 +26,9 @@ use world::World;
 /// For every call to finish once the faults have stopped, and again for the audit.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(600);
 
+/// One seed in this many also runs an overload, which moves a hundred times the bytes.
+const SEEDS_PER_OVERLOAD: u64 = 10;
+
 /// What a seed, or many, went through.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
@@ -41,6 +45,10 @@ pub struct Outcome {
 
 /// Panics if a promise is broken.
 pub fn run(seed: u64) -> Outcome {
+    let is_overloaded = seed.is_multiple_of(SEEDS_PER_OVERLOAD);
+    if is_overloaded {
+        overload::run(seed);
+    }
     World::run(seed, async |world| {
         let shape = Shape {
             servers: 1 + world.below(3),
@@ -63,6 +71,7 @@ pub fn run(seed: u64) -> Outcome {
             ("checked: sessions", history.sessions.len()),
             ("checked: mounts read", history.sightings.len()),
             ("checked: merges applied", history.merges.len()),
+            ("checked: overloads", usize::from(is_overloaded)),
         ];
         counts.extend(checked.map(|(what, count)| (what, count as u64)));
         Outcome {

@@ -65,8 +65,15 @@ impl Lab {
     pub fn fresh_bytes(&self) -> Bytes {
         let world = self.world();
         let size = [8, 40, 40, 900, 5_000, 20_000, 70_000][world.below(7)];
-        let mut bytes = vec![0; size + world.below(size / 2)];
-        blake3::Hasher::new().update(&world.random().to_le_bytes()).finalize_xof().fill(&mut bytes);
+        self.noise(size + world.below(size / 2))
+    }
+
+    pub fn noise(&self, len: usize) -> Bytes {
+        let mut bytes = vec![0; len];
+        blake3::Hasher::new()
+            .update(&self.world().random().to_le_bytes())
+            .finalize_xof()
+            .fill(&mut bytes);
         bytes.into()
     }
 

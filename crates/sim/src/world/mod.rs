@@ -4,6 +4,7 @@
 //! task can run. A process is whatever uses one [`Process`]'s store and network, so killing or
 //! freezing it means stopping those.
 
+mod link;
 mod net;
 mod panics;
 mod process;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use forklog_core::Env;
 use forklog_core::memory::MemoryStore;
 use forklog_protocol::Address;
+pub use link::Link;
 pub use net::NetWeather;
 use parking_lot::Mutex;
 pub use process::{Life, Process};

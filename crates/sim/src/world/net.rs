@@ -1,16 +1,17 @@
 //! A network that delays, loses and repeats calls, and whose links can be cut in one direction.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use forklog_core::flow::Progress;
 use forklog_core::{Error, Result};
 use forklog_protocol::{Address, Caller, Incoming, Net, Router, Transport};
 use tokio::time::sleep;
 
-use super::{Life, Process, digest};
+use super::{Life, Link, Process, digest};
 
 /// One way, as median and 99th percentile in milliseconds.
 const LATENCY: (f64, f64) = (0.5, 3.0);
@@ -26,6 +27,8 @@ pub struct NetWeather {
     pub fault_rate: f64,
     /// Nothing goes from the first of each pair to the second.
     pub cuts: BTreeSet<(Address, Address)>,
+    /// The nodes whose own link is slow, for calls and for the store.
+    pub links: BTreeMap<Address, Arc<Link>>,
 }
 
 #[derive(Clone)]
@@ -84,6 +87,7 @@ impl Process {
         if !delay.is_zero() {
             sleep(delay).await;
         }
+        Progress::default().watch(self.transmit(body.len(), &to.process)).await;
         self.reach(&to.process).await;
         let incoming = Incoming { caller: Caller::Admin, name: &name, body: &body };
         let reply = to.router.answer(incoming).await;
@@ -93,6 +97,7 @@ impl Process {
             "{} answers {name} of {}: {said:?}",
             to.process.address, self.address
         ));
+        to.process.transmit(reply.as_ref().map_or(0, Bytes::len), &self).await;
         to.process.reach(&self).await;
         reply
     }
@@ -107,12 +112,9 @@ impl Transport for Process {
         let failed = || Err(Error::unavailable(format!("cannot reach {to}")));
         let Some(listener) = world.listeners.lock().get(to).cloned() else { return failed() };
         let launch = |delay| {
-            tokio::spawn(self.clone().deliver(
-                listener.clone(),
-                name.to_owned(),
-                body.clone(),
-                delay,
-            ))
+            let delivery =
+                self.clone().deliver(listener.clone(), name.to_owned(), body.clone(), delay);
+            tokio::spawn(Progress::current().watch(delivery))
         };
         if world.odds(world.net_weather.lock().fault_rate) {
             let (fault, delay) = match world.below(3) {

@@ -11,7 +11,7 @@ use forklog_core::{Condition, Error, Listed, Object, PutOutcome, Result, Store};
 use forklog_protocol::Address;
 use tokio::time::sleep;
 
-use super::{Process, World, digest};
+use super::{Link, Process, World, digest};
 
 /// Median and 99th percentile, in milliseconds.
 const READ_LATENCY: (f64, f64) = (26.0, 73.0);
@@ -29,12 +29,15 @@ pub struct StoreWeather {
     pub is_down: bool,
     /// Processes whose requests go nowhere.
     pub cut_off: BTreeSet<Address>,
+    /// All requests share it. Without one the store's bandwidth has no limit.
+    pub link: Option<Arc<Link>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StoreCounts {
     pub reads: u64,
     pub writes: u64,
+    pub bytes_read: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -148,6 +151,7 @@ impl Store for Process {
         let (what, key) = (format!("GET {key}"), key.to_owned());
         let get = |world: Arc<World>| async move { world.bucket.get(&key).await };
         let found = self.request(what, self.plan_read().await, get).await?;
+        self.download(found.as_ref().map_or(0, |object| object.bytes.len())).await;
         Ok(found.map(|object| Object { bytes: self.maybe_damage(object.bytes), ..object }))
     }
 
@@ -155,10 +159,13 @@ impl Store for Process {
         let (what, key) = (format!("GET {key} {range:?}"), key.to_owned());
         let get = |world: Arc<World>| async move { world.bucket.get_range(&key, range).await };
         let found = self.request(what, self.plan_read().await, get).await?;
+        self.download(found.as_ref().map_or(0, Bytes::len)).await;
         Ok(found.map(|bytes| self.maybe_damage(bytes)))
     }
 
     async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<PutOutcome> {
+        self.running().await;
+        self.upload(bytes.len()).await;
         let plan = self.plan_write(bytes.len(), condition != Condition::Always).await;
         let (what, key) = (format!("PUT {key} {}", digest(&bytes)), key.to_owned());
         let put = |world: Arc<World>| async move { world.bucket.put(&key, bytes, condition).await };
