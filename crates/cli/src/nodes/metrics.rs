@@ -58,6 +58,7 @@ impl Metrics {
         registry.register("store_request_seconds", "Requests to the store", store_requests.0);
         registry.register("store_read_bytes", "Bytes read from the store", store_bytes_read);
         registry.register("store_written_bytes", "Bytes sent to the store", store_bytes_written);
+        super::activity::register(&mut registry);
         register_flow(&mut registry);
         Gauges(registry)
     }

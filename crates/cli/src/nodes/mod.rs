@@ -1,5 +1,6 @@
 //! Runs one node in the foreground: gives its logic real sockets, a real store and a real kernel.
 
+mod activity;
 mod host;
 mod metrics;
 mod monitor;
@@ -11,6 +12,7 @@ use std::io::IsTerminal;
 use forklog_core::{Error, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::prelude::*;
 
 use crate::context::Context;
 use crate::report::Report;
@@ -66,17 +68,18 @@ impl<A: clap::Args> Logged<A> {
     /// Sets up what every kind of node needs of its process.
     fn prepare(self) -> Result<A> {
         let bad_filter = |cause| Error::invalid(format!("bad --log filter: {cause}"));
-        let logger = tracing_subscriber::fmt()
-            .with_env_filter(EnvFilter::try_new(&self.log).map_err(bad_filter)?)
+        let filter = EnvFilter::try_new(&self.log).map_err(bad_filter)?;
+        let logger = tracing_subscriber::fmt::layer()
             .with_writer(std::io::stderr)
             .with_ansi(std::io::stderr().is_terminal())
             // Complaining about a full log disk on that same disk would panic.
             .log_internal_errors(false);
-        if self.log_json {
-            logger.json().flatten_event(true).init()
-        } else {
-            logger.init()
-        }
+        let logger =
+            if self.log_json { logger.json().flatten_event(true).boxed() } else { logger.boxed() };
+        tracing_subscriber::registry()
+            .with(logger.with_filter(filter))
+            .with(activity::layer())
+            .init();
 
         raise_descriptor_limit();
         Ok(self.args)
