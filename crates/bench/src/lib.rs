@@ -9,6 +9,7 @@ mod fairness;
 mod growth;
 mod import;
 mod merge;
+mod overload;
 mod preempt;
 mod report;
 mod rig;
@@ -54,6 +55,8 @@ enum Benchmark {
     Density(density::Args),
     /// A session's latency beside one that writes, reads or makes files without pause
     Fairness,
+    /// Ten times the demand that the store's bandwidth, request rate or connections allow
+    Overload,
     /// Storing a base, beside tar | zstd
     Import,
     /// A cold resume after 1, 200 and 2,000 generations of forks, while garbage is collected
@@ -117,6 +120,7 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
         Benchmark::Tools(args) => tools::run(&args, &common).await?,
         Benchmark::Density(args) => density::run(&args, &common).await?,
         Benchmark::Fairness => fairness::run(&common).await?,
+        Benchmark::Overload => overload::run(&common).await?,
         Benchmark::Import => import::run(&common).await?,
         Benchmark::StormWorker(args) => match storm::work(&args).await? {},
     };

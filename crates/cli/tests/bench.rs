@@ -72,3 +72,8 @@ fn idle_mounts_keep_their_own_files() {
 fn a_neighbour_works_beside_sessions_that_never_pause() {
     assert_eq!(bench("fairness --profile none")["their fsync, beside a writer"]["count"], 5);
 }
+
+#[test]
+fn everything_is_read_and_saved_under_each_of_the_stores_limits() {
+    assert_eq!(bench("overload --profile none")["goals"].as_array().unwrap().len(), 12);
+}
