@@ -216,17 +216,7 @@ impl Vitals for HostVitals {
         gauges.set("unsaved_bytes", "Memory taken by unsaved changes", status.unsaved_bytes);
         let (cache, fuse) = (self.cache.stats(), self.fuse.status());
         gauges.set("spare_mounts", "Mounts kept warm for coming sessions", fuse.spares_ready);
-        gauges.set("cache_memory_bytes", "Memory taken by cached packs", cache.memory_bytes);
-        gauges.set("cache_disk_bytes", "Disk taken by cached packs", cache.disk_bytes);
-        for (name, help, total) in [
-            ("spare_mounts_used", "Resumes that got a spare mount", fuse.spares_used),
-            ("cache_hits", "Reads served from this host's cache", cache.hits),
-            ("cache_misses", "Reads that waited for a peer or the store", cache.misses),
-            ("cache_repairs", "Blocks fetched again because a copy was wrong", cache.repairs),
-            ("peer_received_bytes", "Bytes fetched from other hosts", cache.bytes_from_peers),
-            ("peer_sent_bytes", "Bytes served to other hosts", cache.bytes_to_peers),
-        ] {
-            gauges.set_total(name, help, total);
-        }
+        gauges.set_total("spare_mounts_used", "Resumes that got a spare mount", fuse.spares_used);
+        gauges.set_cache(&cache);
     }
 }

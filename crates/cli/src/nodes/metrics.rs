@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use forklog_cache::CacheStats;
 use forklog_core::flow::{FlowStats, Link};
 use forklog_core::{Condition, ErrorKind, Listed, Object, PutOutcome, Result, Store};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -117,6 +118,28 @@ impl Gauges {
             family.get_or_create(&[(label, key.escape_default().to_string())]).set(value.into());
         }
         self.0.register(name, help, family);
+    }
+
+    pub fn set_cache(&mut self, cache: &CacheStats) {
+        self.set("cache_memory_bytes", "Memory taken by cached packs", cache.memory_bytes);
+        self.set("cache_disk_bytes", "Disk taken by cached packs", cache.disk_bytes);
+        self.set("cache_fetches", "Blocks being got, for this host or a peer", cache.fetches);
+        self.set("cache_guesses", "Blocks to be fetched ahead", cache.guesses_queued);
+        for (name, help, total) in [
+            ("cache_hits", "Reads served from this host's cache", cache.hits),
+            ("cache_misses", "Reads that waited for a peer or the store", cache.misses),
+            ("cache_repairs", "Blocks fetched again because a copy was wrong", cache.repairs),
+            (
+                "cache_guesses_dropped",
+                "Blocks not fetched ahead for want of room",
+                cache.guesses_dropped,
+            ),
+            ("peer_received_bytes", "Bytes fetched from other hosts", cache.bytes_from_peers),
+            ("peer_sent_bytes", "Bytes served to other hosts", cache.bytes_to_peers),
+            ("peer_passed_over", "Times that a slow peer was passed over", cache.peers_passed_over),
+        ] {
+            self.set_total(name, help, total);
+        }
     }
 
     pub fn encode(&self) -> String {
