@@ -2,6 +2,7 @@
 //!
 //! A server may stop between any two requests for any length of time, which covers crashes and
 //! pauses. A write may be answered `Unclear` and land at any later time, or never. So may a delete.
+//! A leader may also prove that it leads with a read, which the store answers at any later time.
 
 #![expect(
     clippy::large_enum_variant,
@@ -25,6 +26,12 @@ enum Flaw {
     IgnoresTheHeadAfterFencing,
     IgnoresNonces,
     TakesUnclearForStored,
+    ProbesDuringAWrite,
+    ProbesPastAWriteInFlight,
+    ProbesOnlyTheFloor,
+    JoinsAnEarlierProbe,
+    TakesAFailedProbeForMissing,
+    AnswersWithUnsentEdits,
 }
 
 #[derive(Clone, Copy)]
@@ -32,6 +39,8 @@ struct Fencing {
     servers: u8,
     slots: u64,
     unclear_writes: u8,
+    /// How many times in all a leader may prove by a read that it leads.
+    probes: u8,
     flaw: Option<Flaw>,
 }
 
@@ -65,6 +74,18 @@ struct Leader {
     append: Option<(Write, Writes)>,
     /// With the new head and what its checkpoint holds.
     swap: Option<(Write, Head, Writes)>,
+    probe: Option<Probe>,
+}
+
+/// A read that stands in for a commit. The leader goes on appending while it is on its way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Probe {
+    slot: Slot,
+    /// What the caller will be told.
+    answer: Writes,
+    /// What had been acknowledged, by anyone, when the caller asked.
+    earlier: Writes,
+    was_missing: bool,
 }
 
 /// A request on its way to the store, which nobody waits for.
@@ -84,6 +105,8 @@ struct State {
     doomed: BTreeSet<Slot>,
     servers: Vec<Server>,
     unclear_writes: u8,
+    probes: u8,
+    has_answered_by_probe: bool,
     acknowledged: Writes,
     served_stale: bool,
 }
@@ -94,6 +117,8 @@ enum Action {
     Advance(usize, bool),
     /// The same, about a checkpoint.
     Checkpoint(usize, bool),
+    /// The next step of a probe: sending it, or the store's reading it.
+    Probe(usize),
     Land(Stray),
     Delete(Slot),
 }
@@ -174,6 +199,7 @@ impl Fencing {
                 knows,
                 append: None,
                 swap: None,
+                probe: None,
             })),
         })
     }
@@ -216,6 +242,41 @@ impl Fencing {
             Some(Written::Won) => (leader.head, leader.swap) = (*to, None),
         }
         Some(Server::Leading(leader))
+    }
+
+    fn probe(&self, state: &mut State, mut leader: Box<Leader>) -> Option<Server> {
+        let Some(probe) = leader.probe.take() else {
+            state.probes = state.probes.checked_sub(1)?;
+            leader.probe = Some(self.start_probe(state, &leader)?);
+            return Some(Server::Leading(leader));
+        };
+        let is_missing = match self.flaw {
+            Some(Flaw::ProbesOnlyTheFloor) => state.head.floor == leader.head.floor,
+            Some(Flaw::TakesAFailedProbeForMissing) => true,
+            _ => probe.was_missing || !state.slots.contains_key(&probe.slot),
+        };
+        if is_missing && self.has(Flaw::JoinsAnEarlierProbe) {
+            // A second caller comes while the store's reply is on its way back.
+            state.served_stale |= probe.was_missing && !leader.knows.includes(state.acknowledged);
+            leader.probe = Some(Probe { was_missing: true, ..probe });
+        } else if is_missing {
+            state.served_stale |= !probe.answer.includes(probe.earlier);
+            // What a caller has been told must survive, like an acknowledged write.
+            state.acknowledged.0 |= probe.answer.0;
+            state.has_answered_by_probe = true;
+        }
+        Some(Server::Leading(leader))
+    }
+
+    fn start_probe(&self, state: &State, leader: &Leader) -> Option<Probe> {
+        let (next, stamp) = leader.next_slot();
+        let (slot, answer) = match (&leader.append, self.flaw) {
+            (None, Some(Flaw::AnswersWithUnsentEdits)) => (next, leader.knows.with(next, stamp)),
+            (None, _) | (Some(_), Some(Flaw::ProbesDuringAWrite)) => (next, leader.knows),
+            (Some(_), Some(Flaw::ProbesPastAWriteInFlight)) => (next.next(), leader.knows),
+            (Some(_), _) => return None,
+        };
+        Some(Probe { slot, answer, earlier: state.acknowledged, was_missing: false })
     }
 
     /// Dooming slots at the first chance covers every later one, since a delete can be slow.
@@ -265,13 +326,15 @@ impl Model for Fencing {
             Server::TakingOver { machine, knows: Writes::default() }
         };
         let servers = (0..self.servers).map(server).collect();
-        vec![State { servers, unclear_writes: self.unclear_writes, ..State::default() }]
+        let Self { unclear_writes, probes, .. } = *self;
+        vec![State { servers, unclear_writes, probes, ..State::default() }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for (index, server) in state.servers.iter().enumerate() {
             actions.extend([false, true].map(|lose| Action::Advance(index, lose)));
             actions.extend([false, true].map(|lose| Action::Checkpoint(index, lose)));
+            actions.push(Action::Probe(index));
             // Servers are alike, so they may as well start in order.
             if matches!(server, Server::TakingOver { machine, .. } if machine.is_new()) {
                 break;
@@ -296,6 +359,10 @@ impl Model for Fencing {
             Action::Checkpoint(index, lose) => {
                 let Server::Leading(leader) = &before.servers[index] else { return None };
                 state.servers[index] = self.checkpoint(&mut state, leader.clone(), lose)?;
+            }
+            Action::Probe(index) => {
+                let Server::Leading(leader) = &before.servers[index] else { return None };
+                state.servers[index] = self.probe(&mut state, leader.clone())?;
             }
             Action::Land(stray) => {
                 state.strays.remove(&stray);
@@ -333,7 +400,10 @@ impl Model for Fencing {
                 .iter()
                 .any(|slot| state.slots.get(slot).is_some_and(|stamp| stamp.is_fence))
         });
-        vec![safety, all_led, hole_fenced]
+        let probed = Property::sometimes("a probe is answered", |model: &Self, state: &State| {
+            state.has_answered_by_probe || model.probes == 0
+        });
+        vec![safety, all_led, hole_fenced, probed]
     }
 }
 
@@ -347,12 +417,14 @@ fn check(model: Fencing) -> impl Checker<Fencing> {
 
 #[test]
 fn two_servers_with_unclear_writes_lose_nothing() {
-    check(Fencing { servers: 2, slots: 5, unclear_writes: 1, flaw: None }).assert_properties();
+    check(Fencing { servers: 2, slots: 5, unclear_writes: 1, probes: 0, flaw: None })
+        .assert_properties();
 }
 
 #[test]
 fn three_servers_lose_nothing() {
-    check(Fencing { servers: 3, slots: 4, unclear_writes: 0, flaw: None }).assert_properties();
+    check(Fencing { servers: 3, slots: 4, unclear_writes: 0, probes: 0, flaw: None })
+        .assert_properties();
 }
 
 #[test]
@@ -366,8 +438,31 @@ fn every_flaw_is_caught() {
         Flaw::IgnoresNonces,
         Flaw::TakesUnclearForStored,
     ] {
-        let checker = check(Fencing { servers: 2, slots: 5, unclear_writes: 1, flaw: Some(flaw) });
+        let checker =
+            check(Fencing { servers: 2, slots: 5, unclear_writes: 1, probes: 0, flaw: Some(flaw) });
         let steps = checker.discovery(SAFETY).map(|path| path.into_actions());
         assert!(steps.is_some(), "{flaw:?} went unnoticed");
+    }
+}
+
+const PROBING: Fencing = Fencing { servers: 2, slots: 4, unclear_writes: 1, probes: 1, flaw: None };
+
+#[test]
+fn a_read_of_the_next_slot_proves_leadership() {
+    check(PROBING).assert_properties();
+}
+
+#[test]
+fn every_flaw_of_a_probe_is_caught() {
+    for flaw in [
+        Flaw::ProbesDuringAWrite,
+        Flaw::ProbesPastAWriteInFlight,
+        Flaw::ProbesOnlyTheFloor,
+        Flaw::JoinsAnEarlierProbe,
+        Flaw::TakesAFailedProbeForMissing,
+        Flaw::AnswersWithUnsentEdits,
+    ] {
+        let checker = check(Fencing { flaw: Some(flaw), ..PROBING });
+        assert!(checker.discovery(SAFETY).is_some(), "{flaw:?} went unnoticed");
     }
 }
