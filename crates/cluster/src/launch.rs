@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
+use forklog_protocol::api::ClusterStatus;
 use http_body_util::Empty;
 use hyper::body::Bytes;
 use hyper_util::client::legacy;
@@ -118,18 +119,28 @@ impl LocalCluster {
         let process = self.process(node).ok_or_else(|| self.cause_of_end(node))?;
         let ready = async {
             while !self.answers_ready(node).await {
+                self.check_undamaged(node).await?;
                 tokio::time::sleep(READY_POLL).await;
             }
+            Ok(())
         };
         tokio::select! {
             biased;
             () = process.ended() => Err(self.cause_of_end(node)),
-            () = ready => Ok(()),
+            outcome = ready => outcome,
             () = tokio::time::sleep(self.timeout) => {
                 let message = format!("{node} is not ready after {:?}", self.timeout);
                 Err(Error::unavailable(message).with_hint(self.last_words(node)))
             }
         }
+    }
+
+    /// A server is never ready while a shard is damaged.
+    async fn check_undamaged(&self, node: Node) -> Result<()> {
+        let Node::Server(_) = node else { return Ok(()) };
+        let (client, address) = (self.client()?, self.layout.address(node));
+        let state = client.servers().net().call(&address, &ClusterStatus {}).await;
+        state.map_or(Ok(()), |state| state.check_undamaged())
     }
 
     async fn answers_ready(&self, node: Node) -> bool {

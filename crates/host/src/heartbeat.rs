@@ -114,6 +114,10 @@ impl Sender<'_> {
                 tracing::warn!(%server, %cause, "a server refused a heartbeat");
                 true
             }
+            Ok(Err(cause)) if (self.failures + 1).is_power_of_two() && self.failures > 2 => {
+                tracing::warn!(%server, %cause, "no server takes this host's heartbeats");
+                false
+            }
             _ => false,
         };
         (self.failures, self.failed_at) = (self.failures + 1, Instant::now());

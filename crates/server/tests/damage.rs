@@ -33,7 +33,9 @@ async fn run(store: &Arc<MemoryStore>) -> Result<Vec<u16>> {
     };
     let server = Server::start(config, Env::real(), store.clone(), Net(Arc::new(Alone))).await?;
     sleep(Duration::from_secs(300)).await;
-    Ok(server.node().led().iter().map(|led| led.shard.id().0).collect())
+    let shards = server.node().cluster_state().shards.into_iter();
+    let led = shards.inspect(|it| assert_eq!(it.leader.is_none(), it.damage.is_some(), "{it:?}"));
+    Ok(led.filter(|it| it.leader.is_some()).map(|it| it.shard.0).collect())
 }
 
 /// Two shards with a row each. Shard 0 also has a pack, and shard 1 has none.

@@ -175,6 +175,7 @@ class ServerState(Model):
 class ShardState(Model):
     shard: int
     leader: str | None
+    damage: str | None = None
 
 
 class ClusterState(Model):

@@ -107,6 +107,7 @@ async fn check_store(args: StoreArgs, patience: Duration) -> Result<String> {
 
 async fn check_servers(cx: &Context, patience: Duration) -> Result<String> {
     let state = cx.client()?.with_timeout(patience).call(&ClusterStatus {}).await?;
+    state.check_undamaged()?;
     if !state.ready {
         let leaderless = state.shards.iter().filter(|shard| shard.leader.is_none()).count();
         let message = format!("{} is not ready; {leaderless} shards have no leader", state.server);

@@ -112,9 +112,12 @@ impl Status {
                 or_dash(it.path.as_ref()),
             ]
         });
+        let damage =
+            self.shards.iter().filter_map(|it| Some([it.shard.to_string(), it.damage.clone()?]));
         let mut tables = vec![
             table(["NODE", "STATE", "PID", "ADDRESS"], nodes),
             table(["SERVER", "SHARDS"], servers),
+            table(["SHARD", "DAMAGE"], damage),
             table(["HOST", "STATE", "MACHINE"], hosts),
             table(["SESSION", "LEASE", "HOST", "PATH"], mounts),
         ];

@@ -54,13 +54,17 @@ impl Rig {
     }
 
     fn up(&self) {
+        self.shell.sh(&self.up_command());
+    }
+
+    fn up_command(&self) -> String {
         let args = self.stand_in.store_args();
         let keys = args.store_credentials.unwrap();
         let up = format!(
             "forklog cluster up $AS_ANY_USER --servers 1 --hosts 1 --shards 2 --store {}",
             args.store
         );
-        self.shell.sh(&format!("FORKLOG_STORE_CREDENTIALS={} {up}", keys.display()));
+        format!("FORKLOG_STORE_CREDENTIALS={} {up}", keys.display())
     }
 
     fn download(&self, to: &Path) {
@@ -158,4 +162,15 @@ fn the_stores_of_earlier_versions_open() {
     let stores = Vec::from_iter(stores.filter(|dir| !dir.join("questions.sh").exists()));
     assert!(!stores.is_empty());
     stores.iter().for_each(|dir| check_store(dir));
+}
+
+#[test]
+fn an_old_store_that_has_lost_objects_is_refused_by_name() {
+    for lost in ["cluster/roster", "log/0/head", "log/0/slots/"] {
+        let rig = Rig::new();
+        let objects = objects_in(&Path::new(KEPT).join("0.1.0"));
+        rig.upload(objects.into_iter().filter(|(key, _)| !key.starts_with(lost)));
+        let output = rig.shell.try_sh(&rig.up_command());
+        assert!(output.code == 1 && output.stderr.contains(lost), "{output}");
+    }
 }

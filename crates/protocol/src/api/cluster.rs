@@ -1,6 +1,6 @@
 //! The servers and their shards.
 
-use forklog_core::ShardId;
+use forklog_core::{Error, Result, ShardId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -26,6 +26,19 @@ pub struct ClusterState {
     pub shards: Vec<ShardState>,
 }
 
+impl ClusterState {
+    /// `Corrupt` if any shard is damaged, which no waiting will mend.
+    pub fn check_undamaged(&self) -> Result<()> {
+        match self.shards.iter().find_map(|it| Some((it.shard, it.damage.as_ref()?))) {
+            Some((shard, damage)) => Err(Error::corrupt(format!("shard {shard}: {damage}"))
+                .with_hint(
+                    "nothing of it is deleted; restore its objects, and it opens by itself",
+                )),
+            None => Ok(()),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ServerState {
     pub name: String,
@@ -37,6 +50,9 @@ pub struct ShardState {
     pub shard: ShardId,
     /// The name of its leader, or none while it changes hands.
     pub leader: Option<String>,
+    /// Why it cannot be opened, if its objects are damaged or missing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub damage: Option<String>,
 }
 
 /// Raises the number of shards to `total`. New families spread over them; none moves.

@@ -191,6 +191,7 @@ pub struct HostInfo {
     pub live: bool,
     pub draining: bool,
     /// The most sessions that it takes.
+    #[serde(default)]
     pub capacity: u32,
     /// Its mounts, as of its last heartbeat.
     pub leases: Vec<LeaseId>,

@@ -42,7 +42,8 @@ pub async fn answer_ping(node: Arc<Node>, ping: Ping) -> Result<Report> {
     }
     let leads = node.led().iter().map(|led| led.shard.id()).collect();
     let has_lost_store = node.cluster.watchman.lock().has_lost_store();
-    Ok(Report { run: node.cluster.me.run, revision, leads, has_lost_store })
+    let damaged = node.cluster.damaged();
+    Ok(Report { run: node.cluster.me.run, revision, leads, has_lost_store, damaged })
 }
 
 /// The loop never waits for anything but its tick, since ticks are how silence is measured.

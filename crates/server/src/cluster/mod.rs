@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use departures::Departures;
 use forklog_core::retry::{FOREVER, retry};
-use forklog_core::{Condition, Env, Error, PutOutcome, Result, ShardId, Store, Version};
+use forklog_core::{Condition, Env, Error, ErrorKind, PutOutcome, Result, ShardId, Store, Version};
 use forklog_log::read_object;
 pub use leadership::lead_assigned_shards;
 pub use membership::{keep_membership, leave};
@@ -155,6 +155,14 @@ impl Cluster {
             return Ok(());
         }
         retry(FOREVER, || self.amend(|_| ())).await
+    }
+
+    /// The shards that this server has found damaged, each with the cause.
+    fn damaged(&self) -> BTreeMap<ShardId, String> {
+        let terms = self.terms.borrow();
+        let errors = terms.iter().filter_map(|(shard, term)| Some((*shard, term.as_ref().err()?)));
+        let damage = errors.filter(|(_, error)| error.kind == ErrorKind::Corrupt);
+        damage.map(|(shard, error)| (shard, error.message.clone())).collect()
     }
 
     fn is_assigned(&self, roster: &Roster, shard: ShardId) -> bool {

@@ -32,13 +32,17 @@ impl Node {
     pub fn cluster_state(&self) -> ClusterState {
         let roster = self.cluster.roster();
         let own: Vec<ShardId> = self.led().iter().map(|led| led.shard.id()).collect();
+        let damaged_here = self.cluster.damaged();
         let watchman = self.cluster.watchman.lock();
         let shards = Vec::from_iter(roster.shards().map(|shard| {
             let leads = |name: &&String| match self.cluster.is_assigned(&roster, shard) {
                 true => own.contains(&shard),
                 false => watchman.is_led_by(name, shard),
             };
-            ShardState { shard, leader: roster.leader_name(shard).filter(leads).cloned() }
+            let name = roster.leader_name(shard);
+            let report = name.and_then(|name| watchman.report_of(name));
+            let damage = report.map_or(&damaged_here, |said| &said.damaged).get(&shard).cloned();
+            ShardState { shard, leader: name.filter(leads).cloned(), damage }
         }));
         let servers = roster.members.iter().map(|(name, member)| ServerState {
             name: name.clone(),

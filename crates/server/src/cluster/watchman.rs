@@ -30,6 +30,8 @@ pub struct Report {
     pub revision: u64,
     pub leads: Vec<ShardId>,
     pub has_lost_store: bool,
+    /// The shards that it should lead and finds damaged, each with the cause.
+    pub damaged: BTreeMap<ShardId, String>,
 }
 
 /// A change to the roster that a verdict was reached on.
@@ -118,8 +120,12 @@ impl Watchman {
 
     /// Whether a peer that is answering said that it leads `shard`.
     pub fn is_led_by(&self, name: &str, shard: ShardId) -> bool {
-        let peer = self.peers.get(name).filter(|peer| peer.link.sound > 0);
-        peer.and_then(|peer| peer.report.as_ref()).is_some_and(|said| said.leads.contains(&shard))
+        self.report_of(name).is_some_and(|said| said.leads.contains(&shard))
+    }
+
+    /// What a peer that is answering last said.
+    pub fn report_of(&self, name: &str) -> Option<&Report> {
+        self.peers.get(name).filter(|peer| peer.link.sound > 0)?.report.as_ref()
     }
 
     /// Whether it matters now if hosts can be reached.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::retry::{hedge, retry};
 use forklog_core::{Condition, Env, Error, PutOutcome, Result, Store, Version};
-use futures::future::{join, try_join3};
+use futures::future::{join, try_join3, try_join4};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -91,15 +91,15 @@ impl Check<'_> {
     }
 
     async fn race_swaps(&self) -> Result<()> {
-        let (key, version) = self.create().await?;
+        let key = self.fresh_key();
+        let version = self.create(&key).await?;
         let outcomes = self.race(&key, Condition::Matches(version), true).await;
         self.judge(&key, outcomes).await
     }
 
-    async fn create(&self) -> Result<(String, Version)> {
-        let key = self.fresh_key();
-        match self.store.put(&key, ORIGINAL.into(), Condition::Absent).await? {
-            PutOutcome::Stored(version) => Ok((key, version)),
+    async fn create(&self, key: &str) -> Result<Version> {
+        match self.store.put(key, ORIGINAL.into(), Condition::Absent).await? {
+            PutOutcome::Stored(version) => Ok(version),
             PutOutcome::Refused => Err(refuses_all()),
         }
     }
@@ -138,14 +138,25 @@ impl Check<'_> {
     }
 
     async fn read_list_and_delete(&self) -> Result<()> {
-        let (key, _) = self.create().await?;
+        let key = self.fresh_key();
+        // A cache that remembered this absence would hide a successor's fence from a leader.
+        self.store.get(&key).await?;
+        self.create(&key).await?;
         let read_range =
             async |range, expected: &[u8]| match self.store.get_range(&key, range).await? {
                 Some(found) if found == expected => Ok(()),
                 Some(found) if is_damaged_copy(&found, expected) => Err(damages_replies()),
-                _ => Err(unsound("gives the wrong bytes for a range")),
+                Some(_) => Err(unsound("gives the wrong bytes for a range")),
+                None => Err(unsound("does not serve an object that it has just stored")),
             };
-        let (_, _, listed) = try_join3(
+        let read_whole = || async {
+            self.store
+                .get(&key)
+                .await?
+                .ok_or_else(|| unsound("remembers that an object was absent"))
+        };
+        let (_, _, _, listed) = try_join4(
+            retry(START_PATIENCE, read_whole),
             retry(START_PATIENCE, || read_range(2..5, &ORIGINAL[2..5])),
             retry(START_PATIENCE, || read_range(7..99, &ORIGINAL[7..])),
             retry(START_PATIENCE, || self.store.list(&self.prefix)),

@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,6 +16,7 @@ enum Flaw {
     /// As MinIO does with two pools.
     SometimesChecksAndThenWrites,
     StoresWhatItRefuses,
+    CachesAbsence,
     IgnoresRanges,
     ListsNothing,
     IgnoresDeletes,
@@ -39,13 +40,14 @@ struct Subject {
     throttle: Throttle,
     chance: Env,
     written: Mutex<BTreeMap<String, Instant>>,
+    absent: Mutex<BTreeSet<String>>,
 }
 
 impl Subject {
     async fn check(flaw: Option<Flaw>, throttle: Throttle, seed: u64) -> (Result<()>, u64) {
         let chance = Env::seeded(seed, Arc::new(Default::default));
         let (objects, written) = (MemoryStore::default(), Mutex::default());
-        let store = Self { objects, flaw, throttle, chance, written };
+        let store = Self { objects, flaw, throttle, chance, written, absent: Mutex::default() };
         (require_sound_store(&store, &store.chance).await, store.objects.bytes_stored())
     }
 
@@ -96,7 +98,12 @@ impl Store for Subject {
 
     async fn get(&self, key: &str) -> Result<Option<Object>> {
         self.admit()?;
-        self.objects.get(key).await
+        let found = self.objects.get(key).await?;
+        let mut absent = self.absent.lock();
+        if found.is_none() && self.has(Flaw::CachesAbsence) {
+            absent.insert(key.to_owned());
+        }
+        Ok(found.filter(|_| !absent.contains(key)))
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
@@ -136,6 +143,7 @@ async fn every_flaw_is_refused_however_the_store_is_throttled() {
         (Flaw::IgnoresIfMatch, ErrorKind::Invalid),
         (Flaw::SometimesChecksAndThenWrites, ErrorKind::Invalid),
         (Flaw::StoresWhatItRefuses, ErrorKind::Invalid),
+        (Flaw::CachesAbsence, ErrorKind::Invalid),
         (Flaw::IgnoresRanges, ErrorKind::Invalid),
         (Flaw::ListsNothing, ErrorKind::Invalid),
         (Flaw::IgnoresDeletes, ErrorKind::Invalid),
