@@ -16,6 +16,7 @@ pub mod fencing;
 mod format;
 mod locks;
 mod losses;
+mod probes;
 mod reading;
 mod segments;
 mod shard;

@@ -1,12 +1,13 @@
 //! One term of leading a shard.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::memory::MemoryStore;
-use forklog_core::{Env, Error, Result, ShardId, Store, StorePacks};
+use forklog_core::{Env, Error, Result, ShardId, Store, StorePacks, overdue_after};
 use forklog_tree::{Chunks, Map};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -17,6 +18,7 @@ use crate::checkpoints::{Checkpointer, Demand};
 use crate::driver::Driver;
 use crate::fencing::{Nonce, Slot};
 use crate::locks::{Guard, Locks};
+use crate::probes::Probes;
 use crate::reading::Objects;
 use crate::staging::Staging;
 use crate::txn::{Txn, WHOLE_GROUP};
@@ -61,6 +63,7 @@ struct Inner {
     /// A slot left the queue.
     sent: Notify,
     durable: watch::Sender<Slot>,
+    probes: Probes,
     demands: mpsc::Sender<Demand>,
     ended: CancellationToken,
 }
@@ -85,10 +88,13 @@ impl Shard {
             staged: Notify::new(),
             sent: Notify::new(),
             durable: watch::Sender::new(fence),
+            probes: Probes::default(),
             demands,
             ended: CancellationToken::new(),
         }));
         shard.spawn(Checkpointer::new(shard.clone(), driver.clone(), head).run(demanded));
+        let prober = shard.clone();
+        shard.spawn(async move { prober.0.probes.run(&prober).await });
         shard.spawn_vital(shard.clone().send_slots(driver, head.leader));
         shard.spawn_vital(shard.clone().yield_when_challenged(head.leader));
         Ok(shard)
@@ -167,12 +173,30 @@ impl Shard {
 
     /// Commits nothing. Success shows that all that was read before is durable, and was current.
     pub async fn confirm(&self) -> Result<()> {
-        let slot = self.stage(|staging| Ok(staging.barrier()))?;
-        self.wait_for(slot).await
+        let (last, is_sent) = self.stage(|staging| Ok((staging.last, staging.is_all_sent())))?;
+        if !is_sent {
+            return self.wait_for(last).await;
+        }
+        // The write of `last` began too early to be the proof, but that of any later slot will do.
+        self.patiently(async {
+            self.reached(last).await;
+            let mut probe = pin!(self.0.probes.prove());
+            let is_proved = timeout(overdue_after(0), &mut probe).await;
+            if is_proved != Ok(true) {
+                self.staging().ensure_slot_after(last);
+                tokio::select! {
+                    biased;
+                    () = self.reached(last.next()) => {}
+                    true = probe, if is_proved.is_err() => {}
+                }
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Waits until everything staged so far is durable. Unlike [`Self::confirm`] it costs no
-    /// write, and does not show that this server still leads.
+    /// request, and does not show that this server still leads.
     pub async fn settled(&self) -> Result<()> {
         let last = self.staging().last;
         self.wait_for(last).await
@@ -197,6 +221,12 @@ impl Shard {
 
     pub async fn ended(&self) {
         self.0.ended.cancelled().await;
+    }
+
+    /// The last slot, if it is durable and nothing waits to follow it.
+    pub(crate) fn last_slot_if_idle(&self) -> Option<Slot> {
+        let durable = *self.0.durable.borrow();
+        (self.staging().last == durable).then_some(durable)
     }
 
     pub(crate) fn backend(&self) -> &Backend {

@@ -102,8 +102,12 @@ impl Staging {
     }
 
     /// Applies a transaction and gives the slot that must be durable before anyone hears of it.
-    /// That slot has not been sent, even if there is nothing to write.
-    pub fn stage(&mut self, group: u64, edits: BTreeMap<Bytes, Option<Bytes>>) -> Result<Slot> {
+    /// That slot has not been sent. There is none if there is nothing to write.
+    pub fn stage(
+        &mut self,
+        group: u64,
+        edits: BTreeMap<Bytes, Option<Bytes>>,
+    ) -> Result<Option<Slot>> {
         let bytes: usize = edits.iter().map(|(key, value)| Edits::bytes_of(key, value)).sum();
         if bytes > TXN_BYTES_MAX {
             return Err(Error::invalid(format!(
@@ -122,20 +126,23 @@ impl Staging {
         }
         assert!(edits.keys().next_back().is_none_or(|last| **last < *INDEX), "a key is reserved");
         if edits.is_empty() {
-            return Ok(self.barrier());
+            return Ok(None);
         }
         self.admit()?;
         *self.open_batch().bytes_by_group.entry(group).or_default() += bytes;
         self.push(edits);
-        Ok(self.last)
+        Ok(Some(self.last))
     }
 
-    /// An unsent slot that follows everything staged so far.
-    pub fn barrier(&mut self) -> Slot {
-        if self.queue.is_empty() {
+    pub fn is_all_sent(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// Queues an empty slot after `sent`, unless another follows it already.
+    pub fn ensure_slot_after(&mut self, sent: Slot) {
+        if self.last == sent {
             self.open_batch();
         }
-        self.last
     }
 
     /// Counts up from `stored`, or from the last number given if that is known.

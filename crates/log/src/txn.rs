@@ -44,7 +44,8 @@ pub struct Txn {
 #[must_use = "nobody may be answered before it is durable"]
 pub struct Staged {
     shard: Shard,
-    slot: Slot,
+    /// `None` if it changed nothing.
+    slot: Option<Slot>,
 }
 
 impl Txn {
@@ -125,8 +126,8 @@ impl Txn {
         Ok(Staged { shard: self.shard, slot })
     }
 
-    /// Returns once a slot PUT that began after this call has succeeded. After `Unavailable` the
-    /// edits may or may not take effect.
+    /// Returns once the edits are durable, and a request to the store that began after this call
+    /// has shown that this server leads. After `Unavailable` the edits may or may not take effect.
     pub async fn commit(self) -> Result<()> {
         // Any number of a group's members may have begun while it still had room.
         if !self.edits.is_empty() {
@@ -138,7 +139,10 @@ impl Txn {
 
 impl Staged {
     pub async fn durable(self) -> Result<()> {
-        self.shard.wait_for(self.slot).await
+        match self.slot {
+            Some(slot) => self.shard.wait_for(slot).await,
+            None => self.shard.confirm().await,
+        }
     }
 }
 

@@ -1,16 +1,18 @@
 //! Shards move when a server fails, and only then. Times here are simulated, and so exact.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::retry::FOREVER;
 use forklog_core::{ErrorKind, FamilyId, SessionId, ShardId};
+use forklog_log::Shard;
 use forklog_protocol::api::{AddShards, BASES_SHARD, DeleteBase, ListHosts, Show};
 use forklog_protocol::{Address, Attempt, Attempted, Servers};
 use forklog_sim::fleet::{Fleet, Shape};
 use forklog_sim::world::{Life, Process, World};
 use futures::future::join_all;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -31,12 +33,26 @@ impl Rig {
         Self { client: fleet.connect(&Process::new(world, "client")), fleet }
     }
 
-    /// Even a refusal needs a commit.
+    /// Even a refusal needs the store to show that the server leads.
     async fn commit_in(&self, shard: u16) {
         let session =
             SessionId { family: FamilyId { shard: ShardId(shard), number: 9 }, number: 9 };
         let refusal = self.client.call(&Show { session }, FOREVER).await.unwrap_err();
         assert_eq!(refusal.kind, ErrorKind::NotFound);
+    }
+
+    /// Has each leader write one slot after another, which is the hardest case for its successor.
+    /// A refusal alone would cost it no write.
+    async fn keep_writing(&self) -> ! {
+        let (mut writers, mut terms) = (JoinSet::new(), BTreeSet::new());
+        loop {
+            for led in self.fleet.servers().into_iter().flat_map(|node| node.led()) {
+                if terms.insert((led.shard.id(), led.shard.term())) {
+                    writers.spawn(write_until_deposed(led.shard.clone()));
+                }
+            }
+            sleep(SECOND / 20).await;
+        }
     }
 
     /// Keeps every shard busy for `span`, and gives the longest that a call took.
@@ -52,7 +68,11 @@ impl Rig {
             }
             longest
         };
-        join_all((0..SHARDS).map(busy)).await.into_iter().max().unwrap()
+        tokio::select! {
+            biased;
+            longest = join_all((0..SHARDS).map(busy)) => longest.into_iter().max().unwrap(),
+            never = self.keep_writing() => never,
+        }
     }
 
     /// Each shard's latest leader and term.
@@ -89,6 +109,26 @@ impl Rig {
             Life::Dead => self.fleet.restart(VICTIM),
             _ => self.fleet.process(VICTIM).set_life(Life::Running),
         }
+    }
+}
+
+async fn write_until_deposed(shard: Shard) {
+    let write = async || {
+        let mut txn = shard.begin(0).await?;
+        txn.put("~load", "");
+        txn.commit().await
+    };
+    let writing = async {
+        loop {
+            if write().await.is_err() {
+                sleep(SECOND / 20).await;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = shard.ended() => {}
+        () = writing => {}
     }
 }
 

@@ -49,6 +49,18 @@ fn concurrent_commits_share_puts_and_an_idle_shard_is_silent() {
 }
 
 #[test]
+fn reads_of_a_quiet_shard_share_gets_and_write_nothing() {
+    World::run(0, async |world| {
+        let shard = lead(&Process::new(&world, "a")).await;
+        let before = *world.store_counts.lock();
+        let read = async |lock| shard.begin(lock).await?.commit().await;
+        assert!(join_all((0..5000).map(read)).await.iter().all(Result::is_ok));
+        let after = *world.store_counts.lock();
+        assert!(after.writes == before.writes && (1..=3).contains(&(after.reads - before.reads)));
+    });
+}
+
+#[test]
 fn a_hot_family_does_not_starve_its_neighbour() {
     World::run(0, async |world| {
         let shard = lead(&Process::new(&world, "a")).await;
@@ -163,6 +175,57 @@ fn duelling_leaders_never_lose_or_repeat_an_increment() {
             sleep(20 * SECOND).await;
             assert!(highest.load(Ordering::Relaxed) > 10, "seed {seed} did nothing");
         });
+    }
+}
+
+/// The same duel, among leaders that mostly read.
+#[test]
+fn duelling_leaders_never_give_a_stale_read() {
+    for seed in 0..60 {
+        World::run(seed, async |world| {
+            world.store_weather.lock().fault_rate = 0.1;
+            let highest = Arc::new(AtomicU64::new(0));
+            let processes = ["a", "b", "c"].map(|name| Process::new(&world, name));
+            for process in &processes {
+                tokio::spawn(read_and_write(process.clone(), highest.clone()));
+            }
+            for _ in 0..20 {
+                let life = if world.odds(0.3) { Life::Frozen } else { Life::Running };
+                processes[world.below(3)].set_life(life);
+                sleep(world.while_up_to(10 * SECOND)).await;
+            }
+            assert!(highest.load(Ordering::Relaxed) > 0, "seed {seed} did nothing");
+        });
+    }
+}
+
+/// What a read gives counts as acknowledged, so an edit that was read too early shows as a loss.
+async fn read_and_write(process: Process, highest: Arc<AtomicU64>) {
+    let world = &process.world;
+    loop {
+        let shard = lead(&process).await;
+        let call = async |write_share| -> Result<()> {
+            loop {
+                sleep(world.while_up_to(SECOND / 2)).await;
+                let known = highest.load(Ordering::Relaxed);
+                let count = match world.odds(write_share) {
+                    true if world.odds(0.3) => shard.checkpoint().await.map(|_| known)?,
+                    true => increment(&shard).await?,
+                    false => {
+                        let found = shard.get(b"n").await?;
+                        shard.confirm().await?;
+                        found.map_or(0, |n| u64::from_be_bytes(n[..].try_into().unwrap()))
+                    }
+                };
+                assert!(count >= known, "{count} was read after {known}");
+                highest.fetch_max(count, Ordering::Relaxed);
+            }
+        };
+        for outcome in join_all([0.0, 0.0, 0.3].map(call)).await {
+            assert!(outcome.is_err_and(|error| error.is_retryable()));
+        }
+        shard.resign();
+        sleep(world.while_up_to(10 * SECOND)).await;
     }
 }
 
