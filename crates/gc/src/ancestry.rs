@@ -24,6 +24,7 @@ pub struct Pruned {
     pub ancestors: BTreeSet<Point>,
     /// Rows whose links now pass over what is removed. Apply all of these first.
     pub rewritten: BTreeMap<Point, Links>,
+    /// In order.
     pub removed: Vec<Point>,
 }
 
@@ -116,11 +117,11 @@ impl<'a> Graph<'a> {
         found: &mut BTreeSet<Point>,
         follow: impl Fn(&'a [MergePolicy]) -> bool,
     ) {
-        // For each point, the first retained point on every way up from it.
-        let mut leads_to = BTreeMap::<Point, OrdSet<Point>>::new();
-        for (point, children) in &self.points {
+        // For each point, the index of the first retained point on every way up from it.
+        let mut leads_to = BTreeMap::<Point, OrdSet<u32>>::new();
+        for (index, (point, children)) in (0..).zip(&self.points) {
             if self.retained.contains_key(point) {
-                leads_to.insert(*point, OrdSet::unit(*point));
+                leads_to.insert(*point, OrdSet::unit(index));
                 continue;
             }
             let followed = children.iter().filter(|(_, policies)| follow(policies));

@@ -3,74 +3,71 @@
 //! A record's recipe reaches every state between its root and itself. Once those are trimmed or
 //! deleted, a large file that a small edit removed is still there, until the tail is folded.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use forklog_core::{ChunkRef, Result, Snapshot, UploadId};
-use forklog_ledger::history::{Recipe, Record};
-use forklog_ledger::{Reader, Writer, begin, begin_on, uploads};
-use forklog_protocol::api::Point;
+use forklog_core::{ChunkRef, Result, Snapshot};
+use forklog_ledger::history::{self, Recipe, Record};
+use forklog_ledger::scan::{Kind, Scan};
+use forklog_ledger::uploads::{self, Purpose};
+use forklog_ledger::{Reader, Writer, begin, begin_on, private};
 use forklog_tree::{PackWriter, Tree};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{Collector, Plan};
+use crate::Collector;
+use crate::plan::{ALL_SESSIONS, Plan, State};
 
 const FOLDS_AT_ONCE: usize = 32;
 
-/// A root, and the last record of the tail on it.
-type State = (ChunkRef, Option<Point>);
+impl Collector {
+    /// Stores a root for each of the plan's folds, and moves records onto them. Its inputs are safe
+    /// because it is part of a pass, and no other pass can condemn them meanwhile.
+    pub(crate) async fn compact(&self, plan: &Plan<'_>) -> Result<()> {
+        let family = plan.claims.id;
+        let mut txn = begin(&self.shard, family).await?;
+        let upload = uploads::open(&mut txn, family, Purpose::Work).await?;
+        txn.commit().await?;
 
-/// The states of a plan that are worth a root of their own.
-pub struct Compaction<'a> {
-    plan: &'a Plan,
-    folds: BTreeMap<State, &'a Recipe>,
-}
+        let writer = &PackWriter::new(self.chunks.clone(), upload);
+        let folds = stream::iter(plan.folds.clone()).map(|(state @ (root, _), tail)| async move {
+            let tail = try_join_all(tail.into_iter().map(|at| history::edits(&plan.view, at)));
+            let tree = Tree::open(self.chunks.clone(), &Snapshot { root, tail: tail.await? });
+            tree.fold(writer).await.map(|root| (state, root))
+        });
+        let roots = folds.buffer_unordered(FOLDS_AT_ONCE).try_collect().await?;
+        writer.flush().await?;
+        self.move_records(plan, &roots).await?;
 
-impl<'a> Compaction<'a> {
-    /// `None` if every kept record follows on from a state that is kept too.
-    pub fn of(plan: &'a Plan) -> Option<Self> {
-        let family = plan.inventory.id;
-        let state = |recipe: &Recipe| (recipe.root, recipe.points(family).last());
-        let base = plan.inventory.family.as_ref()?.base_root;
-        let kept: BTreeSet<_> = plan.recipes().map(state).chain([(base, None)]).collect();
-        let follows_a_gap = |recipe: &&Recipe| match Vec::from_iter(recipe.points(family))[..] {
-            [] => false,
-            [_] => !kept.contains(&(recipe.root, None)),
-            [.., before, _] => !kept.contains(&(recipe.root, Some(before))),
-        };
-        let recipes = plan.kept_records().map(|(_, record)| &record.recipe).filter(follows_a_gap);
-        let folds: BTreeMap<_, _> = recipes.map(|recipe| (state(recipe), recipe)).collect();
-        (!folds.is_empty()).then_some(Self { plan, folds })
+        let mut txn = begin(&self.shard, family).await?;
+        uploads::close(&mut txn, upload).await?;
+        txn.commit().await
     }
 
-    /// Stores the new roots under `upload`, moves records onto them, and closes the upload. Its
-    /// inputs are safe because it is part of a pass, and no other pass can condemn them meanwhile.
-    pub async fn run(self, collector: &Collector, upload: UploadId) -> Result<()> {
-        let (family, edits) = (self.plan.inventory.id, self.plan.edits()?);
-        let writer = PackWriter::new(collector.chunks.clone(), upload);
-        let folds = Vec::from_iter(self.folds.into_iter().map(|(state, recipe)| {
-            let tail = recipe.points(family).map(|point| edits[&point].clone()).collect();
-            let tree = Tree::open(collector.chunks.clone(), &Snapshot { root: recipe.root, tail });
-            let writer = &writer;
-            async move { tree.fold(writer).await.map(|root| (state, root)) }
-        }));
-        let roots: BTreeMap<_, _> =
-            stream::iter(folds).buffer_unordered(FOLDS_AT_ONCE).try_collect().await?;
-        writer.flush().await?;
+    async fn move_records(&self, plan: &Plan<'_>, roots: &BTreeMap<State, ChunkRef>) -> Result<()> {
+        let mut scan = Scan::sessions(&plan.view, plan.claims.id, ALL_SESSIONS);
+        while let Some(entry) = scan.next().await? {
+            let Kind::Record(point) = entry.kind else { continue };
+            if !plan.keeps(point) {
+                continue;
+            }
+            let old: Record = scan.read(&entry).await?;
+            let Some(folded) = plan.tail_to_fold(&old.recipe) else { continue };
+            let Some(root) = roots.get(&(old.recipe.root, folded[folded.len() - 1])) else {
+                continue;
+            };
+            let rest = Vec::from_iter(old.recipe.points(plan.claims.id).skip(folded.len()));
+            let edits = try_join_all(rest.iter().map(|at| history::edits(&plan.view, *at))).await?;
+            let mut recipe = Recipe::of_root(*root);
+            rest.into_iter().zip(edits).try_for_each(|(at, edits)| recipe.push(at, &edits))?;
 
-        for (point, old) in self.plan.kept_records() {
-            let tail = Vec::from_iter(old.recipe.points(family));
-            let folded_at = |at: usize| Some((at, *roots.get(&(old.recipe.root, Some(tail[at])))?));
-            let Some((at, root)) = (0..tail.len()).rev().find_map(folded_at) else { continue };
-            let mut recipe = Recipe::of_root(root);
-            tail[at + 1..].iter().try_for_each(|point| recipe.push(*point, edits[point]))?;
-            let mut txn = begin_on(&collector.shard, point.session).await?;
-            if txn.row::<Record>(point).await?.as_ref() == Some(old) {
-                txn.set(point, &Record { recipe, ..old.clone() });
+            // With this lock, a call that has read the old recipe can still read its edits.
+            let mut txn = begin_on(&self.shard, point.session).await?;
+            if txn.row::<Record>(point).await?.as_ref() == Some(&old) {
+                txn.set(point, &Record { recipe, ..old });
+                private::share(&mut txn, point.session);
                 drop(txn.stage_unsent()?);
             }
         }
-        let mut txn = begin(&collector.shard, family).await?;
-        uploads::close(&mut txn, upload).await?;
-        txn.commit().await
+        Ok(())
     }
 }

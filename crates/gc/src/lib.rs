@@ -1,32 +1,51 @@
-//! Collects one family's garbage, with no clocks and no grace period.
+//! Collects garbage, with no clocks and no grace period.
 //!
 //! Everything that is ever written descends from a retained point or from something held, and can
 //! name only what that reaches or what its own upload stored. So what is unreachable in one view of
-//! the shard, and not under an open upload, stays unreachable. A pass takes such a view, decides
-//! which history to keep ([`Plan`]), marks, commits what it condemns, and only then deletes.
+//! the shard, and not under an open upload, stays unreachable. A pass takes such a view, marks,
+//! commits what it condemns, and only then deletes.
 //!
-//! Passes over one family must not overlap within a leader's term. A pass that outlives the term
-//! can commit nothing, and deletes only what it had already condemned.
+//! There are two kinds of pass. One looks at a single [private](forklog_ledger::private) session,
+//! and costs what that session has written. The other streams through a whole family, decides which
+//! history to keep, and is run only when enough has changed to be worth it.
+//!
+//! Within a leader's term, a pass over a family must not overlap any other pass in that family. A
+//! pass that outlives the term can commit nothing, and deletes only what was already condemned.
 
-pub mod ancestry;
+mod ancestry;
 mod batches;
+mod claims;
 mod compact;
+mod condemn;
+mod family_pass;
+mod limits;
 mod marks;
 mod narrow;
 mod objects;
 mod plan;
-mod sweep;
+pub mod selection;
+mod session_pass;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use forklog_core::{Store, StorePacks};
+pub use claims::Claims;
+pub use family_pass::{FamilyPass, Progress};
+use forklog_core::{FamilyId, Store, StorePacks};
 use forklog_log::Shard;
+use forklog_protocol::api::Point;
 use forklog_tree::Chunks;
-
-pub use compact::Compaction;
+pub use limits::Limits;
 pub use objects::{Effort, Survey};
-pub use plan::Plan;
+use parking_lot::Mutex;
+
+#[derive(Clone, Copy)]
+struct Cursor {
+    next_row: Point,
+    /// Removing links from one part may let others go from the parts before it.
+    has_removed: bool,
+}
 
 /// What passes over one shard need.
 pub struct Collector {
@@ -34,16 +53,20 @@ pub struct Collector {
     store: Arc<dyn Store>,
     packs: StorePacks,
     chunks: Chunks,
+    limits: Limits,
+    /// For a family with more links than one pass can prune, how far passes have come.
+    cursors: Mutex<BTreeMap<FamilyId, Cursor>>,
     bytes_freed: AtomicU64,
 }
 
 impl Collector {
-    pub fn new(shard: Shard, store: Arc<dyn Store>, chunks: Chunks) -> Self {
+    pub fn new(shard: Shard, store: Arc<dyn Store>, chunks: Chunks, limits: Limits) -> Self {
         let packs = StorePacks::new(store.clone());
-        Self { shard, store, packs, chunks, bytes_freed: AtomicU64::new(0) }
+        let (cursors, bytes_freed) = Default::default();
+        Self { shard, store, packs, chunks, limits, cursors, bytes_freed }
     }
 
-    /// By all passes so far, also those that failed halfway.
+    /// The size of the objects that were listed and then deleted, also by passes that failed later.
     pub fn bytes_freed(&self) -> u64 {
         self.bytes_freed.load(std::sync::atomic::Ordering::Relaxed)
     }

@@ -6,37 +6,40 @@
 use std::collections::BTreeMap;
 
 use forklog_core::limits::PACK_BYTES_MAX;
-use forklog_core::{FamilyId, Result};
+use forklog_core::{FamilyId, Reservation, Result};
 use forklog_ledger::pins::{self, Pin, Run, Use};
 use forklog_ledger::{Reader, Writer, begin};
 
-use crate::marks::Marks;
-use crate::{Collector, Plan};
+use crate::marks::{Marker, Marks, uploads_from};
+use crate::{Claims, Collector};
 
 /// Keeps a pin within one row. Past it, small dead gaps are kept too.
 const RUNS_MAX: usize = 1 << 15;
 
 impl Collector {
-    /// If the plan is of a new base, pins just the bytes that it uses, each where it is stored.
+    /// If the family is a new base, pins just the bytes that it uses, each where it is stored.
     /// The wide pin covers all of those, and goes last, so no pass ever sees them unprotected.
-    pub(crate) async fn narrow_pins(&self, plan: &Plan) -> Result<()> {
-        let Some(base) = &plan.inventory.base else { return Ok(()) };
-        let (Some(from), Some((_, user))) = (base.import.from, plan.inventory.uses.keys().next())
-        else {
+    pub(crate) async fn narrow_pins(&self, claims: &Claims<'_>, job: &Reservation) -> Result<()> {
+        let Some(base) = &claims.base else { return Ok(()) };
+        let (Some(from), Some((_, user))) = (base.import.from, claims.uses.keys().next()) else {
             return Ok(());
         };
         let wide = self.shard.row::<Pin>((from.0, *user)).await?;
         if wide.is_none_or(|pin| pin.holds.is_empty()) {
             return Ok(());
         }
-        let mut shared = runs_by_family(Marks::of_tree(&self.chunks, base.root).await?, base.id.0);
+        // Every base is in this shard.
+        let family = |number| FamilyId { shard: self.shard.id(), number };
+        let all = *uploads_from(family(0), 0).start()..=*uploads_from(family(u64::MAX), 0).end();
+        let mut marker = Marker::new(&self.chunks, job, all.clone(), all, usize::MAX);
+        marker.add_root(base.root).await?;
+        let mut shared = runs_by_family(marker.finish(&[]).await?, base.id.0);
         let last = (from.0, shared.remove(&from.0).unwrap_or_default());
 
         let mut txn = begin(&self.shard, base.id.0).await?;
         shared.keys().for_each(|owner| txn.set((*owner, *user), &Use::WhileFamilyLasts));
         txn.commit().await?;
         for (owner, runs) in shared.into_iter().chain([last]) {
-            // Every base is in this shard.
             let mut txn = begin(&self.shard, owner).await?;
             pins::narrow(&mut txn, owner, *user, runs).await?;
             txn.commit().await?;
@@ -45,7 +48,10 @@ impl Collector {
     }
 }
 
-fn runs_by_family(Marks(mut packs): Marks, except: FamilyId) -> BTreeMap<FamilyId, Vec<Run>> {
+fn runs_by_family(
+    Marks { packs, .. }: &mut Marks,
+    except: FamilyId,
+) -> BTreeMap<FamilyId, Vec<Run>> {
     packs.retain(|pack, _| pack.upload.family != except);
     let mut gap = 1 << 10;
     while packs.values().map(|live| live.ranges.len()).sum::<usize>() > RUNS_MAX
@@ -55,7 +61,7 @@ fn runs_by_family(Marks(mut packs): Marks, except: FamilyId) -> BTreeMap<FamilyI
         gap *= 2;
     }
     let mut runs = BTreeMap::<_, Vec<_>>::new();
-    for (pack, live) in packs {
+    for (pack, live) in std::mem::take(packs) {
         let of_pack = live.ranges.into_iter().map(|range| Run { pack, range });
         runs.entry(pack.upload.family).or_default().extend(of_pack);
     }

@@ -1,18 +1,25 @@
-//! What the store has, and what to do with each pack given what the ledger says of it.
+//! Deletes the packs that the ledger has condemned, and thins those that it spares little of.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use forklog_core::retry::retry;
-use forklog_core::{FamilyId, Listed, PackId, Result, thin_key};
+use forklog_core::{FamilyId, Listed, PackId, Result, UploadId, thin_key};
 use forklog_ledger::Reader;
 use forklog_ledger::uploads::{Closed, Upload};
 use forklog_log::is_checkpoint;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Collector;
+use crate::marks::{Live, Marks};
 
-/// Rides out a burst of errors. A shard's listing is retried whole, and may have many pages.
-const LIST_PATIENCE: Duration = Duration::from_secs(300);
+/// Rides out a burst of errors.
+const STORE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The most that S3 takes in one request, at two keys a pack.
+const PACKS_PER_DELETE: usize = 500;
+const ROWS_AT_ONCE: usize = 64;
+const THINS_AT_ONCE: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effort {
@@ -21,87 +28,187 @@ pub enum Effort {
     Thorough,
 }
 
-/// The sizes of a pack's objects: the pack as it was written, and its live part alone.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Stored {
-    pub whole: Option<u64>,
-    pub thin: Option<u64>,
+impl Effort {
+    /// The size from which a pack is thinned. Thinning what is a quarter dead keeps stored bytes
+    /// within 4/3 of live ones.
+    fn sparse_from(self, live: u64) -> u64 {
+        let worthwhile = match self {
+            Self::Routine => 256 << 10,
+            Self::Thorough => 1 << 10,
+        };
+        live + (live / 3 + 1).max(worthwhile)
+    }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Verdict {
-    Keep,
-    Thin,
-    Delete,
+/// The sizes of a pack's objects: the pack as it was written, and its live part alone.
+#[derive(Clone, Copy, Debug, Default)]
+struct Stored {
+    whole: Option<u64>,
+    thin: Option<u64>,
 }
 
 impl Stored {
-    pub fn bytes(self) -> u64 {
+    fn bytes(self) -> u64 {
         self.whole.unwrap_or(0) + self.thin.unwrap_or(0)
     }
 
-    pub fn keys(self, pack: PackId) -> impl Iterator<Item = String> {
+    fn keys(self, pack: PackId) -> impl Iterator<Item = String> {
         self.whole.map(|_| pack.key()).into_iter().chain(self.thin.map(|_| thin_key(pack)))
-    }
-
-    /// Thinning what is a quarter dead keeps stored bytes within 4/3 of live ones.
-    pub fn verdict(self, live: Option<u64>, effort: Effort) -> Verdict {
-        let Some(live) = live else { return Verdict::Delete };
-        let worthwhile = match effort {
-            Effort::Routine => 256 << 10,
-            Effort::Thorough => 1 << 10,
-        };
-        let dead = self.bytes().saturating_sub(live);
-        if dead >= worthwhile && dead * 4 > self.bytes() { Verdict::Thin } else { Verdict::Keep }
     }
 }
 
-/// A shard's packs, held against the ledger.
+/// The packs that are left once the condemned ones are deleted.
 #[derive(Debug, Default)]
 pub struct Survey {
-    /// The families with a pack to delete or to thin. Only a survey finds a pack that landed after
-    /// its family was swept.
-    pub untidy: BTreeSet<FamilyId>,
+    /// The families with a pack to thin, which takes a pass.
+    pub sparse: BTreeSet<FamilyId>,
     pub bytes_stored: u64,
-    /// As of each family's last sweep. The packs of an upload that is not yet swept count in full.
+    /// As of each upload's last sweep. The packs of an upload that is not yet swept count in full.
     pub bytes_live: u64,
 }
 
 impl Collector {
-    /// Lists every pack of the shard. It reads no tree and deletes nothing.
+    /// Lists every pack of the shard and deletes those that are condemned, such as one that landed
+    /// after its upload was swept. It reads no tree.
     pub async fn survey(&self, effort: Effort) -> Result<Survey> {
-        let mut survey = Survey::default();
-        let listed = self.list(&format!("packs/{:x}/", self.shard.id().0)).await?;
-        // The log collects its own checkpoints.
-        for (pack, stored) in listed.into_iter().filter(|(pack, _)| !is_checkpoint(*pack)) {
-            let live = match self.shard.row(pack.upload).await? {
-                Some(Upload::Closed(Closed { spared: Some(spared), .. })) => {
-                    spared.get(&pack.index).copied()
-                }
-                Some(_) => Some(stored.bytes()),
-                None => None,
-            };
-            if stored.verdict(live, effort) != Verdict::Keep {
-                survey.untidy.insert(pack.upload.family);
-            }
-            survey.bytes_stored += stored.bytes();
-            survey.bytes_live += live.unwrap_or(0).min(stored.bytes());
-        }
-        Ok(survey)
+        self.reclaim(&format!("packs/{:x}/", self.shard.id().0), effort, None).await
     }
 
-    /// Objects whose names are not those of packs are left alone.
-    pub(crate) async fn list(&self, prefix: &str) -> Result<BTreeMap<PackId, Stored>> {
-        let mut packs = BTreeMap::<_, Stored>::new();
-        for Listed { key, size } in retry(LIST_PATIENCE, || self.store.list(prefix)).await? {
-            let name = key.rsplit('/').next().and_then(|file| file.split('.').next());
-            let Some(pack) = name.and_then(|name| name.parse::<PackId>().ok()) else { continue };
-            if key == pack.key() {
-                packs.entry(pack).or_default().whole = Some(size);
-            } else if key == thin_key(pack) {
-                packs.entry(pack).or_default().thin = Some(size);
+    /// Goes through the packs under `prefix`, a page at a time. A pack is thinned only if `marks`
+    /// has it, and those must be the marks that its upload was condemned by.
+    pub(crate) async fn reclaim(
+        &self,
+        prefix: &str,
+        effort: Effort,
+        marks: Option<&Marks>,
+    ) -> Result<Survey> {
+        let (mut survey, mut token) = (Survey::default(), None);
+        loop {
+            let list = || self.store.list_page(prefix, token.clone());
+            let (page, next) = retry(STORE_TIMEOUT, list).await?;
+            let judge = |(pack, stored)| async move {
+                self.live_bytes(pack, stored).await.map(|live| (pack, stored, live))
+            };
+            let mut judged = stream::iter(packs_in(page)).map(judge).buffered(ROWS_AT_ONCE);
+            let (mut dead, mut sparse) = (Vec::new(), Vec::new());
+            while let Some((pack, stored, live)) = judged.try_next().await? {
+                let Some(live) = live else {
+                    dead.push((pack, stored));
+                    continue;
+                };
+                survey.bytes_stored += stored.bytes();
+                survey.bytes_live += live.min(stored.bytes());
+                if stored.bytes() >= effort.sparse_from(live) {
+                    survey.sparse.insert(pack.upload.family);
+                    let live = marks.and_then(|marks| marks.packs.get(&pack));
+                    sparse.extend(live.map(|live| (pack, stored, live)));
+                }
+            }
+            self.delete_condemned(&dead).await?;
+            for some in sparse.chunks(THINS_AT_ONCE) {
+                let thins = some.iter().map(|(pack, stored, live)| self.thin(*pack, *stored, live));
+                futures::future::try_join_all(thins).await?;
+            }
+            match next {
+                Some(_) => token = next,
+                None => return Ok(survey),
             }
         }
-        Ok(packs)
     }
+
+    /// As [`Self::reclaim`], for one upload that was just condemned by `marks`, and had the row
+    /// `before`. Listing its family would cost too much, so it probes for its packs. They are
+    /// numbered in order, and any that lies past a missing one is left for a survey.
+    pub(crate) async fn reclaim_upload(
+        &self,
+        upload: UploadId,
+        before: Option<Upload>,
+        marks: &Marks,
+    ) -> Result<()> {
+        let Some(Upload::Closed(Closed { spared: known, .. })) = before else { return Ok(()) };
+        let (pack, live) = (|index| PackId { upload, index }, marks.of_upload(upload));
+        let indexes = match known {
+            Some(known) => Vec::from_iter(known.into_keys()),
+            None => {
+                let mut count = live.last_key_value().map_or(0, |(last, _)| last + 1);
+                while self.has_bytes(pack(count), 1).await? {
+                    count += 1;
+                }
+                Vec::from_iter(0..count)
+            }
+        };
+        let unknown = Stored { whole: Some(0), thin: Some(0) };
+        let (live_indexes, dead): (Vec<_>, _) =
+            indexes.into_iter().partition(|index| live.contains_key(index));
+        self.delete(&Vec::from_iter(dead.into_iter().map(|index| (pack(index), unknown)))).await?;
+        for index in live_indexes {
+            if self.has_bytes(pack(index), Effort::Routine.sparse_from(live[&index])).await? {
+                self.thin(pack(index), unknown, &marks.packs[&pack(index)]).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if the pack is condemned, although that may not be durable yet.
+    async fn live_bytes(&self, pack: PackId, stored: Stored) -> Result<Option<u64>> {
+        Ok(match self.shard.row(pack.upload).await? {
+            Some(Upload::Closed(Closed { spared: Some(spared), .. })) => {
+                spared.get(&pack.index).copied()
+            }
+            Some(_) => Some(stored.bytes()),
+            None => None,
+        })
+    }
+
+    /// Whether the pack is stored whole, with at least `count` bytes.
+    async fn has_bytes(&self, pack: PackId, count: u64) -> Result<bool> {
+        let key = pack.key();
+        let last = retry(STORE_TIMEOUT, || self.store.get_range(&key, count - 1..count)).await?;
+        Ok(last.is_some_and(|last| !last.is_empty()))
+    }
+
+    /// A deposed leader has no row for the uploads of its successor, so it must first commit.
+    async fn delete_condemned(&self, packs: &[(PackId, Stored)]) -> Result<()> {
+        if !packs.is_empty() {
+            self.shard.confirm().await?;
+        }
+        self.delete(packs).await
+    }
+
+    async fn delete(&self, packs: &[(PackId, Stored)]) -> Result<()> {
+        for dead in packs.chunks(PACKS_PER_DELETE) {
+            let keys = Vec::from_iter(dead.iter().flat_map(|(pack, stored)| stored.keys(*pack)));
+            self.delete_keys(&keys, dead.iter().map(|(_, stored)| stored.bytes()).sum()).await?;
+            self.chunks.forget(dead.iter().map(|(pack, _)| *pack));
+        }
+        Ok(())
+    }
+
+    async fn thin(&self, pack: PackId, stored: Stored, live: &Live) -> Result<()> {
+        let left = self.packs.thin(pack, &live.ranges).await?;
+        self.chunks.forget([pack]);
+        self.delete_keys(&[pack.key()], stored.bytes().saturating_sub(left)).await
+    }
+
+    async fn delete_keys(&self, keys: &[String], bytes: u64) -> Result<()> {
+        retry(STORE_TIMEOUT, || self.store.delete(keys)).await?;
+        self.bytes_freed.fetch_add(bytes, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+/// Objects whose names are not those of packs are left alone, and the log collects its checkpoints.
+fn packs_in(page: Vec<Listed>) -> BTreeMap<PackId, Stored> {
+    let mut packs = BTreeMap::<_, Stored>::new();
+    for Listed { key, size } in page {
+        let name = key.rsplit('/').next().and_then(|file| file.split('.').next());
+        let pack = name.and_then(|name| name.parse::<PackId>().ok());
+        let Some(pack) = pack.filter(|pack| !is_checkpoint(*pack)) else { continue };
+        if key == pack.key() {
+            packs.entry(pack).or_default().whole = Some(size);
+        } else if key == thin_key(pack) {
+            packs.entry(pack).or_default().thin = Some(size);
+        }
+    }
+    packs
 }

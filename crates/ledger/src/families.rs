@@ -1,12 +1,15 @@
 //! A family: a session made from a base, and all its forks.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Result};
 use forklog_log::{Txn, WHOLE_GROUP};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Digest;
 use crate::layout::{CHANGE_COUNTER, DIRTY, FAMILY_COUNTER, Key};
-use crate::{Reader, Row, Writer};
+use crate::{Reader, Writer};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Family {
@@ -19,11 +22,11 @@ pub struct Family {
     pub key: Digest,
 }
 
-/// Says that a family may have garbage, so that the collector need not look at the others.
+/// Says that a family may have garbage that only a pass over all of it can find. There is one for
+/// each such change, so that their number tells whether a pass is worth its cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dirty {
     pub family: FamilyId,
-    /// Tells the collector whether more has happened since it looked.
     pub change: u64,
 }
 
@@ -58,16 +61,19 @@ pub async fn base(txn: &Txn, family: FamilyId) -> Result<(BaseId, ChunkRef)> {
 }
 
 pub async fn mark_dirty(txn: &mut Txn, family: FamilyId) -> Result<()> {
-    let change = txn.next(CHANGE_COUNTER).await?;
-    txn.set(family, &Dirty { family, change });
+    let dirty = Dirty { family, change: txn.next(CHANGE_COUNTER).await? };
+    txn.set(dirty, &dirty);
     Ok(())
 }
 
-/// A page of the families that may have garbage.
-pub async fn dirty(
-    from: &impl Reader,
-    after: Option<FamilyId>,
-    limit: usize,
-) -> Result<Vec<Dirty>> {
-    from.rows(Key::new(DIRTY).range_after(after.map(Dirty::key)), limit).await
+/// The first family after `after` that may have garbage.
+pub async fn next_dirty(from: &impl Reader, after: Option<FamilyId>) -> Result<Option<FamilyId>> {
+    let all = Key::new(DIRTY).range();
+    let start = after.map_or(all.start, |after| dirty_rows(after).end);
+    Ok(from.rows::<Dirty>(start..all.end, 1).await?.first().map(|dirty| dirty.family))
+}
+
+/// The keys of a family's [`Dirty`] rows. Version 1 had only one, whose key lacks its change.
+pub fn dirty_rows(family: FamilyId) -> Range<Bytes> {
+    Key::of_dirty(family).range()
 }

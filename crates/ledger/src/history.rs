@@ -7,7 +7,7 @@
 use forklog_core::limits::{RECORD_BYTES_MAX, TAIL_BYTES_MAX, TAIL_RECORDS_MAX};
 use forklog_core::{Change, ChunkRef, Edits, Epoch, Error, FamilyId, Position, Result};
 use forklog_core::{SessionId, Snapshot, Timestamp, UploadId};
-use forklog_log::Txn;
+use forklog_log::{INLINE_BYTES_MAX, Txn};
 use forklog_protocol::api::{MergePolicy, Point};
 use serde::{Deserialize, Serialize};
 
@@ -111,6 +111,10 @@ pub struct Link {
     pub pin: Option<UploadId>,
 }
 
+/// The chunks that a large record's edits name, so that the collector need not read the edits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedChunks(pub Vec<ChunkRef>);
+
 /// All the links at one position.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Links(pub Vec<Link>);
@@ -136,10 +140,15 @@ pub async fn records(
     from.rows(positions::<Record>(session, first, last), usize::MAX).await
 }
 
-pub(crate) async fn edits(from: &impl Reader, point: Point) -> Result<Edits> {
+pub async fn edits(from: &impl Reader, point: Point) -> Result<Edits> {
     from.row(point)
         .await?
         .ok_or_else(|| Error::corrupt(format!("the edits of {point} are missing")))
+}
+
+pub fn chunks_named(edits: &Edits) -> Result<Vec<ChunkRef>> {
+    let named = edits.0.iter().map(|(key, new)| forklog_tree::Key::chunk_named(key, new.as_ref()));
+    named.filter_map(Result::transpose).collect()
 }
 
 /// The files at a point, as for [`record`].
@@ -155,7 +164,7 @@ pub async fn fold(
     position: Position,
     root: ChunkRef,
 ) -> Result<()> {
-    uploads::admit(txn, session.id.family, &Change::Root(root)).await?;
+    uploads::admit(txn, session.id.family, &[root]).await?;
     let at = |position| Point { session: session.id, position };
     let mut recipe = Recipe::of_root(root);
     let mut reached = position;
@@ -230,13 +239,20 @@ pub(crate) async fn extend(
     session.head = session.head.next();
     session.touched = now.seconds;
     let point = session.at_head();
-    if let Some(change) = change {
-        uploads::admit(txn, session.id.family, &change).await?;
-        match change {
-            Change::Root(root) => recipe = Recipe::of_root(root),
-            Change::Edits(edits) => {
-                recipe.push(point, &edits)?;
-                txn.set(point, &edits);
+    match change {
+        None => {}
+        Some(Change::Root(root)) => {
+            uploads::admit(txn, session.id.family, &[root]).await?;
+            recipe = Recipe::of_root(root);
+        }
+        Some(Change::Edits(edits)) => {
+            let named = chunks_named(&edits)
+                .map_err(|cause| Error::invalid(format!("the record is malformed: {cause}")))?;
+            uploads::admit(txn, session.id.family, &named).await?;
+            recipe.push(point, &edits)?;
+            txn.set(point, &edits);
+            if edits.bytes() > INLINE_BYTES_MAX {
+                txn.set(point, &NamedChunks(named));
             }
         }
     }

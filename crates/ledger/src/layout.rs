@@ -14,13 +14,14 @@ use forklog_protocol::api::Point;
 use crate::Row;
 use crate::bases::{Base, BaseName};
 use crate::families::{Dirty, Family};
-use crate::history::{Links, Record};
+use crate::history::{Links, NamedChunks, Record};
 use crate::hosts::{Heard, Name};
 use crate::keys::{Digest, Outcome, Scope};
 use crate::leases::{Lost, Released};
 use crate::pins::{Pin, Use};
+use crate::private::{Event, Owned, Pending, Private};
 use crate::sessions::{Labelled, Session};
-use crate::uploads::Upload;
+use crate::uploads::{Mention, Upload};
 
 pub const FAMILY_COUNTER: &[u8] = b"cf";
 pub const UPLOAD_COUNTER: &[u8] = b"cu";
@@ -34,6 +35,7 @@ const HOSTS: u8 = b'h';
 const SHARD_KEYS: u8 = b'k';
 const MACHINES: u8 = b'm';
 const NAMES: u8 = b'n';
+pub const PENDING: u8 = b'q';
 const LABELS: u8 = b'x';
 
 // After a family's number.
@@ -42,6 +44,7 @@ pub const UPLOAD: u8 = 1;
 pub const PIN: u8 = 2;
 pub const USE: u8 = 3;
 pub const SESSIONS: u8 = 4;
+pub const MENTION: u8 = 5;
 
 // After a session's number.
 pub const SESSION: u8 = 0;
@@ -51,6 +54,9 @@ pub const EDITS: u8 = 3;
 pub const OUTCOME: u8 = 4;
 pub const RELEASED: u8 = 5;
 pub const LOST: u8 = 6;
+pub const PRIVATE: u8 = 7;
+pub const OWNED: u8 = 8;
+pub const NAMED_CHUNKS: u8 = 9;
 
 pub struct Key(Vec<u8>);
 
@@ -69,6 +75,14 @@ impl Key {
 
     pub(crate) fn of_label(label: Digest) -> Self {
         Self::new(LABELS).bytes(&label.0)
+    }
+
+    pub(crate) fn of_dirty(family: FamilyId) -> Self {
+        Self::new(DIRTY).number(family.number)
+    }
+
+    pub(crate) fn of_pending(session: SessionId) -> Self {
+        Self::new(PENDING).number(session.family.number).number(session.number)
     }
 
     fn at(point: Point, tag: u8) -> Self {
@@ -159,7 +173,11 @@ macro_rules! rows {
 rows! {
     Base: |base: BaseId| Key::new(BASES).number(base.0.number);
     BaseName: |name: String| Key::new(NAMES).bytes(name.as_bytes());
-    Dirty: |family: FamilyId| Key::new(DIRTY).number(family.number);
+    Dirty: |dirty: Dirty| Key::of_dirty(dirty.family).number(dirty.change);
+    Pending: |pending: Pending| match pending.event {
+        Event::Deleted => Key::of_pending(pending.session),
+        Event::LeaseEnded { upload, .. } => Key::of_pending(pending.session).number(upload.number),
+    };
     Heard: |name: Name| match name {
         Name::Host(name) => Key::new(HOSTS).bytes(name.as_bytes()),
         Name::Machine(name) => Key::new(MACHINES).bytes(name.as_bytes()),
@@ -170,6 +188,7 @@ rows! {
     Family: |family: FamilyId| Key::of_family(family).tag(FAMILY);
     Upload: |upload: UploadId|
         Key::of_family(upload.family).tag(UPLOAD).number(upload.number);
+    Mention: |upload: UploadId| Key::of_family(upload.family).tag(MENTION).number(upload.number);
     Pin: |(owner, user): (FamilyId, UploadId)|
         Key::of_family(owner).tag(PIN).family(user.family).number(user.number);
     Use: |(owner, user): (FamilyId, UploadId)|
@@ -179,6 +198,10 @@ rows! {
     Links: |point: Point| Key::at(point, LINKS);
     Record: |point: Point| Key::at(point, RECORD);
     Edits: |point: Point| Key::at(point, EDITS);
+    NamedChunks: |point: Point| Key::at(point, NAMED_CHUNKS);
+    Private: |session: SessionId| Key::of_session(session).tag(PRIVATE);
+    Owned: |(session, upload): (SessionId, UploadId)|
+        Key::of_session(session).tag(OWNED).number(upload.number);
     Released: |lease: LeaseId| Key::of_session(lease.session).tag(RELEASED).number(lease.epoch.0);
     Lost: |lease: LeaseId| Key::of_session(lease.session).tag(LOST).number(lease.epoch.0);
     Outcome: |(scope, key): (Scope, Digest)| match scope {

@@ -1,15 +1,17 @@
 //! The fence against old hosts: only the current epoch may add to a session.
 
-use forklog_core::{Change, ChunkRef, Error, LeaseId, Position, Result, Timestamp, UploadId};
+use forklog_core::{Change, ChunkRef, Error, LeaseId, Position, Result, SessionId};
+use forklog_core::{Timestamp, UploadId};
 use forklog_log::Txn;
 use forklog_protocol::api::Point;
 use forklog_protocol::node::HostRun;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{self, Cause, Recipe, Record};
+use crate::private::{self, Event};
 use crate::sessions::Session;
-use crate::uploads::{self, Hold, Purpose};
-use crate::{Reader, Writer};
+use crate::uploads::{self, Hold, Purpose, Upload};
+use crate::{Reader, Writer, families};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holder {
@@ -87,7 +89,7 @@ pub async fn acquire(
 /// Fences the holder, if there is one. Whatever it has not saved is lost.
 pub async fn end(txn: &mut Txn, session: &mut Session) -> Result<()> {
     if let Some(holder) = session.holder.take() {
-        uploads::close(txn, holder.upload).await?;
+        close_upload(txn, session.id, &holder).await?;
         txn.set(session.lease(), &Lost(session.head));
         txn.set(session.id, session);
     }
@@ -100,10 +102,19 @@ pub async fn release(txn: &mut Txn, lease: LeaseId, now: Timestamp) -> Result<Po
         return Ok(position);
     }
     let (session, holder) = current(txn, lease).await?;
-    uploads::close(txn, holder.upload).await?;
+    close_upload(txn, session.id, &holder).await?;
     txn.set(session.id, &Session { holder: None, touched: now.seconds, ..session });
     txn.set(lease, &Released(session.head));
     Ok(session.head)
+}
+
+async fn close_upload(txn: &mut Txn, session: SessionId, holder: &Holder) -> Result<()> {
+    let Holder { upload, acquired, .. } = *holder;
+    txn.set(upload, &Upload::closed(None));
+    if !private::note(txn, session, Event::LeaseEnded { upload, acquired }).await? {
+        families::mark_dirty(txn, session.family).await?;
+    }
+    Ok(())
 }
 
 pub async fn released(from: &impl Reader, lease: LeaseId) -> Result<Option<Position>> {

@@ -15,7 +15,7 @@ use crate::bases::Base;
 use crate::history::Recipe;
 use crate::layout::{Key, PIN};
 use crate::uploads::{self, Hold, Upload};
-use crate::{Reader, Row, Writer, families, history};
+use crate::{Reader, Row, Writer, families, history, private};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
@@ -72,6 +72,7 @@ pub async fn hold(txn: &mut Txn, upload: UploadId, point: Point) -> Result<Held>
     let mut open = uploads::opened(txn, upload).await?;
     open.holds.push(Hold { point: Some(point), recipe: record.recipe });
     txn.set(upload, &Upload::Open(open));
+    private::share(txn, point.session);
     let (base, base_root) = families::base(txn, family).await?;
     Ok(Held { point, depth: record.depth, snapshot, base, base_root })
 }

@@ -14,6 +14,7 @@ use crate::keys::{self, Digest, Scope};
 use crate::layout::Key;
 use crate::leases::Holder;
 use crate::pins::Use;
+use crate::private::{self, Event, Private};
 use crate::{Reader, Row, Writer, uploads};
 
 /// The number of the session that `create` makes.
@@ -104,7 +105,6 @@ pub async fn create(
 ) -> Result<SessionId> {
     uploads::opened(txn, upload).await?;
     txn.unset::<uploads::Upload>(upload);
-    txn.unset::<families::Dirty>(upload.family);
     txn.set((base.0, upload), &Use::WhileFamilyLasts);
     txn.set(
         upload.family,
@@ -142,6 +142,7 @@ pub async fn fork(
     txn.set(parent.id.family, &family);
     parent.touched = now.seconds;
     txn.set(parent.id, parent);
+    private::share(txn, parent.id);
 
     let (at, to_depth, depth) = (from.position, origin.depth, origin.depth + 1);
     let links =
@@ -162,6 +163,7 @@ pub async fn fork(
 fn insert(txn: &mut Txn, session: &Session, first: &Record, index_labels: &[Digest]) {
     txn.set(session.id, session);
     txn.set(session.at_head(), first);
+    txn.set(session.id, &Private);
     for label in index_labels {
         txn.set((*label, session.id), &Labelled(session.id));
     }
@@ -172,6 +174,7 @@ pub async fn trim(txn: &mut Txn, session: &mut Session, before: Position) -> Res
     if before > session.oldest {
         session.oldest = session.resolve(When::Exactly(before))?.position;
         txn.set(session.id, session);
+        private::share(txn, session.id);
         families::mark_dirty(txn, session.id.family).await?;
     }
     Ok(())
@@ -190,7 +193,10 @@ pub async fn delete(txn: &mut Txn, session: &Session) -> Result<()> {
     if session.id.number == FIRST {
         keys::forget(txn, Scope::Shard, family.key);
     }
-    families::mark_dirty(txn, session.id.family).await
+    if family.sessions_left == 0 || !private::note(txn, session.id, Event::Deleted).await? {
+        families::mark_dirty(txn, session.id.family).await?;
+    }
+    Ok(())
 }
 
 /// Succeeds if a session that does not exist once did. Numbers are given out in order, so that

@@ -5,14 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use forklog_core::{Change, Error, FamilyId, PackId, Result, UploadId};
+use forklog_core::{ChunkRef, Error, FamilyId, Result, UploadId};
 use forklog_log::Txn;
 use forklog_protocol::api::Point;
 use serde::{Deserialize, Serialize};
 
 use crate::bases::Import;
 use crate::history::Recipe;
-use crate::layout::UPLOAD_COUNTER;
+use crate::layout::{CHANGE_COUNTER, UPLOAD_COUNTER};
 use crate::{Reader, Writer, families};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,14 +37,19 @@ pub enum Purpose {
     Import(Box<Import>),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Closed {
     /// The packs that the last sweep spared, by index, with how many of their bytes are live. All
     /// others are condemned.
     pub spared: Option<BTreeMap<u32, u64>>,
-    /// Rises when a record names one of its packs, so that a sweep that marked earlier stands back.
-    pub mentions: u64,
+    /// Version 1 counted mentions here.
+    unused: u64,
 }
+
+/// Changes whenever a record names a pack of a closed upload, so that a sweep that marked earlier
+/// stands back. It has a row of its own so that the sessions that write it never conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mention(u64);
 
 /// A state that must stay readable exactly as it was read, whatever is folded or repacked later.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +61,10 @@ pub struct Hold {
 }
 
 impl Upload {
+    pub fn closed(spared: Option<BTreeMap<u32, u64>>) -> Self {
+        Self::Closed(Closed { spared, unused: 0 })
+    }
+
     pub fn spares(&self, index: u32) -> bool {
         match self {
             Self::Closed(Closed { spared: Some(spared), .. }) => spared.contains_key(&index),
@@ -95,35 +104,27 @@ pub async fn opened(from: &impl Reader, upload: UploadId) -> Result<Open> {
 /// Its packs that no record names become garbage, also those that land later.
 pub async fn close(txn: &mut Txn, upload: UploadId) -> Result<()> {
     if let Some(Upload::Open(_)) = txn.row(upload).await? {
-        txn.set(upload, &Upload::Closed(Closed::default()));
+        txn.set(upload, &Upload::closed(None));
         families::mark_dirty(txn, upload.family).await?;
     }
     Ok(())
 }
 
-/// Refuses a change that names a condemned pack, and keeps a sweep that is under way from
+/// Refuses a record that names a condemned pack, and keeps a sweep that is under way from
 /// condemning one that it names. Packs of other families are protected by pins.
-pub(crate) async fn admit(txn: &mut Txn, family: FamilyId, change: &Change) -> Result<()> {
-    let mut packs = BTreeSet::<PackId>::new();
-    match change {
-        Change::Root(root) => packs.extend([root.pack]),
-        Change::Edits(edits) => {
-            for (key, value) in edits.0.iter() {
-                let chunk = forklog_tree::Key::chunk_named(key, value.as_ref())
-                    .map_err(|cause| Error::invalid(format!("the record is malformed: {cause}")))?;
-                packs.extend(chunk.map(|chunk| chunk.pack));
-            }
-        }
-    }
-    for pack in packs.into_iter().filter(|pack| pack.upload.family == family) {
+pub(crate) async fn admit(txn: &mut Txn, family: FamilyId, named: &[ChunkRef]) -> Result<()> {
+    let packs = named.iter().map(|chunk| chunk.pack).filter(|pack| pack.upload.family == family);
+    let mut closed = BTreeSet::new();
+    for pack in BTreeSet::from_iter(packs) {
         match txn.row::<Upload>(pack.upload).await?.filter(|upload| upload.spares(pack.index)) {
             None => return Err(Error::invalid(format!("the record names condemned pack {pack}"))),
             Some(Upload::Open(_)) => {}
-            Some(Upload::Closed(mut closed)) => {
-                closed.mentions += 1;
-                txn.set(pack.upload, &Upload::Closed(closed));
-            }
+            Some(Upload::Closed(_)) => _ = closed.insert(pack.upload),
         }
+    }
+    if !closed.is_empty() {
+        let mention = Mention(txn.next(CHANGE_COUNTER).await?);
+        closed.into_iter().for_each(|upload| txn.set(upload, &mention));
     }
     Ok(())
 }

@@ -1,27 +1,25 @@
 //! The ledger's rows, byte for byte. A change here makes existing stores unreadable.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use forklog_core::{Change, ChunkHash, ChunkRef, Edits, ErrorKind, FamilyId, PackId, Result};
 use forklog_core::{Position, ShardId, Timestamp, UploadId};
 use forklog_ledger::bases::{self, Import};
 use forklog_ledger::history::{self, MergeRecord};
 use forklog_ledger::hosts::{Heard, Name};
-use forklog_ledger::inventory::Inventory;
 use forklog_ledger::keys::{Keyed, Scope};
 use forklog_ledger::pins::{self, Run};
+use forklog_ledger::scan::{Kind, Scan};
 use forklog_ledger::uploads::{self, Purpose};
-use forklog_ledger::{Reader, Writer, families, leases, sessions};
+use forklog_ledger::{Writer, families, leases, private, sessions};
 use forklog_log::Shard;
 use forklog_protocol::Address;
 use forklog_protocol::api::{BeginImport, Labels, MergePolicy};
 use forklog_protocol::node::HostRun;
-use forklog_tree::{Ino, Key};
-use futures::executor::block_on;
+use forklog_tree::{Extent, Ino, Key};
 use proptest::prelude::*;
 
-const FROZEN: &str = include_str!("rows-v1.txt");
+const VERSION_1: &str = include_str!("rows-v1.txt");
+const VERSION_2: &str = include_str!("rows-v2.txt");
 const NOW: Timestamp = Timestamp { seconds: 1_800_000_000, nanos: 0 };
 
 /// Leaves a row of every kind.
@@ -60,7 +58,16 @@ async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
     let mut parent = sessions::get(txn, id).await?;
     let head = parent.at_head();
     let mut child = sessions::fork(txn, &mut parent, head, 1, &Labels::new(), NOW).await?.remove(0);
+    let lost = leases::acquire(txn, &mut child, &recipe, host.clone(), NOW).await?.upload;
     leases::acquire(txn, &mut child, &recipe, host, NOW).await?;
+    let chunk = ChunkRef { pack: PackId { upload: lost, index: 0 }, ..root };
+    let extent =
+        (Key::Extent { ino: Ino(2), offset: 0 }.encode(), Some(Extent::whole(chunk).encode()));
+    let large =
+        (Key::Xattr { ino: Ino(2), name: "user.a".into() }.encode(), Some(vec![b'a'; 512].into()));
+    let edits = Change::Edits(Edits::from_iter([extent, large]));
+    leases::append(txn, child.lease(), child.head, edits, NOW).await?;
+    txn.set((child.id, lost), &private::Owned);
     let upload = uploads::open(txn, family, Purpose::Work).await?;
     let policy = MergePolicy { exclude: vec!["*.o".into()], ..MergePolicy::default() };
     let source = child.at_head();
@@ -75,59 +82,64 @@ async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
     Ok(rows.into_iter().filter(|(key, _)| key[0] != b'c').collect())
 }
 
-fn frozen_rows() -> Vec<(Bytes, Bytes)> {
+fn frozen_rows(text: &'static str) -> Vec<(Bytes, Bytes)> {
     let byte = |pair| u8::from_str_radix(str::from_utf8(pair).unwrap(), 16).unwrap();
     let bytes = |hex: &'static str| hex.as_bytes().chunks(2).map(byte).collect();
-    let lines = FROZEN.lines().map(|line| line.split_once(' ').unwrap());
+    let lines = text.lines().map(|line| line.split_once(' ').unwrap());
     lines.map(|(key, value)| (bytes(key), bytes(value))).collect()
 }
 
-struct Rows(Vec<(Bytes, Bytes)>);
-
-impl Reader for Rows {
-    async fn get_bytes(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        Ok(self.0.iter().find(|row| row.0 == key).map(|row| row.1.clone()))
-    }
-
-    async fn scan_bytes(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<(Bytes, Bytes)>> {
-        Ok(self.0.iter().filter(|row| range.contains(&row.0)).take(limit).cloned().collect())
-    }
-}
-
-impl Rows {
-    /// Decodes every row, and reads the files of every record. Gives the number of records.
-    fn read_all(&self) -> Result<usize> {
-        block_on(async {
-            bases::get(self, "repo").await?;
-            sessions::list(self, &Labels::new(), None, 10).await?;
-            let mut records = 0;
-            for number in [1, 2] {
-                let inventory =
-                    Inventory::read(self, FamilyId { shard: ShardId(0), number }).await?;
-                for point in inventory.retained() {
-                    history::snapshot(self, point).await?;
-                    records += 1;
+/// Decodes every row, and reads the files of every record. Gives the number of records.
+#[tokio::main(flavor = "current_thread")]
+async fn read_all(rows: Vec<(Bytes, Bytes)>) -> Result<usize> {
+    let shard = Shard::in_memory(ShardId(0)).await;
+    let mut txn = shard.begin(0).await?;
+    rows.into_iter().for_each(|(key, row)| txn.put(key, row));
+    txn.commit().await?;
+    let view = &shard.view();
+    bases::get(view, "repo").await?;
+    sessions::list(view, &Labels::new(), None, 10).await?;
+    families::next_dirty(view, None).await?;
+    private::pending(view, None, 10).await?;
+    let mut records = 0;
+    for family in [1, 2].map(|number| FamilyId { shard: ShardId(0), number }) {
+        let sessions = Scan::sessions(view, family, 0..=u64::MAX);
+        for mut scan in Scan::shared(view, family).into_iter().chain([sessions]) {
+            while let Some(entry) = scan.next().await? {
+                match entry.kind {
+                    Kind::Family => _ = scan.read::<families::Family>(&entry).await?,
+                    Kind::Upload(_) => drop(scan.read::<uploads::Upload>(&entry).await?),
+                    Kind::Pin => drop(scan.read::<pins::Pin>(&entry).await?),
+                    Kind::Use(..) => drop(scan.read::<pins::Use>(&entry).await?),
+                    Kind::Links(_) => drop(scan.read::<history::Links>(&entry).await?),
+                    Kind::Edits(_) => drop(scan.chunks_named(&entry).await?),
+                    Kind::Record(point) => {
+                        history::snapshot(view, point).await?;
+                        records += 1;
+                    }
+                    _ => {}
                 }
             }
-            Ok(records)
-        })
+        }
     }
+    Ok(records)
 }
 
 #[tokio::test]
-async fn rows_are_written_as_they_always_were() {
+async fn rows_are_written_as_they_were_frozen() {
     let hex = |bytes: &Bytes| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
     let rows = write_rows().await.unwrap();
     let text =
         String::from_iter(rows.iter().map(|(key, row)| format!("{} {}\n", hex(key), hex(row))));
-    assert!(text == FROZEN, "now written:\n{text}");
+    assert!(text == VERSION_2, "now written:\n{text}");
 }
 
 #[test]
 fn old_rows_are_read_and_newer_ones_refused() {
-    assert_eq!(Rows(frozen_rows()).read_all(), Ok(4));
+    assert_eq!(read_all(frozen_rows(VERSION_1)), Ok(4));
+    assert_eq!(read_all(frozen_rows(VERSION_2)), Ok(5));
     let newer = |(key, row): (Bytes, Bytes)| (key, [&[2], &row[1..]].concat().into());
-    let error = Rows(frozen_rows().into_iter().map(newer).collect()).read_all().unwrap_err();
+    let error = read_all(frozen_rows(VERSION_2).into_iter().map(newer).collect()).unwrap_err();
     assert_eq!((error.kind, error.hint.as_deref()), (ErrorKind::Corrupt, Some("upgrade forklog")));
 }
 
@@ -140,13 +152,13 @@ proptest! {
         cut: bool,
         junk in prop::collection::vec(any::<u8>(), 0..12),
     ) {
-        let mut rows = frozen_rows();
+        let mut rows = frozen_rows(VERSION_2);
         let (key, value) = row.get_mut(&mut rows);
         let bytes = if in_key { key } else { value };
         let at = at.index(bytes.len());
         let rest = bytes.get(at + junk.len()..).filter(|_| !cut).unwrap_or(&[]);
         *bytes = [&bytes[..at], &junk, rest].concat().into();
-        if let Err(error) = Rows(rows).read_all() {
+        if let Err(error) = read_all(rows) {
             prop_assert!(matches!(error.kind, ErrorKind::Corrupt | ErrorKind::NotFound), "{error}");
         }
     }

@@ -61,12 +61,16 @@ impl View {
         self.scan_under(range, limit, std::iter::empty()).await
     }
 
-    /// The first few megabytes of `range`, for reading a long range with little memory. It reads no
-    /// segment, and is empty only if the range is.
-    pub async fn page(&self, range: Range<Bytes>) -> Result<Vec<(Bytes, Value)>> {
-        let stored = stored_part(&range);
+    /// Takes the first few megabytes off `rest`, for reading a long range with little memory. It
+    /// reads no segment, and gives nothing only if the range has nothing left.
+    pub async fn next_page(&self, rest: &mut Range<Bytes>) -> Result<Vec<(Bytes, Value)>> {
+        let stored = stored_part(rest);
         self.shard.unless_deposed(self.layers.checkpoint.read_ahead(&stored, PAGE_LEAVES)).await?;
-        self.entries(range, PAGE_ENTRIES, PAGE_BYTES, std::iter::empty()).await
+        let page = self.entries(rest.clone(), PAGE_ENTRIES, PAGE_BYTES, std::iter::empty()).await?;
+        if let Some((last, _)) = page.last() {
+            rest.start = [last, &[0][..]].concat().into();
+        }
+        Ok(page)
     }
 
     /// The bytes of a value that this view has given.

@@ -202,7 +202,8 @@ async fn large_values_are_stored_once_and_are_not_read_with_their_neighbours() -
 
     store.delete(&segments).await?;
     assert!(store.bytes_stored() < 40_000, "{}", store.bytes_stored());
-    let page = lead(&store).await?.view().page(vec![0].into()..vec![100].into()).await?;
+    let page =
+        lead(&store).await?.view().next_page(&mut (vec![0].into()..vec![100].into())).await?;
     assert_eq!(page.len(), 200);
     Ok(())
 }

@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::{FamilyId, Position, Result, SessionId, ShardId, UploadId};
-use forklog_gc::ancestry::prune;
+use forklog_gc::Limits;
+use forklog_gc::selection::{Decision, Selection};
 use forklog_ledger::history::{self, Links};
 use forklog_merge::{Exclusion, Graph, Link, newest_common_ancestors};
 use forklog_protocol::api::{MergePolicy, Point};
@@ -65,27 +66,33 @@ impl History {
         self.pruned.0.insert(at, row);
     }
 
-    fn collect(&mut self, family: FamilyId) {
+    fn collect(&mut self, family: FamilyId, limits: Limits, first_row: Option<Point>) {
         let is_own = |point: &Point| point.session.family == family;
         let named = BTreeSet::from_iter(
             self.pruned.0.values().flat_map(|it| &it.0).filter_map(|it| it.pin),
         );
         self.pins.retain(|pin, _| named.contains(pin));
-        let roots = self.retained.iter().chain(self.pins.values()).filter(|it| is_own(it));
-        let roots: BTreeMap<_, _> = roots.map(|point| (*point, self.records[point])).collect();
-        let links = self.pruned.0.clone().into_iter().filter(|(at, _)| is_own(at)).collect();
-
-        let pruned = prune(family, &links, &roots);
-        self.pruned.0.extend(pruned.rewritten);
-        self.pruned.0.retain(|at, _| !pruned.removed.contains(at));
-        self.records
-            .retain(|it, _| !is_own(it) || roots.contains_key(it) || pruned.ancestors.contains(it));
+        let mut selection = Selection::new(family, limits, first_row);
+        for point in self.pins.values().filter(|it| is_own(it)) {
+            selection.hold(*point, self.records[point]);
+        }
+        for (at, row) in self.pruned.0.iter().filter(|(at, _)| is_own(at)) {
+            selection.add(*at, row.clone(), |point| self.retained.contains(&point));
+        }
+        let Decision { graph, kept, .. } = selection.decide(|session| {
+            let oldest = self.retained.iter().find(|point| point.session == session)?;
+            Some((*oldest, self.records[oldest]))
+        });
+        self.pruned.0.extend(graph.rewritten);
+        self.pruned.0.retain(|at, _| !graph.removed.contains(at));
+        self.records.retain(|it, _| !is_own(it) || self.retained.contains(it) || kept.contains(it));
     }
 
     fn step(&mut self, rng: &mut StdRng, policies: &[MergePolicy]) {
         let [point, other] = [(); 2].map(|()| *self.retained.iter().choose(rng).unwrap());
         let head = *self.retained.iter().rfind(|it| it.session == point.session).unwrap();
         let next = Point { position: head.position.next(), ..head };
+        let ample = Limits::within(1 << 30);
         match rng.random_range(0..12) {
             0..3 => {
                 let child = self.start(point.session.family, point.position);
@@ -99,7 +106,13 @@ impl History {
             8..10 if other.session != point.session => {
                 self.retained.retain(|it| it.session != point.session)
             }
-            10 => self.collect(point.session.family),
+            10 if rng.random_bool(0.7) => self.collect(point.session.family, ample, None),
+            // A very large family is pruned a part at a time.
+            10 => {
+                let (links, children) = (rng.random_range(0..20), rng.random_range(0..4));
+                let first_row = self.pruned.0.keys().copied().choose(rng);
+                self.collect(point.session.family, Limits { links, children, ..ample }, first_row);
+            }
             _ => self.add(next, Some(head), None, Vec::new()),
         }
     }

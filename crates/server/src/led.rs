@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use forklog_core::{Error, FamilyId, Result, SessionId};
-use forklog_gc::Collector;
+use forklog_gc::{Collector, Limits};
 use forklog_ledger::leases;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::uploads::{self, Purpose};
@@ -31,8 +31,10 @@ impl Led {
     /// Runs before the term's first call, so it adds to a failover. Background work belongs in
     /// [`Shard::spawn`].
     pub(crate) fn start(node: Arc<Node>, shard: Shard) -> Arc<Self> {
+        let (store, chunks) = (node.store.clone(), node.chunks.clone());
+        let limits = node.collection.limits.unwrap_or(Limits::within(node.work.job_bytes_max()));
         let led = Arc::new(Self {
-            collector: Collector::new(shard.clone(), node.store.clone(), node.chunks.clone()),
+            collector: Collector::new(shard.clone(), store, chunks, limits),
             passes: Locks::default(),
             node,
             shard,

@@ -15,7 +15,7 @@ mod routes;
 mod server;
 
 pub use cluster::store_check::require_sound_store;
-pub use collector::Collection;
+pub use collector::{Collection, Limits};
 pub use led::Led;
 pub use node::Node;
 use routes::Routes;

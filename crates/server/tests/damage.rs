@@ -28,7 +28,7 @@ impl Transport for Alone {
 async fn run(store: &Arc<MemoryStore>) -> Result<Vec<u16>> {
     let config = Config {
         shards: 2,
-        collection: Collection { delay: Duration::from_secs(1), retention: None },
+        collection: Collection { delay: Duration::from_secs(1), ..Collection::default() },
         ..Config::new("server".into(), Address("server".into()))
     };
     let server = Server::start(config, Env::real(), store.clone(), Net(Arc::new(Alone))).await?;

@@ -153,7 +153,16 @@ impl Fleet {
         let Shape { shards, cache_bytes, .. } = self.shape;
         let address = process.address.clone();
         let delay = self.world.while_up_to(Collection::default().delay);
-        let collection = Collection { delay, ..Collection::default() };
+        // Limits this small make a pass do its work in parts, as it does in a very large family.
+        let small = || 1 + self.world.below(3);
+        let limits = self.world.odds(0.3).then(|| forklog_server::Limits {
+            links: 4 * small(),
+            children: small(),
+            family_mark_bytes: 300 * small(),
+            session_mark_bytes: 200 * small(),
+            folds: small(),
+        });
+        let collection = Collection { delay, limits, ..Collection::default() };
         let config = forklog_server::Config {
             name: name.clone(),
             address,

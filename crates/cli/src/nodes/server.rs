@@ -72,6 +72,7 @@ impl ServerArgs {
             collection: Collection {
                 delay: self.gc_delay.unwrap_or(Collection::default().delay),
                 retention: self.retention,
+                limits: None,
             },
         };
         tracing::info!(name = config.name, address = %config.address, "starting a server");

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::PASSES_AT_ONCE;
-use super::pass::{collect, dirty_families};
+use super::pass::{dirty_families, sweep_family, sweep_sessions};
 use crate::{Led, Node, Routes};
 
 /// A released pin leaves garbage in another family, which may release a pin in turn. A busy cluster
@@ -27,9 +27,9 @@ const WHOLE_CLUSTER: u64 = 0;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Step {
-    /// Sweeps the families that have changed.
+    /// Sweeps the sessions and the families that have changed.
     Sweep,
-    /// Sweeps those with stray packs, and compacts the shard's own log.
+    /// Deletes condemned packs, thins sparse ones, and compacts the shard's own log.
     Finish,
 }
 
@@ -65,7 +65,7 @@ async fn gc(led: Arc<Led>, Gc {}: Gc) -> Result<Collected> {
     swept.and(finished).map(|_| total)
 }
 
-/// Says whether a pin was loosened.
+/// Says whether another round may free more.
 async fn on_every_shard(node: &Node, step: Step, total: &mut Collected) -> Result<bool> {
     let calls = node.all_shards().await?.into_iter().map(|shard| async move {
         let call = CollectShard { shard, step };
@@ -87,11 +87,15 @@ async fn collect_shard(led: Arc<Led>, call: CollectShard) -> Result<(Collected, 
     let mut collected = Collected::default();
     let mut unpinned = false;
     match call.step {
-        Step::Sweep => unpinned = collect_all(&led, dirty_families(&led).await?).await?,
+        Step::Sweep => {
+            let swept = sweep_sessions(&led, Effort::Thorough, |_| true).await;
+            unpinned = collect_all(&led, dirty_families(&led).await?).await?;
+            swept?;
+        }
         Step::Finish => {
             let mut survey = led.collector.survey(Effort::Thorough).await?;
-            if !survey.untidy.is_empty() {
-                collect_all(&led, Vec::from_iter(survey.untidy)).await?;
+            if !survey.sparse.is_empty() {
+                collect_all(&led, Vec::from_iter(survey.sparse)).await?;
                 survey = led.collector.survey(Effort::Thorough).await?;
             }
             (collected.bytes_stored, collected.bytes_live) =
@@ -103,8 +107,8 @@ async fn collect_shard(led: Arc<Led>, call: CollectShard) -> Result<(Collected, 
     Ok((collected, unpinned))
 }
 
-async fn collect_all(led: &Led, families: Vec<FamilyId>) -> Result<bool> {
-    let passes = stream::iter(families).map(|family| collect(led, family, Effort::Thorough));
+async fn collect_all(led: &Arc<Led>, families: Vec<FamilyId>) -> Result<bool> {
+    let passes = stream::iter(families).map(|family| sweep_family(led, family, Effort::Thorough));
     let outcomes: Vec<_> = passes.buffer_unordered(PASSES_AT_ONCE).collect().await;
     outcomes.into_iter().try_fold(false, |any, loosened| Ok(any | loosened?))
 }

@@ -1,24 +1,31 @@
 //! Collection that nobody asked for, driven by what has changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{ErrorKind, FamilyId, Result};
 use forklog_gc::Effort;
+use forklog_ledger::families::Family;
 use forklog_ledger::sessions::{self, Session};
 use forklog_ledger::{Reader, families};
 use forklog_protocol::api::Labels;
-use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
-use super::pass::{collect, dirty_families};
+use super::pass::{dirty_families, sweep_family, sweep_sessions};
 use super::{Collection, PAGE_ROWS, PASSES_AT_ONCE};
 use crate::Led;
 
 /// A family that never stops changing rests this many times as long as its last sweep took. More
 /// would feed on itself, since a longer rest leaves more garbage and so a longer sweep.
 const REST_PER_SWEEP: u32 = 3;
+/// A pass over a family of up to this many sessions is cheap enough to follow any change.
+const SMALL_FAMILY_SESSIONS: u64 = 1024;
+/// A larger family waits for one change per this many sessions, so that a pass costs each change
+/// the same at any size. Failing that, it waits one delay for each small family that it could hold.
+const SESSIONS_PER_CHANGE: u64 = 8;
 /// Late packs are rare and a survey lists the whole shard: by default, one an hour.
 const DELAYS_PER_SURVEY: u32 = 120;
 /// Looking for forgotten sessions reads them all, so it is done this often per retention period.
@@ -32,7 +39,16 @@ pub async fn run(led: Arc<Led>, settings: Collection) {
         }
     };
     let surveys = every(&led, survey_interval, || survey(&led));
-    tokio::join!(biased; sweep_dirty(&led, settings.delay), surveys, expiry);
+    let turns = Arc::new(Semaphore::new(PASSES_AT_ONCE));
+    let schedule = Schedule { since: BTreeMap::new(), running: BTreeSet::new(), turns };
+    let schedule = Arc::new(Mutex::new(schedule));
+    let families = every(&led, settings.delay / 4, || start_due(&led, &schedule, settings.delay));
+    // A session would wait behind a pass over its family, and the other sessions behind it.
+    let is_free = |family| !schedule.lock().running.contains(&family);
+    let sessions = every(&led, settings.delay, || {
+        led.shard.unless_deposed(sweep_sessions(&led, Effort::Routine, is_free))
+    });
+    tokio::join!(biased; sessions, families, surveys, expiry);
 }
 
 /// The first turn comes at a random time, so that short terms get their share of turns.
@@ -46,23 +62,59 @@ async fn every<F: Future<Output = Result<()>>>(led: &Led, interval: Duration, jo
     }
 }
 
-async fn sweep_dirty(led: &Led, delay: Duration) {
-    let mut due = BTreeMap::<FamilyId, Instant>::new();
-    loop {
-        sleep(delay / 4).await;
-        let Ok(dirty) = dirty_families(led).await else { continue };
-        let now = Instant::now();
-        due = dirty.into_iter().map(|it| (it, *due.get(&it).unwrap_or(&(now + delay)))).collect();
-        let ripe = Vec::from_iter(due.iter().filter(|(_, due)| **due <= now).map(|(it, _)| *it));
-        let passes = stream::iter(ripe).map(|family| async move {
-            let started = Instant::now();
-            let pass = collect(led, family, Effort::Routine);
-            if let Err(error) = led.shard.unless_deposed(pass).await {
+struct Schedule {
+    /// When each dirty family began to wait.
+    since: BTreeMap<FamilyId, Instant>,
+    running: BTreeSet<FamilyId>,
+    turns: Arc<Semaphore>,
+}
+
+/// Starts passes over the dirty families that are due, without waiting for those that are long.
+async fn start_due(led: &Arc<Led>, schedule: &Arc<Mutex<Schedule>>, delay: Duration) -> Result<()> {
+    let (dirty, now) = (dirty_families(led).await?, Instant::now());
+    let waiting = {
+        let Schedule { since, running, .. } = &mut *schedule.lock();
+        *since = dirty.into_iter().map(|it| (it, *since.get(&it).unwrap_or(&now))).collect();
+        let waiting = since.iter().filter(|(family, _)| !running.contains(family));
+        Vec::from_iter(waiting.map(|(family, since)| (*family, now - *since)))
+    };
+    for (family, waited) in waiting {
+        if waited < delay || !is_worth_a_pass(led, family, waited.div_duration_f64(delay)).await? {
+            continue;
+        }
+        let turns = schedule.lock().turns.clone();
+        let turn = turns.acquire_owned().await.expect("it is never closed");
+        schedule.lock().running.insert(family);
+        let (sweeper, schedule) = (led.clone(), schedule.clone());
+        led.shard.spawn(async move {
+            let (_turn, started) = (turn, Instant::now());
+            let pass = sweep_family(&sweeper, family, Effort::Routine);
+            if let Err(error) = sweeper.shard.unless_deposed(pass).await {
                 tracing::warn!(%family, %error, "a sweep stopped early");
             }
-            (family, Instant::now() + delay.max(started.elapsed() * REST_PER_SWEEP))
+            let rest = (started.elapsed() * REST_PER_SWEEP).saturating_sub(delay);
+            let mut schedule = schedule.lock();
+            schedule.since.insert(family, Instant::now() + rest);
+            schedule.running.remove(&family);
         });
-        due.extend(passes.buffer_unordered(PASSES_AT_ONCE).collect::<Vec<_>>().await);
+    }
+    Ok(())
+}
+
+async fn is_worth_a_pass(led: &Led, family: FamilyId, delays_waited: f64) -> Result<bool> {
+    let sessions = led.shard.row::<Family>(family).await?.map_or(0, |it| it.sessions_left);
+    if sessions as f64 <= delays_waited * SMALL_FAMILY_SESSIONS as f64 {
+        return Ok(true);
+    }
+    let mut wanted =
+        (sessions.saturating_sub(SMALL_FAMILY_SESSIONS) / SESSIONS_PER_CHANGE) as usize;
+    let (view, mut rest) = (led.shard.view(), families::dirty_rows(family));
+    loop {
+        let changes = view.next_page(&mut rest).await?.len();
+        if changes >= wanted || changes == 0 {
+            return Ok(changes >= wanted);
+        }
+        wanted -= changes;
     }
 }
 
@@ -70,7 +122,7 @@ async fn survey(led: &Led) -> Result<()> {
     let survey = led.collector.survey(Effort::Routine).await?;
     let (stored, live) = (survey.bytes_stored, survey.bytes_live);
     tracing::info!(shard = led.shard.id().0, stored, live, "surveyed packs");
-    for family in survey.untidy {
+    for family in survey.sparse {
         let mut txn = led.begin(family).await?;
         families::mark_dirty(&mut txn, family).await?;
         txn.commit().await?;

@@ -8,22 +8,25 @@ use std::time::Duration;
 
 pub use at_once::register;
 pub use background::run;
+pub use forklog_gc::Limits;
 
 /// An operator's choices about garbage. None of them bears on safety.
 #[derive(Clone, Copy, Debug)]
 pub struct Collection {
-    /// How long a family's changes gather before it is swept. Each sweep costs a listing.
+    /// How long changes gather before they are swept.
     pub delay: Duration,
     /// Deletes sessions that nobody has resumed, written, forked or merged into for this long.
     pub retention: Option<Duration>,
+    /// By default, what the server's budget allows. Small ones let a test split every pass.
+    pub limits: Option<Limits>,
 }
 
 impl Default for Collection {
     fn default() -> Self {
-        Self { delay: Duration::from_secs(30), retention: None }
+        Self { delay: Duration::from_secs(30), retention: None, limits: None }
     }
 }
 
-/// Bounds a collector's memory, and the requests that it adds to the store's load.
+/// Bounds the requests that a collector adds to the store's load.
 const PASSES_AT_ONCE: usize = 16;
 const PAGE_ROWS: usize = 1024;

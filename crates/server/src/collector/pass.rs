@@ -1,102 +1,124 @@
-//! One pass over one family, with the calls to other shards that it takes.
+//! Runs passes, within the server's budget and with the calls to other shards that they take.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use forklog_core::{FamilyId, Result, UploadId};
-use forklog_gc::{Compaction, Effort, Plan};
-use forklog_ledger::families::{self, Dirty};
-use forklog_ledger::inventory::Inventory;
-use forklog_ledger::pins::{self, Pin, Standing, Use};
-use forklog_ledger::uploads::{self, Purpose, Upload};
-use forklog_ledger::{Reader, Writer};
+use forklog_core::{FamilyId, Result, SessionId, UploadId, offload};
+use forklog_gc::{Claims, Effort, Limits, Progress};
+use forklog_ledger::pins::{self, Pin, Standing};
+use forklog_ledger::uploads::{self, Purpose};
+use forklog_ledger::{families, private};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::PAGE_ROWS;
+use super::{PAGE_ROWS, PASSES_AT_ONCE};
 use crate::Led;
 use crate::handlers::pins::{AskPin, Unpin};
 
 const PIN_CALLS_AT_ONCE: usize = 64;
+/// What a pass has in flight without charging for it: a page of rows, and the nodes being walked.
+const FAMILY_PASS_BYTES: u64 = 8 << 20;
+const SESSION_PASS_BYTES: u64 = 128 << 10;
 
-/// Says whether it loosened a pin, which may leave garbage in another family.
-pub async fn collect(led: &Led, family: FamilyId, effort: Effort) -> Result<bool> {
-    let _alone = led.passes.acquire(family.number).await?;
-    let read = || async { Plan::new(Inventory::read(&led.shard.view(), family).await?) };
-    let mut plan = read().await?;
+/// One pass over a whole family. Says whether another round may free more, as it may once a pin on
+/// another family is loosened.
+#[tracing::instrument(name = "collection", skip_all, fields(%family))]
+pub async fn sweep_family(led: &Arc<Led>, family: FamilyId, effort: Effort) -> Result<bool> {
+    let (alone, led) = (led.passes.acquire(family.number).await?, led.clone());
+    let job = led.node.work.reserve(FAMILY_PASS_BYTES).await?;
+    offload(async move {
+        // The lock goes with the work, which outlasts by a moment a caller who gives up.
+        let _alone = alone;
+        let claims = Claims::read(&led.shard.view(), family, &job).await?;
+        close_abandoned(&led, &claims).await?;
+        let standings = drop_unwanted_pins(&led, &claims).await?;
+        drop(claims);
 
-    let closed_any = close_abandoned(led, &plan.inventory).await?;
-    let standings = drop_unwanted_pins(led, &plan.inventory).await?;
-    if closed_any || standings.values().any(|standing| *standing == Standing::Unwanted) {
-        plan = read().await?;
-    }
-    if let Some(compaction) = Compaction::of(&plan) {
-        let mut txn = led.begin(family).await?;
-        let work = led.open_work(&mut txn, family).await?;
-        txn.commit().await?;
-        compaction.run(&led.collector, work.id).await?;
-        plan = read().await?;
-    }
-    // A fork or a record that came during the compaction has copied an old recipe.
-    let is_whole = led.collector.sweep(&plan, effort).await? && Compaction::of(&plan).is_none();
+        let mut pass = led.collector.sweep_family(family, effort, &job).await?;
+        let (ended, node) = (pass.ended_uses(), &led.node);
+        let unpin = |(owner, user): (FamilyId, _)| async move {
+            node.call(owner.shard, &Unpin { owner, user }).await
+        };
+        stream::iter(ended.clone())
+            .map(Ok)
+            .try_for_each_concurrent(PIN_CALLS_AT_ONCE, unpin)
+            .await?;
 
-    let ended = plan.ended_uses();
-    let unpins = stream::iter(ended.clone()).map(Ok);
-    let unpinned = unpins.try_for_each_concurrent(PIN_CALLS_AT_ONCE, |(owner, user)| async move {
-        led.node.call(owner.shard, &Unpin { owner, user }).await
-    });
-    unpinned.await?;
-
-    let mut txn = led.begin(family).await?;
-    ended.iter().for_each(|id| txn.unset::<Use>(*id));
-    let Inventory { base, pins, uploads, dirty, .. } = &plan.inventory;
-    let is_work = |it: &Upload| matches!(it, Upload::Open(it) if it.purpose != Purpose::Lease);
-    let is_undecided = |pin: &Pin| standings.get(&pin.user) != Some(&Standing::Used);
-    let is_pending =
-        uploads.values().any(is_work) || base.is_none() && pins.iter().any(is_undecided);
-    if is_whole && !is_pending && txn.row::<Dirty>(family).await? == *dirty {
-        txn.unset::<Dirty>(family);
-    }
-    txn.commit().await?;
-    Ok(!ended.is_empty() || base.as_ref().is_some_and(|base| base.import.from.is_some()))
+        let Claims { base, pins, open, .. } = pass.claims();
+        let is_undecided = |pin: &Pin| standings.get(&pin.user) != Some(&Standing::Used);
+        let is_pending = open.values().any(|open| open.purpose != Purpose::Lease)
+            || base.is_none() && pins.iter().any(is_undecided);
+        let has_narrowed = base.as_ref().is_some_and(|base| base.import.from.is_some());
+        let may_free_more = !ended.is_empty() || has_narrowed || pass.progress == Progress::Part;
+        if is_pending {
+            pass.progress = pass.progress.max(Progress::Most);
+        }
+        pass.finish().await.map(|()| may_free_more)
+    })
+    .await
 }
 
-/// Every family of the shard that may have garbage.
+/// Sweeps every private session that has changed, in the families that are `wanted`. One that fails
+/// does not stop the others.
+pub async fn sweep_sessions(
+    led: &Arc<Led>,
+    effort: Effort,
+    wanted: impl Fn(FamilyId) -> bool,
+) -> Result<()> {
+    let (view, mut after, mut outcome) = (led.shard.view(), None, Ok(()));
+    loop {
+        let page = private::pending(&view, after, PAGE_ROWS).await?;
+        let mut sessions = Vec::from_iter(page.iter().map(|pending| pending.session));
+        let Some(last) = sessions.last() else { return outcome };
+        after = Some(*last);
+        sessions.dedup();
+        sessions.retain(|session| wanted(session.family));
+        let families = sessions.chunk_by(|a, b| a.family == b.family).map(<[_]>::to_vec);
+        let passes = stream::iter(Vec::from_iter(families))
+            .map(|sessions| offload(sweep_siblings(led.clone(), sessions, effort)));
+        let outcomes: Vec<_> = passes.buffer_unordered(PASSES_AT_ONCE).collect().await;
+        outcome = outcome.and(outcomes.into_iter().collect());
+    }
+}
+
+#[tracing::instrument(name = "session_collection", skip_all, fields(family = %all[0].family))]
+async fn sweep_siblings(led: Arc<Led>, all: Vec<SessionId>, effort: Effort) -> Result<()> {
+    let _alone = led.passes.acquire(all[0].family.number).await?;
+    let at_once = all.len().min(Limits::SESSIONS_AT_ONCE);
+    let job = led.node.work.reserve(at_once as u64 * SESSION_PASS_BYTES).await?;
+    let passes = stream::iter(all).map(|id| led.collector.sweep_session(id, effort, &job));
+    passes.buffer_unordered(at_once).collect::<Vec<_>>().await.into_iter().collect()
+}
+
+/// Every family of the shard that needs a pass over all of it.
 pub async fn dirty_families(led: &Led) -> Result<Vec<FamilyId>> {
     let (view, mut all) = (led.shard.view(), Vec::new());
-    loop {
-        let page = families::dirty(&view, all.last().copied(), PAGE_ROWS).await?;
-        all.extend(page.iter().map(|dirty| dirty.family));
-        if page.len() < PAGE_ROWS {
-            return Ok(all);
-        }
+    while let Some(family) = families::next_dirty(&view, all.last().copied()).await? {
+        all.push(family);
     }
+    Ok(all)
 }
 
 /// Closing an upload is always safe: at worst its worker is told to start again.
-async fn close_abandoned(led: &Led, inventory: &Inventory) -> Result<bool> {
-    let is_abandoned = |(id, upload): (&_, &Upload)| match upload {
-        Upload::Open(open) if led.workers.is_abandoned(*id, &open.purpose) => Some(*id),
-        _ => None,
-    };
-    let abandoned: Vec<_> = inventory.uploads.iter().filter_map(is_abandoned).collect();
-    if !abandoned.is_empty() {
-        let mut txn = led.begin(inventory.id).await?;
-        for upload in &abandoned {
+async fn close_abandoned(led: &Led, claims: &Claims<'_>) -> Result<()> {
+    for (upload, open) in &claims.open {
+        if led.workers.is_abandoned(*upload, &open.purpose) {
+            let mut txn = led.begin(claims.id).await?;
             led.workers.forget(*upload);
             uploads::close(&mut txn, *upload).await?;
+            drop(txn.stage_unsent()?);
         }
-        txn.commit().await?;
     }
-    Ok(!abandoned.is_empty())
+    Ok(())
 }
 
 /// Finds pins whose user's work came to nothing. A base that exists keeps its data anyway, so its
 /// many pins are left until it is deleted.
 async fn drop_unwanted_pins(
     led: &Led,
-    inventory: &Inventory,
+    claims: &Claims<'_>,
 ) -> Result<BTreeMap<UploadId, Standing>> {
-    let owner = inventory.id;
-    let pins = inventory.pins.iter().filter(|_| inventory.base.is_none());
+    let owner = claims.id;
+    let pins = claims.pins.iter().filter(|_| claims.base.is_none());
     let asks = stream::iter(Vec::from_iter(pins.map(|pin| pin.user))).map(|user| async move {
         let report = led.node.call(user.family.shard, &AskPin { owner, user }).await?;
         if report.standing == Standing::Unwanted {

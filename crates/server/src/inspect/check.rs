@@ -6,11 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use forklog_core::{ChunkRef, Error, ErrorKind, FamilyId, Result, SessionId, Snapshot};
-use forklog_ledger::inventory::Inventory;
+use forklog_core::{
+    ChunkRef, Error, ErrorKind, FamilyId, Reservation, Result, SessionId, Snapshot,
+};
+use forklog_gc::Claims;
+use forklog_ledger::history::{self, Recipe, Record};
+use forklog_ledger::scan::{Kind, Scan};
+use forklog_log::View;
 use forklog_protocol::api::*;
 use forklog_protocol::call;
 use forklog_tree::{Chunks, Key, KeyRange, Reached, Tree, batches, read_verified};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -22,6 +28,10 @@ const PROBLEMS_MAX: usize = 100;
 /// Bounds memory. Past it, shared chunks may be read again.
 const REMEMBERED_CHUNKS_MAX: usize = 2 << 20;
 const BATCH_BYTES: u64 = 64 << 20;
+/// Listing a family's needs starts with this much memory, and takes about this much for each row.
+const NEEDS_BYTES: u64 = 8 << 20;
+const ROW_BYTES: u64 = 128;
+const EDITS_AT_ONCE: usize = 64;
 const TREES_AT_ONCE: usize = 8;
 const CACHE_BYTES: u64 = 128 << 20;
 
@@ -49,22 +59,44 @@ async fn list_needs(
     led: Arc<Led>,
     ListNeeds { family }: ListNeeds,
 ) -> Result<BTreeMap<Need, String>> {
-    let inventory = led.confirmed(Inventory::read(&led.shard.view(), family).await).await?;
-    let mut needs = BTreeMap::new();
-    needs.extend(inventory.base.iter().map(|base| (Need::Tree(base.root), base.id.to_string())));
-    let recorded = inventory.records.iter().map(|(at, record)| (at.to_string(), &record.recipe));
-    let held = inventory.holds().map(|hold| (family.to_string(), &hold.recipe));
-    for (at, recipe) in recorded.chain(held) {
-        let lost = recipe.points(family).filter(|point| !inventory.edits.contains_key(point));
-        for need in lost.map(Need::LostRecord).chain([Need::Tree(recipe.root)]) {
-            needs.entry(need).or_insert_with(|| at.clone());
+    let job = led.node.work.reserve(NEEDS_BYTES).await?;
+    led.confirmed(needs_of(&led.shard.view(), family, &job).await).await
+}
+
+async fn needs_of(view: &View, id: FamilyId, job: &Reservation) -> Result<BTreeMap<Need, String>> {
+    let claims = Claims::read(view, id, job).await?;
+    let (mut needs, mut in_tails, mut stored) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+    needs.extend(claims.base.iter().map(|base| (Need::Tree(base.root), base.id.to_string())));
+    let mut add_recipe = |needs: &mut BTreeMap<_, _>, recipe: &Recipe, at: Option<Point>| {
+        let name = || at.map_or(id.to_string(), |at| at.to_string());
+        needs.entry(Need::Tree(recipe.root)).or_insert_with(name);
+        recipe.points(id).for_each(|point| _ = in_tails.entry(point).or_insert_with(name));
+    };
+    let (mut scan, mut unread) = (Scan::sessions(view, id, 0..=u64::MAX), Vec::new());
+    loop {
+        let entry = scan.next().await?;
+        if entry.is_none() || unread.len() == EDITS_AT_ONCE {
+            let reads = unread.iter().map(|(_, entry)| scan.read(entry));
+            for (edits, (at, _)) in try_join_all(reads).await?.iter().zip(unread.drain(..)) {
+                let data = history::chunks_named(edits)?;
+                job.charge(ROW_BYTES + size_of_val(&data[..]) as u64).await?;
+                needs.insert(Need::Data(data), Point::to_string(&at));
+                stored.insert(at);
+            }
+        }
+        let Some(entry) = entry else { break };
+        match entry.kind {
+            Kind::Record(at) => {
+                job.charge(ROW_BYTES).await?;
+                add_recipe(&mut needs, &scan.read::<Record>(&entry).await?.recipe, Some(at));
+            }
+            Kind::Edits(at) => unread.push((at, entry)),
+            _ => {}
         }
     }
-    for (at, edits) in &inventory.edits {
-        let named = edits.0.iter().map(|(key, value)| Key::chunk_named(key, value.as_ref()));
-        let data = named.filter_map(Result::transpose).collect::<Result<_>>()?;
-        needs.insert(Need::Data(data), at.to_string());
-    }
+    claims.holds().for_each(|hold| add_recipe(&mut needs, &hold.recipe, None));
+    in_tails.retain(|point, _| !stored.contains(point));
+    needs.extend(in_tails.into_iter().map(|(point, at)| (Need::LostRecord(point), at)));
     Ok(needs)
 }
 

@@ -68,7 +68,7 @@ pub struct Rig {
 impl Rig {
     /// With hosts `a` and `b`, and no collection unless it is asked for.
     pub async fn start() -> Self {
-        Self::collecting(Collection { delay: NEVER, retention: None }).await
+        Self::collecting(Collection { delay: NEVER, ..Collection::default() }).await
     }
 
     pub async fn collecting(collection: Collection) -> Self {

@@ -1,0 +1,62 @@
+//! What keeps a family's data besides its sessions, and what it keeps of other families.
+
+use std::collections::BTreeMap;
+
+use forklog_core::{BaseId, FamilyId, Reservation, Result, UploadId};
+use forklog_ledger::Reader;
+use forklog_ledger::bases::Base;
+use forklog_ledger::families::Family;
+use forklog_ledger::pins::{Pin, Use};
+use forklog_ledger::scan::{Kind, Scan};
+use forklog_ledger::uploads::{Hold, Open, Upload};
+use forklog_log::View;
+
+use crate::limits::Charge;
+
+/// About what one takes in memory, with a hold.
+const CLAIM_BYTES: usize = 400;
+
+pub struct Claims<'a> {
+    pub id: FamilyId,
+    pub base: Option<Base>,
+    pub family: Option<Family>,
+    pub open: BTreeMap<UploadId, Open>,
+    pub pins: Vec<Pin>,
+    /// By the family that has the pin, and the upload that made it.
+    pub uses: BTreeMap<(FamilyId, UploadId), Use>,
+    charge: Charge<'a>,
+}
+
+impl<'a> Claims<'a> {
+    pub async fn read(view: &View, id: FamilyId, job: &'a Reservation) -> Result<Self> {
+        let (base, charge) = (view.row(BaseId(id)).await?, Charge::new(job));
+        let (family, open, pins, uses) = Default::default();
+        let mut claims = Self { id, base, family, open, pins, uses, charge };
+        for mut scan in Scan::shared(view, id) {
+            while let Some(entry) = scan.next().await? {
+                match entry.kind {
+                    Kind::Family => claims.family = Some(scan.read(&entry).await?),
+                    Kind::Upload(upload) => {
+                        if let Upload::Open(open) = scan.read(&entry).await? {
+                            claims.open.insert(upload, open);
+                        }
+                    }
+                    Kind::Pin => claims.pins.push(scan.read(&entry).await?),
+                    Kind::Use(owner, user) => {
+                        claims.uses.insert((owner, user), scan.read(&entry).await?);
+                    }
+                    _ => continue,
+                }
+                let count = claims.open.len() + claims.pins.len() + claims.uses.len();
+                claims.charge.set(count * CLAIM_BYTES).await?;
+            }
+        }
+        Ok(claims)
+    }
+
+    /// What open uploads and other families hold.
+    pub fn holds(&self) -> impl Iterator<Item = &Hold> {
+        let of_uploads = self.open.values().flat_map(|open| &open.holds);
+        of_uploads.chain(self.pins.iter().flat_map(|pin| &pin.holds))
+    }
+}

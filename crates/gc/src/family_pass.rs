@@ -1,0 +1,159 @@
+//! A pass over a whole family: plan, compact, mark, condemn, delete.
+
+use std::collections::BTreeSet;
+
+use forklog_core::{FamilyId, Reservation, Result, UploadId};
+use forklog_ledger::pins::Use;
+use forklog_ledger::scan::{Kind, Scan};
+use forklog_ledger::{Writer, families, history};
+
+use crate::batches::Batches;
+use crate::condemn::condemn;
+use crate::marks::{Marker, Marks, uploads_from};
+use crate::objects::Effort;
+use crate::plan::{ALL_SESSIONS, Plan};
+use crate::selection::Decision;
+use crate::{Claims, Collector, Cursor};
+
+/// How much of a family's garbage a pass has dealt with, from most to least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Progress {
+    All,
+    /// Some was in use, or changed under the pass, and needs another look in due course.
+    Most,
+    /// The pass had no room for all of it, and the next can go straight on.
+    Part,
+}
+
+/// A pass that has freed what it could. What is left is to give up the family's ended pins.
+pub struct FamilyPass<'a> {
+    collector: &'a Collector,
+    plan: Plan<'a>,
+    pub progress: Progress,
+}
+
+impl Collector {
+    /// Any failure stops it, with nothing live deleted.
+    pub async fn sweep_family<'a>(
+        &'a self,
+        family: FamilyId,
+        effort: Effort,
+        job: &'a Reservation,
+    ) -> Result<FamilyPass<'a>> {
+        let mut plan = Plan::read(self, family, job).await?;
+        if !plan.folds.is_empty() {
+            self.compact(&plan).await?;
+            drop(plan);
+            plan = Plan::read(self, family, job).await?;
+        }
+        self.narrow_pins(&plan.claims, job).await?;
+
+        let (mut progress, mut first) = (Progress::All, Some(0));
+        while let Some(number) = first {
+            // Other families' nodes are not entered. Whatever of ours they reach, they have pinned.
+            let (own, uploads) = (uploads_from(family, 0), uploads_from(family, number));
+            let bytes_max = self.limits.family_mark_bytes;
+            let mut marker = Marker::new(&self.chunks, job, own, uploads, bytes_max);
+            let marks = mark(&plan, &mut marker).await?;
+            if number == 0 {
+                plan.apply(&self.shard).await?;
+            }
+            let changed = self.condemn_all(&plan, marks).await?;
+            if !changed.is_empty() {
+                progress = Progress::Most;
+            }
+            // These marks may lack what was written after the view, so they must thin nothing.
+            let is_unsettled = |it| plan.claims.open.contains_key(&it) || changed.contains(&it);
+            marks.packs.retain(|pack, _| !is_unsettled(pack.upload));
+            self.reclaim(&family.pack_prefix(), effort, Some(marks)).await?;
+            first = marks.uploads.end().number.checked_add(1);
+        }
+
+        let mut cursors = self.cursors.lock();
+        let (before, Decision { next_row, graph, .. }) = (cursors.remove(&family), &plan.decision);
+        let has_removed = !graph.removed.is_empty() || before.is_some_and(|it| it.has_removed);
+        cursors.extend(next_row.map(|next_row| (family, Cursor { next_row, has_removed })));
+        // Folds remain if a fork or a record that came during the compaction copied an old recipe.
+        if next_row.is_some() || before.is_some() && has_removed || !plan.folds.is_empty() {
+            progress = Progress::Part;
+        } else if before.is_some() {
+            progress = Progress::Most;
+        }
+        Ok(FamilyPass { collector: self, plan, progress })
+    }
+
+    /// Gives the uploads that were closed in the view, but that it left alone since they have changed.
+    async fn condemn_all(&self, plan: &Plan<'_>, marks: &Marks) -> Result<BTreeSet<UploadId>> {
+        let mut changed = BTreeSet::new();
+        let mut batches = Batches::new(&self.shard, plan.claims.id);
+        let mut scan = Scan::uploads(&plan.view, &marks.uploads);
+        while let Some(entry) = scan.next().await? {
+            let Kind::Upload(upload) = entry.kind else { continue };
+            if !plan.claims.open.contains_key(&upload)
+                && !condemn(batches.next().await?, &plan.view, upload, marks).await?
+            {
+                changed.insert(upload);
+            }
+        }
+        batches.commit().await.map(|()| changed)
+    }
+}
+
+async fn mark<'m>(plan: &Plan<'_>, marker: &'m mut Marker<'_>) -> Result<&'m mut Marks> {
+    let Claims { id, base, pins, .. } = &plan.claims;
+    let held = plan.claims.holds().map(|hold| hold.recipe.root);
+    for root in BTreeSet::from_iter(held.chain(base.iter().map(|base| base.root))) {
+        marker.add_root(root).await?;
+    }
+    let (mut scan, mut borrowed) = (Scan::sessions(&plan.view, *id, ALL_SESSIONS), 0);
+    while let Some(entry) = scan.next().await? {
+        if plan.keeps_row(entry.kind) {
+            marker.add_row(&scan, &entry).await?;
+            borrowed +=
+                usize::from(matches!(entry.kind, Kind::Edits(at) if plan.borrowed.contains(&at)));
+        }
+    }
+    if borrowed < plan.borrowed.len() {
+        // This reports the first of the edits that are missing.
+        for point in &plan.borrowed {
+            history::edits(&plan.view, *point).await?;
+        }
+    }
+    marker.finish(&Vec::from_iter(pins.iter().flat_map(|pin| &pin.runs))).await
+}
+
+impl FamilyPass<'_> {
+    /// As they were in the pass's view.
+    pub fn claims(&self) -> &Claims<'_> {
+        &self.plan.claims
+    }
+
+    /// The pins that the family has committed that it will never need, each with its owner.
+    pub fn ended_uses(&self) -> Vec<(FamilyId, UploadId)> {
+        self.plan.ended_uses()
+    }
+
+    /// Call it once the owners of [`Self::ended_uses`] have been told. It forgets those, and the
+    /// changes that the pass has dealt with.
+    pub async fn finish(self) -> Result<()> {
+        let family = self.plan.claims.id;
+        let mut batches = Batches::new(&self.collector.shard, family);
+        for ended in self.ended_uses() {
+            batches.next().await?.unset::<Use>(ended);
+        }
+        if self.progress != Progress::All {
+            families::mark_dirty(batches.next().await?, family).await?;
+        }
+        let mut rest = families::dirty_rows(family);
+        // A family with more to do keeps its count of changes, and so its claim to the next pass.
+        while self.progress != Progress::Part
+            && let page = self.plan.view.next_page(&mut rest).await?
+            && !page.is_empty()
+        {
+            for (key, _) in page {
+                batches.next().await?.delete(key);
+            }
+        }
+        batches.commit().await
+    }
+}
