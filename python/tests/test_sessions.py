@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import multiprocessing
 import os
 import pickle
@@ -22,6 +23,22 @@ def test_a_workspace_is_saved_and_released_when_its_block_ends(client, session):
         raise ZeroDivisionError
     assert client.show(session).holder is None
     assert client.read(session, "file") == b"second\n"
+
+
+def test_a_background_fsync_does_not_wait_for_the_store_and_a_sync_does(cluster, client, session):
+    with client.resume(session, fsync="background") as parent:
+        with client.spawn(session, 1, fsync="background") as forks:
+            workspaces = parent, forks.take_over(0)
+            with contextlib.ExitStack() as stack:
+                files = [stack.enter_context((it.path / "file").open("r+b")) for it in workspaces]
+                for file in files:
+                    file.read()
+                cluster.cli("cluster", "freeze", "store")
+                stack.callback(cluster.cli, "cluster", "thaw", "store")
+                for file in files:
+                    os.pwrite(file.fileno(), b"F", 0)
+                    os.fsync(file.fileno())
+        assert client.read(parent.sync(), "file") == b"First\n"
 
 
 def test_the_rollout_step_with_asyncio(cluster, session):

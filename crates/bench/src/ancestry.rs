@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use forklog_client::{Client, Import, fresh_key, latest};
 use forklog_cluster::Options;
 use forklog_core::{Position, Result, SessionId, compute};
-use forklog_protocol::api::{At, Gc, Labels, Resumed, Spawn, Trim, When};
+use forklog_protocol::api::{At, Fsync, Gc, Labels, Resumed, Spawn, Trim, When};
 use futures::future::{try_join, try_join_all};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -183,8 +183,15 @@ impl<'a> Chain<'a> {
     async fn descend(&mut self) -> Result<()> {
         let (client, parent) = (self.client.clone(), self.mount.session);
         let (from, hosts) = (latest(parent), vec![WRITER.to_owned()]);
-        let spawn =
-            Spawn { from, count: 1, hosts, owner: None, labels: Labels::new(), key: fresh_key() };
+        let spawn = Spawn {
+            from,
+            count: 1,
+            hosts,
+            owner: None,
+            fsync: Fsync::Wait,
+            labels: Labels::new(),
+            key: fresh_key(),
+        };
         let child = client.call(&spawn).await?.children.remove(0);
         let (lease, delete) = (std::mem::replace(&mut self.mount, child).lease, self.rng.random());
         self.retiring.try_join_next().transpose().doing("retiring a parent")?.transpose()?;

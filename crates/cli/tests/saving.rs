@@ -190,3 +190,57 @@ fn programs_carry_on_through_an_upgrade_of_their_host() {
     assert_eq!(steps_in(&cluster.resume(&mount.session, "--host host-1")), done.load(SeqCst));
     cluster.ok("check");
 }
+
+#[test]
+fn a_background_fsync_starts_a_save_and_fails_once_the_mount_is_fenced() {
+    let cluster = Cluster::with("--servers 1 --hosts 2");
+    let mount = cluster.resume(&cluster.session(""), "--host host-0 --fsync background");
+    let mut file = File::create(mount.path.join("file")).unwrap();
+    cluster.ok("cluster freeze store");
+    file.write_all(b"first").unwrap();
+    file.sync_all().unwrap();
+    cluster.refused(&format!("--timeout 1 sync {}", mount.lease), "unavailable");
+    cluster.ok("cluster thaw store");
+
+    cluster.ok("cluster restart host-0 --keep-mounts");
+    cluster.ok("cluster freeze store");
+    file.write_all(b" second").unwrap();
+    file.sync_data().unwrap();
+    cluster.ok("cluster thaw store");
+    assert_eq!(cluster.ok(&format!("cat {} file", mount.session)), "first second");
+
+    cluster.resume(&mount.session, "--host host-1 --takeover");
+    eventually("it fails", || file.sync_all().err());
+}
+
+#[test]
+fn a_host_that_is_short_of_descriptors_refuses_new_mounts_and_keeps_saving() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let parent = cluster.session("");
+    let status = cluster.status();
+    let host = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == "host-0");
+    let pid = &host.unwrap()["pid"];
+    let in_use = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count();
+    cluster.sh(&format!("prlimit --pid {pid} --nofile={}", in_use * 4 / 3 + 16));
+
+    let (mut children, mut mounts) = (cluster.fork(&parent, 64).into_iter(), Vec::<Mount>::new());
+    let (refused, refusal) = loop {
+        let child = children.next().expect("one is refused");
+        let answer = cluster.forklog(&format!("--json --timeout 5 resume {child}")).json();
+        match answer.get("error") {
+            Some(error) => break (child, error.to_string()),
+            None => mounts.push(serde_json::from_value(answer).unwrap()),
+        }
+    };
+    assert!(refusal.contains("open files"), "{refusal}");
+    let mount_dir = mounts[0].path.ancestors().nth(2).unwrap();
+    eventually("nothing is left", || {
+        (fs::read_dir(mount_dir).unwrap().count() == mounts.len()).then_some(())
+    });
+    for mount in &mounts {
+        cluster.within(mount, "head -c 1M /dev/urandom >file; sync file");
+        cluster.pause(mount);
+    }
+    eventually("all are gone", || fs::read_dir(mount_dir).unwrap().next().is_none().then_some(()));
+    cluster.edit(&refused, "true");
+}

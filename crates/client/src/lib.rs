@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use forklog_core::{LeaseId, Result, SessionId};
 use forklog_protocol::api::{
-    At, Create, Delete, Fork, Forked, Merge, Merged, Pause, Resume, Resumed, Save, Saved, When,
+    At, Create, Delete, Fork, Forked, Fsync, Merge, Merged, Pause, Resume, Resumed, Save, Saved,
+    When,
 };
 use forklog_protocol::{Address, Call, Servers};
 
@@ -94,6 +95,7 @@ impl Client {
             machine: host.is_none().then(machine_name),
             takeover: false,
             owner: None,
+            fsync: Fsync::Wait,
             key: fresh_key(),
         }
     }

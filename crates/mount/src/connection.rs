@@ -22,6 +22,9 @@ use crate::visitors::Visitors;
 use crate::waiting::{Request, Waiting};
 use crate::write_order::WriteOrder;
 
+/// A request up to this size takes less memory than the kernel's stack for its caller.
+const SMALL_REQUEST_BYTES: usize = 8 << 10;
+
 /// What a mount answers from.
 #[derive(Clone)]
 pub enum Shown {
@@ -46,8 +49,8 @@ pub struct Connection {
     pub stale: Arc<StalePages>,
     /// Shared by each crawl and eviction, which need the mount to be served.
     pub visits: Arc<tokio::sync::RwLock<()>>,
-    /// Shared while the kernel is dropping a file's pages.
-    pub evictions: Arc<tokio::sync::RwLock<()>>,
+    /// Held while the kernel is dropping a file's pages, which takes one of the host's threads.
+    pub evicting: Arc<tokio::sync::Mutex<()>>,
     waiting: Waiting,
     /// Shared from before a request is read until it is answered or waiting.
     intake: RwLock<()>,
@@ -74,7 +77,7 @@ impl Connection {
             write_order: WriteOrder::default(),
             stale: Arc::default(),
             visits: Arc::default(),
-            evictions: Arc::default(),
+            evicting: Arc::default(),
             reading: Mutex::default(),
             recalled: Mutex::default(),
             hears_syncfs: AtomicBool::default(),
@@ -262,9 +265,11 @@ impl Connection {
     /// Handing it to another thread would cost more than it does.
     fn start(self: &Arc<Self>, header: InHeader, args: Args<'_>, files: Workspace) {
         let request = Request::new(header, args);
-        let (this, kept) = (self.clone(), request.clone());
+        let (this, kept, workspace) = (self.clone(), request.clone(), files.clone());
         let mut operation = Box::pin(async move {
-            Operation { header, args: kept.args(), connection: &this, files: &files }.run().await
+            Operation { header, args: kept.args(), connection: &this, files: &workspace }
+                .run()
+                .await
         });
         let writes_pages = abi::writes_mapped_pages(header, args);
         if writes_pages {
@@ -275,15 +280,22 @@ impl Connection {
         {
             return self.answer(header, answer);
         }
+        // The kernel limits its dirty pages, and no program would hear of their refusal.
+        let is_charged = args.0.len() > SMALL_REQUEST_BYTES && !writes_pages;
+        let charge = match is_charged.then(|| files.charge_request(args.0.len())).transpose() {
+            Ok(charge) => charge,
+            Err(errno) => return self.answer(header, Err(errno)),
+        };
         let waiter = self.waiting.add(header.unique, header.thread, writes_pages);
         let this = self.clone();
         tokio::spawn(async move {
+            let _charge = charge;
             let answer = tokio::select! {
                 biased;
                 answer = operation => Some(answer),
                 errno = waiter.abandoned() => {
                     if header.opcode == opcode::FSYNC {
-                        drop(this.evictions.write().await);
+                        drop(this.evicting.lock().await);
                     }
                     Some(Err(errno))
                 }

@@ -115,11 +115,11 @@ impl Connection {
         evicted.await;
     }
 
-    /// The request that holds the lock must not be answered until [`Self::evictions`] is free.
+    /// The request that holds the lock must not be answered until [`Self::evicting`] is free.
     async fn evict_locked(self: &Arc<Self>, ino: u64) {
         while self.stale.contains(ino) {
             let visiting = self.visits.clone().read_owned().await;
-            let (this, evicting) = (self.clone(), self.evictions.clone().read_owned().await);
+            let (this, evicting) = (self.clone(), self.evicting.clone().lock_owned().await);
             let evict = move || (invalidate_in_child(&this.device, ino), visiting, evicting).0;
             match blocking(evict).await {
                 Ok(()) => self.stale.unmark(ino),

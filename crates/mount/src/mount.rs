@@ -1,6 +1,7 @@
 //! One mount, from its making to its removal.
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -9,6 +10,8 @@ use std::time::Duration;
 
 use forklog_core::{Error, LeaseId, Result};
 use parking_lot::Mutex;
+use rustix::event::{EventfdFlags, eventfd};
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::OwnedRwLockWriteGuard;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,6 +23,9 @@ use crate::loop_device::LoopDevice;
 use crate::place::Place;
 use crate::site::{Kind, Site};
 use crate::visitors::Root;
+
+/// New mounts leave a quarter of the host's descriptors free, or this many if that is less.
+const RESERVED_DESCRIPTORS_MAX: u64 = 4096;
 
 pub struct Mount {
     pub connection: Arc<Connection>,
@@ -38,6 +44,7 @@ pub struct Mount {
 impl Mount {
     /// Makes a mount that is hidden and shows nothing. Blocks.
     pub fn new(site: &Arc<Site>) -> Result<Arc<Self>> {
+        check_descriptors()?;
         Self::of_kind(site, site.kind())
     }
 
@@ -121,6 +128,19 @@ impl Drop for Mount {
         self.unmount();
         self.site.workers.remove(&self.connection);
     }
+}
+
+/// Mounts keep to the lower numbers, so that the descriptors above are left for the connections by
+/// which they save, and for removing them. A new descriptor has the lowest number that is free.
+fn check_descriptors() -> Result<()> {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let end = limit - (limit / 4).min(RESERVED_DESCRIPTORS_MAX);
+    if eventfd(0, EventfdFlags::CLOEXEC).is_ok_and(|probe| (probe.as_raw_fd() as u64) < end) {
+        return Ok(());
+    }
+    Err(Error::unavailable(format!("the host is near its limit of {limit} open files")).with_hint(
+        "pause some of its sessions, or raise its limit with `ulimit -Hn` or LimitNOFILE",
+    ))
 }
 
 /// Runs a call that waits for the kernel off the async threads.

@@ -92,7 +92,10 @@ impl Operation<'_> {
                 answer_with(files.seek(ino, offset, to).await?)
             }
             opcode::FSYNC | opcode::FSYNCDIR | opcode::SYNCFS => {
-                files.fsync().await?;
+                match self.header.opcode {
+                    opcode::SYNCFS => files.syncfs().await?,
+                    _ => files.fsync().await?,
+                }
                 Box::pin(self.connection.evict_for(self.header)).await;
                 DONE
             }

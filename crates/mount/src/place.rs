@@ -29,9 +29,10 @@ impl Place {
         let place = Self { current: hidden.clone(), hidden };
         let made = DirBuilder::new().recursive(true).mode(0o700).create(place.path());
         let bare = made.and_then(|()| File::open(place.path()));
-        let bare = bare.map_err(|error| failed("make", &place.path(), error))?;
-        let device =
-            attach(&place.path(), disk).inspect_err(|_| drop(remove_bare(&place.current)))?;
+        let attached = bare
+            .map_err(|error| failed("make", &place.path(), error))
+            .and_then(|bare| Ok((bare, attach(&place.path(), disk)?)));
+        let (bare, device) = attached.inspect_err(|_| drop(remove_bare(&place.current)))?;
         // Only now, since `fusermount3` wants to be able to write there.
         seal(&bare);
         Ok((place, device))

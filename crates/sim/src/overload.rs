@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{BaseId, StorePacks};
-use forklog_protocol::api::{BeginImport, Create, FinishImport, ImportBegun, Resume};
+use forklog_protocol::api::{BeginImport, Create, FinishImport, Fsync, ImportBegun, Resume};
 use forklog_tree::testing::store_files;
 use forklog_tree::{Chunks, PackWriter};
 use forklog_workspace::{NewFile, Workspace};
@@ -88,7 +88,9 @@ async fn mount(lab: &Lab, base: BaseId) -> Workspace {
         Create { base: base.to_string(), labels: Default::default(), key: lab.fresh_key() };
     let session = lab.must(&create).await.session;
     let (host, machine, owner, key) = (None, None, None, lab.fresh_key());
-    let resumed = lab.must(&Resume { session, host, machine, takeover: false, owner, key }).await;
+    let resumed = lab
+        .must(&Resume { session, host, machine, takeover: false, owner, fsync: Fsync::Wait, key })
+        .await;
     lab.fleet.mount_of(resumed.lease).expect("nothing fails").0
 }
 

@@ -1,4 +1,4 @@
-//! The memory that a host lets unsaved changes take, and how its workspaces share it.
+//! Memory that a host sets aside for one use, and how its workspaces share it.
 //!
 //! A workspace may take more only while it holds less than the host has left. So `n` greedy
 //! writers settle at `1 / (n + 1)` of the budget each, and a newcomer always finds room.
@@ -9,11 +9,10 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use tokio::sync::Notify;
 
-/// What a workspace may hold however full the host is, so that light writers never wait.
-const ALLOWANCE_BYTES: u64 = 64 << 10;
-
 pub struct Budget {
     total: u64,
+    /// What a workspace may hold however full the host is, so that light users never notice.
+    allowance: u64,
     used: AtomicU64,
     /// Wakes the writers that wait for room.
     pub changed: Notify,
@@ -32,8 +31,8 @@ pub struct Charge {
 }
 
 impl Budget {
-    pub fn new(total: u64) -> Arc<Self> {
-        Arc::new(Self { total, used: AtomicU64::new(0), changed: Notify::new() })
+    pub fn new(total: u64, allowance: u64) -> Arc<Self> {
+        Arc::new(Self { total, allowance, used: AtomicU64::new(0), changed: Notify::new() })
     }
 
     pub fn used(&self) -> u64 {
@@ -51,8 +50,12 @@ impl Account {
     }
 
     pub fn has_room(&self) -> bool {
+        self.has_room_with(0)
+    }
+
+    pub fn has_room_with(&self, overdraft: u64) -> bool {
         let left = self.budget.total.saturating_sub(self.budget.used());
-        self.held() < left.max(ALLOWANCE_BYTES)
+        self.held() < left.max(self.budget.allowance) + overdraft
     }
 
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {

@@ -12,6 +12,7 @@ mod fault;
 mod files;
 mod mounter;
 mod ops;
+mod orphan;
 mod pieces;
 mod read_ahead;
 mod remains;
@@ -23,6 +24,7 @@ mod types;
 mod view;
 mod workspace;
 
+pub use budget::Charge;
 pub use mounter::{Mounted, Mounter};
 pub use ops::COOKIES_END;
 pub use remains::{LastSave, Remains};

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::blob::Blob;
 use crate::files::Files;
+use crate::orphan::Orphan;
 use crate::pieces::{Piece, WHOLE_FILE};
-use crate::view::{Growth, Orphan, View};
+use crate::view::{Growth, View};
 
 /// The save with which a workspace was frozen.
 pub struct LastSave {
@@ -46,7 +47,7 @@ impl Remains {
     ) -> Result<Self> {
         let mut orphans = Vec::new();
         for (ino, orphan) in view.orphans() {
-            let Orphan { files, bytes, linkable } = &*orphan;
+            let Orphan { files, bytes, linkable, .. } = &*orphan;
             let extents = files.extents(ino, WHOLE_FILE).await?;
             let extents = extents.iter().map(|(at, extent)| (*at, extent.encode())).collect();
             let keys = files.tree.raw().edits().map(|(k, v)| (k.clone(), v.clone())).collect();
@@ -75,7 +76,7 @@ impl Remains {
                     offset..end.ok_or_else(|| Error::corrupt("an extent is out of range"))?;
                 files.pieces.put(ino, Piece::new(range, view.cut, Some(Blob::chunked(extent))));
             }
-            view.add_orphan(ino, Orphan { files, bytes, linkable });
+            view.add_orphan(ino, Orphan::new(files, bytes, linkable));
         }
         Ok(view)
     }

@@ -8,9 +8,15 @@ use forklog_tree::Chunks;
 
 use crate::budget::Budget;
 
+/// What each workspace may hold of each budget, however full the host is.
+const UNSAVED_ALLOWANCE_BYTES: u64 = 64 << 10;
+const ORPHAN_ALLOWANCE_BYTES: u64 = 1 << 20;
+const REQUEST_ALLOWANCE_BYTES: u64 = 64 << 20;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// The memory for unsaved changes, across all workspaces. Past it, writers wait.
+    /// The memory for unsaved changes, across all workspaces. Past it, writers wait. Open files
+    /// with no name get half as much besides, and requests that wait get twice as much.
     pub memory_bytes: u64,
     /// How much the file data of a workspace may grow under one lease.
     pub quota_bytes: u64,
@@ -28,13 +34,23 @@ pub struct Resources {
     pub(crate) env: Env,
     pub(crate) limits: Limits,
     pub(crate) budget: Arc<Budget>,
+    pub(crate) orphan_budget: Arc<Budget>,
+    pub(crate) request_budget: Arc<Budget>,
     chunks: Chunks,
     servers: Servers,
 }
 
 impl Resources {
     pub fn new(env: Env, chunks: Chunks, servers: Servers, limits: Limits) -> Arc<Self> {
-        Arc::new(Self { env, limits, budget: Budget::new(limits.memory_bytes), chunks, servers })
+        Arc::new(Self {
+            env,
+            limits,
+            budget: Budget::new(limits.memory_bytes, UNSAVED_ALLOWANCE_BYTES),
+            orphan_budget: Budget::new(limits.memory_bytes / 2, ORPHAN_ALLOWANCE_BYTES),
+            request_budget: Budget::new(limits.memory_bytes * 2, REQUEST_ALLOWANCE_BYTES),
+            chunks,
+            servers,
+        })
     }
 
     pub fn chunks(&self) -> &Chunks {

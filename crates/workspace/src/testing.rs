@@ -7,7 +7,7 @@ use bytes::Bytes;
 use forklog_core::{
     Change, ChunkRef, Env, Epoch, Error, LeaseId, Position, Result, SessionId, Snapshot,
 };
-use forklog_protocol::api::Owner;
+use forklog_protocol::api::{Fsync, Owner};
 use forklog_protocol::node::{Append, ConfirmLease, Files, Fold, Grant, Release};
 use forklog_protocol::{Address, Call, Net, Servers, Transport};
 use forklog_tree::testing::{MemoryPacks, store_files, upload};
@@ -61,7 +61,8 @@ impl FakeSession {
         (log.epoch, log.is_held) = (log.epoch.next(), true);
         let upload = upload(log.epoch.0 as u32 + 1);
         let session = SessionId { family: upload.family, number: 1 };
-        let files = Files { snapshot, owner: None, base: self.base, written_on: None };
+        let files =
+            Files { snapshot, owner: None, fsync: Fsync::Wait, base: self.base, written_on: None };
         Grant { lease: LeaseId { session, epoch: log.epoch }, upload, position, files }
     }
 

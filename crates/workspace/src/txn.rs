@@ -1,6 +1,5 @@
 //! Planning a change. A plan may wait for the store, fail or be dropped, and changes nothing.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,9 +9,6 @@ use forklog_tree::{Entry, Ino, Inode, Key, Kind, Numbering};
 use crate::fault::{Outcome, ensure};
 use crate::view::{Step, View};
 use crate::{Errno, FsResult, Limits};
-
-/// Keeps what open but unlinked files take, apart from their data, to about 75 MiB.
-const ORPHAN_PIECES_MAX: usize = 1 << 18;
 
 /// A store to a mapped page cannot be refused, so it may double the quota, by this much at most.
 const OVERDRAFT_BYTES_MAX: u64 = 1 << 30;
@@ -153,7 +149,8 @@ impl<'a> Txn<'a> {
         data: &'a [u8],
     ) -> Outcome<()> {
         let end = offset + data.len() as u64;
-        let added = data.len() as u64 - self.replaced(ino, inode, offset..end).await?;
+        let added =
+            data.len() as u64 - self.view.files_of(ino).allocated(ino, inode, offset..end).await?;
         self.grow(ino, added as i64)?;
         inode.allocated += added;
         self.push(Step::Write { ino, offset, data });
@@ -161,22 +158,15 @@ impl<'a> Txn<'a> {
         Ok(())
     }
 
-    /// Makes `range` a hole, and leaves it to the caller to store `inode`.
-    pub async fn punch(&mut self, ino: Ino, inode: &mut Inode, range: Range<u64>) -> Outcome<()> {
-        let freed = self.replaced(ino, inode, range.clone()).await?;
+    /// Drops the data from `size` on, and leaves it to the caller to resize and store `inode`.
+    pub async fn truncate(&mut self, ino: Ino, inode: &mut Inode, size: u64) -> Outcome<()> {
+        let freed = self.view.files_of(ino).allocated(ino, inode, size..inode.size).await?;
         if freed > 0 {
             self.grow(ino, -(freed as i64))?;
             inode.allocated = inode.allocated.saturating_sub(freed);
-            self.push(Step::Punch { ino, range });
+            self.push(Step::Truncate { ino, size });
         }
         Ok(())
-    }
-
-    /// How many bytes a new piece over `range` would hide.
-    async fn replaced(&self, ino: Ino, inode: &Inode, range: Range<u64>) -> Outcome<u64> {
-        let is_crowded = self.view.orphan_pieces >= ORPHAN_PIECES_MAX && self.view.is_orphan(ino);
-        ensure(!is_crowded || (range.start == 0 && range.end >= inode.size), Errno::NOSPC)?;
-        Ok(self.view.files_of(ino).allocated(ino, inode, range).await?)
     }
 
     fn set_name(&mut self, dir: Ino, name: &[u8], ino: Ino, entry: Option<Entry>) {

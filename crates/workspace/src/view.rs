@@ -1,15 +1,15 @@
 //! Everything that a workspace shows at one moment.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_tree::{Ino, Key, Layered, Map, Tree};
+use forklog_tree::{Ino, Key, Tree};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::blob::Blob;
 use crate::files::{Files, edits_since};
+use crate::orphan::Orphan;
 use crate::pieces::{Cut, Piece, WHOLE_FILE};
 
 /// What an unsaved key takes in memory besides its bytes.
@@ -35,8 +35,8 @@ pub struct View {
     pub last_number: u64,
     /// How much the files have grown under this lease, with orphans counted.
     pub growth: Growth,
-    /// How many pieces orphans have. No save frees those.
-    pub orphan_pieces: usize,
+    /// The memory that orphans take, apart from data that is still to be uploaded.
+    pub orphan_bytes: usize,
     edit_bytes: usize,
 }
 
@@ -44,16 +44,6 @@ pub struct View {
 pub struct Growth {
     pub bytes: i64,
     pub inodes: i64,
-}
-
-/// An inode with no name, which lives until the kernel forgets it.
-#[derive(Clone)]
-pub struct Orphan {
-    pub files: Files,
-    /// What it counts for in the quota.
-    pub bytes: i64,
-    /// It was made without a name, and may yet get one.
-    pub linkable: bool,
 }
 
 /// One part of a change. A change that has been planned cannot fail.
@@ -64,9 +54,10 @@ pub enum Step<'a> {
         offset: u64,
         data: &'a [u8],
     },
-    Punch {
+    /// Makes a hole of everything from `size` on.
+    Truncate {
         ino: Ino,
-        range: Range<u64>,
+        size: u64,
     },
     /// An inode's data and xattrs take this many more bytes.
     Grew(Ino, i64),
@@ -96,7 +87,7 @@ impl View {
             closed: false,
             last_number: 0,
             growth: Growth::default(),
-            orphan_pieces: 0,
+            orphan_bytes: 0,
             edit_bytes: 0,
         }
     }
@@ -122,24 +113,23 @@ impl View {
     pub fn apply(&mut self, step: Step<'_>, keep: impl FnOnce(&[u8], Cut) -> Arc<Blob>) {
         let cut = self.cut;
         match step {
-            Step::Set(key, value) => match self.orphan_mut(key.ino()) {
-                Some(orphan) => orphan.files.tree.raw_mut().set(key.encode(), value),
-                None => self.set_live(key.encode(), value),
-            },
+            Step::Set(key, value) if self.is_orphan(key.ino()) => {
+                self.edit_orphan(key.ino(), |orphan| orphan.set(&key, value));
+            }
+            Step::Set(key, value) => self.set_live(key.encode(), value),
             Step::Write { ino, offset, data } => self.edit_data(ino, |files| {
                 if !files.pieces.write_in_place(ino, offset, data, cut) {
                     let range = offset..offset + data.len() as u64;
                     files.pieces.put(ino, Piece::new(range, cut, Some(keep(data, cut))));
                 }
             }),
-            Step::Punch { ino, range } => {
-                self.edit_data(ino, |files| files.pieces.put(ino, Piece::new(range, cut, None)));
+            Step::Truncate { ino, size } => {
+                let hole = Piece::new(size..WHOLE_FILE.end, cut, None);
+                self.edit_data(ino, |files| files.pieces.put(ino, hole));
             }
             Step::Grew(ino, bytes) => {
                 self.growth.bytes += bytes;
-                if let Some(orphan) = self.orphan_mut(ino) {
-                    orphan.bytes += bytes;
-                }
+                self.edit_orphan(ino, |orphan| orphan.bytes += bytes);
             }
             Step::Linked(names) => self.growth.inodes += names,
             Step::MadeInode { number } => {
@@ -147,10 +137,21 @@ impl View {
                 self.growth.inodes += 1;
             }
             Step::Orphan { ino, keys, bytes, linkable } => {
-                let files = self.detach(ino, keys, bytes > 0);
-                self.add_orphan(ino, Orphan { files, bytes, linkable });
+                let files = self.detach(ino, &keys, bytes > 0);
+                self.add_orphan(ino, Orphan::new(files, bytes, linkable));
             }
             Step::Adopt(ino) => self.adopt(ino),
+        }
+    }
+
+    /// Whether `step` makes an orphan, or may add to the memory that one takes.
+    pub fn grows_orphans(&self, step: &Step<'_>) -> bool {
+        match step {
+            Step::Orphan { .. } => true,
+            Step::Write { ino, .. } | Step::Set(Key::Xattr { ino, .. }, Some(_)) => {
+                self.is_orphan(*ino)
+            }
+            _ => false,
         }
     }
 
@@ -159,7 +160,7 @@ impl View {
     }
 
     pub fn add_orphan(&mut self, ino: Ino, orphan: Orphan) {
-        self.orphan_pieces += orphan.files.pieces.len();
+        self.orphan_bytes += orphan.memory_bytes();
         self.orphans.insert(ino, Arc::new(orphan));
     }
 
@@ -206,24 +207,19 @@ impl View {
     }
 
     fn edit_data(&mut self, ino: Ino, edit: impl FnOnce(&mut Files)) {
-        let Some(orphan) = self.orphan_mut(ino) else { return edit(&mut self.live) };
-        let before = orphan.files.pieces.len();
-        edit(&mut orphan.files);
-        let after = orphan.files.pieces.len();
-        self.orphan_pieces = self.orphan_pieces + after - before;
+        match self.is_orphan(ino) {
+            true => self.edit_orphan(ino, |orphan| edit(&mut orphan.files)),
+            false => edit(&mut self.live),
+        }
     }
 
-    fn detach(&mut self, ino: Ino, keys: Vec<(Bytes, Bytes)>, has_data: bool) -> Files {
-        let mut own = Layered::new(Map::empty(self.live.saved.chunks().clone()));
-        for (key, value) in keys {
-            own.set(key.clone(), Some(value));
-            self.set_live(key, None);
-        }
+    fn detach(&mut self, ino: Ino, keys: &[(Bytes, Bytes)], has_data: bool) -> Files {
+        keys.iter().for_each(|(key, _)| self.set_live(key.clone(), None));
         let pieces = self.live.pieces.take(ino);
         if has_data || pieces.len() > 0 {
             self.live.pieces.put(ino, Piece::new(WHOLE_FILE, self.cut, None));
         }
-        Files { saved: self.live.saved.clone(), tree: own.into(), pieces }
+        Orphan::files(ino, keys, pieces, &self.live.saved)
     }
 
     /// A linkable orphan was never saved, so its own keys and pieces are all there is to it.
@@ -241,13 +237,20 @@ impl View {
 
     fn remove_orphan(&mut self, ino: Ino) -> Option<Arc<Orphan>> {
         let orphan = self.orphans.remove(&ino)?;
-        self.orphan_pieces -= orphan.files.pieces.len();
+        self.orphan_bytes -= orphan.memory_bytes();
         Some(orphan)
     }
 
-    fn orphan_mut(&mut self, ino: Ino) -> Option<&mut Orphan> {
+    /// Does nothing unless `ino` is an orphan.
+    fn edit_orphan(&mut self, ino: Ino, edit: impl FnOnce(&mut Orphan)) {
         // Looking first keeps the usual miss from copying shared nodes.
-        self.is_orphan(ino).then(|| self.orphans.get_mut(&ino).map(Arc::make_mut))?
+        if self.is_orphan(ino)
+            && let Some(orphan) = self.orphans.get_mut(&ino).map(Arc::make_mut)
+        {
+            self.orphan_bytes -= orphan.memory_bytes();
+            edit(orphan);
+            self.orphan_bytes += orphan.memory_bytes();
+        }
     }
 }
 

@@ -2,9 +2,10 @@
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
-use forklog_protocol::api::Owner;
+use forklog_protocol::api::{Fsync, Owner};
 use forklog_protocol::node::Grant;
 use forklog_tree::{Ino, Tree};
 use futures::FutureExt;
@@ -16,8 +17,8 @@ use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing};
 use crate::read_ahead::Streams;
 use crate::save::{Purpose, Saver, Touches};
 use crate::txn::{Plan, Txn};
-use crate::view::View;
-use crate::{Errno, FsResult, LastSave, Limits, Mounted, Remains, Resources, Space};
+use crate::view::{Step, View};
+use crate::{Charge, Errno, FsResult, LastSave, Limits, Mounted, Remains, Resources, Space};
 
 /// The files of one lease. Clones share them.
 ///
@@ -159,8 +160,19 @@ impl Workspace {
     }
 
     /// Saves for a program. The kernel holds locks meanwhile, so stale pages are left to the mount.
-    pub async fn fsync(&self) -> FsResult<()> {
+    pub async fn syncfs(&self) -> FsResult<()> {
         self.save_for(Purpose::Sync).await.map(drop).or(Err(Errno::IO))
+    }
+
+    /// As [`syncfs`](Self::syncfs), unless the lease was taken with [`Fsync::Background`].
+    pub async fn fsync(&self) -> FsResult<()> {
+        match &self.saver {
+            // After the last cut no save can follow, so only waiting tells whether all is saved.
+            Some(saver) if saver.fsync == Fsync::Background && !self.shared.view().closed => {
+                self.check_alive().map(|()| saver.cut_within(Duration::ZERO))
+            }
+            _ => self.syncfs().await,
+        }
     }
 
     /// Saves for the last time. Every change is either in that save or fails with `EROFS`, and a
@@ -200,9 +212,16 @@ impl Workspace {
     /// The kernel no longer knows `ino`, so it can go if it has no name.
     pub fn forget(&self, ino: u64) {
         let ino = Ino(ino);
-        if self.shared.view.read().is_orphan(ino) {
-            self.shared.edit(|view| view.forget(ino));
+        let is_orphan = self.shared.view.read().is_orphan(ino);
+        if is_orphan && let Some(saver) = &self.saver {
+            saver.forget(ino);
         }
+    }
+
+    /// Charges for a request that the mount keeps in memory while it waits.
+    pub fn charge_request(&self, bytes: usize) -> FsResult<Charge> {
+        let account = &self.saver.as_ref().ok_or(Errno::ROFS)?.request_account;
+        ensure(account.has_room(), Errno::NOMEM).map(|()| account.charge(bytes))
     }
 
     async fn save_as_shown(&self, purpose: Purpose) -> Result<Position> {
@@ -256,7 +275,7 @@ impl Workspace {
             let view = self.shared.view();
             let mut planned = plan(begin(view.clone())).await;
             if planned.is_ok() {
-                let _turn = self.shared.turn.lock().await;
+                let turn = self.shared.turn.lock().await;
                 if saver.is_frozen() {
                     self.check_alive()?;
                     continue;
@@ -267,6 +286,11 @@ impl Workspace {
                 drop(view);
                 if let Ok(Plan { steps, answer }) = planned {
                     self.check_alive()?;
+                    if !saver.has_room_for_orphans(touches) && self.grows_orphans(&steps) {
+                        drop(turn);
+                        Box::pin(saver.await_room_for_orphans(touches)).await?;
+                        continue;
+                    }
                     return saver.apply(steps).map(|()| answer);
                 }
             }
@@ -287,6 +311,11 @@ impl Workspace {
         if let Some(saver) = &self.saver {
             saver.pass_gate(Touches::Metadata).await;
         }
+    }
+
+    fn grows_orphans(&self, steps: &[Step<'_>]) -> bool {
+        let view = self.shared.view.read();
+        steps.iter().any(|step| view.grows_orphans(step))
     }
 
     fn check_alive(&self) -> FsResult<()> {

@@ -18,7 +18,7 @@ from ._config import StrPath, find_endpoint
 from ._servers import Series, Servers, new_series
 from .errors import ForklogError, Held, Invalid, Unavailable
 from .models import Point
-from .workspace import AsyncWorkspace, AsyncWorkspaces
+from .workspace import AsyncWorkspace, AsyncWorkspaces, Fsync
 
 At = str | Point
 """`S`, `S@saved`, `S@POSITION` or a `Point`. Where files are only read, also a base."""
@@ -130,26 +130,28 @@ class AsyncClient:
         takeover: bool = False,
         wait: bool = False,
         owner: tuple[int, int] | None = None,
+        fsync: Fsync = "wait",
         key: str | None = None,
     ) -> AsyncWorkspace:
         """Takes the lease and mounts on `host`, which may be `"any"`, or else on this machine.
 
         Raises `Held` while a live holder exists, unless told to `wait` for it or to fence it with
-        `takeover`. `owner` is the user and group that the files appear to belong to.
+        `takeover`. `owner` is the user and group that the files appear to belong to. With
+        `fsync="background"`, a program's `fsync` starts a save and does not wait for it.
         """
         body = {
             "session": session,
             "host": host,
             "machine": None if host else socket.gethostname(),
             "takeover": takeover,
-            "owner": _owner(owner),
+            **_mounting(owner, fsync),
             "key": _or_fresh(key),
         }
         deadline = time.monotonic() + self._servers.timeout
         while True:
             try:
                 resumed = models.Resumed(**await self._call("resume", body))
-                return AsyncWorkspace(self, resumed, owner)
+                return AsyncWorkspace(self, resumed, owner, fsync)
             except Held:
                 if not wait or time.monotonic() >= deadline:
                     raise
@@ -181,13 +183,16 @@ class AsyncClient:
         *,
         hosts: Sequence[str] = (),
         owner: tuple[int, int] | None = None,
+        fsync: Fsync = "wait",
         labels: Labels | None = None,
         key: str | None = None,
     ) -> AsyncWorkspaces:
         """Forks and mounts in one call: on `hosts` in turn, or else where the cluster chooses."""
-        body = {**_forking(at, count, labels, key), "hosts": _list(hosts), "owner": _owner(owner)}
+        body = {**_forking(at, count, labels, key), **_mounting(owner, fsync)}
+        body["hosts"] = _list(hosts)
         reply = await self._call_saving("spawn", body, at)
-        children = [AsyncWorkspace(self, models.Resumed(**it), owner) for it in reply["children"]]
+        mounts = [models.Resumed(**child) for child in reply["children"]]
+        children = [AsyncWorkspace(self, mount, owner, fsync) for mount in mounts]
         parent = Point(session=reply["parent"], position=reply["position"])
         return AsyncWorkspaces(self, parent, children)
 
@@ -390,8 +395,8 @@ def _forking(at: At, count: int, labels: Labels | None, key: str | None) -> dict
     return {"from": str(at), "count": count, "labels": dict(labels or {}), "key": _or_fresh(key)}
 
 
-def _owner(owner: tuple[int, int] | None) -> dict[str, int] | None:
-    return None if owner is None else {"uid": owner[0], "gid": owner[1]}
+def _mounting(owner: tuple[int, int] | None, fsync: Fsync) -> dict[str, Any]:
+    return {"owner": None if owner is None else {"uid": owner[0], "gid": owner[1]}, "fsync": fsync}
 
 
 def _list(texts: Sequence[str]) -> list[str]:

@@ -10,7 +10,7 @@ import signal
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from subprocess import CompletedProcess
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING, Literal, Self
 
 from ._config import StrPath
 from .errors import ForklogError, Invalid
@@ -18,6 +18,8 @@ from .models import Point, Resumed
 
 if TYPE_CHECKING:
     from .client import AsyncClient
+
+Fsync = Literal["wait", "background"]
 
 
 class Mount:
@@ -66,10 +68,13 @@ class _Pausing:
 
 
 class AsyncWorkspace(Mount, _Pausing):
-    def __init__(self, client: AsyncClient, resumed: Resumed, owner: tuple[int, int] | None):
+    def __init__(
+        self, client: AsyncClient, resumed: Resumed, owner: tuple[int, int] | None, fsync: Fsync
+    ) -> None:
         super().__init__(resumed)
         self.resumed = resumed
         self.owner = owner
+        self.fsync = fsync
         self._client = client
 
     async def run(
@@ -127,7 +132,9 @@ class AsyncWorkspaces(_Pausing):
     async def take_over(self, index: int, *, host: str | None = None) -> AsyncWorkspace:
         """Replaces a preempted child with a new mount of what it last saved."""
         lost = self._children[index]
-        moved = await self._client.resume(lost.session, host=host, takeover=True, owner=lost.owner)
+        moved = await self._client.resume(
+            lost.session, host=host, takeover=True, owner=lost.owner, fsync=lost.fsync
+        )
         self._children[index] = moved
         return moved
 

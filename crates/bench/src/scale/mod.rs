@@ -15,7 +15,7 @@ use forklog_cluster::Options;
 use forklog_core::limits::FORK_COUNT_MAX;
 use forklog_core::{BaseId, Result};
 use forklog_net::{ListenArgs, Listener, Role};
-use forklog_protocol::api::{Spawn, Spawned};
+use forklog_protocol::api::{Fsync, Spawn, Spawned};
 use forklog_store::StoreArgs;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
@@ -233,6 +233,7 @@ async fn storm(
             count: FORKS as u32,
             hosts: fleet.names.sample(rng, HOSTS_PER_FORK).cloned().collect(),
             owner: None,
+            fsync: Fsync::Wait,
             labels: Default::default(),
             key: fresh_key(),
         };

@@ -11,7 +11,7 @@ use forklog_cluster::LocalCluster;
 use forklog_core::retry::retry;
 use forklog_core::{BaseId, Condition, ErrorKind, LeaseId, Result, Store};
 use forklog_protocol::Wire;
-use forklog_protocol::api::{At, Resumed, Spawn, When};
+use forklog_protocol::api::{At, Fsync, Resumed, Spawn, When};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -101,6 +101,7 @@ impl Side for Forklog<'_> {
             count: FORKS as u32,
             hosts: Vec::new(),
             owner: None,
+            fsync: Fsync::Wait,
             labels: Default::default(),
             key: fresh_key(),
         };

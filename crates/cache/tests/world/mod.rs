@@ -17,6 +17,7 @@ use forklog_core::{
     ChunkHash, ChunkRef, Condition, Error, Freshness, Listed, Object, PackId, Packs, PutOutcome,
     Result, Snapshot, Store,
 };
+use forklog_protocol::api::Fsync;
 use forklog_protocol::node::Files;
 use forklog_protocol::{Address, Caller, Incoming, Net, Router, Transport};
 use parking_lot::Mutex;
@@ -52,6 +53,7 @@ pub fn files(root: PackId, base: PackId, written_on: Option<usize>) -> Files {
     Files {
         snapshot: Snapshot::of_root(chunk(root, 0, 1)),
         owner: None,
+        fsync: Fsync::Wait,
         base: chunk(base, 0, 1),
         written_on: written_on.map(address),
     }

@@ -7,7 +7,7 @@ use std::time::Instant;
 use forklog_client::{Client, Import, fresh_key, latest};
 use forklog_cluster::{LocalCluster, Options, Profile};
 use forklog_core::{Error, Result, SessionId};
-use forklog_protocol::api::{Owner, Resumed, Spawn};
+use forklog_protocol::api::{Fsync, Owner, Resumed, Spawn};
 use forklog_tree::GitOwner;
 use futures::future::try_join_all;
 use serde_json::{Value, json};
@@ -106,6 +106,7 @@ impl Demo {
             count: CHILDREN,
             hosts: cluster.hosts().split_off(1),
             owner: None,
+            fsync: Fsync::Wait,
             labels: Default::default(),
             key: fresh_key(),
         };

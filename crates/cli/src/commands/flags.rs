@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use forklog_core::{Error, Result};
-use forklog_protocol::api::Owner;
+use forklog_protocol::api::{Fsync, Owner};
 
 #[derive(clap::Args)]
 pub struct Key {
@@ -56,6 +57,11 @@ pub fn owner(text: &str) -> Result<Owner, &'static str> {
     let id = |text: &str| text.parse().ok().filter(|id| *id != u32::MAX);
     let parse = |(uid, gid)| Some(Owner { uid: id(uid)?, gid: id(gid)? });
     text.split_once(':').and_then(parse).ok_or("write it as two numbers, such as 1000:1000")
+}
+
+pub fn fsync() -> impl TypedValueParser<Value = Fsync> {
+    PossibleValuesParser::new(["wait", "background"])
+        .map(|name| if name == "wait" { Fsync::Wait } else { Fsync::Background })
 }
 
 pub fn own_user() -> Owner {

@@ -4,10 +4,10 @@ use std::path::PathBuf;
 
 use forklog_client::{Client, find_mount};
 use forklog_core::{Error, LeaseId, Position, Result, SessionId};
-use forklog_protocol::api::{At, Create, Fork, Owner, Resume, Resumed, Spawn, Trim};
+use forklog_protocol::api::{At, Create, Fork, Fsync, Owner, Resume, Resumed, Spawn, Trim};
 
 use super::delete::DeleteArgs;
-use super::flags::{Key, Labels, owner};
+use super::flags::{Key, Labels, fsync, owner};
 use crate::context::Context;
 use crate::report::Report;
 
@@ -65,6 +65,9 @@ pub struct ResumeArgs {
     /// Show the files as owned by this user and group
     #[arg(long, value_name = "UID:GID", value_parser = owner)]
     owner: Option<Owner>,
+    /// Whether a program's `fsync` waits for a save or only starts one
+    #[arg(long, value_name = "MODE", value_parser = fsync(), default_value = "wait")]
+    fsync: Fsync,
 }
 
 #[derive(clap::Args)]
@@ -91,6 +94,9 @@ pub struct ForkArgs {
     /// Show their files as owned by this user and group
     #[arg(long, value_name = "UID:GID", value_parser = owner, requires = "resume")]
     owner: Option<Owner>,
+    /// Whether a program's `fsync` waits for a save or only starts one
+    #[arg(long, value_name = "MODE", value_parser = fsync(), default_value = "wait", requires = "resume")]
+    fsync: Fsync,
     #[command(flatten)]
     labels: Labels,
     #[command(flatten)]
@@ -152,14 +158,15 @@ impl ResumeArgs {
         gives_up: impl Fn() -> bool,
     ) -> Result<Resumed> {
         let plain = Client::resume_call(self.session, self.host.as_deref());
-        let call = Resume { takeover: self.takeover, owner: self.owner, key, ..plain };
+        let call =
+            Resume { takeover: self.takeover, owner: self.owner, fsync: self.fsync, key, ..plain };
         client.call_when_free(&call, || !self.wait || gives_up()).await
     }
 }
 
 impl ForkArgs {
     async fn fork(self, client: &Client) -> Result<Report> {
-        let Self { from, count, resume, host: hosts, owner, labels, key } = self;
+        let Self { from, count, resume, host: hosts, owner, fsync, labels, key } = self;
         let labels = labels.into_map()?;
         let fork = async |key| {
             if !resume {
@@ -167,7 +174,7 @@ impl ForkArgs {
                 let forked = client.call_saving(&call, from.session).await?;
                 return Ok(Report::lines(&forked, &forked.children));
             }
-            let call = Spawn { from, count, hosts, owner, labels, key };
+            let call = Spawn { from, count, hosts, owner, fsync, labels, key };
             let spawned = client.call_saving(&call, from.session).await?;
             let line = |it: &Resumed| format!("{} {} {}", it.session, it.host, it.path);
             Ok(Report::lines(&spawned, spawned.children.iter().map(line)))

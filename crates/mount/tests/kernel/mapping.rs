@@ -58,6 +58,16 @@ impl Program {
         }
     }
 
+    /// Returns once `run` has. Dropping a file's pages would hang on older kernels if this process had
+    /// the file open, since the child that does it closes its copies of our descriptors.
+    pub fn run(run: impl FnOnce()) {
+        let program = Self::start(|report| {
+            let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(run));
+            report.store(1 + u64::from(outcome.is_err()), Ordering::SeqCst);
+        });
+        assert_eq!(program.report(), 1, "the program failed");
+    }
+
     pub fn report(&self) -> u64 {
         self.report.load(Ordering::SeqCst)
     }

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Env, Epoch, LeaseId, Position, Result, SessionId, Snapshot};
 use forklog_mount::{Fuse, MountArgs, release_new_thread};
-use forklog_protocol::api::Owner;
+use forklog_protocol::api::{Fsync, Owner};
 use forklog_protocol::node::{Append, Files, Fold, Grant};
 use forklog_protocol::{Address, Caller, Incoming, Net, Router, Servers, Transport};
 use forklog_tree::testing::{MemoryPacks, store_files, upload};
@@ -70,7 +70,13 @@ impl Rig {
         let session = SessionId { family: upload.family, number: upload.number };
         let lease = LeaseId { session, epoch: Epoch(1) };
         let saved = Arc::new(Mutex::new(snapshot.clone()));
-        let files = Files { snapshot, owner: Some(owner), base: self.base, written_on: None };
+        let files = Files {
+            snapshot,
+            owner: Some(owner),
+            fsync: Fsync::Wait,
+            base: self.base,
+            written_on: None,
+        };
         let grant = Grant { lease, upload, position: Position(0), files };
         let resources =
             Resources::new(Env::real(), self.packs.chunks(), server(&saved), self.limits);

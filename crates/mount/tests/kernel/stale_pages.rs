@@ -35,7 +35,7 @@ fn a_killed_write_does_not_show_after_any_kind_of_save() {
     let session = rig.mount_base();
     let path = session.path.join("file");
     let mapping = Mapping::new(&path);
-    let fsync = |name| File::open(session.path.join(name)).unwrap().sync_all().unwrap();
+    let fsync = |name| Program::run(|| open(&session.path.join(name), 0).sync_all().unwrap());
     let saves: [&dyn Fn(); 3] = [&|| fsync("file"), &|| fsync("other"), &|| drop(session.save())];
     for save in saves.repeat(2) {
         kill_a_write(&rig, &session, &path, &mapping);
@@ -52,9 +52,8 @@ fn dropping_the_pages_of_a_file_changes_nothing_else_and_lets_it_go() {
     let [path, tool] = ["file", "tool"].map(|name| session.path.join(name));
     let free = || rustix::fs::statvfs(&session.path).unwrap().f_bfree;
     let (mapping, free_before) = (Mapping::new(&path), free());
-    let mut writing = open(&tool, 0);
-    writing.set_permissions(PermissionsExt::from_mode(0o4755)).unwrap();
-    std::io::Write::write_all(&mut writing, &[1; 8 * PAGE]).unwrap();
+    fs::write(&tool, [1; 8 * PAGE]).unwrap();
+    fs::set_permissions(&tool, PermissionsExt::from_mode(0o4755)).unwrap();
     let attributes = || fs::metadata(&tool).map(|it| (it.mode(), it.ctime(), it.ctime_nsec()));
     let before = attributes().unwrap();
 
@@ -62,7 +61,6 @@ fn dropping_the_pages_of_a_file_changes_nothing_else_and_lets_it_go() {
     session.save();
     assert_eq!(attributes().unwrap(), before);
     assert_eq!(fs::read_dir(&session.path).unwrap().count(), 2);
-    drop(writing);
     fs::remove_file(&tool).unwrap();
     wait_until("its space is free", || free() == free_before);
 }
@@ -73,11 +71,13 @@ fn a_refused_write_does_not_show() {
     rig.limits.quota_bytes = 0;
     let session = rig.mount_base();
     let path = session.path.join("file");
-    let file = File::create_new(&path).unwrap();
-    file.set_len(PAGE as u64).unwrap();
+    File::create_new(&path).unwrap().set_len(PAGE as u64).unwrap();
     let mapping = Mapping::new(&path);
     mapping.load(0..1);
-    assert_eq!(file.write_at(b"refused", 0).unwrap_err().raw_os_error(), Some(libc::EDQUOT));
+    Program::run(|| {
+        let refusal = open(&path, 0).write_at(b"refused", 0).unwrap_err();
+        assert_eq!(refusal.raw_os_error(), Some(libc::EDQUOT));
+    });
     session.save();
     assert_eq!(mapping.load(0..PAGE), [0; PAGE]);
     assert_eq!(fs::read(&path).unwrap(), [0; PAGE]);
@@ -97,7 +97,7 @@ fn a_store_past_the_end_is_saved_as_it_shows_once_the_file_grows() {
         let mapping = Mapping::new(&path);
         mapping.store(100, b"past");
         session.save();
-        grow(&open(&path, 0));
+        Program::run(|| grow(&open(&path, 0)));
         session.save();
         assert_eq!(fs::read(&path).unwrap(), session.saved_file("file").unwrap());
     }

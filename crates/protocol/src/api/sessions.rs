@@ -36,6 +36,24 @@ pub struct Owner {
     pub gid: u32,
 }
 
+/// What a program's `fsync` does. `syncfs`, `sync`, `pause` and `fork` wait for a save either way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Fsync {
+    /// It saves, and returns once that is done.
+    #[default]
+    Wait,
+    /// It starts a save, and returns at once.
+    Background,
+}
+
+impl Fsync {
+    /// Leaving the default out of a request keeps its hash, by which stored keys are matched.
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// Takes the lease and mounts the session.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -50,6 +68,8 @@ pub struct Resume {
     #[serde(default)]
     pub takeover: bool,
     pub owner: Option<Owner>,
+    #[serde(default, skip_serializing_if = "Fsync::is_default")]
+    pub fsync: Fsync,
     pub key: String,
 }
 call!(Resume => Resumed, "resume", Json, Write, |c| [c.session.family]);
@@ -117,6 +137,8 @@ pub struct Spawn {
     #[serde(default)]
     pub hosts: Vec<String>,
     pub owner: Option<Owner>,
+    #[serde(default, skip_serializing_if = "Fsync::is_default")]
+    pub fsync: Fsync,
     #[serde(default)]
     pub labels: Labels,
     pub key: String,

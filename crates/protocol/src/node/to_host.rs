@@ -4,7 +4,7 @@ use forklog_core::{ChunkRef, LeaseId, Position, Snapshot, UploadId};
 use serde::{Deserialize, Serialize};
 
 use super::{Heartbeat, HostRun};
-use crate::api::Owner;
+use crate::api::{Fsync, Owner};
 use crate::{Address, call};
 
 /// What a committed acquire gives its holder.
@@ -26,6 +26,7 @@ pub struct Files {
     pub base: ChunkRef,
     /// The host that wrote this state, and probably still has it cached.
     pub written_on: Option<Address>,
+    pub fsync: Fsync,
 }
 
 /// Sent while an acquire commits, so that the host can fetch ahead. It grants nothing.

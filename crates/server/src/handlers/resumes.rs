@@ -27,7 +27,7 @@ async fn resume(led: Arc<Led>, call: Resume, attempt: Attempt) -> Result<Resumed
         (None, Some(machine)) => Wanted::Machine(machine),
         (None, None) => Wanted::Anywhere,
     };
-    let request = Request::new(&led, keyed, attempt, wanted, call.owner).await;
+    let request = Request::new(&led, keyed, attempt, wanted, call.owner, call.fsync).await;
     let _flight = led.flights.enter(&keyed).await?;
     let _admitted = led.node.mounts.admit(1).await?;
 
@@ -60,7 +60,7 @@ async fn spawn(led: Arc<Led>, call: Spawn, attempt: Attempt) -> Result<Spawned> 
     let parent = call.from.session;
     let keyed = Keyed::new(Scope::Session(parent), &call.key, &call)?;
     let wanted = Wanted::hosts(&call.hosts);
-    let request = Request::new(&led, keyed, attempt, wanted, call.owner).await;
+    let request = Request::new(&led, keyed, attempt, wanted, call.owner, call.fsync).await;
     let _flight = led.flights.enter(&keyed).await?;
     led.settle_unless_repeated(&keyed, call.from).await?;
     let _admitted = led.node.mounts.admit(call.count).await?;

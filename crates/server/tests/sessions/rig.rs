@@ -10,6 +10,7 @@ use bytes::Bytes;
 use forklog_client::Client;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, MESSAGE_BYTES_MAX};
 use forklog_core::{Env, Error, ErrorKind, LeaseId, Position, Result, SessionId, Timestamp};
+use forklog_protocol::api::Fsync;
 use forklog_protocol::api::*;
 use forklog_protocol::node::*;
 use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Servers, Transport};
@@ -170,7 +171,15 @@ impl Rig {
 
     pub fn resume(&self, session: SessionId, host: Option<&str>) -> Resume {
         let (host, key) = (host.map(str::to_owned), self.key());
-        Resume { session, host, machine: None, takeover: false, owner: None, key }
+        Resume {
+            session,
+            host,
+            machine: None,
+            takeover: false,
+            owner: None,
+            fsync: Fsync::Wait,
+            key,
+        }
     }
 
     pub fn fork(&self, from: impl ToString, count: u32) -> Fork {
@@ -185,7 +194,7 @@ impl Rig {
     pub fn spawn(&self, from: SessionId, count: u32, hosts: &[&str]) -> Spawn {
         let Fork { from, labels, key, .. } = self.fork(from, count);
         let hosts = hosts.iter().map(|host| host.to_string()).collect();
-        Spawn { from, count, hosts, owner: None, labels, key }
+        Spawn { from, count, hosts, owner: None, fsync: Fsync::Wait, labels, key }
     }
 
     pub fn merge(&self, from: SessionId, into: SessionId) -> Merge {

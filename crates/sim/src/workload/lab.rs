@@ -9,7 +9,7 @@ use bytes::Bytes;
 use forklog_core::retry::FOREVER;
 use forklog_core::{ErrorKind, LeaseId, Position, Result, SessionId};
 use forklog_protocol::api::{
-    At, Delete, Fork, Forked, Point, Resume, Resumed, Show, Spawn, Trim, When,
+    At, Delete, Fork, Forked, Fsync, Point, Resume, Resumed, Show, Spawn, Trim, When,
 };
 use forklog_protocol::{Call, Servers};
 use futures::future::BoxFuture;
@@ -140,6 +140,7 @@ impl Lab {
             machine: None,
             takeover,
             owner: None,
+            fsync: Fsync::Wait,
             key: self.fresh_key(),
         };
         let began = self.now();
@@ -161,7 +162,15 @@ impl Lab {
 
     pub async fn spawn(&self, from: At, count: u32) -> Vec<Resumed> {
         let (hosts, labels) = Default::default();
-        let spawn = Spawn { from, count, hosts, owner: None, labels, key: self.fresh_key() };
+        let spawn = Spawn {
+            from,
+            count,
+            hosts,
+            owner: None,
+            fsync: Fsync::Wait,
+            labels,
+            key: self.fresh_key(),
+        };
         let began = self.now();
         let Some(spawned) = self.call_at(&spawn, from, count).await else { return Vec::new() };
         let children = Vec::from_iter(spawned.children.iter().map(|child| child.session));

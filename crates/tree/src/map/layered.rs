@@ -41,6 +41,14 @@ impl Layered {
         self.edits.iter()
     }
 
+    pub fn edits_in<'a>(
+        &'a self,
+        range: &KeyRange,
+    ) -> impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)> + use<'a> {
+        let end = range.end.clone().map_or(Bound::Unbounded, Bound::Excluded);
+        self.edits.range((Bound::Included(range.start.clone()), end))
+    }
+
     pub fn edit_count(&self) -> usize {
         self.edits.len()
     }

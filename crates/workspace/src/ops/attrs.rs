@@ -42,8 +42,7 @@ impl Workspace {
                 check_is_file(&inode)?;
                 ensure(size <= FILE_BYTES_MAX, Errno::FBIG)?;
                 if size < inode.size {
-                    let cut_off = size..inode.size;
-                    txn.punch(ino, &mut inode, cut_off).await?;
+                    txn.truncate(ino, &mut inode, size).await?;
                 }
                 (inode.size, inode.mtime) = (size, txn.now);
             }

@@ -2,17 +2,18 @@
 
 use std::mem;
 use std::pin::pin;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use forklog_core::{Error, LeaseId, PackId, Position, Result, Snapshot, UploadId};
+use forklog_protocol::api::Fsync;
 use forklog_protocol::node::{ConfirmLease, Grant};
-use forklog_tree::PackWriter;
+use forklog_tree::{Ino, PackWriter};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, RwLock, SetOnce, oneshot, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::{Notify, SetOnce, oneshot, watch};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::gate::{Gate, Touches};
 use super::log::{CALL_PATIENCE, Log};
@@ -32,6 +33,11 @@ const METADATA_BYTES_BEFORE_SAVE: usize = 16 << 20;
 /// The data that a workspace may hold during a flush of mapped pages, whatever the budget says.
 /// Uploading starts by itself well below this, so waiting for it never waits for a cut.
 const FLUSHING_DATA_BYTES: u64 = 4 * AHEAD_BYTES as u64;
+/// How long a change waits for orphans to be forgotten. The kernel does that right after a removal,
+/// unless the file is open.
+const ORPHAN_ROOM_TIMEOUT: Duration = Duration::from_secs(1);
+/// A store to a mapped page cannot be refused, so it may take this much more for orphans.
+const ORPHAN_OVERDRAFT_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
@@ -58,10 +64,14 @@ pub struct Saver {
     pub resources: Arc<Resources>,
     pub lease: LeaseId,
     pub upload: UploadId,
+    pub fsync: Fsync,
     shared: Arc<Shared>,
     uploader: Arc<Uploader>,
     account: Arc<Account>,
     metadata: Mutex<Charge>,
+    orphan_account: Arc<Account>,
+    orphans: Mutex<Charge>,
+    pub request_account: Arc<Account>,
     mount: SetOnce<Weak<dyn Mounted>>,
     expects_mount: AtomicBool,
     gate: Gate,
@@ -70,8 +80,9 @@ pub struct Saver {
     /// Whether mapped pages have come too late for the last cut of all.
     lost_stores: AtomicBool,
     phase: watch::Sender<Phase>,
-    /// Shared by each flush that is not for a cut. None of those could end while frozen.
-    query_flushes: Arc<RwLock<()>>,
+    /// Held by each flush that is not for a cut. None of those could end while frozen.
+    query_flushing: Arc<tokio::sync::Mutex<()>>,
+    query_flushes_begun: AtomicU64,
     agenda: Mutex<Agenda>,
     agenda_changed: Notify,
 }
@@ -85,6 +96,19 @@ struct Agenda {
     waiters: Waiters,
     /// The saving task takes it, and puts it back when it has nothing left to do.
     idle_log: Option<Log>,
+}
+
+impl Agenda {
+    fn add_waiter(&mut self, purpose: Purpose, answer: oneshot::Sender<Saved>) {
+        // Programs that were killed while they waited would pile up during an outage. Sweeping only
+        // a full vector keeps the cost constant.
+        if self.waiters.len() == self.waiters.capacity() {
+            self.waiters
+                .retain(|(purpose, answer)| *purpose != Purpose::Sync || !answer.is_closed());
+            self.waiters.reserve(self.waiters.len());
+        }
+        self.waiters.push((purpose, answer));
+    }
 }
 
 impl Saver {
@@ -102,10 +126,15 @@ impl Saver {
         let servers = resources.servers().clone();
         let log =
             Log::new(grant.lease, position, snapshot, shared.clone(), uploader.clone(), servers);
+        let orphan_account = resources.orphan_budget.account();
         Arc::new(Self {
+            orphans: Mutex::new(orphan_account.charge(shared.view().orphan_bytes)),
+            orphan_account,
+            request_account: resources.request_budget.account(),
             resources,
             lease: grant.lease,
             upload: grant.upload,
+            fsync: grant.files.fsync,
             shared,
             uploader,
             metadata: Mutex::new(account.charge(0)),
@@ -116,7 +145,8 @@ impl Saver {
             saw_stores: AtomicBool::default(),
             lost_stores: AtomicBool::default(),
             phase: watch::Sender::new(Phase::Running),
-            query_flushes: Arc::default(),
+            query_flushing: Arc::default(),
+            query_flushes_begun: AtomicU64::default(),
             agenda: Mutex::new(Agenda {
                 position,
                 due: None,
@@ -156,7 +186,7 @@ impl Saver {
             if !may_fit(&self.shared.view().live) {
                 self.uploader.hurry();
             }
-            self.agenda.lock().waiters.push((purpose, answer));
+            self.agenda.lock().add_waiter(purpose, answer);
             self.cut_now();
         }
         tokio::select! {
@@ -168,7 +198,7 @@ impl Saver {
 
     pub async fn freeze(self: &Arc<Self>) -> Result<LastSave> {
         self.phase.send_replace(Phase::Freezing);
-        drop(self.query_flushes.write().await);
+        drop(self.query_flushing.lock().await);
         let (position, snapshot) = self.save(Purpose::HandOver).await?;
         Ok(LastSave { position, snapshot })
     }
@@ -219,6 +249,7 @@ impl Saver {
                 view.apply(step, |data, cut| self.uploader.keep(data, cut));
             }
             self.metadata.lock().set(view.metadata_bytes());
+            self.orphans.lock().set(view.orphan_bytes);
             Ok::<_, Errno>((view.dirty && !was_dirty, before..view.metadata_bytes()))
         })?;
         if metadata_bytes.start / METADATA_BYTES_BEFORE_SAVE
@@ -232,6 +263,32 @@ impl Saver {
             self.uploader.wrote(written);
         }
         Ok(())
+    }
+
+    pub fn forget(&self, ino: Ino) {
+        self.shared.edit(|view| {
+            view.forget(ino);
+            self.orphans.lock().set(view.orphan_bytes);
+        });
+    }
+
+    pub fn has_room_for_orphans(&self, touches: Touches) -> bool {
+        let overdraft = if touches == Touches::MappedPages { ORPHAN_OVERDRAFT_BYTES } else { 0 };
+        self.orphan_account.has_room_with(overdraft)
+    }
+
+    /// No save makes room for orphans, so this fails unless some are forgotten soon.
+    pub async fn await_room_for_orphans(&self, touches: Touches) -> FsResult<()> {
+        let room = async {
+            loop {
+                let budget_changed = pin!(self.resources.orphan_budget.changed.notified());
+                if self.has_room_for_orphans(touches) {
+                    return;
+                }
+                budget_changed.await;
+            }
+        };
+        timeout(ORPHAN_ROOM_TIMEOUT, room).await.or(Err(Errno::NOSPC))
     }
 
     /// Returns once a change may go ahead, or the workspace has failed.
@@ -290,7 +347,7 @@ impl Saver {
         self.cut_within(Duration::ZERO);
     }
 
-    fn cut_within(self: &Arc<Self>, delay: Duration) {
+    pub fn cut_within(self: &Arc<Self>, delay: Duration) {
         let due = Instant::now() + delay;
         let agenda = &mut *self.agenda.lock();
         agenda.due = Some(agenda.due.map_or(due, |earlier| earlier.min(due)));
@@ -375,9 +432,14 @@ impl Saver {
         Ok(())
     }
 
+    /// Each flush takes two of the host's threads, so queries that overlap share one.
     pub async fn flush_for_query(self: &Arc<Self>) -> Result<()> {
+        let begun = self.query_flushes_begun.load(SeqCst);
         let flushing = loop {
-            let flushing = self.query_flushes.clone().read_owned().await;
+            let flushing = self.query_flushing.clone().lock_owned().await;
+            if self.query_flushes_begun.load(SeqCst) > begun {
+                return Ok(());
+            }
             if *self.phase.borrow() == Phase::Running {
                 break flushing;
             }
@@ -385,6 +447,7 @@ impl Saver {
             self.reach(|phase| *phase == Phase::Running).await;
             self.shared.failure.get().cloned().map_or(Ok(()), Err)?;
         };
+        self.query_flushes_begun.fetch_add(1, SeqCst);
         // The flush goes on if the query is dropped, so its guard must too.
         let saver = self.clone();
         let flush = tokio::spawn(async move { (saver.flush_mapped_pages().await, flushing).0 });

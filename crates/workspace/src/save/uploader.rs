@@ -48,7 +48,13 @@ impl Uploader {
 
     pub fn keep(&self, data: &[u8], cut: Cut) -> Arc<Blob> {
         let blob = Blob::new(data, self.account.charge(0));
-        self.queue.lock().blobs.push_back((cut, Arc::downgrade(&blob)));
+        let blobs = &mut self.queue.lock().blobs;
+        // Overwritten blobs would pile up where no save comes to tidy, as for a file with no name.
+        if blobs.len() == blobs.capacity() {
+            blobs.retain(|(_, blob)| blob.strong_count() > 0);
+            blobs.reserve(blobs.len());
+        }
+        blobs.push_back((cut, Arc::downgrade(&blob)));
         blob
     }
 

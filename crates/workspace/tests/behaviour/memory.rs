@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use forklog_workspace::testing::FakeSession;
-use forklog_workspace::{Limits, Resources};
+use forklog_workspace::{Errno, Limits, Resources, SetAttr, XattrMode};
 use tokio::time::{sleep, timeout};
 
 use crate::saving::MappedFile;
@@ -72,6 +72,78 @@ async fn an_unlinked_file_larger_than_the_budget_stays_readable() {
     }
     assert!(read_all(&workspace, ino).await == data);
     assert_eq!(workspace.save().await.unwrap().0, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_files_with_no_name_are_refused_past_their_share_and_leave_room_for_others() {
+    async fn add_one(
+        workspace: &Workspace,
+        way: usize,
+        n: u64,
+        open: &mut Vec<u64>,
+    ) -> Result<(), Errno> {
+        if way == 0 {
+            open.push(put(workspace, &format!("unlinked-{n}"), b"x").await);
+            return workspace.unlink(ROOT, format!("unlinked-{n}").as_bytes()).await;
+        }
+        if way < 3 || open.is_empty() {
+            open.push(workspace.make_unnamed(ROOT, FILE).await?.ino);
+        }
+        let ino = *open.last().unwrap();
+        match way {
+            1 => Ok(()),
+            2 => workspace.set_xattr(ino, b"user.a", &[1; 60_000], XattrMode::Either).await,
+            _ => workspace.write(ino, 2 * n, b"x", false).await,
+        }
+    }
+
+    // Each of these takes at least this much memory.
+    for (way, bytes) in [4096, 4096, 60_000, 300].into_iter().enumerate() {
+        let session = FakeSession::new(&[]).await;
+        let host = host(&session);
+        let neighbour = Workspace::open(&host, &session.acquire(), OWNER);
+        let greedy = Workspace::open(&host, &session.acquire(), OWNER);
+        let (mut open, mut count) = (Vec::new(), 0);
+        let refusal = loop {
+            count += 1;
+            assert!((count - 2.min(count)) * bytes < BUDGET / 4, "way {way} is not refused");
+            if let Err(errno) = add_one(&greedy, way, count, &mut open).await {
+                break errno;
+            }
+        };
+        assert_eq!(refusal, Errno::NOSPC);
+        neighbour.make_unnamed(ROOT, FILE).await.unwrap();
+        put(&greedy, "named", b"data").await;
+        greedy.save().await.unwrap();
+
+        open.into_iter().for_each(|ino| greedy.forget(ino));
+        greedy.make_unnamed(ROOT, FILE).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_with_no_name_can_be_cut_short_and_written_again_for_ever() {
+    let session = FakeSession::new(&[]).await;
+    let workspace = Workspace::open(&host(&session), &session.acquire(), OWNER);
+    let ino = workspace.make_unnamed(ROOT, FILE).await.unwrap().ino;
+    workspace.write(ino, 0, &noise(20_000), false).await.unwrap();
+    for size in (1..20_000).rev() {
+        workspace.setattr(ino, SetAttr { size: Some(size), ..SetAttr::default() }).await.unwrap();
+        workspace.write(ino, size - 1, b"x", false).await.unwrap();
+    }
+    assert_eq!(read_all(&workspace, ino).await, b"x");
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_requests_are_refused_past_their_share() {
+    let session = FakeSession::new(&[]).await;
+    let host = session.host(Limits::default());
+    let [greedy, neighbour] = [(); 2].map(|()| Workspace::open(&host, &session.acquire(), OWNER));
+    let charges = Vec::from_iter((0..1000).map_while(|_| greedy.charge_request(MIB).ok()));
+    assert_eq!((charges.len(), greedy.charge_request(MIB).err()), (512, Some(Errno::NOMEM)));
+    neighbour.charge_request(MIB).unwrap();
+    drop(charges);
+    greedy.charge_request(MIB).unwrap();
 }
 
 #[tokio::test(start_paused = true)]

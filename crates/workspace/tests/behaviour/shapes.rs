@@ -50,7 +50,9 @@ async fn names_with_one_hash_are_each_listed_once_while_they_are_removed() {
         list.await.unwrap();
         for (name, _) in &page {
             assert!(names.remove(name));
+            let ino = workspace.lookup(ROOT, name).await.unwrap().unwrap().ino;
             workspace.unlink(ROOT, name).await.unwrap();
+            workspace.forget(ino);
         }
     }
     assert_eq!(names.len(), 0);
@@ -97,7 +99,9 @@ async fn a_deep_tree_is_made_moved_and_removed() {
 
     let workspace = session.resume();
     for dir in dirs.into_iter().rev() {
+        let ino = workspace.lookup(dir, b"d").await.unwrap().unwrap().ino;
         workspace.rmdir(dir, b"d").await.unwrap();
+        workspace.forget(ino);
     }
     assert_eq!(ino_of(&workspace, "d").await, None);
 }

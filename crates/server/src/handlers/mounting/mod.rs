@@ -16,7 +16,7 @@ use forklog_ledger::keys::Keyed;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, families, leases, uploads};
 use forklog_log::Txn;
-use forklog_protocol::api::{BASES_SHARD, Owner, Point};
+use forklog_protocol::api::{BASES_SHARD, Fsync, Owner, Point};
 use forklog_protocol::node::{BaseHint, Files, HostRun};
 use forklog_protocol::{Address, Attempt};
 
@@ -33,6 +33,7 @@ pub struct Request<'a> {
     attempt: Attempt,
     wanted: Wanted<'a>,
     owner: Option<Owner>,
+    fsync: Fsync,
     /// This server has not heard the wanted hosts, but they may well exist.
     are_away: bool,
 }
@@ -53,12 +54,13 @@ impl<'a> Request<'a> {
         attempt: Attempt,
         wanted: Wanted<'a>,
         owner: Option<Owner>,
+        fsync: Fsync,
     ) -> Self {
         let are_away = match led.node.hosts.strangers(wanted) {
             Some(names) => led.node.call(BASES_SHARD, &WasHeard(names)).await != Ok(false),
             None => false,
         };
-        Self { led, keyed, attempt, wanted, owner, are_away }
+        Self { led, keyed, attempt, wanted, owner, fsync, are_away }
     }
 
     /// Acquires consecutive sessions whose heads all have the files of `from`.
@@ -158,7 +160,8 @@ impl<'a> Request<'a> {
     async fn files(&self, txn: &Txn, session: &Session, recipe: &Recipe) -> Result<Files> {
         let base = families::get(txn, session.id.family).await?.base_root;
         let snapshot = recipe.snapshot(txn, session.id.family).await?;
-        Ok(Files { snapshot, owner: self.owner, base, written_on: session.written_on.clone() })
+        let (owner, fsync) = (self.owner, self.fsync);
+        Ok(Files { snapshot, owner, fsync, base, written_on: session.written_on.clone() })
     }
 }
 
