@@ -14,6 +14,7 @@ mod routes;
 mod throttle;
 mod tokens;
 mod transport;
+mod watchdog;
 
 pub use authority::{Authority, Role};
 pub use credentials::Credentials;

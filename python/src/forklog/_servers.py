@@ -24,9 +24,8 @@ SUSPECT_AFTER = 1.0
 SILENCE_MAX = 3.0
 # Leaves room under the usual limit of 1,024 open files.
 CALLS_AT_ONCE = 512
-# A trainer's bursts are minutes apart, and each would otherwise begin with handshakes. But
-# clouds' networks silently forget a connection that has been idle for four to six minutes.
-IDLE_MAX = 200.0
+# Well short of the 90 s after which a server closes an idle connection.
+IDLE_MAX = 60.0
 # The calls that a server may refuse now and allow later.
 NUMBERED = {"resume", "spawn", "fork", "merge", "trim", "delete", "delete-base"}
 

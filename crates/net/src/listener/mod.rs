@@ -3,17 +3,26 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use forklog_core::{Error, Result};
 use forklog_protocol::Address;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
+use crate::watchdog::{Verdict, Watchdog};
 use crate::{CONNECTION_WINDOW_BYTES, Credentials, FRAME_BYTES, STREAM_WINDOW_BYTES};
 
 /// Every host connects at once when a server starts.
@@ -22,6 +31,12 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Frees the connections of machines that vanished without closing them.
 const IDLE_PING_INTERVAL: Duration = Duration::from_secs(60);
 const CALLS_PER_CONNECTION_MAX: u32 = 16_384;
+/// Room for every host of the largest cluster, and for its clients.
+const CONNECTIONS_MAX: u64 = 100_000;
+/// How often a node that is out of connections closes the idle ones.
+const MAKE_ROOM_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a call that raced the closing of an idle connection gets. After that it is retried.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ListenArgs {
@@ -91,19 +106,44 @@ impl Listener {
         &self.credentials
     }
 
-    /// Accepts connections until it is dropped.
+    /// Accepts connections until it is dropped. They may take three quarters of the process's
+    /// descriptors, which leaves the rest for the store, for peers and for mounts.
     pub async fn serve(self, routes: axum::Router) -> Infallible {
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        self.serve_at_most(CONNECTIONS_MAX.min(descriptors / 4 * 3) as usize, routes).await
+    }
+
+    async fn serve_at_most(self, connections: usize, routes: axum::Router) -> Infallible {
         let routes = routes.layer(axum::middleware::map_request(crate::lingering::linger));
+        let (room, full) = (Arc::new(Semaphore::new(connections)), Arc::new(Notify::new()));
         loop {
             match self.socket.accept().await {
                 Ok((stream, _)) => {
                     let tls = self.uses_tls.then(|| self.credentials.clone());
-                    tokio::spawn(greet(stream, tls, routes.clone()));
+                    let (place, full) = (make_room(&room, &full).await, full.clone());
+                    let greeting = greet(stream, tls, routes.clone(), full);
+                    tokio::spawn(async move {
+                        greeting.await;
+                        drop(place);
+                    });
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     tokio::time::sleep(Duration::from_millis(100)).await;
                 }
+            }
+        }
+    }
+}
+
+/// Meanwhile, later connections wait in the kernel's backlog.
+async fn make_room(room: &Arc<Semaphore>, full: &Notify) -> OwnedSemaphorePermit {
+    loop {
+        match timeout(MAKE_ROOM_INTERVAL, room.clone().acquire_owned()).await {
+            Ok(place) => return place.expect("it is never closed"),
+            Err(_) => {
+                tracing::warn!("this node is out of connections, and closes the idle ones");
+                full.notify_waiters();
             }
         }
     }
@@ -120,13 +160,18 @@ pub fn listen_on(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-async fn greet(stream: TcpStream, tls: Option<Credentials>, routes: axum::Router) {
-    let Some(credentials) = tls else { return converse(stream, routes).await };
+async fn greet(
+    stream: TcpStream,
+    tls: Option<Credentials>,
+    routes: axum::Router,
+    full: Arc<Notify>,
+) {
+    let Some(credentials) = tls else { return converse(stream, routes, &full).await };
     let Some(config) = credentials.current().server_tls.clone() else {
         return tracing::warn!("refused a connection: this node's certificate is gone");
     };
-    match tokio::time::timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(config).accept(stream)).await {
-        Ok(Ok(stream)) => converse(stream, routes).await,
+    match timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(config).accept(stream)).await {
+        Ok(Ok(stream)) => converse(stream, routes, &full).await,
         Ok(Err(error)) => tracing::debug!(%error, "TLS handshake failed"),
         Err(_) => tracing::debug!("TLS handshake timed out"),
     }
@@ -135,6 +180,7 @@ async fn greet(stream: TcpStream, tls: Option<Credentials>, routes: axum::Router
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     routes: axum::Router,
+    full: &Notify,
 ) {
     let mut http = auto::Builder::new(TokioExecutor::new());
     http.http2()
@@ -146,8 +192,27 @@ async fn converse(
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES);
-    let service = TowerToHyperService::new(routes);
-    if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
-        tracing::debug!(%error, "connection failed");
+    let (routes, watchdog) = (TowerToHyperService::new(routes), Watchdog::default());
+    let service = service_fn(|request: hyper::Request<Incoming>| {
+        let call = watchdog.begin_call();
+        let reply = routes.call(request.map(|body| call.watch_request(Body::new(body))));
+        async move { reply.await.map(|reply| reply.map(|body| call.watch_reply(body))) }
+    });
+    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+    let verdict = tokio::select! {
+        // What has already arrived is read before the caller is judged.
+        biased;
+        outcome = &mut connection => {
+            return outcome.unwrap_or_else(|error| tracing::debug!(%error, "connection failed"));
+        }
+        verdict = watchdog.verdict(full) => verdict,
+    };
+    tracing::debug!(?verdict, "closing a connection");
+    if verdict == Verdict::Idle {
+        connection.as_mut().graceful_shutdown();
+        _ = timeout(CLOSING_TIMEOUT, connection).await;
     }
 }
+
+#[cfg(test)]
+mod tests;
