@@ -1,5 +1,8 @@
 //! Packs through a server, since a client has no keys to the store.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, Freshness, PackId, Packs, Result};
@@ -11,6 +14,8 @@ pub struct ImportPacks {
     pub client: Client,
     /// The one that the import began with.
     pub key: String,
+    /// How many packs are stored.
+    pub written: AtomicU64,
 }
 
 #[async_trait]
@@ -29,10 +34,15 @@ impl Packs for ImportPacks {
         let mut servers = self.client.servers().addresses();
         let first = pack.index as usize % servers.len();
         servers.rotate_left(first);
-        self.client
-            .clone()
-            .only(servers)
-            .call_long(&WritePack { pack, bytes, key: self.key.clone() })
-            .await
+        let (client, call) =
+            (self.client.clone().only(servers), WritePack { pack, bytes, key: self.key.clone() });
+        loop {
+            // Busy servers take some packs and refuse others. That is progress, and no reason to stop.
+            let before = self.written.load(Relaxed);
+            match client.call_long(&call).await {
+                Err(error) if error.is_retryable() && self.written.load(Relaxed) > before => {}
+                outcome => return outcome.inspect(|()| _ = self.written.fetch_add(1, Relaxed)),
+            }
+        }
     }
 }

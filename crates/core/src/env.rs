@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::JoinError;
 
+use crate::work::{is_offloaded, offload};
+
 /// A time of day as files carry it. It never takes part in safety.
 #[derive(
     Clone,
@@ -68,6 +70,10 @@ impl Env {
 pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
         return work();
+    }
+    // A job's computing stays on the threads for jobs, which leave half of the cores to commits.
+    if is_offloaded() {
+        return offload(async { work() }).await;
     }
     joined(tokio::task::spawn_blocking(work).await).await
 }

@@ -15,7 +15,6 @@ use crate::{DirEntry, EXTENT_BYTES_MAX, Extent, Ino, Key, KeyRange, Reached, Tre
 const PAGE_LEN: usize = 1024;
 /// A set of references is at most this much larger than the leaves that they came from.
 const REACHED_BYTES_PER_NODE_BYTE: u64 = 2;
-const FIRST_REACH_BYTES: u64 = 4 << 20;
 /// How many bytes of chunks one step of a read brings into memory.
 const STEP_BYTES: u64 = 8 << 20;
 
@@ -23,6 +22,9 @@ const STEP_BYTES: u64 = 8 << 20;
 type ExtentPages<'a> = BoxStream<'a, Result<Vec<(u64, Extent)>>>;
 
 impl Tree {
+    /// What [`Self::reach_within`] charges at first. It is enough for some 10,000 files.
+    pub const FIRST_REACH_BYTES: u64 = 4 << 20;
+
     /// A whole directory in the order of its names. Each entry is charged its name and `cost`.
     pub async fn entries_within(
         &self,
@@ -89,7 +91,7 @@ impl Tree {
         job: &Reservation,
         enter: impl Fn(&ChunkRef) -> bool,
     ) -> Result<Reached> {
-        let (mut charged, mut wanted) = (0, FIRST_REACH_BYTES);
+        let (mut charged, mut wanted) = (0, Self::FIRST_REACH_BYTES);
         loop {
             job.charge(wanted - charged).await?;
             charged = wanted;

@@ -1,10 +1,9 @@
 //! `import` and `export` for any HTTP client. The server does the work on the caller's behalf and
 //! with the caller's rights, and moves the files as a tar stream.
 
-use std::io;
 use std::sync::Arc;
 
-use axum::body::{Body, BodyDataStream};
+use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::http::HeaderMap;
@@ -20,19 +19,18 @@ use forklog_protocol::api::{
 };
 use forklog_protocol::{Access, Address, Caller, Incoming, Net, Router, Servers, Transport, Wire};
 use forklog_tree::{ArchiveOptions, ArchivePlan, Chunks, FixedPath, Kind, Tree, import_archive};
-use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::StreamExt;
 use serde::Deserialize;
-use tokio::sync::mpsc;
 use tokio_util::io::StreamReader;
 use utoipa::{IntoParams, ToSchema};
 
-use crate::turns::{Turn, Turns};
+use crate::turns::Turns;
 
 /// What an import holds of its file data: the batches being cut, and the packs not yet stored.
 const IMPORT_BUFFER_BYTES: u64 = 96 << 20;
 /// Enough to plan the export of most workspaces without waiting a second time.
 const PLAN_BYTES: u64 = 8 << 20;
+const BYTES_PER_SECOND_MIN: u32 = 256 << 10;
 const EXPORT_REQUEST_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Deserialize, IntoParams)]
@@ -82,7 +80,8 @@ pub fn routes(
     work: WorkBudget,
 ) -> axum::Router {
     // A transfer lasts as long as its caller likes, so together they leave room for merges.
-    let turns = Turns::new((work.job_bytes_max() / 2 / IMPORT_BUFFER_BYTES).max(1) as usize);
+    let count = (work.job_bytes_max() / 2 / IMPORT_BUFFER_BYTES).max(1);
+    let turns = Turns::new(count as usize, BYTES_PER_SECOND_MIN).drawing_on(work.clone());
     let archives = Archives { calls, credentials: credentials.clone(), chunks, work, turns };
     let routes = axum::Router::new().route("/v1/import", post(import));
     routes.route("/v1/export", post(export)).with_state(archives)
@@ -113,7 +112,7 @@ impl Archives {
         // The reservation ends with the archive, before the server reserves to check the tree.
         let build = |writer, from| {
             offload(async move {
-                let input = StreamReader::new(paced(body, turns.wait().await?));
+                let input = StreamReader::new(turns.wait().await?.receive(body));
                 let job = work.reserve(IMPORT_BUFFER_BYTES).await?;
                 job.charge(IMPORT_BUFFER_BYTES).await?;
                 import_archive(input, &writer, from, &fixed_path, &job).await
@@ -126,7 +125,7 @@ impl Archives {
         let body = axum::body::to_bytes(body, EXPORT_REQUEST_BYTES_MAX).await;
         let body = body.map_err(|cause| Error::invalid(format!("bad request: {cause}")))?;
         let export: Export = Wire::Json.decode(&body)?;
-        let mut turn = self.turns.wait().await?;
+        let turn = self.turns.wait().await?;
         let OpenedFiles { at, snapshot } = client.call(&OpenFiles { at: export.at }).await?;
         let plan = self.clone().plan(Export { at: at.clone(), ..export }, snapshot.clone());
         let plan = match offload(plan).await {
@@ -139,21 +138,8 @@ impl Archives {
             [("forklog-at", at.to_string()), ("forklog-restricted", plan.restricted.to_string())];
         let job = self.work.reserve(plan.memory_bytes).await?;
 
-        // On a task of its own, which can drop the archive if the caller falls behind.
-        let (sender, mut receiver) = mpsc::channel(1);
-        let sending = tokio::spawn(offload(async move {
-            let (_job, mut archive) = (job, plan.write());
-            while let Some(part) = archive.try_next().await? {
-                turn.count(part.len());
-                let sent = turn.wait_for_caller(sender.send(part)).await?;
-                sent.map_err(|_| Error::unavailable("the caller has gone away"))?;
-            }
-            Ok::<_, Error>(Bytes::new())
-        }));
-        // A failure breaks the response off, so that it cannot pass for a whole archive.
-        let end = async { sending.await.map_err(|cause| Error::internal(cause.to_string()))? };
-        let parts = stream::poll_fn(move |cx| receiver.poll_recv(cx)).map(Ok);
-        let body = Body::from_stream(parts.chain(stream::once(end)));
+        // The stream owns the reservation, so that both end together.
+        let body = turn.send(plan.write().inspect(move |_| _ = job.used()));
         Ok(([(CONTENT_TYPE, "application/x-tar")], headers, body).into_response())
     }
 
@@ -172,17 +158,6 @@ impl Archives {
         let net = Net(Arc::new(InProcess { calls: self.calls.clone(), caller }));
         Ok(Client::new(Servers::new(net, vec![Address("this server".into())])))
     }
-}
-
-/// The body, which holds the turn and fails if the caller falls behind.
-fn paced(body: Body, turn: Turn) -> BoxStream<'static, io::Result<Bytes>> {
-    let next = |(mut body, mut turn): (BodyDataStream, Turn)| async move {
-        let part = turn.wait_for_caller(body.try_next()).await.map_err(io::Error::other)?;
-        let Some(part) = part.map_err(io::Error::other)? else { return Ok(None) };
-        turn.count(part.len());
-        Ok(Some((part, (body, turn))))
-    };
-    stream::try_unfold((body.into_data_stream(), turn), next).boxed()
 }
 
 struct InProcess {

@@ -2,6 +2,7 @@
 //! description, and the status page.
 
 mod archives;
+mod buffers;
 mod openapi;
 mod page;
 mod turns;
@@ -12,6 +13,8 @@ use forklog_core::WorkBudget;
 use forklog_net::Credentials;
 use forklog_protocol::Router;
 use forklog_tree::Chunks;
+
+pub use crate::buffers::bound_buffers;
 
 /// `calls`, `chunks` and `work` are the server's own.
 pub fn routes(

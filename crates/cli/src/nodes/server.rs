@@ -83,9 +83,10 @@ impl ServerArgs {
         };
 
         let routes = forklog_net::routes(server.router(), &credentials, &throttle);
+        let routes = forklog_web::bound_buffers(routes);
         let (chunks, work) = (server.node().chunks.clone(), server.node().work.clone());
         let routes = routes.merge(forklog_web::routes(server.router(), &credentials, chunks, work));
-        let vitals = Arc::new(ServerVitals(server.router()));
+        let vitals = Arc::new(ServerVitals(server.router(), server.node().work.clone()));
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
         signals.next().await;
         tracing::info!("handing shards over");
@@ -95,7 +96,7 @@ impl ServerArgs {
 }
 
 /// Asks the server what any client could.
-struct ServerVitals(Arc<Router>);
+struct ServerVitals(Arc<Router>, WorkBudget);
 
 impl ServerVitals {
     async fn ask<C: Call>(&self, call: C) -> Result<C::Reply> {
@@ -112,6 +113,8 @@ impl Vitals for ServerVitals {
     }
 
     async fn report(&self, gauges: &mut Gauges) {
+        let reserved = self.1.reserved() as usize;
+        gauges.set("work_reserved_bytes", "Memory that work on trees has reserved", reserved);
         if let Ok(state) = self.ask(ClusterStatus {}).await {
             let led_by = |name: Option<&String>| {
                 state.shards.iter().filter(|shard| shard.leader.as_ref() == name).count()

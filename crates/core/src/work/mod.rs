@@ -14,14 +14,19 @@
 //! This is free of deadlock if a job has one reservation, and while holding it never waits for
 //! something, such as a lock, whose holder may be waiting for the budget.
 
+use std::cell::Cell;
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 
+use futures::poll;
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use tokio::task::coop::unconstrained;
 use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
 
 use crate::env::joined;
 use crate::{Error, Result};
@@ -39,6 +44,7 @@ pub struct WorkBudget {
     shared: Arc<Semaphore>,
     overflow: Arc<Semaphore>,
     reserved: Arc<AtomicU64>,
+    waiting: Arc<AtomicU64>,
 }
 
 /// One job's part of a [`WorkBudget`], which it gives back when it is dropped.
@@ -69,6 +75,7 @@ impl WorkBudget {
             shared: pool(total / 8 * 3),
             overflow: Arc::new(Semaphore::new(1)),
             reserved: Arc::default(),
+            waiting: Arc::default(),
         }
     }
 
@@ -82,10 +89,16 @@ impl WorkBudget {
         self.reserved.load(Relaxed)
     }
 
+    /// How many jobs are waiting for memory at this moment.
+    pub fn waiting(&self) -> u64 {
+        self.waiting.load(Relaxed)
+    }
+
     /// Starts a job once `bytes` are free. It can charge that much without waiting again.
     pub async fn reserve(&self, bytes: u64) -> Result<Reservation> {
         let mut job = Reservation::empty(self.clone());
-        if bytes > self.total / 4 {
+        // Archives may keep a quarter of the budget for long, so only an eighth is sure to be shared.
+        if bytes > self.total / 8 {
             job.grow_to(bytes).await?;
             return Ok(job);
         }
@@ -93,13 +106,32 @@ impl WorkBudget {
         // the jobs that cannot finish without it.
         let (count, permits) = (permits_for(bytes), job.permits.get_mut());
         let is_small = bytes <= self.total / 8 / SMALL_JOBS_MIN;
-        tokio::select! {
-            biased;
-            permit = acquire(&self.shared, count) => permits.shared = Some(permit),
-            permit = acquire(&self.small, count), if is_small => permits.small = Some(permit),
-        }
+        let take = async {
+            tokio::select! {
+                biased;
+                permit = acquire(&self.shared, count) => permits.shared = Some(permit),
+                permit = acquire(&self.small, count), if is_small => permits.small = Some(permit),
+            }
+        };
+        self.wait(take).await;
         job.grant(u64::from(count) * PERMIT_BYTES);
         Ok(job)
+    }
+
+    /// Counts and times `take` if it is not ready at once.
+    async fn wait(&self, take: impl Future<Output = ()>) {
+        struct Waiting<'a>(&'a AtomicU64);
+        impl Drop for Waiting<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, Relaxed);
+            }
+        }
+        let mut take = pin!(unconstrained(take));
+        if poll!(&mut take).is_pending() {
+            self.waiting.fetch_add(1, Relaxed);
+            let _waiting = Waiting(&self.waiting);
+            take.instrument(tracing::info_span!("work_wait")).await;
+        }
     }
 }
 
@@ -156,21 +188,24 @@ impl Reservation {
         }
         // Growing by at least an eighth keeps a job from joining the queue for every path.
         let more = permits_for(bytes.max(granted + granted / 8) - granted);
-        tokio::select! {
-            biased;
-            permit = acquire(&budget.shared, more) => {
-                match &mut permits.shared {
-                    Some(held) => held.merge(permit),
-                    None => permits.shared = Some(permit),
+        let take = async {
+            tokio::select! {
+                biased;
+                permit = acquire(&budget.shared, more) => {
+                    match &mut permits.shared {
+                        Some(held) => held.merge(permit),
+                        None => permits.shared = Some(permit),
+                    }
+                    self.grant(limit.min(granted + u64::from(more) * PERMIT_BYTES));
                 }
-                self.grant(limit.min(granted + u64::from(more) * PERMIT_BYTES));
+                permit = acquire(&budget.overflow, 1) => {
+                    // The overflow covers the whole job, so the rest goes back to the pools.
+                    (permits.small, permits.shared, permits.overflow) = (None, None, Some(permit));
+                    self.grant(limit);
+                }
             }
-            permit = acquire(&budget.overflow, 1) => {
-                // The overflow covers the whole job, so the rest goes back to the pools.
-                (permits.small, permits.shared, permits.overflow) = (None, None, Some(permit));
-                self.grant(limit);
-            }
-        }
+        };
+        budget.wait(take).await;
         Ok(())
     }
 
@@ -199,8 +234,18 @@ static WORK_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads((cores / 2).max(2)).thread_name("tree-work");
+    builder.on_thread_start(|| IS_WORK_THREAD.set(true));
     builder.build().expect("threads can be started")
 });
+
+thread_local! {
+    static IS_WORK_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the caller is part of a job that was [offloaded](offload).
+pub(crate) fn is_offloaded() -> bool {
+    IS_WORK_THREAD.get()
+}
 
 /// Runs a job that mixes reads with much computing away from the threads that commit. The job
 /// stops if this future is dropped. A single-threaded runtime, such as a simulation's, runs it in

@@ -35,12 +35,13 @@ proptest! {
 #[tokio::test]
 async fn large_jobs_start_in_order_and_small_ones_pass_them() {
     let budget = WorkBudget::new(128 * MIB);
-    let running = (budget.reserve(30 * MIB).await, budget.reserve(10 * MIB).await);
-    let mut first = Box::pin(budget.reserve(30 * MIB));
+    let running = join_all([15, 15, 10].map(|size| budget.reserve(size * MIB))).await;
+    let mut first = Box::pin(budget.reserve(15 * MIB));
     let mut second = Box::pin(budget.reserve(2 * MIB));
     assert!((&mut first).now_or_never().is_none());
     assert!((&mut second).now_or_never().is_none(), "it fits, but it came later");
     assert!(budget.reserve(MIB).now_or_never().is_some());
+    assert_eq!(budget.waiting(), 2);
     drop(running);
     assert!(first.now_or_never().is_some() && second.now_or_never().is_some());
 }

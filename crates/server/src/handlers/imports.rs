@@ -4,23 +4,27 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::limits::PACK_BYTES_MAX;
+use forklog_core::offload;
 use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Freshness, Result, Snapshot, UploadId};
 use forklog_ledger::bases::{self, Base, Import};
 use forklog_ledger::keys::{Keyed, Scope};
 use forklog_ledger::{Reader, finish, pins};
 use forklog_protocol::api::{BASES_SHARD, BeginImport, FinishImport};
 use forklog_protocol::api::{ImportBegun, Imported, ReadPack, TouchImport, WritePack};
-use forklog_tree::{Ino, Reached, Tree};
+use forklog_protocol::while_wanted;
+use forklog_tree::{Ino, Tree};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{NO_FAMILY_LOCK, limits};
 use crate::{Led, Node, Routes};
 
 const READS_AT_ONCE: usize = 64;
+/// More than any one chunk takes.
+const UNRESERVED_BYTES_MAX: u64 = 4 << 20;
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), begin_import);
-    routes.on_leader(touch_import).on_leader(finish_import).on_any(write_pack).on_any(read_pack);
+    routes.on_leader(touch_import).on_leader(finish_import).on_any(write_pack).on_work(read_pack);
 }
 
 async fn begin_import(led: Arc<Led>, call: BeginImport) -> Result<ImportBegun> {
@@ -68,6 +72,11 @@ async fn write_pack(node: Arc<Node>, WritePack { pack, bytes, key }: WritePack) 
 
 async fn read_pack(node: Arc<Node>, call: ReadPack) -> Result<Vec<Bytes>> {
     limits::check_chunks(&call.chunks)?;
+    // An archive's import reads single chunks while it holds a reservation, so those must not wait.
+    let _job = match limits::stored_bytes(&call.chunks) {
+        bytes if bytes > UNRESERVED_BYTES_MAX => Some(node.work.reserve(2 * bytes).await?),
+        _ => None,
+    };
     let freshness = if call.from_store { Freshness::FromStore } else { Freshness::Cached };
     let packs = &node.packs;
     let reads = stream::iter(call.chunks).map(|it| async move { packs.read(&it, freshness).await });
@@ -96,18 +105,30 @@ async fn finish_import(led: Arc<Led>, call: FinishImport) -> Result<Imported> {
 /// The client built the tree. Nothing would keep a chunk of any other family alive for it, and
 /// whoever is given a session of the base could read that chunk.
 async fn check_tree(led: &Led, upload: UploadId, import: &Import, root: ChunkRef) -> Result<()> {
-    let open = |root| Tree::open(led.node.chunks.clone(), &Snapshot::of_root(root));
-    let mut shared = Reached::default();
-    if let Some(from) = import.from {
-        let pin = led.shard.row::<pins::Pin>((from.0, upload)).await?;
-        for hold in pin.into_iter().flat_map(|pin| pin.holds) {
-            open(hold.recipe.root).reach(&mut shared, |_| true).await?;
-        }
+    let pin = match import.from {
+        Some(from) => led.shard.row::<pins::Pin>((from.0, upload)).await?,
+        None => None,
+    };
+    let pinned = pin.into_iter().flat_map(|pin| pin.holds).map(|hold| hold.recipe.root).collect();
+    while_wanted(offload(check_chunks(led.node.clone(), upload, pinned, root))).await
+}
+
+async fn check_chunks(
+    node: Arc<Node>,
+    upload: UploadId,
+    pinned: Vec<ChunkRef>,
+    root: ChunkRef,
+) -> Result<()> {
+    let open = |root| Tree::open(node.chunks.clone(), &Snapshot::of_root(root));
+    let (job, mut shared) = (node.work.reserve(Tree::FIRST_REACH_BYTES).await?, Vec::new());
+    for root in pinned {
+        shared.push(open(root).reach_within(&job, |_| true).await?);
     }
-    let is_allowed = |chunk: &ChunkRef| chunk.pack.upload == upload || shared.has(chunk);
-    let (tree, mut reached) = (open(root), Reached::default());
+    let is_allowed =
+        |chunk: &ChunkRef| chunk.pack.upload == upload || shared.iter().any(|it| it.has(chunk));
+    let tree = open(root);
     let read = async {
-        tree.reach(&mut reached, is_allowed).await?;
+        let reached = tree.reach_within(&job, is_allowed).await?;
         if let Some(ChunkRef { pack, .. }) = reached.chunks().find(|chunk| !is_allowed(chunk)) {
             return Err(Error::invalid(format!(
                 "the tree names pack {pack}, which is not its own"

@@ -59,8 +59,7 @@ pub fn check_base_name(name: &str) -> Result<()> {
 }
 
 pub fn check_chunks(chunks: &[ChunkRef]) -> Result<()> {
-    let bytes: u64 = chunks.iter().map(|chunk| u64::from(chunk.stored_len)).sum();
-    if bytes > MESSAGE_BYTES_MAX as u64 || chunks.len() > READ_CHUNKS_MAX {
+    if stored_bytes(chunks) > MESSAGE_BYTES_MAX as u64 || chunks.len() > READ_CHUNKS_MAX {
         return Err(Error::invalid(format!(
             "one read takes at most {READ_CHUNKS_MAX} chunks, of {MESSAGE_BYTES_MAX} bytes in all"
         )));
@@ -69,6 +68,10 @@ pub fn check_chunks(chunks: &[ChunkRef]) -> Result<()> {
         return Err(Error::denied("only the packs of bases and sessions can be read"));
     }
     Ok(())
+}
+
+pub fn stored_bytes(chunks: &[ChunkRef]) -> u64 {
+    chunks.iter().map(|chunk| u64::from(chunk.stored_len)).sum()
 }
 
 pub fn page_size(limit: Option<u32>) -> Result<usize> {

@@ -3,6 +3,7 @@
 mod check;
 mod chunks;
 mod diff;
+mod results;
 
 use std::sync::Arc;
 

@@ -16,15 +16,15 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use forklog_core::{Error, Position, Reservation, Result};
+use forklog_protocol::Wire;
 use forklog_protocol::api::*;
 use forklog_tree::{Quoted, Tree};
 use futures::future::{try_join, try_join_all};
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, Weighter};
 
 use self::binary::Progress;
 use self::changes::{Change, ChangeList, LIST_BYTES_MAX};
 use self::git::GitView;
+use super::results::{Cache, Size, cache};
 use super::{Files, PAGE_BYTES, file_kind, normalize};
 use crate::handlers::limits;
 use crate::{Node, Routes};
@@ -39,26 +39,17 @@ const PATCH_MEMORY_BYTES: u64 = 6 << 20;
 const CACHE_BYTES: u64 = 128 << 20;
 const _: () = assert!(LIST_BYTES_MAX < CACHE_BYTES / 10 * 9);
 
-/// The exact ends, the paths that were asked for, and whether patches were.
-type Question = (String, String, BTreeSet<Vec<u8>>, bool);
-type Lists = Cache<Question, Arc<ChangeList>, BySize>;
+/// By a hash of the exact ends, the paths that were asked for, and whether patches were.
+type Lists = Cache<blake3::Hash, Arc<ChangeList>>;
 
-#[derive(Clone)]
-struct BySize;
-
-impl Weighter<Question, Arc<ChangeList>> for BySize {
-    fn weight(&self, (.., only, _): &Question, list: &Arc<ChangeList>) -> u64 {
-        1024 + list.memory_bytes + only.iter().map(|path| 64 + path.len() as u64).sum::<u64>()
+impl Size for ChangeList {
+    fn bytes(&self) -> u64 {
+        self.memory_bytes
     }
 }
 
 pub fn register(routes: &mut Routes) {
-    let mut options = OptionsBuilder::new();
-    options.weight_capacity(CACHE_BYTES).estimated_items_capacity(64).shards(1);
-    let options = options.build().expect("both capacities are set");
-    let lists =
-        Lists::with_options(options, BySize, Default::default(), DefaultLifecycle::default());
-    let lists = Arc::new(lists);
+    let lists = Arc::new(cache(CACHE_BYTES));
     routes.on_work(move |node, call| diff_files(node, lists.clone(), call));
 }
 
@@ -78,11 +69,11 @@ async fn diff_files(node: Arc<Node>, lists: Arc<Lists>, call: DiffFiles) -> Resu
         job.charge(FIXED_COST_BYTES).await?;
         let trees = [&old.tree, &new.tree];
         let git = call.patch.then(|| GitView::new(trees));
-        let question = (old.at.to_string(), new.at.to_string(), only, call.patch);
+        let question = blake3::hash(&Wire::Binary.encode(&(&old.at, &new.at, &only, call.patch)));
         let list = match lists.get(&question) {
             Some(list) => list,
             None => {
-                let list = ChangeList::find(trees, &question.2, git.as_ref(), &job).await?;
+                let list = ChangeList::find(trees, &only, git.as_ref(), &job).await?;
                 check_sizes(&list, trees).await?;
                 Arc::new(list)
             }

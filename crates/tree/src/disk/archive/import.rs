@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, Reservation, Result, Timestamp, compute};
+use forklog_core::{ChunkRef, Error, Reservation, Result, Timestamp, compute, offload};
 use futures::FutureExt;
 use tar::EntryType;
 use tokio::io::AsyncRead;
@@ -88,7 +88,7 @@ async fn store_data<R: AsyncRead + Unpin + Send>(
     loop {
         while !source.has_ended && cutting.len() < BATCHES_AT_ONCE {
             let (batch, known) = (source.next_batch().await?, known.clone());
-            cutting.push_back(tokio::spawn(compute(move || {
+            cutting.push_back(tokio::spawn(offload(async move {
                 let mut cutter = Cutter::new(&known);
                 Vec::from_iter(
                     batch.into_iter().map(|(ino, at, data)| (ino, at, cutter.cut(&data))),
