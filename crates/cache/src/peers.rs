@@ -45,11 +45,19 @@ pub struct Peers {
     hosts: Vec<(u64, Address)>,
     records: BTreeMap<Address, Record>,
     written_on: Lru<FamilyId, Address>,
+    /// The last two peers to say that they are busy, the latest first.
+    last_busy: [Option<(Address, Instant)>; 2],
 }
 
 impl Peers {
     pub fn new(own: Address) -> Self {
-        Self { own, hosts: Vec::new(), records: BTreeMap::new(), written_on: Lru::new(HINTS_MAX) }
+        Self {
+            own,
+            hosts: Vec::new(),
+            records: BTreeMap::new(),
+            written_on: Lru::new(HINTS_MAX),
+            last_busy: [None, None],
+        }
     }
 
     pub fn set_hosts(&mut self, mut hosts: Vec<Address>) {
@@ -95,6 +103,17 @@ impl Peers {
     /// Whether the servers have named `host` as live. A peer's word alone sends us nowhere.
     pub fn is_member(&self, host: &Address) -> bool {
         self.hosts.binary_search_by(|(_, member)| member.cmp(host)).is_ok()
+    }
+
+    pub fn note_busy(&mut self, peer: &Address) {
+        if self.last_busy[0].as_ref().is_some_and(|(last, _)| last != peer) {
+            self.last_busy.swap(0, 1);
+        }
+        self.last_busy[0] = Some((peer.clone(), Instant::now()));
+    }
+
+    pub fn is_another_busy(&self, than: &Address, within: Duration) -> bool {
+        self.last_busy.iter().flatten().any(|(peer, when)| peer != than && when.elapsed() < within)
     }
 
     /// Bounds the blocks on their way from `peer`.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::flow::{Interest, Priority, Progress, Transfer};
 use forklog_core::{Error, Result};
-use forklog_protocol::Address;
+use forklog_protocol::{Address, Call};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -23,9 +23,10 @@ use crate::peers::Conduct;
 use crate::share::{Answer, AwaitBlock, GetBlock, HOLD, Role, Waited};
 use crate::tiers::Block;
 
-/// How many times longer than a silent peer a busy one is waited for. An owner hedges its own read,
-/// and if all who wait for it hedged too, the store's load would grow with the number of hosts.
-const BUSY_PATIENCE: u32 = 5;
+/// How many times longer than a silent peer one is waited for whose block is arriving.
+const SENDING_PATIENCE: u32 = 5;
+/// The transport notices a dead or frozen peer sooner. This is for one whose disk hangs.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// Two hosts can be each other's relay, by way of different referrers. This ends their wait.
 const RELAY_WAITS_MAX: u32 = 3;
 /// A peer whose cache is too small may evict a block between getting it and being asked for it.
@@ -117,20 +118,25 @@ impl Shared {
             let Some(Awaited { peer, since, progress }) = request.awaited.lock().clone() else {
                 continue;
             };
-            let is_silent = progress.is_some_and(|progress| progress.first().is_none());
-            let is_late = since.elapsed() >= usual * if is_silent { 1 } else { BUSY_PATIENCE };
+            let is_silent = progress.as_ref().is_some_and(|progress| progress.first().is_none());
+            let allowed = match progress {
+                Some(_) if is_silent => usual,
+                Some(_) => usual * SENDING_PATIENCE,
+                None => usual + HOLD,
+            };
+            let is_late = since.elapsed() >= allowed;
             // A deputy that went on waiting for the owner would send its askers to the store.
             if (is_late || role == Role::Owner) && self.is_owed(request.block) {
                 return (peer, usual);
             }
-            if !is_late {
-                continue;
-            }
+            let peers = self.peers.lock();
+            // If several owners are waiting for the store, the store is slow and not they.
+            let is_store_slow =
+                peers.is_another_busy(&peer, 3 * HOLD) && !store.was_quick_since(since);
             let is_urgent = request.interest.priority().is_some_and(|it| !it.is_speculative());
-            let is_shunned = !self.peers.lock().may_ask(&peer);
-            if is_shunned && is_silent
-                || is_urgent && store.has_room(bytes) && self.hedges.try_hedge()
-            {
+            let may_hedge =
+                || is_urgent && !is_store_slow && store.has_room(bytes) && self.hedges.try_hedge();
+            if is_late && (is_silent && !peers.may_ask(&peer) || may_hedge()) {
                 return (peer, usual);
             }
         }
@@ -183,7 +189,7 @@ impl Shared {
         *awaited.lock() =
             Some(Awaited { peer: peer.clone(), since, progress: Some(progress.clone()) });
         let call = GetBlock { block: *block, asker: self.own.clone(), role };
-        let answer = permit.send(&progress, Answer::bytes, self.net.call(peer, &call)).await;
+        let answer = permit.send(&progress, Answer::bytes, self.call(peer, &call)).await;
         if let Ok(block @ Answer::Block(_)) = &answer {
             self.peer_pace.record(block.bytes(), since.elapsed());
         }
@@ -208,18 +214,23 @@ impl Shared {
             let call = AwaitBlock { block: *block, role, priority };
             let waited = tokio::select! {
                 biased;
-                waited = self.net.call(peer, &call) => waited,
+                waited = self.call(peer, &call) => waited,
                 () = interest.changed_from(here) => continue,
             };
             match self.unless_failed(peer, waited) {
                 Some(Waited::Ready) => return Ok(true),
-                Some(Waited::Busy) => {}
+                Some(Waited::Busy) => self.peers.lock().note_busy(peer),
                 // In an outage everyone keeps to the owners, or all would fetch everything after it.
                 Some(Waited::StoreFailed(error)) => return Err(error),
                 Some(Waited::NotHere) | None => break,
             }
         }
         Ok(false)
+    }
+
+    async fn call<C: Call>(&self, peer: &Address, call: &C) -> Result<C::Reply> {
+        let reply = Progress::current().timeout(SILENCE_MAX, self.net.call(peer, call)).await;
+        reply.unwrap_or_else(|| Err(Error::unavailable(format!("{peer} does not answer"))))
     }
 
     fn unless_failed<T>(&self, peer: &Address, reply: Result<T>) -> Option<T> {

@@ -223,7 +223,7 @@ impl Store for S3Store {
 /// The time starts afresh whenever the connection takes more of the request's body.
 async fn bounded<T>(limit: Duration, request: impl Future<Output = T>) -> Result<T> {
     let silence = || Error::unavailable(format!("the store did not answer within {limit:.0?}"));
-    Progress::timeout(limit, request).await.ok_or_else(silence)
+    Progress::default().timeout(limit, request).await.ok_or_else(silence)
 }
 
 fn version(tag: Option<String>) -> Result<Version> {

@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_cache::{Config, HostCache};
+use forklog_core::flow::{Bandwidth, Progress};
 use forklog_core::memory::MemoryStore;
 use forklog_core::{
     ChunkHash, ChunkRef, Condition, Error, Freshness, Listed, Object, PackId, Packs, PutOutcome,
@@ -27,6 +28,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 pub const PACK_BYTES: usize = (4 << 20) + 30_000;
 const LINK_BYTES_PER_SECOND: f64 = 1.25e9;
+const PIECE_BYTES: usize = 64 << 10;
 
 /// Every pack is a different slice of this, so that hundreds take no memory.
 static NOISE: LazyLock<Bytes> = LazyLock::new(|| {
@@ -107,6 +109,8 @@ impl Link {
 pub struct World {
     pub objects: Arc<MemoryStore>,
     pub outage: AtomicBool,
+    /// Once set, all reads of the store share it.
+    pub store_link: OnceLock<Bandwidth>,
     pub gets: AtomicU64,
     pub bytes_read: AtomicU64,
     nodes: Mutex<BTreeMap<Address, Arc<Node>>>,
@@ -117,7 +121,15 @@ impl World {
     pub fn new(seed: u64) -> Arc<Self> {
         let (objects, outage, gets, bytes_read, nodes) = Default::default();
         let rng = StdRng::seed_from_u64(seed).into();
-        Arc::new(Self { objects, outage, gets, bytes_read, nodes, rng })
+        Arc::new(Self {
+            objects,
+            outage,
+            store_link: OnceLock::new(),
+            gets,
+            bytes_read,
+            nodes,
+            rng,
+        })
     }
 
     pub async fn store_packs(&self, family: u32, count: u32) {
@@ -202,6 +214,16 @@ impl Store for Port {
         let bytes = self.world.objects.get_range(key, range).await?;
         let len = bytes.as_ref().map_or(0, Bytes::len);
         self.world.gets.fetch_add(1, Relaxed);
+        if let Some(link) = self.world.store_link.get() {
+            sleep(self.world.first_byte()).await;
+            for start in (0..len).step_by(PIECE_BYTES) {
+                let piece = PIECE_BYTES.min(len - start) as u64;
+                Progress::report();
+                link.carry(piece).await;
+                self.world.bytes_read.fetch_add(piece, Relaxed);
+            }
+            return Ok(bytes);
+        }
         self.world.bytes_read.fetch_add(len as u64, Relaxed);
         sleep(self.world.first_byte() + Duration::from_secs_f64(len as f64 / 94e6)).await;
         sleep_until(self.node.receiving.carry(len)).await;

@@ -55,8 +55,9 @@ pub struct Sample {
     pub bytes: u64,
     pub took: Duration,
     pub first_byte: Option<Duration>,
-    /// Whether more would have been in flight, or nearly so, under a higher limit.
-    pub was_binding: bool,
+    /// Its own included.
+    pub weight_in_flight: u32,
+    pub is_any_queued: bool,
 }
 
 pub struct Limit {
@@ -93,7 +94,10 @@ impl Limit {
     }
 
     /// Returns whether it met its target.
-    pub fn succeeded(&mut self, Sample { bytes, took, first_byte, was_binding }: Sample) -> bool {
+    pub fn succeeded(&mut self, sample: Sample) -> bool {
+        let Sample { bytes, took, first_byte, weight_in_flight, is_any_queued } = sample;
+        let limit_over_use = self.weight / f64::from(weight_in_flight);
+        let was_binding = is_any_queued || limit_over_use <= 2.0;
         self.learn_latency(first_byte.unwrap_or(took.saturating_sub(sending_time(bytes))));
         let weight = f64::from(weight_of(bytes));
         let headroom = self.target(bytes).div_duration_f64(took.max(Duration::from_micros(1)));
@@ -101,7 +105,8 @@ impl Limit {
         let growth_max = if self.last_trouble_was_failure { GROWTH_AFTER_FAILURE_MAX } else { 1.0 };
         let one_per_round = weight * (weight / self.weight).min(growth_max);
         let change = if headroom < 1.0 {
-            -weight * (1.0 - headroom)
+            // The unused part of the limit is too much as well, unless this is a stray slow one.
+            -weight * (1.0 - headroom) * if self.is_calm() { 1.0 } else { limit_over_use.max(1.0) }
         } else if self.is_calm() && was_binding {
             (weight * (headroom - 1.0).min(2.0)).max(one_per_round)
         } else if was_binding {

@@ -139,6 +139,11 @@ impl Limiter {
         })
     }
 
+    /// Whether a transfer has met its target since `then`.
+    pub fn was_quick_since(&self, then: Instant) -> bool {
+        self.state.lock().last_quick_success > Some(then)
+    }
+
     pub fn stats(&self) -> FlowStats {
         self.update(|state| state.stats)
     }
@@ -149,9 +154,7 @@ impl Limiter {
         let started = Instant::now();
         loop {
             sleep(self.pace.overdue_after(bytes)).await;
-            let stands_out = self.update(|state| {
-                state.queue.in_flight() <= 2 || state.last_quick_success > Some(started)
-            });
+            let stands_out = self.stats().in_flight <= 2 || self.was_quick_since(started);
             if progress.first().is_none() && stands_out && self.budget.try_hedge() {
                 return self.update(|state| state.stats.hedges += 1);
             }
@@ -209,11 +212,15 @@ impl Permit<'_> {
         let (now, took) = (Instant::now(), started.elapsed());
         limiter.update(|state| match &outcome {
             Ok(value) => {
-                let (bytes, queue) = (moved(value), &state.queue);
-                let was_binding =
-                    queue.waiting() > 0 || 2 * queue.weight_in_flight() >= state.limit.weight();
-                let first_byte = progress.first().map(|first| first - started);
-                if state.limit.succeeded(Sample { bytes, took, first_byte, was_binding }) {
+                let bytes = moved(value);
+                let sample = Sample {
+                    bytes,
+                    took,
+                    first_byte: progress.first().map(|first| first - started),
+                    weight_in_flight: state.queue.weight_in_flight(),
+                    is_any_queued: state.queue.waiting() > 0,
+                };
+                if state.limit.succeeded(sample) {
                     state.last_quick_success = Some(now);
                 } else {
                     state.stats.slow += 1;

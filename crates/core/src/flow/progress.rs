@@ -38,16 +38,19 @@ impl Progress {
         WATCHER.scope(self.clone(), transfer)
     }
 
-    /// Runs `transfer` for as long as it is never silent for `silence_max`.
-    pub async fn timeout<T>(silence_max: Duration, transfer: impl Future<Output = T>) -> Option<T> {
-        let (progress, mut deadline) = (Self::default(), Instant::now() + silence_max);
-        let mut transfer = pin!(progress.watch(transfer));
+    /// Runs `transfer` and takes its reports, for as long as it is never silent for `silence_max`.
+    pub async fn timeout<T>(
+        &self,
+        silence_max: Duration,
+        transfer: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (mut transfer, mut deadline) =
+            (pin!(self.watch(transfer)), Instant::now() + silence_max);
         loop {
             if let Ok(value) = timeout_at(deadline, &mut transfer).await {
                 return Some(value);
             }
-            deadline =
-                progress.last().map(|last| last + silence_max).filter(|it| *it > deadline)?;
+            deadline = self.last().map(|last| last + silence_max).filter(|it| *it > deadline)?;
         }
     }
 

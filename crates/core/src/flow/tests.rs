@@ -161,12 +161,12 @@ async fn a_transfer_that_makes_progress_is_neither_hedged_nor_timed_out() {
         Ok(())
     };
     assert_eq!((hedge(2 * SECOND, SECOND, slow).await, attempts.get()), (Ok(()), 1));
-    assert_eq!(Progress::timeout(SECOND, slow()).await, Some(Ok(())));
+    assert_eq!(Progress::default().timeout(SECOND, slow()).await, Some(Ok(())));
     let stalled = async {
         link.carry(BLOCK).await;
         sleep(2 * SECOND).await;
     };
-    assert_eq!(Progress::timeout(SECOND, stalled).await, None);
+    assert_eq!(Progress::default().timeout(SECOND, stalled).await, None);
 }
 
 #[tokio::test(start_paused = true)]
