@@ -1,55 +1,92 @@
 """The command line: `python3 -m checker --help`."""
 
 import argparse
-import multiprocessing
 import os
 import shutil
 import sys
 import traceback
+from collections.abc import Callable
 from contextlib import nullcontext
+from multiprocessing import Process
 from pathlib import Path
 from random import Random
+from typing import Protocol
 
 from . import soak
 from .client import Client, Refused, fresh_key
+from .commands import Commands
+from .crowd import Crowd
 from .faults import Faults
 from .files import UMASK
 from .history import History
+from .lapsing import Lapsing
+from .racing import Racing
 from .record import Broken, Recorder, load
 from .report import report
 from .sessions import Sessions
-from .workload import Worker, audit
+from .workload import Worker, audit, repeat, spread
 
 Options = argparse.Namespace
+Part = Callable[[Sessions, Random], None]
+"""All that one worker does."""
+
+
+class Scene(Protocol):
+    def play(self) -> None: ...
 
 
 def _client(options: Options, name: str) -> Client:
     return Client(options.forklog, Recorder(options.out / "records", name, options.clock))
 
 
-def _worker(options: Options, host: str, number: int) -> None:
-    client = _client(options, f"{host}-{number}")
-    random = Random(f"{options.seed} {host} {number}")
+def _perform(options: Options, host: str, name: str, part: Part) -> None:
+    client = _client(options, f"{host}-{name}")
     try:
-        Worker(Sessions(client, options.run, host), random).run(options.seconds)
+        part(Sessions(client, options.run, host), Random(f"{options.seed} {host} {name}"))
     except Exception:
         client.recorder.add(Broken(f"a worker failed: {traceback.format_exc()}"))
         raise
 
 
-def _start_workers(options: Options, hosts: list[str]) -> list[multiprocessing.Process]:
+def _start(options: Options, host: str, name: str, part: Part) -> Process:
     """Each is a process, since a call into a frozen mount can stop all of a process's threads."""
-    workers = [
-        multiprocessing.Process(target=_worker, args=(options, host, number), daemon=True)
-        for host in hosts
-        for number in range(options.workers)
+    worker = Process(target=_perform, args=(options, host, name, part), daemon=True)
+    worker.start()
+    return worker
+
+
+def _repeating(options: Options, scene: Callable[[Sessions, Random], Scene], rest: float) -> Part:
+    return lambda sessions, random: repeat(scene(sessions, random).play, options.seconds, rest)
+
+
+def _start_workers(options: Options, hosts: list[str]) -> list[Process]:
+    """Races and commands take much CPU, so they rest for longer the more hosts a machine has."""
+
+    def work(sessions: Sessions, random: Random) -> None:
+        Worker(sessions, random).run(options.seconds)
+
+    parts: dict[str, Part] = {str(number): work for number in range(options.workers)}
+    parts["racing"] = _repeating(options, Racing, options.rest * len(hosts))
+    parts["commands"] = _repeating(options, Commands, options.rest * len(hosts))
+    return [_start(options, host, name, part) for host in hosts for name, part in parts.items()]
+
+
+def _start_local_workers(options: Options, faults: Callable[[Client], Faults]) -> list[Process]:
+    """These need every host to be on this machine, and one of them breaks a host of its own."""
+
+    def crowd(sessions: Sessions, random: Random) -> Scene:
+        return Crowd(sessions, random, options.family)
+
+    def lapsing(sessions: Sessions, random: Random) -> Scene:
+        return Lapsing(sessions, random, faults(sessions.client))
+
+    return [
+        _start(options, "any", "crowd", _repeating(options, crowd, 0)),
+        _start(options, f"host-{options.hosts}", "lapsing", _repeating(options, lapsing, 15)),
     ]
-    for worker in workers:
-        worker.start()
-    return workers
 
 
-def _all_finish(workers: list[multiprocessing.Process]) -> bool:
+def _all_finish(workers: list[Process]) -> bool:
     for worker in workers:
         worker.join()
     return all(worker.exitcode == 0 for worker in workers)
@@ -62,26 +99,31 @@ def _run(options: Options) -> bool:
         del os.environ[name]
     cluster = options.out.resolve() / "cluster"
     os.environ["FORKLOG_CLUSTER"] = str(cluster)
-    hosts = [f"host-{number}" for number in range(options.hosts)]
+    *hosts, lapsing = [f"host-{number}" for number in range(options.hosts + 1)]
     servers = [f"server-{number}" for number in range(options.servers)]
     client = _client(options, "faults")
     lasting = [hosts[-1], servers[-1]] if options.soak else []
-    faults = Faults(client, cluster, options.seed, hosts, servers, lasting)
+
+    def faults_of(client: Client) -> Faults:
+        return Faults(client, cluster, options.seed, hosts, servers, lasting)
+
+    faults = faults_of(client)
     try:
-        sizes = ["--hosts", str(len(hosts)), "--servers", str(len(servers))]
+        sizes = ["--hosts", str(len(hosts) + 1), "--servers", str(len(servers))]
         flags = ["--server-arg=--gc-delay=1s", *(soak.NODE_FLAGS if options.soak else ())]
         up = client.attempt("cluster", "up", *sizes, *flags, timeout=120)
         if up.exit != 0:
             sys.exit(f"the cluster did not start: {up.answer}")
-        workers = _start_workers(options, hosts)
+        workers = _start_workers(options, hosts) + _start_local_workers(options, faults_of)
         with soak.sampling(client, cluster, options.seconds) if options.soak else nullcontext():
-            faults.inject(options.seconds)
+            faults.inject(options.seconds, options.overload)
         finished = _all_finish(workers)
         # What is read from here on can only have come from the store.
-        faults.running(["store", *servers, *hosts])
-        for node in (*servers, *hosts):
+        faults.running(["store", *servers, *hosts, lapsing])
+        for node in (*servers, *hosts, lapsing):
             faults.restart(node, "--wipe")
         audit(Sessions(client, options.run, hosts[0]))
+        spread(Sessions(client, options.run, hosts[0]))
     except Refused as refusal:
         client.recorder.add(Broken(str(refusal)))
         finished = False
@@ -126,10 +168,19 @@ def _parser() -> argparse.ArgumentParser:
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--seconds", type=float, default=120)
         command.add_argument("--workers", type=int, default=2, help="how many for each host")
+        command.add_argument(
+            "--rest", type=float, default=3, help="seconds between races, and between commands"
+        )
     for command in (work, last):
         command.add_argument("--host", required=True, help="the name of this machine's host")
     run.add_argument("--hosts", type=int, default=3)
     run.add_argument("--servers", type=int, default=2)
+    run.add_argument("--family", type=int, default=16, help="how many mounts the large family has")
+    run.add_argument(
+        "--overload",
+        action="store_true",
+        help="make the store too slow for half of the run, and check that saves pick up again",
+    )
     run.add_argument(
         "--soak",
         action="store_true",

@@ -6,24 +6,39 @@ positions, and from time only between processes that share a monotonic clock.
 
 from collections import defaultdict
 from collections.abc import Callable
-from itertools import pairwise
+from itertools import pairwise, zip_longest
 
 from . import model
 from .client import CONFLICTS, UNAVAILABLE
+from .commands import GIT_STATUS, OWN_WORKSPACE
 from .contents import GARBAGE
 from .history import History, Tenure
-from .holder import SAVES, SURELY_LIVE_SECONDS
+from .holder import SAVES
+from .lease_checks import (
+    HEALTHY,
+    LAPSED,
+    PLACED,
+    SILENT,
+    bare_calls,
+    endings,
+    placement,
+    plain_resumes,
+    silences,
+)
 from .merge_checks import determinism, merges
 from .model import Tree, difference
+from .racers import WRITERS
+from .racing import EQUALS_MOUNT
 from .record import (
     Broken,
     Called,
+    Compared,
     Counted,
     Discarding,
-    Fault,
     Head,
     Leased,
     MountFailed,
+    Raced,
     ReadBack,
     Reread,
     Revived,
@@ -33,8 +48,11 @@ from .record import (
 )
 from .verdict import Verdict, Verdicts
 
+RACING = "no racing write is lost"
 PROMISES = (
-    *(f"saved by {how}" for how in (*SAVES, "pause", "fork")),
+    *(f"saved by {how}" for how in (*SAVES, "pause", "fork", "read", "merge")),
+    RACING,
+    EQUALS_MOUNT,
     "only a suffix is lost",
     "one linear history",
     "zombies are fenced",
@@ -52,13 +70,14 @@ PROMISES = (
     "no wrong file",
     "a live mount gives no error",
     "no false refusal",
+    OWN_WORKSPACE,
+    GIT_STATUS,
 )
+UNDER_OWN_FAULTS = (HEALTHY, SILENT, LAPSED, PLACED)
+"""These too must be exercised by a run that injects its own faults."""
 RECOVERS = "the cluster recovers"
-LASTS = "a mount ends only for a cause"
 HEARS = "a host hears every signal"
 
-_ENDS_MOUNTS = {"host: kill", "host: wipe", "host: term", "host: drain"}
-_FREEZES_HOST = {"host: freeze", "host: long freeze"}
 _DEAD_MOUNT = {"EIO", "ENOTCONN", "ECONNABORTED", "ESTALE", "EFAULT"}
 _READS = {"enter", "read", "close", "fsync", "fdatasync", "fsync-directory", "syncfs"}
 _GONE_MOUNT = _DEAD_MOUNT | {"ENOENT", "ENODATA", "ENOTSUP", "EOPNOTSUPP"}
@@ -276,54 +295,27 @@ def errors(history: History) -> Verdicts:
         yield Verdict("a live mount gives no error", failure.lease not in revived, evidence)
 
 
-def _may_end(call: Called, leased: Leased) -> bool:
-    """Whether a resume or a delete of its session may have ended a lease."""
-    if call.exit == UNAVAILABLE:
-        return True  # It can take effect at any later time.
-    if "--takeover" in call.args:
-        return call.error in (None, "fenced") and call.at > leased.began
-    return call.error is None and call.at > leased.began + SURELY_LIVE_SECONDS
+def races(history: History) -> Verdicts:
+    """What a racer wrote before a save is in every later fork, whatever else met its page."""
+    for race in history.all(Raced):
+        lost = [at for at, saved in enumerate(race.saved) if race.kept[at] < saved]
+        where = [(at // len(WRITERS), WRITERS[at % len(WRITERS)]) for at in lost[:4]]
+        evidence = f"{race.lease} lost {len(lost)} saved writes, on these pages first: {where}"
+        yield Verdict(RACING, not lost, evidence)
 
 
-def _may_end_lapsed(call: Called, freeze: Fault) -> bool:
-    """Whether a sync or a pause may have found its lease lapsed, because the host was frozen."""
-    lapsed = freeze.began + SURELY_LIVE_SECONDS
-    if freeze.at < max(lapsed, call.began):
-        return False
-    return call.exit == UNAVAILABLE or (call.error == "fenced" and call.at > lapsed)
-
-
-def endings(history: History) -> Verdicts:
-    """A mount outlasts upgrades, freezes and outages, and yields only to a takeover while live.
-
-    This needs every fault to be in the record, so it judges only a run that injected them.
-    """
-    if not history.all(Fault):
-        return
-    stops = [fault for fault in history.all(Fault) if fault.kind in _ENDS_MOUNTS]
-    freezes = [fault for fault in history.all(Fault) if fault.kind in _FREEZES_HOST]
-    ended, claims, flushes = {}, defaultdict(list), defaultdict(list)
-    for failure in reversed(history.all(MountFailed)):
-        ended[failure.lease] = failure.at
-    for call in history.all(Called):
-        if call.args[0] in ("resume", "delete"):
-            for session in call.args[1:]:
-                claims[session].append(call)
-        elif call.args[0] in ("sync", "pause"):
-            flushes[call.args[1]].append(call)
-            if call.error == "fenced":
-                ended.setdefault(call.args[1], call.at)
-    for lease, tenure in history.leases.items():
-        leased, end = tenure.leased, ended.get(lease)
-        calls = claims[leased.session]
-        # A key that gave this lease or an earlier one does nothing more.
-        spent = {c.key for c in calls if "epoch" in c.answer and c.answer["epoch"] <= leased.epoch}
-        causes = [s.began for s in stops if leased.host in s.nodes and s.at > leased.began]
-        causes += [c.began for c in calls if c.key not in spent and _may_end(c, leased)]
-        for freeze in (freeze for freeze in freezes if leased.host in freeze.nodes):
-            causes += [c.began for c in flushes[lease] if _may_end_lapsed(c, freeze)]
-        explained = end is None or any(began < end for began in causes)
-        yield Verdict(LASTS, explained, f"{leased} ended at {end}")
+def comparisons(history: History) -> Verdicts:
+    for compared in history.all(Compared):
+        differences = [
+            (name, index, *pair)
+            for name in sorted(compared.expected.keys() | compared.found.keys())
+            for index, pair in enumerate(
+                zip_longest(compared.expected.get(name, []), compared.found.get(name, []))
+            )
+            if pair[0] != pair[1]
+        ]
+        evidence = f"{compared.what}: {len(differences)} differ, first {differences[:4]}"
+        yield Verdict(compared.promise, not differences, evidence)
 
 
 def signals(history: History) -> Verdicts:
@@ -370,7 +362,13 @@ CHECKS: tuple[Callable[[History], Verdicts], ...] = (
     keys,
     files,
     errors,
+    races,
+    comparisons,
     endings,
+    plain_resumes,
+    bare_calls,
+    silences,
+    placement,
     signals,
     refusals,
 )

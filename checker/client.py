@@ -29,14 +29,14 @@ def fresh_key() -> str:
 
 class Client:
     def __init__(self, binary: str, recorder: Recorder) -> None:
-        self._binary = binary
+        self.binary = binary
         self._sdks: dict[str, sdk.Sdk] = {}
         self.recorder = recorder
 
     def _by_command(
         self, args: tuple[str, ...], key: str | None, timeout: float
     ) -> tuple[int, Answer]:
-        command = [self._binary, "--json", "--timeout", str(timeout), *args]
+        command = [self.binary, "--json", "--timeout", str(timeout), *args]
         command += ["--key", key] if key else []
         done = subprocess.run(command, capture_output=True, timeout=HUNG_SECONDS, check=False)
         try:

@@ -13,10 +13,17 @@ from pathlib import Path
 from random import Random
 
 from .client import PATIENCE_SECONDS, Client, Refused
-from .record import Broken, Called, Fault, Signalled
+from .record import Broken, Called, Drained, Fault, Overloaded, Signalled
 
 LONG_FREEZE_SECONDS = 90
 _RESTART_PAUSE_SECONDS = 0.5
+_DRAIN_SECONDS = 1
+_NARROW = {
+    "narrow link": ("--mb-per-second", [1, 4]),
+    "few requests": ("--requests-per-second", [10, 30]),
+    "few connections": ("--connections", [2, 6]),
+}
+"""Each is well below what the workers ask for."""
 _LOGGED_ON = {"SIGTERM": b"saving and releasing every mount", "SIGUSR2": b"handing over"}
 """A host logs these before it waits for anything, so another lane's fault cannot delay them."""
 
@@ -41,13 +48,16 @@ class Faults:
         self._lasting = lasting
         self._deadline = 0.0
 
-    def inject(self, seconds: float) -> None:
+    def inject(self, seconds: float, overload: bool) -> None:
         """Returns after `seconds`, with every node running and the store behaving."""
         self._deadline = time.monotonic() + seconds
         with ThreadPoolExecutor(len(self._hosts) + 2) as pool:
             lanes = [pool.submit(self._lane, host, 14, self._break_host) for host in self._hosts]
             lanes.append(pool.submit(self._lane, "servers", 6, self._break_servers))
-            lanes.append(pool.submit(self._lane, "store", 4, self._break_store))
+            if overload:
+                lanes.append(pool.submit(self._overload, seconds))
+            else:
+                lanes.append(pool.submit(self._lane, "store", 4, self._break_store))
         for lane in lanes:
             lane.result()
 
@@ -81,6 +91,10 @@ class Faults:
     def _drain(self, host: str) -> None:
         began = time.monotonic()
         struck = self._client.insist("cluster", "drain", host, "--pause").exit == 0
+        if struck:
+            drained = time.monotonic()
+            time.sleep(_DRAIN_SECONDS)
+            self._record(Drained(host, drained))
         self._client.ok("cluster", "drain", host, "--undo")
         self._record(Fault("host: drain", [host], time.monotonic() - began, struck, began))
 
@@ -129,27 +143,45 @@ class Faults:
             "corrupt replies": ["--corrupt-rate", str(random.choice([0.03, 0.2]))],
             "outage": ["--outage"],
         }
-        [kind] = random.choices([*flags, "kill", "freeze"], [8, 3, 4, 1, 1, 1])
+        flags |= {kind: [flag, str(random.choice(to))] for kind, (flag, to) in _NARROW.items()}
+        [kind] = random.choices([*flags, "kill", "freeze"], [8, 3, 4, 1, 1, 1, 1, 1, 1])
         seconds = random.uniform(0.5, 3)
-        if kind not in flags:
+        if kind in flags:
+            self._misbehave(kind, flags[kind], 2 * seconds if kind in _NARROW else seconds)
+        else:
             self._stop("store", kind, ["store"], seconds)
-            return
-        before = self._store_count(kind)
-        self._client.ok("cluster", "faults", *flags[kind])
+
+    def _overload(self, seconds: float) -> None:
+        """Makes the store too slow in each way in turn, through the middle half of the run."""
+        time.sleep(seconds / 4)
+        began, random = time.monotonic(), Random(f"{self._seed} store")
+        for kind, (flag, to) in random.sample(list(_NARROW.items()), len(_NARROW)):
+            self._misbehave(kind, [flag, str(random.choice(to))], seconds / 2 / len(_NARROW))
+        self._record(Overloaded(began))
+
+    def _misbehave(self, kind: str, flags: list[str], seconds: float) -> None:
+        began, before = time.monotonic(), self._store_count(kind)
+        self._client.ok("cluster", "faults", *flags)
         time.sleep(seconds)
         self._client.ok("cluster", "faults")
-        self._record(Fault(f"store: {kind}", ["store"], seconds, self._store_count(kind) > before))
+        struck = self._store_count(kind) > before
+        self._record(Fault(f"store: {kind}", ["store"], seconds, struck, began))
 
     def _store_count(self, kind: str) -> int:
         """A counter of the store's own that rises when a fault of this kind meets a request."""
         stats = self._client.ok("cluster", "stats")["store"]
-        return int(stats["requests"] if kind == "latency" else sum(stats["faults"].values()))
+        meets_all = kind == "latency" or kind in _NARROW
+        return int(stats["requests"] if meets_all else sum(stats["faults"].values()))
 
     def _stop(self, role: str, kind: str, nodes: list[str], seconds: float) -> None:
+        if nodes := [n for n in nodes if kind.endswith("freeze") or n not in self._lasting]:
+            with self.stopped(role, kind, nodes):
+                time.sleep(min(seconds, self._left()))
+
+    @contextmanager
+    def stopped(self, role: str, kind: str, nodes: list[str]) -> Iterator[None]:
+        """Keeps nodes frozen or dead until the block ends."""
         freezing = kind.endswith("freeze")
-        nodes = [node for node in nodes if freezing or node not in self._lasting]
-        if not nodes:
-            return
         began, pids = time.monotonic(), self.running(nodes)
         is_judged = role == "host" and kind == "term" and bool(pids)
         with self._expecting(nodes[0], "SIGTERM") if is_judged else nullcontext():
@@ -160,13 +192,15 @@ class Faults:
                     self._client.ok("cluster", "freeze" if freezing else "kill", node)
             states = "T" if freezing else "ZX"
             struck = bool(pids) and all(_reaches(pid, states) for pid in pids.values())
-        time.sleep(min(seconds, self._left()))
-        for node in nodes:
-            if freezing and node in pids:
-                self._client.ok("cluster", "thaw", node)
-            else:
-                self.restart(node, *(["--wipe"] if kind == "wipe" else []))
-        self._record(Fault(f"{role}: {kind}", nodes, seconds, struck, began))
+        try:
+            yield
+        finally:
+            for node in nodes:
+                if freezing and node in pids:
+                    self._client.ok("cluster", "thaw", node)
+                else:
+                    self.restart(node, *(["--wipe"] if kind == "wipe" else []))
+            self._record(Fault(f"{role}: {kind}", nodes, time.monotonic() - began, struck, began))
 
     def running(self, nodes: list[str]) -> dict[str, int]:
         """The process of each node, all of which should be running."""

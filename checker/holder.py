@@ -43,14 +43,25 @@ class Holder:
         self._failed = False
         self.session: str = mount["session"]
         self.lease: str = mount["lease"]
+        self.host: str = mount["host"]
+        self.path: str = mount["path"]
         granted = (mount["epoch"], mount["position"], mount["host"], began)
         self._record(Leased(self.session, self.lease, *granted))
+
+    @property
+    def is_sound(self) -> bool:
+        return not self._failed
+
+    @property
+    def tree(self) -> Tree:
+        """What the finished steps have left."""
+        return self._tree
 
     @contextmanager
     def _files(self, doing: str) -> Iterator[Directory]:
         try:
             if self._directory is None:
-                self._directory = Directory(self._mount["path"])
+                self._directory = Directory(self.path)
                 if self._directory.lease() != self.lease:
                     raise OSError(errno.EXDEV, "the path leads to another lease's mount")
             yield self._directory
@@ -131,10 +142,10 @@ class Holder:
                 files.save(call, random.choice(steps.FIXED) if on_directory else path)
         self._record(Saved(self.lease, how, self._finished))
 
-    def vouch_for_fork(self, position: int) -> None:
-        """Notes that a fork of the bare session has every step, if the lease is still this one."""
+    def vouch(self, how: str, position: int) -> None:
+        """Notes that a call on the bare session got every step, if the lease is still this one."""
         self._save_by_command("sync")
-        self._record(Saved(self.lease, "fork", self._finished, position))
+        self._record(Saved(self.lease, how, self._finished, position))
 
     def _save_by_command(self, command: str) -> int:
         position: int = answer_of(self._client.insist(command, self.lease))["position"]
@@ -173,8 +184,7 @@ class Holder:
 
 
 @contextmanager
-def holding(client: Client, mount: Answer, began: float) -> Iterator[Holder]:
-    holder = Holder(client, mount, began)
+def holding(holder: Holder) -> Iterator[Holder]:
     try:
         holder.enter()
         yield holder

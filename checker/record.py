@@ -182,12 +182,63 @@ class Counted(Event):
 
 
 @dataclass
+class Compared(Event):
+    """Two views that `promise` says are the same, of something that the model does not follow."""
+
+    promise: str
+    what: str
+    expected: dict[str, list[Any]]
+    found: dict[str, list[Any]]
+
+
+@dataclass
+class Raced(Event):
+    """Processes raced in a mount. These are their counts as of a save, and in a later fork."""
+
+    lease: str
+    operations: dict[str, int]
+    saved: list[int]
+    kept: list[int]
+
+
+@dataclass
+class Silenced(Event):
+    """The host of a lease has been frozen or dead since `began`."""
+
+    session: str
+    lease: str
+    began: float
+
+
+@dataclass
+class Drained(Event):
+    """A host has been draining since `began`."""
+
+    host: str
+    began: float
+
+
+@dataclass
+class Spread(Event):
+    """Where the cluster put the children of one fork, while every host was sound."""
+
+    hosts: list[str]
+
+
+@dataclass
 class Fault(Event):
     kind: str
     nodes: list[str]
     seconds: float
     struck: bool
     began: float = 0.0
+
+
+@dataclass
+class Overloaded(Event):
+    """The store has been too slow since `began`, which was a quarter of the way into the run."""
+
+    began: float
 
 
 @dataclass

@@ -3,13 +3,15 @@
 import re
 from collections import Counter
 
-from .checks import PROMISES, judge
+from .checks import PROMISES, UNDER_OWN_FAULTS, judge
 from .history import History
-from .record import Called, Fault, Planned, Sampled
+from .record import Called, Fault, Overloaded, Planned, Raced, Sampled, Saved
 from .soak import levels_off
 
 _SHOWN_OF_A_KIND = 2
 """So that a frequent breach does not bury a rare one. Those of a kind differ only in numbers."""
+_RECOVERED = 0.25
+"""The other faults go on, and can make one quarter of a run much slower than another."""
 
 
 def report(history: History) -> bool:
@@ -22,11 +24,13 @@ def report(history: History) -> bool:
 
     calls = Counter(call.way for call in history.all(Called))
     taken = Counter(step.op for plan in history.all(Planned) for step in plan.steps)
-    for title, counts in (("calls", calls), ("file operations", taken)):
+    raced = sum((Counter(race.operations) for race in history.all(Raced)), Counter[str]())
+    for title, counts in (("calls", calls), ("file operations", taken), ("in races", raced)):
         print(f"{title}: {counts.total()}", end=" ")
         print(f"({', '.join(f'{count} {name}' for name, count in counts.most_common())})")
 
-    checked: Counter[str] = Counter(dict.fromkeys(PROMISES, 0))
+    promises = PROMISES + (UNDER_OWN_FAULTS if faults else ())
+    checked: Counter[str] = Counter(dict.fromkeys(promises, 0))
     broken: Counter[str] = Counter()
     shown: Counter[str] = Counter()
     for verdict in judge(history):
@@ -45,5 +49,18 @@ def report(history: History) -> bool:
     passed = not broken and all(checked.values())
     if samples := history.all(Sampled):
         passed &= levels_off(samples)
+    for overload in history.all(Overloaded):
+        passed &= recovers(overload, history.all(Saved))
     print("passed" if passed else "FAILED")
     return passed
+
+
+def recovers(overload: Overloaded, saves: list[Saved]) -> bool:
+    """Whether saves went on while the store was too slow, and picked up again afterwards."""
+    quarter = (overload.at - overload.began) / 2
+    counts = Counter((save.at - overload.began) // quarter + 1 for save in saves)
+    before, first, second, after = (counts[number] for number in range(4))
+    recovered = min(first, second) > 0 and after >= _RECOVERED * before
+    note = "" if recovered else "  DOES NOT RECOVER"
+    print(f"saves before, during and after the overload: {before}, {first + second}, {after}{note}")
+    return recovered

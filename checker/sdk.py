@@ -26,6 +26,8 @@ def offers(args: tuple[str, ...]) -> bool:
             return at.partition("@")[2].isdigit()
         case ["delete", session]:
             return session.startswith("s-")
+        case ["import" | "merge", *words] if {"--refresh-git-index", "--preset=code"} & set(words):
+            return False
     return args[0] in (*_KEYED, "sync", "pause", "trim", "show", "list", "cat", "gc")
 
 
@@ -65,7 +67,8 @@ def _answer(call: Callable[..., Any], args: tuple[str, ...], key: str | None) ->
                 call("resume", session, host=flags.host, takeover=flags.takeover, key=key)
             )
         case ["fork", at] if flags.resume:
-            forks = call("spawn", at, flags.n, hosts=[flags.host], labels=labels, key=key)
+            hosts = [] if flags.host == "any" else [flags.host]
+            forks = call("spawn", at, flags.n, hosts=hosts, labels=labels, key=key)
             parent, children = forks.parent, [_mount(child) for child in forks]
             return {"parent": parent.session, "position": parent.position, "children": children}
         case ["fork", at]:
@@ -127,7 +130,10 @@ class Sdk:
         try:
             answer = _answer(call, args, key)
         except forklog.ForklogError as error:
-            return _EXITS.get(error.kind, 3), {"error": {"kind": error.kind, "message": str(error)}}
+            about: Answer = {"kind": error.kind, "message": str(error)}
+            if isinstance(error, forklog.Fenced):
+                about["position"] = error.position
+            return _EXITS.get(error.kind, 3), {"error": about}
         except Exception:
             return 1, {"error": {"kind": "exception", "message": traceback.format_exc()}}
         return (4 if answer.get("conflicts") else 0), answer

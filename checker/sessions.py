@@ -1,8 +1,10 @@
 """The commands that a workload is made of, each recording what it learns."""
 
 import tempfile
+import time
 from base64 import b64decode
-from contextlib import AbstractContextManager, closing
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, closing, contextmanager, suppress
 from pathlib import Path
 from random import Random
 
@@ -25,14 +27,22 @@ class Sessions:
         self.client = client
         self.record = client.recorder.add
         self.host = host
-        self._label = f"checker={run}"
+        self._run = run
         self.private = f"role={fresh_key()}"
         """The label of sessions that only this worker uses."""
         self._listed: set[str] = set()
         self._bases: list[str] = []
 
+    def unmodelled(self) -> "Sessions":
+        """Sessions whose files the model cannot follow, and which the audit therefore skips."""
+        return Sessions(self.client, f"{self._run}-unmodelled", self.host)
+
+    def anywhere(self) -> "Sessions":
+        """Sessions that the cluster places. Every host must be on this machine."""
+        return Sessions(self.client, self._run, "any")
+
     def labelled(self, *labels: str) -> list[str]:
-        return [word for label in (self._label, *labels) for word in ("--label", label)]
+        return [word for label in (f"checker={self._run}", *labels) for word in ("--label", label)]
 
     def find(self, *labels: str) -> list[Answer]:
         found: list[Answer] = self.client.ok("list", *self.labelled(*labels))["sessions"]
@@ -45,18 +55,21 @@ class Sessions:
 
     def start_family(self, random: Random) -> None:
         """Imports a small base, and makes a shared session from it."""
+        self._bases.append(self.import_base(random, 80))
+        self.create(self._bases[-1], SHARED)
+
+    def import_base(self, random: Random, count: int) -> str:
         tree: Tree = {}
         with tempfile.TemporaryDirectory() as path, closing(Directory(path)) as files:
             fixed = [Step("mkdir", directory) for directory in steps.FIXED]
-            for _ in range(80):
+            for _ in range(count):
                 step = fixed.pop(0) if fixed else steps.choose(random, tree)
                 files.take(step)
                 tree = apply(tree, step)
             _, stamps = files.read()
-            base = self.twice("import", path)["base"]
+            base: str = self.twice("import", path)["base"]
         self.record(Seen(base, 0, tree, stamps=without_mount(stamps)))
-        self._bases.append(base)
-        self.create(base, SHARED)
+        return base
 
     def create(self, base: str, role: str) -> str:
         session: str = self.twice("create", base, *self.labelled(role))["session"]
@@ -72,13 +85,22 @@ class Sessions:
         return self.client.ok(*args, key=key)
 
     def resume(self, session: str, *flags: str) -> AbstractContextManager[Holder]:
+        return holding(self.mount(session, *flags))
+
+    def mount(self, session: str, *flags: str) -> Holder:
+        """Resumes a session, and does not look at its files."""
         args, key = ("resume", session, "--host", self.host, *flags), fresh_key()
         call = self.client.insist(*args, key=key)
         mount = answer_of(call)
         self.record(Head(session, mount["position"], call.began))
         if mount["epoch"] % 4 == 0:
             self.client.attempt(*args, key=key, timeout=1)
-        return holding(self.client, mount, call.began)
+        return Holder(self.client, mount, call.began)
+
+    def spawn(self, at: str, count: int) -> list[Holder]:
+        flags = ["-n", str(count), "--resume", "--host", self.host, *self.labelled(self.private)]
+        began = time.monotonic()
+        return [Holder(self.client, mount, began) for mount in self.fork(at, *flags)["children"]]
 
     def fork(self, at: str, *flags: str, key: str | None = None) -> Answer:
         call = self.client.insist("fork", at, *flags, key=key or fresh_key())
@@ -94,22 +116,28 @@ class Sessions:
         forked = self.fork(at, *self.labelled(role))
         return f"{forked['children'][0]}@{forked['position']}"
 
-    def look(self, at: str) -> None:
-        """Reads every file at `S`, `S@saved` or `S@P`, with no mount."""
+    @contextmanager
+    def exported(self, at: str) -> Iterator[tuple[Path, Called]]:
         for _ in range(10):
             with tempfile.TemporaryDirectory() as path:
                 call = self.client.attempt("export", at, path)
-                if call.exit == UNAVAILABLE:
-                    continue
-                session, position = split(answer_of(call)["at"])
-                with closing(Directory(path)) as files:
-                    tree, stamps = files.read()
-                self.record(Seen(session, position, tree, stamps=without_mount(stamps)))
-                self._note_head(at, position, call)
-                if written := [name for name, node in tree.items() if node.runs]:
-                    self._reread(f"{session}@{position}", Path(path), Random().choice(written))
-                return
+                if call.exit != UNAVAILABLE:
+                    answer_of(call)
+                    yield Path(path), call
+                    return
         raise Refused(f"export {at} stayed unavailable")
+
+    def look(self, at: str) -> int:
+        """Reads every file at `S`, `S@saved` or `S@P`, with no mount. Returns the position."""
+        with self.exported(at) as (path, call):
+            session, position = split(call.answer["at"])
+            with closing(Directory(str(path))) as files:
+                tree, stamps = files.read()
+            self.record(Seen(session, position, tree, stamps=without_mount(stamps)))
+            self._note_head(at, position, call)
+            if written := [name for name, node in tree.items() if node.runs]:
+                self._reread(f"{session}@{position}", path, Random().choice(written))
+        return position
 
     def _reread(self, at: str, exported: Path, name: str) -> None:
         data = (exported / name).read_bytes()
@@ -128,6 +156,14 @@ class Sessions:
         for session in sessions:
             self.record(Discarding(session, None))
         self.client.ok("delete", *sessions)
+
+    def discard_private(self) -> None:
+        """Deletes this worker's own sessions, without reading them."""
+        for about in self.find(self.private):
+            if about["holder"]:
+                self.client.insist("pause", about["holder"]["lease"])
+            with suppress(Refused):
+                self.delete(about["session"])
 
     def trim(self, session: str, before: int) -> None:
         self.record(Discarding(session, before))

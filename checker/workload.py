@@ -6,14 +6,15 @@ Workers share sessions only through the cluster, so they can be on any machines.
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from random import Random
 
 from . import steps
-from .client import Refused, fresh_key
-from .holder import SAVES, holding
+from .client import PATIENCE_SECONDS, Refused, fresh_key
+from .files import Directory
+from .holder import SAVES, Holder, holding
 from .merging import Merger
-from .record import Answer, Broken, Counted
+from .record import Answer, Broken, Compared, Counted, Spread
 from .sessions import SHARED, Sessions, split
 
 SHARED_SESSIONS = 14
@@ -26,6 +27,7 @@ class Worker:
         self._sessions = sessions
         self._client = sessions.client
         self._private = sessions.private
+        self._targets = sessions.unmodelled()
         self._random = random
 
     def run(self, seconds: float) -> None:
@@ -34,6 +36,7 @@ class Worker:
             self._save_in_every_way: 2,
             self._outstay: 4,
             self._fork_unsaved: 4,
+            self._read_unsaved: 2,
             self._cut_often: 6,
             self._merge_with_policy: 4,
             self._merge: 10,
@@ -48,11 +51,12 @@ class Worker:
             self._renew: 3,
             self._descend: 1,
         }
-        # Each scene comes once at first, so that even a short run exercises every promise.
+        # Each scene comes once at first, and the merges come even if time is up by then. So a short
+        # run exercises every promise, however slow the machine is.
         opening = list(scenes)
         with suppress(Refused):
             self._sessions.start_family(self._random)
-        while time.monotonic() < deadline:
+        while time.monotonic() < deadline + (PATIENCE_SECONDS if self._merge in opening else 0):
             try:
                 shared = self._sessions.find(SHARED)
                 if not shared:
@@ -104,9 +108,29 @@ class Worker:
         with self._sessions.resume(about["session"], "--takeover") as holder:
             holder.work(self._random, 6)
             child = self._sessions.fork_one(holder.session, SHARED)
-            holder.vouch_for_fork(split(child)[1])
+            holder.vouch("fork", split(child)[1])
             holder.pause()
         self._sessions.look(child)
+
+    def _read_unsaved(self, about: Answer) -> None:
+        """Exports a session whose holder has not saved, and then merges from it likewise."""
+        sessions, targets = self._sessions, self._targets
+        start = sessions.fork_one(self._some_position(about), self._private)
+        session, _ = split(start)
+        with sessions.resume(session, "--takeover") as holder:
+            holder.work(self._random, 3)
+            holder.vouch("read", sessions.look(session))
+            target, _ = split(targets.fork_one(start, targets.private))
+            holder.work(self._random, 3)
+            self._client.ok("merge", session, "--into", target, key=fresh_key())
+            # If the lease is still this one, then it was during the merge.
+            holder.save(self._random, "sync")
+            holder.pause()
+        with targets.exported(target) as (path, _), closing(Directory(str(path))) as files:
+            trees = holder.tree, files.read()[0]
+        contents = [{name: [n.kind, n.runs] for name, n in tree.items()} for tree in trees]
+        sessions.record(Compared("saved by merge", f"{holder.lease} and {target}", *contents))
+        sessions.delete(session, target)
 
     def _cut_often(self, about: Answer) -> None:
         self._cut(about, 120, self._random.choice([steps.ANYTHING, steps.DIRECTORIES]))
@@ -169,6 +193,7 @@ class Worker:
         """Clears away what failed scenes left, and starts a family, so the population is steady."""
         for about in self._sessions.find(self._private):
             self._retire(about)
+        self._targets.discard_private()
         self._sessions.delete_unused_bases()
         self._sessions.start_family(self._random)
 
@@ -189,7 +214,7 @@ class Worker:
         self._client.attempt("fork", at, "-n", str(count + 1), *flags, key=key)
         sessions.record(Counted(f"children under key {key}", count, len(sessions.find(label))))
         for mount in children:
-            with suppress(Refused), holding(self._client, mount, began) as holder:
+            with suppress(Refused), holding(Holder(self._client, mount, began)) as holder:
                 holder.work(self._random, 2)
                 holder.pause()
         sessions.look(self._random.choice(children)["session"])
@@ -207,6 +232,29 @@ class Worker:
 
 def _has_lapsed(about: Answer) -> bool:
     return about["holder"] is not None and not about["holder"]["live"]
+
+
+def repeat(scene: Callable[[], None], seconds: float, rest: float) -> None:
+    """Plays one scene again and again, and past the end of the faults if it has yet to finish."""
+    deadline, finished = time.monotonic() + seconds, False
+    while time.monotonic() < deadline + (0 if finished else PATIENCE_SECONDS):
+        try:
+            scene()
+            finished = True
+            time.sleep(max(0, min(rest, deadline - time.monotonic())))
+        except Refused:
+            time.sleep(0.1)
+
+
+def spread(sessions: Sessions) -> None:
+    """Has the cluster place the children of one fork, which is judged only if nothing is broken."""
+    sessions = sessions.anywhere()
+    parent = sessions.create(sessions.import_base(Random(0), 8), sessions.private)
+    children = sessions.spawn(parent, 8)
+    sessions.record(Spread([child.host for child in children]))
+    for child in children:
+        with holding(child):
+            child.pause()
 
 
 def audit(sessions: Sessions) -> None:
