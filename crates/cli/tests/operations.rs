@@ -42,7 +42,13 @@ fn metrics_count_calls_and_show_a_killed_host() {
     assert_eq!(metric(&server, "shards_led"), Some(3.0));
     assert_eq!(metric(&server, "host_up{host=\"host-1\"}"), Some(1.0));
     assert!(metric(&server, "store_written_bytes_total") > Some(0.0));
+    assert!(metric(&server, "activity_seconds_count{name=\"takeover\"}") >= Some(3.0), "{server}");
+    assert!(metric(&server, "activity_seconds_count{name=\"slot\"}") >= Some(3.0));
+    assert_eq!(metric(&server, "activity_running{name=\"takeover\"}"), Some(0.0));
     let host = scrape("host-0");
+    assert!(metric(&host, "flow_limit{link=\"store_reads\"}") >= Some(4.0), "{host}");
+    assert_eq!(metric(&host, "flow_dropped_total{link=\"store_writes\"}"), Some(0.0));
+    assert_eq!(metric(&host, "cache_guesses_dropped_total"), Some(0.0));
     assert_eq!(metric(&host, "mounts"), Some(1.0));
     assert!(metric(&host, "cache_misses_total") > Some(0.0), "{host}");
 

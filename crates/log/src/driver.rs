@@ -43,6 +43,7 @@ pub struct Replayed {
 }
 
 impl Driver {
+    #[tracing::instrument(name = "takeover", skip_all, fields(shard = objects.shard.0))]
     pub async fn take_over(objects: Objects, env: &Env) -> Result<(Self, Replayed)> {
         let like_s3 = Arc::new(Pace::new(Duration::from_millis(35), 80e6));
         let mut driver = Self {
@@ -65,6 +66,7 @@ impl Driver {
     }
 
     /// `Unavailable` if another leader has the slot.
+    #[tracing::instrument(name = "slot", skip_all, fields(shard = self.objects.shard.0))]
     pub async fn append(&mut self, slot: Slot, nonce: Nonce, edits: Vec<Edit>) -> Result<()> {
         let body = SlotBody::new(slot, nonce, Some(edits));
         self.outgoing = body.encode();
