@@ -10,6 +10,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [fencing-servers](fencing-servers.md): stopping an old leader although slots are deleted, and the model that checks it
 - [leadership](leadership.md): who leads which shard, and why two servers do not duel
 - [reads-without-writes](reads-without-writes.md): proving leadership with a GET, and the variants that serve stale reads
+- [pipelined-slots](pipelined-slots.md): several slots in flight, which is safe and gains too little
 - [damaged-and-unsafe-stores](damaged-and-unsafe-stores.md): telling a lost log from a new cluster, the start-up check, and checksums
 - [upgrading-the-format](upgrading-the-format.md): raising the stored format under old servers and hosts
 - [checkpoints](checkpoints.md): starting a new leader quickly at any size
