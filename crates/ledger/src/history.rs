@@ -125,6 +125,46 @@ pub async fn links(from: &impl Reader, session: SessionId) -> Result<Vec<Link>> 
     Ok(rows.into_iter().flat_map(|row| row.0).collect())
 }
 
+/// The links at the last position of a session that has any, up to `point`. Rows can only be read
+/// forwards, so it looks back by growing steps and then bisects.
+pub async fn last_links(from: &impl Reader, point: Point) -> Result<Vec<Link>> {
+    const GROWTH: u64 = 16;
+    // No link lies after `high`, and `last` has the last ones before `low`.
+    let (mut low, mut high, mut step, mut last) = (0, point.position.0, 1, Vec::new());
+    while low <= high {
+        let start = match last.is_empty() {
+            true => high.saturating_sub(step - 1),
+            false => low.midpoint(high),
+        };
+        let found = first_links(from, point.session, Position(start), Position(high)).await?;
+        match found.first() {
+            Some(link) => (low, last) = (link.at.0 + 1, found),
+            None if start == low => break,
+            None => (high, step) = (start - 1, step.saturating_mul(GROWTH)),
+        }
+    }
+    Ok(last)
+}
+
+async fn first_links(
+    from: &impl Reader,
+    session: SessionId,
+    first: Position,
+    last: Position,
+) -> Result<Vec<Link>> {
+    let range = positions::<Links>(session, first, last);
+    // The collector leaves a row empty if none of its links leads anywhere any more.
+    let mut limit = 1;
+    loop {
+        let rows = from.rows::<Links>(range.clone(), limit).await?;
+        let is_all = rows.len() < limit;
+        match rows.into_iter().find(|row| !row.0.is_empty()) {
+            None if !is_all => limit *= 2,
+            found => return Ok(found.unwrap_or_default().0),
+        }
+    }
+}
+
 /// The record of a point that is retained, held, or a newest common ancestor of such points.
 pub async fn record(from: &impl Reader, point: Point) -> Result<Record> {
     from.row(point).await?.ok_or_else(|| Error::corrupt(format!("record {point} is missing")))

@@ -1,13 +1,12 @@
 //! The search for newest common ancestors.
 //!
 //! It paints the graph downwards from both tips, deepest first, and stops when all that is left
-//! lies below an answer. So it visits the sessions since the ancestor, however long the rest is.
+//! lies below an answer. So it reads the links since the ancestor, however long the rest is.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::BitOrAssign;
 
-use forklog_core::{Position, Result, SessionId};
+use forklog_core::{Position, Result};
 use forklog_protocol::api::{MergePolicy, Point};
 
 use crate::Exclusion;
@@ -25,8 +24,15 @@ pub struct Link {
 }
 
 pub trait Graph: Sync {
-    /// Oldest first.
-    fn links(&self, session: SessionId) -> impl Future<Output = Result<Vec<Link>>> + Send;
+    /// The links at the last position of its session that has any, up to `point`.
+    fn last_links(&self, point: Point) -> impl Future<Output = Result<Vec<Link>>> + Send;
+}
+
+/// Answers for [`Graph::last_links`] from all of a session's links, oldest first.
+pub fn last_links_among(links: &[Link], position: Position) -> Vec<Link> {
+    let links = &links[..links.partition_point(|link| link.at <= position)];
+    let last = links.last().map(|link| link.at);
+    links[links.partition_point(|link| Some(link.at) < last)..].to_vec()
 }
 
 #[derive(Clone, Copy, Default)]
@@ -35,6 +41,12 @@ struct Paint {
     right: bool,
     /// An ancestor of an answer, and so not an answer itself.
     stale: bool,
+}
+
+impl Paint {
+    fn fresh(self) -> [usize; 2] {
+        [self.left, self.right].map(|colour| usize::from(colour && !self.stale))
+    }
 }
 
 impl BitOrAssign for Paint {
@@ -47,32 +59,36 @@ impl BitOrAssign for Paint {
 
 struct Search<'a, G> {
     graph: &'a G,
-    links: BTreeMap<SessionId, Vec<Link>>,
     /// By the depth of each point's last links, so that it comes after all of its ancestors.
-    frontier: BTreeMap<(u64, Point), Paint>,
+    frontier: BTreeMap<(u64, Point), (Paint, Vec<Link>)>,
+    /// How many points of the frontier have each colour and are not stale.
+    fresh: [usize; 2],
 }
 
 impl<G: Graph> Search<'_, G> {
     async fn add(&mut self, point: Point, paint: Paint) -> Result<()> {
-        if let Entry::Vacant(unread) = self.links.entry(point.session) {
-            unread.insert(self.graph.links(point.session).await?);
-        }
-        let depth = self.last_links(point).first().map_or(0, |link| link.depth);
-        *self.frontier.entry((depth, point)).or_default() |= paint;
+        let links = self.graph.last_links(point).await?;
+        let key = (links.first().map_or(0, |link| link.depth), point);
+        self.frontier.entry(key).or_insert((Paint::default(), links));
+        self.paint(key, paint);
         Ok(())
     }
 
-    /// Those at the session's last position that has any, up to `point`.
-    fn last_links(&self, point: Point) -> &[Link] {
-        let links = &self.links[&point.session];
-        let links = &links[..links.partition_point(|link| link.at <= point.position)];
-        let last = links.last().map(|link| link.at);
-        &links[links.partition_point(|link| Some(link.at) < last)..]
+    fn paint(&mut self, key: (u64, Point), added: Paint) {
+        let (paint, _) = self.frontier.get_mut(&key).expect("it is on the frontier");
+        let before = paint.fresh();
+        *paint |= added;
+        self.fresh = [0, 1].map(|it| self.fresh[it] + paint.fresh()[it] - before[it]);
+    }
+
+    fn pop(&mut self) -> Option<((u64, Point), Paint, Vec<Link>)> {
+        let (key, (paint, links)) = self.frontier.pop_last()?;
+        self.fresh = [0, 1].map(|it| self.fresh[it] - paint.fresh()[it]);
+        Some((key, paint, links))
     }
 
     fn may_hold_an_answer(&self) -> bool {
-        let fresh = || self.frontier.values().filter(|paint| !paint.stale);
-        fresh().any(|paint| paint.left) && fresh().any(|paint| paint.right)
+        !self.fresh.contains(&0)
     }
 }
 
@@ -84,13 +100,13 @@ pub async fn newest_common_ancestors(
     ignored: &BTreeSet<Exclusion>,
     met: &mut BTreeSet<Exclusion>,
 ) -> Result<Vec<Point>> {
-    let mut search = Search { graph, links: BTreeMap::new(), frontier: BTreeMap::new() };
+    let mut search = Search { graph, frontier: BTreeMap::new(), fresh: [0; 2] };
     search.add(left, Paint { left: true, ..Paint::default() }).await?;
     search.add(right, Paint { right: true, ..Paint::default() }).await?;
 
     let mut answers = Vec::new();
     while search.may_hold_an_answer()
-        && let Some(((depth, point), mut paint)) = search.frontier.pop_last()
+        && let Some(((depth, point), mut paint, links)) = search.pop()
     {
         if paint.left && paint.right && !paint.stale {
             answers.push(point);
@@ -100,13 +116,13 @@ pub async fn newest_common_ancestors(
             }
         }
         // An earlier point under the same links carries the paint on from here.
-        if let Some(mut next) = search.frontier.last_entry()
-            && (next.key().0, next.key().1.session) == (depth, point.session)
+        if let Some((&next, _)) = search.frontier.last_key_value()
+            && (next.0, next.1.session) == (depth, point.session)
         {
-            *next.get_mut() |= paint;
+            search.paint(next, paint);
             continue;
         }
-        for link in search.last_links(point).to_vec() {
+        for link in links {
             let exclusions = BTreeSet::from_iter(link.policies.iter().map(Exclusion::excluded_by));
             if exclusions.is_disjoint(ignored) {
                 search.add(link.to, paint).await?;

@@ -1,93 +1,123 @@
-//! Turns a difference between two maps into paths.
+//! Turns a difference between two maps into paths, a bounded part of it at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use forklog_core::Result;
-use forklog_tree::{Entry, Ino, Key, Kind, Link, Tree};
-use futures::future::try_join;
+use forklog_tree::{Difference, Entry, Ino, Key, Kind, Link};
+use futures::TryStreamExt;
+use futures::future::try_join3;
 
+use crate::files::Files;
 use crate::in_batches;
-use crate::path::{Path, check_count, checked, join};
+use crate::path::{Path, check_count};
+
+/// What one batch of differences says.
+#[derive(Default)]
+struct Batch {
+    /// Inodes that both trees have. The names of any other lie at or below a differing entry.
+    edited: Vec<Ino>,
+    removed: Vec<(Link, Entry)>,
+    added: Vec<(Link, Entry)>,
+}
+
+/// Reads differences in key order, in which an inode's own key comes before its others.
+#[derive(Default)]
+struct Reader {
+    skips_new_directories: bool,
+    one_sided: Option<Ino>,
+    last_edited: Option<Ino>,
+}
 
 /// Every path at which the trees may differ. It reads only what differs, the ways to it, and
 /// what lies below a renamed directory.
-pub async fn changed_paths(old: &Tree, new: &Tree) -> Result<BTreeSet<Path>> {
-    let (mut removed, mut added, mut edited) = (Vec::new(), Vec::new(), BTreeSet::new());
-    for difference in old.diff(new).await? {
-        match Key::decode(&difference.key)? {
-            Key::Entry { dir, name } => {
-                let link = Link { parent: dir, name };
-                let entry = |value: Option<_>| value.as_deref().map(Entry::decode).transpose();
-                removed.extend(entry(difference.old)?.map(|entry| (link.clone(), entry)));
-                added.extend(entry(difference.new)?.map(|entry| (link, entry)));
-            }
-            Key::Link { .. } => {}
-            key => drop(edited.insert(key.ino())),
-        }
-    }
-    check_count(edited.len().max(removed.len()).max(added.len()))?;
-    // An inode's names in `old` are either its names in `new`, or lie at or below a removed entry.
-    let edited = in_batches(edited.into_iter().map(|ino| paths_of(new, ino)).collect());
-    let entries = try_join(at_and_below(old, removed), at_and_below(new, added));
-    let (edited, (removed, added)) = try_join(edited, entries).await?;
-    Ok(edited.into_iter().flatten().chain(removed).chain(added).collect())
+pub async fn changed_paths(old: &Files, new: &Files) -> Result<BTreeSet<Path>> {
+    find(old, new, false).await
 }
 
 /// As [`changed_paths`], but a directory that only one tree has at a path stands for all below it.
-pub async fn outermost_changes(old: &Tree, new: &Tree) -> Result<BTreeSet<Path>> {
-    let (mut entries, mut edited, mut one_sided) = (Vec::new(), BTreeSet::new(), None);
-    for difference in old.diff(new).await? {
-        match Key::decode(&difference.key)? {
-            // An inode's own key comes before its others.
-            Key::Inode(ino) if difference.old.is_none() || difference.new.is_none() => {
-                one_sided = Some(ino);
-            }
-            key if one_sided == Some(key.ino()) => {}
-            Key::Entry { dir, name } => entries.push(Link { parent: dir, name }),
-            Key::Link { .. } => {}
-            key => drop(edited.insert(key.ino())),
-        }
-    }
-    check_count(edited.len().max(entries.len()))?;
-    let edited = in_batches(edited.into_iter().map(|ino| paths_of(new, ino)).collect());
-    let entries = in_batches(entries.iter().map(|link| path_of(new, link)).collect());
-    let (edited, entries) = try_join(edited, entries).await?;
-    Ok(edited.into_iter().flatten().chain(entries).collect())
+pub async fn outermost_changes(old: &Files, new: &Files) -> Result<BTreeSet<Path>> {
+    find(old, new, true).await
 }
 
-/// Every name of an inode, and none if the tree lacks it.
-pub async fn paths_of(tree: &Tree, ino: Ino) -> Result<Vec<Path>> {
-    if ino == Ino::ROOT {
-        return Ok(vec![Path::new()]);
+async fn find(old: &Files, new: &Files, is_outermost: bool) -> Result<BTreeSet<Path>> {
+    let mut reader = Reader { skips_new_directories: is_outermost, ..Reader::default() };
+    let (mut paths, mut moved) = (BTreeSet::new(), [Vec::new(), Vec::new()]);
+    let mut differences = old.tree().raw().differences(new.tree().raw());
+    while let Some(differences) = differences.try_next().await? {
+        let Batch { edited, removed, added } = reader.read(differences)?;
+        let (edited, removed, added) = try_join3(
+            in_batches(&edited, |ino| new.paths_of(*ino)),
+            in_batches(&removed, |(link, entry)| locate(link, *entry, old, new)),
+            in_batches(&added, |(link, entry)| locate(link, *entry, new, old)),
+        )
+        .await?;
+        paths.extend(edited.into_iter().flatten());
+        for (entries, moved) in [removed, added].into_iter().zip(&mut moved) {
+            for (path, dir) in entries {
+                moved.extend(dir.filter(|_| !is_outermost).map(|dir| (path.clone(), dir)));
+                paths.insert(path);
+            }
+        }
+        check_count(paths.len())?;
+        tokio::task::yield_now().await;
     }
-    let mut paths = Vec::new();
-    for link in tree.links(ino).await? {
-        paths.push(path_of(tree, &link).await?);
+    for (files, dirs) in [old, new].into_iter().zip(moved) {
+        paths.extend(all_below(files, dirs, &mut HashSet::new()).await?);
     }
-    paths.sort();
     Ok(paths)
 }
 
-pub async fn children(tree: &Tree, dir: &[u8], ino: Ino) -> Result<Vec<(Path, Entry)>> {
-    let entries = tree.entries(ino, None, usize::MAX).await?;
-    entries.into_iter().map(|it| Ok((checked(join(dir, &it.name))?, it.entry))).collect()
-}
-
-async fn path_of(tree: &Tree, link: &Link) -> Result<Path> {
-    checked(tree.path_of(link).await?)
-}
-
-async fn at_and_below(tree: &Tree, entries: Vec<(Link, Entry)>) -> Result<BTreeSet<Path>> {
-    let paths = in_batches(entries.iter().map(|(link, _)| path_of(tree, link)).collect()).await?;
-    let mut level: Vec<_> = paths.into_iter().zip(entries.iter().map(|it| it.1)).collect();
-    let mut found = BTreeSet::new();
-    let mut listed = BTreeSet::new();
-    while !level.is_empty() {
-        found.extend(level.iter().map(|(path, _)| path.clone()));
+/// Everything below these directories, but for what is in those that are `listed` already.
+pub async fn all_below(
+    files: &Files,
+    mut dirs: Vec<(Path, Ino)>,
+    listed: &mut HashSet<Ino>,
+) -> Result<Vec<Path>> {
+    let mut found = Vec::new();
+    while !dirs.is_empty() {
+        dirs.retain(|(_, ino)| listed.insert(*ino));
+        let listings = in_batches(&dirs, |(path, ino)| files.children(path, *ino)).await?;
+        dirs.clear();
+        for (path, entry) in listings.into_iter().flatten() {
+            dirs.extend((entry.kind == Kind::Directory).then(|| (path.clone(), entry.ino)));
+            found.push(path);
+        }
         check_count(found.len())?;
-        level.retain(|(_, entry)| entry.kind == Kind::Directory && listed.insert(entry.ino));
-        let listings = level.iter().map(|(path, entry)| children(tree, path, entry.ino)).collect();
-        level = in_batches(listings).await?.into_iter().flatten().collect();
     }
     Ok(found)
+}
+
+/// An entry's path, and its inode if that is a directory that the other tree has elsewhere.
+async fn locate(
+    link: &Link,
+    entry: Entry,
+    own: &Files,
+    other: &Files,
+) -> Result<(Path, Option<Ino>)> {
+    let is_moved = entry.kind == Kind::Directory && other.tree().inode(entry.ino).await?.is_some();
+    Ok((own.path_of(link).await?, is_moved.then_some(entry.ino)))
+}
+
+impl Reader {
+    fn read(&mut self, differences: Vec<Difference>) -> Result<Batch> {
+        let mut batch = Batch::default();
+        for Difference { key, old, new } in differences {
+            let key = Key::decode(&key)?;
+            let is_one_sided = self.one_sided == Some(key.ino());
+            match key {
+                Key::Inode(ino) if old.is_none() || new.is_none() => self.one_sided = Some(ino),
+                Key::Entry { dir, name } if !(is_one_sided && self.skips_new_directories) => {
+                    for (value, entries) in [(old, &mut batch.removed), (new, &mut batch.added)] {
+                        let entry = value.as_deref().map(Entry::decode).transpose()?;
+                        entries
+                            .extend(entry.map(|it| (Link { parent: dir, name: name.clone() }, it)));
+                    }
+                }
+                Key::Link { .. } => {}
+                _ if is_one_sided || self.last_edited == Some(key.ino()) => {}
+                _ => batch.edited.push(*self.last_edited.insert(key.ino())),
+            }
+        }
+        Ok(batch)
+    }
 }

@@ -13,7 +13,6 @@ use forklog_core::{Result, Timestamp};
 use forklog_protocol::api::Rule;
 use forklog_tree::{Ino, Inode};
 
-use crate::changes::children;
 use crate::file::File;
 use crate::git::{Git, Status};
 use crate::outputs::{OUTPUT_TIME, Outputs};
@@ -21,6 +20,9 @@ use crate::path::{Path, check_count};
 use crate::row::{Outcome, Row, Side};
 use crate::table::Table;
 use crate::{Ancestry, in_batches};
+
+/// What one edit of the target costs: its file, its date and its new key.
+const EDIT_BYTES: u64 = 700;
 
 /// The later of two is the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,8 +68,7 @@ impl Dates {
             |row: &Row| row.changes_target() && row.result().is_some_and(|it| it.is_regular());
         let changed = Vec::from_iter(table.rows.iter().filter(|(_, row)| is_changed(row)));
         let choices =
-            changed.iter().map(|(path, row)| date_of_change(path, row, table, git, &outputs));
-        let choices = in_batches(choices.collect()).await?;
+            in_batches(&changed, |it| date_of_change(it.0, it.1, table, git, &outputs)).await?;
         // Renewing the target's edits takes time, so it waits for some sign of a build.
         let is_unknown = |date: &Date| matches!(date, Date::Ranked(Rank::UntrackedInSource, _));
         let has_built = choices.iter().any(|date| *date != Date::Stamp && !is_unknown(date));
@@ -105,6 +106,12 @@ impl Dates {
             dates.renew_look_alikes(table, &edits).await?;
         }
         Ok(dates)
+    }
+
+    /// Of a changed file's several names, the one that is most likely an input decides.
+    pub fn of(&self, paths: &[Path]) -> Date {
+        let date = |path| self.changed.get(path).copied().unwrap_or(Date::Stamp);
+        paths.iter().map(date).max().unwrap_or(Date::Stamp)
     }
 
     /// Turns each date into a time. Those that are ranked stay within the stamp's second.
@@ -176,8 +183,7 @@ impl Dates {
     ) -> Result<()> {
         let ranked = edits.iter().map(|edit| (edit, rank_of(edit.status, Side::Target)));
         let ranked = Vec::from_iter(ranked.filter(|(_, rank)| *rank > lowest));
-        let checks = ranked.iter().map(|(edit, _)| edit.may_be_input(table, outputs)).collect();
-        let checks = in_batches(checks).await?;
+        let checks = in_batches(&ranked, |(edit, _)| edit.may_be_input(table, outputs)).await?;
         for ((edit, rank), _) in ranked.iter().zip(checks).filter(|it| it.1) {
             let inode = edit.file.inode;
             self.unchanged.insert(edit.file.ino, (inode, Date::Ranked(*rank, inode.mtime)));
@@ -223,7 +229,7 @@ impl Dates {
     ) -> Result<()> {
         for Edit { path, file, .. } in edits.iter().filter(|edit| edit.path.ends_with(b".py")) {
             let looks = |file: &File| (file.inode.size, file.inode.mtime.seconds);
-            if let Some(seen) = File::at(&table.sides.source, path).await?
+            if let Some(seen) = table.sides.source.at(path).await?
                 && looks(&seen) == looks(file)
                 && !seen.same_as(file, table.chunks()).await?
             {
@@ -294,12 +300,10 @@ async fn target_edits(
     let mut edits = Vec::new();
     while !paths.is_empty() {
         check_count(edits.len() + paths.len())?;
-        let looks = Vec::from_iter(
-            std::mem::take(&mut paths)
-                .into_iter()
-                .map(|path| look_at(path, table, git, enters_untracked)),
-        );
-        for (edit, below) in in_batches(looks).await?.into_iter().flatten() {
+        table.sides.target.job().charge(paths.len() as u64 * EDIT_BYTES).await?;
+        let looks = in_batches(&paths, |path| look_at(path, table, git, enters_untracked)).await?;
+        paths.clear();
+        for (edit, below) in looks.into_iter().flatten() {
             edits.push(edit);
             paths.extend(below);
         }
@@ -309,25 +313,28 @@ async fn target_edits(
 
 /// The edit at a path, and the paths below it if it is a directory to enter.
 async fn look_at(
-    path: Path,
+    path: &[u8],
     table: &Table<'_, impl Ancestry>,
     git: &Git,
     enters_untracked: bool,
 ) -> Result<Option<(Edit, Vec<Path>)>> {
     let target = &table.sides.target;
-    let Some(file) = File::at(target, &path).await? else { return Ok(None) };
-    let status = git.status(&path, file.is_dir()).await?;
+    let Some(file) = target.at(path).await? else { return Ok(None) };
+    let status = git.status(path, file.is_dir()).await?;
     if matches!(status, Status::Internal | Status::Ignored) {
         return Ok(None);
     }
     let mut below = Vec::new();
     if file.is_dir() && (enters_untracked || status == Status::Tracked) {
         for ancestor in table.usual_ancestors().iter() {
-            if ancestor.resolve(&path).await?.is_none_or(|it| it.ino != file.ino) {
-                below = children(target, &path, file.ino).await?;
+            if ancestor.resolve(path).await?.is_none_or(|it| it.ino != file.ino) {
+                below = target.children(path, file.ino).await?;
                 break;
             }
         }
     }
-    Ok(Some((Edit { path, file, status }, below.into_iter().map(|it| it.0).collect())))
+    Ok(Some((
+        Edit { path: path.to_vec(), file, status },
+        below.into_iter().map(|it| it.0).collect(),
+    )))
 }

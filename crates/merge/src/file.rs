@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::Result;
-use forklog_tree::{Chunks, EXTENT_BYTES_MAX, Extent, Ino, Inode, Kind, Tree};
+use forklog_tree::{Chunks, EXTENT_BYTES_MAX, Extent, Ino, Inode, Kind};
 use futures::future::{try_join, try_join_all};
+
+use crate::files::ITEM_BYTES;
 
 /// Bounds the memory that comparing one pair of large files takes.
 const PIECES_AT_ONCE: usize = 8;
@@ -24,20 +26,6 @@ pub struct File {
 pub type Version = Option<Arc<File>>;
 
 impl File {
-    pub async fn at(tree: &Tree, path: &[u8]) -> Result<Version> {
-        let Some(entry) = tree.resolve(path).await? else { return Ok(None) };
-        let ino = entry.ino;
-        let inode = tree.named_inode(ino).await?;
-        let mut file = Self::empty(ino, inode);
-        file.xattrs = tree.xattrs(ino).await?;
-        match inode.kind {
-            Kind::File => file.extents = tree.extents(ino, 0..inode.size).await?,
-            Kind::Symlink => file.link_target = Some(tree.target(ino).await?),
-            _ => {}
-        }
-        Ok(Some(Arc::new(file)))
-    }
-
     pub fn empty(ino: Ino, inode: Inode) -> Self {
         Self { ino, inode, xattrs: Vec::new(), link_target: None, extents: Vec::new() }
     }
@@ -78,29 +66,38 @@ impl File {
         {
             return Ok(false);
         }
-        let mut unknown = Vec::new();
-        for (left, right) in align(&self.extents, &other.extents) {
-            match same_by_hash(left.as_ref(), right.as_ref()) {
-                Some(true) => {}
-                Some(false) => return Ok(false),
-                None => unknown.push((left, right)),
-            }
+        let mut pieces = Aligned { left: &self.extents, right: &other.extents, at: 0 };
+        // Files that differ mostly show it by their hashes, so nothing is read before those agree.
+        if pieces
+            .clone()
+            .any(|(left, right)| same_by_hash(left.as_ref(), right.as_ref()) == Some(false))
+        {
+            return Ok(false);
         }
-        for batch in unknown.chunks(PIECES_AT_ONCE) {
+        loop {
+            let unknown =
+                pieces.by_ref().filter(|it| same_by_hash(it.0.as_ref(), it.1.as_ref()).is_none());
+            let batch = Vec::from_iter(unknown.take(PIECES_AT_ONCE));
+            if batch.is_empty() {
+                return Ok(true);
+            }
             let reads: Vec<_> = batch.iter().map(|pieces| same_bytes(pieces, chunks)).collect();
             if try_join_all(reads).await?.contains(&false) {
                 return Ok(false);
             }
         }
-        Ok(true)
     }
-}
 
-/// The start of a regular file, which is empty if there is none at that path.
-pub async fn read_file(tree: &Tree, path: &[u8], limit: u64) -> Result<Bytes> {
-    match File::at(tree, path).await? {
-        Some(file) if file.is_regular() => file.read(tree.chunks(), limit).await,
-        _ => Ok(Bytes::new()),
+    /// About the memory that it holds besides its inode.
+    pub fn weight(&self) -> u64 {
+        let values =
+            self.xattrs.iter().flat_map(|(name, value)| [name, value]).chain(&self.link_target);
+        values.map(|it| ITEM_BYTES + it.len() as u64).sum::<u64>() + Self::weight_of(&self.extents)
+    }
+
+    pub fn weight_of(extents: &[(u64, Extent)]) -> u64 {
+        let inline = extents.iter().filter(|(_, it)| matches!(it, Extent::Inline(_)));
+        size_of_val(extents) as u64 + inline.map(|(_, it)| it.len()).sum::<u64>()
     }
 }
 
@@ -108,27 +105,37 @@ pub fn is_dir(version: &Version) -> bool {
     version.as_ref().is_some_and(|file| file.is_dir())
 }
 
-pub async fn same(left: &Version, right: &Version, chunks: &Chunks) -> Result<bool> {
-    match (left, right) {
-        (Some(left), Some(right)) => left.same_as(right, chunks).await,
-        _ => Ok(left.is_none() && right.is_none()),
-    }
-}
-
 /// The same stretch of two files. `None` is a hole.
 type Pieces = (Option<Extent>, Option<Extent>);
 
 /// Cuts two files wherever an extent of either starts or ends.
-fn align(left: &[(u64, Extent)], right: &[(u64, Extent)]) -> Vec<Pieces> {
-    let end = |(offset, extent): &(u64, Extent)| offset.saturating_add(extent.len());
-    let mut cuts: Vec<u64> = left.iter().chain(right).flat_map(|it| [it.0, end(it)]).collect();
-    cuts.sort_unstable();
-    cuts.dedup();
-    let piece = |extents: &[(u64, Extent)], cut: &[u64]| {
-        let found = extents[..extents.partition_point(|it| it.0 <= cut[0])].last()?;
-        (end(found) >= cut[1]).then(|| found.1.slice(cut[0] - found.0..cut[1] - found.0))
-    };
-    cuts.windows(2).map(|cut| (piece(left, cut), piece(right, cut))).collect()
+#[derive(Clone)]
+struct Aligned<'a> {
+    left: &'a [(u64, Extent)],
+    right: &'a [(u64, Extent)],
+    at: u64,
+}
+
+impl Iterator for Aligned<'_> {
+    type Item = Pieces;
+
+    fn next(&mut self) -> Option<Pieces> {
+        let end_of = |(offset, extent): &(u64, Extent)| offset.saturating_add(extent.len());
+        let start = self.at;
+        let [left, right] = [&mut self.left, &mut self.right].map(|extents| {
+            while extents.first().is_some_and(|it| end_of(it) <= start) {
+                *extents = &extents[1..];
+            }
+            extents.first()
+        });
+        let next_cut = |it: &(u64, Extent)| if it.0 > start { it.0 } else { end_of(it) };
+        let end = left.into_iter().chain(right).map(next_cut).min()?;
+        self.at = end;
+        let piece = |found: Option<&(u64, Extent)>| {
+            found.filter(|it| it.0 <= start).map(|it| it.1.slice(start - it.0..end - it.0))
+        };
+        Some((piece(left), piece(right)))
+    }
 }
 
 /// The answer, if it takes no read.

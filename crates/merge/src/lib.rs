@@ -11,9 +11,11 @@
 //! Until the last step there are only paths, so no result can hold a cycle or a lost directory.
 
 mod ancestors;
+mod batches;
 mod changes;
 mod dates;
 mod file;
+mod files;
 mod git;
 mod globs;
 mod inodes;
@@ -34,14 +36,13 @@ mod write;
 
 use std::sync::Arc;
 
-use forklog_core::{Result, SessionId};
+use forklog_core::{Reservation, Result, SessionId};
 use forklog_protocol::api::{Conflict, Decision, FilePath, Rule};
-use forklog_tree::{Chunks, Tree};
-use futures::future::{BoxFuture, try_join_all};
+use forklog_tree::Chunks;
+use futures::future::BoxFuture;
 
-pub use ancestors::{Graph, Link, newest_common_ancestors};
-pub use changes::changed_paths;
-pub use file::{File, same};
+pub use ancestors::{Graph, Link, last_links_among, newest_common_ancestors};
+pub use file::File;
 pub use git::{Status, WorkTrees};
 pub use lineage::{Ancestry, State};
 pub use lines::merge_lines;
@@ -49,6 +50,7 @@ pub use policy::{Exclusion, Policy};
 pub use stamp::choose_stamp;
 pub use write::Rewrite;
 
+use crate::batches::in_batches;
 use crate::dates::Dates;
 use crate::git::Git;
 use crate::lineage::Lineage;
@@ -57,6 +59,8 @@ use crate::table::Table;
 
 pub struct Inputs<'a, A> {
     pub chunks: &'a Chunks,
+    /// Is charged for all that the plan holds, and for its edits.
+    pub job: &'a Arc<Reservation>,
     pub source: &'a State,
     pub target: &'a State,
     pub ancestry: &'a A,
@@ -76,7 +80,7 @@ pub enum Action {
     Nothing,
     /// The target becomes the source, times and all.
     FastForward,
-    Rewrite(Arc<Rewrite>),
+    Rewrite(Box<Rewrite>),
 }
 
 impl Plan {
@@ -92,9 +96,9 @@ pub fn plan(inputs: Inputs<'_, impl Ancestry>) -> BoxFuture<'_, Result<Plan>> {
 }
 
 async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
-    let Inputs { chunks, source, target, ancestry, policy, source_session } = inputs;
+    let Inputs { chunks, job, source, target, ancestry, policy, source_session } = inputs;
     let fast_forward = Plan { action: Action::FastForward, decided: Vec::new() };
-    let lineage = Lineage::new(chunks, ancestry).await?;
+    let lineage = Lineage::new(chunks, job, ancestry).await?;
     if lineage.ends_at(source).await? && lineage.is_at(source.position) && !lineage.has_exclusions()
     {
         return Ok(Plan { action: Action::Nothing, decided: Vec::new() });
@@ -105,8 +109,8 @@ async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
         return Ok(fast_forward);
     }
 
-    let open = |state: &State| Tree::open(chunks.clone(), &state.snapshot);
-    let mut table = Table::new(open(source), open(target), lineage, policy);
+    let (source, target) = (lineage.open(&source.snapshot), lineage.open(&target.snapshot));
+    let mut table = Table::new(source, target, lineage, policy);
     table.add_changes().await?;
     let git = Git::find(&table).await?;
     if policy.is_for_code() {
@@ -123,7 +127,7 @@ async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
         preset::keep_target_outputs(&mut table, &git).await?;
     }
     if policy.merges_lines() {
-        resolve::merge_texts(&mut table.rows, &git).await?;
+        lines::merge_texts(&mut table.rows, &git, job).await?;
     }
     resolve::prefer_sides(&mut table.rows, policy);
     structure::attach_orphans(&mut table.rows, policy);
@@ -136,7 +140,7 @@ async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
     }
     let dates = Dates::choose(&mut table, &git).await?;
     let rewrite = Rewrite::new(&table.sides.target, table.rows, dates).await?;
-    Ok(Plan { action: Action::Rewrite(Arc::new(rewrite)), decided })
+    Ok(Plan { action: Action::Rewrite(Box::new(rewrite)), decided })
 }
 
 fn report(rows: &Rows) -> (Vec<Conflict>, Vec<Decision>) {
@@ -157,17 +161,4 @@ fn report(rows: &Rows) -> (Vec<Conflict>, Vec<Decision>) {
         }
     }
     (conflicts, decided)
-}
-
-/// Awaits the jobs in order, with enough at once that cold reads share their round trips.
-async fn in_batches<T>(jobs: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
-    const BATCH: usize = 512;
-    let mut results = Vec::with_capacity(jobs.len());
-    let mut jobs = jobs.into_iter();
-    while jobs.len() > 0 {
-        results.extend(try_join_all(jobs.by_ref().take(BATCH)).await?);
-        // Cached reads never wait, and a large merge must not hold up the thread's other work.
-        tokio::task::yield_now().await;
-    }
-    Ok(results)
 }

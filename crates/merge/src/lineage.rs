@@ -4,12 +4,16 @@
 //! the earlier exclusions that match them, and each class has its own search.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::sync::Arc;
 
-use forklog_core::{Position, Result, Snapshot};
+use forklog_core::limits::TAIL_BYTES_MAX;
+use forklog_core::{Position, Reservation, Result, Snapshot};
 use forklog_tree::{Chunks, Tree};
+use futures::TryStreamExt;
 
 use crate::Exclusion;
+use crate::files::Files;
 use crate::globs::Matcher;
 
 /// A session's files, and its position when it had them. A base is at position 0.
@@ -36,28 +40,39 @@ type Class = BTreeSet<Exclusion>;
 /// Classes double with each exclusion. Past this many, only those of differing paths are searched.
 const CLASSES_AHEAD_MAX: usize = 32;
 
+/// An open tree holds its tail as a map.
+const TREE_BYTES: u64 = 4 * TAIL_BYTES_MAX as u64;
+
 pub struct Lineage<'a, A> {
     chunks: &'a Chunks,
+    job: &'a Arc<Reservation>,
     ancestry: &'a A,
     /// The ancestors of a path that was never excluded.
     usual: Vec<State>,
     met: BTreeMap<Exclusion, Matcher>,
-    classes: BTreeMap<Class, Arc<[Tree]>>,
+    classes: BTreeMap<Class, Arc<[Files]>>,
     /// The ancestors of all classes so far, each once.
-    found: Vec<Snapshot>,
+    found: Vec<(Snapshot, Files)>,
 }
 
 impl<'a, A: Ancestry> Lineage<'a, A> {
-    pub async fn new(chunks: &'a Chunks, ancestry: &'a A) -> Result<Self> {
-        let mut met = BTreeSet::new();
-        let usual = ancestry.ancestors(&BTreeSet::new(), &mut met).await?;
-        let classes = BTreeMap::from([(BTreeSet::new(), open(chunks, &usual))]);
-        let found = usual.iter().map(|state| state.snapshot.clone()).collect();
-        let met = met.into_iter().map(|it| (it.clone(), it.matcher())).collect();
-        Ok(Self { chunks, ancestry, usual, met, classes, found })
+    pub async fn new(
+        chunks: &'a Chunks,
+        job: &'a Arc<Reservation>,
+        ancestry: &'a A,
+    ) -> Result<Self> {
+        let (usual, met, classes, found) =
+            (Vec::new(), BTreeMap::new(), BTreeMap::new(), Vec::new());
+        let mut lineage = Self { chunks, job, ancestry, usual, met, classes, found };
+        lineage.usual = lineage.search(Class::new()).await?;
+        Ok(lineage)
     }
 
-    pub fn usual(&self) -> Arc<[Tree]> {
+    pub fn open(&self, snapshot: &Snapshot) -> Files {
+        Files::new(Tree::open(self.chunks.clone(), snapshot), self.job.clone())
+    }
+
+    pub fn usual(&self) -> Arc<[Files]> {
         self.classes[&BTreeSet::new()].clone()
     }
 
@@ -68,8 +83,9 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
             return Ok(ancestor.snapshot == state.snapshot);
         }
         // Compaction may have given a parent and its untouched fork different snapshots.
-        let tree = Tree::open(self.chunks.clone(), &state.snapshot);
-        Ok(self.usual()[0].diff(&tree).await?.is_empty())
+        let (old, new) = (&self.usual()[0], self.open(&state.snapshot));
+        let batches = old.tree().raw().differences(new.tree().raw());
+        batches.try_all(|batch| ready(batch.is_empty())).await
     }
 
     pub fn is_at(&self, position: Position) -> bool {
@@ -87,18 +103,18 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
     }
 
     /// Adds the ancestors that only excluded paths have, and says whether that is all of them.
-    pub async fn find_older(&mut self, older: &mut Vec<Tree>) -> Result<bool> {
+    pub async fn find_older(&mut self, older: &mut Vec<Files>) -> Result<bool> {
         while self.classes.len() < CLASSES_AHEAD_MAX
             && let Some(class) = self.unsearched()
         {
             self.search(class).await?;
         }
-        let snapshots = &self.found[self.usual.len()..];
-        older.extend(snapshots.iter().map(|snapshot| Tree::open(self.chunks.clone(), snapshot)));
+        let is_usual = |snapshot: &Snapshot| self.usual.iter().any(|it| it.snapshot == *snapshot);
+        older.extend(self.found.iter().filter(|it| !is_usual(&it.0)).map(|it| it.1.clone()));
         Ok(self.unsearched().is_none())
     }
 
-    pub async fn of(&mut self, path: &[u8], is_dir: bool) -> Result<Arc<[Tree]>> {
+    pub async fn of(&mut self, path: &[u8], is_dir: bool) -> Result<Arc<[Files]>> {
         // A search that goes further back can meet more exclusions that match.
         loop {
             let class: Class = self
@@ -109,7 +125,7 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
                 .collect();
             match self.classes.get(&class) {
                 Some(trees) => return Ok(trees.clone()),
-                None => self.search(class).await?,
+                None => _ = self.search(class).await?,
             }
         }
     }
@@ -122,22 +138,23 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         self.classes.keys().find_map(widen)
     }
 
-    async fn search(&mut self, class: Class) -> Result<()> {
+    async fn search(&mut self, class: Class) -> Result<Vec<State>> {
         let mut met = BTreeSet::new();
         let states = self.ancestry.ancestors(&class, &mut met).await?;
         for exclusion in met {
             self.met.entry(exclusion).or_insert_with_key(Exclusion::matcher);
         }
-        self.classes.insert(class, open(self.chunks, &states));
-        for State { snapshot, .. } in states {
-            if !self.found.contains(&snapshot) {
-                self.found.push(snapshot);
+        let mut trees = Vec::new();
+        for State { snapshot, .. } in &states {
+            let index =
+                self.found.iter().position(|it| it.0 == *snapshot).unwrap_or(self.found.len());
+            if index == self.found.len() {
+                self.job.charge(TREE_BYTES).await?;
+                self.found.push((snapshot.clone(), self.open(snapshot)));
             }
+            trees.push(self.found[index].1.clone());
         }
-        Ok(())
+        self.classes.insert(class, trees.into());
+        Ok(states)
     }
-}
-
-fn open(chunks: &Chunks, states: &[State]) -> Arc<[Tree]> {
-    states.iter().map(|state| Tree::open(chunks.clone(), &state.snapshot)).collect()
 }

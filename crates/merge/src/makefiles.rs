@@ -4,12 +4,9 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use forklog_core::Result;
-use forklog_tree::Tree;
 use futures::future::try_join_all;
-use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
-use crate::file::read_file;
+use crate::files::{Files, Memo};
 use crate::path::{Path, join, parents, split};
 
 const NAMES: [&[u8]; 3] = [b"GNUmakefile", b"makefile", b"Makefile"];
@@ -20,8 +17,8 @@ const LEVELS_MAX: usize = 4;
 const PATTERNS_MAX: usize = 256;
 
 pub struct Makefiles {
-    tree: Tree,
-    by_dir: Mutex<HashMap<Path, Arc<OnceCell<Targets>>>>,
+    files: Files,
+    by_dir: Memo<Path, Arc<Targets>>,
 }
 
 /// The last components of one makefile's targets.
@@ -33,8 +30,8 @@ struct Targets {
 }
 
 impl Makefiles {
-    pub fn new(tree: Tree) -> Self {
-        Self { tree, by_dir: Mutex::default() }
+    pub fn new(files: Files) -> Self {
+        Self { files, by_dir: Memo::default() }
     }
 
     /// Whether a makefile above it has a rule for its name.
@@ -46,21 +43,23 @@ impl Makefiles {
     }
 
     async fn has_rule_in(&self, dir: &[u8], name: &[u8]) -> Result<bool> {
-        let cell = self.by_dir.lock().entry(dir.to_vec()).or_default().clone();
-        let Targets { names, patterns } = cell.get_or_try_init(|| self.read(dir)).await?;
+        let targets = self.by_dir.get(dir.to_vec(), self.read(dir)).await?;
+        let Targets { names, patterns } = &*targets;
         let fits =
             |(start, end): &(Vec<u8>, Vec<u8>)| name.starts_with(start) && name.ends_with(end);
         Ok(names.contains(name) || patterns.iter().any(fits))
     }
 
-    async fn read(&self, dir: &[u8]) -> Result<Targets> {
+    async fn read(&self, dir: &[u8]) -> Result<Arc<Targets>> {
         for name in NAMES {
-            let text = read_file(&self.tree, &join(dir, name), MAKEFILE_BYTES_MAX).await?;
+            let text = self.files.read(&join(dir, name), MAKEFILE_BYTES_MAX).await?;
             if !text.is_empty() {
-                return Ok(Targets::of(&String::from_utf8_lossy(&text)));
+                // The names take several times the room of their text.
+                self.files.job().charge(8 * text.len() as u64).await?;
+                return Ok(Arc::new(Targets::of(&String::from_utf8_lossy(&text))));
             }
         }
-        Ok(Targets::default())
+        Ok(Arc::default())
     }
 }
 

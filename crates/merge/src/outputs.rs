@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use forklog_core::{Result, Timestamp};
-use forklog_tree::{Chunks, Tree};
+use forklog_tree::Chunks;
 
 use crate::file::File;
+use crate::files::Files;
 use crate::globs::{Globs, Matcher};
 use crate::makefiles::Makefiles;
 use crate::path::{Path, split};
@@ -70,7 +71,7 @@ pub struct Outputs {
 }
 
 impl Outputs {
-    pub fn among(rows: &Rows, source: &Tree) -> Self {
+    pub fn among(rows: &Rows, source: &Files) -> Self {
         let globs = |lists: &[&[&str]]| Globs::new(lists.concat()).matcher();
         let names = rows.keys().filter_map(|path| Some(split(path)?.1));
         Self {

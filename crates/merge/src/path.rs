@@ -5,10 +5,10 @@ use forklog_core::{Error, Result};
 
 pub type Path = Vec<u8>;
 
-/// Bounds a server's memory, at a few kilobytes a path. The largest base can still be renamed.
+/// Bounds the time of one merge. The largest base can still be renamed.
 const PATHS_MAX: usize = 500_000;
-/// Twice what a system call takes. The work on nested directories grows as the square of this.
-const PATH_BYTES_MAX: usize = 8 << 10;
+/// Twice what a system call takes. The paths of nested directories add up to the square of this.
+pub(crate) const PATH_BYTES_MAX: usize = 8 << 10;
 
 pub fn check_count(paths: usize) -> Result<()> {
     if paths <= PATHS_MAX {

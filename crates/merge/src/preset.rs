@@ -27,9 +27,8 @@ pub const EXCLUDED_IN_VERSION_1: &str = "*.o *.lo *.gch *.gcda *.gcno *.o.d .*.c
 pub async fn keep_target_outputs(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<()> {
     let outputs = Outputs::among(&table.rows, &table.sides.source);
     let conflicts = table.rows.iter().filter(|(_, row)| row.is_conflict()).map(|it| it.0);
-    let contested = BTreeSet::from_iter(conflicts.chain(orphans(&table.rows)));
-    let checks = contested.iter().map(|path| is_kept(path, table, git, &outputs));
-    let checks = in_batches(checks.collect()).await?;
+    let contested = Vec::from_iter(BTreeSet::from_iter(conflicts.chain(orphans(&table.rows))));
+    let checks = in_batches(&contested, |path| is_kept(path, table, git, &outputs)).await?;
     let kept = contested.iter().zip(checks).filter(|it| it.1);
     let kept = Vec::from_iter(kept.map(|(path, _)| (*path).clone()));
 

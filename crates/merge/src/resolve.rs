@@ -1,48 +1,15 @@
 //! The caller's policy, applied to rows that the strict rule has decided or refused.
 
-use std::sync::Arc;
-
-use forklog_core::Result;
 use forklog_protocol::api::{ConflictKind, Rule};
-use futures::future::try_join_all;
 
 use crate::Policy;
-use crate::file::File;
-use crate::git::Git;
-use crate::lines::merge_row;
 use crate::path::Path;
 use crate::row::{Outcome, Row, Rows, Side};
-
-/// Bounds the text that is in memory at once, and still shares round trips.
-const TEXTS_AT_ONCE: usize = 16;
 
 pub fn exclude(path: &[u8], row: &mut Row, policy: &Policy) {
     row.is_excluded = policy.exclusion().matches(path, row.is_dir_on_a_side());
     if row.is_excluded && row.outcome != Outcome::Take(Side::Target) {
         (row.outcome, row.rule) = (Outcome::Take(Side::Target), Some(Rule::Exclude));
-    }
-}
-
-pub async fn merge_texts(rows: &mut Rows, git: &Git) -> Result<()> {
-    let mut conflicts: Vec<_> = rows.iter_mut().filter(|(_, row)| row.is_conflict()).collect();
-    for batch in conflicts.chunks_mut(TEXTS_AT_ONCE) {
-        let merges: Vec<_> = batch.iter().map(|(path, row)| merge_text(path, row, git)).collect();
-        let merged = try_join_all(merges).await?;
-        for ((_, row), file) in batch.iter_mut().zip(merged) {
-            if let Some(file) = file {
-                (row.outcome, row.rule) = (Outcome::Make(file), Some(Rule::Lines));
-            }
-        }
-    }
-    Ok(())
-}
-
-async fn merge_text(path: &[u8], row: &Row, git: &Git) -> Result<Option<Arc<File>>> {
-    let are_files =
-        [&row.source, &row.target].iter().all(|it| it.as_ref().is_some_and(|it| it.is_regular()));
-    match are_files && git.merges_as_text(path).await? {
-        true => merge_row(path, row).await,
-        false => Ok(None),
     }
 }
 

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use forklog_protocol::api::{ConflictKind, Rule};
-use forklog_tree::{Ino, Tree};
+use forklog_tree::Ino;
 
 use crate::file::{File, Version, is_dir};
+use crate::files::Files;
 use crate::path::Path;
 
 /// With each row come the rows of the directories above it, of the other names of its files, and
@@ -21,7 +22,7 @@ pub struct Row {
     /// Whether the policy excludes it, changed or not.
     pub is_excluded: bool,
     /// The trees that this path is merged against.
-    pub ancestors: Arc<[Tree]>,
+    pub ancestors: Arc<[Files]>,
     /// What the path named in those of them that have it.
     pub ancestor_inos: Vec<Ino>,
     pub outcome: Outcome,
@@ -49,8 +50,28 @@ pub enum Outcome {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Clash {
     pub kind: ConflictKind,
-    pub renamed_in_source: Vec<Path>,
-    pub renamed_in_target: Vec<Path>,
+    pub renames: Option<Arc<Renames>>,
+}
+
+/// The new names that each side gave a file.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Renames {
+    names: [Vec<Path>; 2],
+    agree: bool,
+}
+
+impl Renames {
+    pub fn new(source: Vec<Path>, target: Vec<Path>) -> Self {
+        Self { agree: source == target, names: [source, target] }
+    }
+
+    pub fn of(&self, side: Side) -> &[Path] {
+        &self.names[side as usize]
+    }
+
+    pub fn agree(&self) -> bool {
+        self.agree
+    }
 }
 
 impl Side {
@@ -74,16 +95,13 @@ impl Side {
 
 impl Outcome {
     pub fn conflict(kind: ConflictKind) -> Self {
-        Self::Conflict(Clash { kind, renamed_in_source: Vec::new(), renamed_in_target: Vec::new() })
+        Self::Conflict(Clash { kind, renames: None })
     }
 }
 
 impl Clash {
     pub fn new_names(&self, side: Side) -> &[Path] {
-        match side {
-            Side::Source => &self.renamed_in_source,
-            Side::Target => &self.renamed_in_target,
-        }
+        self.renames.as_ref().map_or(&[], |renames| renames.of(side))
     }
 }
 

@@ -1,19 +1,25 @@
 //! Finds the rows of a merge. A path with no row stays as the target has it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::mem;
 use std::sync::Arc;
 
 use forklog_core::Result;
-use forklog_tree::{Chunks, Ino, Tree};
+use forklog_tree::{Chunks, Ino};
 
-use crate::changes::{changed_paths, children, outermost_changes, paths_of};
-use crate::file::is_dir;
+use crate::changes::{all_below, changed_paths, outermost_changes};
+use crate::file::{File, is_dir};
+use crate::files::Files;
 use crate::lineage::Lineage;
-use crate::path::{Path, check_count, split};
-use crate::row::{Outcome, Row, Rows};
+use crate::path::{Path, check_count, parents, split};
+use crate::row::{Outcome, Row, Rows, Side};
 use crate::verdict::Sides;
 use crate::{Ancestry, Policy, in_batches, resolve};
+
+const ROWS_AT_ONCE: usize = 512;
+/// What a path costs until the merge is stored: its row, its files and the edits of its keys.
+const ROW_BYTES: u64 = 1000;
+const PATH_COPIES: u64 = 5;
 
 pub struct Table<'a, A> {
     pub sides: Sides,
@@ -21,19 +27,22 @@ pub struct Table<'a, A> {
     pub rows: Rows,
     lineage: Lineage<'a, A>,
     /// The inodes whose names all have rows, or are about to.
-    named: BTreeSet<Ino>,
+    named: HashSet<(Side, Ino)>,
+    /// The target's directories whose entries all have rows, or are about to.
+    listed: HashSet<Ino>,
     target_changes: Option<Arc<BTreeSet<Path>>>,
 }
 
 impl<'a, A: Ancestry> Table<'a, A> {
-    pub fn new(source: Tree, target: Tree, lineage: Lineage<'a, A>, policy: &'a Policy) -> Self {
-        let sides = Sides { source, target };
+    pub fn new(source: Files, target: Files, lineage: Lineage<'a, A>, policy: &'a Policy) -> Self {
+        let sides = Sides::new(source, target);
         Self {
             sides,
             policy,
             rows: Rows::new(),
             lineage,
-            named: BTreeSet::new(),
+            named: HashSet::new(),
+            listed: HashSet::new(),
             target_changes: None,
         }
     }
@@ -43,13 +52,13 @@ impl<'a, A: Ancestry> Table<'a, A> {
     }
 
     /// The ancestors of a path that no merge has excluded.
-    pub fn usual_ancestors(&self) -> Arc<[Tree]> {
+    pub fn usual_ancestors(&self) -> Arc<[Files]> {
         self.lineage.usual()
     }
 
     /// Adds every path that the source changed since an ancestor of that path.
     pub async fn add_changes(&mut self) -> Result<()> {
-        let Sides { source, target } = &self.sides;
+        let Sides { source, target, .. } = &self.sides;
         let mut paths = BTreeSet::new();
         for ancestor in self.lineage.usual().iter() {
             paths.extend(changed_paths(ancestor, source).await?);
@@ -82,61 +91,92 @@ impl<'a, A: Ancestry> Table<'a, A> {
     /// Adds these paths, and the others that [`Rows`] promises with them.
     pub async fn add(&mut self, mut paths: BTreeSet<Path>) -> Result<()> {
         loop {
-            let mut batch = Vec::from_iter(mem::take(&mut paths));
-            batch.retain(|path| !self.rows.contains_key(path));
-            if batch.is_empty() {
+            let new = self.unknown_with_parents(mem::take(&mut paths)).await?;
+            if new.is_empty() {
                 return Ok(());
             }
-            check_count(self.rows.len() + batch.len())?;
-            let sides = &self.sides;
-            let versions = in_batches(batch.iter().map(|it| sides.versions(it)).collect()).await?;
-            let mut verdicts = Vec::with_capacity(batch.len());
-            for (path, (source, target)) in batch.iter().zip(versions) {
-                let ancestors = self.lineage.of(path, is_dir(&source) || is_dir(&target)).await?;
-                verdicts.push(sides.decide(path, (source, target), ancestors));
+            check_count(self.rows.len() + new.len())?;
+            let mut new = new.into_iter();
+            while new.len() > 0 {
+                let batch = Vec::from_iter(new.by_ref().take(ROWS_AT_ONCE));
+                let rows = self.decide(&batch).await?;
+                paths.extend(self.related_paths(&batch, &rows).await?);
+                self.rows.extend(batch.into_iter().zip(rows));
+                if new.len() > 0 {
+                    tokio::task::yield_now().await;
+                }
             }
-            let mut rows: Vec<_> = in_batches(verdicts).await?;
-            for (path, row) in batch.iter().zip(&mut rows) {
-                resolve::exclude(path, row, self.policy);
-            }
-
-            let related = batch.iter().zip(&rows).map(|(path, row)| {
-                let mut inodes = inodes_with_other_names(row);
-                inodes.retain(|ino| self.named.insert(*ino));
-                related_paths(sides, path, row, inodes)
-            });
-            paths.extend(in_batches(related.collect()).await?.into_iter().flatten());
-            self.rows.extend(batch.into_iter().zip(rows));
         }
     }
+
+    /// It charges for their rows, so that a merge that is too large ends before it reads them.
+    async fn unknown_with_parents(&self, mut paths: BTreeSet<Path>) -> Result<BTreeSet<Path>> {
+        let job = self.sides.target.job();
+        paths.retain(|path| !self.rows.contains_key(path));
+        job.charge(paths.iter().map(|path| row_bytes(path)).sum()).await?;
+        let (mut above, mut last) = (BTreeSet::new(), None);
+        for path in &paths {
+            let dir = split(path).map(|(dir, _)| dir);
+            if mem::replace(&mut last, dir) == dir {
+                continue;
+            }
+            for dir in parents(path) {
+                if paths.contains(dir) || self.rows.contains_key(dir) || !above.insert(dir.to_vec())
+                {
+                    break;
+                }
+                job.charge(row_bytes(dir)).await?;
+            }
+        }
+        paths.extend(above);
+        Ok(paths)
+    }
+
+    async fn decide(&mut self, paths: &[Path]) -> Result<Vec<Row>> {
+        let sides = &self.sides;
+        let versions = in_batches(paths, |path| sides.versions(path)).await?;
+        let mut known = Vec::with_capacity(paths.len());
+        for (path, (source, target)) in paths.iter().zip(versions) {
+            let ancestors = self.lineage.of(path, is_dir(&source) || is_dir(&target)).await?;
+            known.push((path, (source, target), ancestors));
+        }
+        let mut rows =
+            in_batches(&known, |it| sides.decide(it.0, it.1.clone(), it.2.clone())).await?;
+        for (path, row) in paths.iter().zip(&mut rows) {
+            resolve::exclude(path, row, self.policy);
+        }
+        Ok(rows)
+    }
+
+    async fn related_paths(&mut self, paths: &[Path], rows: &[Row]) -> Result<Vec<Path>> {
+        let (mut related, mut inodes, mut dirs) = (Vec::new(), Vec::new(), Vec::new());
+        for (path, row) in paths.iter().zip(rows) {
+            inodes.extend(names_to_find(row).filter(|it| self.named.insert(*it)));
+            if let Some(dir) = row.target.as_ref().filter(|it| it.is_dir() && !is_dir(&row.source))
+            {
+                dirs.push((path.clone(), dir.ino));
+            }
+            if let Outcome::Conflict(clash) = &row.outcome {
+                related.extend(Side::BOTH.iter().flat_map(|side| clash.new_names(*side)).cloned());
+            }
+        }
+        let sides = &self.sides;
+        let names = in_batches(&inodes, |(side, ino)| sides.of(*side).paths_of(*ino)).await?;
+        related.extend(names.into_iter().flatten());
+        related.extend(all_below(&sides.target, dirs, &mut self.listed).await?);
+        Ok(related)
+    }
 }
 
-/// The row's inodes that either side may have at another path too.
-fn inodes_with_other_names(row: &Row) -> Vec<Ino> {
+fn row_bytes(path: &[u8]) -> u64 {
+    ROW_BYTES + PATH_COPIES * path.len() as u64
+}
+
+/// The row's inodes that a side may have at another path too, each with that side.
+fn names_to_find(row: &Row) -> impl Iterator<Item = (Side, Ino)> {
     let linked = [&row.source, &row.target].into_iter().flatten().filter(|it| it.has_other_names());
-    let elsewhere = row
-        .source
-        .iter()
-        .filter(|source| row.target.as_ref().is_none_or(|target| target.ino != source.ino));
-    linked.chain(elsewhere).map(|file| file.ino).collect()
-}
-
-async fn related_paths(
-    sides: &Sides,
-    path: &[u8],
-    row: &Row,
-    inodes: Vec<Ino>,
-) -> Result<Vec<Path>> {
-    let mut paths = Vec::from_iter(split(path).map(|(dir, _)| dir.to_vec()));
-    for ino in inodes {
-        paths.extend(paths_of(&sides.source, ino).await?);
-        paths.extend(paths_of(&sides.target, ino).await?);
-    }
-    if let Some(dir) = row.target.as_ref().filter(|it| it.is_dir() && !is_dir(&row.source)) {
-        paths.extend(children(&sides.target, path, dir.ino).await?.into_iter().map(|it| it.0));
-    }
-    if let Outcome::Conflict(clash) = &row.outcome {
-        paths.extend(clash.renamed_in_source.iter().chain(&clash.renamed_in_target).cloned());
-    }
-    Ok(paths)
+    let is_brought =
+        |it: &&Arc<File>| row.target.as_ref().is_none_or(|target| target.ino != it.ino);
+    let brought = row.source.iter().filter(is_brought).map(|file| (Side::Target, file.ino));
+    linked.flat_map(|file| Side::BOTH.map(|side| (side, file.ino))).chain(brought)
 }

@@ -4,22 +4,29 @@ use std::sync::Arc;
 
 use forklog_core::Result;
 use forklog_protocol::api::ConflictKind;
-use forklog_tree::Tree;
+use forklog_tree::Ino;
 use futures::future::try_join;
 
-use crate::changes::paths_of;
-use crate::file::{File, Version, same};
-use crate::path::Path;
-use crate::row::{Clash, Outcome, Row, Side};
+use crate::file::{File, Version};
+use crate::files::{Files, ITEM_BYTES, Memo};
+use crate::row::{Clash, Outcome, Renames, Row, Side};
 
 /// The two trees that are merged.
 pub struct Sides {
-    pub source: Tree,
-    pub target: Tree,
+    pub source: Files,
+    pub target: Files,
+    /// For files with several names, by their addresses. [`Files`] keeps those alive.
+    sameness: Memo<(usize, usize), bool>,
+    /// For such a file of an ancestor, and whether each side has taken it from the path.
+    renames: Memo<(usize, [bool; 2]), Arc<Renames>>,
 }
 
 impl Sides {
-    pub fn of(&self, side: Side) -> &Tree {
+    pub fn new(source: Files, target: Files) -> Self {
+        Self { source, target, sameness: Memo::default(), renames: Memo::default() }
+    }
+
+    pub fn of(&self, side: Side) -> &Files {
         match side {
             Side::Source => &self.source,
             Side::Target => &self.target,
@@ -27,7 +34,7 @@ impl Sides {
     }
 
     pub async fn versions(&self, path: &[u8]) -> Result<(Version, Version)> {
-        try_join(File::at(&self.source, path), File::at(&self.target, path)).await
+        Ok((self.source.at(path).await?, self.target.at(path).await?))
     }
 
     /// A path merges only if every ancestor gives it the same result.
@@ -35,9 +42,9 @@ impl Sides {
         &self,
         path: &[u8],
         (source, target): (Version, Version),
-        ancestors: Arc<[Tree]>,
+        ancestors: Arc<[Files]>,
     ) -> Result<Row> {
-        let differs = !same(&source, &target, self.target.chunks()).await?;
+        let differs = !self.same(&source, &target).await?;
         let mut row = Row {
             source,
             target,
@@ -50,7 +57,7 @@ impl Sides {
         };
         let mut outcomes = Vec::new();
         for ancestor in ancestors.iter() {
-            let base = File::at(ancestor, path).await?;
+            let base = ancestor.at(path).await?;
             row.ancestor_inos.extend(base.as_ref().map(|file| file.ino));
             outcomes.push(self.decide_against(ancestor, base, &row).await?);
         }
@@ -64,36 +71,86 @@ impl Sides {
         Ok(row)
     }
 
-    async fn decide_against(&self, ancestor: &Tree, base: Version, row: &Row) -> Result<Outcome> {
-        let (source, target, chunks) = (&row.source, &row.target, ancestor.chunks());
+    async fn decide_against(&self, ancestor: &Files, base: Version, row: &Row) -> Result<Outcome> {
+        let (source, target) = (&row.source, &row.target);
         if row.differs {
-            if same(&base, source, chunks).await? {
+            if self.same(&base, source).await? {
                 return Ok(Outcome::Take(Side::Target));
             }
-            if same(&base, target, chunks).await? {
+            if self.same(&base, target).await? {
                 return Ok(Outcome::Take(Side::Source));
             }
         } else if source.is_some() {
             return Ok(Outcome::Take(Side::Target));
         }
 
-        let renamed_in_source = new_names(ancestor, &base, &self.source, source).await?;
-        let renamed_in_target = new_names(ancestor, &base, &self.target, target).await?;
+        let renames = match &base {
+            Some(base) => self.renames(ancestor, base, row).await?,
+            None => Arc::new(Renames::new(Vec::new(), Vec::new())),
+        };
         let rename_against = |other: &Version| match other {
             Some(_) => ConflictKind::RenameEdit,
             None => ConflictKind::RenameDelete,
         };
-        let kind = match (&renamed_in_source[..], &renamed_in_target[..]) {
-            (left, right) if left == right && !row.differs => {
-                return Ok(Outcome::Take(Side::Target));
-            }
-            (left, right) if left == right => kind_of_edits(base.is_some(), row),
+        let kind = match (renames.of(Side::Source), renames.of(Side::Target)) {
+            _ if renames.agree() && !row.differs => return Ok(Outcome::Take(Side::Target)),
+            _ if renames.agree() => kind_of_edits(base.is_some(), row),
             (_, []) => rename_against(target),
             ([], _) => rename_against(source),
             _ => ConflictKind::RenameRename,
         };
-        Ok(Outcome::Conflict(Clash { kind, renamed_in_source, renamed_in_target }))
+        // The answer lists the new names once for each of the old ones.
+        let names = Side::BOTH.iter().flat_map(|side| renames.of(*side));
+        ancestor.job().charge(names.map(|name| 4 * (ITEM_BYTES + name.len() as u64)).sum()).await?;
+        Ok(Outcome::Conflict(Clash { kind, renames: Some(renames) }))
     }
+
+    async fn same(&self, left: &Version, right: &Version) -> Result<bool> {
+        let (Some(left), Some(right)) = (left, right) else {
+            return Ok(left.is_none() && right.is_none());
+        };
+        let answer = Box::pin(left.same_as(right, self.target.chunks()));
+        match left.has_other_names() && right.has_other_names() {
+            true => self.sameness.get((address(left), address(right)), answer).await,
+            false => answer.await,
+        }
+    }
+
+    /// Where the sides moved the file that an ancestor has at the row's path.
+    async fn renames(&self, ancestor: &Files, base: &Arc<File>, row: &Row) -> Result<Arc<Renames>> {
+        let has_left =
+            Side::BOTH.map(|it| row.version(it).as_ref().is_none_or(|it| it.ino != base.ino));
+        let answer = Box::pin(self.find_renames(ancestor, base.ino, has_left));
+        match base.has_other_names() {
+            true => self.renames.get((address(base), has_left), answer).await,
+            false => answer.await,
+        }
+    }
+
+    async fn find_renames(
+        &self,
+        ancestor: &Files,
+        ino: Ino,
+        has_left: [bool; 2],
+    ) -> Result<Arc<Renames>> {
+        let new_names = |side: Side| async move {
+            let mut names = Vec::new();
+            if has_left[side as usize] {
+                names = self.of(side).paths_of(ino).await?;
+            }
+            if !names.is_empty() {
+                let old = ancestor.paths_of(ino).await?;
+                names.retain(|path| old.binary_search(path).is_err());
+            }
+            Result::<_>::Ok(names)
+        };
+        let (source, target) = try_join(new_names(Side::Source), new_names(Side::Target)).await?;
+        Ok(Arc::new(Renames::new(source, target)))
+    }
+}
+
+pub fn address(file: &Arc<File>) -> usize {
+    Arc::as_ptr(file).addr()
 }
 
 fn kind_of_edits(existed: bool, row: &Row) -> ConflictKind {
@@ -105,18 +162,4 @@ fn kind_of_edits(existed: bool, row: &Row) -> ConflictKind {
         (Some(_), Some(_)) => ConflictKind::AddAdd,
         _ => ConflictKind::EditDelete,
     }
-}
-
-/// Where a side moved the inode that was at a path, now that the path holds `now`.
-async fn new_names(
-    ancestor: &Tree,
-    was: &Version,
-    side: &Tree,
-    now: &Version,
-) -> Result<Vec<Path>> {
-    let moved = |was: &&Arc<File>| now.as_ref().is_none_or(|now| now.ino != was.ino);
-    let Some(was) = was.as_ref().filter(moved) else { return Ok(Vec::new()) };
-    let (old, mut new) = try_join(paths_of(ancestor, was.ino), paths_of(side, was.ino)).await?;
-    new.retain(|path| old.binary_search(path).is_err());
-    Ok(new)
 }

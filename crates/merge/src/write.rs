@@ -1,14 +1,16 @@
 //! Turns a merged table into edits of the target's map.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::{Edits, Error, Result, Timestamp};
+use forklog_core::{Edits, Error, Result, Timestamp, compute};
 use forklog_tree::{Entry, Ino, Inode, Key, Kind, Numbering, Tree};
 
 use crate::dates::{Date, Dates};
 use crate::file::File;
+use crate::files::Files;
 use crate::inodes::{Placed, UNNUMBERED, place};
 use crate::path::split;
 use crate::row::Rows;
@@ -22,15 +24,17 @@ pub struct Rewrite {
     numbering: Numbering,
 }
 
-/// The keys that the rows stand for in one tree.
-type Items = BTreeMap<Bytes, Bytes>;
-/// What each path with a row names in one tree.
-type Names<'a> = BTreeMap<&'a [u8], Entry>;
+/// Keys with their values, as one tree has them.
+type Items = Vec<(Bytes, Bytes)>;
+type Edit = (Bytes, Option<Bytes>);
 
 impl Rewrite {
-    pub(crate) async fn new(target: &Tree, rows: Rows, dates: Dates) -> Result<Self> {
-        let mut placed = place(&rows);
-        let numbering = give_ids(&mut placed, target).await?;
+    pub(crate) async fn new(target: &Files, rows: Rows, dates: Dates) -> Result<Self> {
+        let (mut placed, rows) = compute(move || (place(&rows), rows)).await;
+        // A file's names may have parted into many inodes, and each gets its own keys.
+        let written = placed.iter().filter(|it| it.is_changed || it.ino != Some(it.file.ino));
+        target.job().charge(written.map(|it| 2 * it.file.weight()).sum()).await?;
+        let numbering = give_ids(&mut placed, target.tree()).await?;
         Ok(Self { rows, placed, dates, numbering })
     }
 
@@ -45,43 +49,26 @@ impl Rewrite {
         seconds
     }
 
-    /// Of several names, the one that is most likely an input decides.
-    fn date_of(&self, placed: &Placed) -> Date {
-        let date = |path| self.dates.changed.get(path).copied().unwrap_or(Date::Stamp);
-        placed.paths.iter().map(date).max().unwrap_or(Date::Stamp)
-    }
-
     /// In key order.
-    pub fn edits(&self, stamp: Timestamp) -> Result<Edits> {
-        let targets =
-            || self.rows.iter().filter_map(|(path, row)| Some((path, row.target.as_ref()?)));
-        let old_files: BTreeMap<Ino, &File> = targets().map(|(_, it)| (it.ino, &**it)).collect();
-        let old_names: Names = targets().map(|(path, it)| (&path[..], entry(it.ino, it))).collect();
+    pub fn edits(self, stamp: Timestamp) -> Result<Edits> {
+        let Self { rows, placed, dates, mut numbering } = self;
+        let mut edits = Vec::new();
+        let directories = Directories::write(&rows, &placed, &mut edits)?;
+        let targets = rows.into_values().filter_map(|row| row.target);
+        let mut old_files: HashMap<Ino, Arc<File>> = targets.map(|it| (it.ino, it)).collect();
 
-        let mut new_names = Names::new();
-        for placed in &self.placed {
-            let ino = placed.ino.expect("every inode was given an id");
-            new_names.extend(placed.paths.iter().map(|it| (&it[..], entry(ino, &placed.file))));
-        }
-
-        let (mut old, mut new) = (Items::new(), Items::new());
-        let directories = Directories::write(&old_names, &new_names, &mut old, &mut new)?;
-        for file in old_files.values() {
-            write_file(&mut old, file.ino, &file.inode, file);
-        }
-        let (mut numbering, time_of) = (self.numbering, self.dates.times(stamp));
+        let (time_of, unused) = (dates.times(stamp), numbering);
         let stamp = time_of(Date::Stamp);
-        for (ino, (inode, date)) in &self.dates.unchanged {
+        for (ino, (inode, date)) in &dates.unchanged {
             if !old_files.contains_key(ino) {
                 let inode = Inode { mtime: time_of(*date), ctime: stamp, ..*inode };
-                new.insert(Key::Inode(*ino).encode(), inode.encode());
+                edits.push((Key::Inode(*ino).encode(), Some(inode.encode())));
             }
         }
-        for placed in &self.placed {
-            let ino = new_names[&placed.paths[0][..]].ino;
-            let before = old_files.get(&ino).copied();
-            let file = &placed.file;
-            let mut inode = file.inode;
+        for Placed { file, ino, paths, is_changed } in placed {
+            let ino = ino.expect("every inode was given an id");
+            let before = old_files.remove(&ino);
+            let (before, mut inode) = (before.as_deref(), file.inode);
             (inode.number, inode.btime) = match before {
                 Some(before) => (before.inode.number, before.inode.btime),
                 None if file.ino == UNNUMBERED => (Some(numbering.take()), Some(stamp)),
@@ -89,33 +76,36 @@ impl Rewrite {
             };
             inode.nlink = match file.is_dir() {
                 true => directories.link_count(ino, before),
-                false => placed.paths.len() as u32,
+                false => paths.len() as u32,
             };
-            if placed.is_changed || directories.edited.contains(&ino) {
-                (inode.mtime, inode.ctime) = (time_of(self.date_of(placed)), stamp);
-            } else if let Some((_, date)) = self.dates.unchanged.get(&file.ino) {
+            if is_changed || directories.edited.contains(&ino) {
+                (inode.mtime, inode.ctime) = (time_of(dates.of(&paths)), stamp);
+            } else if let Some((_, date)) = dates.unchanged.get(&file.ino) {
                 (inode.mtime, inode.ctime) = (time_of(*date), stamp);
             } else if before.is_none_or(|before| before.inode != inode) {
                 inode.ctime = stamp;
             }
-            write_file(&mut new, ino, &inode, file);
+            let old = before.map(|it| items_of(ino, &it.inode, it)).unwrap_or_default();
+            subtract(old, items_of(ino, &inode, &file), &mut edits);
         }
-        if numbering != self.numbering {
-            new.insert(Key::NextNumber.encode(), numbering.encode());
+        for (ino, removed) in old_files {
+            subtract(items_of(ino, &removed.inode, &removed), Items::new(), &mut edits);
         }
-
-        let removed =
-            old.keys().filter(|key| !new.contains_key(*key)).map(|key| (key.clone(), None));
-        let written = new.iter().filter(|(key, value)| old.get(*key) != Some(value));
-        let written = written.map(|(key, value)| (key.clone(), Some(value.clone())));
-        Ok(BTreeMap::from_iter(removed.chain(written)).into_iter().collect())
+        if numbering != unused {
+            edits.push((Key::NextNumber.encode(), Some(numbering.encode())));
+        }
+        edits.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        Ok(edits.into_iter().collect())
     }
 }
 
 /// Gives new ids to the few inodes that cannot keep the one that they had.
 async fn give_ids(placed: &mut [Placed], target: &Tree) -> Result<Numbering> {
-    let kept = BTreeSet::from_iter(placed.iter().filter_map(|it| it.ino));
     let mut numbering = Numbering::of(target).await?;
+    if placed.iter().all(|it| it.ino.is_some()) {
+        return Ok(numbering);
+    }
+    let kept: HashSet<Ino> = placed.iter().filter_map(|it| it.ino).collect();
     // Two merges can then choose the same id only for the same path.
     let mut paths = DefaultHasher::new();
     placed.iter().filter(|it| it.ino.is_none()).for_each(|it| it.paths.hash(&mut paths));
@@ -129,38 +119,46 @@ async fn give_ids(placed: &mut [Placed], target: &Tree) -> Result<Numbering> {
 /// What happens to directories because of what is in them.
 #[derive(Default)]
 struct Directories {
-    edited: BTreeSet<Ino>,
-    subdirectories_gained: BTreeMap<Ino, i32>,
+    edited: HashSet<Ino>,
+    subdirectories_gained: HashMap<Ino, i32>,
 }
 
+/// One name in one directory, and what it stands for.
+type Name<'a> = (Ino, &'a [u8], Ino, Kind);
+
 impl Directories {
-    /// Writes the entries and back-links of both trees.
-    fn write(
-        old_names: &Names,
-        new_names: &Names,
-        old: &mut Items,
-        new: &mut Items,
-    ) -> Result<Self> {
+    /// Writes the entries and back-links that only one of the target and the result has.
+    fn write(rows: &Rows, placed: &[Placed], edits: &mut Vec<Edit>) -> Result<Self> {
+        let old = rows.iter().filter_map(|(path, row)| {
+            let file = row.target.as_ref()?;
+            Some((&path[..], file.ino, file.inode.kind))
+        });
+        let new = placed.iter().flat_map(|it| {
+            let ino = it.ino.expect("every inode was given an id");
+            it.paths.iter().map(move |path| (&path[..], ino, it.file.inode.kind))
+        });
+        let (old, new) = (names(old)?, names(new)?);
+
         let mut directories = Self::default();
-        let mut entries = BTreeSet::new();
-        for (names, items, sign) in [(old_names, old, -1), (new_names, new, 1)] {
-            for (path, entry) in names {
-                let Some((dir, name)) = split(path) else { continue };
-                let parent = names.get(dir).filter(|it| it.kind == Kind::Directory);
-                let parent = parent.ok_or_else(|| Error::internal("a merge lost a directory"))?.ino;
-                let (ino, bytes) = (entry.ino, Bytes::copy_from_slice(name));
-                items.insert(Key::Link { ino, parent, name: bytes.clone() }.encode(), Bytes::new());
-                items.insert(Key::Entry { dir: parent, name: bytes }.encode(), entry.encode());
-                if entry.kind == Kind::Directory {
+        let mut items_only_in = |own: &[Name], other: &[Name], sign| {
+            let mut items = Items::new();
+            for &(parent, name, ino, kind) in
+                own.iter().filter(|it| other.binary_search(it).is_err())
+            {
+                let name = Bytes::copy_from_slice(name);
+                items.push((Key::Link { ino, parent, name: name.clone() }.encode(), Bytes::new()));
+                items.push((
+                    Key::Entry { dir: parent, name }.encode(),
+                    Entry { ino, kind }.encode(),
+                ));
+                directories.edited.insert(parent);
+                if kind == Kind::Directory {
                     *directories.subdirectories_gained.entry(parent).or_default() += sign;
                 }
-                // Only the entries that one tree lacks are left.
-                if !entries.remove(&(parent, name, ino)) {
-                    entries.insert((parent, name, ino));
-                }
             }
-        }
-        directories.edited.extend(entries.into_iter().map(|(parent, _, _)| parent));
+            items
+        };
+        subtract(items_only_in(&old, &new, -1), items_only_in(&new, &old, 1), edits);
         Ok(directories)
     }
 
@@ -170,20 +168,39 @@ impl Directories {
     }
 }
 
-fn entry(ino: Ino, file: &File) -> Entry {
-    Entry { ino, kind: file.inode.kind }
+/// The names, in order, of paths that come with all the directories above them.
+fn names<'a>(paths: impl Iterator<Item = (&'a [u8], Ino, Kind)> + Clone) -> Result<Vec<Name<'a>>> {
+    let dirs = paths.clone().filter(|(_, _, kind)| *kind == Kind::Directory);
+    let dirs: HashMap<&[u8], Ino> = dirs.map(|(path, ino, _)| (path, ino)).collect();
+    let mut names = Vec::new();
+    for (path, ino, kind) in paths {
+        let Some((dir, name)) = split(path) else { continue };
+        let parent = dirs.get(dir).ok_or_else(|| Error::internal("a merge lost a directory"))?;
+        names.push((*parent, name, ino, kind));
+    }
+    names.sort_unstable();
+    Ok(names)
 }
 
-fn write_file(items: &mut Items, ino: Ino, inode: &Inode, file: &File) {
-    let mut put = |key: Key, value| items.insert(key.encode(), value);
-    put(Key::Inode(ino), inode.encode());
+fn items_of(ino: Ino, inode: &Inode, file: &File) -> Items {
+    let mut items = vec![(Key::Inode(ino).encode(), inode.encode())];
     for (name, value) in &file.xattrs {
-        put(Key::Xattr { ino, name: name.clone() }, value.clone());
+        items.push((Key::Xattr { ino, name: name.clone() }.encode(), value.clone()));
     }
-    if let Some(target) = &file.link_target {
-        put(Key::Target(ino), target.clone());
-    }
+    items.extend(file.link_target.iter().map(|it| (Key::Target(ino).encode(), it.clone())));
     for (offset, extent) in &file.extents {
-        put(Key::Extent { ino, offset: *offset }, extent.encode());
+        items.push((Key::Extent { ino, offset: *offset }.encode(), extent.encode()));
     }
+    items
+}
+
+/// Adds the edits that turn `old` into `new`, in no order.
+fn subtract(old: Items, new: Items, edits: &mut Vec<Edit>) {
+    let mut old: HashMap<Bytes, Bytes> = old.into_iter().collect();
+    for (key, value) in new {
+        if old.is_empty() || old.remove(&key).as_ref() != Some(&value) {
+            edits.push((key, Some(value)));
+        }
+    }
+    edits.extend(old.into_keys().map(|key| (key, None)));
 }

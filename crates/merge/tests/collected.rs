@@ -7,7 +7,7 @@ use forklog_core::{FamilyId, Position, Result, SessionId, ShardId, UploadId};
 use forklog_gc::Limits;
 use forklog_gc::selection::{Decision, Selection};
 use forklog_ledger::history::{self, Links};
-use forklog_merge::{Exclusion, Graph, Link, newest_common_ancestors};
+use forklog_merge::{Exclusion, Graph, Link, last_links_among, newest_common_ancestors};
 use forklog_protocol::api::{MergePolicy, Point};
 use futures::executor::block_on;
 use rand::rngs::StdRng;
@@ -18,11 +18,11 @@ use rand::{RngExt, SeedableRng};
 struct Rows(BTreeMap<Point, Links>);
 
 impl Graph for Rows {
-    async fn links(&self, session: SessionId) -> Result<Vec<Link>> {
+    async fn last_links(&self, Point { session, position }: Point) -> Result<Vec<Link>> {
         let rows = self.0.iter().filter(|(at, _)| at.session == session);
         let links = rows.flat_map(|(_, row)| row.0.clone());
         let link = |history::Link { at, depth, to, policies, .. }| Link { at, depth, to, policies };
-        Ok(links.map(link).collect())
+        Ok(last_links_among(&Vec::from_iter(links.map(link)), position))
     }
 }
 

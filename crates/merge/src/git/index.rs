@@ -4,17 +4,19 @@ use std::collections::BTreeSet;
 
 use bytes::{Buf, Bytes};
 use forklog_core::{Result, compute};
-use forklog_tree::Tree;
 use gix_index::entry::{Flags, Stat};
 use gix_index::hash::Kind as HashKind;
 use gix_index::{Entry, State, decode, write};
 
 use super::layout::INDEX;
 use crate::file::File;
+use crate::files::Files;
 use crate::path::join;
 
 /// Bounds the file, and its paths once they are expanded. It holds some 600,000 entries.
 const INDEX_BYTES_MAX: usize = 64 << 20;
+/// The file, the part that is parsed, and the entries.
+const INDEX_COPIES: u64 = 4;
 
 pub struct Index(State);
 
@@ -28,20 +30,20 @@ pub enum Merged {
 impl Index {
     /// Reads the index of the checkout whose git directory is `dir`. A missing one is empty, and
     /// one that is damaged or too large is `None`.
-    pub async fn read(tree: &Tree, dir: &[u8]) -> Result<Option<Self>> {
-        let Some(file) = File::at(tree, &join(dir, INDEX)).await? else {
+    pub async fn read(files: &Files, dir: &[u8]) -> Result<Option<Self>> {
+        let Some(file) = files.at(&join(dir, INDEX)).await? else {
             return Ok(Some(Self(State::new(HashKind::Sha1))));
         };
-        let Some(state) = read_state(tree, &file).await? else { return Ok(None) };
+        let Some(state) = read_state(files, &file).await? else { return Ok(None) };
         let shared = state.link().map(|link| link.shared_index_checksum);
         let Some(shared) = shared.filter(|hash| !hash.is_null()) else {
             return Ok(Some(Self(state)));
         };
         let name = format!("sharedindex.{shared}");
-        let Some(file) = File::at(tree, &join(dir, name.as_bytes())).await? else {
+        let Some(file) = files.at(&join(dir, name.as_bytes())).await? else {
             return Ok(None);
         };
-        let shared = read_state(tree, &file).await?;
+        let shared = read_state(files, &file).await?;
         Ok(compute(move || unsplit(&state, shared?).map(Self)).await)
     }
 
@@ -123,11 +125,12 @@ fn staged(entry: &Entry) -> impl PartialEq + use<> {
     (entry.id, entry.mode, entry.flags & meant)
 }
 
-async fn read_state(tree: &Tree, file: &File) -> Result<Option<State>> {
+async fn read_state(files: &Files, file: &File) -> Result<Option<State>> {
     if !file.is_regular() || file.inode.size > INDEX_BYTES_MAX as u64 {
         return Ok(None);
     }
-    let bytes = file.read(tree.chunks(), file.inode.size).await?;
+    files.job().charge(INDEX_COPIES * file.inode.size).await?;
+    let bytes = file.read(files.chunks(), file.inode.size).await?;
     // An index does not name its hash, but its entries line up under only one length.
     let parse = move |hash| {
         let options = decode::Options { thread_limit: Some(1), ..decode::Options::default() };

@@ -20,12 +20,12 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use forklog_core::{Result, SessionId};
-use forklog_tree::Tree;
 
 use self::layout::{HEAD, Part};
 use self::repository::Repository;
 pub use self::work_trees::{Status, WorkTrees};
-use crate::file::{Version, is_dir, read_file};
+use crate::file::{Version, is_dir};
+use crate::files::Files;
 use crate::path::{Path, join, split};
 use crate::row::{Rows, Side};
 use crate::table::Table;
@@ -45,14 +45,13 @@ impl Git {
     pub async fn find(table: &Table<'_, impl Ancestry>) -> Result<Self> {
         let (source, target) = (&table.sides.source, &table.sides.target);
         let mut git = Self {
-            source: WorkTrees::new(source.clone()),
-            target: WorkTrees::new(target.clone()),
+            source: WorkTrees::of(source.clone()),
+            target: WorkTrees::of(target.clone()),
             dirs: Vec::new(),
             outermost: BTreeSet::new(),
         };
         let dirs = Vec::from_iter(table.rows.iter().filter(|(_, row)| is_dir(&row.source)));
-        let checks = dirs.iter().map(|(path, row)| git.is_git_dir(source, path, &row.source));
-        let found = in_batches(checks.collect()).await?;
+        let found = in_batches(&dirs, |it| git.is_git_dir(source, it.0, &it.1.source)).await?;
         for ((path, _), _) in dirs.iter().zip(found).filter(|(_, is_found)| *is_found) {
             if !git.is_internal(path) {
                 git.outermost.insert(join(path, b""));
@@ -120,10 +119,10 @@ impl Git {
     }
 
     /// One that another repository tracks is test data, and merges as any files do.
-    async fn is_git_dir(&self, tree: &Tree, path: &[u8], dir: &Version) -> Result<bool> {
+    async fn is_git_dir(&self, files: &Files, path: &[u8], dir: &Version) -> Result<bool> {
         let Some(dir) = dir else { return Ok(false) };
         for name in [HEAD, b"objects", b"refs"] {
-            if tree.lookup(dir.ino, name).await?.is_none() {
+            if files.tree().lookup(dir.ino, name).await?.is_none() {
                 return Ok(false);
             }
         }

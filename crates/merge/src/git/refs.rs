@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use forklog_core::Result;
-use forklog_tree::{Kind, Tree};
+use forklog_tree::Kind;
 
 use super::layout::{HEAD, PACKED_REFS, Part, REFTABLE, UNFINISHED, WORKTREES};
-use super::{lines, read_file};
-use crate::changes::children;
-use crate::file::File;
+use super::lines;
+use crate::files::{Files, ITEM_BYTES};
 use crate::in_batches;
 use crate::path::{Path, below, check_count, join, parents, relative};
 
@@ -41,48 +40,51 @@ pub struct Checkout {
 
 impl Refs {
     /// It has no checkout unless `dir` is a repository, and is `None` if the refs are too many.
-    pub async fn read(tree: &Tree, dir: &[u8]) -> Result<Option<Self>> {
+    pub async fn read(files: &Files, dir: &[u8]) -> Result<Option<Self>> {
         let mut refs = Self::default();
         let (head, loose) = (join(dir, HEAD), join(dir, b"refs"));
-        let (Some(_), Some(top)) = (tree.resolve(&head).await?, tree.resolve(&loose).await?) else {
+        let (Some(_), Some(top)) = (files.resolve(&head).await?, files.resolve(&loose).await?)
+        else {
             return Ok(Some(refs));
         };
-        if let Some(file) = File::at(tree, &join(dir, PACKED_REFS)).await? {
+        if let Some(file) = files.at(&join(dir, PACKED_REFS)).await? {
             if !file.is_regular() || file.inode.size > PACKED_BYTES_MAX {
                 return Ok(None);
             }
-            refs.packed_text = file.read(tree.chunks(), PACKED_BYTES_MAX).await?;
+            // Each line takes some 60 bytes, and its name is then kept twice.
+            files.job().charge(file.inode.size / 60 * 4 * ITEM_BYTES + file.inode.size).await?;
+            refs.packed_text = file.read(files.chunks(), PACKED_BYTES_MAX).await?;
         }
         for (hash, name) in lines(&refs.packed_text).filter_map(packed_ref) {
             refs.values.insert(name.to_vec(), refs.packed_text.slice_ref(hash));
             refs.packed.insert(name.to_vec());
         }
 
-        let (mut files, mut unlisted) = (Vec::new(), vec![(loose, top)]);
+        let (mut paths, mut unlisted) = (Vec::new(), vec![(loose, top)]);
         while let Some((path, entry)) = unlisted.pop() {
             match entry.kind {
                 _ if Part::of(relative(dir, &path)) != Part::Ref => {}
-                Kind::Directory => unlisted.extend(children(tree, &path, entry.ino).await?),
-                _ => files.push(path),
+                Kind::Directory => unlisted.extend(files.children(&path, entry.ino).await?),
+                _ => paths.push(path),
             }
-            check_count(files.len() + unlisted.len())?;
+            check_count(paths.len() + unlisted.len())?;
         }
-        let texts = files.iter().map(|path| read_value(tree, path.clone())).collect();
-        for (path, text) in files.iter().zip(in_batches(texts).await?) {
+        let texts = in_batches(&paths, |path| read_value(files, path.clone())).await?;
+        for (path, text) in paths.iter().zip(texts) {
             if !text.is_empty() {
                 refs.values.insert(relative(dir, path).to_vec(), text);
             }
         }
 
         let mut names = vec![Path::new()];
-        if let Some(linked) = tree.resolve(&join(dir, WORKTREES)).await? {
-            names.extend(children(tree, WORKTREES, linked.ino).await?.into_iter().map(|it| it.0));
+        if let Some(linked) = files.resolve(&join(dir, WORKTREES)).await? {
+            names.extend(files.children(WORKTREES, linked.ino).await?.into_iter().map(|it| it.0));
         }
         for name in names {
             let own = if name.is_empty() { dir.to_vec() } else { join(dir, &name) };
-            let checkout = Checkout::read(tree, &own).await?;
-            if tree.resolve(&join(&own, REFTABLE)).await?.is_some() {
-                refs.reftables.push(read_value(tree, join(&own, REFTABLE)).await?);
+            let checkout = Checkout::read(files, &own).await?;
+            if files.resolve(&join(&own, REFTABLE)).await?.is_some() {
+                refs.reftables.push(read_value(files, join(&own, REFTABLE)).await?);
             }
             if !checkout.head.is_empty() {
                 refs.values.insert(join(&name, HEAD), checkout.head.clone());
@@ -132,17 +134,17 @@ impl Refs {
 }
 
 impl Checkout {
-    async fn read(tree: &Tree, dir: &[u8]) -> Result<Self> {
+    async fn read(files: &Files, dir: &[u8]) -> Result<Self> {
         let mut checkout =
-            Self { head: read_value(tree, join(dir, HEAD)).await?, ..Self::default() };
+            Self { head: read_value(files, join(dir, HEAD)).await?, ..Self::default() };
         for name in UNFINISHED {
             let path = join(dir, name);
-            let Some(entry) = tree.resolve(&path).await? else { continue };
+            let Some(entry) = files.resolve(&path).await? else { continue };
             if entry.kind == Kind::Directory {
-                let branch = read_value(tree, join(&path, b"head-name")).await?;
+                let branch = read_value(files, join(&path, b"head-name")).await?;
                 checkout.rebased = checkout.rebased.or(Some(branch).filter(|it| is_ref_name(it)));
             }
-            checkout.unfinished.push((name, read_value(tree, path).await?));
+            checkout.unfinished.push((name, read_value(files, path).await?));
         }
         Ok(checkout)
     }
@@ -178,7 +180,7 @@ fn is_ref_name(name: &[u8]) -> bool {
         && name.split(|&byte| byte == b'/').all(is_part)
 }
 
-async fn read_value(tree: &Tree, path: Path) -> Result<Bytes> {
-    let text = read_file(tree, &path, LOOSE_BYTES_MAX).await?;
+async fn read_value(files: &Files, path: Path) -> Result<Bytes> {
+    let text = files.read(&path, LOOSE_BYTES_MAX).await?;
     Ok(text.slice_ref(text.trim_ascii()))
 }

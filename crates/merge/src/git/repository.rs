@@ -4,26 +4,28 @@
 //! Refs merge by name. A file that has no rule here merges as any other does, so if both sides
 //! changed it, that is a conflict.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Result, SessionId, Timestamp, compute};
 use forklog_protocol::api::Rule;
-use forklog_tree::{Inode, Kind, Tree};
+use forklog_tree::{Inode, Kind};
 
 use super::checkouts::{Leaders, Versions};
 use super::index::{Index, Merged};
 use super::layout::{HEAD, INDEX, PACKED_REFS, Part, REFTABLE, locate};
 use super::refs::{Refs, is_hash};
-use super::{config, read_file};
-use crate::Ancestry;
-use crate::changes::children;
+use super::{config, lines};
+use crate::changes::all_below;
 use crate::file::{File, is_dir};
+use crate::files::{Files, ITEM_BYTES};
 use crate::inodes::UNNUMBERED;
 use crate::path::{Path, join, parents, relative};
 use crate::row::{Outcome, Row, Side};
 use crate::table::Table;
+use crate::verdict::Sides;
+use crate::{Ancestry, in_batches};
 
 /// Bounds each of the lists and settings that merge by their contents.
 const TEXT_BYTES_MAX: u64 = 8 << 20;
@@ -32,7 +34,7 @@ pub struct Repository<'t, 'a, A> {
     pub table: &'t mut Table<'a, A>,
     pub dir: &'t [u8],
     pub source_session: SessionId,
-    ancestors: Arc<[Tree]>,
+    ancestors: Arc<[Files]>,
     conflicts: Vec<Path>,
 }
 
@@ -110,18 +112,15 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
         let (changed, prefix) = (self.table.target_changes().await?, join(self.dir, b""));
         let changed = changed.range(prefix.clone()..).take_while(|it| it.starts_with(&prefix));
         let is_object = |path: &&Path| Part::of(relative(self.dir, path)) == Part::Object;
-        let mut paths = BTreeSet::from_iter(changed.filter(is_object).cloned());
-        while !paths.is_empty() {
-            self.table.add(paths.clone()).await?;
-            for path in std::mem::take(&mut paths) {
-                if let Row { source: Some(dir), target: None, .. } = &self.table.rows[&path]
-                    && dir.is_dir()
-                {
-                    let dropped = children(&self.table.sides.source, &path, dir.ino).await?;
-                    paths.extend(dropped.into_iter().map(|it| it.0));
-                }
-            }
-        }
+        let paths = BTreeSet::from_iter(changed.filter(is_object).cloned());
+        self.table.add(paths.clone()).await?;
+        let dropped = paths.into_iter().filter_map(|path| match &self.table.rows[&path] {
+            Row { source: Some(dir), target: None, .. } if dir.is_dir() => Some((path, dir.ino)),
+            _ => None,
+        });
+        let below =
+            all_below(&self.table.sides.source, dropped.collect(), &mut HashSet::new()).await?;
+        self.table.add(below.into_iter().collect()).await?;
         let stays = |name: &[u8], row: &Row| match Part::of(name) {
             Part::Object => true,
             Part::Log | Part::Scratch => row.is_dir_on_a_side(),
@@ -171,7 +170,7 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
     async fn keep_shared_indexes(&mut self, checkout: &[u8]) -> Result<()> {
         let (source, dir) = (&self.table.sides.source, join(self.dir, checkout));
         let Some(entry) = source.resolve(&dir).await? else { return Ok(()) };
-        let paths = children(source, &dir, entry.ino).await?.into_iter().map(|it| it.0);
+        let paths = source.children(&dir, entry.ino).await?.into_iter().map(|it| it.0);
         self.table
             .add(paths.filter(|it| Part::of(relative(&dir, it)) == Part::Object).collect())
             .await?;
@@ -258,13 +257,13 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
     /// `None` if one is too large.
     pub async fn texts(&self, name: &[u8]) -> Result<Option<Texts>> {
         let path = join(self.dir, name);
-        let read = async |tree| read_file(tree, &path, TEXT_BYTES_MAX).await;
-        let (source, target) = (&self.table.sides.source, &self.table.sides.target);
-        let (source, target, mut ancestors) =
-            (read(source).await?, read(target).await?, Vec::new());
-        for tree in self.ancestors.iter() {
-            ancestors.push(read(tree).await?);
-        }
+        let Sides { source, target, .. } = &self.table.sides;
+        let (source, target) =
+            (source.read(&path, TEXT_BYTES_MAX).await?, target.read(&path, TEXT_BYTES_MAX).await?);
+        let ancestors = in_batches(&self.ancestors, |it| it.read(&path, TEXT_BYTES_MAX)).await?;
+        let lines: usize =
+            [&source, &target].into_iter().chain(&ancestors).map(|it| lines(it).count()).sum();
+        self.table.sides.target.job().charge(lines as u64 * 4 * ITEM_BYTES).await?;
         let is_whole = |text: &Bytes| (text.len() as u64) < TEXT_BYTES_MAX;
         let are_whole = [&source, &target].into_iter().chain(&ancestors).all(is_whole);
         Ok(are_whole.then_some(Texts { source, target, ancestors }))

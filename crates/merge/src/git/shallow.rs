@@ -9,12 +9,12 @@ use std::collections::BTreeSet;
 
 use bytes::Buf;
 use forklog_core::Result;
-use forklog_tree::{Ino, Tree};
+use forklog_tree::Ino;
 use gix_index::hash::ObjectId;
 
 use super::lines;
 use super::repository::Repository;
-use crate::changes::children;
+use crate::files::Files;
 use crate::path::join;
 use crate::row::{Outcome, Side};
 use crate::{Ancestry, in_batches};
@@ -37,7 +37,8 @@ impl<A: Ancestry> Repository<'_, '_, A> {
             if unlisted.len() * objects.pack_indexes.len() > SEARCHES_MAX {
                 return self.refuse(FILE).await;
             }
-            let found = in_batches(unlisted.iter().map(|it| objects.has(it)).collect()).await?;
+            let unlisted = Vec::from_iter(unlisted);
+            let found = in_batches(&unlisted, |it| objects.has(it)).await?;
             merged.extend(
                 unlisted.iter().zip(found).filter(|(_, is_found)| !is_found).map(|it| it.0),
             );
@@ -56,24 +57,24 @@ impl<A: Ancestry> Repository<'_, '_, A> {
 
 /// The names of the objects in one repository.
 struct Objects<'a> {
-    tree: &'a Tree,
+    files: &'a Files,
     dir: Vec<u8>,
     pack_indexes: Vec<Ino>,
 }
 
 impl<'a> Objects<'a> {
-    async fn open(tree: &'a Tree, git_dir: &[u8]) -> Result<Self> {
+    async fn open(files: &'a Files, git_dir: &[u8]) -> Result<Self> {
         let (dir, mut pack_indexes) = (join(git_dir, b"objects"), Vec::new());
-        if let Some(packs) = tree.resolve(&join(&dir, b"pack")).await? {
-            let files = children(tree, b"", packs.ino).await?.into_iter();
-            pack_indexes.extend(files.filter(|it| it.0.ends_with(b".idx")).map(|it| it.1.ino));
+        if let Some(packs) = files.resolve(&join(&dir, b"pack")).await? {
+            let names = files.children(b"", packs.ino).await?.into_iter();
+            pack_indexes.extend(names.filter(|it| it.0.ends_with(b".idx")).map(|it| it.1.ino));
         }
-        Ok(Self { tree, dir, pack_indexes })
+        Ok(Self { files, dir, pack_indexes })
     }
 
     async fn has(&self, hex: &[u8]) -> Result<bool> {
         let Ok(id) = ObjectId::from_hex(hex) else { return Ok(false) };
-        if self.tree.resolve(&join(&join(&self.dir, &hex[..2]), &hex[2..])).await?.is_some() {
+        if self.files.resolve(&join(&join(&self.dir, &hex[..2]), &hex[2..])).await?.is_some() {
             return Ok(true);
         }
         for index in &self.pack_indexes {
@@ -88,7 +89,7 @@ impl<'a> Objects<'a> {
     async fn is_in_pack(&self, index: Ino, hash: &[u8]) -> Result<bool> {
         const HEADER: &[u8] = b"\xfftOc\0\0\0\x02";
         const HASHES_START: usize = HEADER.len() + 256 * 4;
-        let start = self.tree.read(index, 0, HASHES_START).await?;
+        let start = self.files.tree().read(index, 0, HASHES_START).await?;
         if !start.starts_with(HEADER) || start.len() < HASHES_START {
             return Ok(false);
         }
@@ -96,7 +97,7 @@ impl<'a> Objects<'a> {
         while low < high {
             let middle = low.midpoint(high);
             let offset = HASHES_START as u64 + middle * hash.len() as u64;
-            match self.tree.read(index, offset, hash.len()).await?[..].cmp(hash) {
+            match self.files.tree().read(index, offset, hash.len()).await?[..].cmp(hash) {
                 std::cmp::Ordering::Less => low = middle + 1,
                 std::cmp::Ordering::Equal => return Ok(true),
                 std::cmp::Ordering::Greater => high = middle,

@@ -8,8 +8,10 @@ use std::collections::HashMap;
 use std::iter::successors;
 use std::sync::Arc;
 
-use forklog_core::Result;
+use bytes::Bytes;
+use forklog_core::{Reservation, Result};
 use forklog_tree::{Ino, Kind, Tree};
+use futures::future::try_join_all;
 use gix_attributes::StateRef;
 use gix_attributes::search::{Attributes, MetadataCollection, Outcome};
 use gix_glob::pattern::Case;
@@ -19,7 +21,8 @@ use tokio::sync::OnceCell;
 
 use super::index::Index;
 use super::layout::HEAD;
-use super::read_file;
+use super::lines;
+use crate::files::{Files, ITEM_BYTES};
 use crate::globs::Globs;
 use crate::path::{Path, join, parents, relative, split};
 
@@ -43,19 +46,31 @@ pub enum Status {
 
 /// Answers for every repository in one tree. Questions that are asked at once share their reads.
 pub struct WorkTrees {
-    tree: Tree,
-    dirs: Mutex<HashMap<Path, Arc<Dir>>>,
+    files: Files,
+    dirs: Mutex<HashMap<Arc<[u8]>, Arc<Dir>>>,
 }
 
 struct Dir {
-    path: Path,
+    path: Arc<[u8]>,
     /// `None` if the tree has no such directory.
     ino: Option<Ino>,
     /// `None` at the top of a work tree, and at the root.
     parent: Option<Arc<Dir>>,
     checkout: Option<Arc<Checkout>>,
-    ignores: OnceCell<Globs>,
+    /// Those of the nearest directory, this one included, that has any or is such a top.
+    rules: Arc<Rules>,
     is_ignored: OnceCell<bool>,
+}
+
+/// The `.gitignore` and `.gitattributes` of one directory.
+struct Rules {
+    dir: Arc<[u8]>,
+    above: Option<Arc<Rules>>,
+    /// At the top of a work tree, the repository's own file of each kind comes first.
+    ignore_files: Vec<Ino>,
+    attribute_files: [Option<Ino>; 2],
+    ignores: OnceCell<Globs>,
+    attributes: OnceCell<[Bytes; 2]>,
 }
 
 struct Checkout {
@@ -67,9 +82,13 @@ struct Checkout {
 }
 
 impl WorkTrees {
-    /// Reads nothing yet.
+    /// Reads nothing yet. The caller answers for the memory that its questions take.
     pub fn new(tree: Tree) -> Self {
-        Self { tree, dirs: Mutex::default() }
+        Self::of(Files::new(tree, Arc::new(Reservation::unlimited())))
+    }
+
+    pub(crate) fn of(files: Files) -> Self {
+        Self { files, dirs: Mutex::default() }
     }
 
     /// The path need not exist.
@@ -80,7 +99,7 @@ impl WorkTrees {
         let Some((dir, _)) = split(path) else { return Ok(Status::Outside) };
         let dir = self.dir(dir).await?;
         if let Some(Checkout { top, git_dir, index, .. }) = dir.checkout.as_deref() {
-            let index = index.get_or_try_init(|| Index::read(&self.tree, git_dir)).await?;
+            let index = index.get_or_try_init(|| Index::read(&self.files, git_dir)).await?;
             if index.as_ref().is_none_or(|index| index.tracks(relative(top, path), is_dir)) {
                 return Ok(Status::Tracked);
             }
@@ -105,25 +124,23 @@ impl WorkTrees {
     pub async fn merges_as_text(&self, path: &[u8]) -> Result<bool> {
         let Some((dir, _)) = split(path) else { return Ok(false) };
         let dir = self.dir(dir).await?;
-        // Each file comes with the directory that its patterns start from, the strongest first.
-        let own = dir.checkout.iter().map(|it| (&it.top, join(&it.common_dir, b"info/attributes")));
-        let files = dir.upwards().map(|dir| (&dir.path, join(&dir.path, b".gitattributes")));
-        let mut texts = Vec::new();
-        for (base, file) in Vec::from_iter(own.chain(files)) {
-            let text = read_file(&self.tree, &file, RULES_BYTES_MAX).await?;
-            if text.len() as u64 == RULES_BYTES_MAX {
-                return Ok(false);
-            }
-            texts.push((base, text));
+        let chain = Vec::from_iter(dir.rules.upwards());
+        let texts =
+            try_join_all(Vec::from_iter(chain.iter().map(|it| self.attributes(it)))).await?;
+        if texts.iter().flat_map(|it| *it).any(|text| text.len() as u64 == RULES_BYTES_MAX) {
+            return Ok(false);
         }
+        // The weakest comes first, and the repository's own file is the strongest.
+        let top = &chain[chain.len() - 1].dir;
+        let in_dirs = chain.iter().zip(&texts).rev().map(|(rules, texts)| (&rules.dir, &texts[1]));
+        let texts = in_dirs.chain([(top, &texts[texts.len() - 1][0])]);
 
-        let top = &dir.upwards().last().unwrap_or(&dir).path;
         let mut names = MetadataCollection::default();
         let no_files: [&str; 0] = [];
         let mut search = gix_attributes::Search::new_globals(no_files, &mut Vec::new(), &mut names)
             .expect("it reads no file");
-        for (base, text) in texts.into_iter().rev() {
-            let mut list = List::from_bytes(&text, "".into(), None, Attributes).expect("no root");
+        for (base, text) in texts.filter(|(_, text)| !text.is_empty()) {
+            let mut list = List::from_bytes(text, "".into(), None, Attributes).expect("no root");
             list.base = (!base.is_empty()).then(|| join(base, b"").into());
             search.add_pattern_list(list, &mut names, base == top);
         }
@@ -153,7 +170,7 @@ impl WorkTrees {
         }
         for path in unknown.into_iter().rev() {
             let dir = Arc::new(self.read_dir(path, known).await?);
-            known = Some(self.dirs.lock().entry(path.to_vec()).or_insert(dir).clone());
+            known = Some(self.dirs.lock().entry(dir.path.clone()).or_insert(dir).clone());
         }
         Ok(known.expect("the path is known by now"))
     }
@@ -162,30 +179,69 @@ impl WorkTrees {
         let ino = match (split(path), parent.as_ref().and_then(|parent| parent.ino)) {
             (None, _) => Some(Ino::ROOT),
             (Some((_, name)), Some(parent)) => {
-                let entry = self.tree.lookup(parent, name).await?;
+                let entry = self.files.tree().lookup(parent, name).await?;
                 entry.filter(|entry| entry.kind == Kind::Directory).map(|entry| entry.ino)
             }
             (Some(_), None) => None,
         };
         let own = match ino {
-            Some(ino) if self.tree.lookup(ino, b".git").await?.is_some() => {
+            Some(ino) if self.files.tree().lookup(ino, b".git").await?.is_some() => {
                 self.read_checkout(path).await?.map(Arc::new)
             }
             _ => None,
         };
         let parent = parent.filter(|_| own.is_none());
         let checkout = own.or_else(|| parent.as_ref()?.checkout.clone());
-        let (ignores, is_ignored) = (OnceCell::new(), OnceCell::new());
-        Ok(Dir { path: path.to_vec(), ino, parent, checkout, ignores, is_ignored })
+        let path = Arc::from(path);
+        let rules = self.find_rules(&path, ino, parent.as_deref(), checkout.as_deref()).await?;
+        self.files.job().charge(4 * ITEM_BYTES + path.len() as u64).await?;
+        Ok(Dir { path, ino, parent, checkout, rules, is_ignored: OnceCell::new() })
+    }
+
+    async fn find_rules(
+        &self,
+        dir: &Arc<[u8]>,
+        ino: Option<Ino>,
+        parent: Option<&Dir>,
+        checkout: Option<&Checkout>,
+    ) -> Result<Arc<Rules>> {
+        let (ignores, attributes) =
+            (self.file_in(ino, b".gitignore").await?, self.file_in(ino, b".gitattributes").await?);
+        let above = parent.map(|parent| parent.rules.clone());
+        let info = match (&above, checkout) {
+            (Some(above), _) if ignores.or(attributes).is_none() => return Ok(above.clone()),
+            (None, Some(it)) => {
+                self.files.resolve(&join(&it.common_dir, b"info")).await?.map(|it| it.ino)
+            }
+            _ => None,
+        };
+        Ok(Arc::new(Rules {
+            dir: dir.clone(),
+            above,
+            ignore_files: self
+                .file_in(info, b"exclude")
+                .await?
+                .into_iter()
+                .chain(ignores)
+                .collect(),
+            attribute_files: [self.file_in(info, b"attributes").await?, attributes],
+            ignores: OnceCell::new(),
+            attributes: OnceCell::new(),
+        }))
+    }
+
+    async fn file_in(&self, dir: Option<Ino>, name: &[u8]) -> Result<Option<Ino>> {
+        let Some(dir) = dir else { return Ok(None) };
+        let entry = self.files.tree().lookup(dir, name).await?;
+        Ok(entry.filter(|entry| entry.kind == Kind::File).map(|entry| entry.ino))
     }
 
     async fn read_checkout(&self, top: &[u8]) -> Result<Option<Checkout>> {
         let dot_git = join(top, b".git");
-        let pointer = read_file(&self.tree, &dot_git, POINTER_BYTES_MAX).await?;
+        let pointer = self.files.read(&dot_git, POINTER_BYTES_MAX).await?;
         let pointer = pointer.strip_prefix(b"gitdir: ").unwrap_or(b".git");
         let Some(git_dir) = self.follow(top, pointer).await? else { return Ok(None) };
-        let common =
-            read_file(&self.tree, &join(&git_dir, b"commondir"), POINTER_BYTES_MAX).await?;
+        let common = self.files.read(&join(&git_dir, b"commondir"), POINTER_BYTES_MAX).await?;
         let common_dir = self.follow(&git_dir, &common).await?.unwrap_or_else(|| git_dir.clone());
         Ok(Some(Checkout { top: top.to_vec(), git_dir, common_dir, index: OnceCell::new() }))
     }
@@ -206,7 +262,7 @@ impl WorkTrees {
         }
         for skipped in 0..if is_absolute { names.len() } else { 1 } {
             let path = names[skipped..].join(&b'/');
-            if self.tree.resolve(&join(&path, HEAD)).await?.is_some() {
+            if self.files.resolve(&join(&path, HEAD)).await?.is_some() {
                 return Ok(Some(path));
             }
         }
@@ -215,6 +271,11 @@ impl WorkTrees {
 
     async fn is_ignored(&self, dir: &Dir) -> Result<bool> {
         let unknown = Vec::from_iter(dir.upwards().take_while(|it| !it.is_ignored.initialized()));
+        // The rules on the way are read at once, and not one level after another.
+        if !unknown.is_empty() {
+            let unread = dir.rules.upwards().take_while(|it| !it.ignores.initialized());
+            try_join_all(Vec::from_iter(unread.map(|it| self.ignores(it)))).await?;
+        }
         for dir in unknown.into_iter().rev() {
             let is_ignored = match dir.parent.as_deref() {
                 Some(parent) if parent.is_ignored.get() == Some(&true) => true,
@@ -228,30 +289,49 @@ impl WorkTrees {
 
     /// Whether the nearest rule that names this entry of `dir` ignores it.
     async fn matches(&self, dir: &Dir, path: &[u8], is_dir: bool) -> Result<bool> {
-        let mut next = Some(dir);
-        while let Some(dir) = next {
-            let ignores = dir.ignores.get_or_try_init(|| self.read_ignores(dir)).await?;
-            if let Some(is_ignored) = ignores.last_match(relative(&dir.path, path), is_dir) {
+        for rules in Vec::from_iter(dir.rules.upwards()) {
+            let ignores = self.ignores(rules).await?;
+            if let Some(is_ignored) = ignores.last_match(relative(&rules.dir, path), is_dir) {
                 return Ok(is_ignored);
             }
-            next = dir.parent.as_deref();
         }
         Ok(false)
     }
 
-    async fn read_ignores(&self, dir: &Dir) -> Result<Globs> {
-        let mut texts = Vec::new();
-        if let Some(checkout) = dir.checkout.as_ref().filter(|_| dir.parent.is_none()) {
-            let path = join(&checkout.common_dir, b"info/exclude");
-            texts.push(read_file(&self.tree, &path, RULES_BYTES_MAX).await?);
-        }
-        if let Some(ino) = dir.ino
-            && self.tree.lookup(ino, b".gitignore").await?.is_some()
-        {
-            let path = join(&dir.path, b".gitignore");
-            texts.push(read_file(&self.tree, &path, RULES_BYTES_MAX).await?);
-        }
-        Ok(texts.iter().flat_map(|text| gix_ignore::parse(text, false)).map(|it| it.0).collect())
+    async fn ignores<'a>(&self, rules: &'a Rules) -> Result<&'a Globs> {
+        let read = async {
+            let mut texts = Vec::new();
+            for file in &rules.ignore_files {
+                texts.push(self.files.read_inode(*file, RULES_BYTES_MAX).await?);
+            }
+            let count: usize = texts.iter().map(|text| lines(text).count()).sum();
+            self.files.job().charge(2 * ITEM_BYTES * count as u64).await?;
+            Ok(texts
+                .iter()
+                .flat_map(|text| gix_ignore::parse(text, false))
+                .map(|it| it.0)
+                .collect())
+        };
+        rules.ignores.get_or_try_init(|| read).await
+    }
+
+    async fn attributes<'a>(&self, rules: &'a Rules) -> Result<&'a [Bytes; 2]> {
+        let read = async {
+            let mut texts = [Bytes::new(), Bytes::new()];
+            for (text, file) in texts.iter_mut().zip(rules.attribute_files) {
+                if let Some(file) = file {
+                    *text = self.files.read_inode(file, RULES_BYTES_MAX).await?;
+                }
+            }
+            Ok(texts)
+        };
+        rules.attributes.get_or_try_init(|| read).await
+    }
+}
+
+impl Rules {
+    fn upwards(&self) -> impl Iterator<Item = &Self> {
+        successors(Some(self), |rules| rules.above.as_deref())
     }
 }
 

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
-use forklog_core::{Edits, Position, Result, Snapshot};
+use forklog_core::{Edits, Position, Reservation, Result, Snapshot};
 use forklog_merge::{Action, Ancestry, Exclusion, Inputs, Policy, State};
 use forklog_protocol::api::MergePolicy;
 use forklog_tree::testing::{MemoryPacks, store_files, upload};
 use forklog_tree::{Inode, Key, PackWriter, Tree};
 
-struct Ancestor(State);
+pub struct Ancestor(pub State);
 
 impl Ancestry for Ancestor {
     async fn ancestors(
@@ -44,6 +44,7 @@ async fn chunks_read(files: usize) -> usize {
     let (others, last) = paths.split_at(files - 1);
     let inputs = Inputs {
         chunks: &packs.chunks(),
+        job: &Reservation::unlimited().into(),
         source: &with_modes_changed(&base, last, &writer).await,
         target: &with_modes_changed(&base, others, &writer).await,
         ancestry: &Ancestor(State { position: Position(0), snapshot }),

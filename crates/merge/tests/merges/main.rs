@@ -10,6 +10,7 @@ mod policies;
 mod random;
 mod reference;
 mod reference_links;
+mod shapes;
 mod stored;
 mod times;
 mod work_trees;

@@ -43,10 +43,39 @@ fn edit(fs: &mut Fs, rng: &mut StdRng) {
     }
 }
 
-/// Counts what the merges met, to show that the seeds reach every case.
+/// Adds shapes that are rare, but that cost or mislead: deep, long-named, wide, linked, fragmented.
+fn hostile_edit(fs: &mut Fs, rng: &mut StdRng) {
+    let files = Vec::from_iter(fs.names.keys().filter(|it| !fs.is_dir(it)).cloned());
+    let (old, new) = (files.choose(rng).cloned().unwrap_or_default(), path(rng));
+    match rng.random_range(0..12) {
+        0 => fs.write(
+            &format!("{new}/{}{}", "a/".repeat(rng.random_range(10..30)), path(rng)),
+            "deep",
+        ),
+        1 => fs.write(&format!("{new}/{0}/{0}.", "a".repeat(254)), "long"),
+        2 => (0..20).for_each(|it| fs.write(&format!("{new}/a{it}"), "wide")),
+        3 => (0..6).for_each(|it| fs.link(&old, &format!("{}/a{it}", path(rng)))),
+        4 if !old.is_empty() => {
+            let mut bytes = b"\0\0\0\0one".repeat(40);
+            bytes[rng.random_range(0..2) * 200] = 1;
+            fs.write(&old, bytes);
+        }
+        _ => edit(fs, rng),
+    }
+}
+
 async fn run(policy: impl Fn(&mut StdRng) -> MergePolicy) -> BTreeMap<String, usize> {
+    run_with(seeds(500), edit, policy).await
+}
+
+/// Counts what the merges met, to show that the seeds reach every case.
+async fn run_with(
+    seeds: std::ops::Range<u64>,
+    edit: fn(&mut Fs, &mut StdRng),
+    policy: impl Fn(&mut StdRng) -> MergePolicy,
+) -> BTreeMap<String, usize> {
     let mut seen = BTreeMap::new();
-    for seed in seeds(500) {
+    for seed in seeds {
         println!("seed {seed}");
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut world = World::new(seed, |fs| (0..20).for_each(|_| edit(fs, rng))).await;
@@ -106,6 +135,14 @@ fn some_paths(rng: &mut StdRng) -> Vec<String> {
 async fn merges_that_exclude_agree_with_the_reference() {
     let seen = run(|rng| MergePolicy { exclude: some_paths(rng), ..MergePolicy::default() }).await;
     assert!(seen.contains_key("exclude"));
+}
+
+#[tokio::test]
+async fn hostile_shapes_agree_with_the_reference() {
+    let policy =
+        |rng: &mut StdRng| MergePolicy { exclude: some_paths(rng), ..MergePolicy::default() };
+    let seen = run_with(seeds(20), hostile_edit, policy).await;
+    assert!(seen.contains_key("applied") && seen.contains_key("refused"));
 }
 
 #[tokio::test]

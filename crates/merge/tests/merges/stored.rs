@@ -99,8 +99,10 @@ pub async fn store(
 
 async fn cut(writer: &PackWriter, rng: &mut StdRng, bytes: &[u8]) -> Vec<(u64, Extent)> {
     let (mut extents, mut offset) = (Vec::new(), 0);
+    let is_shredded = bytes.len() < 4096 && rng.random_bool(0.5);
+    let piece_max = bytes.len().min(if is_shredded { 3 } else { 64 << 10 });
     while offset < bytes.len() {
-        let end = bytes.len().min(offset + rng.random_range(1..=bytes.len().min(64 << 10)));
+        let end = bytes.len().min(offset + rng.random_range(1..=piece_max));
         let piece = Bytes::copy_from_slice(&bytes[offset..end]);
         let store = async |piece| Extent::whole(writer.put(vec![piece]).await.unwrap()[0]);
         let extent = match rng.random_range(0..4) {

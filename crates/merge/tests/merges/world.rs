@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use forklog_core::{Position, Result, SessionId, Snapshot};
+use forklog_core::{Position, Reservation, Result, SessionId, Snapshot};
 use forklog_merge::{Action, Ancestry, Exclusion, Graph, Inputs, Link, Policy, State};
 use forklog_protocol::api::{MergePolicy, Point};
 use forklog_tree::testing::{MemoryPacks, upload};
@@ -124,6 +124,7 @@ impl World {
         let (source, target) = (&self.records[from], &self.records[self.heads[into]]);
         let inputs = Inputs {
             chunks: self.writer.chunks(),
+            job: &Reservation::unlimited().into(),
             source: &state(source),
             target: &state(target),
             ancestry: &Tips { world: self, tips: [source.point, target.point] },
@@ -134,9 +135,10 @@ impl World {
         let decided = plan.decided.iter().map(|it| format!("{} {}", it.path, it.rule)).collect();
         let mut answer = Answer { decided, ..Answer::default() };
         self.clock += 1;
-        let snapshot = match &plan.action {
+        let excludes = plan.excludes();
+        let snapshot = match plan.action {
             Action::Refuse(conflicts) => {
-                for it in conflicts {
+                for it in &conflicts {
                     let mut line = format!("{} {}", it.path, it.kind);
                     line.extend(it.renamed_in_source.iter().map(|name| format!(" source:{name}")));
                     line.extend(it.renamed_in_target.iter().map(|name| format!(" target:{name}")));
@@ -164,7 +166,7 @@ impl World {
         };
         let fs = stored::load(&Tree::open(self.writer.chunks().clone(), &snapshot)).await;
         reference::check(&self.records, [from, self.heads[into]], policy, Ok(&fs));
-        self.append(into, Some((from, plan.excludes().then(|| policy.clone()))), fs, snapshot);
+        self.append(into, Some((from, excludes.then(|| policy.clone()))), fs, snapshot);
         answer
     }
 
@@ -192,7 +194,7 @@ fn state(record: &Record) -> State {
 }
 
 impl Graph for World {
-    async fn links(&self, session: SessionId) -> Result<Vec<Link>> {
+    async fn last_links(&self, Point { session, position }: Point) -> Result<Vec<Link>> {
         let mut links = Vec::new();
         for (index, record) in self.records.iter().enumerate() {
             for (parent, policy) in
@@ -205,7 +207,7 @@ impl Graph for World {
                 }
             }
         }
-        Ok(links)
+        Ok(forklog_merge::last_links_among(&links, position))
     }
 }
 

@@ -9,6 +9,7 @@ mod hosts;
 mod keys;
 mod leases;
 mod listings;
+mod merges;
 mod reading;
 mod rig;
 mod store;

@@ -4,10 +4,11 @@
 use std::sync::Arc;
 
 use forklog_core::limits::{TAIL_BYTES_MAX, TAIL_RECORDS_MAX};
-use forklog_core::{Result, SessionId};
+use forklog_core::{Result, SessionId, offload};
 use forklog_ledger::{history, pins, sessions, uploads};
 use forklog_tree::{PackWriter, Tree};
 
+use super::draft::store_bytes;
 use super::turn_of;
 use crate::Led;
 
@@ -36,8 +37,13 @@ async fn fold_if_long(led: &Led, target: SessionId) -> Result<()> {
     txn.commit().await?;
 
     let writer = PackWriter::new(led.node.chunks.clone(), work.id);
-    let root = Tree::open(led.node.chunks.clone(), &held.snapshot).fold(&writer).await?;
-    writer.flush().await?;
+    let tree = Tree::open(led.node.chunks.clone(), &held.snapshot);
+    let job = led.node.work.reserve(store_bytes(tree.raw().edit_count())).await?;
+    let root = offload(async move {
+        let (_job, root) = (job, tree.fold(&writer).await?);
+        writer.flush().await.map(|()| root)
+    });
+    let root = root.await?;
 
     let mut txn = led.begin_on(target).await?;
     let session = sessions::get(&txn, target).await?;

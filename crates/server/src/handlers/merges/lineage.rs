@@ -3,17 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use forklog_core::{Position, Result, SessionId, Snapshot};
+use forklog_core::{Error, Position, Result, SessionId, Snapshot};
 use forklog_ledger::history;
 use forklog_ledger::pins::{self, Held};
 use forklog_log::View;
-use forklog_merge::{Ancestry, Exclusion, Graph, Link, State, newest_common_ancestors};
+use forklog_merge::{
+    Ancestry, Exclusion, Graph, Link, State, last_links_among, newest_common_ancestors,
+};
 use forklog_protocol::api::Point;
 use forklog_protocol::call;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio_util::task::AbortOnDropHandle;
 
-use super::attempt::Attempt;
+use super::attempt::Shared;
+use super::draft::Draft;
 use crate::Led;
 
 type LinksBySession = BTreeMap<SessionId, Vec<history::Link>>;
@@ -41,43 +45,51 @@ pub async fn links_below(led: Arc<Led>, LinksBelow(tip): LinksBelow) -> Result<L
 struct Ledgers<'a> {
     led: &'a Led,
     own: View,
-    others: Mutex<LinksBySession>,
+    others: Mutex<BTreeMap<SessionId, Vec<Link>>>,
 }
 
 impl Graph for Ledgers<'_> {
-    async fn links(&self, session: SessionId) -> Result<Vec<Link>> {
-        let links = if session.shard() == self.led.shard.id() {
-            history::links(&self.own, session).await?
-        } else {
-            if !self.others.lock().contains_key(&session) {
-                let below = self.led.node.call(session.shard(), &LinksBelow(session)).await?;
-                let mut others = self.others.lock();
-                for (session, links) in below {
-                    others.entry(session).or_insert(links);
-                }
+    async fn last_links(&self, point: Point) -> Result<Vec<Link>> {
+        let session = point.session;
+        if session.shard() == self.led.shard.id() {
+            return Ok(convert(history::last_links(&self.own, point).await?));
+        }
+        if !self.others.lock().contains_key(&session) {
+            let below = self.led.node.call(session.shard(), &LinksBelow(session)).await?;
+            let mut others = self.others.lock();
+            for (session, links) in below {
+                others.entry(session).or_insert_with(|| convert(links));
             }
-            self.others.lock().get(&session).cloned().unwrap_or_default()
-        };
-        let link = |history::Link { at, depth, to, policies, .. }| Link { at, depth, to, policies };
-        Ok(links.into_iter().map(link).collect())
+        }
+        let others = self.others.lock();
+        Ok(last_links_among(others.get(&session).map_or(&[], |it| it), point.position))
     }
 }
 
-impl Ancestry for Attempt<'_> {
+fn convert(links: Vec<history::Link>) -> Vec<Link> {
+    let link = |history::Link { at, depth, to, policies, .. }| Link { at, depth, to, policies };
+    links.into_iter().map(link).collect()
+}
+
+impl Ancestry for Draft {
     async fn ancestors(
         &self,
         ignored: &BTreeSet<Exclusion>,
         met: &mut BTreeSet<Exclusion>,
     ) -> Result<Vec<State>> {
-        let graph = Ledgers { led: self.led, own: self.led.shard.view(), others: Mutex::default() };
-        let tips = [self.source.point, self.target.point];
-        let mut states = Vec::new();
-        for point in newest_common_ancestors(&graph, tips, ignored, met).await? {
-            if !self.ancestors.lock().contains_key(&point) {
-                let state = self.hold(point).await?;
-                self.ancestors.lock().insert(point, state);
-            }
-            states.push(self.ancestors.lock()[&point].clone());
+        let Shared { led, source, ancestors, .. } = &*self.shared;
+        let graph = Ledgers { led, own: led.shard.view(), others: Mutex::default() };
+        let (tips, mut states) = ([source, &self.target], Vec::new());
+        for point in newest_common_ancestors(&graph, tips.map(|it| it.point), ignored, met).await? {
+            let tip = tips.into_iter().find(|tip| tip.point == point);
+            let known = tip.map(state).or_else(|| ancestors.lock().get(&point).cloned());
+            let state = match known {
+                Some(state) => state,
+                // This takes a lock, so it must not wait for a thread that is busy with trees.
+                None => on_own_task(self.shared.clone().hold(point)).await?,
+            };
+            ancestors.lock().insert(point, state.clone());
+            states.push(state);
         }
         if states.is_empty() {
             let snapshot = Snapshot::of_root(self.target.base_root);
@@ -87,11 +99,8 @@ impl Ancestry for Attempt<'_> {
     }
 }
 
-impl Attempt<'_> {
-    async fn hold(&self, point: Point) -> Result<State> {
-        if let Some(tip) = [&self.source, &self.target].into_iter().find(|tip| tip.point == point) {
-            return Ok(state(tip));
-        }
+impl Shared {
+    async fn hold(self: Arc<Self>, point: Point) -> Result<State> {
         if point.session.family != self.work.id.family {
             self.led.shard.settled().await?;
             return Ok(state(&self.led.hold_point(&self.work, point).await?));
@@ -101,6 +110,11 @@ impl Attempt<'_> {
         drop(txn.stage_unsent()?);
         Ok(state(&held))
     }
+}
+
+async fn on_own_task(work: impl Future<Output = Result<State>> + Send + 'static) -> Result<State> {
+    let ended = |cause| Error::unavailable(format!("an ancestor could not be held: {cause}"));
+    AbortOnDropHandle::new(tokio::spawn(work)).await.map_err(ended)?
 }
 
 pub fn state(held: &Held) -> State {

@@ -2,10 +2,13 @@
 
 mod answer;
 mod attempt;
+mod draft;
 mod fold;
 mod lineage;
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use forklog_core::{Error, Result, SessionId};
 use forklog_ledger::keys::{Keyed, Scope};
@@ -14,6 +17,8 @@ use forklog_log::Staged;
 use forklog_merge::Policy;
 use forklog_protocol::api::{Merge, Merged};
 use forklog_protocol::node::AfterFlush;
+use forklog_protocol::while_wanted;
+use futures::poll;
 
 use self::attempt::Attempt;
 use crate::{Led, Routes};
@@ -26,6 +31,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader(lineage::links_below);
 }
 
+#[tracing::instrument(name = "merge", skip_all, fields(into = %call.into))]
 async fn merge(led: Arc<Led>, call: Merge) -> Result<Merged> {
     let keyed = Keyed::new(Scope::Session(call.into), &call.key, &call)?;
     // No other copy of this call can store an answer until this one ends.
@@ -46,7 +52,7 @@ async fn merge(led: Arc<Led>, call: Merge) -> Result<Merged> {
 }
 
 /// The next merge into the target starts as soon as this one is staged, and shares its commit.
-async fn stage(led: &Led, call: &Merge, keyed: &Keyed) -> Result<(Merged, Staged)> {
+async fn stage(led: &Arc<Led>, call: &Merge, keyed: &Keyed) -> Result<(Merged, Staged)> {
     let policy = Policy::new(&call.policy)?;
     let target = call.into;
     if call.from.session == target {
@@ -59,16 +65,23 @@ async fn stage(led: &Led, call: &Merge, keyed: &Keyed) -> Result<(Merged, Staged
     }
 
     // Racing merges wait for the store side by side, so a plan that is made again reads only caches.
-    let mut attempt = Attempt::begin(led, call).await?;
-    let mut early = Some(attempt.plan(&policy).await?);
+    let mut attempt = Attempt::begin(led.clone(), call.clone(), policy).await?;
+    let mut early = while_wanted(attempt.draft().plan_early()).await?;
     // Without turns, each of n racing merges would be computed up to n times.
-    let _turn = led.merge_turns.acquire(turn_of(target)).await?;
+    let mut turn = pin!(led.merge_turns.acquire(turn_of(target)));
+    let _turn = match poll!(&mut turn) {
+        Poll::Ready(turn) => turn?,
+        Poll::Pending => {
+            // The merge whose turn it is may need this plan's memory, and will outdate it.
+            early = None;
+            while_wanted(turn).await?
+        }
+    };
     for _ in 0..ATTEMPTS_MAX {
-        let plan = match (attempt.follow_target().await?, early.take()) {
-            (false, Some(plan)) => plan,
-            _ => attempt.plan(&policy).await?,
-        };
-        if let Some(staged) = attempt.finish(plan, &policy, keyed).await? {
+        let has_moved = attempt.follow_target().await?;
+        let early = early.take().filter(|_| !has_moved);
+        let prepared = while_wanted(attempt.draft().prepare(early)).await?;
+        if let Some(staged) = attempt.finish(prepared, keyed).await? {
             return Ok(staged);
         }
     }
