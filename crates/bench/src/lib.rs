@@ -9,6 +9,7 @@ mod fairness;
 mod growth;
 mod import;
 mod merge;
+mod merge_large;
 mod overload;
 mod preempt;
 mod report;
@@ -49,6 +50,8 @@ enum Benchmark {
     Growth(growth::Args),
     /// Sixteen winners with a hundred changed files each, merged into one target
     Merge,
+    /// Sixteen winners with 100,000 new files each, merged at once beside a session that saves
+    MergeLarge,
     /// Coding tools and a mixed agent episode, beside the local disk and overlayfs
     Tools(tools::Args),
     /// The memory and CPU of a thousand idle mounts on one host
@@ -70,7 +73,7 @@ enum Benchmark {
     IdleWorker(scale::idle::WorkerArgs),
 }
 
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 struct Common {
     #[arg(long, global = true, value_enum, default_value_t = Scale::Small)]
     scale: Scale,
@@ -115,6 +118,7 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
         Benchmark::Preempt => preempt::run(&common).await?,
         Benchmark::Growth(args) => growth::run(&args, &common).await?,
         Benchmark::Merge => merge::run(&common).await?,
+        Benchmark::MergeLarge => merge_large::run(&common).await?,
         Benchmark::Ancestry => ancestry::run(&common).await?,
         Benchmark::Cost(args) => cost::run(&args, &common).await?,
         Benchmark::Tools(args) => tools::run(&args, &common).await?,

@@ -18,7 +18,7 @@ use crate::report::{Latencies, Report};
 use crate::rig::{Rig, repository};
 use crate::system::{Context, check, git, output};
 
-const WINNERS: usize = 16;
+pub const WINNERS: usize = 16;
 const FILES_EACH: usize = 100;
 /// One changed file in this many is new. The others replace files from all over the tree.
 const NEW_ONE_IN: usize = 5;
@@ -126,7 +126,7 @@ fn verify(dir: &Path, changes: &[Generated]) -> Result<()> {
     check(listed == written, format_args!("git disagrees about {:?}", &listed ^ &written))
 }
 
-async fn in_mount(
+pub async fn in_mount(
     client: &Client,
     session: SessionId,
     work: impl FnOnce(&Path) -> Result<()> + Send + 'static,

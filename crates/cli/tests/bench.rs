@@ -64,6 +64,11 @@ fn tools_give_the_local_disks_answers() {
 }
 
 #[test]
+fn large_merges_all_apply_beside_a_session_that_saves() {
+    assert_eq!(bench("merge-large --profile none")["merges"]["count"], 16);
+}
+
+#[test]
 fn idle_mounts_keep_their_own_files() {
     assert_eq!(bench("density --profile none")["mounts"], 30);
 }
