@@ -99,7 +99,7 @@ impl Dates {
         let edits = target_edits(table, git, wants_untracked).await?;
         dates.date_indexes(table, indexes, &edits);
         if let Some((lowest, oldest)) = lowest {
-            dates.renew_edits(table, &edits, lowest, &outputs).await?;
+            dates.renew_edits(table, git, &edits, lowest, &outputs).await?;
             dates.renew_touched(table, git, oldest, &outputs).await?;
         }
         if brings_bytecode {
@@ -177,13 +177,15 @@ impl Dates {
     async fn renew_edits(
         &mut self,
         table: &Table<'_, impl Ancestry>,
+        git: &Git,
         edits: &[Edit],
         lowest: Rank,
         outputs: &Outputs,
     ) -> Result<()> {
         let ranked = edits.iter().map(|edit| (edit, rank_of(edit.status, Side::Target)));
         let ranked = Vec::from_iter(ranked.filter(|(_, rank)| *rank > lowest));
-        let checks = in_batches(&ranked, |(edit, _)| edit.may_be_input(table, outputs)).await?;
+        let checks =
+            in_batches(&ranked, |(edit, _)| edit.may_be_input(table, git, outputs)).await?;
         for ((edit, rank), _) in ranked.iter().zip(checks).filter(|it| it.1) {
             let inode = edit.file.inode;
             self.unchanged.insert(edit.file.ino, (inode, Date::Ranked(*rank, inode.mtime)));
@@ -212,7 +214,7 @@ impl Dates {
                 status: git.status(path, false).await?,
             };
             if !matches!(edit.status, Status::Internal | Status::Ignored)
-                && edit.may_be_input(table, outputs).await?
+                && edit.may_be_input(table, git, outputs).await?
             {
                 let date = Date::Ranked(rank_of(edit.status, Side::Source), time);
                 self.unchanged.entry(file.ino).or_insert((file.inode, date));
@@ -245,6 +247,7 @@ impl Edit {
     async fn may_be_input(
         &self,
         table: &Table<'_, impl Ancestry>,
+        git: &Git,
         outputs: &Outputs,
     ) -> Result<bool> {
         let Self { path, file, status } = self;
@@ -252,7 +255,7 @@ impl Edit {
             return Ok(file.is_regular());
         }
         Ok(!outputs.looks_built(path, file, table.chunks()).await?
-            && !outputs.makefiles.have_rule_for(path).await?)
+            && !outputs.is_target(path, git).await?)
     }
 }
 
@@ -283,7 +286,7 @@ async fn date_of_change(
             Status::Untracked if !is_new => Date::Ranked(Rank::LikelyOutput, time),
             _ => old,
         },
-        _ if outputs.makefiles.have_rule_for(path).await? => Date::Ranked(Rank::LikelyOutput, time),
+        _ if outputs.is_target(path, git).await? => Date::Ranked(Rank::LikelyOutput, time),
         Status::Untracked => Date::Ranked(Rank::UntrackedInSource, time),
         Status::Outside => Date::Stamp,
     })

@@ -4,21 +4,20 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use forklog_core::Result;
-use futures::future::try_join_all;
 
 use crate::files::{Files, Memo};
 use crate::path::{Path, join, parents, split};
 
 const NAMES: [&[u8]; 3] = [b"GNUmakefile", b"makefile", b"Makefile"];
 const MAKEFILE_BYTES_MAX: u64 = 1 << 20;
-/// How many directories above a file are searched, besides the root.
-const LEVELS_MAX: usize = 4;
+/// How many directories above a file are searched for the nearest makefile.
+const LEVELS_MAX: usize = 8;
 /// Bounds the work of matching one name.
 const PATTERNS_MAX: usize = 256;
 
 pub struct Makefiles {
     files: Files,
-    by_dir: Memo<Path, Arc<Targets>>,
+    by_dir: Memo<Path, Option<Arc<Targets>>>,
 }
 
 /// The last components of one makefile's targets.
@@ -34,32 +33,35 @@ impl Makefiles {
         Self { files, by_dir: Memo::default() }
     }
 
-    /// Whether a makefile above it has a rule for its name.
-    pub async fn have_rule_for(&self, path: &[u8]) -> Result<bool> {
-        let Some((_, name)) = split(path) else { return Ok(false) };
-        let dirs = parents(path).take(LEVELS_MAX).chain([&b""[..]]);
-        let answers = Vec::from_iter(dirs.map(|dir| self.has_rule_in(dir, name)));
-        Ok(try_join_all(answers).await?.contains(&true))
+    /// Whether the makefile of `dir` has a rule for the last component of `path`.
+    pub async fn has_rule_in(&self, dir: &[u8], path: &[u8]) -> Result<bool> {
+        Ok(self.of(dir).await?.is_some_and(|targets| targets.have(path)))
     }
 
-    async fn has_rule_in(&self, dir: &[u8], name: &[u8]) -> Result<bool> {
-        let targets = self.by_dir.get(dir.to_vec(), self.read(dir)).await?;
-        let Targets { names, patterns } = &*targets;
-        let fits =
-            |(start, end): &(Vec<u8>, Vec<u8>)| name.starts_with(start) && name.ends_with(end);
-        Ok(names.contains(name) || patterns.iter().any(fits))
+    /// The same, for the nearest makefile above `path`.
+    pub async fn has_rule_near(&self, path: &[u8]) -> Result<bool> {
+        for dir in Vec::from_iter(parents(path).take(LEVELS_MAX)) {
+            if let Some(targets) = self.of(dir).await? {
+                return Ok(targets.have(path));
+            }
+        }
+        Ok(false)
     }
 
-    async fn read(&self, dir: &[u8]) -> Result<Arc<Targets>> {
+    async fn of(&self, dir: &[u8]) -> Result<Option<Arc<Targets>>> {
+        self.by_dir.get(dir.to_vec(), self.read(dir)).await
+    }
+
+    async fn read(&self, dir: &[u8]) -> Result<Option<Arc<Targets>>> {
         for name in NAMES {
             let text = self.files.read(&join(dir, name), MAKEFILE_BYTES_MAX).await?;
             if !text.is_empty() {
                 // The names take several times the room of their text.
                 self.files.job().charge(8 * text.len() as u64).await?;
-                return Ok(Arc::new(Targets::of(&String::from_utf8_lossy(&text))));
+                return Ok(Some(Arc::new(Targets::of(&String::from_utf8_lossy(&text)))));
             }
         }
-        Ok(Arc::default())
+        Ok(None)
     }
 }
 
@@ -88,6 +90,13 @@ impl Targets {
             }
         }
         targets
+    }
+
+    fn have(&self, path: &[u8]) -> bool {
+        let name = split(path).map_or(path, |(_, name)| name);
+        let fits =
+            |(start, end): &(Vec<u8>, Vec<u8>)| name.starts_with(start) && name.ends_with(end);
+        self.names.contains(name) || self.patterns.iter().any(fits)
     }
 
     fn add(&mut self, name: &str) {

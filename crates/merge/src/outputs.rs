@@ -7,6 +7,7 @@ use forklog_tree::Chunks;
 
 use crate::file::File;
 use crate::files::Files;
+use crate::git::Git;
 use crate::globs::{Globs, Matcher};
 use crate::makefiles::Makefiles;
 use crate::path::{Path, split};
@@ -65,7 +66,7 @@ pub struct Outputs {
     named: Matcher,
     caches: Matcher,
     installed: Matcher,
-    pub makefiles: Makefiles,
+    makefiles: Makefiles,
     /// The last components of the objects' paths among the merge's rows.
     object_names: BTreeSet<Path>,
 }
@@ -100,6 +101,14 @@ impl Outputs {
 
     pub fn is_installed(&self, path: &[u8], is_dir: bool) -> bool {
         self.installed.matches(path, is_dir) && !self.caches.matches(path, is_dir)
+    }
+
+    /// Whether a makefile says that it can make this file. A project that has ignore rules names
+    /// its outputs there, so only its top makefile is read, which every merge finds in a cache.
+    pub async fn is_target(&self, path: &[u8], git: &Git) -> Result<bool> {
+        let (top, has_ignore_file) = git.project_of(path).await?;
+        Ok(self.makefiles.has_rule_in(&top, path).await?
+            || !has_ignore_file && self.makefiles.has_rule_near(path).await?)
     }
 
     /// Whether its name or its first bytes say that a build made this regular file.

@@ -1,12 +1,15 @@
 //! Git's index, read from a stored tree.
 
 use std::collections::BTreeSet;
+use std::sync::{Arc, LazyLock};
 
 use bytes::{Buf, Bytes};
 use forklog_core::{Result, compute};
 use gix_index::entry::{Flags, Stat};
 use gix_index::hash::Kind as HashKind;
 use gix_index::{Entry, State, decode, write};
+use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
 
 use super::layout::INDEX;
 use crate::file::File;
@@ -17,8 +20,11 @@ use crate::path::join;
 const INDEX_BYTES_MAX: usize = 64 << 20;
 /// The file, the part that is parsed, and the entries.
 const INDEX_COPIES: u64 = 4;
+/// A server keeps this much of parsed indexes besides its budget: some eight of Linux's.
+const CACHE_BYTES: u64 = 96 << 20;
 
-pub struct Index(State);
+#[derive(Clone)]
+pub struct Index(Arc<State>);
 
 /// An index that holds what both sides staged or committed.
 pub enum Merged {
@@ -27,24 +33,66 @@ pub enum Merged {
     Both(Bytes),
 }
 
+/// Sessions of one base mostly share one index, and parsing Linux's takes longer than a merge.
+static PARSED: LazyLock<Cache<Vec<u8>, Option<Index>, ByBytes>> = LazyLock::new(|| {
+    let options = OptionsBuilder::new()
+        .estimated_items_capacity(256)
+        .weight_capacity(CACHE_BYTES)
+        .shards(1)
+        .build();
+    let options = options.expect("the options are whole");
+    Cache::with_options(options, ByBytes, Default::default(), Default::default())
+});
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<Vec<u8>, Option<Index>> for ByBytes {
+    fn weight(&self, key: &Vec<u8>, index: &Option<Index>) -> u64 {
+        let state =
+            index.as_ref().map_or(0, |it| size_of_val(it.0.entries()) + it.0.path_backing().len());
+        (key.len() + state + size_of::<State>()) as u64
+    }
+}
+
 impl Index {
     /// Reads the index of the checkout whose git directory is `dir`. A missing one is empty, and
     /// one that is damaged or too large is `None`.
     pub async fn read(files: &Files, dir: &[u8]) -> Result<Option<Self>> {
         let Some(file) = files.at(&join(dir, INDEX)).await? else {
-            return Ok(Some(Self(State::new(HashKind::Sha1))));
+            return Ok(Some(Self(State::new(HashKind::Sha1).into())));
         };
-        let Some(state) = read_state(files, &file).await? else { return Ok(None) };
-        let shared = state.link().map(|link| link.shared_index_checksum);
-        let Some(shared) = shared.filter(|hash| !hash.is_null()) else {
-            return Ok(Some(Self(state)));
-        };
+        let Some(own) = Self::parse(files, &file).await? else { return Ok(None) };
+        let shared = own.0.link().map(|link| link.shared_index_checksum);
+        let Some(shared) = shared.filter(|hash| !hash.is_null()) else { return Ok(Some(own)) };
         let name = format!("sharedindex.{shared}");
-        let Some(file) = files.at(&join(dir, name.as_bytes())).await? else {
+        let Some(shared) = files.at(&join(dir, name.as_bytes())).await? else { return Ok(None) };
+        let key = contents_key(&[&file, &shared]);
+        if let Some(known) = PARSED.get(&key) {
+            return Ok(known);
+        }
+        files.job().charge(2 * shared.inode.size.min(INDEX_BYTES_MAX as u64)).await?;
+        let Some(shared) = Self::parse(files, &shared).await? else { return Ok(None) };
+        let joined =
+            compute(move || Some(Self(unsplit(&own.0, State::clone(&shared.0))?.into()))).await;
+        PARSED.insert(key, joined.clone());
+        Ok(joined)
+    }
+
+    async fn parse(files: &Files, file: &File) -> Result<Option<Self>> {
+        if !file.is_regular() || file.inode.size > INDEX_BYTES_MAX as u64 {
             return Ok(None);
-        };
-        let shared = read_state(files, &file).await?;
-        Ok(compute(move || unsplit(&state, shared?).map(Self)).await)
+        }
+        let key = contents_key(&[file]);
+        if let Some(known) = PARSED.get(&key) {
+            return Ok(known);
+        }
+        // The charge comes first, since others wait for whichever merge parses the file.
+        let bytes = INDEX_COPIES * file.inode.size;
+        files.job().charge(bytes).await?;
+        let index = PARSED.get_or_insert_async(&key, read_state(files, file)).await;
+        files.job().refund(bytes - file.inode.size);
+        index
     }
 
     /// Whether it has this path, or for a directory any path below it.
@@ -55,7 +103,7 @@ impl Index {
 
     /// Takes each entry that only `other` changed. Where both changed one, this one's stands, and
     /// the merged file shows as not staged. It is `None` if the entries cannot be put together.
-    pub fn merge(mut self, other: &Self, ancestors: &[Self]) -> Option<Merged> {
+    pub fn merge(self, other: &Self, ancestors: &[Self]) -> Option<Merged> {
         let differing = self.paths_that_differ_in(other);
         let is_taken = |path: &&Vec<u8>| ancestors.iter().all(|old| old.agrees_on(&self, path));
         let taken = BTreeSet::from_iter(differing.iter().filter(is_taken).map(|it| &it[..]));
@@ -68,12 +116,13 @@ impl Index {
         if self.0.is_sparse() || other.0.is_sparse() || other.0.object_hash() != hash {
             return None;
         }
-        self.0.remove_entries(|_, path, _| taken.contains(&**path));
-        let fits = |path: &&[u8]| self.0.file_directory_conflict((*path).into()).is_none();
+        let mut state = Arc::unwrap_or_clone(self.0);
+        state.remove_entries(|_, path, _| taken.contains(&**path));
+        let fits = |path: &&[u8]| state.file_directory_conflict((*path).into()).is_none();
         for path in Vec::from_iter(taken.into_iter().filter(fits)) {
             for it in other.entries(path) {
                 // With no stat data, git compares the file's contents.
-                self.0.dangerously_push_entry(
+                state.dangerously_push_entry(
                     Stat::default(),
                     it.id,
                     it.flags,
@@ -82,10 +131,10 @@ impl Index {
                 );
             }
         }
-        self.0.sort_entries();
+        state.sort_entries();
         let options = write::Options { extensions: write::Extensions::None, skip_hash: false };
         let mut bytes = Vec::new();
-        gix_index::File::from_state(self.0, "").write_to(&mut bytes, options).ok()?;
+        gix_index::File::from_state(state, "").write_to(&mut bytes, options).ok()?;
         Some(Merged::Both(bytes.into()))
     }
 
@@ -125,17 +174,29 @@ fn staged(entry: &Entry) -> impl PartialEq + use<> {
     (entry.id, entry.mode, entry.flags & meant)
 }
 
-async fn read_state(files: &Files, file: &File) -> Result<Option<State>> {
-    if !file.is_regular() || file.inode.size > INDEX_BYTES_MAX as u64 {
-        return Ok(None);
+/// Names the bytes of some files without reading them.
+fn contents_key(files: &[&File]) -> Vec<u8> {
+    let mut key = Vec::new();
+    for file in files {
+        key.extend([file.inode.size, file.extents.len() as u64].map(u64::to_le_bytes).concat());
+        for (offset, extent) in &file.extents {
+            let extent = extent.encode();
+            key.extend([*offset, extent.len() as u64].map(u64::to_le_bytes).concat());
+            key.extend(extent);
+        }
     }
-    files.job().charge(INDEX_COPIES * file.inode.size).await?;
+    key
+}
+
+async fn read_state(files: &Files, file: &File) -> Result<Option<Index>> {
     let bytes = file.read(files.chunks(), file.inode.size).await?;
     // An index does not name its hash, but its entries line up under only one length.
     let parse = move |hash| {
         let options = decode::Options { thread_limit: Some(1), ..decode::Options::default() };
         let time = State::new(hash).timestamp();
-        Some(State::from_bytes(&without_caches(&bytes, hash)?, time, hash, options).ok()?.0)
+        let (state, _) =
+            State::from_bytes(&without_caches(&bytes, hash)?, time, hash, options).ok()?;
+        Some(Index(state.into()))
     };
     Ok(compute(move || [HashKind::Sha1, HashKind::Sha256].into_iter().find_map(parse)).await)
 }

@@ -80,6 +80,12 @@ impl Git {
         Ok(self.source.merges_as_text(path).await? && self.target.merges_as_text(path).await?)
     }
 
+    /// The top of the source's work tree that holds `path`, or else the root, and whether that
+    /// directory has a `.gitignore`.
+    pub async fn project_of(&self, path: &[u8]) -> Result<(Path, bool)> {
+        self.source.project_of(path).await
+    }
+
     pub fn is_index(&self, path: &[u8]) -> bool {
         split(path).is_some_and(|(_, name)| name == layout::INDEX) && self.is_internal(path)
     }

@@ -189,6 +189,12 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
         for tree in self.ancestors.iter().chain([sides.of(leader.other()), sides.of(leader)]) {
             indexes.push(Index::read(tree, dir).await?);
         }
+        // The merged entries and their file are each about as large as the leader's index.
+        let own = self.table.rows[&path]
+            .version(leader)
+            .as_ref()
+            .filter(|_| indexes.iter().all(Option::is_some));
+        sides.target.job().charge(3 * own.map_or(0, |it| it.inode.size)).await?;
         let merge = move || {
             let mut indexes: Vec<Index> = indexes.into_iter().collect::<Option<_>>()?;
             let (own, other) = (indexes.pop()?, indexes.pop()?);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_core::{Reservation, Result};
 use forklog_tree::{Ino, Kind, Tree};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use gix_attributes::StateRef;
 use gix_attributes::search::{Attributes, MetadataCollection, Outcome};
 use gix_glob::pattern::Case;
@@ -67,7 +67,7 @@ struct Rules {
     dir: Arc<[u8]>,
     above: Option<Arc<Rules>>,
     /// At the top of a work tree, the repository's own file of each kind comes first.
-    ignore_files: Vec<Ino>,
+    ignore_files: [Option<Ino>; 2],
     attribute_files: [Option<Ino>; 2],
     ignores: OnceCell<Globs>,
     attributes: OnceCell<[Bytes; 2]>,
@@ -117,6 +117,12 @@ impl WorkTrees {
     pub async fn top(&self, path: &[u8]) -> Result<Option<Path>> {
         let dir = self.dir(split(path).map_or(path, |(dir, _)| dir)).await?;
         Ok(dir.checkout.as_ref().map(|checkout| checkout.top.clone()))
+    }
+
+    pub(super) async fn project_of(&self, path: &[u8]) -> Result<(Path, bool)> {
+        let dir = self.dir(split(path).map_or(path, |(dir, _)| dir)).await?;
+        let top = dir.rules.upwards().last().expect("every directory has rules");
+        Ok((top.dir.to_vec(), top.ignore_files[1].is_some()))
     }
 
     /// Whether its attributes let git merge it as text: it is not marked `binary` or `-merge`, and
@@ -218,12 +224,7 @@ impl WorkTrees {
         Ok(Arc::new(Rules {
             dir: dir.clone(),
             above,
-            ignore_files: self
-                .file_in(info, b"exclude")
-                .await?
-                .into_iter()
-                .chain(ignores)
-                .collect(),
+            ignore_files: [self.file_in(info, b"exclude").await?, ignores],
             attribute_files: [self.file_in(info, b"attributes").await?, attributes],
             ignores: OnceCell::new(),
             attributes: OnceCell::new(),
@@ -300,10 +301,7 @@ impl WorkTrees {
 
     async fn ignores<'a>(&self, rules: &'a Rules) -> Result<&'a Globs> {
         let read = async {
-            let mut texts = Vec::new();
-            for file in &rules.ignore_files {
-                texts.push(self.files.read_inode(*file, RULES_BYTES_MAX).await?);
-            }
+            let texts = self.read_rules(rules.ignore_files).await?;
             let count: usize = texts.iter().map(|text| lines(text).count()).sum();
             self.files.job().charge(2 * ITEM_BYTES * count as u64).await?;
             Ok(texts
@@ -316,16 +314,17 @@ impl WorkTrees {
     }
 
     async fn attributes<'a>(&self, rules: &'a Rules) -> Result<&'a [Bytes; 2]> {
-        let read = async {
-            let mut texts = [Bytes::new(), Bytes::new()];
-            for (text, file) in texts.iter_mut().zip(rules.attribute_files) {
-                if let Some(file) = file {
-                    *text = self.files.read_inode(file, RULES_BYTES_MAX).await?;
-                }
+        rules.attributes.get_or_try_init(|| self.read_rules(rules.attribute_files)).await
+    }
+
+    async fn read_rules(&self, [first, second]: [Option<Ino>; 2]) -> Result<[Bytes; 2]> {
+        let read = |file| async move {
+            match file {
+                Some(file) => self.files.read_inode(file, RULES_BYTES_MAX).await,
+                None => Ok(Bytes::new()),
             }
-            Ok(texts)
         };
-        rules.attributes.get_or_try_init(|| read).await
+        try_join(read(first), read(second)).await.map(<[Bytes; 2]>::from)
     }
 }
 
