@@ -85,7 +85,8 @@ impl Tree {
     }
 
     /// As [`Self::reach`]. A walk that outgrows what it was charged stops at the branches, which
-    /// tell how large it is, and starts again once that is charged.
+    /// tell how large it is, and starts again once that is charged. What stays charged is the
+    /// result's [`Reached::memory_bytes`].
     pub async fn reach_within(
         &self,
         job: &Reservation,
@@ -104,9 +105,17 @@ impl Tree {
             self.reach(&mut reached, |node| enter(node) && fits(node)).await?;
             wanted = needed.into_inner();
             if wanted <= charged {
-                job.refund(charged - wanted);
+                job.refund(charged);
+                job.charge(reached.memory_bytes()).await?;
                 return Ok(reached);
             }
         }
+    }
+}
+
+impl Reached {
+    /// A set's nodes are at least half full.
+    pub fn memory_bytes(&self) -> u64 {
+        (2 * size_of::<ChunkRef>() * (self.nodes.len() + self.data.len())) as u64
     }
 }

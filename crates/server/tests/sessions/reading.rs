@@ -176,3 +176,59 @@ async fn an_import_that_was_given_up_does_not_call_its_collected_base_damaged() 
     rig.ok(Gc {}).await;
     assert_eq!(import.await.unwrap_err().kind, Fenced);
 }
+
+/// The forks' records fill more than one page, and their tails all start in the first.
+#[tokio::test(start_paused = true)]
+async fn a_check_goes_through_a_large_family_in_pages() {
+    let rig = Rig::start().await;
+    let parent = rig.session().await;
+    rig.write(parent, &[("inherited", 10)]).await;
+    let last = *rig.ok(rig.fork(parent, 10_000)).await.children.last().unwrap();
+    let before = rig.store.packs().await;
+    rig.write(last, &[("own", LARGE)]).await;
+    let sound = rig.ok(Check { session: Some(parent) }).await;
+    assert_eq!((sound.families, sound.problems), (1, Vec::new()));
+
+    let new =
+        rig.store.packs().await.into_iter().filter(|it| before.iter().all(|old| old.key != it.key));
+    rig.store.inner.delete(&Vec::from_iter(new.map(|pack| pack.key))).await.unwrap();
+    let problems = rig.ok(Check { session: Some(parent) }).await.problems;
+    assert!(
+        !problems.is_empty() && problems.iter().all(|it| it.at.starts_with(&format!("{last}@"))),
+        "{problems:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_wait_for_the_budget_while_saves_go_on_and_stop_with_their_callers() {
+    let rig = Rig::start().await;
+    let (at, work) = (first(rewritten(&rig).await), rig.node().work.clone());
+    let other = rig.session().await;
+    let mut held = Vec::new();
+    while let Ok(job) = timeout(Duration::from_secs(1), work.reserve(64 << 10)).await {
+        held.push(job);
+    }
+    let path = FilePath::new(b"file");
+    let reads = async || {
+        let ls = ListFiles { at: at.clone(), path: path.clone(), after: None, limit: None };
+        let cat = ReadFile { at: at.clone(), path: path.clone(), offset: 0, length: None };
+        let to = at.clone();
+        let diff =
+            DiffFiles { from: None, to, paths: vec![], patch: true, after: None, limit: None };
+        tokio::join!(rig.ok(ls), rig.ok(cat), rig.ok(diff))
+    };
+    let mut abandoned = Box::pin(reads());
+    assert!(timeout(Duration::from_secs(1), &mut abandoned).await.is_err());
+    assert_eq!(work.waiting(), 3);
+    rig.write(other, &[("saved", 10)]).await;
+    drop(abandoned);
+    sleep(Duration::from_millis(1)).await;
+    assert_eq!(work.waiting(), 0);
+
+    let release = async {
+        sleep(Duration::from_secs(1)).await;
+        drop(held);
+    };
+    let ((ls, cat, diff), ()) = tokio::join!(reads(), release);
+    assert_eq!((ls.files.len(), cat.size, diff.changes.len()), (1, LARGE as u64, 1));
+}
