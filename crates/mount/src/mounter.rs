@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use crate::attach::check;
 use crate::connection::Shown;
 use crate::escort::crawl;
-use crate::habits::{Habits, Watch};
+use crate::habits::{Habits, Walk, Watch};
 use crate::mount::{Mount, blocking, poll_until};
 use crate::site::{Kind, Site};
 use crate::spares::{Spares, Status};
@@ -71,9 +71,13 @@ impl Fuse {
     fn watch(&self, mount: &Arc<Mount>, workspace: &Workspace, habits: Arc<Habits>, is_warm: bool) {
         let (spares, watched, workspace) =
             (self.spares.clone(), Arc::downgrade(mount), workspace.clone());
-        *mount.connection.watch.lock() = Watch::new(habits.clone(), is_warm, move || {
+        *mount.connection.watch.lock() = Watch::new(habits.clone(), is_warm, move |walk| {
             let Some(mount) = watched.upgrade() else { return };
             let (spares, tree) = (spares.clone(), workspace.tree());
+            if walk == Walk::Directories {
+                tokio::spawn(async move { tree.prefetch().await });
+                return;
+            }
             let crawled = crawl(mount, habits.probes(), Urgency::Now);
             tokio::spawn(async move {
                 let (crawled, _) = tokio::join!(crawled, tree.prefetch());

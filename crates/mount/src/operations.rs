@@ -36,6 +36,10 @@ impl Operation<'_> {
         let Self { connection, header, args, files } = self;
         let Connection { device, notices, .. } = &**connection;
         notices.note_request(header);
+        connection.unfinished.begin(header);
+        if let Some(answer) = connection.answer_hook_file(header, args) {
+            return answer;
+        }
         if let Some(answer) = connection.answer_visit(header, args, files).await {
             return answer;
         }
@@ -144,11 +148,16 @@ impl Operation<'_> {
     async fn look_up(mut self) -> Answer {
         let name = self.args.name()?;
         let Some(attr) = self.files.lookup(self.ino(), name).await? else {
+            if let Some(answer) =
+                self.connection.look_up_hook_file(self.header, name, self.files).await
+            {
+                return answer;
+            }
             self.connection.watch.lock().missed(name);
             let absent = abi::EntryOut { entry_valid: FOREVER_SECONDS, ..Default::default() };
             return answer_with(absent);
         };
-        self.connection.watch.lock().found();
+        self.connection.watch.lock().found(name, attr.mode);
         self.entry(attr)
     }
 
@@ -217,7 +226,7 @@ impl Operation<'_> {
         let after = self.connection.cookies.lock().name_of(offset)?;
         let from = after.as_deref().map_or(ListFrom::Cookie(offset), ListFrom::Name);
         self.files.read_dir(self.ino(), from, take).await?;
-        self.connection.watch.lock().found();
+        self.connection.watch.lock().listed();
         let mut lookups = self.connection.lookups.lock();
         listed.into_iter().for_each(|ino| lookups.add(ino));
         Ok(vec![listing.into()])

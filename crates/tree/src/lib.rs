@@ -14,6 +14,7 @@ mod chunks;
 mod disk;
 mod files;
 mod fixed_path;
+pub mod journal;
 mod map;
 pub mod pack;
 pub mod testing;

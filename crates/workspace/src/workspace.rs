@@ -14,6 +14,7 @@ use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing};
+use crate::journal::journaled;
 use crate::read_ahead::Streams;
 use crate::save::{Purpose, Saver, Touches};
 use crate::txn::{Plan, Txn};
@@ -268,12 +269,15 @@ impl Workspace {
     {
         let saver = self.saver.as_ref().ok_or(Errno::ROFS)?;
         let Resources { env, limits, .. } = &*saver.resources;
-        let begin = |view| Txn::new(view, env.now(), saver.upload, limits);
+        let plan = |view: Arc<View>| {
+            let planned = plan(Txn::new(view.clone(), env.now(), saver.upload, limits));
+            async move { journaled(&view, planned.await?).await }
+        };
         loop {
             saver.admit(touches).await;
             self.check_alive()?;
             let view = self.shared.view();
-            let mut planned = plan(begin(view.clone())).await;
+            let mut planned = plan(view.clone()).await;
             if planned.is_ok() {
                 let turn = self.shared.turn.lock().await;
                 if saver.is_frozen() {
@@ -281,7 +285,7 @@ impl Workspace {
                     continue;
                 }
                 if !Arc::ptr_eq(&view, &self.shared.view.read()) {
-                    planned = plan(begin(self.shared.view())).await;
+                    planned = plan(self.shared.view()).await;
                 }
                 drop(view);
                 if let Ok(Plan { steps, answer }) = planned {
@@ -316,6 +320,10 @@ impl Workspace {
     fn grows_orphans(&self, steps: &[Step<'_>]) -> bool {
         let view = self.shared.view.read();
         steps.iter().any(|step| view.grows_orphans(step))
+    }
+
+    pub(crate) fn random(&self) -> FsResult<u64> {
+        Ok(self.saver.as_ref().ok_or(Errno::ROFS)?.resources.env.random())
     }
 
     fn check_alive(&self) -> FsResult<()> {

@@ -9,7 +9,7 @@ use forklog_mount::{Located, MOUNT_POINT};
 use serde_json::json;
 
 use crate::context::Context;
-use crate::launch::{Launcher, Placement, Purpose};
+use crate::launch::{Launcher, Purpose, ViewFlags};
 use crate::report::Report;
 use crate::signals::Signals;
 
@@ -21,7 +21,7 @@ pub struct EnterArgs {
     #[arg(long, conflicts_with = "command")]
     spec: bool,
     #[command(flatten)]
-    placement: Placement,
+    view: ViewFlags,
     /// The command and its arguments
     #[arg(last = true, required_unless_present = "spec", value_name = "CMD")]
     command: Vec<OsString>,
@@ -30,7 +30,7 @@ pub struct EnterArgs {
 impl EnterArgs {
     pub async fn run(self, cx: &Context) -> Result<Report> {
         let (lease, mount) = locate(&self.mount, cx).await?;
-        let launcher = Launcher::new(lease, mount, self.placement, cx).await?;
+        let launcher = Launcher::new(lease, mount, self.view, cx).await?;
         if self.spec {
             let spec = launcher.spec()?;
             return Ok(Report::new(&spec, format!("{spec:#}")));

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::sessions::ResumeArgs;
 use crate::context::Context;
-use crate::launch::{Launcher, Placement, Purpose};
+use crate::launch::{Launcher, Purpose, ViewFlags};
 use crate::report::Report;
 use crate::signals::Signals;
 
@@ -20,7 +20,7 @@ pub struct RunArgs {
     #[command(flatten)]
     resume: ResumeArgs,
     #[command(flatten)]
-    placement: Placement,
+    view: ViewFlags,
     /// The command and its arguments
     #[arg(last = true, required = true, value_name = "CMD")]
     command: Vec<OsString>,
@@ -49,7 +49,7 @@ impl RunArgs {
             Error::invalid(format!("cannot enter {}: it is not mounted here", mount.path))
                 .with_hint(format!("run this on the machine of {}", mount.host))
         })?;
-        let launcher = Launcher::new(mount.lease, located, self.placement, cx).await?;
+        let launcher = Launcher::new(mount.lease, located, self.view, cx).await?;
         launcher.run(&self.command, Purpose::Run, cx, signals).await
     }
 }

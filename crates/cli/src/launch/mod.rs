@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use forklog_client::{LEASE_VARIABLE, WORKSPACE_VARIABLE};
 use forklog_core::{Error, LeaseId, Result};
-use forklog_mount::Located;
+use forklog_mount::{Located, git_setting};
 use futures::future::OptionFuture;
 use rustix::process::{Pid, Signal, getpgrp, kill_process, set_parent_process_death_signal};
 use rustix::termios::tcgetpgrp;
@@ -25,13 +25,17 @@ use crate::signals::Signals;
 /// How long the command may take to stop. Schedulers commonly kill 10 s or more after SIGTERM,
 /// and the pause has to fit in as well.
 const GRACE: Duration = Duration::from_secs(5);
+const GIT_SETTINGS: &str = "GIT_CONFIG_COUNT";
 
 #[derive(Clone, Copy, clap::Args)]
-pub struct Placement {
+pub struct ViewFlags {
     /// Run at the lease's own path, with no mount namespace. Other leases stay in sight, and
     /// absolute paths that programs record will not hold in a fork or after a resume
     #[arg(long)]
     in_place: bool,
+    /// Leave git's settings alone, so that it looks at every file
+    #[arg(long)]
+    no_git_hook: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,13 +51,14 @@ pub struct Launcher {
     mount: Located,
     /// `None` if the command runs in place.
     fixed_path: Option<PathBuf>,
+    hooks_git: bool,
 }
 
 impl Launcher {
     pub async fn new(
         lease: LeaseId,
         mount: Located,
-        Placement { in_place }: Placement,
+        ViewFlags { in_place, no_git_hook }: ViewFlags,
         cx: &Context,
     ) -> Result<Self> {
         if in_place && !mount.is_visible() {
@@ -61,13 +66,19 @@ impl Launcher {
                 .with_hint("leave out --in-place, or give it to the outer command too"));
         }
         if in_place {
-            return Ok(Self { lease, mount, fixed_path: None });
+            // Git's untracked cache would record the lease's path, and be of no use to a fork.
+            return Ok(Self { lease, mount, fixed_path: None, hooks_git: false });
         }
         let ask = tokio::task::spawn_blocking(move || (mount.fixed_path(), mount));
         let Ok(Ok((fixed_path, mount))) = tokio::time::timeout(cx.timeout, ask).await else {
             return Err(Error::unavailable(format!("the mount of {lease} does not answer")));
         };
-        Ok(Self { lease, mount, fixed_path: Some(fixed_path?.to_string().into()) })
+        Ok(Self {
+            lease,
+            mount,
+            fixed_path: Some(fixed_path?.to_string().into()),
+            hooks_git: !no_git_hook,
+        })
     }
 
     /// `cwd`, `env` and `mounts`, as in an OCI runtime's `config.json`.
@@ -78,7 +89,7 @@ impl Launcher {
         };
         let (source, cwd) = (text(&self.mount.path)?, text(self.cwd())?);
         let pair = |(name, value): (String, OsString)| format!("{name}={}", value.display());
-        let env: Vec<_> = self.variables().into_iter().map(pair).collect();
+        let env: Vec<_> = self.variables(0).into_iter().map(pair).collect();
         let options = ["bind", "private", "nosuid", "nodev"];
         let mount =
             json!({ "destination": cwd, "type": "bind", "source": source, "options": options });
@@ -97,7 +108,8 @@ impl Launcher {
             return Ok(exit_of_signal(signal.as_raw()));
         }
         let mut command = Command::new(&words[0]);
-        command.args(&words[1..]).envs(self.variables());
+        let git_settings = std::env::var(GIT_SETTINGS).ok().and_then(|count| count.parse().ok());
+        command.args(&words[1..]).envs(self.variables(git_settings.unwrap_or(0)));
         if cx.json {
             command.stdout(Stdio::from(io::stderr()));
         }
@@ -115,14 +127,23 @@ impl Launcher {
         self.fixed_path.as_ref().unwrap_or(&self.mount.path)
     }
 
-    fn variables(&self) -> Vec<(String, OsString)> {
+    /// The environment already has `git_settings` numbered settings for git, which are kept.
+    fn variables(&self, git_settings: u32) -> Vec<(String, OsString)> {
         let variables = [
             ("PWD", self.cwd().into()),
             (WORKSPACE_VARIABLE, self.cwd().into()),
             (LEASE_VARIABLE, self.lease.to_string().into()),
             ("FORKLOG_SESSION", self.lease.session.to_string().into()),
         ];
-        variables.map(|(name, value)| (name.to_owned(), value)).into()
+        let mut variables = Vec::from(variables.map(|(name, value)| (name.to_owned(), value)));
+        if let Some((name, value)) = git_setting(self.cwd()).filter(|_| self.hooks_git) {
+            variables.extend([
+                (GIT_SETTINGS.to_owned(), git_settings.saturating_add(1).to_string().into()),
+                (format!("GIT_CONFIG_KEY_{git_settings}"), name.into()),
+                (format!("GIT_CONFIG_VALUE_{git_settings}"), value.into()),
+            ]);
+        }
+        variables
     }
 
     /// The outer error is forklog's own, and the inner one the program's failure to start.
