@@ -111,7 +111,7 @@ def _run(options: Options) -> bool:
     try:
         sizes = ["--hosts", str(len(hosts) + 1), "--servers", str(len(servers))]
         flags = ["--server-arg=--gc-delay=1s", *(soak.NODE_FLAGS if options.soak else ())]
-        up = client.attempt("cluster", "up", *sizes, *flags, timeout=120)
+        up = client.attempt("cluster", "up", *sizes, *flags, *options.up_arg, timeout=120)
         if up.exit != 0:
             sys.exit(f"the cluster did not start: {up.answer}")
         workers = _start_workers(options, hosts) + _start_local_workers(options, faults_of)
@@ -175,6 +175,7 @@ def _parser() -> argparse.ArgumentParser:
         command.add_argument("--host", required=True, help="the name of this machine's host")
     run.add_argument("--hosts", type=int, default=3)
     run.add_argument("--servers", type=int, default=2)
+    run.add_argument("--up-arg", action="append", default=[], help="a word for `cluster up`")
     run.add_argument("--family", type=int, default=16, help="how many mounts the large family has")
     run.add_argument(
         "--overload",

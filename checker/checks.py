@@ -49,9 +49,11 @@ from .record import (
 from .verdict import Verdict, Verdicts
 
 RACING = "no racing write is lost"
+STORE_ORDER = "a store keeps its place"
 PROMISES = (
     *(f"saved by {how}" for how in (*SAVES, "pause", "fork", "read", "merge")),
     RACING,
+    STORE_ORDER,
     EQUALS_MOUNT,
     "only a suffix is lost",
     "one linear history",
@@ -296,12 +298,15 @@ def errors(history: History) -> Verdicts:
 
 
 def races(history: History) -> Verdicts:
-    """What a racer wrote before a save is in every later fork, whatever else met its page."""
+    """What a racer wrote before a save is in every later fork, and no store is overtaken."""
     for race in history.all(Raced):
         lost = [at for at, saved in enumerate(race.saved) if race.kept[at] < saved]
         where = [(at // len(WRITERS), WRITERS[at % len(WRITERS)]) for at in lost[:4]]
         evidence = f"{race.lease} lost {len(lost)} saved writes, on these pages first: {where}"
         yield Verdict(RACING, not lost, evidence)
+        for position, (stored, written) in race.orders.items():
+            evidence = f"{race.lease} at {position} has store {stored} and write {written}"
+            yield Verdict(STORE_ORDER, stored - written in (0, 1), evidence)
 
 
 def comparisons(history: History) -> Verdicts:

@@ -118,7 +118,9 @@ class Commands:
 
     def _enter(self, holder: Holder, script: str) -> list[str]:
         """The exit code, and then the lines that the script printed."""
-        command = [self._sessions.client.binary, "enter", holder.path, "--", "sh", "-c", script]
+        # `enter` is `unavailable` if a frozen host outlasts its timeout, and no fault is this long.
+        command = [self._sessions.client.binary, "--timeout", str(HUNG_SECONDS - 1), "enter"]
+        command += [holder.path, "--", "sh", "-c", script]
         done = subprocess.run(
             command, env=os.environ | _GIT, capture_output=True, timeout=HUNG_SECONDS, check=False
         )

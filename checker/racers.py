@@ -8,6 +8,9 @@ time, and move on together by the clock. There are three files, and all stay map
 - In `HEAP` every racer writes anywhere in the page, and some are killed as they do.
 - `EDGE` is the same, and is also appended to and truncated, so that it ends near the page.
 
+Other racers make, move and remove names in `NAMES`, and are killed too. One more counts up, each
+time with a store to `STORED` and then a write to `WRITTEN`, so that any position shows their order.
+
 When the racers have stopped, this saves, reads the mount, and prints what it found as JSON.
 """
 
@@ -23,24 +26,52 @@ import time
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
+from pathlib import Path
 from random import Random
 from typing import Any
 from zlib import crc32
 
-LANES, HEAP, EDGE = FILES = ("lanes", "heap", "edge")
+LANES, HEAP, EDGE, STORED, WRITTEN = FILES = ("lanes", "heap", "edge", "stored", "written")
+NAMES = "names"
 PAGE, SECTOR, PAGES = mmap.PAGESIZE, 512, 512
 SIZE = PAGE * PAGES
 WRITERS = ("write", "direct write", "store")
 """The owners of the first sectors of each page of `LANES`."""
 
-_OPERATIONS = (*WRITERS, "append", "truncate", "punch", "refused punch", "kill", "fsync")
+_RESIZES = ("append", "truncate", "punch")
+_OPERATIONS = (*WRITERS, *_RESIZES, "refused punch", "name change", "kill", "fsync")
+_LOST_RACE = (errno.ENOENT, errno.EEXIST)
+_NAME_COUNT = PAGES // 4 + 2
 _PUNCH_HOLE = 3
 _LIBC = ctypes.CDLL(None, use_errno=True)
 
+Step = Callable[[int], None]
+"""What a racer does once, given the page that all are on."""
 
-def summary(data: bytes, mtime: int) -> list[int]:
-    """A file's mtime, its size, and a checksum of each page."""
-    return [mtime, len(data), *(crc32(data[at : at + PAGE]) for at in range(0, len(data), PAGE))]
+
+def prepare(path: str) -> None:
+    os.mkdir(f"{path}/{NAMES}")
+    for name, size in {LANES: SIZE, HEAP: SIZE, EDGE: 0, STORED: 8, WRITTEN: 8}.items():
+        Path(path, name).write_bytes(b"\1" * size if name == HEAP else bytes(size))
+
+
+def summary(path: str) -> dict[str, list[int]]:
+    """Each file's mtime, mode, size and links, and a checksum of each of its pages."""
+    found: dict[str, list[int]] = {}
+    listed = {f"{NAMES}/{name}" for name in os.listdir(f"{path}/{NAMES}")}
+    # The kernel answers a lookup and a listing from different caches.
+    asked = {f"{NAMES}/{number}" for number in range(_NAME_COUNT)}
+    for name in (*FILES, *(listed | asked)):
+        try:
+            about, data = os.stat(f"{path}/{name}"), Path(path, name).read_bytes()
+        except FileNotFoundError:
+            if name in listed:
+                found[name] = []
+            continue
+        pages = (crc32(data[at : at + PAGE]) for at in range(0, len(data), PAGE))
+        found[name] = [about.st_mtime_ns, about.st_mode, about.st_size, about.st_nlink, *pages]
+    return found | {NAMES: [crc32(name.encode()) for name in sorted(listed)]}
 
 
 def counts(lanes: bytes) -> list[int]:
@@ -61,20 +92,16 @@ class Race:
         self._scratch = -1
 
     def _open(self) -> None:
+        self._root = os.open(self._path, os.O_RDONLY)
+
         def opened(flags: int) -> dict[str, int]:
             return {name: os.open(f"{self._path}/{name}", os.O_RDWR | flags) for name in FILES}
 
         self._files, self._direct, self._appending = map(opened, (0, os.O_DIRECT, os.O_APPEND))
         os.ftruncate(self._files[EDGE], SIZE)
-        self._mapped = {name: memoryview(mmap.mmap(self._files[name], SIZE)) for name in FILES}
+        self._mapped = {name: memoryview(mmap.mmap(self._files[name], 0)) for name in FILES}
         os.ftruncate(self._files[EDGE], 0)
-        self._written[:] = self._saved[:] = bytes(counts(self._read(LANES)))
-
-    def _read(self, name: str) -> bytes:
-        data = b""
-        while more := os.pread(self._files[name], SIZE, len(data)):
-            data += more
-        return data
+        self._names = os.open(f"{self._path}/{NAMES}", os.O_RDONLY)
 
     def _page(self) -> int:
         return int((time.monotonic() - self._began) / self._seconds * PAGES)
@@ -89,7 +116,7 @@ class Race:
             self._aligned[: len(data)] = data
             _write_all(self._direct[name], self._aligned[: len(data)], offset)
         else:
-            _write_all(self._files[name], memoryview(data), offset)
+            _write_all(self._files[name], data, offset)
 
     def _store(self, name: str, offset: int, data: bytes) -> None:
         part = self._mapped[name][offset : offset + len(data)]
@@ -111,7 +138,7 @@ class Race:
         offset = page * PAGE + random.choice([0, random.randrange(0, PAGE, unit)])
         self._put(how, random.choice([HEAP, EDGE]), offset, random.randbytes(length))
 
-    def _writer(self, how: str) -> Callable[[int], None]:
+    def _writer(self, how: str) -> Step:
         lane = WRITERS.index(how)
 
         def step(page: int) -> None:
@@ -126,7 +153,7 @@ class Race:
 
     def _resize(self, page: int) -> None:
         random = self._random
-        [operation] = random.choices(["append", "truncate", "punch"], [3, 3, 1])
+        [operation] = random.choices(_RESIZES, [3, 3, 1])
         offset = page * PAGE + random.randrange(2 * PAGE)
         if operation == "append":
             os.write(self._appending[EDGE], random.randbytes(100))
@@ -140,9 +167,36 @@ class Race:
                 operation = "refused punch"
         self._count(operation)
 
+    def _change_names(self, page: int) -> None:
+        random, names = self._random, self._names
+        one, other = (str(page // 4 + offset) for offset in random.sample(range(3), 2))
+        try:
+            match random.randrange(6):
+                case 0:
+                    os.rename(one, other, src_dir_fd=names, dst_dir_fd=names)
+                case 1:
+                    os.link(one, other, src_dir_fd=names, dst_dir_fd=names)
+                case 2:
+                    os.unlink(one, dir_fd=names)
+                case 3:
+                    os.chmod(one, random.choice([0o600, 0o640, 0o644]), dir_fd=names)
+                case _:
+                    flags = os.O_WRONLY | os.O_CREAT | random.choice([os.O_TRUNC, os.O_APPEND])
+                    with open(os.open(one, flags, 0o644, dir_fd=names), "wb", 0) as file:
+                        file.write(random.randbytes(100))
+        except OSError as error:
+            if error.errno not in _LOST_RACE:
+                raise
+        self._count("name change")
+
+    def _store_then_write(self, _: int) -> None:
+        stored = self._mapped[STORED].cast("q")
+        stored[0] += 1
+        _write_all(self._files[WRITTEN], self._mapped[STORED].tobytes(), 0)
+
     def _kill(self, _: int) -> None:
-        how = self._random.choice(WRITERS[:2])
-        victim = self._spawn(lambda page: self._scribble(how, page))
+        steps: list[Step] = [partial(self._scribble, how) for how in WRITERS[:2]]
+        victim = self._spawn(self._random.choice([*steps, self._resize, self._change_names]))
         time.sleep(self._random.uniform(0.002, 0.02))
         os.kill(victim, signal.SIGKILL)
         os.waitpid(victim, 0)
@@ -158,7 +212,7 @@ class Race:
         self._save()
         time.sleep(self._random.uniform(0, 0.05))
 
-    def _spawn(self, step: Callable[[int], None]) -> int:
+    def _spawn(self, step: Step) -> int:
         """Starts a racer. It exits with the errno that stopped it, or 255 for a bug of ours."""
         seed = f"{self._seed} {self._random.random()}"
         if pid := os.fork():
@@ -180,7 +234,9 @@ class Race:
     def _race(self, seconds: float) -> None:
         self._began, self._seconds = time.monotonic(), seconds
         steps = [*map(self._writer, WRITERS), self._resize, self._kill, self._save_and_rest]
-        racers = [self._spawn(step) for step in steps]
+        racers = [
+            self._spawn(step) for step in (*steps, self._change_names, self._store_then_write)
+        ]
         for code in [os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) for pid in racers]:
             if code == -signal.SIGBUS:
                 raise OSError(errno.EFAULT, "a store failed")
@@ -200,10 +256,8 @@ class Race:
             doing = "fsync"
             self._save()
             doing = "read"
-            found["shown"] = {
-                name: summary(self._read(name), os.fstat(self._files[name]).st_mtime_ns)
-                for name in FILES
-            }
+            # Paths lead elsewhere once the mount has gone, and a descriptor does not.
+            found["shown"] = summary(f"/proc/self/fd/{self._root}")
         except OSError as error:
             found["failure"] = [doing, errno.errorcode[error.errno or 0]]
             # A save that is granted after a failure has to be as good as any other.
@@ -214,7 +268,7 @@ class Race:
         return found | {"saved": list(self._saved[:]), "operations": operations}
 
 
-def _write_all(file: int, data: memoryview, offset: int) -> None:
+def _write_all(file: int, data: bytes | memoryview, offset: int) -> None:
     done = 0
     while done < len(data):
         done += os.pwrite(file, data[done:], offset + done)

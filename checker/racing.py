@@ -4,7 +4,7 @@ import json
 import subprocess
 import sys
 import tempfile
-from pathlib import Path
+from base64 import b64decode
 from random import Random
 
 from . import racers
@@ -14,6 +14,7 @@ from .sessions import Sessions, split
 
 EQUALS_MOUNT = "a fork equals its mount"
 _SECONDS = 1.0
+_POSITIONS = 6
 
 
 class Racing:
@@ -24,10 +25,14 @@ class Racing:
 
     def _import(self) -> str:
         with tempfile.TemporaryDirectory() as path:
-            Path(path, racers.LANES).write_bytes(bytes(racers.SIZE))
-            Path(path, racers.HEAP).write_bytes(self._random.randbytes(racers.SIZE))
-            Path(path, racers.EDGE).touch()
+            racers.prepare(path)
             return str(self._sessions.twice("import", path)["base"])
+
+    def _order(self, at: str) -> list[int]:
+        read = (
+            self._sessions.client.ok("cat", at, name) for name in (racers.STORED, racers.WRITTEN)
+        )
+        return [int.from_bytes(b64decode(file["data_base64"]), sys.byteorder) for file in read]
 
     def play(self) -> None:
         sessions = self._sessions
@@ -44,14 +49,13 @@ class Racing:
         position = sessions.client.ok("show", holder.session)["position"]
         fork = sessions.fork_one(f"{holder.session}@{position}", sessions.private)
         with sessions.exported(fork) as (path, _):
-            forked = {
-                file.name: racers.summary(file.read_bytes(), file.stat().st_mtime_ns)
-                for file in path.iterdir()
-            }
+            forked = racers.summary(str(path))
             kept = racers.counts((path / racers.LANES).read_bytes())
-        sessions.record(Raced(holder.lease, found["operations"], found["saved"], kept))
+        positions = self._random.sample(range(position + 1), min(_POSITIONS, position + 1))
+        orders = {str(at): self._order(f"{holder.session}@{at}") for at in {*positions, position}}
+        sessions.record(Raced(holder.lease, found["operations"], found["saved"], kept, orders))
         if "failure" in found:
             raise Refused(f"the race under {holder.lease} ended with {found['failure']}")
-        what = f"{holder.lease} and {split(fork)[0]}, by mtime, size and page"
+        what = f"{holder.lease} and {split(fork)[0]}"
         sessions.record(Compared(EQUALS_MOUNT, what, found["shown"], forked))
         holder.pause()

@@ -199,6 +199,8 @@ class Raced(Event):
     operations: dict[str, int]
     saved: list[int]
     kept: list[int]
+    orders: dict[str, list[int]] = field(default_factory=dict)
+    """For some positions, the count that was last stored and the one that was last written."""
 
 
 @dataclass

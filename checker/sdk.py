@@ -35,7 +35,8 @@ def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser()
     parser.add_argument("words", nargs="*")
     parser.add_argument("-n", type=int, default=1)
-    for flag in ("--before", "--offset", "--length"):
+    parser.add_argument("--offset", type=int, default=0)
+    for flag in ("--before", "--length"):
         parser.add_argument(flag, type=int)
     for flag in ("--host", "--into"):
         parser.add_argument(flag)

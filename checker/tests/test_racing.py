@@ -1,6 +1,7 @@
 """Races pass on a local disk, and the rules catch a fork that is not what the mount showed."""
 
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from checker import racers
-from checker.checks import RACING
+from checker.checks import RACING, STORE_ORDER
 from checker.commands import GIT_STATUS
 from checker.racing import EQUALS_MOUNT
 from checker.record import Compared, Overloaded, Raced, Saved
@@ -17,8 +18,7 @@ from checker.tests.histories import broken
 
 
 def test_a_copy_of_raced_files_passes_until_one_byte_is_lost(tmp_path: Path) -> None:
-    for name in racers.FILES:
-        (tmp_path / name).write_bytes(bytes(racers.SIZE))
+    racers.prepare(str(tmp_path))
     # A local disk does not keep direct writes and mappings in step, so none is direct here.
     program = (
         "import os, runpy; os.O_DIRECT = 0; runpy.run_module('checker.racers', {}, '__main__')"
@@ -28,11 +28,11 @@ def test_a_copy_of_raced_files_passes_until_one_byte_is_lost(tmp_path: Path) -> 
     assert "failure" not in found
 
     def judged(lanes: bytes) -> set[str]:
-        copied = {file.name: file.read_bytes() for file in tmp_path.iterdir()}
-        forked = {
-            name: racers.summary(data, (tmp_path / name).stat().st_mtime_ns)
-            for name, data in (copied | {racers.LANES: lanes}).items()
-        }
+        file = tmp_path / racers.LANES
+        mtime = file.stat().st_mtime_ns
+        file.write_bytes(lanes)
+        os.utime(file, ns=(mtime, mtime))
+        forked = racers.summary(str(tmp_path))
         raced = Raced("l1", found["operations"], found["saved"], racers.counts(lanes))
         return broken(raced, Compared(EQUALS_MOUNT, "l1", found["shown"], forked))
 
@@ -46,6 +46,12 @@ def test_a_copy_of_raced_files_passes_until_one_byte_is_lost(tmp_path: Path) -> 
 def test_a_fork_may_have_more_than_was_saved() -> None:
     assert broken(Raced("l1", {}, saved=[1, 2, 0], kept=[1, 3, 1])) == set()
     assert broken(Raced("l1", {}, saved=[1, 2, 0], kept=[2, 1, 1])) == {RACING}
+
+
+def test_no_position_has_a_write_without_the_store_before_it() -> None:
+    assert broken(Raced("l1", {}, [], [], {"1": [5, 5], "2": [9, 8]})) == set()
+    assert broken(Raced("l1", {}, [], [], {"1": [4, 5]})) == {STORE_ORDER}
+    assert broken(Raced("l1", {}, [], [], {"1": [7, 5]})) == {STORE_ORDER}
 
 
 @pytest.mark.parametrize("found", [{}, {"a": ["0"]}, {"a": ["1", "M x"]}, {"a": ["0", "M x", "?"]}])
