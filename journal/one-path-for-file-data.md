@@ -49,6 +49,12 @@ file, so we keep the set of files that could be written to unannounced: those fo
 asked about `security.capability`. Evicting a file takes it out of that set, so a kill costs each written
 file one eviction at most.
 
+At first a save waited for all of them. After 5,000 new files and one kill it took 16 s on a loaded machine,
+and a kill of any request leaves the same gap. Hearing `FLUSH` would name the dead program's files, but costs
+a round trip for every `close`. Dropping older files in bulk with no lock has the race below. So a save now
+waits for the 256 files that were written or announced last. A program that opens a file and calls `fstat`,
+or truncates it, makes the kernel announce its first write, which puts that file at the front.
+
 ## Dropping pages safely
 
 Our first plan was to send `NOTIFY_INVAL_INODE` for each file. Reading the kernel showed two faults.
@@ -84,6 +90,10 @@ tree, and the lookup bisects when it meets many extents. 10,000 bytes take 0.2 s
 
 ## Still weak
 
+- If the killed write was unannounced and 256 other files were written since its file last was, the mount can
+  show its bytes for some seconds after a save, unless that save is an `fsync` of the file. The fork is right.
+- Where the kernel does not wait for page writes in `syncfs`, a flush can miss pages that a truncation holds
+  back until its thread runs again.
 - On 6.1 a failed write marks its page as not up to date even if it is dirty, and a `read` before our eviction
   overwrites the stores in it. The mount and the fork agree, and we cannot see it happen.
 - An `fsync` of the root directory does not wait for evictions, since it holds the lock that their lookups need.

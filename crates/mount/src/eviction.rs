@@ -22,21 +22,22 @@ use crate::connection::Connection;
 use crate::device::{Answer, Device, answer_with};
 use crate::mount::{Mount, blocking};
 use crate::nodes::ino_of;
-use crate::stale_pages::StalePages;
+use crate::stale_pages::{Priority, StalePages};
 
 /// One more than a file's name can have.
 const ALIAS_BYTES: usize = 256;
-/// How many files of one mount are evicted at once.
-const VISITS_MAX: usize = 4;
+/// One file of each of these is visited at a time.
+const VISITS: [Priority; 4] =
+    [Priority::Urgent, Priority::Urgent, Priority::Urgent, Priority::Background];
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const CHILD_STACK_BYTES: usize = 64 << 10;
 
-/// Runs until it is dropped. It takes files in the order of their marking, so a visit that waits
+/// Runs until it is dropped. It takes urgent files in the order of their marking, so a visit that waits
 /// for the lock of an `fsync` never holds up a file which that `fsync` is waiting for.
 pub async fn evict_stale_files(stale: Arc<StalePages>, mount: Weak<Mount>) {
-    let visit_each = || async {
+    let visit_each = async |priority| {
         loop {
-            let (ino, evicted) = stale.next().await;
+            let (ino, evicted) = stale.next(priority).await;
             let Some(mount) = mount.upgrade() else { return };
             if let Some(visited) = evicted.run_until_cancelled(visit(mount, ino)).await
                 && !evicted.is_cancelled()
@@ -46,7 +47,7 @@ pub async fn evict_stale_files(stale: Arc<StalePages>, mount: Weak<Mount>) {
             }
         }
     };
-    join_all([(); VISITS_MAX].map(|()| visit_each())).await;
+    join_all(VISITS.map(|priority| visit_each(priority))).await;
 }
 
 async fn visit(mount: Arc<Mount>, ino: u64) -> io::Result<()> {
@@ -103,7 +104,7 @@ impl Connection {
         answer_with(abi::EntryOut { entry_valid: 0, ..entry_out(attr) })
     }
 
-    /// Returns once no file that is now stale still is. `request` is a program's call for a save.
+    /// Returns once no urgent file that is now stale still is. `request` is a program's call for a save.
     pub async fn evict_for(self: &Arc<Self>, request: InHeader) {
         let evicted = self.stale.evicted();
         match (request.opcode, request.node) {

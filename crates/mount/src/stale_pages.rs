@@ -12,7 +12,8 @@
 //!
 //! The `eviction` module has the kernel drop a stale file's pages.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 
 use parking_lot::Mutex;
@@ -24,6 +25,16 @@ use crate::abi::{InHeader, opcode};
 
 /// The kernel numbers its requests in steps of this.
 const UNIQUE_STEP: u64 = 2;
+/// After a gap, a save waits for this many files, which are the last that were written or announced.
+/// Waiting for all that a package manager has made could take minutes.
+const URGENT_FILES_MAX: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Priority {
+    /// Saves wait for it.
+    Urgent,
+    Background,
+}
 
 #[derive(Default)]
 pub struct StalePages {
@@ -36,8 +47,9 @@ struct State {
     history: History,
     /// Each token is cancelled once its file is no longer stale.
     stale: BTreeMap<u64, CancellationToken>,
-    /// The stale files that nobody has set out to evict, oldest first.
-    queue: VecDeque<(u64, CancellationToken)>,
+    urgent: BTreeMap<u64, CancellationToken>,
+    /// The stale files that nobody has set out to evict, oldest first, for each priority.
+    queues: [VecDeque<(u64, CancellationToken)>; 2],
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -46,8 +58,9 @@ struct History {
     last_unique: Option<u64>,
     /// A `FORGET` gets its number when it is read, and so ahead of the requests that are queued.
     forgets_ahead: VecDeque<u64>,
-    /// The files that the kernel could write to without first asking anything.
-    writable: BTreeSet<u64>,
+    /// The files that the kernel could write to without first asking anything, and the number of the
+    /// last request that showed so.
+    writable: BTreeMap<u64, Option<u64>>,
     /// Where the write-back of each file's last page ended, if that was inside the page.
     cropped_at: BTreeMap<u64, u64>,
 }
@@ -56,7 +69,7 @@ struct History {
 #[derive(Default, Serialize, Deserialize)]
 pub struct FrozenStalePages {
     history: History,
-    stale: Vec<u64>,
+    stale: Vec<(u64, Priority)>,
 }
 
 impl StalePages {
@@ -64,14 +77,22 @@ impl StalePages {
     pub fn note_request(&self, request: InHeader) {
         let state = &mut *self.state.lock();
         if state.history.follows_gap(request) {
-            for ino in state.history.writable.clone() {
-                self.mark_in(state, ino);
+            let mut writable = Vec::from_iter(state.history.writable.clone());
+            writable.sort_by_key(|(_, unique)| Reverse(*unique));
+            for (rank, (ino, _)) in writable.into_iter().enumerate() {
+                let is_urgent = rank < URGENT_FILES_MAX;
+                self.mark_in(
+                    state,
+                    ino,
+                    if is_urgent { Priority::Urgent } else { Priority::Background },
+                );
             }
         }
     }
 
     pub fn note_writable(&self, ino: u64) {
-        self.state.lock().history.writable.insert(ino);
+        let history = &mut self.state.lock().history;
+        history.writable.insert(ino, history.last_unique);
     }
 
     /// Call it while the file is locked, before an answer with its attributes. That makes the
@@ -89,12 +110,12 @@ impl StalePages {
         let state = &mut *self.state.lock();
         if state.history.cropped_at.get(&ino).is_some_and(|end| size > *end) {
             state.history.cropped_at.remove(&ino);
-            self.mark_in(state, ino);
+            self.mark_in(state, ino, Priority::Urgent);
         }
     }
 
     pub fn mark(&self, ino: u64) {
-        self.mark_in(&mut self.state.lock(), ino);
+        self.mark_in(&mut self.state.lock(), ino, Priority::Urgent);
     }
 
     pub fn contains(&self, ino: u64) -> bool {
@@ -102,7 +123,9 @@ impl StalePages {
     }
 
     pub fn unmark(&self, ino: u64) {
-        if let Some(evicted) = self.state.lock().stale.remove(&ino) {
+        let state = &mut *self.state.lock();
+        if let Some(evicted) = state.stale.remove(&ino) {
+            state.urgent.remove(&ino);
             evicted.cancel();
         }
     }
@@ -116,19 +139,19 @@ impl StalePages {
     }
 
     /// The next file to evict, and a token that is cancelled once that is done.
-    pub async fn next(&self) -> (u64, CancellationToken) {
+    pub async fn next(&self, priority: Priority) -> (u64, CancellationToken) {
         loop {
             let queued = pin!(self.queued.notified());
-            if let Some(next) = self.state.lock().queue.pop_front() {
+            if let Some(next) = self.state.lock().queues[priority as usize].pop_front() {
                 return next;
             }
             queued.await;
         }
     }
 
-    /// Waits for the files that are stale at the time of the call, and for no later ones.
+    /// Waits for the urgent files that are stale at the time of the call, and for no later ones.
     pub fn evicted(&self) -> impl Future<Output = ()> + use<> {
-        let stale = Vec::from_iter(self.state.lock().stale.values().cloned());
+        let stale = Vec::from_iter(self.state.lock().urgent.values().cloned());
         async move {
             for evicted in stale {
                 evicted.cancelled().await;
@@ -137,22 +160,30 @@ impl StalePages {
     }
 
     pub fn freeze(&self) -> FrozenStalePages {
-        let State { history, stale, .. } = &*self.state.lock();
-        FrozenStalePages { history: history.clone(), stale: stale.keys().copied().collect() }
+        let State { history, stale, urgent, .. } = &*self.state.lock();
+        let priority =
+            |ino| if urgent.contains_key(ino) { Priority::Urgent } else { Priority::Background };
+        let stale = stale.keys().map(|ino| (*ino, priority(ino))).collect();
+        FrozenStalePages { history: history.clone(), stale }
     }
 
     pub fn inherit(&self, FrozenStalePages { history, stale }: FrozenStalePages) {
-        self.state.lock().history = history;
-        stale.into_iter().for_each(|ino| self.mark(ino));
+        let state = &mut *self.state.lock();
+        state.history = history;
+        stale.into_iter().for_each(|(ino, priority)| self.mark_in(state, ino, priority));
     }
 
-    fn mark_in(&self, state: &mut State, ino: u64) {
-        state.stale.entry(ino).or_insert_with(|| {
-            let evicted = CancellationToken::new();
-            state.queue.push_back((ino, evicted.clone()));
+    fn mark_in(&self, state: &mut State, ino: u64, priority: Priority) {
+        let was_stale = state.stale.contains_key(&ino);
+        let evicted = state.stale.entry(ino).or_default();
+        let is_queued = match priority {
+            Priority::Urgent => state.urgent.insert(ino, evicted.clone()).is_some(),
+            Priority::Background => was_stale,
+        };
+        if !is_queued {
+            state.queues[priority as usize].push_back((ino, evicted.clone()));
             self.queued.notify_waiters();
-            evicted
-        });
+        }
     }
 }
 
@@ -178,6 +209,8 @@ impl History {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     fn gaps(requests: &[(u32, u64)]) -> Vec<u64> {
@@ -188,6 +221,25 @@ mod tests {
             ..Default::default()
         });
         headers.filter(|header| history.follows_gap(*header)).map(|it| it.unique).collect()
+    }
+
+    #[test]
+    fn a_save_waits_only_for_the_files_that_were_written_last() {
+        let (stale, files) = (StalePages::default(), 2 * URGENT_FILES_MAX as u64);
+        let request = |unique| InHeader { opcode: opcode::WRITE, unique, ..Default::default() };
+        for ino in 0..files {
+            stale.note_request(request(ino * UNIQUE_STEP));
+            stale.note_writable(ino);
+        }
+        stale.note_request(request((files + 1) * UNIQUE_STEP));
+        (files / 2..files - 1).for_each(|ino| stale.unmark(ino));
+        assert!(stale.evicted().now_or_never().is_none());
+        stale.unmark(files - 1);
+        assert!(stale.evicted().now_or_never().is_some());
+        assert_eq!(stale.next(Priority::Background).now_or_never().unwrap().0, files / 2 - 1);
+
+        stale.mark(0);
+        assert!(stale.evicted().now_or_never().is_none());
     }
 
     #[test]

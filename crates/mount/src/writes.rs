@@ -7,7 +7,7 @@
 //! therefore sent round through the cache, and a hole is refused. Where a page has bytes that never
 //! reached us, it is dropped (`stale_pages`).
 
-use forklog_workspace::Workspace;
+use forklog_workspace::{Touches, Workspace};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
@@ -25,16 +25,15 @@ impl Connection {
             WriteKind::Direct => return answer_with(abi::Size::default()),
             WriteKind::Cached => {
                 let drops = request.flags & abi::WRITE_KILL_SUIDGID != 0;
-                let ordinary = async {
-                    tokio::select! {
-                        biased;
-                        written = files.write(ino, range.start, data, drops) => Some(written),
-                        () = self.write_order.awaited(header) => None,
-                    }
+                let write = |touches| files.write_as(touches, ino, range.start, data, drops);
+                let written = tokio::select! {
+                    biased;
+                    written = write(Touches::Data) => Some(written),
+                    () = self.write_order.awaited(header) => None,
                 };
-                match ordinary.await {
+                match written {
                     Some(written) => written?,
-                    None => files.write_before_write_back(ino, range.start, data, drops).await?,
+                    None => write(Touches::MappedPages).await?,
                 }
                 self.stale.note_size(ino, range.end);
             }

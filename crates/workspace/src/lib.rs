@@ -31,5 +31,6 @@ pub use mounter::{Mounted, Mounter};
 pub use ops::COOKIES_END;
 pub use remains::{LastSave, Remains};
 pub use resources::{Limits, Resources};
+pub use save::Touches;
 pub use types::*;
 pub use workspace::Workspace;

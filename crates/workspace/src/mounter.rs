@@ -55,7 +55,7 @@ pub trait Mounted: Send + Sync + 'static {
     /// Returns once every page dirtied through `mmap` so far has been written to the workspace.
     async fn flush_mapped_pages(&self) -> Result<()>;
 
-    /// Returns once the kernel shows nothing that is left over from a write that has failed.
+    /// Returns once the kernel shows nothing that is left over from a recent write that failed.
     async fn evict_stale_pages(&self) {}
 
     /// Fails whatever still uses the mount, and removes it.

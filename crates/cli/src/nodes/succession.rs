@@ -112,7 +112,8 @@ impl Succession {
                 Ok(true)
             }
             Err(_) if !is_tried_by_host() => Ok(false),
-            _ => Err(incompatible("the new program")),
+            // The first release throws our output away, but shares its log.
+            _ => Err(incompatible("the new program")).inspect_err(|cause| tracing::error!(%cause)),
         }
     }
 

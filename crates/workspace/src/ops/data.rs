@@ -44,25 +44,13 @@ impl Workspace {
         data: &[u8],
         drops_privileges: bool,
     ) -> FsResult<()> {
-        self.write_as(Touches::Data, Ino(ino), offset, data, drops_privileges).await
-    }
-
-    /// As [`write`](Self::write), for a write that a write-back of the same pages is waiting for.
-    /// It does not wait for a cut, which would be waiting for that write-back.
-    pub async fn write_before_write_back(
-        &self,
-        ino: u64,
-        offset: u64,
-        data: &[u8],
-        drops_privileges: bool,
-    ) -> FsResult<()> {
-        self.write_as(Touches::MappedPages, Ino(ino), offset, data, drops_privileges).await
+        self.write_as(Touches::Data, ino, offset, data, drops_privileges).await
     }
 
     /// Takes pages that a program has stored to. It was never asked and cannot be told, so if they
     /// cannot be kept no later save succeeds: it would have a gap in it.
     pub async fn write_back(&self, ino: u64, offset: u64, data: &[u8]) -> FsResult<()> {
-        let written = self.write_as(Touches::MappedPages, Ino(ino), offset, data, false).await;
+        let written = self.write_as(Touches::MappedPages, ino, offset, data, false).await;
         match (written, self.leased()) {
             (Err(Errno::ROFS), Ok(saver)) => saver.note_lost_stores(),
             (Err(errno @ (Errno::DQUOT | Errno::NOSPC | Errno::IO)), _) => {
@@ -75,14 +63,17 @@ impl Workspace {
         written
     }
 
-    async fn write_as(
+    /// As [`write`](Self::write). One that a write-back of the same pages is waiting for touches
+    /// [`Touches::MappedPages`], since the cut that it would wait for needs that write-back.
+    pub async fn write_as(
         &self,
         touches: Touches,
-        ino: Ino,
+        ino: u64,
         offset: u64,
         data: &[u8],
         drops_privileges: bool,
     ) -> FsResult<()> {
+        let ino = Ino(ino);
         end_of(offset, data.len() as u64)?;
         self.change(touches, |mut txn| async move {
             if touches == Touches::MappedPages {
