@@ -63,8 +63,11 @@ Our first plan was to send `NOTIFY_INVAL_INODE` for each file. Reading the kerne
   caches the old bytes for good, which is worse than the fault. So the notice is sent only while a request
   that holds the inode's lock is unanswered. A visitor's `chown(-1, -1)` makes one for any user, with no
   inotify event. A program's `fsync` has to serve too, since it holds the lock that the visitor would wait for.
-- The notice waits for our own answers with the device open, so a killed host would never finish dying. A
-  child process sends it. What remains is that this one mount waits for the next host to clear it.
+- The notice waits for our own answers with the device open, so a killed host would never finish dying. We
+  first had a child process send it, and believed that only the one mount would hang. A test showed that the host
+  still could not die: its visitor waited for the `chown`, on the device that the child kept open. The child now
+  uses a clone of the device, and a watchdog process fails every request once the host is gone. If both are
+  killed with the host, the mount hangs until it is unmounted by force, which the next host does.
 
 A visitor finds the file by a name of 256 digits in the root. A file handle would be simpler, but needs root.
 

@@ -217,9 +217,7 @@ fn a_background_fsync_starts_a_save_and_fails_once_the_mount_is_fenced() {
 fn a_host_that_is_short_of_descriptors_refuses_new_mounts_and_keeps_saving() {
     let cluster = Cluster::with("--servers 1 --hosts 1");
     let parent = cluster.session("");
-    let status = cluster.status();
-    let host = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == "host-0");
-    let pid = &host.unwrap()["pid"];
+    let pid = pid_of_host(&cluster);
     let in_use = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count();
     cluster.sh(&format!("prlimit --pid {pid} --nofile={}", in_use * 4 / 3 + 16));
 
@@ -243,4 +241,44 @@ fn a_host_that_is_short_of_descriptors_refuses_new_mounts_and_keeps_saving() {
     }
     eventually("all are gone", || fs::read_dir(mount_dir).unwrap().next().is_none().then_some(()));
     cluster.edit(&refused, "true");
+}
+
+#[test]
+fn a_host_that_is_killed_while_it_drops_pages_dies_and_frees_its_programs() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let mount = cluster.resume(&cluster.session("head -c 32M /dev/urandom >file"), "");
+    let path = mount.path.join("file");
+    let children = format!("grep -ls '^PPid:.{}$' /proc/*/status", pid_of_host(&cluster));
+    cluster.within(&mount, "printf w 1<>file; sync file");
+    cluster.ok("cluster freeze store");
+    let start = |script: &str| cluster.command(&format!("exec {script}")).spawn().unwrap();
+    let await_blocked = |pid: u32| {
+        let waits_in = || fs::read_to_string(format!("/proc/{pid}/wchan")).unwrap();
+        let is_blocked =
+            || ["request_wait", "fuse_", "folio_wait"].iter().any(|it| waits_in().contains(it));
+        eventually("it blocks", || is_blocked().then_some(()));
+    };
+    // The reader keeps a page locked, which the kernel cannot drop until the store answers.
+    let mut reader =
+        start(&format!("dd if={} bs=4k skip=5000 count=1 status=none", path.display()));
+    await_blocked(reader.id());
+
+    // A request that is taken back makes every written file stale.
+    cluster.ok("cluster freeze host-0");
+    let mut killed = start(&format!("mkdir {}/new", mount.path.display()));
+    await_blocked(killed.id());
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+    cluster.ok("cluster thaw host-0");
+    cluster.within(&mount, "stat -f .");
+    eventually("it drops pages", || (!cluster.try_sh(&children).stdout.is_empty()).then_some(()));
+
+    cluster.ok("cluster kill host-0");
+    assert!(!eventually("the reader ends", || reader.try_wait().unwrap()).success());
+}
+
+fn pid_of_host(cluster: &Cluster) -> u64 {
+    let status = cluster.status();
+    let host = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == "host-0");
+    host.unwrap()["pid"].as_u64().unwrap()
 }

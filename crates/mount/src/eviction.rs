@@ -7,7 +7,6 @@
 //! an *alias* in the root directory, which is too long to be the name of a real file.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,7 +18,8 @@ use rustix::io::Errno;
 use crate::abi::{self, Args, InHeader, opcode};
 use crate::attributes::entry_out;
 use crate::connection::Connection;
-use crate::device::{Answer, Device, answer_with};
+use crate::device::{Answer, answer_with};
+use crate::invalidator::invalidate_pages;
 use crate::mount::{Mount, blocking};
 use crate::nodes::ino_of;
 use crate::stale_pages::{Priority, StalePages};
@@ -30,7 +30,6 @@ const ALIAS_BYTES: usize = 256;
 const VISITS: [Priority; 4] =
     [Priority::Urgent, Priority::Urgent, Priority::Urgent, Priority::Background];
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-const CHILD_STACK_BYTES: usize = 64 << 10;
 
 /// Runs until it is dropped. It takes urgent files in the order of their marking, so a visit that waits
 /// for the lock of an `fsync` never holds up a file which that `fsync` is waiting for.
@@ -47,7 +46,7 @@ pub async fn evict_stale_files(stale: Arc<StalePages>, mount: Weak<Mount>) {
             }
         }
     };
-    join_all(VISITS.map(|priority| visit_each(priority))).await;
+    join_all(VISITS.map(visit_each)).await;
 }
 
 async fn visit(mount: Arc<Mount>, ino: u64) -> io::Result<()> {
@@ -121,7 +120,7 @@ impl Connection {
         while self.stale.contains(ino) {
             let visiting = self.visits.clone().read_owned().await;
             let (this, evicting) = (self.clone(), self.evicting.clone().lock_owned().await);
-            let evict = move || (invalidate_in_child(&this.device, ino), visiting, evicting).0;
+            let evict = move || (invalidate_pages(&this.device, ino), visiting, evicting).0;
             match blocking(evict).await {
                 Ok(()) => self.stale.unmark(ino),
                 Err(error) => {
@@ -131,35 +130,4 @@ impl Connection {
             }
         }
     }
-}
-
-/// The notice waits for our answers to reads and write-backs of the pages, deaf to signals and with
-/// the device open. A host that was killed while one of its own threads did that could never finish
-/// dying. So a child sends it, and holds nothing but this mount's device. Blocks.
-fn invalidate_in_child(device: &Device, ino: u64) -> io::Result<()> {
-    extern "C" fn child(notice: *mut libc::c_void) -> libc::c_int {
-        // SAFETY: the parent's thread is suspended until this returns, and keeps the notice alive.
-        let &(device, ino) = unsafe { &*notice.cast::<(&Device, u64)>() };
-        let fd = device.as_fd().as_raw_fd();
-        // SAFETY: the table is the child's own copy, and it uses none of these descriptors.
-        unsafe {
-            libc::syscall(libc::SYS_close_range, 0, fd - 1, 0);
-            libc::syscall(libc::SYS_close_range, fd + 1, u32::MAX, 0);
-        }
-        // It fails only if the mount is gone.
-        let _ = device.invalidate_inode(ino);
-        0
-    }
-
-    let (mut notice, mut stack) = ((device, ino), vec![0_u128; CHILD_STACK_BYTES / 16]);
-    let (flags, mut status) = (libc::CLONE_VM | libc::CLONE_VFORK, 0);
-    // SAFETY: the stack is aligned and outlasts the child, which neither allocates nor takes a lock.
-    let process = unsafe {
-        libc::clone(child, stack.as_mut_ptr_range().end.cast(), flags, (&raw mut notice).cast())
-    };
-    // SAFETY: the call only writes `status`.
-    if process < 0 || unsafe { libc::waitpid(process, &mut status, libc::__WCLONE) } < 0 {
-        return Err(io::Error::last_os_error());
-    }
-    if status == 0 { Ok(()) } else { Err(io::Error::other("it was killed")) }
 }

@@ -17,6 +17,7 @@ mod follow;
 mod git_hook;
 mod habits;
 mod handover;
+mod invalidator;
 mod locate;
 mod lookups;
 mod loop_device;

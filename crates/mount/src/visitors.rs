@@ -92,7 +92,7 @@ impl Visitors {
 }
 
 /// Leaves signals to the daemon's other threads. Those that this one starts inherit that.
-fn block_signals() {
+pub fn block_signals() {
     // SAFETY: zeroes are a valid set, and neither call keeps the pointer.
     unsafe {
         let mut all: libc::sigset_t = std::mem::zeroed();
