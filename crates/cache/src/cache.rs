@@ -27,8 +27,9 @@ use crate::peers::Peers;
 use crate::share::{self, Crowds};
 use crate::tiers::{Block, Tiers};
 
-/// Fills 10 Gbit/s at S3's latency. More would only queue, here or at the blocks' owners.
-const LANE_WIDTH: usize = 48;
+/// Fills 10 Gbit/s, although a block that its owner lacks takes S3's latency and three calls. More
+/// would only queue, here or at the blocks' owners.
+const LANE_WIDTH: usize = 96;
 const LANE_QUEUE_MAX: usize = 4096;
 /// If no link has had room for a guess in this time, the reader has moved on or asked for it.
 const GUESS_LIFETIME: Duration = Duration::from_secs(10);

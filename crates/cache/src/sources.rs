@@ -133,7 +133,9 @@ impl Shared {
             // If several owners are waiting for the store, the store is slow and not they.
             let is_store_slow =
                 peers.is_another_busy(&peer, 3 * HOLD) && !store.was_quick_since(since);
-            let is_urgent = request.interest.priority().is_some_and(|it| !it.is_speculative());
+            // Guesses go first in a storm, so they are the ones to find a frozen peer.
+            let is_urgent =
+                request.interest.priority().is_some_and(|it| is_silent || !it.is_speculative());
             let may_hedge =
                 || is_urgent && !is_store_slow && store.has_room(bytes) && self.hedges.try_hedge();
             if is_late && (is_silent && !peers.may_ask(&peer) || may_hedge()) {

@@ -130,12 +130,12 @@ impl Limiter {
         self.pace.overdue_after(bytes)
     }
 
-    /// Whether one more transfer of this size would probably be quick, and delay no other.
+    /// Whether one more transfer of this size would probably be quick, and delay none that is waited for.
     pub fn has_room(&self, bytes: u64) -> bool {
         self.update(|state| {
             let is_moving = state.queue.in_flight() == 0
                 || state.last_active.elapsed() < self.pace.overdue_after(bytes);
-            state.limit.is_calm() && state.queue.waiting() == 0 && is_moving
+            state.limit.is_calm() && !state.queue.is_anyone_waiting() && is_moving
         })
     }
 

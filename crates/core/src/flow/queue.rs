@@ -43,6 +43,10 @@ impl Queue {
         self.waiting.len()
     }
 
+    pub fn is_anyone_waiting(&self) -> bool {
+        self.waiting.keys().next().is_some_and(|place| !place.priority.is_speculative())
+    }
+
     pub fn in_flight(&self) -> usize {
         self.in_flight
     }
