@@ -127,11 +127,37 @@ save of a host's life one more round. A link that is wide and then narrows still
 Those seeds first failed for a reason in the model too. Its links served transfers in turns of 16 KB,
 which is 80 ms at that rate. A turn on a slow link is now one packet.
 
+## Pings on a slow link
+
+A 20 MB import through a proxy of 500 KB/s failed after 17 connections. Each ping waited behind the
+packs in the kernel's send buffer for more than its 3 s, and the library then closed a connection
+that was moving at full speed. The transport now judges for itself: it limits the kernel's unsent
+bytes, and takes room that opens in a full buffer as an answer.
+
+## What a fast store loses
+
+The example `read_ahead` of [the host cache](host-cache.md) gives the slowest child's time, on a
+simulated clock with 10 Gbit/s links, and the megabytes that the store sent for a base of 507:
+
+| | before | first version | kept |
+|---|---|---|---|
+| storm on 4 hosts | 0.62 s, 644 | 0.68 s, 513 | 0.58 s, 582 |
+| storm on 12 hosts | 0.78 s, 727 | 1.04 s, 682 | 0.73 s, 671 |
+| 4 hosts and a frozen one | 0.69 s | 0.88 s, 510 | 0.60 s, 621 |
+| one reader of the whole base | 1.69 s | 1.72 s | not run again |
+
+The first version lost a third on 12 hosts. A block that its owner lacks takes three calls, so 48
+guesses at a time no longer filled the link, and guesses were never hedged, so nobody noticed a frozen
+peer until a program needed it. There are now 96, and a silent one may be hedged.
+
 ## What still falls short
 
 A limit cannot go below one transfer. When hundreds of hosts want more requests than the store
 allows even so, only their pauses hold them back. In the model, 240 hosts on 500 requests a second
 used 99% of them, but a small read of an unlucky host took 10 s. Pacing below one transfer a round
 would mend that, but it would also slow recovery from an outage, and was not built.
+
+An import sends up to 64 packs to the servers at once, with no adaptive limit on the client's side.
+A server's collector has limits of its own, and so does not give way to that server's other reads.
 
 Nothing was measured on Amazon S3.

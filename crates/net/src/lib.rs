@@ -7,6 +7,7 @@ mod authority;
 mod credentials;
 mod lingering;
 mod listener;
+mod liveness;
 mod private_file;
 mod rate;
 mod refusal;

@@ -24,17 +24,20 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until};
 use tokio_rustls::TlsConnector;
 
+use crate::liveness::Liveness;
 use crate::{
     CONNECTION_WINDOW_BYTES, Credentials, FRAME_BYTES, Refusal, STREAM_WINDOW_BYTES, Throttle,
 };
 
-/// A frozen process still has open sockets. Pings, sent only while calls wait, give it away.
+/// Pings are sent only while calls wait. [`Liveness`] judges their answers.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// The library ends a connection whose ping has waited this long, however much else has moved.
+const PING_TIMEOUT: Duration = Duration::from_secs(600);
 /// Clouds' networks silently forget a connection that has been idle for four to six minutes.
 const IDLE_MAX: Duration = Duration::from_secs(60);
 
-type Sender = SendRequest<Full<Bytes>>;
+type Sender = (SendRequest<Full<Bytes>>, Liveness);
 /// Shared, so that all the calls waiting for a node make one attempt to connect.
 type Connection = Shared<BoxFuture<'static, Result<Sender>>>;
 /// Each node's connection, and when a call last began on it.
@@ -57,7 +60,7 @@ pub fn connect(credentials: &Credentials, throttle: &Throttle) -> Net {
 #[async_trait]
 impl Transport for Http {
     async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes> {
-        let mut sender = self.connection(to).await?;
+        let (mut sender, liveness) = self.connection(to).await?;
         self.throttle.sent(body.len()).await;
 
         let mut request = Request::post(format!("{to}/v{}/{name}", version_of(name)));
@@ -66,13 +69,21 @@ impl Transport for Http {
         }
         let request = request.body(Full::new(body)).map_err(|error| bad_url(to, error))?;
 
-        let response = sender.send_request(request).await.map_err(|e| out_of_reach(to, e))?;
-        let status = response.status();
-        let arriving = response.into_body().map_frame(|frame| {
-            Progress::report();
-            frame
-        });
-        let reply = arriving.collect().await.map_err(|e| out_of_reach(to, e))?.to_bytes();
+        let exchange = async {
+            let (head, body) = sender.send_request(request).await?.into_parts();
+            let arriving = body.map_frame(|frame| {
+                Progress::report();
+                frame
+            });
+            hyper::Result::Ok((head.status, arriving.collect().await?.to_bytes()))
+        };
+        let (status, reply) = tokio::select! {
+            biased;
+            answer = exchange => answer.map_err(|error| out_of_reach(to, error))?,
+            () = liveness.lost(PING_INTERVAL + SILENCE_MAX) => {
+                return Err(out_of_reach(to, "it has gone silent"));
+            }
+        };
         self.throttle.received(reply.len()).await;
         if status.is_success() {
             return Ok(reply);
@@ -87,7 +98,9 @@ impl Transport for Http {
 impl Http {
     fn connection(&self, to: &Address) -> Connection {
         let is_usable = |connection: &Connection| match connection.peek() {
-            Some(opened) => opened.as_ref().is_ok_and(|sender| !sender.is_closed()),
+            Some(opened) => opened
+                .as_ref()
+                .is_ok_and(|(sender, liveness)| !sender.is_closed() && !liveness.is_lost()),
             None => true,
         };
         let mut connections = self.connections.lock();
@@ -140,20 +153,23 @@ async fn dial(to: &Address, credentials: &Credentials) -> Result<Sender> {
     let port = url.port_u16().unwrap_or(if tls.is_some() { 443 } else { 80 });
     let stream = TcpStream::connect((host, port)).await.map_err(|e| out_of_reach(to, e))?;
     stream.set_nodelay(true).map_err(|error| out_of_reach(to, error))?;
-    let Some(tls) = tls else { return handshake(to, stream).await };
+    let liveness = Liveness::default();
+    let stream = liveness.watch(stream).map_err(|error| out_of_reach(to, error))?;
+    let Some(tls) = tls else { return handshake(to, stream, liveness).await };
     let name = ServerName::try_from(host.to_owned()).map_err(|error| bad_url(to, error))?;
     let stream = TlsConnector::from(tls).connect(name, stream).await;
-    handshake(to, stream.map_err(|error| out_of_reach(to, error))?).await
+    handshake(to, stream.map_err(|error| out_of_reach(to, error))?, liveness).await
 }
 
 async fn handshake(
     to: &Address,
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    liveness: Liveness,
 ) -> Result<Sender> {
     let (sender, connection) = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(SILENCE_MAX)
+        .keep_alive_timeout(PING_TIMEOUT)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)
@@ -161,7 +177,7 @@ async fn handshake(
         .await
         .map_err(|error| out_of_reach(to, error))?;
     tokio::spawn(connection);
-    Ok(sender)
+    Ok((sender, liveness))
 }
 
 fn out_of_reach(to: &Address, cause: impl std::fmt::Display) -> Error {

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_core::flow::Bandwidth;
 use forklog_core::retry::retry;
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_net::{
@@ -14,6 +15,8 @@ use forklog_protocol::{Address, Caller, Router, call};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -152,4 +155,30 @@ async fn a_silent_node_is_given_up_on() {
     let address = Address(format!("http://{}", silent.local_addr().unwrap()).into());
     let net = connect(&Credentials::of_client("x", None).unwrap(), &Throttle::default());
     assert!(net.call(&address, &Echo(String::new())).await.unwrap_err().is_retryable());
+}
+
+/// A ping waits behind the megabyte for longer than a silent node is given.
+#[tokio::test]
+async fn a_call_behind_a_slow_link_is_not_given_up_on() {
+    let node = Node::start(&[]);
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(16 << 10).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let proxy = socket.listen(1).unwrap();
+    let address = Address(format!("http://{}", proxy.local_addr().unwrap()).into());
+    let far = TcpStream::connect(node.address.0.trim_start_matches("http://")).await.unwrap();
+    tokio::spawn(async move {
+        let (mut from_client, mut to_client) = proxy.accept().await?.0.into_split();
+        let (mut from_node, mut to_node) = far.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_node, &mut to_client).await });
+        let (link, mut piece) = (Bandwidth::new(150e3), [0; 8 << 10]);
+        while let len @ 1.. = from_client.read(&mut piece).await? {
+            link.carry(len as u64).await;
+            to_node.write_all(&piece[..len]).await?;
+        }
+        std::io::Result::Ok(())
+    });
+    let credentials = Credentials::of_client(&node.token(Caller::Client), None).unwrap();
+    let (net, text) = (connect(&credentials, &Throttle::default()), "a".repeat(1_000_000));
+    assert!(net.call(&address, &Echo(text.clone())).await.unwrap() == text);
 }
