@@ -25,7 +25,9 @@ We first thought that the way back to a sibling worktree was harmless. But `git 
 
 A tar stream does not say where it was made. The two absolute paths of a worktree are recognised as a pair when they share a prefix and both remainders exist in the import. That needs no source path, so directories and archives share the code, and a repository that was copied before the import is put right too.
 
-Only what a `.git` leads to is examined. Looking for every directory with `HEAD` and `objects` would have rewritten tracked test data.
+Only what a `.git` leads to is examined, and bare repositories outside any work tree. Looking at every directory with `HEAD` and `objects` would have refused or rewritten tracked test data.
+
+The first version let hooks be, since git only reads them. A review pointed out that other tools install hooks wherever `core.hooksPath` says. Refusing every outside path would refuse `/dev/null` and a company's shared hooks, so only a path that ends in a directory of the import is refused.
 
 ## Sparse members
 

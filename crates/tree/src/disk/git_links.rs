@@ -10,14 +10,15 @@
 //! | `commondir` | the main git directory of a linked work tree | refused |
 //! | `core.worktree` | the work tree | refused |
 //! | `objects/info/alternates` | more objects | refused |
+//! | `core.hooksPath`, or `hooks` as a symlink | hooks, which some tools install | refused if it seems to name a directory of the import |
 //! | a symlink in a git directory | that part of it | refused |
 //! | `worktrees/NAME/gitdir` | a linked work tree, which `git worktree repair` writes to | emptied |
 //!
 //! An absolute path counts as outside, with one exception. `git worktree add` joins a work tree to
 //! its git directory with two absolute paths, and if both ends are in the import they are rewritten.
 //!
-//! Only what a `.git` leads to is looked at. Git never tracks such files, so the repositories that
-//! a project keeps as test data under other names are imported as they are.
+//! It looks at what a `.git` leads to, and at bare repositories that lie in no work tree. Git tracks
+//! neither, so the repositories that a project keeps as test data are imported as they are.
 
 use std::collections::{HashSet, VecDeque};
 
@@ -33,13 +34,13 @@ use crate::{FixedPath, Ino, Kind};
 const FILE_BYTES_MAX: u64 = 4 << 20;
 /// A path that takes more steps than this, symlinks included, counts as leading outside.
 const STEPS_MAX: usize = 4096;
-/// Git only reads these, and people link them to files that they share among repositories.
+/// Git itself only reads these, and people link them to files that they share among repositories.
 const READ_ONLY: [&[u8]; 3] = [b"hooks", b"info", b"description"];
 
 const CLONE: &str = "import a directory that holds the whole repository, or a `git clone` of it";
 const REPACK: &str = "run `git repack -a -d` in it and remove that file, or import a `git clone` \
                       made with --no-local";
-const UNSET: &str = "run `git config --unset core.worktree` in it, or make that path relative";
+const RELATIVE: &str = "make that path relative, or remove it";
 
 /// Gives all of a regular file.
 type Read<'a> = &'a (dyn Fn(Ino) -> BoxFuture<'a, Result<Bytes>> + Sync);
@@ -58,9 +59,7 @@ pub(super) async fn confine<'a>(
     for work_tree in draft.holders_of(b".git") {
         links.check_dot_git(work_tree).await?;
     }
-    if links.is_git_dir(Ino::ROOT) {
-        links.pending.push(Ino::ROOT);
-    }
+    links.pending.extend(links.bare_repositories());
     let mut seen = HashSet::new();
     while let Some(dir) = links.pending.pop() {
         if seen.insert(dir) {
@@ -122,13 +121,10 @@ impl Links<'_> {
     /// The git directory that the absolute `path` stood for where the two were made. It has a link
     /// back to `work_tree`, and both paths start with the same directory.
     async fn paired_git_dir(&self, work_tree: &[u8], path: &[u8]) -> Result<Option<Ino>> {
-        let names = Vec::from_iter(components(path).take(STEPS_MAX));
-        for top_depth in (0..names.len()).filter(|_| path.starts_with(b"/")) {
-            let (top, rest) = names.split_at(top_depth);
-            let find = |dir, name: &&[u8]| self.draft.lookup(dir, name);
-            let Some(git_dir) = rest.iter().try_fold(Ino::ROOT, find) else { continue };
+        for (top_depth, git_dir) in self.endings(path) {
             let Some(back_link) = self.draft.file_at(git_dir, b"gitdir") else { continue };
-            let expected = top.iter().copied().chain(components(work_tree)).chain([&b".git"[..]]);
+            let top = components(path).take(top_depth);
+            let expected = top.chain(components(work_tree)).chain([&b".git"[..]]);
             if components(&self.text(back_link).await?).eq(expected) {
                 return Ok(Some(git_dir));
             }
@@ -176,15 +172,58 @@ impl Links<'_> {
             // Git does nothing in a repository whose configuration it cannot read.
             let config =
                 gix_config::File::from_bytes_no_includes(&text, source, Default::default());
-            if let Some(path) = config.ok().and_then(|config| config.string("core.worktree")) {
-                self.follow(file, dir, &path, UNSET)?;
+            let Ok(config) = config else { continue };
+            if let Some(path) = config.string("core.worktree") {
+                self.follow(file, dir, &path, RELATIVE)?;
             }
+            if let Some(path) = config.string("core.hooksPath") {
+                self.check_hooks(file, &path)?;
+            }
+        }
+        if let Some(link) = self.draft.lookup(dir, b"hooks")
+            && let Some(path) = &self.draft.attributes(link).target
+        {
+            self.check_hooks(link, path)?;
         }
         // With this file empty, git passes over the work tree, and prunes it in time.
         if let Some(back_link) = self.outward_back_link(dir).await? {
             self.replacements.entry(back_link).or_default();
         }
         Ok(())
+    }
+
+    /// Hooks may be shared, or turned off with `/dev/null`. But an absolute path that ends as one in
+    /// the import does most likely names the original of that directory.
+    fn check_hooks(&self, holder: Ino, path: &[u8]) -> Result<()> {
+        let is_imported = |(_, ino): (_, Ino)| self.draft.kind(ino) == Kind::Directory;
+        if self.endings(path).into_iter().any(is_imported) {
+            self.follow(holder, Ino::ROOT, path, RELATIVE)?;
+        }
+        Ok(())
+    }
+
+    /// What each ending of an absolute path names in the import, with how many names come before it.
+    fn endings(&self, path: &[u8]) -> Vec<(usize, Ino)> {
+        let names = Vec::from_iter(components(path).take(STEPS_MAX));
+        let find = |start: usize| {
+            let found =
+                names[start..].iter().try_fold(Ino::ROOT, |at, it| self.draft.lookup(at, it));
+            Some((start, found?))
+        };
+        (0..names.len()).filter(|_| path.starts_with(b"/")).filter_map(find).collect()
+    }
+
+    fn bare_repositories(&self) -> Vec<Ino> {
+        let (mut found, mut dirs) = (Vec::new(), vec![Ino::ROOT]);
+        while let Some(dir) = dirs.pop() {
+            if self.is_git_dir(dir) {
+                found.push(dir);
+            } else if self.draft.lookup(dir, b".git").is_none() {
+                let entries = self.draft.entries(dir).map(|(_, ino)| ino);
+                dirs.extend(entries.filter(|&ino| self.draft.kind(ino) == Kind::Directory));
+            }
+        }
+        found
     }
 
     fn is_git_dir(&self, dir: Ino) -> bool {

@@ -24,6 +24,9 @@ async fn a_repository_that_leads_outside_is_refused() {
             "alternates",
         ),
         ("git clone -q --bare --shared . ../in", "alternates"),
+        ("git clone -q --bare --shared . ../in/mirrors/x.git", "alternates"),
+        ("git clone -q . ../in; cd ../in; git config core.hooksPath $PWD/.git/hooks", "config"),
+        ("git clone -q . ../in; cd ../in; mv .git/hooks own; ln -s $PWD/own .git/hooks", "hooks"),
         ("git clone -q --separate-git-dir=../apart . ../in", "in/.git"),
         ("mkdir ../in; ln -s ../repo/.git ../in/.git", "in/.git"),
         ("mkdir ../in; ln -s .. ../in/up; echo 'gitdir: up/repo/.git' > ../in/.git", "in/.git"),
@@ -81,7 +84,7 @@ async fn links_that_stay_inside_are_imported_as_they_are() {
     let scratch = made_by(&format!(
         "{REPOSITORY}; git clone -q . ../in; cd ../in; rm -r .git/hooks; ln -s /shared .git/hooks
         git -c protocol.file.allow=always submodule -q add $PWD/../repo sub
-        mkdir dangling fixture; echo 'gitdir: ../absent' > dangling/.git
+        git config core.hooksPath /dev/null; mkdir dangling fixture; echo 'gitdir: ../absent' > dangling/.git
         git clone -q --bare --shared ../repo fixture/test.git"
     ));
     let top = scratch.path().join("in");
