@@ -6,6 +6,7 @@ use forklog_core::{BaseId, FamilyId, Reservation, Result, UploadId};
 use forklog_ledger::Reader;
 use forklog_ledger::bases::Base;
 use forklog_ledger::families::Family;
+use forklog_ledger::mirrors::Proxy;
 use forklog_ledger::pins::{Pin, Use};
 use forklog_ledger::scan::{Kind, Scan};
 use forklog_ledger::uploads::{Hold, Open, Upload};
@@ -20,6 +21,8 @@ pub struct Claims<'a> {
     pub id: FamilyId,
     pub base: Option<Base>,
     pub family: Option<Family>,
+    /// The pins on a proxy are all alike, so only its first is read.
+    pub is_proxy: bool,
     pub open: BTreeMap<UploadId, Open>,
     pub pins: Vec<Pin>,
     /// By the family that has the pin, and the upload that made it.
@@ -30,8 +33,9 @@ pub struct Claims<'a> {
 impl<'a> Claims<'a> {
     pub async fn read(view: &View, id: FamilyId, job: &'a Reservation) -> Result<Self> {
         let (base, charge) = (view.row(BaseId(id)).await?, Charge::new(job));
+        let is_proxy = view.row::<Proxy>(id).await?.is_some();
         let (family, open, pins, uses) = Default::default();
-        let mut claims = Self { id, base, family, open, pins, uses, charge };
+        let mut claims = Self { id, base, family, is_proxy, open, pins, uses, charge };
         for mut scan in Scan::shared(view, id) {
             while let Some(entry) = scan.next().await? {
                 match entry.kind {
@@ -41,7 +45,9 @@ impl<'a> Claims<'a> {
                             claims.open.insert(upload, open);
                         }
                     }
-                    Kind::Pin => claims.pins.push(scan.read(&entry).await?),
+                    Kind::Pin if !is_proxy || claims.pins.is_empty() => {
+                        claims.pins.push(scan.read(&entry).await?)
+                    }
                     Kind::Use(owner, user) => {
                         claims.uses.insert((owner, user), scan.read(&entry).await?);
                     }
@@ -52,6 +58,12 @@ impl<'a> Claims<'a> {
             }
         }
         Ok(claims)
+    }
+
+    /// The pins whose users may have come to nothing without saying so. A base that exists keeps
+    /// its data in any case, and a proxy's users are made in the same commit as their pins.
+    pub fn pins_in_doubt(&self) -> &[Pin] {
+        if self.base.is_some() || self.is_proxy { &[] } else { &self.pins }
     }
 
     /// What open uploads and other families hold.

@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use forklog_core::{ChunkRef, Error, FamilyId, Position, Reservation, Result, SessionId, UploadId};
 use forklog_ledger::families::Family;
 use forklog_ledger::history::{self, Links, Recipe, Record};
+use forklog_ledger::mirrors::Proxy;
 use forklog_ledger::pins::Use;
 use forklog_ledger::scan::{Kind, Scan};
 use forklog_ledger::sessions::Session;
@@ -236,6 +237,9 @@ impl<'a> Plan<'a> {
         }
         if self.claims.family.is_some() && self.is_extinct() {
             batches.next().await?.unset::<Family>(id);
+        }
+        if self.claims.is_proxy && self.is_extinct() {
+            batches.next().await?.unset::<Proxy>(id);
         }
         batches.commit().await
     }

@@ -30,6 +30,10 @@ pub struct Dirty {
     pub change: u64,
 }
 
+/// The most shards that a leader of this one has known of when it placed a new family.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardCount(pub u16);
+
 /// A family that nobody else knows of yet, so that any lock will do for its first rows.
 pub async fn allocate(txn: &mut Txn) -> Result<FamilyId> {
     Ok(FamilyId { shard: txn.shard().id(), number: txn.next(FAMILY_COUNTER).await? })

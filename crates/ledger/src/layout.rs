@@ -13,22 +13,26 @@ use forklog_protocol::api::Point;
 
 use crate::Row;
 use crate::bases::{Base, BaseName};
-use crate::families::{Dirty, Family};
+use crate::families::{Dirty, Family, ShardCount};
 use crate::history::{Links, NamedChunks, Record};
 use crate::hosts::{Heard, Name};
 use crate::keys::{Digest, Outcome, Scope};
 use crate::leases::{Lost, Released};
+use crate::mirrors::{Mirror, Mirrored, Proxy};
 use crate::pins::{Pin, Use};
 use crate::private::{Event, Owned, Pending, Private};
 use crate::sessions::{Labelled, Session};
 use crate::uploads::{Mention, Upload};
 
 pub const FAMILY_COUNTER: &[u8] = b"cf";
+pub const PROXY_COUNTER: &[u8] = b"cp";
 pub const UPLOAD_COUNTER: &[u8] = b"cu";
 pub const CHANGE_COUNTER: &[u8] = b"cc";
 
 // The first byte of a key.
+const MIRRORS: u8 = b'a';
 pub const BASES: u8 = b'b';
+const COUNTERS: u8 = b'c';
 pub const DIRTY: u8 = b'd';
 const FAMILIES: u8 = b'f';
 const HOSTS: u8 = b'h';
@@ -36,6 +40,7 @@ const SHARD_KEYS: u8 = b'k';
 const MACHINES: u8 = b'm';
 const NAMES: u8 = b'n';
 pub const PENDING: u8 = b'q';
+const MIRRORED: u8 = b'r';
 const LABELS: u8 = b'x';
 
 // After a family's number.
@@ -45,6 +50,7 @@ pub const PIN: u8 = 2;
 pub const USE: u8 = 3;
 pub const SESSIONS: u8 = 4;
 pub const MENTION: u8 = 5;
+pub const PROXY: u8 = 6;
 
 // After a session's number.
 pub const SESSION: u8 = 0;
@@ -178,6 +184,9 @@ rows! {
         Event::Deleted => Key::of_pending(pending.session),
         Event::LeaseEnded { upload, .. } => Key::of_pending(pending.session).number(upload.number),
     };
+    Mirror: |spelling: Digest| Key::new(MIRRORS).bytes(&spelling.0);
+    Mirrored: |base: BaseId| Key::new(MIRRORED).number(base.0.number);
+    ShardCount: |_: ()| Key::new(COUNTERS).tag(b's');
     Heard: |name: Name| match name {
         Name::Host(name) => Key::new(HOSTS).bytes(name.as_bytes()),
         Name::Machine(name) => Key::new(MACHINES).bytes(name.as_bytes()),
@@ -189,6 +198,7 @@ rows! {
     Upload: |upload: UploadId|
         Key::of_family(upload.family).tag(UPLOAD).number(upload.number);
     Mention: |upload: UploadId| Key::of_family(upload.family).tag(MENTION).number(upload.number);
+    Proxy: |family: FamilyId| Key::of_family(family).tag(PROXY);
     Pin: |(owner, user): (FamilyId, UploadId)|
         Key::of_family(owner).tag(PIN).family(user.family).number(user.number);
     Use: |(owner, user): (FamilyId, UploadId)|

@@ -10,6 +10,7 @@ pub mod hosts;
 pub mod keys;
 mod layout;
 pub mod leases;
+pub mod mirrors;
 pub mod pins;
 pub mod private;
 pub mod scan;

@@ -12,8 +12,10 @@ use forklog_protocol::api::Point;
 use serde::{Deserialize, Serialize};
 
 use crate::bases::Base;
+use crate::families::Family;
 use crate::history::Recipe;
 use crate::layout::{Key, PIN};
+use crate::mirrors::Proxy;
 use crate::uploads::{self, Hold, Upload};
 use crate::{Reader, Row, Writer, families, history, private};
 
@@ -34,7 +36,7 @@ pub struct Run {
 /// How long a pin outlasts its upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Use {
-    /// A family's base, or the base that another was imported from.
+    /// A family's base or its proxy, or the base that another was imported from.
     WhileFamilyLasts,
     /// A merge's source, for as long as a link names the pin.
     WhileLinked,
@@ -126,11 +128,32 @@ pub async fn narrow(txn: &mut Txn, owner: FamilyId, user: UploadId, runs: Vec<Ru
     note_loosened(txn, owner).await
 }
 
-/// A base that still exists keeps all that its pins did.
+/// A base that still exists keeps all that its pins did, and a proxy does until its last pin goes.
 async fn note_loosened(txn: &mut Txn, owner: FamilyId) -> Result<()> {
-    match txn.row::<Base>(BaseId(owner)).await? {
-        Some(_) => Ok(()),
-        None => families::mark_dirty(txn, owner).await,
+    let is_kept = txn.row::<Base>(BaseId(owner)).await?.is_some()
+        || txn.row::<Proxy>(owner).await?.is_some() && !list(txn, owner, None, 1).await?.is_empty();
+    if is_kept { Ok(()) } else { families::mark_dirty(txn, owner).await }
+}
+
+/// A family with sessions that `user` is, or that it is a proxy for.
+pub async fn find_user(from: &impl Reader, user: FamilyId) -> Result<Option<FamilyId>> {
+    const PAGE_PINS: usize = 256;
+    let has_sessions = async |family| -> Result<bool> {
+        Ok(from.row::<Family>(family).await?.is_some_and(|it| it.sessions_left > 0))
+    };
+    if from.row::<Proxy>(user).await?.is_none() {
+        return Ok(has_sessions(user).await?.then_some(user));
+    }
+    let mut after = None;
+    loop {
+        let page = list(from, user, after, PAGE_PINS).await?;
+        for pin in &page {
+            if has_sessions(pin.user.family).await? {
+                return Ok(Some(pin.user.family));
+            }
+        }
+        let Some(last) = page.last() else { return Ok(None) };
+        after = Some(last.user);
     }
 }
 

@@ -31,6 +31,7 @@ pub enum Kind {
     Owned(SessionId, UploadId),
     NamedChunks(Point),
     Mention,
+    Proxy,
 }
 
 pub struct Entry {
@@ -110,7 +111,8 @@ impl Kind {
             Self::Links(at) | Self::Record(at) | Self::Edits(at) | Self::NamedChunks(at) => {
                 Some(at.session)
             }
-            Self::Family | Self::Upload(_) | Self::Pin | Self::Use(..) | Self::Mention => None,
+            Self::Family | Self::Upload(_) | Self::Pin | Self::Use(..) => None,
+            Self::Mention | Self::Proxy => None,
         }
     }
 
@@ -122,6 +124,7 @@ impl Kind {
             layout::PIN => Self::Pin,
             layout::USE => Self::Use(parts.family()?, UploadId { family, number: parts.number()? }),
             layout::MENTION => Self::Mention,
+            layout::PROXY => Self::Proxy,
             layout::SESSIONS => {
                 let (session, tag) = (SessionId { family, number: parts.number()? }, parts.tag()?);
                 let mut number = || parts.number();

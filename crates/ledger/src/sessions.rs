@@ -1,7 +1,6 @@
 //! Sessions: making, forking, trimming, deleting and finding them.
 
-use forklog_core::{BaseId, ChunkRef, Epoch, Error, FamilyId, Position, Result, SessionId};
-use forklog_core::{Timestamp, UploadId};
+use forklog_core::{Epoch, Error, FamilyId, Position, Result, SessionId, Timestamp};
 use forklog_log::Txn;
 use forklog_protocol::Address;
 use forklog_protocol::api::{Labels, Point, When};
@@ -13,9 +12,11 @@ use crate::history::{self, Cause, Link, Links, Recipe, Record};
 use crate::keys::{self, Digest, Scope};
 use crate::layout::Key;
 use crate::leases::Holder;
-use crate::pins::Use;
+use crate::mirrors::Mirror;
+use crate::pins::{Pin, Use};
 use crate::private::{self, Event, Private};
-use crate::{Reader, Row, Writer, uploads};
+use crate::uploads::{self, Hold};
+use crate::{Reader, Row, Writer};
 
 /// The number of the session that `create` makes.
 const FIRST: u64 = 1;
@@ -94,24 +95,22 @@ fn no_such(id: SessionId) -> Error {
     Error::not_found(format!("there is no session {id}"))
 }
 
-/// Makes the first session of `upload`'s family, which has pinned `base`, and closes the upload.
+/// Makes a family from a mirror that `txn` has read, and gives its first session.
 pub async fn create(
     txn: &mut Txn,
-    upload: UploadId,
-    (base, base_root): (BaseId, ChunkRef),
+    Mirror { base, root: base_root, proxy }: Mirror,
     labels: &Labels,
     key: Digest,
     now: Timestamp,
 ) -> Result<SessionId> {
-    uploads::opened(txn, upload).await?;
-    txn.unset::<uploads::Upload>(upload);
-    txn.set((base.0, upload), &Use::WhileFamilyLasts);
-    txn.set(
-        upload.family,
-        &Family { base, base_root, sessions_made: FIRST, sessions_left: 1, key },
-    );
+    let family = families::allocate(txn).await?;
+    let user = uploads::allocate(txn, family).await?;
+    let hold = Hold { point: None, recipe: Recipe::of_root(base_root) };
+    txn.set((proxy, user), &Pin { user, holds: vec![hold], runs: Vec::new() });
+    txn.set((proxy, user), &Use::WhileFamilyLasts);
+    txn.set(family, &Family { base, base_root, sessions_made: FIRST, sessions_left: 1, key });
 
-    let id = SessionId { family: upload.family, number: FIRST };
+    let id = SessionId { family, number: FIRST };
     let session = Session::new(id, None, labels, now);
     let recipe = Recipe::of_root(base_root);
     let record = Record {

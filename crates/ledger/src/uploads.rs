@@ -32,9 +32,11 @@ pub struct Open {
 pub enum Purpose {
     /// Closed when the lease ends.
     Lease,
-    /// A create, merge or repacking, which is abandoned once its server is no longer at it.
+    /// A merge, a repacking or the making of a mirror, which is abandoned once its server is no longer at it.
     Work,
     Import(Box<Import>),
+    /// Closed when the mirror is revoked.
+    Mirror,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,9 +88,13 @@ pub(crate) async fn open_holding(
     purpose: Purpose,
     holds: Vec<Hold>,
 ) -> Result<UploadId> {
-    let upload = UploadId { family, number: txn.next(UPLOAD_COUNTER).await? };
+    let upload = allocate(txn, family).await?;
     txn.set(upload, &Upload::Open(Open { purpose, holds }));
     Ok(upload)
+}
+
+pub(crate) async fn allocate(txn: &mut Txn, family: FamilyId) -> Result<UploadId> {
+    Ok(UploadId { family, number: txn.next(UPLOAD_COUNTER).await? })
 }
 
 /// `Unavailable` if the upload has been closed: the work must start again.

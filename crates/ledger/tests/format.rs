@@ -10,7 +10,7 @@ use forklog_ledger::keys::{Keyed, Scope};
 use forklog_ledger::pins::{self, Run};
 use forklog_ledger::scan::{Kind, Scan};
 use forklog_ledger::uploads::{self, Purpose};
-use forklog_ledger::{Writer, families, leases, private, sessions};
+use forklog_ledger::{Writer, families, leases, mirrors, private, sessions};
 use forklog_log::Shard;
 use forklog_protocol::Address;
 use forklog_protocol::api::{BeginImport, Labels, MergePolicy};
@@ -33,11 +33,11 @@ async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
     let pack = PackId { upload, index: 0 };
     let root = ChunkRef { pack, offset: 8, stored_len: 90, len: 200, hash: ChunkHash([7; 32]) };
     bases::finish_import(txn, upload, root, NOW).await?;
-    let base = bases::get(txn, "repo").await?;
 
-    let family = families::allocate(txn).await?;
-    let work = uploads::open(txn, family, Purpose::Work).await?;
-    bases::pin(txn, &base, work).await?;
+    let proxy = mirrors::allocate_proxy(txn).await?;
+    let work = uploads::open(txn, proxy, Purpose::Work).await?;
+    let base = mirrors::grant(txn, "repo", work).await?;
+    mirrors::establish(txn, work, "repo", (base.id, root)).await?;
     pins::narrow(
         txn,
         base.id.0,
@@ -46,7 +46,8 @@ async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
     )
     .await?;
     let labels = Labels::from([("task".into(), "7".into())]);
-    let id = sessions::create(txn, work, (base.id, root), &labels, keyed.key, NOW).await?;
+    let mirror = mirrors::find(txn, "repo").await?.unwrap();
+    let id = sessions::create(txn, mirror, &labels, keyed.key, NOW).await?;
 
     let host = HostRun { name: "host".into(), run: 5, address: Address("http://host".into()) };
     let (mut parent, recipe) = (sessions::get(txn, id).await?, history::Recipe::of_root(root));
@@ -68,7 +69,7 @@ async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
     let edits = Change::Edits(Edits::from_iter([extent, large]));
     leases::append(txn, child.lease(), child.head, edits, NOW).await?;
     txn.set((child.id, lost), &private::Owned);
-    let upload = uploads::open(txn, family, Purpose::Work).await?;
+    let upload = uploads::open(txn, id.family, Purpose::Work).await?;
     let policy = MergePolicy { exclude: vec!["*.o".into()], ..MergePolicy::default() };
     let source = child.at_head();
     let merge =
@@ -99,10 +100,11 @@ async fn read_all(rows: Vec<(Bytes, Bytes)>) -> Result<usize> {
     let view = &shard.view();
     bases::get(view, "repo").await?;
     sessions::list(view, &Labels::new(), None, 10).await?;
+    mirrors::find(view, "repo").await?;
     families::next_dirty(view, None).await?;
     private::pending(view, None, 10).await?;
     let mut records = 0;
-    for family in [1, 2].map(|number| FamilyId { shard: ShardId(0), number }) {
+    for family in [1, 2, (1 << 55) + 1].map(|number| FamilyId { shard: ShardId(0), number }) {
         let sessions = Scan::sessions(view, family, 0..=u64::MAX);
         for mut scan in Scan::shared(view, family).into_iter().chain([sessions]) {
             while let Some(entry) = scan.next().await? {

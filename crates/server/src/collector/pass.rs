@@ -6,7 +6,7 @@ use std::sync::Arc;
 use forklog_core::{FamilyId, Result, SessionId, UploadId, offload};
 use forklog_gc::{Claims, Effort, Limits, Progress};
 use forklog_ledger::pins::{self, Pin, Standing};
-use forklog_ledger::uploads::{self, Purpose};
+use forklog_ledger::uploads::{self, Open, Purpose};
 use forklog_ledger::{families, private};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -43,10 +43,11 @@ pub async fn sweep_family(led: &Arc<Led>, family: FamilyId, effort: Effort) -> R
             .try_for_each_concurrent(PIN_CALLS_AT_ONCE, unpin)
             .await?;
 
-        let Claims { base, pins, open, .. } = pass.claims();
+        let claims @ Claims { base, open, .. } = pass.claims();
+        let is_work = |open: &Open| matches!(open.purpose, Purpose::Work | Purpose::Import(_));
         let is_undecided = |pin: &Pin| standings.get(&pin.user) != Some(&Standing::Used);
-        let is_pending = open.values().any(|open| open.purpose != Purpose::Lease)
-            || base.is_none() && pins.iter().any(is_undecided);
+        let is_pending =
+            open.values().any(is_work) || claims.pins_in_doubt().iter().any(is_undecided);
         let has_narrowed = base.as_ref().is_some_and(|base| base.import.from.is_some());
         let may_free_more = !ended.is_empty() || has_narrowed || pass.progress == Progress::Part;
         if is_pending {
@@ -111,14 +112,13 @@ async fn close_abandoned(led: &Led, claims: &Claims<'_>) -> Result<()> {
     Ok(())
 }
 
-/// Finds pins whose user's work came to nothing. A base that exists keeps its data anyway, so its
-/// many pins are left until it is deleted.
+/// Finds pins whose user's work came to nothing.
 async fn drop_unwanted_pins(
     led: &Led,
     claims: &Claims<'_>,
 ) -> Result<BTreeMap<UploadId, Standing>> {
     let owner = claims.id;
-    let pins = claims.pins.iter().filter(|_| claims.base.is_none());
+    let pins = claims.pins_in_doubt().iter();
     let asks = stream::iter(Vec::from_iter(pins.map(|pin| pin.user))).map(|user| async move {
         let report = led.node.call(user.family.shard, &AskPin { owner, user }).await?;
         if report.standing == Standing::Unwanted {

@@ -44,20 +44,19 @@ async fn delete_base(led: Arc<Led>, call: DeleteBase) -> Result<Deleted> {
         let Some(last) = pins.last() else { break };
         after = Some(last.user);
         let asks = pins.iter().map(|pin| async {
-            let family = pin.user.family;
             let ask = AskPin { owner: id.0, user: pin.user };
-            match led.node.call(family.shard, &ask).await?.has_sessions {
-                true => {
+            match led.node.call(pin.user.family.shard, &ask).await?.used_by {
+                Some(family) => {
                     Err(Error::held(format!("base {id} is used by sessions of family {family}"))
                         .with_hint("delete them first; `forklog list` shows each session's base"))
                 }
-                false => Ok(()),
+                None => Ok(()),
             }
         });
         try_join_all(asks).await?;
     }
     let _catalog = led.flights.enter_catalog().await?;
-    let mut txn = led.begin(id.0).await?;
+    let mut txn = led.begin_unmirrored(id).await?;
     if let Some(base) = txn.row::<Base>(id).await? {
         bases::delete(&mut txn, &base).await?;
     }

@@ -6,14 +6,14 @@
 
 use std::sync::Arc;
 
-use forklog_core::{Result, ShardId};
+use forklog_core::{Error, Result, ShardId};
+use forklog_ledger::families::ShardCount;
 use forklog_ledger::keys::{Digest, Keyed, Scope};
-use forklog_ledger::{families, finish, sessions};
-use forklog_protocol::api::{BASES_SHARD, Create, Created};
+use forklog_ledger::{Reader, Writer, finish, mirrors, sessions};
+use forklog_protocol::api::{Create, Created};
 use forklog_protocol::call;
 use serde::{Deserialize, Serialize};
 
-use super::pins::PinBase;
 use super::{NO_FAMILY_LOCK, limits};
 use crate::{Led, Routes};
 
@@ -45,25 +45,40 @@ async fn create(led: Arc<Led>, call: Create) -> Result<Created> {
 /// Shard `n` takes one key in `n + 1`, which leaves all shards with equal shares.
 async fn next_shard(led: &Led, key: Digest) -> Result<Option<ShardId>> {
     let first = led.node.cluster.roster().initial_shards.max(led.shard.id().0 + 1);
-    let takes_it = |ShardId(number): &ShardId| {
+    let takes_it = |number: &u16| {
         let draw = u128::from_le_bytes(Digest::of(&[&key.0, &number.to_le_bytes()]).0);
-        *number >= first && draw.is_multiple_of(u128::from(*number) + 1)
+        draw.is_multiple_of(u128::from(*number) + 1)
     };
-    Ok(led.node.all_shards().await?.into_iter().find(takes_it))
+    Ok((first..shard_count(led).await?).find(takes_it).map(ShardId))
 }
 
-/// Three commits: open an upload here, pin the base under it in the bases' shard, then use it.
-async fn create_here(led: &Led, call: Create, keyed: Keyed) -> Result<Created> {
+/// The roster in memory may be old, and a call that one leader has passed on must never be answered
+/// by the next. So the count is kept in the shard, where it only grows, and the commit that comes
+/// before a call is passed on makes it durable.
+async fn shard_count(led: &Led) -> Result<u16> {
+    let known = led.node.shards().len() as u16;
+    if led.shard.row(()).await? == Some(ShardCount(known)) {
+        return Ok(known);
+    }
     let mut txn = led.shard.begin(NO_FAMILY_LOCK).await?;
-    let family = families::allocate(&mut txn).await?;
-    let work = led.open_work(&mut txn, family).await?;
-    txn.commit().await?;
+    let count = txn.row(()).await?.map_or(known, |ShardCount(stored)| stored.max(known));
+    txn.set((), &ShardCount(count));
+    drop(txn.stage_unsent()?);
+    if count > known {
+        led.node.all_shards().await?;
+    }
+    Ok(count)
+}
 
-    let base = led.node.call(BASES_SHARD, &PinBase { base: call.base, user: work.id }).await?;
-
-    let mut txn = led.begin(family).await?;
+/// One commit, once this shard has a mirror of the base.
+async fn create_here(led: &Led, call: Create, keyed: Keyed) -> Result<Created> {
+    led.mirror(&call.base).await?;
+    // It shares no row with another call but the mirror, which it only reads.
+    let mut txn = led.shard.begin_on(NO_FAMILY_LOCK, led.node.env.random() >> 1).await?;
+    let changed = || Error::unavailable(format!("base {:?} has just changed; retry", call.base));
+    let mirror = mirrors::find(&txn, &call.base).await?.ok_or_else(changed)?;
     let now = led.node.env.now();
-    let session = sessions::create(&mut txn, work.id, base, &call.labels, keyed.key, now).await?;
+    let session = sessions::create(&mut txn, mirror, &call.labels, keyed.key, now).await?;
     keyed.remember(&mut txn, &session);
     finish(txn, Ok(Created { session })).await
 }

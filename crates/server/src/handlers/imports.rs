@@ -96,7 +96,7 @@ async fn finish_import(led: Arc<Led>, call: FinishImport) -> Result<Imported> {
         }
     }
     let _catalog = led.flights.enter_catalog().await?;
-    let mut txn = led.begin(upload.family).await?;
+    let mut txn = led.begin_to_finish_import(upload).await?;
     let outcome = bases::finish_import(&mut txn, upload, root, led.node.env.now()).await;
     led.workers.forget(upload);
     finish(txn, outcome).await

@@ -10,6 +10,7 @@ pub(crate) mod limits;
 pub(crate) mod listings;
 pub(crate) mod liveness;
 mod merges;
+mod mirrors;
 mod mounting;
 pub(crate) mod pins;
 pub(crate) mod relay;
@@ -32,6 +33,7 @@ pub fn register(routes: &mut Routes) {
     imports::register(routes);
     listings::register(routes);
     merges::register(routes);
+    mirrors::register(routes);
     pins::register(routes);
     relayed::register(routes);
     resumes::register(routes);

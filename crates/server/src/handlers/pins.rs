@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use forklog_core::{BaseId, ChunkRef, FamilyId, Result, Snapshot, UploadId};
-use forklog_ledger::families::Family;
+use forklog_core::{FamilyId, Result, Snapshot, UploadId};
 use forklog_ledger::pins::{self, Held, Standing};
-use forklog_ledger::{Reader, bases, finish, sessions};
+use forklog_ledger::{finish, sessions};
 use forklog_log::Txn;
-use forklog_protocol::api::{At, BASES_SHARD, Point};
+use forklog_protocol::api::{At, Point};
 use forklog_protocol::call;
 use forklog_protocol::node::AfterFlush;
 use forklog_tree::{PackWriter, Tree};
@@ -15,13 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::memory::Work;
 use crate::{Led, Routes};
-
-#[derive(Serialize, Deserialize)]
-pub struct PinBase {
-    pub base: String,
-    pub user: UploadId,
-}
-call!(PinBase => (BaseId, ChunkRef), "server/pin-base", Binary, Admin);
 
 /// Holds a retained position, after having the holder save if `at` asks for that.
 #[derive(Serialize, Deserialize)]
@@ -50,7 +42,8 @@ call!(AskPin => PinReport, "server/ask-pin", Binary, Admin, |c| [c.user.family])
 #[derive(Serialize, Deserialize)]
 pub struct PinReport {
     pub standing: Standing,
-    pub has_sessions: bool,
+    /// A family whose sessions depend on the pin.
+    pub used_by: Option<FamilyId>,
 }
 
 /// From a pin's user, which has committed that it is done, to its owner.
@@ -62,7 +55,6 @@ pub struct Unpin {
 call!(Unpin => (), "server/unpin", Binary, Admin, |c| [c.owner]);
 
 pub fn register(routes: &mut Routes) {
-    routes.on_leader_of(|_, _| Ok(BASES_SHARD), pin_base);
     routes.on_leader(hold_at).on_leader(hold_point).on_leader(ask_pin).on_leader(unpin);
 }
 
@@ -76,12 +68,6 @@ impl Led {
     pub(crate) async fn hold_point(&self, work: &Work, point: Point) -> Result<Held> {
         self.node.call(point.session.shard(), &HoldPoint { point, user: work.id }).await
     }
-}
-
-async fn pin_base(led: Arc<Led>, call: PinBase) -> Result<(BaseId, ChunkRef)> {
-    let (mut txn, base) = led.begin_on_base(&call.base).await?;
-    bases::pin(&mut txn, &base, call.user).await?;
-    finish(txn, Ok((base.id, base.root))).await
 }
 
 async fn hold_at(led: Arc<Led>, HoldAt { at, user }: HoldAt) -> Result<Held> {
@@ -117,8 +103,8 @@ async fn pin_point(led: &Led, mut txn: Txn, point: Point, user: UploadId) -> Res
 async fn ask_pin(led: Arc<Led>, AskPin { owner, user }: AskPin) -> Result<PinReport> {
     let txn = led.begin(user.family).await?;
     let standing = pins::standing(&txn, owner, user).await?;
-    let has_sessions = txn.row::<Family>(user.family).await?.is_some_and(|it| it.sessions_left > 0);
-    finish(txn, Ok(PinReport { standing, has_sessions })).await
+    let used_by = pins::find_user(&led.shard.view(), user.family).await?;
+    finish(txn, Ok(PinReport { standing, used_by })).await
 }
 
 async fn unpin(led: Arc<Led>, Unpin { owner, user }: Unpin) -> Result<()> {

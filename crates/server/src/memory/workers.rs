@@ -46,7 +46,7 @@ impl Workers {
     pub fn is_abandoned(&self, upload: UploadId, purpose: &Purpose) -> bool {
         let touched = self.active.lock().get(&upload).copied();
         match purpose {
-            Purpose::Lease => false,
+            Purpose::Lease | Purpose::Mirror => false,
             Purpose::Work => touched.is_none(),
             Purpose::Import(_) => touched.unwrap_or(self.started).elapsed() > IMPORT_SILENCE_MAX,
         }

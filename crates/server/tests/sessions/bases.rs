@@ -114,3 +114,52 @@ async fn a_chain_of_imports_keeps_only_what_its_last_base_shares() {
     rig.ok(Gc {}).await;
     assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_create_asks_the_bases_shard_only_for_the_first_family_of_a_base_in_its_own() {
+    let rig = Rig::start().await;
+    let base = rig.import(Some("repo"), &[("readme", 10)]).await;
+    let mut shards = std::collections::BTreeSet::new();
+    while shards.len() < usize::from(crate::rig::SHARDS) {
+        shards.insert(rig.create("repo").await.shard());
+    }
+    let keeper = rig.node().led().into_iter().find(|led| led.shard.id() == BASES_SHARD).unwrap();
+    let _locked = forklog_ledger::begin(&keeper.shard, base.0).await.unwrap();
+    for _ in 0..20 {
+        rig.create("repo").await;
+    }
+    let pins = forklog_ledger::pins::list(&keeper.shard, base.0, None, 100).await.unwrap();
+    assert_eq!(pins.len(), shards.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_shard_follows_a_name_as_soon_as_it_moves_or_its_base_is_deleted() {
+    let rig = Rig::start().await;
+    let sessions_of = async |base| {
+        let mut sessions = Vec::new();
+        for _ in 0..12 {
+            let session = rig.create("repo").await;
+            assert_eq!(rig.ok(Show { session }).await.base, base);
+            sessions.push(session);
+        }
+        sessions
+    };
+    let old = rig.import(Some("repo"), &[("readme", 9000)]).await;
+    let of_old = sessions_of(old).await;
+    let moving = rig.upload_base(rig.begin_import(Some("repo"), Some(old)), &[("readme", 9000)]);
+    let new = rig.ok(moving.await).await.base;
+    rig.delete(&sessions_of(new).await).await;
+    assert_eq!(rig.refused(DeleteBase { base: old.to_string() }).await, Held);
+
+    rig.ok(DeleteBase { base: "repo".into() }).await;
+    for _ in 0..12 {
+        let create = Create { base: "repo".into(), labels: Labels::new(), key: rig.key() };
+        assert_eq!(rig.refused(create).await, NotFound);
+    }
+    rig.ok(Gc {}).await;
+    assert_eq!(rig.everything().await.len(), of_old.len());
+    rig.delete(&of_old).await;
+    rig.ok(DeleteBase { base: old.to_string() }).await;
+    rig.ok(Gc {}).await;
+    assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
+}

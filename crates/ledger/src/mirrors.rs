@@ -1,0 +1,96 @@
+//! Mirrors, which let a shard make families from a base without asking the bases' shard.
+//!
+//! A shard pins a base once, through a *proxy*: a family with no sessions, whose one upload stays
+//! open for as long as the mirror lasts. Each new family pins the proxy, in the same shard and so in
+//! the same commit. The base's pin goes once the mirror is revoked and the last such family is gone.
+//!
+//! A mirror is found by the id or name that a caller typed. The bases' shard lists each base's
+//! mirrors, and revokes them before it deletes the base or moves its name.
+
+use forklog_core::{BaseId, ChunkRef, FamilyId, Result, UploadId};
+use forklog_log::Txn;
+use serde::{Deserialize, Serialize};
+
+use crate::bases::{self, Base};
+use crate::keys::Digest;
+use crate::layout::PROXY_COUNTER;
+use crate::pins::Use;
+use crate::uploads::{self, Open, Purpose, Upload};
+use crate::{Reader, Writer};
+
+/// Proxies are numbered apart, so that they leave no gaps among the ids that people see.
+const PROXIES_FROM: u64 = 1 << 55;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mirror {
+    pub base: BaseId,
+    pub root: ChunkRef,
+    pub proxy: FamilyId,
+}
+
+/// Says that a family is a proxy, and under which spelling of its base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proxy(Digest);
+
+/// The uploads of a base's proxies that have not been revoked, in every shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mirrored(Vec<UploadId>);
+
+pub fn spelling(base: &str) -> Digest {
+    Digest::of(&[base.as_bytes()])
+}
+
+/// A family to be a proxy, which nobody else knows of yet.
+pub async fn allocate_proxy(txn: &mut Txn) -> Result<FamilyId> {
+    Ok(FamilyId { shard: txn.shard().id(), number: PROXIES_FROM + txn.next(PROXY_COUNTER).await? })
+}
+
+pub async fn find(from: &impl Reader, base: &str) -> Result<Option<Mirror>> {
+    from.row(spelling(base)).await
+}
+
+/// In the bases' shard: pins the base that `text` stands for, for the upload of a proxy.
+pub async fn grant(txn: &mut Txn, text: &str, proxy: UploadId) -> Result<Base> {
+    let base = bases::get(txn, text).await?;
+    bases::pin(txn, &base, proxy).await?;
+    let mut proxies = proxies_of(txn, base.id).await?;
+    if !proxies.contains(&proxy) {
+        proxies.push(proxy);
+        txn.set(base.id, &Mirrored(proxies));
+    }
+    Ok(base)
+}
+
+/// Makes the mirror that was granted to `upload`. `Unavailable` if it has been revoked meanwhile.
+pub async fn establish(
+    txn: &mut Txn,
+    upload: UploadId,
+    text: &str,
+    (base, root): (BaseId, ChunkRef),
+) -> Result<()> {
+    uploads::opened(txn, upload).await?;
+    txn.set(upload, &Upload::Open(Open { purpose: Purpose::Mirror, holds: Vec::new() }));
+    txn.set((base.0, upload), &Use::WhileFamilyLasts);
+    txn.set(upload.family, &Proxy(spelling(text)));
+    txn.set(spelling(text), &Mirror { base, root, proxy: upload.family });
+    Ok(())
+}
+
+pub async fn proxies_of(from: &impl Reader, base: BaseId) -> Result<Vec<UploadId>> {
+    Ok(from.row::<Mirrored>(base).await?.unwrap_or_default().0)
+}
+
+/// In the proxy's shard: ends its mirror, or keeps that from ever being made.
+pub async fn revoke(txn: &mut Txn, upload: UploadId) -> Result<()> {
+    if let Some(Proxy(spelling)) = txn.row(upload.family).await?
+        && txn.row::<Mirror>(spelling).await?.is_some_and(|it| it.proxy == upload.family)
+    {
+        txn.unset::<Mirror>(spelling);
+    }
+    uploads::close(txn, upload).await
+}
+
+/// In the bases' shard, once all of [`proxies_of`] have been revoked.
+pub fn forget(txn: &mut Txn, base: BaseId) {
+    txn.unset::<Mirrored>(base);
+}
