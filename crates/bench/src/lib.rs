@@ -15,6 +15,7 @@ mod preempt;
 mod report;
 mod rig;
 mod scale;
+mod search;
 mod storm;
 mod sync;
 mod system;
@@ -42,6 +43,8 @@ enum Benchmark {
     Scale(scale::Args),
     /// What 30,000 idle simulated hosts cost each server, while some come and go
     Idle(scale::idle::Args),
+    /// Calls, memory and a failover with a million sessions in one family and ten million stored
+    Search(search::Args),
     /// Small and large saves, beside a bare PUT and beside tar.zst
     Sync,
     /// Getting back to work after a host or a server is killed
@@ -114,6 +117,7 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
         Benchmark::Scale(args) => scale::run(&args, &common).await?,
         Benchmark::Idle(args) => scale::idle::run(&args, &common).await?,
         Benchmark::IdleWorker(args) => match scale::idle::work(&args).await? {},
+        Benchmark::Search(args) => search::run(&args, &common).await?,
         Benchmark::Sync => sync::run(&common).await?,
         Benchmark::Preempt => preempt::run(&common).await?,
         Benchmark::Growth(args) => growth::run(&args, &common).await?,

@@ -33,6 +33,12 @@ fn simulated_hosts_serve_a_storm() {
 }
 
 #[test]
+fn a_large_family_keeps_every_write_through_a_failover_and_a_collection() {
+    let report = bench("search --profile none");
+    assert_eq!(report["saves after the failover"]["count"], 48);
+}
+
+#[test]
 fn every_server_hears_of_every_idle_host() {
     assert_eq!(bench("idle")["hosts"], 100);
 }

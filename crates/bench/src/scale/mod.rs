@@ -1,6 +1,6 @@
 //! `scale`: a whole lab, at the protocol level. Nothing is mounted.
 
-mod fleet;
+pub(crate) mod fleet;
 pub mod idle;
 mod resident;
 mod working_set;
