@@ -1,5 +1,8 @@
 //! Every interleaving of a collector with two leases of one session and a merge from another shard.
 //!
+//! This models the protocol apart from the code, to show that each of its rules is needed.
+//! `model` runs the code itself.
+//!
 //! Each action is one commit or one request. The collector may be replaced between any two. A PUT,
 //! a DELETE or a request for a pin may land at any later time, and the last may land twice.
 
