@@ -92,11 +92,11 @@ async fn measure(args: &Args, common: &Common, rig: &Rig) -> Result<Report> {
     report.at_most("seconds until all have saved after a failover", saves.worst, 3.0);
 
     all.extend(bring_to_life(&lab, some_sessions(live / FORKS as usize - parents)).await?);
-    let cold = some_sessions(samples);
-    compare(&mut report, "cold parent", lab.probe(&cold).await?);
-    compare(&mut report, "warm parent", lab.probe(&cold).await?);
+    let random = some_sessions(samples);
+    compare(&mut report, "random parents", lab.probe(&random).await?);
+    compare(&mut report, "the same again", lab.probe(&random).await?);
     let busy = tokio::select! {
-        busy = lab.probe(&cold) => busy?,
+        busy = lab.probe(&random) => busy?,
         failed = keep_syncing(&all) => return Err(failed),
     };
     compare(&mut report, "all syncing", busy);
@@ -166,7 +166,8 @@ async fn fail_over(rig: &Rig, lab: &Lab, root: SessionId, all: &[Arc<Live>]) -> 
     let leader = leader.ok_or("it has no leader").doing(root)?;
     let (started, mut saves) = (Instant::now(), JoinSet::new());
     rig.cluster.kill(&leader).await?;
-    for live in all.iter().cloned() {
+    for live in all {
+        let live = live.clone();
         saves.spawn(async move { live.save(1, SAVE_BYTES).await.map(|()| started.elapsed()) });
     }
     let saves = saves.join_all().await.into_iter().collect::<Result<_>>()?;
