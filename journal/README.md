@@ -14,6 +14,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [damaged-and-unsafe-stores](damaged-and-unsafe-stores.md): telling a lost log from a new cluster, the start-up check, and checksums
 - [upgrading-the-format](upgrading-the-format.md): raising the stored format under old servers and hosts
 - [checkpoints](checkpoints.md): starting a new leader quickly at any size
+- [work-budget](work-budget.md): one budget for jobs that learn their size as they go, and callers that stall
 - [server-memory](server-memory.md): why a server's memory rose in steady churn, and the allocator's settings
 
 ## Sessions

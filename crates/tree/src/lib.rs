@@ -24,7 +24,7 @@ mod writer;
 pub use chunks::Chunks;
 pub use disk::{
     ArchiveOptions, ArchivePlan, ExportOptions, Exported, GitOwner, ImportOptions, OnProgress,
-    Progress, Quoted, export, import, import_archive,
+    Progress, Quoted, export, import, import_archive, walk_git_index,
 };
 pub use files::*;
 pub use fixed_path::{FixedPath, WORKSPACE_INO};

@@ -98,8 +98,10 @@ fn in_order(all: Vec<Found>) -> Vec<Found> {
 
 /// Also returns the names in a directory.
 fn describe(place: Place, location: &Location) -> io::Result<(Found, Vec<Bytes>)> {
-    let stat = stat(place.dir, place.name)?;
-    let (identity, inode) = (identity_of(&stat), inode_of(&stat)?);
+    let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
+    let stat = fs::statx(place.dir, place.name, AtFlags::SYMLINK_NOFOLLOW, wanted)?;
+    let identity = (fs::makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino);
+    let inode = inode_of(&stat)?;
     let (location, data, mut names) = (location.clone(), Vec::new(), Vec::new());
     let mut found =
         Found { location, parent: 0, identity, inode, xattrs: None, target: None, data };
@@ -131,15 +133,6 @@ fn describe(place: Place, location: &Location) -> io::Result<(Found, Vec<Bytes>)
     }
     found.inode.allocated = found.data.iter().map(|range| range.end - range.start).sum();
     Ok((found, names))
-}
-
-fn stat(dir: impl std::os::fd::AsFd, name: &[u8]) -> io::Result<Statx> {
-    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
-    Ok(fs::statx(dir, name, flags, StatxFlags::BASIC_STATS | StatxFlags::BTIME)?)
-}
-
-fn identity_of(stat: &Statx) -> (u64, u64) {
-    (fs::makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino)
 }
 
 /// Reading a file changes its atime, so that is not kept.
@@ -246,9 +239,11 @@ impl Found {
     }
 
     fn check_unchanged(&self, file: &File) -> io::Result<()> {
-        let stamp = |inode: &Inode| (inode.size, inode.mtime, inode.ctime);
-        let now = stat(file, b"")?;
-        match (identity_of(&now), stamp(&inode_of(&now)?)) == (self.identity, stamp(&self.inode)) {
+        let (now, Inode { size, mtime, ctime, kind, .. }) = (fs::fstat(file)?, self.inode);
+        let time = |seconds, nanos| Timestamp { seconds, nanos: nanos as u32 };
+        let times = [time(now.st_mtime, now.st_mtime_nsec), time(now.st_ctime, now.st_ctime_nsec)];
+        let has_size = kind != Kind::File || now.st_size as u64 == size;
+        match has_size && (now.st_dev, now.st_ino) == self.identity && times == [mtime, ctime] {
             true => Ok(()),
             false => Err(io::Error::other("it changed during the import")),
         }

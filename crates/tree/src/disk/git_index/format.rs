@@ -13,6 +13,8 @@ pub const DEV: usize = 4;
 pub const MODE: usize = 6;
 
 const FLAG_EXTENDED: u16 = 0x4000;
+/// In version 4 a small file can stand for paths of any size. This is room for ten million.
+const PATH_BYTES_MAX: usize = 1 << 30;
 
 pub struct IndexEntry {
     pub offset: usize,
@@ -67,11 +69,21 @@ impl Index {
             // With `index.skipHash`, git writes zeros.
             let is_intact = checksum.iter().all(|&byte| byte == 0)
                 || hash.of([Ok(body.clone())]).is_ok_and(|actual| actual == checksum);
-            match is_intact.then(|| parse_body(&body, hash)).flatten() {
-                Some((_, extensions)) if extensions.contains(b"link") => {
+            let mut entries = Vec::new();
+            let keep = |offset: usize, path: &[u8]| {
+                let (mut words, rest) = body[offset..].split_at(size_of::<StatData>());
+                let stat = std::array::from_fn(|_| words.get_u32());
+                let object = body.slice_ref(&rest[..hash.len()]);
+                entries.push(IndexEntry { offset, stat, object, path: path.to_vec() });
+            };
+            match is_intact
+                .then(|| walk_git_index(&body, hash.len(), PATH_BYTES_MAX, keep))
+                .flatten()
+            {
+                Some(extensions) if extensions.iter().any(|it| it.starts_with(b"link")) => {
                     return Err("it is split; run `git update-index --no-split-index` first");
                 }
-                Some((entries, _)) => return Ok(Self { bytes, hash, entries }),
+                Some(_) => return Ok(Self { bytes, hash, entries }),
                 None => {}
             }
         }
@@ -79,17 +91,21 @@ impl Index {
     }
 }
 
-/// The entries, and the names of the extensions.
-fn parse_body(body: &Bytes, hash: Hash) -> Option<(Vec<IndexEntry>, Vec<[u8; 4]>)> {
+/// Shows `visit` the offset and the path of each entry of an index without its checksum, and returns
+/// the extensions that follow them, each whole. It is `None` if the index is malformed, or if its
+/// paths add up to more than `path_bytes_max`.
+pub fn walk_git_index(
+    body: &[u8],
+    hash_len: usize,
+    mut path_bytes_max: usize,
+    mut visit: impl FnMut(usize, &[u8]),
+) -> Option<Vec<&[u8]>> {
     let mut rest = body.strip_prefix(b"DIRC")?;
     let version = rest.try_get_u32().ok().filter(|version| (2..=4).contains(version))?;
-    let mut entries = Vec::new();
     let mut path = Vec::new();
     for _ in 0..rest.try_get_u32().ok()? {
         let offset = body.len() - rest.len();
-        let mut words = rest.split_off(..size_of::<StatData>())?;
-        let stat = std::array::from_fn(|_| words.get_u32());
-        let object = body.slice_ref(rest.split_off(..hash.len())?);
+        rest.split_off(..size_of::<StatData>() + hash_len)?;
         if rest.try_get_u16().ok()? & FLAG_EXTENDED != 0 {
             rest.try_get_u16().ok()?;
         }
@@ -97,17 +113,17 @@ fn parse_body(body: &Bytes, hash: Hash) -> Option<(Vec<IndexEntry>, Vec<[u8; 4]>
         let dropped = if version == 4 { take_varint(&mut rest)? } else { path.len() };
         path.truncate(path.len().checked_sub(dropped)?);
         path.extend(rest.split_off(..rest.iter().position(|&byte| byte == 0)?)?);
+        path_bytes_max = path_bytes_max.checked_sub(path.len())?;
         let padding = if version == 4 { 1 } else { 8 - (body.len() - rest.len() - offset) % 8 };
         rest.split_off(..padding)?;
-        entries.push(IndexEntry { offset, stat, object, path: path.clone() });
+        visit(offset, &path);
     }
     let mut extensions = Vec::new();
     while !rest.is_empty() {
-        extensions.push(rest.try_get_u32().ok()?.to_be_bytes());
-        let len = rest.try_get_u32().ok()?;
-        rest.split_off(..len as usize)?;
+        let len = rest.get(4..)?.try_get_u32().ok()? as usize;
+        extensions.push(rest.split_off(..8 + len)?);
     }
-    Some((entries, extensions))
+    Some(extensions)
 }
 
 fn take_varint(rest: &mut &[u8]) -> Option<usize> {

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use forklog_core::{Env, Result, Timestamp};
 use futures::TryStreamExt;
 
+pub use self::format::walk_git_index;
 use self::format::{DEV, Hash, Index, IndexEntry, MODE, MTIME, StatData};
 use super::draft::Draft;
 use super::import::{Replacements, Source};
