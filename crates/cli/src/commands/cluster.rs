@@ -124,25 +124,15 @@ impl Command {
 
 impl UpArgs {
     async fn up(self, cx: &Context) -> Result<Report> {
-        let Self {
-            hosts,
-            servers,
-            shards,
-            profile,
-            store,
-            allow_unheard_syncfs,
-            host_arg,
-            server_arg,
-        } = self;
         let options = Options {
-            hosts,
-            servers,
-            shards,
-            profile,
-            store,
-            allow_unheard_syncfs,
-            host_args: host_arg,
-            server_args: server_arg,
+            hosts: self.hosts,
+            servers: self.servers,
+            shards: self.shards,
+            profile: self.profile,
+            store: self.store,
+            allow_unheard_syncfs: self.allow_unheard_syncfs,
+            host_args: self.host_arg,
+            server_args: self.server_arg,
             timeout: Some(cx.timeout),
             ..Options::default()
         };
