@@ -16,6 +16,7 @@ use tokio::sync::OnceCell;
 
 use crate::file::{File, Version};
 use crate::path::{PATH_BYTES_MAX, Path, checked, join};
+use crate::read_set::ReadSet;
 
 /// What an allocation costs besides its bytes, with its place in a collection.
 pub const ITEM_BYTES: u64 = 64;
@@ -29,6 +30,7 @@ struct Shared {
     job: Arc<Reservation>,
     trail: Mutex<Trail>,
     parents: Mutex<Parents>,
+    reads: Mutex<ReadSet>,
     linked: Memo<Ino, Arc<File>>,
 }
 
@@ -53,10 +55,12 @@ pub struct Memo<K, V>(Mutex<HashMap<K, Arc<OnceCell<V>>>>);
 impl Files {
     pub fn new(tree: Tree, job: Arc<Reservation>) -> Self {
         let (trail, parents, linked) = (Mutex::default(), Mutex::default(), Memo::default());
-        Self(Arc::new(Shared { tree, job, trail, parents, linked }))
+        Self(Arc::new(Shared { tree, job, trail, parents, reads: Mutex::default(), linked }))
     }
 
+    /// What is read through this is not recorded, so it counts as reading everything.
     pub fn tree(&self) -> &Tree {
+        self.0.reads.lock().add_everything();
         &self.0.tree
     }
 
@@ -68,6 +72,21 @@ impl Files {
         &self.0.job
     }
 
+    /// What has been read so far, and the tree for reads that nothing will ask about.
+    pub fn finish(&self) -> (ReadSet, Tree) {
+        (std::mem::take(&mut self.0.reads.lock()), self.0.tree.clone())
+    }
+
+    pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Option<Entry>> {
+        self.0.reads.lock().add_lookup(dir, name);
+        self.0.tree.lookup(dir, name).await
+    }
+
+    async fn links(&self, ino: Ino) -> Result<Vec<Link>> {
+        self.0.reads.lock().add_inode(ino);
+        self.0.tree.links(ino).await
+    }
+
     /// It follows no symlink. `path` has no empty name, `.` or `..`.
     pub async fn resolve(&self, path: &[u8]) -> Result<Option<Entry>> {
         let (mut end, mut entry) = self.0.trail.lock().nearest(path);
@@ -77,7 +96,7 @@ impl Files {
             if entry.kind != Kind::Directory {
                 return Ok(None);
             }
-            let Some(found) = self.tree().lookup(entry.ino, name).await? else { return Ok(None) };
+            let Some(found) = self.lookup(entry.ino, name).await? else { return Ok(None) };
             self.0.trail.lock().step(entry.ino, end, name, found);
             (end, entry) = (start + name.len(), found);
         }
@@ -92,7 +111,8 @@ impl Files {
     }
 
     pub async fn load(&self, ino: Ino) -> Result<Arc<File>> {
-        let file = File::empty(ino, self.tree().named_inode(ino).await?);
+        self.0.reads.lock().add_inode(ino);
+        let file = File::empty(ino, self.0.tree.named_inode(ino).await?);
         match file.has_other_names() {
             true => self.0.linked.get(ino, self.fill(file)).await,
             false => self.fill(file).await,
@@ -115,8 +135,9 @@ impl Files {
 
     /// In order. `dir` is the path of `ino`.
     pub async fn children(&self, dir: &[u8], ino: Ino) -> Result<Vec<(Path, Entry)>> {
+        self.0.reads.lock().add_listing(ino);
         let entries =
-            self.tree().entries_within(ino, self.job(), ITEM_BYTES + dir.len() as u64).await?;
+            self.0.tree.entries_within(ino, self.job(), ITEM_BYTES + dir.len() as u64).await?;
         entries.into_iter().map(|it| Ok((checked(join(dir, &it.name))?, it.entry))).collect()
     }
 
@@ -126,7 +147,7 @@ impl Files {
             return Ok(vec![Path::new()]);
         }
         let mut paths = Vec::new();
-        for link in self.tree().links(ino).await? {
+        for link in self.links(ino).await? {
             paths.push(self.path_of(&link).await?);
         }
         paths.sort();
@@ -164,7 +185,7 @@ impl Files {
     async fn read_parent(&self, dir: Ino) -> Result<Link> {
         let missing =
             || Error::corrupt(format!("the way to directory {dir} is missing from its tree"));
-        let link = self.tree().links(dir).await?.pop().ok_or_else(missing)?;
+        let link = self.links(dir).await?.pop().ok_or_else(missing)?;
         let link = Link { name: Bytes::copy_from_slice(&link.name), ..link };
         self.job().charge(2 * ITEM_BYTES + link.name.len() as u64).await?;
         self.0.parents.lock().links.insert(dir, link.clone());
@@ -173,7 +194,7 @@ impl Files {
 
     /// Small values are copied, since a slice would keep its whole node in memory.
     async fn fill(&self, mut file: File) -> Result<Arc<File>> {
-        let (tree, own) = (self.tree(), |bytes: &Bytes| Bytes::copy_from_slice(bytes));
+        let (tree, own) = (&self.0.tree, |bytes: &Bytes| Bytes::copy_from_slice(bytes));
         file.xattrs =
             tree.xattrs(file.ino).await?.iter().map(|it| (own(&it.0), own(&it.1))).collect();
         if file.inode.kind == Kind::Symlink {

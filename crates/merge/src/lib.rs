@@ -26,6 +26,7 @@ mod outputs;
 pub mod path;
 mod policy;
 mod preset;
+mod read_set;
 mod resolve;
 mod row;
 mod stamp;
@@ -34,9 +35,10 @@ mod table;
 mod verdict;
 mod write;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use forklog_core::{Reservation, Result, SessionId};
+use forklog_core::{Reservation, Result, SessionId, Snapshot};
 use forklog_protocol::api::{Conflict, Decision, FilePath, Rule};
 use forklog_tree::Chunks;
 use futures::future::BoxFuture;
@@ -67,11 +69,21 @@ pub struct Inputs<'a, A> {
     pub policy: &'a Policy,
     /// Names the git refs that keep the source's commits.
     pub source_session: SessionId,
+    /// False if the target is about to move, so that the plan can follow it.
+    pub may_fast_forward: bool,
 }
 
 pub struct Plan {
     pub action: Action,
     pub decided: Vec<Decision>,
+    /// Set if the plan may outlast a move of the target.
+    basis: Option<Basis>,
+}
+
+/// What a plan was made against, where every path had the same ancestors.
+struct Basis {
+    target: Snapshot,
+    ancestors: Vec<State>,
 }
 
 pub enum Action {
@@ -84,6 +96,31 @@ pub enum Action {
 }
 
 impl Plan {
+    fn new(action: Action, decided: Vec<Decision>) -> Self {
+        Self { action, decided, basis: None }
+    }
+
+    /// The plan for a later state of its target, if the records since then changed nothing that it
+    /// read. That is the plan that would be made anew, at a small part of the cost.
+    pub async fn follow(self, target: &State, ancestry: &impl Ancestry) -> Result<Option<Self>> {
+        let (Action::Rewrite(rewrite), Some(basis)) = (self.action, self.basis) else {
+            return Ok(None);
+        };
+        let (old, new) = (&basis.target, &target.snapshot);
+        let Some(records) = new.tail.strip_prefix(&old.tail[..]).filter(|_| old.root == new.root)
+        else {
+            return Ok(None);
+        };
+        let mut met = BTreeSet::new();
+        if ancestry.ancestors(&BTreeSet::new(), &mut met).await? != basis.ancestors
+            || !met.is_empty()
+        {
+            return Ok(None);
+        }
+        let rewrite = rewrite.after(records).await?;
+        Ok(rewrite.map(|it| Self::new(Action::Rewrite(Box::new(it)), self.decided)))
+    }
+
     /// Whether some change of the source was left out, and so must keep its earlier ancestor.
     pub fn excludes(&self) -> bool {
         self.decided.iter().any(|decision| decision.rule == Rule::Exclude)
@@ -96,19 +133,23 @@ pub fn plan(inputs: Inputs<'_, impl Ancestry>) -> BoxFuture<'_, Result<Plan>> {
 }
 
 async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
-    let Inputs { chunks, job, source, target, ancestry, policy, source_session } = inputs;
-    let fast_forward = Plan { action: Action::FastForward, decided: Vec::new() };
+    let Inputs { chunks, job, source, target, ancestry, policy, source_session, may_fast_forward } =
+        inputs;
+    let fast_forward = Plan::new(Action::FastForward, Vec::new());
     let lineage = Lineage::new(chunks, job, ancestry).await?;
     if lineage.ends_at(source).await? && lineage.is_at(source.position) && !lineage.has_exclusions()
     {
-        return Ok(Plan { action: Action::Nothing, decided: Vec::new() });
+        return Ok(Plan::new(Action::Nothing, Vec::new()));
     }
-    let target_is_ancestor = lineage.ends_at(target).await?;
+    let target_is_ancestor = may_fast_forward && lineage.ends_at(target).await?;
     let is_plain = policy.exclusion().is_empty() && !policy.is_for_code();
     if target_is_ancestor && !lineage.has_exclusions() && is_plain {
         return Ok(fast_forward);
     }
 
+    let basis =
+        Basis { target: target.snapshot.clone(), ancestors: lineage.usual_states().to_vec() };
+    let basis = Some(basis).filter(|_| !lineage.has_exclusions());
     let (source, target) = (lineage.open(&source.snapshot), lineage.open(&target.snapshot));
     let mut table = Table::new(source, target, lineage, policy);
     table.add_changes().await?;
@@ -136,11 +177,11 @@ async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
 
     let (conflicts, decided) = report(&table.rows);
     if !conflicts.is_empty() {
-        return Ok(Plan { action: Action::Refuse(conflicts), decided });
+        return Ok(Plan::new(Action::Refuse(conflicts), decided));
     }
     let dates = Dates::choose(&mut table, &git).await?;
     let rewrite = Rewrite::new(&table.sides.target, table.rows, dates).await?;
-    Ok(Plan { action: Action::Rewrite(Box::new(rewrite)), decided })
+    Ok(Plan { action: Action::Rewrite(Box::new(rewrite)), decided, basis })
 }
 
 fn report(rows: &Rows) -> (Vec<Conflict>, Vec<Decision>) {

@@ -17,7 +17,7 @@ use crate::files::Files;
 use crate::globs::Matcher;
 
 /// A session's files, and its position when it had them. A base is at position 0.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct State {
     pub position: Position,
     pub snapshot: Snapshot,
@@ -70,6 +70,10 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
 
     pub fn open(&self, snapshot: &Snapshot) -> Files {
         Files::new(Tree::open(self.chunks.clone(), snapshot), self.job.clone())
+    }
+
+    pub fn usual_states(&self) -> &[State] {
+        &self.usual
     }
 
     pub fn usual(&self) -> Arc<[Files]> {

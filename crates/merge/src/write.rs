@@ -14,6 +14,7 @@ use crate::file::File;
 use crate::files::Files;
 use crate::inodes::{Placed, UNNUMBERED, place};
 use crate::path::split;
+use crate::read_set::ReadSet;
 use crate::row::Rows;
 
 /// A merge with no conflict, which lacks only its time.
@@ -23,6 +24,8 @@ pub struct Rewrite {
     dates: Dates,
     /// The target's, which numbers the inodes that are new to it.
     numbering: Numbering,
+    target: Tree,
+    reads: ReadSet,
 }
 
 /// Keys with their values, as one tree has them.
@@ -35,8 +38,28 @@ impl Rewrite {
         // A file's names may have parted into many inodes, and each gets its own keys.
         let written = placed.iter().filter(|it| it.is_changed || it.ino != Some(it.file.ino));
         target.job().charge(written.map(|it| 2 * it.file.weight()).sum()).await?;
-        let numbering = give_ids(&mut placed, target.tree()).await?;
-        Ok(Self { rows, placed, dates, numbering })
+        let (reads, target) = target.finish();
+        let numbering = give_ids(&mut placed, &target).await?;
+        Ok(Self { rows, placed, dates, numbering, target, reads })
+    }
+
+    /// The same merge into the target after these later records, unless they change what it read.
+    pub(crate) async fn after(mut self, records: &[Edits]) -> Result<Option<Self>> {
+        let Some(directories) = self.reads.directories_changed_by(records)? else {
+            return Ok(None);
+        };
+        for dir in self.rows.values_mut().filter_map(|row| row.target.as_mut()) {
+            let Some(&inode) = directories.get(&dir.ino) else { continue };
+            let facts = |it: &Inode| (it.kind, it.mode, it.uid, it.gid, it.size, it.rdev);
+            if facts(&inode) != facts(&dir.inode) {
+                return Ok(None);
+            }
+            Arc::make_mut(dir).inode = inode;
+        }
+        self.target = records.iter().fold(self.target, |tree, edits| tree.with(edits));
+        self.placed = place(&self.rows);
+        self.numbering = give_ids(&mut self.placed, &self.target).await?;
+        Ok(Some(self))
     }
 
     /// The whole seconds in which files were written that this replaces by others of their size.
@@ -52,7 +75,7 @@ impl Rewrite {
 
     /// In key order.
     pub fn edits(self, stamp: Timestamp) -> Result<Edits> {
-        let Self { rows, placed, dates, mut numbering } = self;
+        let Self { rows, placed, dates, mut numbering, .. } = self;
         let mut edits = Vec::new();
         let directories = Directories::write(&rows, &placed, &mut edits)?;
         let targets = rows.into_values().filter_map(|row| row.target);

@@ -128,7 +128,7 @@ impl Git {
     async fn is_git_dir(&self, files: &Files, path: &[u8], dir: &Version) -> Result<bool> {
         let Some(dir) = dir else { return Ok(false) };
         for name in [HEAD, b"objects", b"refs"] {
-            if files.tree().lookup(dir.ino, name).await?.is_none() {
+            if files.lookup(dir.ino, name).await?.is_none() {
                 return Ok(false);
             }
         }

@@ -185,13 +185,13 @@ impl WorkTrees {
         let ino = match (split(path), parent.as_ref().and_then(|parent| parent.ino)) {
             (None, _) => Some(Ino::ROOT),
             (Some((_, name)), Some(parent)) => {
-                let entry = self.files.tree().lookup(parent, name).await?;
+                let entry = self.files.lookup(parent, name).await?;
                 entry.filter(|entry| entry.kind == Kind::Directory).map(|entry| entry.ino)
             }
             (Some(_), None) => None,
         };
         let own = match ino {
-            Some(ino) if self.files.tree().lookup(ino, b".git").await?.is_some() => {
+            Some(ino) if self.files.lookup(ino, b".git").await?.is_some() => {
                 self.read_checkout(path).await?.map(Arc::new)
             }
             _ => None,
@@ -233,7 +233,7 @@ impl WorkTrees {
 
     async fn file_in(&self, dir: Option<Ino>, name: &[u8]) -> Result<Option<Ino>> {
         let Some(dir) = dir else { return Ok(None) };
-        let entry = self.files.tree().lookup(dir, name).await?;
+        let entry = self.files.lookup(dir, name).await?;
         Ok(entry.filter(|entry| entry.kind == Kind::File).map(|entry| entry.ino))
     }
 

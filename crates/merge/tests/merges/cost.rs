@@ -50,6 +50,7 @@ async fn chunks_read(files: usize) -> usize {
         ancestry: &Ancestor(State { position: Position(0), snapshot }),
         policy: &Policy::new(&MergePolicy::default()).unwrap(),
         source_session: "s-0-1-2".parse().unwrap(),
+        may_fast_forward: true,
     };
     packs.reads.store(0, Ordering::SeqCst);
     assert!(matches!(forklog_merge::plan(inputs).await.unwrap().action, Action::Rewrite(_)));

@@ -106,8 +106,10 @@ async fn run_with(
                         .chain(&answer.decided)
                         .filter_map(|it| it.split(' ').nth(1));
                     let outcome = if answer.conflicts.is_empty() { "applied" } else { "refused" };
-                    for case in
-                        words.chain([outcome]).chain((ancestors > 1).then_some("criss-cross"))
+                    for case in words
+                        .chain([outcome])
+                        .chain(answer.has_followed.then_some("followed"))
+                        .chain((ancestors > 1).then_some("criss-cross"))
                     {
                         *seen.entry(case.to_owned()).or_default() += 1;
                     }
@@ -123,7 +125,7 @@ async fn run_with(
 async fn strict_merges_agree_with_the_reference() {
     let cases = Vec::from_iter(run(|_| MergePolicy::default()).await.into_keys());
     let all = "add/add add/delete-directory applied criss-cross edit/delete edit/edit \
-        file/directory refused rename/delete rename/edit rename/rename";
+        file/directory followed refused rename/delete rename/edit rename/rename";
     assert_eq!(cases.join(" "), all);
 }
 
@@ -152,7 +154,7 @@ async fn a_side_that_wins_everywhere_leaves_no_conflict() {
         false => MergePolicy { take_source: globs(&["*"]), ..MergePolicy::default() },
     });
     let cases = Vec::from_iter(seen.await.into_keys());
-    assert_eq!(cases, ["applied", "criss-cross", "keep-target", "take-source"]);
+    assert_eq!(cases, ["applied", "criss-cross", "followed", "keep-target", "take-source"]);
 }
 
 /// The reference has no opinion on the result, but it must be a whole and consistent tree.

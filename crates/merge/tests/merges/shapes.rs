@@ -78,6 +78,7 @@ async fn cost(shape: Shape, size: usize, job: Reservation) -> Result<Cost> {
         ancestry: &Ancestor(states[0].clone()),
         policy: &Policy::new(&policy)?,
         source_session: "s-0-1-2".parse().unwrap(),
+        may_fast_forward: true,
     })
     .await?;
     let is_refused = matches!(plan.action, Action::Refuse(_));

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use forklog_core::{Position, Reservation, Result, SessionId, Snapshot};
-use forklog_merge::{Action, Ancestry, Exclusion, Graph, Inputs, Link, Policy, State};
+use forklog_core::{Edits, Position, Reservation, Result, SessionId, Snapshot};
+use forklog_merge::{Action, Ancestry, Exclusion, Graph, Inputs, Link, Plan, Policy, State};
 use forklog_protocol::api::{MergePolicy, Point};
 use forklog_tree::testing::{MemoryPacks, upload};
 use forklog_tree::{PackWriter, Tree};
@@ -38,6 +38,8 @@ pub struct Answer {
     /// Each as `path rule`.
     pub decided: Vec<String>,
     pub is_fast_forward: bool,
+    /// Whether a plan for an earlier state of the target still held.
+    pub has_followed: bool,
     pub seconds_to_avoid: BTreeSet<i64>,
 }
 
@@ -122,18 +124,15 @@ impl World {
 
     pub async fn merge_record(&mut self, from: usize, into: usize, policy: &MergePolicy) -> Answer {
         let (source, target) = (&self.records[from], &self.records[self.heads[into]]);
-        let inputs = Inputs {
-            chunks: self.writer.chunks(),
-            job: &Reservation::unlimited().into(),
-            source: &state(source),
-            target: &state(target),
-            ancestry: &Tips { world: self, tips: [source.point, target.point] },
-            policy: &Policy::new(policy).unwrap(),
-            source_session: source.point.session,
-        };
-        let plan = forklog_merge::plan(inputs).await.unwrap();
-        let decided = plan.decided.iter().map(|it| format!("{} {}", it.path, it.rule)).collect();
-        let mut answer = Answer { decided, ..Answer::default() };
+        let plan = self.plan(source, target, policy, true).await;
+        let followed = self.followed_plan(source, target, policy).await;
+        let mut answer = Answer { has_followed: followed.is_some(), ..Answer::default() };
+        if let Some(followed) = followed {
+            let anew = self.plan(source, target, policy, false).await;
+            assert_eq!(followed.decided, anew.decided);
+            assert_eq!(edits_of(followed), edits_of(anew), "a plan followed its target wrongly");
+        }
+        answer.decided = plan.decided.iter().map(|it| format!("{} {}", it.path, it.rule)).collect();
         self.clock += 1;
         let excludes = plan.excludes();
         let snapshot = match plan.action {
@@ -170,6 +169,45 @@ impl World {
         answer
     }
 
+    async fn plan(
+        &self,
+        source: &Record,
+        target: &Record,
+        policy: &MergePolicy,
+        may_fast_forward: bool,
+    ) -> Plan {
+        let inputs = Inputs {
+            chunks: self.writer.chunks(),
+            job: &Reservation::unlimited().into(),
+            source: &state(source),
+            target: &state(target),
+            ancestry: &Tips { world: self, tips: [source.point, target.point] },
+            policy: &Policy::new(policy).unwrap(),
+            source_session: source.point.session,
+            may_fast_forward,
+        };
+        forklog_merge::plan(inputs).await.unwrap()
+    }
+
+    /// The plan for the oldest of the target's last few states that holds for the present one too.
+    async fn followed_plan(
+        &self,
+        source: &Record,
+        target: &Record,
+        policy: &MergePolicy,
+    ) -> Option<Plan> {
+        let before = |record: &&Record| Some(&self.records[record.parents.first()?.0]);
+        let earlier = Vec::from_iter(std::iter::successors(Some(target), before).skip(1).take(2));
+        let tips = Tips { world: self, tips: [source.point, target.point] };
+        for earlier in earlier.into_iter().rev() {
+            let plan = self.plan(source, earlier, policy, false).await;
+            if let Some(plan) = plan.follow(&state(target), &tips).await.unwrap() {
+                return Some(plan);
+            }
+        }
+        None
+    }
+
     fn append(
         &mut self,
         session: usize,
@@ -183,6 +221,11 @@ impl World {
         let parents = [(last, None)].into_iter().chain(merged).collect();
         self.records.push(Record { point, parents, fs, snapshot });
     }
+}
+
+fn edits_of(plan: Plan) -> Option<Edits> {
+    let Action::Rewrite(rewrite) = plan.action else { return None };
+    Some(rewrite.edits(stored::at(1 << 30)).unwrap())
 }
 
 fn session_id(session: usize) -> SessionId {

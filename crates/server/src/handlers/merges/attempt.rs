@@ -75,19 +75,19 @@ impl Attempt {
         Draft { shared: self.shared.clone(), target: self.target.clone() }
     }
 
-    /// Holds the target as it is now, and says whether it had moved.
-    pub async fn follow_target(&mut self) -> Result<bool> {
+    /// Holds the target as it is now.
+    pub async fn follow_target(&mut self) -> Result<()> {
         let Shared { led, call, work, .. } = &*self.shared;
         let mut txn = led.begin_on(call.into).await?;
         let session = sessions::get(&txn, call.into).await?;
         led.check_unheld(&session).await?;
         if self.is_against(&session) {
-            return Ok(false);
+            return Ok(());
         }
         self.target = pins::hold(&mut txn, work.id, session.at_head()).await?;
         self.epoch = session.epoch;
         drop(txn.stage_unsent()?);
-        Ok(true)
+        Ok(())
     }
 
     /// `None` if the target has moved, and the merge must be planned again.

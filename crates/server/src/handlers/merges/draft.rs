@@ -10,7 +10,7 @@ use bytes::Bytes;
 use forklog_core::{Change, ChunkRef, Edits, Reservation, Result, Snapshot, compute, offload};
 use forklog_ledger::pins::Held;
 use forklog_merge::{Action, Inputs, Plan, choose_stamp};
-use forklog_protocol::api::Merged;
+use forklog_protocol::api::{Merged, Point};
 use forklog_tree::Tree;
 use tokio::time::Instant;
 
@@ -43,6 +43,14 @@ pub struct Draft {
 pub struct Planned {
     plan: Plan,
     job: Arc<Reservation>,
+    target: Point,
+    may_fast_forward: bool,
+}
+
+impl Planned {
+    pub fn is_fast_forward(&self) -> bool {
+        matches!(self.plan.action, Action::FastForward)
+    }
 }
 
 /// All that the commit needs. A root is stored by now.
@@ -57,10 +65,10 @@ pub struct Prepared {
 
 impl Draft {
     /// `None` if the merge is too large to be planned before its turn.
-    pub async fn plan_early(self) -> Result<Option<Planned>> {
+    pub async fn plan_early(self, may_fast_forward: bool) -> Result<Option<Planned>> {
         let job = self.reserve().await?;
         offload(async move {
-            let mut planning = pin!(self.plan(job.clone()));
+            let mut planning = pin!(self.plan(job.clone(), may_fast_forward));
             let unless_large = poll_fn(|context| match planning.as_mut().poll(context) {
                 Poll::Pending if job.used() > EARLY_BYTES_MAX => Poll::Ready(Ok(None)),
                 poll => poll.map_ok(Some),
@@ -70,11 +78,22 @@ impl Draft {
         .await
     }
 
-    pub async fn prepare(self, early: Option<Planned>) -> Result<Prepared> {
+    /// `early` may be a plan for an earlier state of the target.
+    pub async fn prepare(self, mut early: Option<Planned>) -> Result<Prepared> {
         offload(async move {
-            let Planned { plan, job } = match early {
+            if let Some(Planned { plan, job, .. }) =
+                early.take_if(|it| it.target != self.target.point)
+            {
+                let (plan, target) =
+                    (plan.follow(&state(&self.target), &self).await?, self.target.point);
+                tracing::debug!(%target, is_kept = plan.is_some(), "a plan followed its target");
+                early = plan.map(|plan| Planned { plan, job, target, may_fast_forward: true });
+            }
+            // A target that has not moved after all may still be one to fast-forward.
+            let early = early.filter(|it| it.may_fast_forward);
+            let Planned { plan, job, .. } = match early {
                 Some(planned) => planned,
-                None => self.plan(self.reserve().await?).await?,
+                None => self.plan(self.reserve().await?, true).await?,
             };
             self.carry_out(plan, &job).await
         })
@@ -87,7 +106,7 @@ impl Draft {
         Ok(Arc::new(job))
     }
 
-    async fn plan(&self, job: Arc<Reservation>) -> Result<Planned> {
+    async fn plan(&self, job: Arc<Reservation>, may_fast_forward: bool) -> Result<Planned> {
         let (Shared { led, policy, source, .. }, started) = (&*self.shared, Instant::now());
         let plan = forklog_merge::plan(Inputs {
             chunks: &led.node.chunks,
@@ -97,15 +116,16 @@ impl Draft {
             ancestry: self,
             policy,
             source_session: source.point.session,
+            may_fast_forward,
         })
         .await?;
         let (source, target, took) = (source.point, self.target.point, started.elapsed());
         tracing::debug!(%source, %target, ?took, bytes = job.used(), "planned a merge");
-        Ok(Planned { plan, job })
+        Ok(Planned { plan, job, target, may_fast_forward })
     }
 
     async fn carry_out(&self, plan: Plan, job: &Reservation) -> Result<Prepared> {
-        let (excludes, Plan { action, decided }) = (plan.excludes(), plan);
+        let (excludes, Plan { action, decided, .. }) = (plan.excludes(), plan);
         let applied = !self.shared.call.dry_run && !matches!(action, Action::Refuse(_));
         let is_recorded = applied && !matches!(action, Action::Nothing);
         let head = self.target.point.position;

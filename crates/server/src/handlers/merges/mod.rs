@@ -8,23 +8,27 @@ mod lineage;
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
+use std::time::Duration;
 
 use forklog_core::{Error, Result, SessionId};
 use forklog_ledger::keys::{Keyed, Scope};
 use forklog_ledger::sessions;
-use forklog_log::Staged;
+use forklog_log::{Guard, Staged};
 use forklog_merge::Policy;
 use forklog_protocol::api::{Merge, Merged};
 use forklog_protocol::node::AfterFlush;
 use forklog_protocol::while_wanted;
-use futures::poll;
+use futures::FutureExt;
+use tokio::time::timeout;
 
 use self::attempt::Attempt;
+use self::draft::Planned;
 use crate::{Led, Routes};
 
 /// Merges take turns, so only a resume in mid-merge makes one plan again in its turn.
 const ATTEMPTS_MAX: usize = 8;
+/// A merge that waits longer gives up its plan, since the one whose turn it is may need that memory.
+const PLAN_KEPT_MAX: Duration = Duration::from_millis(500);
 
 pub fn register(routes: &mut Routes) {
     routes.on_attempt(|it: &Merge| Scope::Session(it.into), |led, it, _| merge(led, it));
@@ -64,28 +68,42 @@ async fn stage(led: &Arc<Led>, call: &Merge, keyed: &Keyed) -> Result<(Merged, S
         led.settle(call.from, AfterFlush::CarryOn).await?;
     }
 
-    // Racing merges wait for the store side by side, so a plan that is made again reads only caches.
+    // Racing merges plan side by side, and in its turn each plan mostly just follows the target.
     let mut attempt = Attempt::begin(led.clone(), call.clone(), policy).await?;
-    let mut early = while_wanted(attempt.draft().plan_early()).await?;
-    // Without turns, each of n racing merges would be computed up to n times.
-    let mut turn = pin!(led.merge_turns.acquire(turn_of(target)));
-    let _turn = match poll!(&mut turn) {
-        Poll::Ready(turn) => turn?,
-        Poll::Pending => {
-            // The merge whose turn it is may need this plan's memory, and will outdate it.
-            early = None;
-            while_wanted(turn).await?
-        }
-    };
+    let early = while_wanted(attempt.draft().plan_early(true)).await?;
+    let (_turn, mut early) = while_wanted(wait_for_turn(led, &attempt, target, early)).await?;
     for _ in 0..ATTEMPTS_MAX {
-        let has_moved = attempt.follow_target().await?;
-        let early = early.take().filter(|_| !has_moved);
-        let prepared = while_wanted(attempt.draft().prepare(early)).await?;
+        attempt.follow_target().await?;
+        let prepared = while_wanted(attempt.draft().prepare(early.take())).await?;
         if let Some(staged) = attempt.finish(prepared, keyed).await? {
             return Ok(staged);
         }
     }
     Err(Error::unavailable(format!("session {target} keeps changing while the merge is computed")))
+}
+
+/// Without turns, each of n racing merges would be computed up to n times.
+async fn wait_for_turn(
+    led: &Led,
+    attempt: &Attempt,
+    target: SessionId,
+    mut early: Option<Planned>,
+) -> Result<(Guard, Option<Planned>)> {
+    if let Some(turn) = led.merge_turns.acquire(turn_of(target)).now_or_never() {
+        return Ok((turn?, early));
+    }
+    // Only the first of several forks of an idle target can be a fast-forward.
+    if early.take_if(|it| it.is_fast_forward()).is_some() {
+        early = attempt.draft().plan_early(false).await?;
+    }
+    let mut turn = pin!(led.merge_turns.acquire(turn_of(target)));
+    match timeout(PLAN_KEPT_MAX, &mut turn).await {
+        Ok(turn) => Ok((turn?, early)),
+        Err(_) => {
+            drop(early);
+            Ok((turn.await?, None))
+        }
+    }
 }
 
 fn turn_of(target: SessionId) -> u64 {
