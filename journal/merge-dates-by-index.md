@@ -36,6 +36,12 @@ time for the index is not enough, since the source rewrote it later and saw noth
 ancestor's time fails on a second merge, whose ancestor is newer than the target's edit. The year 2000
 is right, but makes git read the whole tree. So the index is dated at the target's earliest edit.
 
+## The cost of asking
+
+The first version parsed both sides' indexes in every plan. On Linux that took a merge of 100 files
+from about 50 ms to 170 ms. A server now keeps parsed indexes by their extents, and a project that has
+a `.gitignore` has only its top makefile read.
+
 ## What is left
 
 `docs/merging.md` lists four cases. Each needs an untracked input that looks like an output, or the

@@ -44,9 +44,16 @@ Links of stored format 1 that name the preset still stand for the old list.
 - **The index is read with `gix-index`, after its caches are cut off.** That library recurses once for
   each level of the cached tree, and an agent can write an index that nests a million deep.
 
+A second reading with other samples found two more: `merge.default` and `core.attributesFile` also
+mark files binary, and one side's `assume-unchanged` hid the other's edit. Both are conflicts now.
+
 ## Checking
 
 `crates/cli/tests/merge_random` draws four steps for each side from 44 (git, make, Python, npm and
 pip) in nine kinds of repository, merges, works on, and merges again in either direction. It compares
 refs, reachable commits, stashes, settings, index entries and installed files with a three-way rule,
 `git status` with that of a fresh index, and an incremental build with a clean one.
+
+With `FORKLOG_MERGE_SEEDS` at `100..199`, `200..299` and `300..399`, 355 merges applied and passed, and
+152 were refused, 96 of them at `HEAD`. Earlier runs found one fault of the merge, a stale output that
+was neither ignored nor compiled, and two of the test's own rule.

@@ -133,7 +133,7 @@ impl Client {
     pub async fn merge(&self, from: At, into: SessionId) -> Result<Merged> {
         let policy = Default::default();
         let call = Merge { from, into, policy, dry_run: false, key: fresh_key() };
-        self.call_saving(&call, from.session).await
+        self.call_merging(&call).await
     }
 
     pub async fn delete(&self, session: SessionId) -> Result<()> {

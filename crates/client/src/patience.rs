@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_core::retry::retry_while;
 use forklog_core::{Error, ErrorKind, Result, SessionId};
 use forklog_protocol::Call;
-use forklog_protocol::api::{ListBases, ShowUnsaved};
+use forklog_protocol::api::{ListBases, Merge, Merged, Show, ShowUnsaved};
 use tokio::time::{Instant, sleep};
 
 use crate::Client;
@@ -76,7 +76,35 @@ impl Client {
     /// For a call that first has the holder of `session` save. It gets the timeout afresh for as
     /// long as the holder keeps uploading its backlog.
     pub async fn call_saving<C: Call>(&self, call: &C, session: SessionId) -> Result<C::Reply> {
+        self.call_advancing(call, session, &AtomicBool::new(false)).await
+    }
+
+    /// As [`Self::call_saving`]. Merges into one target take turns, so it also gets the timeout
+    /// afresh for as long as those ahead of it keep moving the target.
+    pub async fn call_merging(&self, call: &Merge) -> Result<Merged> {
         let has_advanced = AtomicBool::new(false);
+        let watch = async {
+            let mut last = None;
+            loop {
+                sleep(self.timeout / LOOKS_PER_TIMEOUT).await;
+                if let Ok(now) = self.call(&Show { session: call.into }).await {
+                    let has_moved = last.replace(now.position).is_some_and(|it| it < now.position);
+                    has_advanced.fetch_or(has_moved && now.holder.is_none(), Ordering::Relaxed);
+                }
+            }
+        };
+        tokio::select! {
+            answer = self.call_advancing(call, call.from.session, &has_advanced) => answer,
+            never = watch => never,
+        }
+    }
+
+    async fn call_advancing<C: Call>(
+        &self,
+        call: &C,
+        session: SessionId,
+        has_advanced: &AtomicBool,
+    ) -> Result<C::Reply> {
         let series = self.servers.series(call);
         let answer = async {
             loop {

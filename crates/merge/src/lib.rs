@@ -171,6 +171,7 @@ async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
         lines::merge_texts(&mut table.rows, &git, job).await?;
     }
     resolve::prefer_sides(&mut table.rows, policy);
+    refused.extend(git.hidden_edits(&mut table).await?);
     structure::attach_orphans(&mut table.rows, policy);
     structure::list_additions_below_conflicts(&mut table.rows, policy);
     resolve::refuse(&mut table.rows, &refused);

@@ -105,7 +105,7 @@ impl Sides {
         Ok(Outcome::Conflict(Clash { kind, renames: Some(renames) }))
     }
 
-    async fn same(&self, left: &Version, right: &Version) -> Result<bool> {
+    pub async fn same(&self, left: &Version, right: &Version) -> Result<bool> {
         let (Some(left), Some(right)) = (left, right) else {
             return Ok(left.is_none() && right.is_none());
         };

@@ -27,6 +27,7 @@ Labels = Mapping[str, str]
 HELD_POLL = 0.1
 # Long enough for a slow link to finish a pack.
 PROGRESS_LOOK = 5.0
+LOOKS_PER_TIMEOUT = 5
 READ_BYTES_MAX = 8 << 20
 # A workspace can make a sparse file of any size.
 READ_WHOLE_BYTES_MAX = 256 << 20
@@ -218,7 +219,7 @@ class AsyncClient:
             "preset": preset,
         }
         body = {"from": str(source), "into": into, "policy": policy, "dry_run": dry_run}
-        reply = await self._call_saving("merge", {**body, "key": _or_fresh(key)}, source)
+        reply = await self._call_merging({**body, "key": _or_fresh(key)}, source, into)
         return models.Merged(**reply)
 
     async def delete(self, session: str) -> None:
@@ -334,9 +335,33 @@ class AsyncClient:
         """Raises the number of shards. It needs an admin token."""
         return models.ClusterState(**await self._call("cluster/add-shards", {"total": total}))
 
-    async def _call_saving(self, name: str, body: dict[str, Any], at: At) -> Any:
+    async def _call_merging(self, body: dict[str, Any], source: At, into: str) -> Any:
+        """Also goes on for as long as the merges ahead of this one keep moving the target."""
+        series, positions = new_series(), set[int]()
+
+        async def watch() -> None:
+            while True:
+                await asyncio.sleep(self._servers.timeout / LOOKS_PER_TIMEOUT)
+                with contextlib.suppress(ForklogError):
+                    positions.add((await self.show(into)).position)
+
+        watching = asyncio.create_task(watch())
+        try:
+            while True:
+                seen = max(len(positions), 1)
+                try:
+                    return await self._call_saving("merge", body, source, series)
+                except Unavailable:
+                    if len(positions) <= seen:
+                        raise
+        finally:
+            watching.cancel()
+
+    async def _call_saving(
+        self, name: str, body: dict[str, Any], at: At, series: Series | None = None
+    ) -> Any:
         """Goes on past the timeout for as long as the holder keeps uploading its backlog."""
-        series = new_series()
+        series = series or new_series()
         try:
             return await self._call(name, body, series=series)
         except Unavailable as error:

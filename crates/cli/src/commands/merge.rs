@@ -44,9 +44,8 @@ impl MergeArgs {
         let preset = self.preset.map(|_| Preset::Code);
         let policy = MergePolicy { exclude, keep_target, take_source, lines, preset };
         let client = cx.client()?;
-        let merge = async |key| {
-            client.call_saving(&Merge { from, into, policy, dry_run, key }, from.session).await
-        };
+        let merge =
+            async |key| client.call_merging(&Merge { from, into, policy, dry_run, key }).await;
         let merged = self.key.with(merge).await?;
 
         if !cx.json {

@@ -34,6 +34,23 @@ fn files_marked_binary_do_not_merge_by_line() {
         assert_eq!(pair(&cluster, &parent, bottom, &marked, flags), conflict("notes"));
         assert!(pair(&cluster, &parent, top, bottom, flags).is_ok());
     }
+    for setting in ["merge.default binary", "core.attributesFile marks"] {
+        let marked = format!("{top}; git config {setting}");
+        assert_eq!(pair(&cluster, &parent, &marked, bottom, CODE), conflict("notes"));
+    }
+}
+
+#[test]
+fn an_edit_does_not_merge_with_a_mark_that_would_hide_it() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let edit = "echo >> a.c";
+    for (mark, flags) in [("assume-unchanged", ""), ("skip-worktree", CODE)] {
+        let mark = format!("git update-index --{mark} a.c");
+        assert_eq!(pair(&cluster, &parent, &mark, edit, flags), conflict("a.c"));
+        assert_eq!(pair(&cluster, &parent, edit, &mark, flags), conflict("a.c"));
+        assert!(pair(&cluster, &parent, &mark, "echo >> b.c", flags).is_ok());
+    }
 }
 
 #[test]

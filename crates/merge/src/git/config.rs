@@ -62,3 +62,17 @@ fn by_name<'a>(settings: &'a [(Name<'a>, &'a [u8])]) -> BTreeMap<&'a Name<'a>, V
         .for_each(|(name, line)| values.entry(name).or_default().push(line.trim_ascii()));
     values
 }
+
+/// Whether the settings can keep git from merging a file as text although no attribute in the
+/// repository says so.
+pub fn may_forbid_text_merges(text: &[u8]) -> bool {
+    let forbids = |((section, name), line): &(Name, &[u8])| match (
+        &section.to_ascii_lowercase()[..],
+        &name[..],
+    ) {
+        (b"[core]", b"attributesfile") => true,
+        (b"[merge]", b"default") => !line.trim_ascii().ends_with(b" text"),
+        _ => false,
+    };
+    settings(text).is_some_and(|settings| settings.iter().any(forbids))
+}

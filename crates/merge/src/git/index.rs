@@ -101,6 +101,12 @@ impl Index {
             || is_dir && self.0.prefixed_entries(join(path, b"")[..].into()).is_some()
     }
 
+    pub fn assumes_unchanged(&self, path: &[u8]) -> bool {
+        self.entries(path)
+            .iter()
+            .any(|it| it.flags.intersects(Flags::ASSUME_VALID | Flags::SKIP_WORKTREE))
+    }
+
     /// Takes each entry that only `other` changed. Where both changed one, this one's stands, and
     /// the merged file shows as not staged. It is `None` if the entries cannot be put together.
     pub fn merge(self, other: &Self, ancestors: &[Self]) -> Option<Merged> {

@@ -21,7 +21,7 @@ use tokio::sync::OnceCell;
 
 use super::index::Index;
 use super::layout::HEAD;
-use super::lines;
+use super::{config, lines};
 use crate::files::{Files, ITEM_BYTES};
 use crate::globs::Globs;
 use crate::path::{Path, join, parents, relative, split};
@@ -79,6 +79,7 @@ struct Checkout {
     /// A linked work tree shares the `info` directory of the main one.
     common_dir: Path,
     index: OnceCell<Option<Index>>,
+    forbids_text_merges: OnceCell<bool>,
 }
 
 impl WorkTrees {
@@ -98,9 +99,9 @@ impl WorkTrees {
         }
         let Some((dir, _)) = split(path) else { return Ok(Status::Outside) };
         let dir = self.dir(dir).await?;
-        if let Some(Checkout { top, git_dir, index, .. }) = dir.checkout.as_deref() {
-            let index = index.get_or_try_init(|| Index::read(&self.files, git_dir)).await?;
-            if index.as_ref().is_none_or(|index| index.tracks(relative(top, path), is_dir)) {
+        if let Some(checkout) = dir.checkout.as_deref() {
+            let index = self.index(checkout).await?;
+            if index.is_none_or(|index| index.tracks(relative(&checkout.top, path), is_dir)) {
                 return Ok(Status::Tracked);
             }
         }
@@ -130,6 +131,10 @@ impl WorkTrees {
     pub async fn merges_as_text(&self, path: &[u8]) -> Result<bool> {
         let Some((dir, _)) = split(path) else { return Ok(false) };
         let dir = self.dir(dir).await?;
+        let is_text_by_default = match &dir.checkout {
+            Some(checkout) => !self.forbids_text_merges(checkout).await?,
+            None => true,
+        };
         let chain = Vec::from_iter(dir.rules.upwards());
         let texts =
             try_join_all(Vec::from_iter(chain.iter().map(|it| self.attributes(it)))).await?;
@@ -159,10 +164,33 @@ impl WorkTrees {
             &mut found,
         );
         Ok(found.iter_selected().all(|it| match it.assignment.state {
-            StateRef::Set | StateRef::Unspecified => true,
+            StateRef::Set => true,
+            StateRef::Unspecified => is_text_by_default,
             StateRef::Value(driver) => ["text", "union"].iter().any(|it| driver.as_bstr() == it),
             StateRef::Unset => false,
         }))
+    }
+
+    async fn forbids_text_merges(&self, checkout: &Checkout) -> Result<bool> {
+        let read = async {
+            let text =
+                self.files.read(&join(&checkout.common_dir, config::FILE), RULES_BYTES_MAX).await?;
+            Ok(config::may_forbid_text_merges(&text))
+        };
+        checkout.forbids_text_merges.get_or_try_init(|| read).await.copied()
+    }
+
+    /// Whether the index tells git not to look at this file.
+    pub(super) async fn is_assumed_unchanged(&self, path: &[u8]) -> Result<bool> {
+        let Some((dir, _)) = split(path) else { return Ok(false) };
+        let Some(checkout) = self.dir(dir).await?.checkout.clone() else { return Ok(false) };
+        let index = self.index(&checkout).await?;
+        Ok(index.is_some_and(|it| it.assumes_unchanged(relative(&checkout.top, path))))
+    }
+
+    async fn index<'a>(&self, checkout: &'a Checkout) -> Result<Option<&'a Index>> {
+        let read = || Index::read(&self.files, &checkout.git_dir);
+        Ok(checkout.index.get_or_try_init(read).await?.as_ref())
     }
 
     async fn dir(&self, path: &[u8]) -> Result<Arc<Dir>> {
@@ -244,7 +272,8 @@ impl WorkTrees {
         let Some(git_dir) = self.follow(top, pointer).await? else { return Ok(None) };
         let common = self.files.read(&join(&git_dir, b"commondir"), POINTER_BYTES_MAX).await?;
         let common_dir = self.follow(&git_dir, &common).await?.unwrap_or_else(|| git_dir.clone());
-        Ok(Some(Checkout { top: top.to_vec(), git_dir, common_dir, index: OnceCell::new() }))
+        let (index, forbids_text_merges) = (OnceCell::new(), OnceCell::new());
+        Ok(Some(Checkout { top: top.to_vec(), git_dir, common_dir, index, forbids_text_merges }))
     }
 
     /// The git directory that a path in a file of `dir` leads to. Where the workspace was mounted

@@ -3,9 +3,10 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use forklog_core::{Reservation, SessionId};
+use forklog_client::latest;
+use forklog_core::{ErrorKind, Reservation, SessionId};
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::rig::Rig;
 
@@ -56,4 +57,22 @@ async fn racing_merges_all_apply_in_the_memory_of_one() {
     let merges = join_all(sources.iter().map(|source| rig.ok(rig.merge(*source, target)))).await;
     assert!(merges.iter().all(|merged| merged.applied));
     assert_eq!(rig.contents(target).await.len(), before + 16);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_outlasts_the_timeout_only_while_its_target_moves() {
+    let rig = Rig::start().await;
+    let (target, sources) = sides(&rig, 1).await;
+    let (held, client) = (exhaust(&rig).await, rig.client().with_timeout(2 * A_WHILE));
+    let merge = || client.merge(latest(sources[0]), target);
+    assert_eq!(merge().await.unwrap_err().kind, ErrorKind::Unavailable);
+
+    let others = async {
+        for size in 1..20 {
+            sleep(Duration::from_millis(1001)).await;
+            rig.write(target, &[("meanwhile", size)]).await;
+        }
+        drop(held);
+    };
+    assert!(tokio::join!(merge(), others).0.unwrap().applied);
 }
