@@ -17,7 +17,8 @@ where
         if index > 0 {
             tokio::task::yield_now().await;
         }
-        let jobs = Vec::from_iter(batch.iter().map(&job));
+        // These futures take kilobytes, and would otherwise be copied several times.
+        let jobs = Vec::from_iter(batch.iter().map(|item| Box::pin(job(item))));
         results.extend(try_join_all(jobs).await?);
     }
     Ok(results)

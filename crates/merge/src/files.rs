@@ -114,8 +114,8 @@ impl Files {
         self.0.reads.lock().add_inode(ino);
         let file = File::empty(ino, self.0.tree.named_inode(ino).await?);
         match file.has_other_names() {
-            true => self.0.linked.get(ino, self.fill(file)).await,
-            false => self.fill(file).await,
+            true => self.0.linked.get(ino, || self.fill(file)).await,
+            false => Box::pin(self.fill(file)).await,
         }
     }
 
@@ -241,9 +241,12 @@ impl Trail {
 }
 
 impl<K: std::hash::Hash + Eq, V: Clone> Memo<K, V> {
-    pub async fn get(&self, key: K, answer: impl Future<Output = Result<V>>) -> Result<V> {
+    pub async fn get<F>(&self, key: K, answer: impl FnOnce() -> F) -> Result<V>
+    where
+        F: Future<Output = Result<V>>,
+    {
         let cell = self.0.lock().entry(key).or_default().clone();
-        cell.get_or_try_init(|| answer).await.cloned()
+        cell.get_or_try_init(|| Box::pin(answer())).await.cloned()
     }
 }
 

@@ -80,10 +80,10 @@ impl Merger<'_> {
                 return Ok(None);
             };
             let versions = [&base, source, target];
-            let merged = self.merge_files(versions, ancestor.chunks());
+            let merged = || self.merge_files(versions, ancestor.chunks());
             results.push(match versions.iter().all(|it| it.has_other_names()) {
                 true => self.linked.get(versions.map(address), merged).await?,
-                false => merged.await?,
+                false => merged().await?,
             });
         }
         results.dedup();

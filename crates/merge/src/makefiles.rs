@@ -49,7 +49,7 @@ impl Makefiles {
     }
 
     async fn of(&self, dir: &[u8]) -> Result<Option<Arc<Targets>>> {
-        self.by_dir.get(dir.to_vec(), self.read(dir)).await
+        self.by_dir.get(dir.to_vec(), || self.read(dir)).await
     }
 
     async fn read(&self, dir: &[u8]) -> Result<Option<Arc<Targets>>> {

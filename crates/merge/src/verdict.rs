@@ -109,10 +109,10 @@ impl Sides {
         let (Some(left), Some(right)) = (left, right) else {
             return Ok(left.is_none() && right.is_none());
         };
-        let answer = Box::pin(left.same_as(right, self.target.chunks()));
+        let answer = || left.same_as(right, self.target.chunks());
         match left.has_other_names() && right.has_other_names() {
             true => self.sameness.get((address(left), address(right)), answer).await,
-            false => answer.await,
+            false => Box::pin(answer()).await,
         }
     }
 
@@ -120,10 +120,10 @@ impl Sides {
     async fn renames(&self, ancestor: &Files, base: &Arc<File>, row: &Row) -> Result<Arc<Renames>> {
         let has_left =
             Side::BOTH.map(|it| row.version(it).as_ref().is_none_or(|it| it.ino != base.ino));
-        let answer = Box::pin(self.find_renames(ancestor, base.ino, has_left));
+        let answer = || self.find_renames(ancestor, base.ino, has_left);
         match base.has_other_names() {
             true => self.renames.get((address(base), has_left), answer).await,
-            false => answer.await,
+            false => Box::pin(answer()).await,
         }
     }
 

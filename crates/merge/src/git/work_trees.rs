@@ -189,7 +189,7 @@ impl WorkTrees {
     }
 
     async fn index<'a>(&self, checkout: &'a Checkout) -> Result<Option<&'a Index>> {
-        let read = || Index::read(&self.files, &checkout.git_dir);
+        let read = || Box::pin(Index::read(&self.files, &checkout.git_dir));
         Ok(checkout.index.get_or_try_init(read).await?.as_ref())
     }
 
@@ -203,7 +203,7 @@ impl WorkTrees {
             unknown.push(path);
         }
         for path in unknown.into_iter().rev() {
-            let dir = Arc::new(self.read_dir(path, known).await?);
+            let dir = Arc::new(Box::pin(self.read_dir(path, known)).await?);
             known = Some(self.dirs.lock().entry(dir.path.clone()).or_insert(dir).clone());
         }
         Ok(known.expect("the path is known by now"))
@@ -329,7 +329,7 @@ impl WorkTrees {
     }
 
     async fn ignores<'a>(&self, rules: &'a Rules) -> Result<&'a Globs> {
-        let read = async {
+        let read = || async {
             let texts = self.read_rules(rules.ignore_files).await?;
             let count: usize = texts.iter().map(|text| lines(text).count()).sum();
             self.files.job().charge(2 * ITEM_BYTES * count as u64).await?;
@@ -339,7 +339,7 @@ impl WorkTrees {
                 .map(|it| it.0)
                 .collect())
         };
-        rules.ignores.get_or_try_init(|| read).await
+        rules.ignores.get_or_try_init(|| Box::pin(read())).await
     }
 
     async fn attributes<'a>(&self, rules: &'a Rules) -> Result<&'a [Bytes; 2]> {
