@@ -58,6 +58,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [stores-and-cuts](stores-and-cuts.md): keeping stores to mapped pages in order with other changes
 - [edges-of-holes](edges-of-holes.md): a hole punched while its page is written back, and the watch that we later removed
 - [one-path-for-file-data](one-path-for-file-data.md): why a fork equals its mount beside mappings, direct writes, holes and kills
+- [background-fsync](background-fsync.md): an `fsync` that starts a save and does not wait for it
 - [upgrades-that-keep-mounts](upgrades-that-keep-mounts.md): the last cut before an `exec`, and finding out first that one would fail
 - [saving-and-upload-ahead](saving-and-upload-ahead.md): three sizes of save, and uploading before the sync
 - [saving-rewrites](saving-rewrites.md): saving a rewritten file in one commit, by pointing into the old one

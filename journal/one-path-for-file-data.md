@@ -91,6 +91,11 @@ Tiny overwrites were quadratic because finding the extent under a byte scanned b
 largest extent, through all the extents that the same save had just made. A save now reads only the saved
 tree, and the lookup bisects when it meets many extents. 10,000 bytes take 0.2 s.
 
+## The tests can fail
+
+We switched off each of five rules in turn: the order of writes, the path of direct writes, and the three kinds of
+stale page. Each made one test fail. The store past the end fails only on 6.1, since 7.3 clears those bytes itself.
+
 ## Still weak
 
 - If the killed write was unannounced and 256 other files were written since its file last was, the mount can
