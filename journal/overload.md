@@ -134,6 +134,9 @@ packs in the kernel's send buffer for more than its 3 s, and the library then cl
 that was moving at full speed. The transport now judges for itself: it limits the kernel's unsent
 bytes, and takes room that opens in a full buffer as an answer.
 
+A 150 MB import at 2 MB/s still failed. Its packs used up the connection's window, so the small call
+that checks on the cluster waited for over 30 s. An import's packs now pass a limiter too.
+
 ## What a fast store loses
 
 The example `read_ahead` of [the host cache](host-cache.md) gives the slowest child's time, on a
@@ -157,7 +160,6 @@ allows even so, only their pauses hold them back. In the model, 240 hosts on 500
 used 99% of them, but a small read of an unlucky host took 10 s. Pacing below one transfer a round
 would mend that, but it would also slow recovery from an outage, and was not built.
 
-An import sends up to 64 packs to the servers at once, with no adaptive limit on the client's side.
 A server's collector has limits of its own, and so does not give way to that server's other reads.
 
 Nothing was measured on Amazon S3.

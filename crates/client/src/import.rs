@@ -64,7 +64,7 @@ impl Client {
             ImportBegun::Open { upload, from } => (upload, from),
         };
         let key = begin.key;
-        let packs = ImportPacks { client: self.clone(), key: key.clone(), written: 0.into() };
+        let packs = ImportPacks::new(self.clone(), key.clone());
         let writer = PackWriter::new(Chunks::new(Arc::new(packs), CACHE_BYTES), upload);
         let touch = TouchImport { upload, key: key.clone() };
         let build = async {
