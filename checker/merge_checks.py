@@ -55,12 +55,32 @@ def _named(conflict: Answer) -> set[str]:
     return {entry["path"] for entry in (conflict, *renamed)}
 
 
-def _by_inode(history: History, merge: _Merge) -> tuple[set[str], set[str]]:
-    """The paths that renames must make conflict, and those that they may."""
+def _target_inodes(history: History, merge: _Merge, earlier: list[_Merge]) -> Stamps | None:
+    """The target's inodes, with numbers that can be compared with the ancestor's."""
+    target = history.inodes(merge.before)
+    for first in earlier:
+        if first.after[0] == history.origin(merge.before)[0] and first.answer["applied"]:
+            points = (
+                split(first.asked.ancestor),
+                split(first.asked.source),
+                first.before,
+                first.after,
+            )
+            known = [stamps for point in points if (stamps := history.inodes(point)) is not None]
+            if target is None or len(known) < len(points):
+                return None
+            return merge_rule.renumbered(target, *known)
+    return target
+
+
+def _by_inode(history: History, merge: _Merge, earlier: list[_Merge]) -> tuple[set[str], set[str]]:
+    """The paths that renames must make conflict, and those that they may.
+
+    `earlier` has the merges whose source is this one's ancestor.
+    """
     asked = merge.asked
-    ancestor, source, target = (
-        history.inodes(split(at)) for at in (asked.ancestor, asked.source, asked.target)
-    )
+    ancestor, source = (history.inodes(split(at)) for at in (asked.ancestor, asked.source))
+    target = _target_inodes(history, merge, earlier)
     if ancestor is None or source is None or target is None:
         return set(), set(merge.ancestor)
     renamed = merge_rule.renames(ancestor, source) | merge_rule.renames(ancestor, target)
@@ -137,9 +157,12 @@ def _result(history: History, merge: _Merge, expected: merge_rule.Outcome) -> Ve
 
 def merges(history: History) -> Verdicts:
     """A merge gives what the rule gives, or lists every conflict and changes nothing."""
+    by_source = defaultdict(list)
+    for merge in _merges(history):
+        by_source[merge.asked.source].append(merge)
     for merge in _merges(history):
         expected = merge_rule.merge(merge.ancestor, merge.source, merge.target, merge.asked.policy)
-        must, may = _by_inode(history, merge)
+        must, may = _by_inode(history, merge, by_source[merge.asked.ancestor])
         conflicts = expected.conflicts | must
         if conflicts or not merge.answer["applied"]:
             kept = bool(merge.answer["conflicts"]) and _refusal(merge, conflicts, may)

@@ -75,6 +75,23 @@ def _names(stamps: Stamps) -> dict[int, set[str]]:
     return names
 
 
+def renumbered(
+    side: Stamps, forked: Stamps, source: Stamps, before: Stamps, after: Stamps
+) -> Stamps:
+    """A later state of a merge's target, with each file numbered as the source numbers it.
+
+    Since `forked`, the two have given out the same numbers to different files, and the merge took
+    the target from `before` to `after` by giving new ones to the files that it brought.
+    """
+    shared, had = _names(forked), _names(before)
+    numbers = {inode: inode for inode in shared} | {
+        after[path][2]: source[path][2]
+        for path in source.keys() & after.keys()
+        if source[path][2] not in shared and after[path][2] not in had
+    }
+    return {path: [*times, numbers.get(inode, -inode)] for path, (*times, inode) in side.items()}
+
+
 def renames(ancestor: Stamps, side: Stamps) -> dict[str, set[str]]:
     """Each path whose inode has left it for new names, and those names."""
     before, after = _names(ancestor), _names(side)

@@ -96,6 +96,37 @@ def test_a_rename_is_known_by_its_inode() -> None:
     assert merge(2, files(c=3), "a") == REFUSED
 
 
+def test_a_file_that_a_merge_renumbered_is_still_known_in_the_next() -> None:
+    def second_merge(target: dict[str, int], *conflicts: str) -> set[str]:
+        """The source made `a` and the target `b`, both as number 1. Then the source deleted `a`."""
+
+        def seen(session: str, position: int, numbers: dict[str, int]) -> Seen:
+            stamps = {path: [0, 0, number] for path, number in numbers.items()}
+            return Seen(session, position, files(**dict.fromkeys(numbers, 1)), stamps=stamps)
+
+        listed = [{"path": path, "kind": "rename/delete"} for path in conflicts]
+        first = {"applied": True, "position": 2, "conflicts": [], "decided": []}
+        second = first | {
+            "applied": not listed,
+            "position": 3 if listed else 4,
+            "conflicts": listed,
+        }
+        return broken(
+            *(seen("s", at, numbers) for at, numbers in enumerate([{}, {"a": 1}, {}])),
+            *(seen("t", at, it) for at, it in enumerate([{"b": 1}, {"a": 2, "b": 1}, target], 1)),
+            Merging("first", "s@0", "s@1", "t@1"),
+            Called(["merge"], "first", 0, first),
+            Merging("second", "s@1", "s@2", "t@3"),
+            Called(["merge"], "second", 4 if listed else 0, second),
+        )
+
+    deleted, renamed = {"b": 1}, {"b": 1, "c": 2}
+    assert second_merge(deleted) == set()
+    assert second_merge(deleted, "a") == REFUSED
+    assert second_merge(renamed, "a") == set()
+    assert second_merge(renamed) == REFUSED
+
+
 def test_hard_links_survive() -> None:
     links = dict.fromkeys("xy", Node([[8, 1]], inode="x"))
     sides = (ANCESTOR | links, SOURCE | links)
