@@ -15,6 +15,8 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [upgrading-the-format](upgrading-the-format.md): raising the stored format under old servers and hosts
 - [checkpoints](checkpoints.md): starting a new leader quickly at any size
 - [work-budget](work-budget.md): one budget for jobs that learn their size as they go, and callers that stall
+- [segments](segments.md): file bytes outside the shard's map, and checkpoints that cost what changed
+- [session-locks](session-locks.md): locking one session, and checking reads when they are staged
 - [server-memory](server-memory.md): why a server's memory rose in steady churn, and the allocator's settings
 
 ## Sessions
@@ -24,6 +26,8 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [compaction-and-the-tail](compaction-and-the-tail.md): a resume that costs the same at any depth
 - [keys](keys.md): making a repeated call act once
 - [garbage-collection](garbage-collection.md): freeing space with no clock and no grace period
+- [collecting-by-session](collecting-by-session.md): passes that cost what changed, in a family of a million
+- [mirrors](mirrors.md): creating a family with one commit in one shard
 
 ## Fork storms
 

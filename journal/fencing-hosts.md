@@ -46,3 +46,11 @@ The history checker found a related mistake: after a server restarted, a host th
 ## A trap
 
 A host that is asked to flush a lease it has never seen says `fenced` and will then never mount it. A `fork S` that raced `resume S` would have killed the resume. The leader therefore skips the flush while a lease is still on its way: nobody has its path, so it has no writes.
+
+## A bare fork whose holder is gone
+
+A fork, merge or read of a bare `S` used to go on from the saved head once the holder's lease had
+lapsed. A host that was frozen for 10 s then woke and saved its writes, so the fork was simply old, and
+nothing said so. Such a call is now `held`. Ending the lease first would have made the answer true, but
+a read must not fence a host. A restarted host that says it has no such mount is treated alike: those
+writes are lost, and the caller should choose `S@saved` knowing that.

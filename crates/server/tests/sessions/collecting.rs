@@ -198,6 +198,60 @@ async fn a_search_that_runs_on_levels_off_with_nobody_asking() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leaf_is_collected_without_reading_anything_of_its_relatives() {
+    let rig = Rig::collecting(Collection::default()).await;
+    let parent = rig.session().await;
+    let (leaf, sibling) = (rig.child(parent).await, rig.child(parent).await);
+    let mut mount = rig.mount(sibling).await;
+    mount.write_folded(&[("file", 9000)]).await;
+    mount.pause().await;
+    // Any pass over the whole family now fails.
+    let lost = rig.snapshot(rig.head(sibling).await).await.root.pack.key();
+    sleep(2 * MINUTE).await;
+    rig.store.inner.delete(&[lost]).await.unwrap();
+    rig.restart_server().await;
+    let (bytes, rows) = (rig.store.pack_bytes().await, rig.rows().await);
+
+    let mut mount = rig.mount(leaf).await;
+    mount.write_folded(&[("kept", 4 * LARGE), ("kept", LARGE)]).await;
+    mount.upload("never saved", LARGE).await;
+    mount.pause().await;
+    let expected = rig.contents(leaf).await;
+    sleep(MINUTE).await;
+    assert_eq!((rig.store.pack_bytes().await - bytes) / FILE, 1);
+    assert_eq!(rig.contents(leaf).await, expected);
+
+    rig.delete(&[leaf]).await;
+    sleep(MINUTE).await;
+    assert_eq!(rig.store.pack_bytes().await, bytes);
+    assert!(rig.rows().await < rows);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_family_is_swept_once_enough_has_changed_or_enough_time_has_passed() {
+    let rig = Rig::collecting(Collection::default()).await;
+    let root = rig.session().await;
+    let children = rig.ok(rig.fork(root, 10_000)).await.children;
+    let bytes = rig.store.pack_bytes().await;
+    let files_stored = async || (rig.store.pack_bytes().await - bytes) / FILE;
+    let leave_garbage = async || {
+        rig.write(root, &[("file", LARGE)]).await;
+        rig.trim_to_head(root).await;
+        sleep(2 * MINUTE).await;
+    };
+    rig.write(root, &[("file", LARGE)]).await;
+    leave_garbage().await;
+    assert_eq!(files_stored().await, 2);
+    sleep(4 * MINUTE).await;
+    assert_eq!(files_stored().await, 1);
+
+    // These are forks of a trimmed position, so each might have been the last to need it.
+    rig.delete(&children[..1200]).await;
+    leave_garbage().await;
+    assert_eq!(files_stored().await, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn retention_deletes_only_what_is_neither_used_nor_held() {
     let retention = Some(60 * MINUTE);
     let rig = Rig::collecting(Collection { retention, ..Collection::default() }).await;
