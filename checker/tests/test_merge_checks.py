@@ -101,6 +101,7 @@ def test_a_file_that_a_merge_renumbered_is_still_known_in_the_next() -> None:
         """The source made `a` and the target `b`, both as number 1. Then the source deleted `a`."""
 
         def seen(session: str, position: int, numbers: dict[str, int]) -> Seen:
+            numbers = numbers | {"old": 0}
             stamps = {path: [0, 0, number] for path, number in numbers.items()}
             return Seen(session, position, files(**dict.fromkeys(numbers, 1)), stamps=stamps)
 
