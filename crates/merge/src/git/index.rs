@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use forklog_core::{Result, compute};
+use forklog_tree::walk_git_index;
 use gix_index::entry::{Flags, Stat};
 use gix_index::hash::Kind as HashKind;
 use gix_index::{Entry, State, decode, write};
@@ -210,45 +211,11 @@ async fn read_state(files: &Files, file: &File) -> Result<Option<Index>> {
 /// Leaves out the optional extensions, and checks the size of the paths. An agent wrote the file,
 /// and the library would recurse as deep as its caches nest and expand its paths without bound.
 fn without_caches(bytes: &[u8], hash: HashKind) -> Option<Vec<u8>> {
-    const STAT_BYTES: usize = 40;
     let (body, checksum) = bytes.split_at_checked(bytes.len().checked_sub(hash.len_in_bytes())?)?;
-    let mut rest = body.strip_prefix(b"DIRC")?;
-    let is_compressed = rest.try_get_u32().ok()? == 4;
-    let (mut path_len, mut path_bytes) = (0_usize, 0);
-    for _ in 0..rest.try_get_u32().ok()? {
-        let start = rest.len();
-        rest.split_off(..STAT_BYTES + hash.len_in_bytes())?;
-        if u32::from(rest.try_get_u16().ok()?) & Flags::EXTENDED.bits() != 0 {
-            rest.try_get_u16().ok()?;
-        }
-        let dropped = if is_compressed { take_varint(&mut rest)? } else { path_len };
-        let added = rest.split_off(..rest.iter().position(|&byte| byte == 0)?)?;
-        path_len = path_len.checked_sub(dropped)? + added.len();
-        path_bytes = Some(path_bytes + path_len).filter(|sum| *sum <= INDEX_BYTES_MAX)?;
-        rest.split_off(..if is_compressed { 1 } else { 8 - (start - rest.len()) % 8 })?;
-    }
-    let mut kept = body[..body.len() - rest.len()].to_vec();
-    while !rest.is_empty() {
-        let len = rest.get(4..)?.try_get_u32().ok()? as usize;
-        let extension = rest.split_off(..8 + len)?;
-        if !extension[0].is_ascii_uppercase() {
-            kept.extend(extension);
-        }
-    }
-    kept.extend(checksum);
-    Some(kept)
-}
-
-fn take_varint(rest: &mut &[u8]) -> Option<usize> {
-    let mut value = 0_usize;
-    loop {
-        let byte = rest.try_get_u8().ok()?;
-        value |= usize::from(byte & 0x7f);
-        if byte & 0x80 == 0 {
-            return Some(value);
-        }
-        value = value.checked_add(1)?.checked_mul(0x80)?;
-    }
+    let extensions = walk_git_index(body, checksum.len(), INDEX_BYTES_MAX, |_, _| {})?;
+    let entries = &body[..body.len() - extensions.iter().map(|it| it.len()).sum::<usize>()];
+    let needed = extensions.into_iter().filter(|extension| !extension[0].is_ascii_uppercase());
+    Some(Vec::from_iter([entries].into_iter().chain(needed).chain([checksum])).concat())
 }
 
 /// Applies a split index to its shared one. The library does that only for files on a disk.

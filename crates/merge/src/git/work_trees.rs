@@ -84,8 +84,8 @@ struct Checkout {
 
 impl WorkTrees {
     /// Reads nothing yet. The caller answers for the memory that its questions take.
-    pub fn new(tree: Tree) -> Self {
-        Self::of(Files::new(tree, Arc::new(Reservation::unlimited())))
+    pub fn new(tree: Tree, job: Arc<Reservation>) -> Self {
+        Self::of(Files::new(tree, job))
     }
 
     pub(crate) fn of(files: Files) -> Self {

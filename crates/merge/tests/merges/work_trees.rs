@@ -21,7 +21,10 @@ async fn after(script: &str) -> WorkTrees {
     let writer = PackWriter::new(MemoryPacks::new().chunks(), upload(1));
     let root = forklog_tree::import(dir.path(), &writer, ImportOptions::default()).await.unwrap();
     writer.flush().await.unwrap();
-    WorkTrees::new(Tree::open(writer.chunks().clone(), &Snapshot::of_root(root)))
+    WorkTrees::new(
+        Tree::open(writer.chunks().clone(), &Snapshot::of_root(root)),
+        forklog_core::Reservation::unlimited().into(),
+    )
 }
 
 async fn check(trees: &WorkTrees, expected: &[(Status, &str)]) {

@@ -221,7 +221,7 @@ impl Walk<'_> {
             return Ok(());
         }
         let is_in_patch = match self.git {
-            Some(git) if dir.is_in_patch => git.would_patch(&self.path, entries, self.job).await?,
+            Some(git) if dir.is_in_patch => git.would_patch(&self.path, entries).await?,
             _ => false,
         };
         self.list.memory_bytes += LISTED_NAME_BYTES + name.len() as u64;

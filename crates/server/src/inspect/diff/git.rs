@@ -1,5 +1,7 @@
 //! Which changes belong in a patch: those that `git add -A` would record.
 
+use std::sync::Arc;
+
 use forklog_core::{Reservation, Result};
 use forklog_merge::{Status, WorkTrees};
 use forklog_tree::{Kind, Tree};
@@ -7,8 +9,6 @@ use gix_validate::path::component::{Mode, Options};
 
 use super::changes::Entries;
 
-/// What [`WorkTrees`] keeps for a directory in both trees, besides its path.
-const DIR_COST_BYTES: u64 = 800;
 const CONFIG_BYTES_MAX: usize = 256 << 10;
 
 pub struct GitView {
@@ -17,22 +17,17 @@ pub struct GitView {
 }
 
 impl GitView {
-    pub fn new(trees: [&Tree; 2]) -> Self {
-        Self { old: trees[0].clone(), sides: trees.map(|tree| WorkTrees::new(tree.clone())) }
+    pub fn new(trees: [&Tree; 2], job: &Arc<Reservation>) -> Self {
+        Self {
+            old: trees[0].clone(),
+            sides: trees.map(|tree| WorkTrees::new(tree.clone(), job.clone())),
+        }
     }
 
     /// For a directory, whether anything below it could be. So a repository that lies in an ignored
     /// directory, such as an installed package's, stays out.
-    pub async fn would_patch(
-        &self,
-        path: &[u8],
-        entries: Entries,
-        job: &Reservation,
-    ) -> Result<bool> {
+    pub async fn would_patch(&self, path: &[u8], entries: Entries) -> Result<bool> {
         let has = |kind| entries.iter().flatten().any(|entry| entry.kind == kind);
-        if has(Kind::Directory) {
-            job.charge(DIR_COST_BYTES + 2 * path.len() as u64).await?;
-        }
         // `git apply` refuses a whole patch for one name that could pass for `.git`.
         let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or(path);
         let on_linux = Options { protect_windows: false, protect_hfs: false, protect_ntfs: true };

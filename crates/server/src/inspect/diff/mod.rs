@@ -65,10 +65,10 @@ async fn diff_files(node: Arc<Node>, lists: Arc<Lists>, call: DiffFiles) -> Resu
     let (old, new) = try_join(Files::open(&node, from), Files::open(&node, call.to)).await?;
 
     let compare = async {
-        let job = node.work.reserve(FIRST_RESERVATION_BYTES).await?;
+        let job = Arc::new(node.work.reserve(FIRST_RESERVATION_BYTES).await?);
         job.charge(FIXED_COST_BYTES).await?;
         let trees = [&old.tree, &new.tree];
-        let git = call.patch.then(|| GitView::new(trees));
+        let git = call.patch.then(|| GitView::new(trees, &job));
         let question = blake3::hash(&Wire::Binary.encode(&(&old.at, &new.at, &only, call.patch)));
         let list = match lists.get(&question) {
             Some(list) => list,
