@@ -48,7 +48,9 @@ can be slow but not wrong. The random histories plan every merge against earlier
 too, and require the same edits as a fresh plan's, byte for byte.
 
 On Linux, with a load of 125 to 150 on 32 cores, a turn fell from 15 to 40 ms to mostly 3 to 15 ms,
-and the p50 of 16 at once from 426 ms to 274 ms, in one run each.
+and the p50 of 16 at once from 426 ms to 274 ms, in one run each. Copying large futures then took
+a quarter of the time, and boxing them gave 194 and 231 ms. The first release took 416 ms beside those.
+A quiet machine was not measured.
 
 ## What went wrong
 
