@@ -55,5 +55,7 @@ The price is that what a shared session leaves in a very large family may stay f
 | check | found |
 |---|---|
 | The simulation, with limits of a few links and a few hundred bytes of marks in 30% of servers | 7 of 600 seeds leaked. Pruning in parts never went round again, and could not get past a session with more links than one part holds. The cursor is now a row, a round that removed something is repeated, and a family with no points drops its links unread. |
+| 3,000 more seeds | In 6, `gc` did not finish in ten simulated minutes. Each part of a graph was a whole pass with its own marking, and two families whose parts were out of step kept each other going for all 16 rounds. One pass now prunes every part and then marks once. |
 | `merge/tests/collected.rs`, now through the selection, with random limits: 3,000 histories | nothing |
-| The real collector under every placement of short scripts: 9,023 interleavings | nothing |
+| The real collector under every placement of short scripts: 9,478 interleavings | nothing |
+| That model, with one rule at a time taken out of the code | It failed without the check of mentions, the check of reads at staging, the end of privacy, held edits, and the commit before a delete. It passed without held roots, so a script was added for those. It also passes if a session's pass ignores its lease's hold, whose root is in one of its records too. |

@@ -6,14 +6,18 @@ use forklog_core::{FamilyId, Reservation, Result, UploadId};
 use forklog_ledger::pins::Use;
 use forklog_ledger::scan::{Kind, Scan};
 use forklog_ledger::{Writer, families, history};
+use forklog_log::View;
 
 use crate::batches::Batches;
 use crate::condemn::condemn;
 use crate::marks::{Marker, Marks, uploads_from};
 use crate::objects::Effort;
 use crate::plan::{ALL_SESSIONS, Plan};
-use crate::selection::Decision;
-use crate::{Claims, Collector, Cursor};
+use crate::{Claims, Collector};
+
+/// How often one pass may compact, or go through the parts of a large graph again. A family that
+/// keeps changing would otherwise keep it from ever marking.
+const REPEATS_MAX: usize = 8;
 
 /// How much of a family's garbage a pass has dealt with, from most to least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +33,8 @@ pub enum Progress {
 pub struct FamilyPass<'a> {
     collector: &'a Collector,
     plan: Plan<'a>,
+    /// The pass has dealt with every change that this has.
+    first_view: View,
     pub progress: Progress,
 }
 
@@ -40,15 +46,10 @@ impl Collector {
         effort: Effort,
         job: &'a Reservation,
     ) -> Result<FamilyPass<'a>> {
-        let mut plan = Plan::read(self, family, job).await?;
-        if !plan.folds.is_empty() {
-            self.compact(&plan).await?;
-            drop(plan);
-            plan = Plan::read(self, family, job).await?;
-        }
+        let (plan, first_view, mut progress) = self.prune(family, job).await?;
         self.narrow_pins(&plan.claims, job).await?;
 
-        let (mut progress, mut first) = (Progress::All, Some(0));
+        let mut first = Some(0);
         while let Some(number) = first {
             // Other families' nodes are not entered. Whatever of ours they reach, they have pinned.
             let (own, uploads) = (uploads_from(family, 0), uploads_from(family, number));
@@ -60,7 +61,7 @@ impl Collector {
             }
             let changed = self.condemn_all(&plan, marks).await?;
             if !changed.is_empty() {
-                progress = Progress::Most;
+                progress = progress.max(Progress::Most);
             }
             // These marks may lack what was written after the view, so they must thin nothing.
             let is_unsettled = |it| plan.claims.open.contains_key(&it) || changed.contains(&it);
@@ -68,18 +69,44 @@ impl Collector {
             self.reclaim(&family.pack_prefix(), effort, Some(marks)).await?;
             first = marks.uploads.end().number.checked_add(1);
         }
+        Ok(FamilyPass { collector: self, plan, first_view, progress })
+    }
 
-        let mut cursors = self.cursors.lock();
-        let (before, Decision { next_row, graph, .. }) = (cursors.remove(&family), &plan.decision);
-        let has_removed = !graph.removed.is_empty() || before.is_some_and(|it| it.has_removed);
-        cursors.extend(next_row.map(|next_row| (family, Cursor { next_row, has_removed })));
-        // Folds remain if a fork or a record that came during the compaction copied an old recipe.
-        if next_row.is_some() || before.is_some() && has_removed || !plan.folds.is_empty() {
-            progress = Progress::Part;
-        } else if before.is_some() {
-            progress = Progress::Most;
+    /// Compacts, and prunes all but the last part of a graph that is too large for one plan. Gives
+    /// the last plan, which is still to be applied, and the view that the first part was read from.
+    async fn prune<'a>(
+        &self,
+        family: FamilyId,
+        job: &'a Reservation,
+    ) -> Result<(Plan<'a>, View, Progress)> {
+        let (mut first_row, mut first_view) = (None, self.shard.view());
+        // A change to one part may let links go from the parts before it.
+        let (mut has_changed, mut repeats) = (false, 0);
+        loop {
+            let plan = Plan::read(self, family, first_row, job).await?;
+            if first_row.is_none() {
+                (first_view, has_changed) = (plan.view.clone(), false);
+            }
+            // Folds remain if a fork or a record that came meanwhile has copied an old recipe.
+            if !plan.folds.is_empty() && repeats < REPEATS_MAX {
+                self.compact(&plan).await?;
+                (has_changed, repeats) = (true, repeats + 1);
+                continue;
+            }
+            let next_row = plan.decision.next_row;
+            let is_part = first_row.is_some() || next_row.is_some();
+            has_changed |=
+                !plan.folds.is_empty() || is_part && !plan.decision.graph.removed.is_empty();
+            if next_row.is_none() {
+                if !has_changed || repeats >= REPEATS_MAX {
+                    let progress = if has_changed { Progress::Part } else { Progress::All };
+                    return Ok((plan, first_view, progress));
+                }
+                repeats += 1;
+            }
+            plan.apply(&self.shard).await?;
+            first_row = next_row;
         }
-        Ok(FamilyPass { collector: self, plan, progress })
     }
 
     /// Gives the uploads that were closed in the view, but that it left alone since they have changed.
@@ -147,7 +174,7 @@ impl FamilyPass<'_> {
         let mut rest = families::dirty_rows(family);
         // A family with more to do keeps its count of changes, and so its claim to the next pass.
         while self.progress != Progress::Part
-            && let page = self.plan.view.next_page(&mut rest).await?
+            && let page = self.first_view.next_page(&mut rest).await?
             && !page.is_empty()
         {
             for (key, _) in page {

@@ -26,26 +26,16 @@ mod plan;
 pub mod selection;
 mod session_pass;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 pub use claims::Claims;
 pub use family_pass::{FamilyPass, Progress};
-use forklog_core::{FamilyId, Store, StorePacks};
+use forklog_core::{Store, StorePacks};
 use forklog_log::Shard;
-use forklog_protocol::api::Point;
 use forklog_tree::Chunks;
 pub use limits::Limits;
 pub use objects::{Effort, Survey};
-use parking_lot::Mutex;
-
-#[derive(Clone, Copy)]
-struct Cursor {
-    next_row: Point,
-    /// Removing links from one part may let others go from the parts before it.
-    has_removed: bool,
-}
 
 /// What passes over one shard need.
 pub struct Collector {
@@ -54,16 +44,13 @@ pub struct Collector {
     packs: StorePacks,
     chunks: Chunks,
     limits: Limits,
-    /// For a family with more links than one pass can prune, how far passes have come.
-    cursors: Mutex<BTreeMap<FamilyId, Cursor>>,
     bytes_freed: AtomicU64,
 }
 
 impl Collector {
     pub fn new(shard: Shard, store: Arc<dyn Store>, chunks: Chunks, limits: Limits) -> Self {
         let packs = StorePacks::new(store.clone());
-        let (cursors, bytes_freed) = Default::default();
-        Self { shard, store, packs, chunks, limits, cursors, bytes_freed }
+        Self { shard, store, packs, chunks, limits, bytes_freed: AtomicU64::new(0) }
     }
 
     /// The size of the objects that were listed and then deleted, also by passes that failed later.

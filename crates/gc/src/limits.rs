@@ -6,7 +6,7 @@ use crate::selection::LINK_BYTES;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// The rows of links that one pass prunes.
+    /// The rows of links that one plan prunes.
     pub links: usize,
     /// A given-up point with more children than this is kept without a look at the rest of them.
     pub children: usize,
@@ -14,7 +14,7 @@ pub struct Limits {
     pub family_mark_bytes: usize,
     /// A session that needs more than this is left to a pass over its family.
     pub session_mark_bytes: usize,
-    /// The tails that one pass folds.
+    /// The tails that one compaction folds.
     pub folds: usize,
 }
 

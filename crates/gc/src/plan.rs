@@ -92,10 +92,15 @@ impl Retained {
 }
 
 impl<'a> Plan<'a> {
-    pub async fn read(collector: &Collector, id: FamilyId, job: &'a Reservation) -> Result<Self> {
+    /// Only the links from `first_row` on are pruned.
+    pub async fn read(
+        collector: &Collector,
+        id: FamilyId,
+        first_row: Option<Point>,
+        job: &'a Reservation,
+    ) -> Result<Self> {
         let view = collector.shard.view();
         let claims = Claims::read(&view, id, job).await?;
-        let first_row = collector.cursors.lock().get(&id).map(|cursor| cursor.next_row);
         let mut selection = Selection::new(id, collector.limits, first_row);
         let mut charge = Charge::new(job);
         let (retained, untidy) = read_sessions(&view, &claims, &mut selection, &mut charge).await?;

@@ -38,7 +38,7 @@ pub struct Decision {
     pub kept: BTreeSet<Point>,
     /// The pins that links still name.
     pub pins: BTreeSet<UploadId>,
-    /// Where the next pass should begin, if this one had no room for every link.
+    /// Where the next plan should begin, if this one had no room for every link.
     pub next_row: Option<Point>,
 }
 

@@ -101,6 +101,7 @@ fn a_fork_outlives_its_parent() {
 #[test]
 fn a_lease_keeps_what_it_acquired_and_what_it_has_yet_to_name() {
     holds_in_every_order(&[&[Acquire, Fold, Upload], &[Remove, Trim], &[NameAcquired, Append]]);
+    holds_in_every_order(&[&[Acquire], &[Remove, Fold, Trim]]);
 }
 
 #[test]
