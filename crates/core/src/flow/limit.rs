@@ -32,6 +32,9 @@ const LATENCY_DOUBLES_IN: Duration = Duration::from_secs(30);
 
 /// Without this cap, nodes that are down to a transfer or two would have half of them refused.
 const GROWTH_AFTER_FAILURE_MAX: f64 = 1.0 / 8.0;
+/// Nor does the limit triple on a store that has been refusing requests. The burst would be refused,
+/// and spend the budget for retries.
+const CALM_GROWTH_AFTER_FAILURE: f64 = 1.0 / 4.0;
 /// A failure takes this many transfers off the limit. Were it one, nodes would keep a store that is
 /// short of connections full at all times, and a commit would never find a free one.
 const FAILURE_COST: f64 = 3.0;
@@ -108,7 +111,8 @@ impl Limit {
             // The unused part of the limit is too much as well, unless this is a stray slow one.
             -weight * (1.0 - headroom) * if self.is_calm() { 1.0 } else { limit_over_use.max(1.0) }
         } else if self.is_calm() && was_binding {
-            (weight * (headroom - 1.0).min(2.0)).max(one_per_round)
+            let most = if self.last_trouble_was_failure { CALM_GROWTH_AFTER_FAILURE } else { 2.0 };
+            (weight * (headroom - 1.0).min(most)).max(one_per_round)
         } else if was_binding {
             one_per_round
         } else {
