@@ -68,8 +68,8 @@ Figures above 100% count blocks that began before the measured minute. Some othe
 |---|---|---|---|---|---|---|
 | slowest small read among 240 hosts, s | 3.7 | 3.7 | 3.6 | 4.4 | 3.7 | 0.6 |
 | Jain's fairness among 16 hosts | 1.00 | 1.00 | 1.00 | **0.55** | **0.33** | 1.00 |
-| 16 hosts and 32 connections: throughput | 100% | 100% | 99% | 98% | 95% | 94% |
-| and the share of time with none free for a commit | 100% | 100% | 84% | 83% | 56% | 48% |
+| 16 hosts and 32 connections: throughput | 100% | 100% | 99% | 98% | 95% | 96% |
+| and the share of time with none free for a commit | 100% | 100% | 84% | 83% | 56% | 56% |
 
 **The limit is not what ends the collapse.** That surprised us: with no limit at all, throughput
 stays at 89% or more, once a transfer that is arriving is left alone. The limit buys a bounded
@@ -157,7 +157,7 @@ peer until a program needed it. There are now 96, and a silent one may be hedged
 
 A limit cannot go below one transfer. When hundreds of hosts want more requests than the store
 allows even so, only their pauses hold them back. In the model, 240 hosts on 500 requests a second
-used 99% of them, but a small read of an unlucky host took 10 s. Pacing below one transfer a round
+used 99% of them, but a small read of an unlucky host took 4 to 10 s. Pacing below one transfer a round
 would mend that, but it would also slow recovery from an outage, and was not built.
 
 A server's collector has limits of its own, and so does not give way to that server's other reads.
