@@ -153,6 +153,21 @@ The first version lost a third on 12 hosts. A block that its owner lacks takes t
 guesses at a time no longer filled the link, and guesses were never hedged, so nobody noticed a frozen
 peer until a program needed it. There are now 96, and a silent one may be hedged.
 
+## What the benchmark found
+
+`bench overload` met its goals for bandwidth at once. Under the other two limits it found two things
+that the model lacks.
+
+- After a calm second the limit tripled, most of that burst was refused, the retry budget ran out, and
+  the store idled through the long pauses. On a store that has been refusing, it now grows by a quarter.
+- The useful share of 100 requests a second was 89% in some runs and 62 to 66% in others. In a bad
+  run, some 300 extra GETs that returned no bytes came in one burst, with 150 refusals a second. That
+  fits the collector's asking for the sizes of the previous phase's packs, in plain retry loops. Those
+  requests now pass its limiter, but they are still made.
+
+The first run counted only the readers' bytes as useful, and gave 74% for requests and 70% for
+connections. The bystander's commits take a tenth of those limits, and now count too.
+
 ## What still falls short
 
 A limit cannot go below one transfer. When hundreds of hosts want more requests than the store

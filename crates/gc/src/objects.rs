@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use forklog_core::flow::{Interest, Priority, Transfer};
 use forklog_core::retry::retry;
 use forklog_core::{FamilyId, Listed, PackId, Result, UploadId, thin_key};
 use forklog_ledger::Reader;
@@ -163,7 +164,10 @@ impl Collector {
     /// Whether the pack is stored whole, with at least `count` bytes.
     async fn has_bytes(&self, pack: PackId, count: u64) -> Result<bool> {
         let key = pack.key();
-        let last = retry(STORE_TIMEOUT, || self.store.get_range(&key, count - 1..count)).await?;
+        let transfer =
+            Transfer { bytes: 1, upload: pack.upload, interest: &Interest::new(Priority::Waited) };
+        let get = || self.store.get_range(&key, count - 1..count);
+        let last = self.packs.reads().run(transfer, |_| 1, get).await?;
         Ok(last.is_some_and(|last| !last.is_empty()))
     }
 
