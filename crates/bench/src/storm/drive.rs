@@ -16,6 +16,7 @@ use super::Case;
 use super::crew::Crew;
 use super::figures::{Child, Meter, Storm};
 use super::overlay::{Clear, UnpackPlain};
+use super::sandbox::Sandbox;
 use super::sides::{Mounted, Side};
 use super::worker::{FirstCommand, GetReady, Ready, WriteFiles};
 use super::workload::{Base, Parent, Sizes};
@@ -59,7 +60,7 @@ impl Stage<'_> {
         let plan = Parent::plan(&self.bases[0], self.sizes, rng.random());
         let places = try_join_all(self.crew.sample().map(async |host| {
             let path = self.crew.call(host, &UnpackPlain(base.clone())).await?;
-            let place = Mounted { id: (), host, path };
+            let place = Mounted { id: (), sandbox: Sandbox::None, host, path };
             self.write(&place, &plan.files).await?;
             self.get_ready(&place, Case::Warm, &[]).await.map(|_| place)
         }));
@@ -153,7 +154,11 @@ impl Stage<'_> {
             let base = zipf(rng, self.bases.len());
             let plan = Parent::plan(&self.bases[base], self.sizes, rng.random());
             let parent = side.start(base, number % self.crew.hosts.len()).await?;
-            self.get_ready(&parent, case, &[]).await?;
+            self.write(&parent, &[]).await?;
+            // An agent's ordinary use of git, which gives the index its token and its cache.
+            for _ in 0..2 {
+                self.get_ready(&parent, case, &[]).await?;
+            }
             self.write(&parent, writes(&plan, case).0).await?;
             let working_sets = (0..FORKS).map(|_| plan.working_set(rng)).collect();
             Ok(Family { plan, parent, working_sets })
@@ -254,13 +259,25 @@ impl Stage<'_> {
 
     async fn write<Id>(&self, to: &Mounted<Id>, files: &[Generated]) -> Result<()> {
         self.crew
-            .call(to.host, &WriteFiles { workspace: to.path.clone(), files: files.into() })
+            .call(
+                to.host,
+                &WriteFiles {
+                    sandbox: to.sandbox,
+                    workspace: to.path.clone(),
+                    files: files.into(),
+                },
+            )
             .await
     }
 
     async fn get_ready<Id>(&self, at: &Mounted<Id>, case: Case, paths: &[String]) -> Result<Ready> {
         let command = if case == Case::Find { FirstCommand::Find } else { FirstCommand::GitStatus };
-        let call = GetReady { workspace: at.path.clone(), command, working_set: paths.into() };
+        let call = GetReady {
+            sandbox: at.sandbox,
+            workspace: at.path.clone(),
+            command,
+            working_set: paths.into(),
+        };
         self.crew.call(at.host, &call).await
     }
 

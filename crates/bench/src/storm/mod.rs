@@ -4,6 +4,7 @@ mod crew;
 mod drive;
 mod figures;
 mod overlay;
+mod sandbox;
 mod sides;
 mod worker;
 mod workload;

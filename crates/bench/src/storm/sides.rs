@@ -6,18 +6,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use forklog_client::{Client, fresh_key};
+use forklog_client::{Client, Import, fresh_key};
 use forklog_cluster::LocalCluster;
 use forklog_core::retry::retry;
 use forklog_core::{BaseId, Condition, ErrorKind, LeaseId, Result, Store};
 use forklog_protocol::Wire;
 use forklog_protocol::api::{At, Fsync, Resumed, Spawn, When};
+use forklog_tree::GitOwner;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use rustix::process::{getegid, geteuid};
 
 use super::crew::Crew;
 use super::drive::FORKS;
 use super::overlay::{Clear, MountLayers, SaveUpper};
+use super::sandbox::Sandbox;
 use crate::archive::Archive;
 use crate::system::{Context, check};
 
@@ -27,6 +30,7 @@ const SIBLINGS_PER_HOST: usize = 4;
 #[derive(Clone)]
 pub struct Mounted<Id> {
     pub id: Id,
+    pub sandbox: Sandbox,
     pub host: usize,
     pub path: PathBuf,
 }
@@ -69,7 +73,12 @@ impl Forklog<'_> {
         let host = self.crew.hosts.iter().position(|host| *host == resumed.host);
         let host = host.ok_or("it has no worker").doing(&resumed.host)?;
         self.leases.lock().insert(resumed.lease, host);
-        Ok(Mounted { id: resumed.lease, host, path: resumed.path.as_str().into() })
+        Ok(Mounted {
+            id: resumed.lease,
+            sandbox: Sandbox::Forklog,
+            host,
+            path: resumed.path.as_str().into(),
+        })
     }
 }
 
@@ -80,7 +89,9 @@ impl Side for Forklog<'_> {
     type Forks = Vec<Resumed>;
 
     async fn import(&mut self, dir: &Path) -> Result<()> {
-        self.bases.push(self.client.import(dir, Default::default()).await?);
+        let owner = GitOwner { uid: geteuid().as_raw(), gid: getegid().as_raw() };
+        let import = Import { refresh_git_index: Some(owner), ..Default::default() };
+        self.bases.push(self.client.import(dir, import).await?);
         Ok(())
     }
 
@@ -153,7 +164,12 @@ impl Baseline<'_> {
         host: usize,
     ) -> Result<Mounted<Vec<Archive>>> {
         let call = MountLayers { layers };
-        Ok(Mounted { path: self.crew.call(host, &call).await?, host, id: call.layers })
+        Ok(Mounted {
+            path: self.crew.call(host, &call).await?,
+            host,
+            id: call.layers,
+            sandbox: Sandbox::Overlay,
+        })
     }
 }
 

@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,8 +13,9 @@ use forklog_store::StoreArgs;
 use serde::{Deserialize, Serialize};
 
 use super::overlay;
+use super::sandbox::Sandbox;
 use crate::data::Generated;
-use crate::system::{Context, Usage, git, output};
+use crate::system::{Context, Usage, output};
 
 #[derive(Debug, clap::Args)]
 pub struct WorkerArgs {
@@ -41,6 +41,7 @@ call!(ReadUsage => Usage, "storm/usage", Binary, Admin);
 
 #[derive(Serialize, Deserialize)]
 pub struct WriteFiles {
+    pub sandbox: Sandbox,
     pub workspace: PathBuf,
     pub files: Vec<Generated>,
 }
@@ -56,6 +57,7 @@ pub enum FirstCommand {
 /// Runs the first command, then reads the working set one file at a time.
 #[derive(Serialize, Deserialize)]
 pub struct GetReady {
+    pub sandbox: Sandbox,
     pub workspace: PathBuf,
     pub command: FirstCommand,
     pub working_set: Vec<String>,
@@ -74,8 +76,11 @@ pub fn router(host: String, dir: &Path, store: Arc<dyn Store>) -> Router {
     let mut router = Router::default();
     router.on(move |HostName| std::future::ready(Ok(host.clone())));
     router.on(async |ReadUsage| Usage::now());
-    router.on(|WriteFiles { workspace, files }| {
-        compute(move || files.iter().try_for_each(|file| file.write_in(&workspace).map(drop)))
+    router.on(|WriteFiles { sandbox, workspace, files }| {
+        compute(move || {
+            files.iter().try_for_each(|file| file.write_in(&workspace).map(drop))?;
+            sandbox.note_changes(&workspace, &files)
+        })
     });
     router.on(|call: GetReady| compute(move || call.run()));
     overlay::Host::register(&mut router, dir, store);
@@ -93,11 +98,13 @@ impl GetReady {
     fn run(self) -> Result<Ready> {
         let started = Instant::now();
         let output = match self.command {
-            FirstCommand::GitStatus => output(git(&self.workspace).args(["status", "--porcelain"])),
+            FirstCommand::GitStatus => {
+                output(self.sandbox.git(&self.workspace)?.args(["status", "--porcelain"]))
+            }
             FirstCommand::Find => {
                 // `-links` makes it stat each file. It prints a dot for each C source.
                 let every_file = ["-type", "f", "-links", "+0", "-name", "*.c", "-printf", "."];
-                output(Command::new("find").arg(&self.workspace).args(every_file))
+                output(self.sandbox.enter(&self.workspace)?.args(["find", "."]).args(every_file))
             }
         }?;
         let command_took = started.elapsed();
