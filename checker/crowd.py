@@ -51,4 +51,8 @@ class Crowd:
             with suppress(Refused):
                 holder.work(random, 3, steps.LOGS)
                 holder.save(random, "fsync-directory")
+                # These sessions last the whole run, and a soak must not see their past pile up.
+                if random.random() < 0.1:
+                    position = self._sessions.client.ok("show", session)["position"]
+                    self._sessions.trim(session, position)
         time.sleep(random.uniform(0, 0.5))

@@ -100,8 +100,11 @@ class Worker:
                 holder.work(self._random, 3)
                 holder.save(self._random, how)
                 self._sessions.look(f"{session}@saved")
-            holder.pause()
+            child = self._sessions.fork_one(f"{session}@{holder.pause()}", self._private)
+        self._sessions.look(child)
         self._sessions.delete(session)
+        self._sessions.look(child)
+        self._sessions.delete(split(child)[0])
 
     def _fork_unsaved(self, about: Answer) -> None:
         """Forks a session whose holder has not saved. If that succeeds, it has every write."""
