@@ -47,4 +47,6 @@ A zero block used to end an import. A wiped header, or two archives joined with 
 
 Both directions kept the whole path of every name, and opened each directory from the top. For 10,000 nested names of 255 bytes that is 13 GB. A path is now a name and a pointer to its directory, and a cursor moves from one directory to the next through `..`, checking that it arrives where it left. The tar format itself repeats whole paths, so only there does a limit remain.
 
+For 4,000 nested directories, an export took 0.3 s of CPU where it had taken over 36 s, and an import 0.2 s where it had taken some 19 s. It has a price. On a busy machine, importing 100,000 tiny files took a median of 1.87 s against 1.50 s, with about the same CPU time. The likely cause is that the draft of names is built and its git links are checked before any data is read, where the names used to be encoded meanwhile.
+
 A tar export walks twice. Once the status line is sent, a refusal can only be a broken connection, and a job that grows while a slow caller reads would hold the budget's overflow for as long as the caller liked. The first walk refuses and measures, and the second runs in a reservation of fixed size.
