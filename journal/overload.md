@@ -168,6 +168,17 @@ that the model lacks.
 The first run counted only the readers' bytes as useful, and gave 74% for requests and 70% for
 connections. The bystander's commits take a tenth of those limits, and now count too.
 
+Two runs at commit `e558940`, side by side on a busy 32-core machine:
+
+| limit | useful share | a bystander's p99 | normal again after |
+|---|---|---|---|
+| 50 MB/s, reads | 98–99% | 0.10–0.11 s | 0.4 s |
+| 50 MB/s, uploads | 92% | 0.10–0.13 s | 0.3–0.4 s |
+| 100 requests a second | 87–88% | 0.24–0.30 s | 1.6–1.7 s |
+| 8 connections | **77%**, where the goal is 80% | 0.49–0.50 s | 1.6–2.8 s |
+
+The last phase takes some 7 s, and its first second goes to a first wave that is mostly refused.
+
 ## What still falls short
 
 A limit cannot go below one transfer. When hundreds of hosts want more requests than the store
