@@ -45,6 +45,15 @@ impl State {
     fn listening_since(&self) -> Instant {
         if self.ticked.elapsed() > LEASE_TERM / 2 { Instant::now() } else { self.listening_since }
     }
+
+    /// Notes a sign of life. The lease may have no entry, if its host was silent or we are new.
+    fn hear_of(&mut self, lease: LeaseId) -> &mut Entry {
+        let seen = Instant::now();
+        let entry = self.entries.entry(lease);
+        let entry = entry.or_insert(Entry { seen, checked: None, mounting: false });
+        entry.seen = seen;
+        entry
+    }
 }
 
 impl Holders {
@@ -80,9 +89,7 @@ impl Holders {
     /// The host at `by` lists the lease in a heartbeat.
     pub fn claim(&self, lease: LeaseId, by: &Address) {
         let (now, state) = (Instant::now(), &mut *self.state.lock());
-        let entry = state.entries.entry(lease);
-        let entry = entry.or_insert(Entry { seen: now, checked: None, mounting: false });
-        entry.seen = now;
+        let entry = state.hear_of(lease);
         if entry.checked.is_none_or(|checked| now - checked > RECHECK_AFTER) {
             entry.checked = Some(now);
             state.unchecked.insert(lease, by.clone());
@@ -106,12 +113,12 @@ impl Holders {
 
     /// Its holder has made a call under it.
     pub fn renew(&self, lease: LeaseId) {
-        self.with(lease, |entry| entry.seen = Instant::now());
+        self.state.lock().hear_of(lease);
     }
 
     /// The call to mount has returned, so the host has the lease or never will.
     pub fn offered(&self, lease: LeaseId) {
-        self.with(lease, |entry| (entry.mounting, entry.seen) = (false, Instant::now()));
+        self.state.lock().hear_of(lease).mounting = false;
     }
 
     /// The lease is being ended. Its entry keeps its time, since the commit may yet fail.

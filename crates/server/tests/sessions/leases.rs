@@ -108,6 +108,18 @@ async fn a_host_whose_heartbeats_are_lost_keeps_the_leases_that_it_still_claims(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_save_renews_a_lease_however_long_its_host_was_silent() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let mut napper = rig.mount(session).await;
+    rig.set_health("a", Health::Frozen);
+    // By now the leader has dropped what it knew of the lease.
+    sleep(Duration::from_secs(120)).await;
+    napper.write("after a long nap", 10).await;
+    assert_eq!(rig.refused(rig.resume(session, Some("b"))).await, Held);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_that_was_frozen_does_not_blame_the_hosts() {
     let rig = Rig::start().await;
     let session = rig.session().await;
