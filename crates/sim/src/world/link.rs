@@ -2,9 +2,11 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::flow::{Bandwidth, Progress};
 use futures::future::join_all;
+use tokio::time::sleep;
 
 use super::Process;
 
@@ -28,6 +30,7 @@ impl fmt::Debug for Link {
 
 /// Small enough that a transfer which is given up is counted about as far as it got.
 const PIECE_BYTES: usize = 64 << 10;
+const MENDING_NOTICED_AFTER: Duration = Duration::from_secs(1);
 
 impl Process {
     fn link(&self) -> Option<Arc<Link>> {
@@ -55,7 +58,17 @@ impl Process {
 
     pub(super) async fn transmit(&self, bytes: usize, to: &Self) {
         for piece in pieces(bytes) {
-            carry(piece, self.link(), to.link()).await;
+            // A whole call is often one piece, which must not outlast the links that slowed it.
+            let mended = async {
+                while self.link().is_some() || to.link().is_some() {
+                    sleep(MENDING_NOTICED_AFTER).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = carry(piece, self.link(), to.link()) => {}
+                () = mended => {}
+            }
         }
     }
 }
