@@ -1,5 +1,7 @@
 //! Carries out a plan: commits it, mounts, and moves the leases of hosts that fail.
 
+use std::time::Duration;
+
 use forklog_core::{Error, ErrorKind, Position, Result};
 use forklog_ledger::finish;
 use forklog_log::Txn;
@@ -8,6 +10,7 @@ use forklog_protocol::node::{HostRun, Prepare, Revoke};
 use forklog_protocol::{Address, Call};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tokio::time::timeout;
 
 use super::placement::{Audience, Moving, Place, Placement};
 use super::seats::{Seat, by_host, mount};
@@ -16,6 +19,8 @@ use crate::memory::Wanted;
 
 /// A session that this many hosts have failed to mount probably fails on all of them.
 const TRIES_MAX: u32 = 3;
+/// A late hint is of no use, and hints would otherwise pile up behind a slow link.
+const HINT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Request<'_> {
     /// Commits the plan while its hosts fetch ahead, and then mounts. Hold the key's flight.
@@ -161,6 +166,6 @@ impl Request<'_> {
     /// Sends a hint, which nothing depends on.
     fn tell<C: Call>(&self, to: &Address, hint: C) {
         let (net, to) = (self.led.node.net.clone(), to.clone());
-        tokio::spawn(async move { drop(net.call(&to, &hint).await) });
+        tokio::spawn(async move { drop(timeout(HINT_TIMEOUT, net.call(&to, &hint)).await) });
     }
 }
