@@ -21,7 +21,7 @@ pub struct Crew {
     net: Net,
     workers: Vec<Address>,
     pub hosts: Vec<String>,
-    machines: usize,
+    pub machines: usize,
 }
 
 impl Crew {
@@ -56,9 +56,9 @@ impl Crew {
         join_all((0..self.machines).map(async |host| self.call(host, &ReadUsage).await.ok())).await
     }
 
-    /// The hosts that stand for all, where each machine would give the same figure.
+    /// One host on each of a few machines, which stand for all the machines.
     pub fn sample(&self) -> Range<usize> {
-        0..if self.machines == 1 { self.hosts.len() } else { self.machines.min(SAMPLE_MAX) }
+        0..self.machines.min(SAMPLE_MAX)
     }
 }
 

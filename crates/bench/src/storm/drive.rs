@@ -54,8 +54,8 @@ struct Family<'a, S: Side> {
 }
 
 impl Stage<'_> {
-    /// The p99 of a storm's commands, as many at once, in one warm directory on each host's own
-    /// disk. It is the median of a few runs. `base` holds the first base.
+    /// The p99 of a storm's commands, as many at once, in one warm directory on each machine's
+    /// own disk. It is the median of a few runs. `base` holds the first base.
     pub async fn floor(&self, base: Archive, rng: &mut SmallRng) -> Result<f64> {
         let plan = Parent::plan(&self.bases[0], self.sizes, rng.random());
         let places = try_join_all(self.crew.sample().map(async |host| {
@@ -65,7 +65,7 @@ impl Stage<'_> {
             self.get_ready(&place, Case::Warm, &[]).await.map(|_| place)
         }));
         let places = places.await?;
-        let children = (self.parents * FORKS * places.len()).div_ceil(self.crew.hosts.len());
+        let children = (self.parents * FORKS * places.len()).div_ceil(self.crew.machines);
         let mut p99s = Vec::new();
         for _ in 0..FLOOR_RUNS {
             // Git rereads files that are as new as its index, until it writes a newer one.
