@@ -33,6 +33,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 
 - [storm](storm.md): the storm from fork to ready, and what made it faster
 - [storm-admission](storm-admission.md): why a storm queues in the server and not in the network
+- [placement](placement.md): siblings in groups, on hosts that have the base, and what is still unmeasured
 - [warm-kernel-caches](warm-kernel-caches.md): crawls and spare mounts, so that `git status` pays no round trips
 - [host-cache](host-cache.md): fetching each block from the store once for all hosts
 - [overload](overload.md): the collapse on 240 hosts, flow control, and six rules for its limit

@@ -1,0 +1,65 @@
+# Placement
+
+## The problem
+
+The cluster gave each session to the host with the fewest, so the 16 children of a fork went to 16
+hosts, and each of those fetched the parent's data. Nobody asked which hosts had the base. On 16
+separate machines, putting four siblings on a host by hand had cut the median child's reading from
+1.3 s to 0.3 or 0.4 s.
+
+## What was built
+
+- **Groups.** Siblings go to hosts four at a time. No host gets more than half of one call's sessions
+  while another has room, so one death costs a fork of 16 a quarter of its children, and never all.
+- **Bases.** A heartbeat names the last 16 bases that its host mounted. A host that has the base wins
+  if it has at most three more sessions than the emptiest. That is less than one group on purpose: a
+  storm ends when its fullest host does, so a cached base may break ties but must not pile groups up.
+- **Capacity.** Hosts are ranked by the share of `--capacity` that is taken, so machines of different
+  sizes fill evenly.
+
+Servers do not see each other's grants until hosts report them, up to 2 s later. They used to break
+ties by lot. They now walk one ring of hosts, each from its own point, so that their remainders fall
+on different hosts. With two servers, 48 hosts and 27 children to a host, the fullest had 32. A host also
+reports early when it has lost four sessions. Otherwise those that happened to report first after a
+storm would get the whole of the next.
+
+Not built: grouping children that are forked first and resumed one by one. The server would have to
+remember recent placements by root, and could not tell whether it was putting a whole fork on one host.
+
+## How many siblings to a host
+
+Four comes from the measurement above, and **is not confirmed**. A comparison of 1, 2, 4 and 8 on one
+machine (16 hosts, 128 children, the Linux tree) ran out of time after its first half:
+
+| siblings | cold p99 | warm p99 | median reading, warm |
+|---|---|---|---|
+| 1 | 12.1 s | 9.4 s | 2.5 s |
+| 2 | 13.3 s | 11.7 s | 2.7 s |
+
+These are single runs. Loopback makes a fetch from a peer nearly free, and all hosts share one kernel,
+so one machine cannot show what groups save. `forklog server --siblings-per-host` is there for the
+comparison on separate machines.
+
+## The wide storm on one machine
+
+`bench storm --scale wide --hosts 48`, with flow control and before git's hook: all 1,296 children of
+both storms became ready with the right bytes, no lease was lost, and the store served 0.95 times the
+distinct bytes. Its times mean nothing: p99 was 219 s cold, on a shared machine, and 92% of the
+benchmark's own CPU time was in the kernel. The storm on 240 machines has not been run since it collapsed.
+
+## The 80,000 resumes
+
+With groups of four, a fork makes 4 calls to hosts where it made 16. Four servers of 4 cores then served
+the storm in 1.77 s, but the residents' p99 was still 2.9 to 3.8 times calm. A server's profile has no
+function of ours above 1.3%. It showed two things, both changed since and neither measured again:
+
+- Every client called the first server on its list. That one used 5.2 CPU-seconds, and the others 2.9
+  to 4.4. Its share does not shrink as servers are added, which may be why throughput stopped growing at four.
+- Certificates were P-384, the library's default, and a storm opens connections. OpenSSL signs 1,300
+  times a second with it, and 42,000 with P-256.
+
+The next thing to try for the residents is to admit a fork only once for each lap of the scheduler's
+queue, so that a storm waits in front of the CPU and not in it.
+
+In one run, ten imports at once through one server's link delayed the servers' pings, and a healthy
+server was dropped twice.
