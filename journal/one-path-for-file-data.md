@@ -49,11 +49,11 @@ file, so we keep the set of files that could be written to unannounced: those fo
 asked about `security.capability`. Evicting a file takes it out of that set, so a kill costs each written
 file one eviction at most.
 
-At first a save waited for all of them. After 5,000 new files and one kill it took 16 s on a loaded machine,
+A save waits for all of them. After 5,000 new files and one kill that took 16 s on a loaded machine,
 and a kill of any request leaves the same gap. Hearing `FLUSH` would name the dead program's files, but costs
-a round trip for every `close`. Dropping older files in bulk with no lock has the race below. So a save now
-waits for the 256 files that were written or announced last. A program that opens a file and calls `fstat`,
-or truncates it, makes the kernel announce its first write, which puts that file at the front.
+a round trip for every `close`. Dropping older files in bulk with no lock has the race below. For a while a save
+waited only for the 256 files that were written last, which took 1.1 s. But a killed write to an older file then
+showed in the mount after the save, so we went back.
 
 ## Dropping pages safely
 
@@ -67,9 +67,20 @@ Our first plan was to send `NOTIFY_INVAL_INODE` for each file. Reading the kerne
   first had a child process send it, and believed that only the one mount would hang. A test showed that the host
   still could not die: its visitor waited for the `chown`, on the device that the child kept open. The child now
   uses a clone of the device, and a watchdog process fails every request once the host is gone. If both are
-  killed with the host, the mount hangs until it is unmounted by force, which the next host does.
+  killed with the host, the mount hangs until it is unmounted by force, which the next host does. An ordinary
+  user cannot force an unmount, so a host also writes to the connection's `abort` file.
 
-A visitor finds the file by a name of 256 digits in the root. A file handle would be simpler, but needs root.
+A visitor finds the file by its number, in a directory that only visitors can look up. A file handle would be
+simpler, but needs root. At first these aliases were in the root directory, whose lock every lookup needs. We saw
+that an `fsync` of the root could therefore not wait for evictions, and missed that any other `fsync` could deadlock:
+an `unlink` of its file takes the root's lock and then waits for the file's. The hidden directory is opened when the
+mount is made, and costs a second descriptor in the visitors' table.
+
+A `rename` locks two files, so it can hold a stale one while it waits for one that is in `fsync`. Nothing tells us
+who holds a lock. An `fsync` therefore stops waiting once no file has been evicted for 5 s and none is being evicted.
+
+Whole runs of the mount tests under emulation had seemed to hang on Linux 6.1 and 6.12, at a load average above 100.
+At about 60, with the stacks of blocked tasks printed every 100 s, they showed only slow progress.
 
 ## The gate stays
 
@@ -98,11 +109,9 @@ stale page. Each made one test fail. The store past the end fails only on 6.1, s
 
 ## Still weak
 
-- If the killed write was unannounced and 256 other files were written since its file last was, the mount can
-  show its bytes for some seconds after a save, unless that save is an `fsync` of the file. The fork is right.
+- After a killed write, the mount can show its bytes just after an `fsync` that gave up waiting behind a `rename`,
+  or that ran before an upgraded host had opened the hidden directory again. The fork is right.
 - Where the kernel does not wait for page writes in `syncfs`, a flush can miss pages that a truncation holds
   back until its thread runs again.
 - On 6.1 a failed write marks its page as not up to date even if it is dirty, and a `read` before our eviction
   overwrites the stores in it. The mount and the fork agree, and we cannot see it happen.
-- An `fsync` of the root directory does not wait for evictions, since it holds the lock that their lookups need.
-  They follow at once.

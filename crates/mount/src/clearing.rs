@@ -1,11 +1,12 @@
 //! Removes the mounts that a dead host left behind.
 
 use std::collections::HashSet;
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::{fs, io};
 
 use forklog_core::{LeaseId, Result};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxAttributes, StatxFlags, statx};
 
 use crate::mount_table::mount_table;
 use crate::place::{MOUNT_POINT, Place, failed, is_place, remove_bare};
@@ -32,6 +33,7 @@ pub fn clear_mounts(dir: &Path, keep: &[LeaseId]) -> Result<()> {
             continue;
         }
         let reference = rustix::fs::open(&path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+        reference.iter().for_each(abort);
         Place::abandoned(current).unmount()?;
         reference.into_iter().for_each(|reference| reaper.close(reference.into()));
     }
@@ -42,4 +44,17 @@ pub fn clear_mounts(dir: &Path, keep: &[LeaseId]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Fails the calls of a mount whose device is still open, as it is when a host was killed together
+/// with the process that was dropping pages. Only root's unmount does that by itself.
+fn abort(root: &OwnedFd) {
+    if let Ok(stat) =
+        statx(root, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())
+        && stat.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+    {
+        let connection = (stat.stx_dev_major << 20) | stat.stx_dev_minor;
+        // Not every container has this directory.
+        let _ = fs::write(format!("/sys/fs/fuse/connections/{connection}/abort"), "1");
+    }
 }

@@ -55,6 +55,8 @@ pub struct Connection {
     pub visits: Arc<tokio::sync::RwLock<()>>,
     /// Held while the kernel is dropping a file's pages, which takes one of the host's threads.
     pub evicting: Arc<tokio::sync::Mutex<()>>,
+    /// Whether visitors can reach any file without the lock of a real directory.
+    pub has_aliases: AtomicBool,
     waiting: Waiting,
     /// Shared from before a request is read until it is answered or waiting.
     intake: RwLock<()>,
@@ -82,6 +84,7 @@ impl Connection {
             stale: Arc::default(),
             visits: Arc::default(),
             evicting: Arc::default(),
+            has_aliases: AtomicBool::default(),
             reading: Mutex::default(),
             recalled: Mutex::default(),
             hears_syncfs: AtomicBool::default(),
@@ -213,7 +216,10 @@ impl Connection {
                 self.hears_syncfs.store(true, Ordering::Relaxed);
                 Ok(Vec::new())
             }
-            _ => return self.serve_files(header, args),
+            _ => match self.answer_aliases(header, args) {
+                Some(answer) => answer,
+                None => return self.serve_files(header, args),
+            },
         };
         self.device.answer(header.unique, answer);
     }
@@ -327,18 +333,16 @@ impl Connection {
     }
 }
 
+pub fn blank_directory() -> abi::Attr {
+    // With no bits for the group, the kernel does not ask for an access control list.
+    abi::Attr { ino: abi::ROOT, mode: libc::S_IFDIR | 0o505, nlink: 2, ..Default::default() }
+}
+
 /// Shows an empty root that its mounter can open, and that `df` leaves out.
 fn answer_blank(header: InHeader) -> Answer {
     match (header.opcode, header.node) {
         (opcode::GETATTR, abi::ROOT) => {
-            let attr = abi::Attr {
-                ino: abi::ROOT,
-                // With no bits for the group, the kernel does not ask for an access control list.
-                mode: libc::S_IFDIR | 0o505,
-                nlink: 2,
-                ..Default::default()
-            };
-            answer_with(abi::AttrOut { attr, ..Default::default() })
+            answer_with(abi::AttrOut { attr: blank_directory(), ..Default::default() })
         }
         (opcode::STATFS, _) => answer_with(abi::StatfsOut::default()),
         _ => Err(Errno::IO),

@@ -4,39 +4,46 @@
 //! lose its page, and a reader would cache the bytes from before it for good. So pages are dropped
 //! while a request that holds the lock waits for our answer: a program's `fsync`, or else a `chown`
 //! that a visitor makes for the purpose, and that changes nothing. The visitor reaches the file by
-//! an *alias* in the root directory, which is too long to be the name of a real file.
+//! an *alias* in a directory that only visitors can find, and that they hold open. A real directory
+//! would not do, since its lock may be held by the `fsync` that waits, or by a call behind that one.
 
 use std::io;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use forklog_core::Result;
 use forklog_workspace::Workspace;
 use futures::future::join_all;
-use rustix::fs::{AtFlags, chownat, statat};
+use rustix::fs::{AtFlags, Mode, OFlags, chownat, openat, statat};
 use rustix::io::Errno;
 
 use crate::abi::{self, Args, InHeader, opcode};
 use crate::attributes::entry_out;
-use crate::connection::Connection;
+use crate::connection::{Connection, blank_directory};
 use crate::device::{Answer, answer_with};
 use crate::invalidator::invalidate_pages;
-use crate::mount::{Mount, blocking};
+use crate::mount::{Mount, blocking, check_descriptors, failed};
 use crate::nodes::ino_of;
-use crate::stale_pages::{Priority, StalePages};
+use crate::stale_pages::StalePages;
+use crate::visitors::Root;
 
-/// One more than a file's name can have.
-const ALIAS_BYTES: usize = 256;
-/// One file of each of these is visited at a time.
-const VISITS: [Priority; 4] =
-    [Priority::Urgent, Priority::Urgent, Priority::Urgent, Priority::Background];
+/// The name of the directory of aliases, in the root. It is too long for a real file.
+const ALIASES_NAME: &[u8] = &[b'-'; 256];
+/// No real inode's number leads to this id.
+const ALIASES_NODE: u64 = u64::MAX;
+/// How many files are visited at a time.
+const VISITS: usize = 4;
+/// Visits that get no file's lock for this long are taken to be waiting behind an `fsync`.
+const STALL: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// Runs until it is dropped. It takes urgent files in the order of their marking, so a visit that waits
+/// Runs until it is dropped. It takes files in the order of their marking, so a visit that waits
 /// for the lock of an `fsync` never holds up a file which that `fsync` is waiting for.
 pub async fn evict_stale_files(stale: Arc<StalePages>, mount: Weak<Mount>) {
-    let visit_each = async |priority| {
+    let visit_each = async |()| {
         loop {
-            let (ino, evicted) = stale.next(priority).await;
+            let (ino, evicted) = stale.next().await;
             let Some(mount) = mount.upgrade() else { return };
             if let Some(visited) = evicted.run_until_cancelled(visit(mount, ino)).await
                 && !evicted.is_cancelled()
@@ -46,25 +53,74 @@ pub async fn evict_stale_files(stale: Arc<StalePages>, mount: Weak<Mount>) {
             }
         }
     };
-    join_all(VISITS.map(visit_each)).await;
+    join_all([(); VISITS].map(visit_each)).await;
 }
 
 async fn visit(mount: Arc<Mount>, ino: u64) -> io::Result<()> {
     let visiting = mount.connection.visits.clone().read_owned().await;
     blocking(move || {
         let _visiting = visiting;
-        mount.root.visit(move |root| {
-            let alias = format!("{ino:0ALIAS_BYTES$}");
-            let locked = chownat(root, &alias, None, None, AtFlags::SYMLINK_NOFOLLOW);
+        mount.aliases()?.visit(move |aliases| {
+            let alias = ino.to_string();
+            let locked = chownat(aliases, &alias, None, None, AtFlags::SYMLINK_NOFOLLOW);
             // This finds nothing, so the kernel drops the alias, which would keep the file alive.
-            let _ = statat(root, &alias, AtFlags::SYMLINK_NOFOLLOW);
+            let _ = statat(aliases, &alias, AtFlags::SYMLINK_NOFOLLOW);
             Ok(locked?)
         })
     })
     .await
 }
 
+impl Mount {
+    /// Opens the directory of aliases in a new mount. Blocks.
+    pub fn open_aliases(&self) -> Result<()> {
+        self.aliases().and_then(|it| it.visit(|_| Ok(check_descriptors()))).map_err(failed)?
+    }
+
+    /// Opens it in an adopted mount, where a program may hold the lock of the root for a long time.
+    pub async fn reopen_aliases(self: Arc<Self>) {
+        let visiting = self.connection.visits.clone().read_owned().await;
+        if let Err(error) = blocking(move || (self.aliases().map(drop), visiting).0).await {
+            tracing::warn!(%error, "could not open the directory of aliases");
+        }
+    }
+
+    /// Blocks.
+    fn aliases(&self) -> io::Result<&Root> {
+        if let Some(aliases) = self.aliases.get() {
+            return Ok(aliases);
+        }
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
+        let opened =
+            self.root.hold(move |root| Ok(openat(root, ALIASES_NAME, flags, Mode::empty())?))?;
+        self.connection.has_aliases.store(true, SeqCst);
+        Ok(self.aliases.get_or_init(|| opened))
+    }
+}
+
 impl Connection {
+    /// Answers for the directory of aliases, which is there whatever the mount shows.
+    pub fn answer_aliases(&self, header: InHeader, mut args: Args<'_>) -> Option<Answer> {
+        let attr = blank_directory();
+        match (header.opcode, header.node) {
+            (opcode::LOOKUP, abi::ROOT)
+                if args.name().ok()? == ALIASES_NAME && self.is_visitor(header) =>
+            {
+                let attr_valid = u32::MAX.into();
+                Some(answer_with(abi::EntryOut {
+                    node: ALIASES_NODE,
+                    attr_valid,
+                    attr,
+                    ..Default::default()
+                }))
+            }
+            (opcode::GETATTR, ALIASES_NODE) => {
+                Some(answer_with(abi::AttrOut { attr, ..Default::default() }))
+            }
+            _ => None,
+        }
+    }
+
     /// Answers what the kernel asks for a visit, unless the request is an ordinary one.
     pub async fn answer_visit(
         self: &Arc<Self>,
@@ -73,9 +129,8 @@ impl Connection {
         files: &Workspace,
     ) -> Option<Answer> {
         match header.opcode {
-            opcode::LOOKUP if header.node == abi::ROOT && self.is_visitor(header) => {
-                let alias = args.name().ok().filter(|name| name.len() == ALIAS_BYTES)?;
-                let ino = str::from_utf8(alias).ok()?.parse().ok()?;
+            opcode::LOOKUP if header.node == ALIASES_NODE => {
+                let ino = str::from_utf8(args.name().ok()?).ok()?.parse().ok()?;
                 Some(self.look_up_alias(ino, files).await)
             }
             // The kernel would remove a file's capabilities for the `chown`.
@@ -103,16 +158,33 @@ impl Connection {
         answer_with(abi::EntryOut { entry_valid: 0, ..entry_out(attr) })
     }
 
-    /// Returns once no urgent file that is now stale still is. `request` is a program's call for a save.
+    /// Returns once no file that is now stale still is. `request` is a program's call for a save.
     pub async fn evict_for(self: &Arc<Self>, request: InHeader) {
         let evicted = self.stale.evicted();
-        match (request.opcode, request.node) {
-            // No alias can be looked up while this holds the lock of the root directory.
-            (opcode::FSYNCDIR, abi::ROOT) => return,
-            (opcode::FSYNC, node) => self.evict_locked(ino_of(node)).await,
-            _ => {}
+        if request.opcode == opcode::FSYNC {
+            self.evict_locked(ino_of(request.node)).await;
         }
-        evicted.await;
+        // Just after an upgrade, a visitor may be waiting for the lock of the root behind this call.
+        if self.has_aliases.load(SeqCst) {
+            tokio::select! {
+                biased;
+                () = evicted => {}
+                // A `rename` can hold the lock of a stale file while it waits for this file's.
+                () = self.evictions_stall(), if request.opcode == opcode::FSYNC => {
+                    tracing::warn!("an fsync returned before a locked file's stale pages were dropped");
+                }
+            }
+        }
+    }
+
+    async fn evictions_stall(&self) {
+        loop {
+            let before = self.stale.evictions();
+            tokio::time::sleep(STALL).await;
+            if self.evicting.try_lock().is_ok() && self.stale.evictions() == before {
+                return;
+            }
+        }
     }
 
     /// The request that holds the lock must not be answered until [`Self::evicting`] is free.

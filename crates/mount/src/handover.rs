@@ -151,6 +151,7 @@ impl Mount {
             mount.doorbell.get_or_init(|| adopted);
         }
         mount.check_is_mounted(path)?;
+        tokio::spawn(mount.clone().reopen_aliases());
         Ok(mount)
     }
 

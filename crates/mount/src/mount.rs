@@ -30,6 +30,8 @@ const RESERVED_DESCRIPTORS_MAX: u64 = 4096;
 pub struct Mount {
     pub connection: Arc<Connection>,
     pub root: Root,
+    /// The directory through which visitors reach stale files.
+    pub aliases: OnceLock<Root>,
     pub site: Arc<Site>,
     pub doorbell: OnceLock<Doorbell>,
     /// Keeps visits out during a hand-over.
@@ -60,6 +62,7 @@ impl Mount {
             *mount.connection.open_files.lock() = Some(Default::default());
             mount.doorbell.get_or_init(|| doorbell).connect(&mount.connection)?;
         }
+        mount.open_aliases()?;
         Ok(mount)
     }
 
@@ -84,6 +87,7 @@ impl Mount {
         let mount = Arc::new(Self {
             connection,
             root,
+            aliases: OnceLock::new(),
             site: site.clone(),
             doorbell: OnceLock::new(),
             quiesced: Mutex::default(),
@@ -132,7 +136,7 @@ impl Drop for Mount {
 
 /// Mounts keep to the lower numbers, so that the descriptors above are left for the connections by
 /// which they save, and for removing them. A new descriptor has the lowest number that is free.
-fn check_descriptors() -> Result<()> {
+pub fn check_descriptors() -> Result<()> {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let end = limit - (limit / 4).min(RESERVED_DESCRIPTORS_MAX);
     if eventfd(0, EventfdFlags::CLOEXEC).is_ok_and(|probe| (probe.as_raw_fd() as u64) < end) {

@@ -12,8 +12,8 @@
 //!
 //! The `eviction` module has the kernel drop a stale file's pages.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 
 use parking_lot::Mutex;
@@ -25,16 +25,6 @@ use crate::abi::{InHeader, opcode};
 
 /// The kernel numbers its requests in steps of this.
 const UNIQUE_STEP: u64 = 2;
-/// After a gap, a save waits for this many files, which are the last that were written or announced.
-/// Waiting for all that a package manager has made could take minutes.
-const URGENT_FILES_MAX: usize = 256;
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Priority {
-    /// Saves wait for it.
-    Urgent,
-    Background,
-}
 
 #[derive(Default)]
 pub struct StalePages {
@@ -47,9 +37,9 @@ struct State {
     history: History,
     /// Each token is cancelled once its file is no longer stale.
     stale: BTreeMap<u64, CancellationToken>,
-    urgent: BTreeMap<u64, CancellationToken>,
-    /// The stale files that nobody has set out to evict, oldest first, for each priority.
-    queues: [VecDeque<(u64, CancellationToken)>; 2],
+    /// The stale files that nobody has set out to evict, oldest first.
+    queue: VecDeque<(u64, CancellationToken)>,
+    evictions: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -58,9 +48,8 @@ struct History {
     last_unique: Option<u64>,
     /// A `FORGET` gets its number when it is read, and so ahead of the requests that are queued.
     forgets_ahead: VecDeque<u64>,
-    /// The files that the kernel could write to without first asking anything, and the number of the
-    /// last request that showed so.
-    writable: BTreeMap<u64, Option<u64>>,
+    /// The files that the kernel could write to without first asking anything.
+    writable: BTreeSet<u64>,
     /// Where the write-back of each file's last page ended, if that was inside the page.
     cropped_at: BTreeMap<u64, u64>,
 }
@@ -69,7 +58,7 @@ struct History {
 #[derive(Default, Serialize, Deserialize)]
 pub struct FrozenStalePages {
     history: History,
-    stale: Vec<(u64, Priority)>,
+    stale: Vec<u64>,
 }
 
 impl StalePages {
@@ -77,22 +66,12 @@ impl StalePages {
     pub fn note_request(&self, request: InHeader) {
         let state = &mut *self.state.lock();
         if state.history.follows_gap(request) {
-            let mut writable = Vec::from_iter(state.history.writable.clone());
-            writable.sort_by_key(|(_, unique)| Reverse(*unique));
-            for (rank, (ino, _)) in writable.into_iter().enumerate() {
-                let is_urgent = rank < URGENT_FILES_MAX;
-                self.mark_in(
-                    state,
-                    ino,
-                    if is_urgent { Priority::Urgent } else { Priority::Background },
-                );
-            }
+            state.history.writable.clone().into_iter().for_each(|ino| self.mark_in(state, ino));
         }
     }
 
     pub fn note_writable(&self, ino: u64) {
-        let history = &mut self.state.lock().history;
-        history.writable.insert(ino, history.last_unique);
+        self.state.lock().history.writable.insert(ino);
     }
 
     /// Call it while the file is locked, before an answer with its attributes. That makes the
@@ -110,12 +89,12 @@ impl StalePages {
         let state = &mut *self.state.lock();
         if state.history.cropped_at.get(&ino).is_some_and(|end| size > *end) {
             state.history.cropped_at.remove(&ino);
-            self.mark_in(state, ino, Priority::Urgent);
+            self.mark_in(state, ino);
         }
     }
 
     pub fn mark(&self, ino: u64) {
-        self.mark_in(&mut self.state.lock(), ino, Priority::Urgent);
+        self.mark_in(&mut self.state.lock(), ino);
     }
 
     pub fn contains(&self, ino: u64) -> bool {
@@ -125,9 +104,14 @@ impl StalePages {
     pub fn unmark(&self, ino: u64) {
         let state = &mut *self.state.lock();
         if let Some(evicted) = state.stale.remove(&ino) {
-            state.urgent.remove(&ino);
+            state.evictions += 1;
             evicted.cancel();
         }
+    }
+
+    /// How often a file has stopped being stale.
+    pub fn evictions(&self) -> u64 {
+        self.state.lock().evictions
     }
 
     /// The kernel no longer knows `ino`, and so has none of its pages.
@@ -139,19 +123,19 @@ impl StalePages {
     }
 
     /// The next file to evict, and a token that is cancelled once that is done.
-    pub async fn next(&self, priority: Priority) -> (u64, CancellationToken) {
+    pub async fn next(&self) -> (u64, CancellationToken) {
         loop {
             let queued = pin!(self.queued.notified());
-            if let Some(next) = self.state.lock().queues[priority as usize].pop_front() {
+            if let Some(next) = self.state.lock().queue.pop_front() {
                 return next;
             }
             queued.await;
         }
     }
 
-    /// Waits for the urgent files that are stale at the time of the call, and for no later ones.
+    /// Waits for the files that are stale at the time of the call, and for no later ones.
     pub fn evicted(&self) -> impl Future<Output = ()> + use<> {
-        let stale = Vec::from_iter(self.state.lock().urgent.values().cloned());
+        let stale = Vec::from_iter(self.state.lock().stale.values().cloned());
         async move {
             for evicted in stale {
                 evicted.cancelled().await;
@@ -160,28 +144,19 @@ impl StalePages {
     }
 
     pub fn freeze(&self) -> FrozenStalePages {
-        let State { history, stale, urgent, .. } = &*self.state.lock();
-        let priority =
-            |ino| if urgent.contains_key(ino) { Priority::Urgent } else { Priority::Background };
-        let stale = stale.keys().map(|ino| (*ino, priority(ino))).collect();
-        FrozenStalePages { history: history.clone(), stale }
+        let State { history, stale, .. } = &*self.state.lock();
+        FrozenStalePages { history: history.clone(), stale: stale.keys().copied().collect() }
     }
 
     pub fn inherit(&self, FrozenStalePages { history, stale }: FrozenStalePages) {
         let state = &mut *self.state.lock();
         state.history = history;
-        stale.into_iter().for_each(|(ino, priority)| self.mark_in(state, ino, priority));
+        stale.into_iter().for_each(|ino| self.mark_in(state, ino));
     }
 
-    fn mark_in(&self, state: &mut State, ino: u64, priority: Priority) {
-        let was_stale = state.stale.contains_key(&ino);
-        let evicted = state.stale.entry(ino).or_default();
-        let is_queued = match priority {
-            Priority::Urgent => state.urgent.insert(ino, evicted.clone()).is_some(),
-            Priority::Background => was_stale,
-        };
-        if !is_queued {
-            state.queues[priority as usize].push_back((ino, evicted.clone()));
+    fn mark_in(&self, state: &mut State, ino: u64) {
+        if let Entry::Vacant(entry) = state.stale.entry(ino) {
+            state.queue.push_back((ino, entry.insert(CancellationToken::new()).clone()));
             self.queued.notify_waiters();
         }
     }
@@ -224,21 +199,21 @@ mod tests {
     }
 
     #[test]
-    fn a_save_waits_only_for_the_files_that_were_written_last() {
-        let (stale, files) = (StalePages::default(), 2 * URGENT_FILES_MAX as u64);
+    fn a_save_waits_for_every_file_that_was_stale_and_for_no_later_one() {
+        let (stale, files) = (StalePages::default(), 1000);
         let request = |unique| InHeader { opcode: opcode::WRITE, unique, ..Default::default() };
         for ino in 0..files {
             stale.note_request(request(ino * UNIQUE_STEP));
             stale.note_writable(ino);
         }
         stale.note_request(request((files + 1) * UNIQUE_STEP));
-        (files / 2..files - 1).for_each(|ino| stale.unmark(ino));
-        assert!(stale.evicted().now_or_never().is_none());
-        stale.unmark(files - 1);
-        assert!(stale.evicted().now_or_never().is_some());
-        assert_eq!(stale.next(Priority::Background).now_or_never().unwrap().0, files / 2 - 1);
-
-        stale.mark(0);
+        let mut evicted = pin!(stale.evicted());
+        stale.mark(files);
+        for ino in (0..files).rev() {
+            assert!(stale.contains(ino) && evicted.as_mut().now_or_never().is_none());
+            stale.unmark(ino);
+        }
+        assert!(evicted.now_or_never().is_some());
         assert!(stale.evicted().now_or_never().is_none());
     }
 

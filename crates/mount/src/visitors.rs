@@ -109,7 +109,7 @@ fn leave_descriptors_behind() -> io::Result<()> {
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// The root directory of a mount, or its loop device, held open by the visitors.
+/// A directory of a mount, or its loop device, held open by the visitors.
 ///
 /// It is the mount's last reference, so the work of emptying the kernel's caches falls to the
 /// reaper, and not to whoever unmounts.
@@ -127,6 +127,15 @@ impl Root {
     ) -> io::Result<T> {
         let fd = self.fd.clone().expect("open until dropped");
         self.visitors.run(move || visit(fd.as_fd()))
+    }
+
+    /// Keeps the descriptor that `open` makes from this one. Blocks.
+    pub fn hold(
+        &self,
+        open: impl FnOnce(BorrowedFd<'_>) -> io::Result<OwnedFd> + Send + 'static,
+    ) -> io::Result<Self> {
+        let fd = self.fd.clone().expect("open until dropped");
+        Ok(self.visitors.hold(move || Ok(((), open(fd.as_fd())?)))?.1)
     }
 
     pub fn start_visit(&self, visit: impl FnOnce(BorrowedFd<'_>) + Send + 'static) {

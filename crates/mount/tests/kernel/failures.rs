@@ -11,7 +11,7 @@ use forklog_mount::clear_dead_mounts;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::rig::{Rig, is_kernel_older_than, wait_until};
+use crate::rig::{Rig, is_kernel_older_than, me, wait_until};
 
 /// Starts a script that handles `SIGUSR1`, and waits until it is blocked on the store.
 fn blocked_reader(rig: &Rig, path: &std::path::Path) -> Child {
@@ -116,6 +116,24 @@ fn clearing_removes_mounts_and_nothing_else() {
     clear_dead_mounts(rig.dir.path()).unwrap();
     let names = fs::read_dir(rig.dir.path()).unwrap().map(|entry| entry.unwrap().file_name());
     assert_eq!(names.collect::<Vec<_>>(), ["notes"]);
+}
+
+#[test]
+fn clearing_frees_the_programs_of_a_mount_whose_device_is_open_and_unanswered() {
+    let rig = large_rig();
+    let session = rig.mount_base();
+    let mut reader = blocked_reader(&rig, &session.path.join("30/3000"));
+    rig.runtime.block_on(session.mounted.freeze()).unwrap();
+    let has_controls = fs::read_dir("/sys/fs/fuse/connections").is_ok_and(|it| it.count() > 0);
+    clear_dead_mounts(rig.dir.path()).unwrap();
+    assert_eq!(fs::read_dir(rig.dir.path()).unwrap().count(), 0);
+    // An ordinary user has no other way to abort a mount.
+    if me().uid == 0 || has_controls {
+        wait_until("it ends", || reader.try_wait().unwrap().is_some());
+    }
+    rig.runtime.block_on(async { session.mounted.thaw() });
+    drop(session);
+    assert!(!reader.wait().unwrap().success());
 }
 
 #[test]

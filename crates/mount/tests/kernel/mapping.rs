@@ -76,6 +76,11 @@ impl Program {
         kill_process(self.process, Signal::KILL).unwrap();
     }
 
+    pub fn is_blocked_in(&self, call: libc::c_long) -> bool {
+        let state = std::fs::read_to_string(format!("/proc/{}/syscall", self.process.as_raw_pid()));
+        state.unwrap().starts_with(&format!("{call} "))
+    }
+
     /// Whether it has left its last system call, and given up its memory.
     pub fn is_exiting(&self) -> bool {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.as_raw_pid()));

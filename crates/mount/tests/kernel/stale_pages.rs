@@ -5,13 +5,19 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{AtFlags, CWD, FallocateFlags, RenameFlags, fallocate, renameat_with, unlinkat};
 
 use crate::mapping::{Mapping, PAGE, Program, shared};
 use crate::rig::{Rig, Session, open, wait_until};
 
 /// Kills a program whose write is in the kernel's page, and not yet read by the host.
-fn kill_a_write(rig: &Rig, session: &Session<'_>, path: &Path, mapping: &Mapping) {
+fn kill_a_write(
+    rig: &Rig,
+    session: &Session<'_>,
+    path: &Path,
+    mapping: &Mapping,
+    meanwhile: impl FnOnce(),
+) {
     let go: &std::sync::atomic::AtomicU64 = shared();
     let writer = Program::start(|ready| {
         let file = open(path, 0);
@@ -21,6 +27,7 @@ fn kill_a_write(rig: &Rig, session: &Session<'_>, path: &Path, mapping: &Mapping
         file.write_all_at(b"doomed", 0).unwrap();
     });
     mapping.load(0..6);
+    meanwhile();
     rig.runtime.block_on(session.mounted.freeze()).unwrap();
     go.store(1, SeqCst);
     wait_until("the page has the bytes", || mapping.load(0..6) == b"doomed");
@@ -38,10 +45,88 @@ fn a_killed_write_does_not_show_after_any_kind_of_save() {
     let fsync = |name| Program::run(|| open(&session.path.join(name), 0).sync_all().unwrap());
     let saves: [&dyn Fn(); 3] = [&|| fsync("file"), &|| fsync("other"), &|| drop(session.save())];
     for save in saves.repeat(2) {
-        kill_a_write(&rig, &session, &path, &mapping);
+        kill_a_write(&rig, &session, &path, &mapping, || ());
         save();
         assert_eq!(mapping.load(0..6), b"------");
         assert_eq!(fs::read(&path).unwrap(), session.saved_file("file").unwrap());
+    }
+}
+
+fn write_many_files(session: &Session<'_>) {
+    Program::run(|| {
+        (0..300).for_each(|it| fs::write(session.path.join(it.to_string()), "new").unwrap())
+    });
+}
+
+#[test]
+fn a_killed_write_does_not_show_however_many_files_were_written_since() {
+    let rig = Rig::new(&[]);
+    let session = rig.mount_base();
+    // It has the last inode, and the oldest write.
+    write_many_files(&session);
+    let path = session.path.join("file");
+    Program::run(|| fs::write(&path, [b'-'; PAGE]).unwrap());
+    let mapping = Mapping::new(&path);
+    let fsync_root = || Program::run(|| File::open(&session.path).unwrap().sync_all().unwrap());
+    let saves: [&dyn Fn(); 2] = [&fsync_root, &|| drop(session.save())];
+    for save in saves {
+        kill_a_write(&rig, &session, &path, &mapping, || write_many_files(&session));
+        save();
+        assert_eq!(mapping.load(0..6), b"------");
+    }
+}
+
+/// Runs `call` in a program that reports 2 once it has returned.
+fn block_in(number: libc::c_long, call: impl FnOnce()) -> Program {
+    let program = Program::start(|report| {
+        report.store(1, SeqCst);
+        call();
+        report.store(2, SeqCst);
+    });
+    wait_until("it waits in the kernel", || program.is_blocked_in(number));
+    program
+}
+
+#[test]
+fn an_fsync_that_waits_for_stale_files_does_not_deadlock_with_the_removal_of_its_file() {
+    let rig = Rig::new(&[("file", &[b'-'; PAGE]), ("other", b"")]);
+    let session = rig.mount_base();
+    let [path, other] = ["file", "other"].map(|name| session.path.join(name));
+    let mapping = Mapping::new(&path);
+    let mut calls = Vec::new();
+    kill_a_write(&rig, &session, &path, &mapping, || {
+        rig.packs.down.store(true, SeqCst);
+        Program::run(|| fs::write(&other, vec![1; 1 << 20]).unwrap());
+        calls.push(block_in(libc::SYS_fsync, || open(&other, 0).sync_all().unwrap()));
+        // This takes the lock of the root, and then waits for that of the file.
+        calls.push(block_in(libc::SYS_unlinkat, || {
+            unlinkat(CWD, &other, AtFlags::empty()).unwrap()
+        }));
+    });
+    rig.packs.down.store(false, SeqCst);
+    wait_until("both calls return", || calls.iter().all(|call| call.report() == 2));
+}
+
+#[test]
+fn an_fsync_does_not_deadlock_with_a_rename_that_has_locked_a_stale_file() {
+    let rig = Rig::new(&[("file", &[b'-'; PAGE]), ("a", b""), ("b", b"")]);
+    let session = rig.mount_base();
+    let [path, a, b] = ["file", "a", "b"].map(|name| session.path.join(name));
+    let mapping = Mapping::new(&path);
+    // The kernel locks the two files in the order of their addresses, so each gets a turn at `a`.
+    for round in 1..=2 {
+        let mut calls = Vec::new();
+        Program::run(|| [&a, &b].into_iter().for_each(|it| fs::write(it, "old").unwrap()));
+        kill_a_write(&rig, &session, &path, &mapping, || {
+            rig.packs.down.store(true, SeqCst);
+            Program::run(|| fs::write(&a, vec![round; 1 << 20]).unwrap());
+            calls.push(block_in(libc::SYS_fsync, || open(&a, 0).sync_all().unwrap()));
+            let exchange = || renameat_with(CWD, &a, CWD, &b, RenameFlags::EXCHANGE).unwrap();
+            calls.push(block_in(libc::SYS_renameat2, exchange));
+        });
+        rig.packs.down.store(false, SeqCst);
+        wait_until("both calls return", || calls.iter().all(|call| call.report() == 2));
+        session.save();
     }
 }
 
@@ -57,7 +142,7 @@ fn dropping_the_pages_of_a_file_changes_nothing_else_and_lets_it_go() {
     let attributes = || fs::metadata(&tool).map(|it| (it.mode(), it.ctime(), it.ctime_nsec()));
     let before = attributes().unwrap();
 
-    kill_a_write(&rig, &session, &path, &mapping);
+    kill_a_write(&rig, &session, &path, &mapping, || ());
     session.save();
     assert_eq!(attributes().unwrap(), before);
     assert_eq!(fs::read_dir(&session.path).unwrap().count(), 2);
