@@ -6,8 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::flow::{Backoff, Pace};
 use forklog_core::{Condition, Env, Error, PutOutcome, Result, Version};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::fencing::{
     Head, Machine, Nonce, Reply, Request, Slot, TakenOver, Takeover, Write, Written,
@@ -15,17 +17,19 @@ use crate::fencing::{
 use crate::format::{self, Edit, SlotBody};
 use crate::reading::{Objects, Tail};
 
-/// Two copies of a write that are both this many times overdue are read back and sent again.
-const ABANDON_AFTER: u32 = 6;
-/// Each time in a row that this happens, the time for sending the bytes doubles, up to this often.
-/// Otherwise copies of a large slot would pile up on a slow link, and slow it further.
-const DOUBLINGS_MAX: u32 = 10;
+/// A write that is this many times overdue is read back and sent again.
+const READ_BACK_AFTER: u32 = 6;
+/// That time doubles with each copy that is still on its way, up to this often. Otherwise copies
+/// would pile up on a slow link, and slow it further.
+const DOUBLINGS_MAX: usize = 10;
+
+/// The copies of one write that the store has yet to answer. All carry the same bytes and condition.
+type Copies = FuturesUnordered<JoinHandle<Result<PutOutcome>>>;
 
 #[derive(Clone)]
 pub struct Driver {
     objects: Objects,
     pace: Arc<Pace>,
-    doublings: u32,
     /// The head as last read or stored, with the version that swapping it needs.
     head: Option<(Head, Version)>,
     /// Only during the takeover.
@@ -46,14 +50,8 @@ impl Driver {
     #[tracing::instrument(name = "takeover", skip_all, fields(shard = objects.shard.0))]
     pub async fn take_over(objects: Objects, env: &Env) -> Result<(Self, Replayed)> {
         let like_s3 = Arc::new(Pace::new(Duration::from_millis(35), 80e6));
-        let mut driver = Self {
-            objects,
-            pace: like_s3,
-            doublings: 0,
-            head: None,
-            tail: None,
-            outgoing: Bytes::new(),
-        };
+        let mut driver =
+            Self { objects, pace: like_s3, head: None, tail: None, outgoing: Bytes::new() };
         loop {
             let nonce = u128::from(env.random()) << 64 | u128::from(env.random());
             driver.tail = Some(Tail::default());
@@ -90,13 +88,17 @@ impl Driver {
 
     async fn run<M: Machine>(&mut self, mut machine: M) -> Result<M::Outcome> {
         let (mut last_unclear, mut backoff) = (None, Backoff::default());
+        let mut copies = Copies::new();
         loop {
             let request = machine.request();
             if last_unclear == Some(request) {
                 // A store that refuses writes but serves reads must not be hammered.
                 sleep(backoff.next_pause(None)).await;
+            } else if !matches!(request, Request::GetHead | Request::GetSlot(_)) {
+                // The answer to another write says nothing of this one.
+                copies.clear();
             }
-            let reply = self.carry_out(request).await?;
+            let reply = self.carry_out(request, &mut copies).await?;
             if reply == Reply::Unclear {
                 last_unclear = Some(request);
             }
@@ -106,7 +108,7 @@ impl Driver {
         }
     }
 
-    async fn carry_out(&mut self, request: Request) -> Result<Reply> {
+    async fn carry_out(&mut self, request: Request, copies: &mut Copies) -> Result<Reply> {
         let shard = self.objects.shard;
         let is_stored = match request {
             Request::GetHead => {
@@ -124,15 +126,18 @@ impl Driver {
                 assert_eq!(from, self.known_head(), "a swap starts from the head last seen");
                 let version = self.head.as_ref().map(|(_, version)| version.clone());
                 let condition = version.map_or(Condition::Absent, Condition::Matches);
-                let stored = self.put(format::head_key(shard), format::HEAD.seal(&to), condition);
-                stored.await.map(|version| self.head = Some((to, version))).is_some()
+                let (key, bytes) = (format::head_key(shard), format::HEAD.seal(&to));
+                let stored = self.put(key, bytes, condition, copies).await;
+                stored.map(|version| self.head = Some((to, version))).is_some()
             }
             Request::PutSlot(slot, stamp) => {
                 let bytes = match stamp.is_fence {
                     true => SlotBody::new(slot, stamp.nonce, None).encode(),
                     false => self.outgoing.clone(),
                 };
-                self.put(format::slot_key(shard, slot), bytes, Condition::Absent).await.is_some()
+                self.put(format::slot_key(shard, slot), bytes, Condition::Absent, copies)
+                    .await
+                    .is_some()
             }
             // Nothing waits for it. If it is lost, the next lost race sends another.
             Request::Challenge(rival) => {
@@ -152,25 +157,37 @@ impl Driver {
     }
 
     /// Sends the same bytes again if the first copy is late. `None` is an unclear outcome.
-    async fn put(&mut self, key: String, bytes: Bytes, condition: Condition) -> Option<Version> {
-        let overdue = self.pace.overdue_after((bytes.len() as u64) << self.doublings);
+    ///
+    /// `copies` outlasts a read-back, because on a slow link the oldest copy is the first to arrive.
+    async fn put(
+        &self,
+        key: String,
+        bytes: Bytes,
+        condition: Condition,
+        copies: &mut Copies,
+    ) -> Option<Version> {
+        let overdue = self.pace.overdue_after(bytes.len() as u64);
         let send = || self.send(key.clone(), bytes.clone(), condition.clone());
-        let second = async {
-            sleep(overdue).await;
-            send().await
-        };
-        let outcome = tokio::select! {
-            biased;
-            outcome = send() => outcome,
-            outcome = second => outcome,
-            () = sleep(overdue * ABANDON_AFTER) => {
-                self.doublings = DOUBLINGS_MAX.min(self.doublings + 1);
-                return None;
+        // A copy may have been stored during the read-back. One that failed is about to be replaced.
+        while let Some(Some(outcome)) = copies.next().now_or_never() {
+            if let Ok(Ok(PutOutcome::Stored(version))) = outcome {
+                return Some(version);
+            }
+        }
+        let doublings = copies.len().saturating_sub(1).min(DOUBLINGS_MAX);
+        let deadline = Instant::now() + overdue * (READ_BACK_AFTER << doublings);
+        copies.push(send());
+        let outcome = match timeout(overdue, copies.next()).await {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                if copies.len() == 1 {
+                    copies.push(send());
+                }
+                timeout_at(deadline, copies.next()).await.ok()?
             }
         };
-        self.doublings = 0;
         match outcome {
-            Ok(Ok(PutOutcome::Stored(version))) => Some(version),
+            Some(Ok(Ok(PutOutcome::Stored(version)))) => Some(version),
             outcome => {
                 tracing::debug!(key, ?outcome, "a write is unclear");
                 None

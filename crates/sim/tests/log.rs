@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_core::{ErrorKind, Result, ShardId};
 use forklog_log::{Backend, Shard};
-use forklog_sim::world::{Life, Process, World};
+use forklog_sim::world::{Life, Link, Process, World};
 use futures::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -113,6 +113,24 @@ fn overload_is_refused_at_once_and_passes() {
             refusals.iter().all(|refusal| *refusal == (ErrorKind::Unavailable, Duration::ZERO))
         );
         write(&shard, 0, 60_000).await.unwrap();
+    });
+}
+
+#[test]
+fn copies_of_a_slot_do_not_pile_up_on_a_slow_link() {
+    World::run(0, async |world| {
+        let shard = lead(&Process::new(&world, "a")).await;
+        sleep(SECOND).await;
+        world.store_weather.lock().link = Some(Link::new(2e5));
+        let (before, started) = (world.store_counts.lock().writes, Instant::now());
+        let mut txn = shard.begin(0).await.unwrap();
+        txn.put(&b"noise"[..], Vec::from_iter((0..60_000).map(|_| world.below(256) as u8)));
+        txn.commit().await.unwrap();
+        let took = started.elapsed();
+        sleep(10 * SECOND).await;
+        let copies = world.store_counts.lock().writes - before;
+        // One copy alone takes 0.3 s.
+        assert!(copies <= 3 && took < SECOND, "{copies} copies in {took:?}");
     });
 }
 
