@@ -35,7 +35,8 @@ pub struct Limiter {
 struct State {
     limit: Limit,
     queue: Queue,
-    /// When a transfer last started or ended, or the limit was last credited with a rest.
+    /// When the link last became busy or idle, a transfer last ended with some bytes moved, or the
+    /// limit was last credited with a rest.
     last_active: Instant,
     last_quick_success: Option<Instant>,
     /// The latest error and the time of the first, if nothing has succeeded since.
@@ -225,7 +226,11 @@ impl Permit<'_> {
                 } else {
                     state.stats.slow += 1;
                 }
-                (state.failing, state.last_active) = (None, now);
+                state.failing = None;
+                // An empty answer, as for a block past a pack's end, is quick even on a full link.
+                if bytes > 0 {
+                    state.last_active = now;
+                }
                 limiter.pace.record(bytes, took);
                 limiter.budget.succeeded();
             }

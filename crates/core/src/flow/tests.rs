@@ -153,6 +153,18 @@ async fn a_lost_request_is_hedged_but_a_silent_store_is_not() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_empty_answer_is_no_sign_of_room_on_a_full_link() {
+    let (node, waited) = (Node::new(16, 2e5), Interest::new(Priority::Waited));
+    let has_room_after_empty_answer = async {
+        sleep(SECOND).await;
+        node.limiter.run(block(1, &waited), |()| 0, async || Ok(())).await.unwrap();
+        node.limiter.has_room(BLOCK)
+    };
+    let (_, has_room) = tokio::join!(node.read(4), has_room_after_empty_answer);
+    assert!(!has_room);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_transfer_that_makes_progress_is_neither_hedged_nor_timed_out() {
     let (link, attempts) = (Bandwidth::new(1e5), Cell::new(0));
     let slow = || async {
