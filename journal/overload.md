@@ -179,7 +179,35 @@ Two runs at commit `e558940`, side by side on a busy 32-core machine:
 
 The last phase takes some 7 s, and its first second goes to a first wave that is mostly refused.
 
+## What 700 more seeds found
+
+At commit `78371af`, three of the 700 overloads among seeds 1,000 to 3,999 and 10,000 to 13,999 failed.
+
+**The log's own small collapse (11490 and 11590).** A 17 KB slot shared a narrow link with the hosts'
+uploads. The driver sent two copies, gave up on them after six times the overdue time, read the slot
+back, and sent two more. The old copies ran on, but nobody listened to them. So the first was stored
+and ignored, and the commit waited for a later one to arrive, be refused, and be read back. A guard
+against this doubled the time allowed for the slot's bytes, which for 17 KB was 0.2 ms of 35.
+
+Now the success of any copy counts. The bytes and the condition are the same, so that is a slow PUT
+as the model already has it. After a read-back one copy is added and not two, and the whole wait
+doubles with each that is unanswered. A 60 KB slot at 200 KB/s took four copies and 1.3 s, and now
+takes at most three and under a second. Dropping the read-back and only spacing the copies out would
+be simpler. It was not built, because after an outage it is the read that notices the store is back.
+
+**Empty answers (2700).** One of two hosts had the narrow link. Two of its guesses lay past the end of
+a pack, and were answered at once with no bytes. That made its link look as if it were moving, so it
+passed over its peer for four blocks and asked the store, through the same full link. Empty answers
+no longer count, and those four reads are gone.
+
+With both changes all 700 pass, and each change has a test that fails without it.
+
 ## What still falls short
+
+In seed 2700 the store still sends about 1.44 times the distinct bytes, by a count of its reads. The
+healthy host avoids the narrow one and fetches that host's blocks too, which is right for its own
+readers. With two hosts that is half of the blocks on average, so the bound of 1.5 has no margin
+when the narrow host is avoided early and owns more than half.
 
 A limit cannot go below one transfer. When hundreds of hosts want more requests than the store
 allows even so, only their pauses hold them back. In the model, 240 hosts on 500 requests a second
