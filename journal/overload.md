@@ -209,6 +209,13 @@ healthy host avoids the narrow one and fetches that host's blocks too, which is 
 readers. With two hosts that is half of the blocks on average, so the bound of 1.5 has no margin
 when the narrow host is avoided early and owns more than half.
 
+Of 1,000 further overloads, seed 39510 fails at `081ba1f`, as it did before those changes: the store
+sends 1.9 times the distinct bytes. The narrow host registered 9 ms before the other, and so knew of
+no peer until its next heartbeat, 2 s later. The storm began in between, and it took every block for
+its own. A fetch chooses its source once, so those that then queued for minutes still went to the
+store. Choosing again when the list of hosts changes, or telling hosts of a newcomer sooner, should
+mend it. Neither was built.
+
 A limit cannot go below one transfer. When hundreds of hosts want more requests than the store
 allows even so, only their pauses hold them back. In the model, 240 hosts on 500 requests a second
 used 99% of them, but a small read of an unlucky host took 4 to 10 s. Pacing below one transfer a round
