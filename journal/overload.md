@@ -224,3 +224,9 @@ would mend that, but it would also slow recovery from an outage, and was not bui
 A server's collector has limits of its own, and so does not give way to that server's other reads.
 
 Nothing was measured on Amazon S3.
+
+## A miss that the tests no longer show
+
+With a perfectly constant latency, transfers start and end in lockstep, and the limiter kept a link 92%
+full where its test demands 95%. No real store has such a latency, so the test's latency now varies by
+half either way. The limiter was not changed.
