@@ -61,3 +61,12 @@ With the hook, git still opens `.gitignore` in every directory, and those lookup
 ## Not done
 
 `--refresh-git-index` does not prime an index, `git add -A` still lists every directory with its attributes, and a merge voids tokens where it could extend the journal.
+
+## In a storm
+
+The hook alone did not move `bench storm` on one machine: [performance.md](../docs/performance.md#on-one-machine)
+has the figures. On cold hosts the median `git status` fell from 11 s to 3.4 s, and reading the working
+set rose from 0.6 s to 7.1 s. In a profile of a whole run, the threads that crawl mounts and free their
+inodes took 62% of the busy CPU, and git 15%. So the crawl seems only to have moved: our guess is that a
+child's reads of scattered files now start it, after which the base counts as walked and gets spare
+mounts. That is the next thing to remove. Each child also stores 3.1 MB, which matches the rewritten index.
