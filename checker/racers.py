@@ -98,10 +98,12 @@ class Race:
             return {name: os.open(f"{self._path}/{name}", os.O_RDWR | flags) for name in FILES}
 
         self._files, self._direct, self._appending = map(opened, (0, os.O_DIRECT, os.O_APPEND))
+        self._names = os.open(f"{self._path}/{NAMES}", os.O_RDONLY)
+
+    def _map(self) -> None:
         os.ftruncate(self._files[EDGE], SIZE)
         self._mapped = {name: memoryview(mmap.mmap(self._files[name], 0)) for name in FILES}
         os.ftruncate(self._files[EDGE], 0)
-        self._names = os.open(f"{self._path}/{NAMES}", os.O_RDONLY)
 
     def _page(self) -> int:
         return int((time.monotonic() - self._began) / self._seconds * PAGES)
@@ -252,6 +254,7 @@ class Race:
         try:
             self._open()
             doing = "race"
+            self._map()
             self._race(seconds)
             doing = "fsync"
             self._save()
