@@ -19,7 +19,7 @@ const NAME_BYTES_MAX: usize = 255;
 
 /// Whether a host or machine of any of these names has ever been heard from.
 #[derive(Serialize, Deserialize)]
-pub struct WasHeard(pub Vec<Name>);
+struct WasHeard(Vec<Name>);
 call!(WasHeard => bool, "server/was-heard", Binary, Admin);
 
 pub fn register(routes: &mut Routes) {
@@ -108,6 +108,11 @@ async fn record_names(led: &Led, names: [Name; 2]) -> Result<()> {
         txn.set(name, &Heard);
     }
     txn.commit().await
+}
+
+/// False only if no host or machine of these names has ever been heard from, by any server.
+pub async fn may_exist(node: &Node, names: Vec<Name>) -> bool {
+    node.call(BASES_SHARD, &WasHeard(names)).await != Ok(false)
 }
 
 async fn was_heard(led: Arc<Led>, WasHeard(names): WasHeard) -> Result<bool> {

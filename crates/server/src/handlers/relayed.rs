@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use forklog_core::Result;
+use forklog_core::{Error, Result};
+use forklog_ledger::hosts::Name;
 use forklog_ledger::sessions;
 use forklog_protocol::api::{DrainHost, Draining, ShowUnsaved, Unsaved};
 use forklog_protocol::node::{Drain, HostStatus};
 
+use super::heartbeats::may_exist;
 use crate::{Led, Node, Routes};
 
 pub fn register(routes: &mut Routes) {
@@ -14,7 +16,14 @@ pub fn register(routes: &mut Routes) {
 }
 
 async fn drain(node: Arc<Node>, DrainHost { host, draining }: DrainHost) -> Result<Draining> {
-    let address = node.hosts.address_of(&host)?;
+    let address = match node.hosts.address_of(&host) {
+        Ok(address) => address,
+        // A server that has not joined the cluster yet hears of no host.
+        Err(_) if may_exist(&node, vec![Name::Host(host.clone())]).await => {
+            return Err(Error::unavailable(format!("host {host} is out of reach")));
+        }
+        Err(error) => return Err(error),
+    };
     let report = node.net.call(&address, &Drain { draining }).await?;
     let leases = report.mounts.iter().map(|mount| mount.lease).collect();
     Ok(Draining { host, draining: report.draining, leases })

@@ -16,11 +16,11 @@ use forklog_ledger::keys::Keyed;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, families, leases, uploads};
 use forklog_log::Txn;
-use forklog_protocol::api::{BASES_SHARD, Fsync, Owner, Point};
+use forklog_protocol::api::{Fsync, Owner, Point};
 use forklog_protocol::node::{BaseHint, Files, HostRun};
 use forklog_protocol::{Address, Attempt};
 
-use super::heartbeats::WasHeard;
+use super::heartbeats::may_exist;
 use crate::Led;
 use crate::memory::{Need, Wanted};
 use placement::{Audience, Moving, Place, Placement};
@@ -57,7 +57,7 @@ impl<'a> Request<'a> {
         fsync: Fsync,
     ) -> Self {
         let are_away = match led.node.hosts.strangers(wanted) {
-            Some(names) => led.node.call(BASES_SHARD, &WasHeard(names)).await != Ok(false),
+            Some(names) => may_exist(&led.node, names).await,
             None => false,
         };
         Self { led, keyed, attempt, wanted, owner, fsync, are_away }
