@@ -44,8 +44,7 @@ _EDITS = (
 )
 _STATUS = "status --porcelain=v2 --untracked-files=normal"
 _UNAIDED = "--no-optional-locks -c core.fsmonitor=false -c core.untrackedCache=false"
-_WHERE = """pwd -P; getfattr --only-values -n user.forklog.lease .; echo; echo $FORKLOG_LEASE
-git config core.fsmonitor >/dev/null && echo hooked"""
+_WHERE = """pwd -P; getfattr --only-values -n user.forklog.lease .; echo; echo $FORKLOG_LEASE"""
 _GIT = {
     "GIT_CONFIG_GLOBAL": os.devnull,
     **{f"GIT_{who}_NAME": "checker" for who in ("AUTHOR", "COMMITTER")},
@@ -91,7 +90,7 @@ class Commands:
         holder = self._sessions.mount(session, "--takeover")
         lease = holder.lease
         seen = {"where": self._enter(holder, _WHERE)}
-        expected = {"where": ["0", "/workspace", lease, lease, "hooked"]}
+        expected = {"where": ["0", "/workspace", lease, lease]}
         comparisons = [Compared(OWN_WORKSPACE, lease, expected, seen), self._status(holder, [])]
         for _ in range(2):
             comparisons.append(self._status(holder, self._edit(holder)))

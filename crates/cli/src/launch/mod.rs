@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use forklog_client::{LEASE_VARIABLE, WORKSPACE_VARIABLE};
 use forklog_core::{Error, LeaseId, Result};
-use forklog_mount::{Located, git_setting};
+use forklog_mount::Located;
 use futures::future::OptionFuture;
 use rustix::process::{Pid, Signal, getpgrp, kill_process, set_parent_process_death_signal};
 use rustix::termios::tcgetpgrp;
@@ -25,7 +25,6 @@ use crate::signals::Signals;
 /// How long the command may take to stop. Schedulers commonly kill 10 s or more after SIGTERM,
 /// and the pause has to fit in as well.
 const GRACE: Duration = Duration::from_secs(5);
-const GIT_SETTINGS: &str = "GIT_CONFIG_COUNT";
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct ViewFlags {
@@ -51,14 +50,13 @@ pub struct Launcher {
     mount: Located,
     /// `None` if the command runs in place.
     fixed_path: Option<PathBuf>,
-    hooks_git: bool,
 }
 
 impl Launcher {
     pub async fn new(
         lease: LeaseId,
         mount: Located,
-        ViewFlags { in_place, no_git_hook }: ViewFlags,
+        ViewFlags { in_place, .. }: ViewFlags,
         cx: &Context,
     ) -> Result<Self> {
         if in_place && !mount.is_visible() {
@@ -66,19 +64,13 @@ impl Launcher {
                 .with_hint("leave out --in-place, or give it to the outer command too"));
         }
         if in_place {
-            // Git's untracked cache would record the lease's path, and be of no use to a fork.
-            return Ok(Self { lease, mount, fixed_path: None, hooks_git: false });
+            return Ok(Self { lease, mount, fixed_path: None });
         }
         let ask = tokio::task::spawn_blocking(move || (mount.fixed_path(), mount));
         let Ok(Ok((fixed_path, mount))) = tokio::time::timeout(cx.timeout, ask).await else {
             return Err(Error::unavailable(format!("the mount of {lease} does not answer")));
         };
-        Ok(Self {
-            lease,
-            mount,
-            fixed_path: Some(fixed_path?.to_string().into()),
-            hooks_git: !no_git_hook,
-        })
+        Ok(Self { lease, mount, fixed_path: Some(fixed_path?.to_string().into()) })
     }
 
     /// `cwd`, `env` and `mounts`, as in an OCI runtime's `config.json`.
@@ -89,7 +81,7 @@ impl Launcher {
         };
         let (source, cwd) = (text(&self.mount.path)?, text(self.cwd())?);
         let pair = |(name, value): (String, OsString)| format!("{name}={}", value.display());
-        let env: Vec<_> = self.variables(0).into_iter().map(pair).collect();
+        let env: Vec<_> = self.variables().into_iter().map(pair).collect();
         let options = ["bind", "private", "nosuid", "nodev"];
         let mount =
             json!({ "destination": cwd, "type": "bind", "source": source, "options": options });
@@ -108,8 +100,7 @@ impl Launcher {
             return Ok(exit_of_signal(signal.as_raw()));
         }
         let mut command = Command::new(&words[0]);
-        let git_settings = std::env::var(GIT_SETTINGS).ok().and_then(|count| count.parse().ok());
-        command.args(&words[1..]).envs(self.variables(git_settings.unwrap_or(0)));
+        command.args(&words[1..]).envs(self.variables());
         if cx.json {
             command.stdout(Stdio::from(io::stderr()));
         }
@@ -127,23 +118,14 @@ impl Launcher {
         self.fixed_path.as_ref().unwrap_or(&self.mount.path)
     }
 
-    /// The environment already has `git_settings` numbered settings for git, which are kept.
-    fn variables(&self, git_settings: u32) -> Vec<(String, OsString)> {
+    fn variables(&self) -> Vec<(String, OsString)> {
         let variables = [
             ("PWD", self.cwd().into()),
             (WORKSPACE_VARIABLE, self.cwd().into()),
             (LEASE_VARIABLE, self.lease.to_string().into()),
             ("FORKLOG_SESSION", self.lease.session.to_string().into()),
         ];
-        let mut variables = Vec::from(variables.map(|(name, value)| (name.to_owned(), value)));
-        if let Some((name, value)) = git_setting(self.cwd()).filter(|_| self.hooks_git) {
-            variables.extend([
-                (GIT_SETTINGS.to_owned(), git_settings.saturating_add(1).to_string().into()),
-                (format!("GIT_CONFIG_KEY_{git_settings}"), name.into()),
-                (format!("GIT_CONFIG_VALUE_{git_settings}"), value.into()),
-            ]);
-        }
-        variables
+        Vec::from(variables.map(|(name, value)| (name.to_owned(), value)))
     }
 
     /// The outer error is forklog's own, and the inner one the program's failure to start.
