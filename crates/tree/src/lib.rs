@@ -24,7 +24,7 @@ mod writer;
 pub use chunks::Chunks;
 pub use disk::{
     ArchiveOptions, ArchivePlan, ExportOptions, Exported, GitOwner, ImportOptions, OnProgress,
-    Progress, Quoted, export, import, import_archive, walk_git_index,
+    Progress, Quoted, export, import, import_archive,
 };
 pub use files::*;
 pub use fixed_path::{FixedPath, WORKSPACE_INO};

@@ -5,7 +5,6 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use forklog_core::{Result, compute};
-use forklog_tree::walk_git_index;
 use gix_index::entry::{Flags, Stat};
 use gix_index::hash::Kind as HashKind;
 use gix_index::{Entry, State, decode, write};
@@ -210,12 +209,10 @@ async fn read_state(files: &Files, file: &File) -> Result<Option<Index>> {
 
 /// Leaves out the optional extensions, and checks the size of the paths. An agent wrote the file,
 /// and the library would recurse as deep as its caches nest and expand its paths without bound.
-fn without_caches(bytes: &[u8], hash: HashKind) -> Option<Vec<u8>> {
-    let (body, checksum) = bytes.split_at_checked(bytes.len().checked_sub(hash.len_in_bytes())?)?;
-    let extensions = walk_git_index(body, checksum.len(), INDEX_BYTES_MAX, |_, _| {})?;
-    let entries = &body[..body.len() - extensions.iter().map(|it| it.len()).sum::<usize>()];
-    let needed = extensions.into_iter().filter(|extension| !extension[0].is_ascii_uppercase());
-    Some(Vec::from_iter([entries].into_iter().chain(needed).chain([checksum])).concat())
+fn without_caches(bytes: &Bytes, hash: HashKind) -> Option<Bytes> {
+    let index = forklog_git::index::Index::parse(bytes.clone(), INDEX_BYTES_MAX)?;
+    let needed = index.extensions().filter(|it| !it.is_optional()).map(|it| (it.name, it.data));
+    (index.hash().id_len() == hash.len_in_bytes()).then(|| index.rewrite([], needed))
 }
 
 /// Applies a split index to its shared one. The library does that only for files on a disk.

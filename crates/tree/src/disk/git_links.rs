@@ -24,6 +24,7 @@ use std::collections::{HashSet, VecDeque};
 
 use bytes::Bytes;
 use forklog_core::{Error, Result};
+use forklog_git::{Config, GitDirNames, gitdir_target, without_line_end};
 use futures::future::BoxFuture;
 
 use super::draft::Draft;
@@ -95,7 +96,7 @@ impl Links<'_> {
             return Ok(());
         }
         let text = self.text(dot_git).await?;
-        let Some(path) = text.strip_prefix(b"gitdir: ") else { return Ok(()) };
+        let Some(path) = gitdir_target(&text) else { return Ok(()) };
         let own_path = self.draft.path_of(work_tree);
         let git_dir = match self.paired_git_dir(&own_path, path).await? {
             Some(git_dir) => {
@@ -168,16 +169,13 @@ impl Links<'_> {
         }
         for name in [&b"config"[..], b"config.worktree"] {
             let Some((file, text)) = self.file(dir, name).await? else { continue };
-            let source = gix_config::file::Metadata::api();
             // Git does nothing in a repository whose configuration it cannot read.
-            let config =
-                gix_config::File::from_bytes_no_includes(&text, source, Default::default());
-            let Ok(config) = config else { continue };
+            let Some(config) = Config::parse(&text) else { continue };
             if let Some(path) = config.string("core.worktree") {
-                self.follow(file, dir, &path, RELATIVE)?;
+                self.follow(file, dir, path, RELATIVE)?;
             }
-            if let Some(path) = config.string("core.hooksPath") {
-                self.check_hooks(file, &path)?;
+            if let Some(path) = config.string("core.hookspath") {
+                self.check_hooks(file, path)?;
             }
         }
         if let Some(link) = self.draft.lookup(dir, b"hooks")
@@ -227,8 +225,7 @@ impl Links<'_> {
     }
 
     fn is_git_dir(&self, dir: Ino) -> bool {
-        let has = |name: &[u8]| self.draft.lookup(dir, name).is_some();
-        has(b"HEAD") && (has(b"commondir") || has(b"objects") && has(b"refs"))
+        GitDirNames::find(|name| self.draft.lookup(dir, name).is_some()).is_git_dir()
     }
 
     /// The regular file that `path` leads to, if any, and its text.
@@ -248,7 +245,7 @@ impl Links<'_> {
             return Err((self.refuse)(&self.draft.path_of(file), cause));
         }
         let mut text = (self.read)(file).await?;
-        text.truncate(text.iter().rposition(|it| !b"\r\n".contains(it)).map_or(0, |last| last + 1));
+        text.truncate(without_line_end(&text).len());
         Ok(text)
     }
 

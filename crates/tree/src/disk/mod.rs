@@ -22,7 +22,7 @@ use tokio::sync::Semaphore;
 
 pub use archive::{ArchiveOptions, ArchivePlan, import_archive};
 pub use export::{ExportOptions, Exported, export};
-pub use git_index::{GitOwner, walk_git_index};
+pub use git_index::GitOwner;
 pub use import::{ImportOptions, import};
 pub use location::Quoted;
 

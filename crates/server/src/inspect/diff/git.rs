@@ -69,10 +69,8 @@ impl GitView {
             Some(config) => self.old.read(config.ino, 0, CONFIG_BYTES_MAX).await?,
             None => Default::default(),
         };
-        let source = gix_config::file::Metadata::api();
-        let config = gix_config::File::from_bytes_no_includes(&text, source, Default::default());
-        Ok(match config.ok().and_then(|config| config.string("extensions.objectFormat")) {
-            Some(name) if name == "sha256" => gix_hash::Kind::Sha256,
+        Ok(match forklog_git::Config::parse(&text).map(|config| config.object_hash()) {
+            Some(forklog_git::Hash::Sha256) => gix_hash::Kind::Sha256,
             _ => gix_hash::Kind::Sha1,
         })
     }
