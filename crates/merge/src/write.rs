@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Edits, Error, Result, Timestamp, compute};
-use forklog_tree::journal::Head;
 use forklog_tree::{Entry, Ino, Inode, Key, Kind, Numbering, Tree};
 
 use crate::dates::{Date, Dates};
@@ -117,10 +116,6 @@ impl Rewrite {
         }
         if numbering != unused {
             edits.push((Key::NextNumber.encode(), Some(numbering.encode())));
-        }
-        if !edits.is_empty() {
-            // The target's journal of touched paths knows nothing of these, so git must look.
-            edits.push((Head::key().encode(), None));
         }
         edits.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         Ok(edits.into_iter().collect())

@@ -11,7 +11,6 @@ use rustix::io::Errno;
 use crate::abi::{self, Args, InHeader, WriteKind, opcode};
 use crate::cookies::Cookies;
 use crate::device::{Answer, Device, answer_with};
-use crate::git_hook::HookAnswers;
 use crate::habits::Watch;
 use crate::lookups::Lookups;
 use crate::nodes::ino_of;
@@ -19,7 +18,6 @@ use crate::notices::Notices;
 use crate::open_files::OpenFiles;
 use crate::operations::Operation;
 use crate::stale_pages::StalePages;
-use crate::unfinished::Unfinished;
 use crate::visitors::Visitors;
 use crate::waiting::{Request, Waiting};
 use crate::write_order::WriteOrder;
@@ -47,8 +45,6 @@ pub struct Connection {
     /// Counted only in a mount that has a doorbell.
     pub open_files: Mutex<Option<OpenFiles>>,
     pub notices: Notices,
-    pub hook_answers: HookAnswers,
-    pub unfinished: Unfinished,
     pub write_order: WriteOrder,
     pub stale: Arc<StalePages>,
     /// Shared by each crawl and eviction, which need the mount to be served.
@@ -89,8 +85,6 @@ impl Connection {
             recalled: Mutex::default(),
             hears_syncfs: AtomicBool::default(),
             notices: Notices::default(),
-            hook_answers: HookAnswers::default(),
-            unfinished: Unfinished::default(),
             waiting: Waiting::default(),
             intake: RwLock::default(),
             is_frozen: AtomicBool::default(),
@@ -258,7 +252,6 @@ impl Connection {
             self.stale.mark(ino_of(header.node));
         }
         self.device.answer(header.unique, answer);
-        self.unfinished.answered(header);
     }
 
     fn forget(&self, references: impl IntoIterator<Item = abi::ForgetOne>) {

@@ -36,10 +36,6 @@ impl Operation<'_> {
         let Self { connection, header, args, files } = self;
         let Connection { device, notices, .. } = &**connection;
         notices.note_request(header);
-        connection.unfinished.begin(header);
-        if let Some(answer) = connection.answer_hook_file(header, args) {
-            return answer;
-        }
         if let Some(answer) = connection.answer_visit(header, args, files).await {
             return answer;
         }
@@ -148,11 +144,6 @@ impl Operation<'_> {
     async fn look_up(mut self) -> Answer {
         let name = self.args.name()?;
         let Some(attr) = self.files.lookup(self.ino(), name).await? else {
-            if let Some(answer) =
-                self.connection.look_up_hook_file(self.header, name, self.files).await
-            {
-                return answer;
-            }
             self.connection.watch.lock().missed(name);
             let absent = abi::EntryOut { entry_valid: FOREVER_SECONDS, ..Default::default() };
             return answer_with(absent);

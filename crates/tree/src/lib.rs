@@ -14,7 +14,6 @@ mod chunks;
 mod disk;
 mod files;
 mod fixed_path;
-pub mod journal;
 mod map;
 pub mod pack;
 pub mod testing;

@@ -10,7 +10,6 @@ mod budget;
 mod extents;
 mod fault;
 mod files;
-mod journal;
 mod mounter;
 mod ops;
 mod orphan;
@@ -26,7 +25,6 @@ mod view;
 mod workspace;
 
 pub use budget::Charge;
-pub use journal::Token;
 pub use mounter::{Mounted, Mounter};
 pub use ops::COOKIES_END;
 pub use remains::{LastSave, Remains};

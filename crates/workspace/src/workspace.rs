@@ -14,7 +14,6 @@ use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing};
-use crate::journal::journaled;
 use crate::read_ahead::Streams;
 use crate::save::{Purpose, Saver, Touches};
 use crate::txn::{Plan, Txn};
@@ -269,10 +268,7 @@ impl Workspace {
     {
         let saver = self.saver.as_ref().ok_or(Errno::ROFS)?;
         let Resources { env, limits, .. } = &*saver.resources;
-        let plan = |view: Arc<View>| {
-            let planned = plan(Txn::new(view.clone(), env.now(), saver.upload, limits));
-            async move { journaled(&view, planned.await?).await }
-        };
+        let plan = |view| plan(Txn::new(view, env.now(), saver.upload, limits));
         loop {
             saver.admit(touches).await;
             self.check_alive()?;
@@ -320,10 +316,6 @@ impl Workspace {
     fn grows_orphans(&self, steps: &[Step<'_>]) -> bool {
         let view = self.shared.view.read();
         steps.iter().any(|step| view.grows_orphans(step))
-    }
-
-    pub(crate) fn random(&self) -> FsResult<u64> {
-        Ok(self.saver.as_ref().ok_or(Errno::ROFS)?.resources.env.random())
     }
 
     fn check_alive(&self) -> FsResult<()> {
