@@ -1,0 +1,157 @@
+"""A workspace and its twin, which take every step together and must agree after each."""
+
+import difflib
+import os
+import re
+import shlex
+import stat
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from random import Random
+
+from ..record import Answer
+from . import scripts
+from .cluster import HOSTS, Cluster
+from .shell import Shell, describe, walk
+
+NOBODY = 65534
+DIRECTORIES = ("src", "src/deep", "src/deep/er", "src.d", "docs", "a b", "build")
+# Some sort on either side of "a/", differ only in case, or need quoting.
+NAMES = ("a", "a.o", "a-b", "a0", "A", "b", "deep", "x.o", "é", "caf\udce9", "tab\there")
+_VARIABLES = {
+    "LC_ALL": "C",
+    "GIT_CONFIG_NOSYSTEM": "1",
+    **{f"GIT_{who}_DATE": "1700000000 +0000" for who in ("AUTHOR", "COMMITTER")},
+}
+# Drops the first path from each answer.
+_BREAK_HOOK = """real=$(git config core.fsmonitor) &&
+echo "export GIT_CONFIG_PARAMETERS=\\"'core.fsmonitor=$HOME/hook'\\"" >"$HOME/profile" &&
+printf '#!/bin/sh\\n%s "$@" | sed -z 2d\\n' "$real" >"$HOME/hook" && chmod +x "$HOME/hook\""""
+
+
+class Difference(Exception):
+    """The workspace and its twin disagree."""
+
+
+@dataclass
+class Seed:
+    """What the pairs of one seed share."""
+
+    cluster: Cluster
+    random: Random
+    git: Path
+    as_nobody: bool
+    break_hook: bool
+    log: list[str] = field(default_factory=list)
+    counts: Counter[str] = field(default_factory=Counter)
+    number: int = 10
+
+    def shell(self, top: Path, *enter: str) -> Shell:
+        ids = [f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
+        prefix = [*enter, *(["setpriv", *ids] if self.as_nobody else [])]
+        return Shell(top, prefix, _VARIABLES | {"PATH": f"{self.git.parent}:/usr/bin:/bin"})
+
+    def call(self, *words: str | Path) -> Answer:
+        self.log.append(f"# forklog {shlex.join(map(str, words))}")
+        return self.cluster.call(*words)
+
+
+class Pair:
+    def __init__(self, seed: Seed, session: str, twin: Path) -> None:
+        self.seed = seed
+        self.session = session
+        self.twin = twin
+        self.mount: Answer = {}
+        self.shells: list[Shell] = []
+
+    def resume(self, *enter_flags: str) -> None:
+        """Both sides get a new shell, and so a new home."""
+        self.close()
+        seed = self.seed
+        flags = ["--takeover", "--host", seed.random.choice(HOSTS)]
+        flags += [f"--owner={NOBODY}:{NOBODY}"] if seed.as_nobody else []
+        self.mount = seed.call("resume", self.session, *flags)
+        enter = [seed.cluster.binary, "enter", self.mount["path"], *enter_flags, "--"]
+        seed.log.append(f"# forklog {shlex.join(enter[1:])} sh")
+        self.shells.append(seed.shell(self.twin))
+        self.shells.append(seed.shell(Path(self.mount["path"]), *enter))
+        if seed.break_hook:
+            self.shells[1].run(_BREAK_HOOK)
+
+    def close(self) -> None:
+        while self.shells:
+            self.shells.pop().close()
+
+    def pause(self) -> None:
+        self.close()
+        self.seed.call("pause", self.mount["lease"])
+
+    def paths(self, kind: Callable[[int], bool]) -> list[str]:
+        return [path for path, about in walk(self.twin).items() if kind(about.st_mode)]
+
+    def file(self) -> str:
+        return self.seed.random.choice(self.paths(stat.S_ISREG) or ["none"])
+
+    def fill(self, script: str, **given: str) -> str:
+        """Puts values before a script for the variables that it uses."""
+        seed, random = self.seed, self.seed.random
+        seed.number += 1
+        choices: dict[str, Callable[[], object]] = {
+            "F": self.file,
+            "G": self.file,
+            "D": lambda: random.choice(self.paths(stat.S_ISDIR) or ["none"]),
+            "P": lambda: os.path.join(random.choice(("", *DIRECTORIES)), random.choice(NAMES)),
+            "B": lambda: random.choice(NAMES),
+            "N": lambda: seed.number,
+            "T": lambda: 1_600_000_000 + seed.number,
+            "R": lambda: random.choice(("main", "other")),
+        }
+        used = sorted(set(re.findall(r"\$([A-Z])\b", script)))
+        values = [f"{it}={shlex.quote(given.get(it) or str(choices[it]()))}" for it in used]
+        if "$XDG" in script:
+            script = f'XDG="$HOME/.config/git"; mkdir -p "$XDG"; {script}'
+        return f"export {' '.join(values)}; {script}" if values else script
+
+    def run(self, script: str, **given: str) -> str:
+        """Returns the script as it was run."""
+        script = self.fill(script, **given)
+        self.seed.log.append(script)
+        self.seed.counts["commands"] += 1
+        profile = '! [ -e "$HOME/profile" ] || . "$HOME/profile"\n' if self.seed.break_hook else ""
+        for shell in self.shells:
+            shell.send(profile + script)
+        self.agree(*(shell.receive() for shell in self.shells))
+        return script
+
+    def agree(self, plain: str, seen: str) -> None:
+        if plain != seen:
+            lines = plain.splitlines(), seen.splitlines()
+            raise Difference(
+                "\n".join(difflib.unified_diff(*lines, "plain", "forklog", lineterm=""))
+            )
+
+    def status(self) -> None:
+        """Also counts, from git's own trace, whether the hook spared it any work."""
+        self.run(f'GIT_TRACE2_PERF="$HOME/trace" {scripts.STATUS}')
+        read = 'grep " d0 " "$HOME/trace"; rm "$HOME/trace"'
+        plain, seen = (_figures(shell.run(read)) for shell in self.shells)
+        counts = self.seed.counts
+        counts["statuses"] += 1
+        counts["statuses that skipped files"] += seen["sum_lstat"] < plain["sum_lstat"] / 2
+        skipped = "opendir" in seen and seen["opendir"] < plain["directories-visited"]
+        counts["statuses that skipped directories"] += skipped
+
+    def compare(self) -> None:
+        """The files, the index and the history."""
+        self.run("git ls-files -s -v; git ls-files --resolve-undo; git show-ref --head")
+        self.seed.log.append("# every file is compared")
+        self.agree(*(describe(shell.top) for shell in self.shells))
+
+
+def _figures(trace: str) -> Counter[str]:
+    figures: Counter[str] = Counter()
+    for name, value in re.findall(r"([a-z_-]+):(\d+)$", trace, re.MULTILINE):
+        figures[name] += int(value)
+    return figures

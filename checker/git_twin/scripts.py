@@ -1,0 +1,284 @@
+"""The shell commands that seeds are made of. Many fail for want of a file, alike on both sides.
+
+Plain git must give the same answer however long each command takes, and that shapes them. It
+compares times in whole seconds, so an edit either gives a size that the file never had, or is
+known to keep the size. Commands that show a stale `stat` as a change follow a refresh.
+
+| variable | is |
+|---|---|
+| `F`, `G` | files that exist |
+| `D` | a directory that exists |
+| `P` | a path that may exist |
+| `B` | a bare name |
+| `N` | a number that only grows |
+| `T` | a time long ago that no file has had |
+| `R` | a branch |
+"""
+
+PARENT = 'mkdir -p "$(dirname "$P")"'
+REFRESH = "git update-index -q --ignore-submodules --unmerged --refresh"
+
+WRITE = 'seq $N >"$F"'
+OVERWRITE = 'printf $N | dd of="$F" conv=notrunc,nocreat status=none'
+CREATE = f'{PARENT}; seq $N >"$P"'
+CHMOD = 'if [ -x "$F" ]; then chmod -x "$F"; else chmod +x "$F"; fi'
+
+FILE_EDITS = (WRITE, OVERWRITE, CHMOD, 'seq $N >>"$F"', 'rm "$F"', 'touch -d @$T "$F"')
+"""These change the file `F` and nothing else."""
+
+EDITS = (
+    *FILE_EDITS,
+    WRITE,
+    OVERWRITE,
+    *[CREATE] * 4,
+    'mkdir -p "$P"',
+    'sed -i "1s/^/$N /" "$F"',
+    'seq $N >"$F.tmp"; mv "$F.tmp" "$F"',
+    'cp -p "$F" "$F.tmp"; mv "$F.tmp" "$F"',
+    ': >"$F"',
+    'truncate -s +$N "$F"',
+    'rm -r "$D"',
+    'rm -r "$D"; seq $N >"$D"',
+    'rm "$F"; mkdir "$F"; seq $N >"$F/$B"',
+    'rm "$F"; mkdir "$F"',
+    'mv -T "$F" "$G"',
+    f'{PARENT}; mv -T "$F" "$P"',
+    f'{PARENT}; mv -T "$D" "$P"',
+    'mv -T "$D" moved && seq $N >"moved/$B"; mv -T moved "$D"',
+    'mv -T "$D" "$D.real" && ln -s "$(basename "$D").real" "$D"',
+    f'{PARENT}; ln -fT "$F" "$P"',
+    'ln "$F" .git/link && seq $N >.git/link; rm -f .git/link',
+    f'{PARENT}; ln -sfT "$B" "$P"',
+    'ln -sfT "$B" "$F"',
+    'seq $N >"$D/$B"; touch -d @$T "$D"',
+    'touch -r "$D" "$HOME/time"; seq $N >"$D/$B"; touch -r "$HOME/time" "$D"',
+    'git init -q --template= "$D/nested"; seq $N >"$D/nested/$B"',
+    'git init -q --template= "$D"; git status -s; rm -rf "$D/.git"',
+)
+
+_NEW_RULES = tuple(
+    f"echo {rule} {into}"
+    for rule in ('"$B"', '"$B/"', '"!$B"', "'*.o'", '"/$F"')
+    for into in ('>"$D/.gitignore"', ">>.gitignore", ">.git/info/exclude", '>"$XDG/ignore"')
+)
+IGNORES = (
+    *_NEW_RULES,
+    *['rm -f "$D/.gitignore" .gitignore .git/info/exclude "$XDG/ignore"'] * 3,
+    """echo '*' >"$D/.gitignore"; git status -s; echo '#' >"$D/.gitignore\"""",
+    'echo "$B" >"$D/.gitignore"; git add -f "$D/.gitignore"',
+    "git checkout -- .gitignore",
+    """echo "$B -diff" >.gitattributes""",
+)
+
+STATUS = "git status --porcelain=v2"
+LOOKS = (
+    "git status",
+    "git status -s",
+    "git status -s -uall",
+    "git status -s -uno",
+    "git status -s --ignored",
+    "git status -s --ignored=matching -uall",
+    "git status -vv",
+    'git status -s -- "$D"',
+    'git -C "$D" status -s',
+    "git --no-optional-locks status -s",
+    "git diff",
+    "git diff --stat",
+    "git diff HEAD",
+    "git diff HEAD --name-status",
+    "git diff HEAD~ --stat",
+    'git diff $R -- "$D"',
+    "git diff --cached --name-status",
+    "git diff --quiet",
+    "git diff-files -p",
+    "git diff-index -p HEAD",
+    "git -c alias.changes='diff HEAD' changes --stat",
+    "git ls-files -m -d",
+    "git ls-files -o --exclude-standard",
+    "git ls-files -o --directory --exclude-standard",
+    "git grep -c 1",
+    "git grep --untracked -l 2",
+    "git add -A -n",
+    "git clean -nd | sort",
+    "git commit -a --dry-run --short",
+    "git describe --always --dirty",
+    "git stash create",
+)
+
+COMMANDS = (
+    *['git add "$F"', "git add -A", "git add -A; git commit -qm $N", "git commit -am $N"] * 2,
+    "git add -u",
+    'git add "$D"',
+    'git add -f "$F"',
+    'git add -N "$F"',
+    'git add --chmod=+x "$F"',
+    "git add --renormalize .",
+    "yes | git add -p 2>&1 | grep -c '^diff'",
+    "git commit -m $N",
+    'git commit -m $N -- "$F"',
+    "git commit -a --amend -m $N",
+    'git rm "$F"',
+    'git rm -r --cached -f "$D"',
+    'git mv "$F" "$P"',
+    'git mv "$D" "$P"',
+    "git checkout -q .",
+    'git checkout -q $R -- "$D"',
+    'git restore "$F"',
+    'git restore --staged "$F"',
+    "git checkout -qB $R",
+    "git checkout $R",
+    "git checkout -f $R",
+    "git reset",
+    "git reset HEAD~",
+    "git reset --hard",
+    "git reset --hard $R",
+    f"{REFRESH}; git reset --keep $R",
+    f"{REFRESH}; git reset --merge",
+    "git read-tree HEAD",
+    "rm .git/index; git reset -q",
+    "git clean -fdq",
+    "git clean -ffdxq",
+    "git stash",
+    "git stash -u",
+    "git stash --keep-index",
+    "git stash pop",
+    "git stash; git status -s; git stash pop --index",
+    "git merge --no-edit $R",
+    "git cherry-pick $R || git cherry-pick --quit",
+    "git revert --no-edit HEAD || git revert --quit",
+    "git rebase -q $R || git rebase --quit",
+    'git diff --binary >"$HOME/patch"; git checkout -q .; git apply "$HOME/patch"',
+    'git update-index --assume-unchanged "$F"',
+    'git update-index --skip-worktree "$F"',
+    f'git update-index --assume-unchanged "$F"; {WRITE}; git status -s\n'
+    'git update-index --no-assume-unchanged "$F"',
+    f'git update-index --skip-worktree "$F"; {WRITE}; git status -s\n'
+    'git update-index --no-skip-worktree "$F"',
+    "git ls-files -z | git update-index -z --no-assume-unchanged --stdin",
+    "git ls-files -z | git update-index -z --no-skip-worktree --stdin",
+    "git update-index --really-refresh >/dev/null; true",
+    "git update-index --index-version 4",
+    "git update-index --index-version 2",
+    'touch -d @$T "$F"; git diff-files --name-only -- "$F"',
+    # What pre-commit does around its hooks.
+    'git diff-index --ignore-submodules --binary $(git write-tree) -- >"$HOME/patch"\n'
+    'git checkout -q -- .; git diff; git apply --whitespace=nowarn "$HOME/patch"',
+)
+
+SETTINGS = (
+    "core.fileMode=false",
+    "core.symlinks=false",
+    "core.trustctime=false",
+    "core.checkStat=minimal",
+    "core.ignoreCase=true",
+    "core.ignoreStat=true",
+    "core.preloadIndex=false",
+    "core.fsmonitor=",
+    "core.untrackedCache=false",
+    "core.excludesFile=.git/more-ignored",
+    "status.showUntrackedFiles=all",
+    "status.showUntrackedFiles=no",
+    "diff.autoRefreshIndex=true",
+    "diff.ignoreSubmodules=all",
+    "index.skipHash=true",
+    "index.threads=2",
+)
+
+WRAPPERS = (
+    'env -i PATH="$PATH" git',
+    "GIT_DIR=.git git",
+    "GIT_OPTIONAL_LOCKS=0 git",
+    'git --git-dir="$PWD/.git" --work-tree="$PWD"',
+    'git --work-tree="$D"',
+    'git -C "$D"',
+    "unshare -Urpf git",
+)
+"""Other ways to start git."""
+
+WRAPPED = ("status -s", "status -s", "add -A", "add -u", "diff HEAD --stat", "reset -q")
+
+_CHANGE = f"{WRITE}; {CREATE}"
+_STAGE = "git status -s; git add -A; git diff --cached --name-status"
+
+DETOURS = (
+    f'cp -p .git/index "$HOME/index"; {_CHANGE}; export GIT_INDEX_FILE="$HOME/index"; {_STAGE}',
+    f"cp -p .git/index .git/other; {_CHANGE}; (export GIT_INDEX_FILE=.git/other; {_STAGE})\n"
+    'seq 1 $N | tac >"$G"; mv .git/other .git/index',
+    "cp -p .git/index .git/saved-index",
+    "cp -p .git/saved-index .git/index.new && mv .git/index.new .git/index",
+    "cat .git/index >.git/copy; touch -r .git/index .git/copy; mv .git/copy .git/index",
+    f'cp -a .git "$HOME/git"; {_CHANGE}; git status -s; rm -rf .git; mv "$HOME/git" .git',
+    f"cp -a .git .git2; {_CHANGE}; git --git-dir=.git2 --work-tree=. status -s; rm -rf .git2",
+    f"mkdir copy; cp -a .git copy; (cd copy; {CREATE}; git status -s); rm -rf copy",
+    f'cp -a . "$HOME/copy"; (cd "$HOME/copy"; {_CHANGE}; {_STAGE}); rm -rf "$HOME/copy"',
+    f'mkdir "$HOME/tree"; git --work-tree="$HOME/tree" status -s; rmdir "$HOME/tree"; {_CHANGE}',
+    'git config core.worktree "../$D"; git status -s; git config --unset core.worktree',
+    f"git clone -q --template= . clone; (cd clone; git status -s; {_CHANGE}; {_STAGE})\n"
+    "rm -rf clone",
+    f"git worktree add -q --detach tree; (cd tree; git status -s; {_CHANGE}; {_STAGE})\n"
+    "git status -s; rm -rf tree; git worktree prune",
+    """unshare -Urm sh -c 'mount -t tmpfs none "$D"; seq $N >"$D/$B"; git status -s'""",
+    """seq $N >"$HOME/over"; unshare -Urm sh -c 'mount --bind "$HOME/over" "$F"; git status -s'""",
+    'chmod 0 "$D"; git status -s 2>&1 | sort; chmod 755 "$D"',
+    'chmod 311 "$D"; seq $N >"$D/$B"; git status -s 2>&1 | sort; chmod 755 "$D"',
+    f"touch .git/index.lock; {_CHANGE}; git status -s; rm .git/index.lock",
+    f"chmod 555 .git; {_CHANGE}; git status -s; chmod 755 .git",
+    # The index is swapped under git, whose every answer must be that of one index or the other.
+    f"""look() {{ git --no-optional-locks status -s | cksum; }}
+    {_CHANGE}; cp -p .git/index .git/one; one=$(look)
+    git add -A; cp -p .git/index .git/two; two=$(look)
+    for i in 1 2 3 4 5 6 7 8; do
+        for it in one two; do cp -p .git/$it .git/next; mv .git/next .git/index; done
+    done &
+    for i in 1 2 3 4 5 6; do look; done | grep -v -e "$one" -e "$two"; wait""",
+)
+"""Other indexes, git directories and work trees, and work trees that are partly out of sight."""
+
+HOOKED = (
+    ("pre-commit", "git commit -am $N"),
+    ("pre-commit", "git commit --allow-empty -m $N"),
+    ("post-commit", "git commit --allow-empty -am $N"),
+    ("post-checkout", "git checkout -f $R"),
+    ("post-index-change", 'git add -f "$G"'),
+    ("pre-rebase", "git rebase -q --autostash -f HEAD~ || git rebase --quit"),
+    ("post-commit", "git revert --no-edit HEAD HEAD~ || git revert --quit"),
+    ("editor", "GIT_EDITOR=.git/hooks/editor git commit -a -e -m $N"),
+    ("step", "git stash -q; git rebase -q -x .git/hooks/step HEAD~ || git rebase --quit"),
+)
+"""Git commands that run a program in their midst, each with its name under `.git/hooks`."""
+
+HOOK_BODIES = (_CHANGE, f'{_CHANGE}; git add "$F"', f"{_CHANGE}; git status -s", 'rm -f "$F"')
+
+UNMERGED = """git commit -qam $N; git checkout -qB side; seq $N >"$F"; git add -f "$F"
+git commit -qm side; git checkout -q -; seq $N | tac >"$F"; git add -f "$F"; git commit -qm ours
+git merge side"""
+
+MODES = (
+    (
+        f'{REFRESH}; git sparse-checkout init --cone; git sparse-checkout set "$D"',
+        f"{REFRESH}; git sparse-checkout disable",
+    ),
+    (
+        f"""{REFRESH}; git config core.sparseCheckout true
+        printf '/*\\n!%s\\n' "$B" >.git/info/sparse-checkout; git read-tree -mu HEAD""",
+        f"{REFRESH}; git sparse-checkout disable",
+    ),
+    (
+        f'{REFRESH}; git sparse-checkout init --cone --sparse-index; git sparse-checkout set "$D"',
+        f"{REFRESH}; git sparse-checkout disable",
+    ),
+    ("git update-index --split-index", "git update-index --no-split-index"),
+)
+"""How to enter and leave each state of the index that lasts for only a few commands."""
+
+SUBMODULE = """git init -q --template= --object-format=$FORMAT sub
+(cd sub; seq 3 >one; seq 4 >two; touch -d @1500000000 one two; git add .; git commit -qm first)
+git submodule -q add ./sub sub; git submodule -q absorbgitdirs 2>/dev/null"""
+
+IN_SUBMODULE = (
+    "seq $N >sub/one",
+    "seq $N >sub/new",
+    "git -C sub commit -qam $N",
+    "git -C sub clean -fdq; git -C sub checkout -q .",
+    "git submodule -q update",
+)

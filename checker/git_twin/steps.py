@@ -1,0 +1,170 @@
+"""The steps that a pair takes within one mount."""
+
+import mmap
+import os
+import shlex
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+
+from . import libraries, scripts
+from .pair import NOBODY, Pair
+
+Step = Callable[[Pair], object]
+
+
+def one_of(choices: tuple[str, ...]) -> Step:
+    return lambda pair: pair.run(pair.seed.random.choice(choices))
+
+
+edit = one_of(scripts.EDITS)
+command = one_of(scripts.COMMANDS)
+
+
+def look(pair: Pair) -> None:
+    if pair.seed.random.random() < 0.4:
+        pair.status()
+    else:
+        one_of(scripts.LOOKS)(pair)
+
+
+def next_second(pair: Pair) -> None:
+    pair.seed.log.append("# the next second begins")
+    # The kernel stamps files by a clock that lags by up to a tick.
+    time.sleep(1.02 - time.time() % 1)
+
+
+def same_second_edit(pair: Pair) -> None:
+    between = pair.seed.random.choice(('git add "$F"', "git status -s", "git commit -qam $N"))
+    pair.run(f"{scripts.WRITE}; {between}; {scripts.OVERWRITE}")
+
+
+def edit_that_keeps_mtime(pair: Pair) -> None:
+    """Only the ctime tells of it."""
+    file, when = pair.file(), str(1_400_000_000 + pair.seed.number)
+    pair.run(f'{scripts.WRITE}; touch -d @$T "$F"; git add "$F"; git status -s', F=file, T=when)
+    next_second(pair)
+    pair.run(f'{scripts.OVERWRITE}; touch -d @$T "$F"', F=file, T=when)
+
+
+def edit_through_descriptor(pair: Pair) -> None:
+    """Git looks after a write or a store, while the file may still be open.
+
+    POSIX lets a store move the mtime as late as the next `msync`, so a mapping that stays has one.
+    """
+    random, file = pair.seed.random, pair.file()
+    if not (pair.twin / file).is_file():
+        return
+    is_mapped, stays_open = random.random() < 0.7, random.random() < 0.6
+    pair.run(f'{scripts.WRITE}; touch -d @$T "$F"; git add "$F"; git status -s', F=file)
+    pair.seed.log.append(f"# {file!r} is changed: {is_mapped=}, {stays_open=}")
+    with ExitStack() as held:
+        for shell in pair.shells:
+            opened = held.enter_context((shell.top / file).open("r+b", buffering=0))
+            writer = held.enter_context(mmap.mmap(opened.fileno(), 0)) if is_mapped else opened
+            writer.write(b"open")
+            if stays_open:
+                writer.flush()
+        if not stays_open:
+            held.close()
+        look(pair)
+
+
+def library(pair: Pair) -> None:
+    random = pair.seed.random
+    file, write = pair.file(), random.choice(libraries.WRITERS)
+    # Libraries keep a stale cache of trees and do not mark racily clean entries, which would make
+    # plain git's answers depend on timing. Having git write a neighbouring entry settles both.
+    neighbour = '--cacheinfo 100644 $(git hash-object -w /dev/null) "$F.entry"'
+    pair.run(
+        f'git update-index --add {neighbour}; git update-index --force-remove "$F.entry"\n'
+        "git status -s",
+        F=file,
+    )
+    pair.seed.log.append(f"# {write.__name__}({file!r})")
+    outcomes = []
+    for shell in pair.shells:
+        try:
+            write(shell.top, file)
+            outcomes.append("done")
+        except Exception as refusal:
+            outcomes.append(type(refusal).__name__)
+        (shell.top / ".git/index.lock").unlink(missing_ok=True)
+        if pair.seed.as_nobody:
+            for directory, _, names in os.walk(shell.top / ".git"):
+                for path in (directory, *(os.path.join(directory, name) for name in names)):
+                    if os.lstat(path).st_uid != NOBODY:
+                        os.lchown(path, NOBODY, NOBODY)
+    pair.agree(*outcomes)
+    pair.seed.counts[f"writes by {write.__name__.partition('_')[0]}"] += outcomes[0] == "done"
+
+
+def wrapped(pair: Pair) -> None:
+    random = pair.seed.random
+    pair.run(f"{random.choice(scripts.WRAPPERS)} {random.choice(scripts.WRAPPED)}")
+
+
+def setting(pair: Pair) -> None:
+    """One setting holds for a short while, and comes from any of the places that git reads."""
+    random = pair.seed.random
+    name, value = random.choice(scripts.SETTINGS).split("=")
+    pair.run('echo "$B" >.git/more-ignored')
+    edit(pair)
+    pair.run(scripts.CHMOD)
+    lasting = (
+        (f"git config {name} '{value}'", f"git config --unset {name}"),
+        (f"git config --global {name} '{value}'", 'rm "$HOME/.gitconfig"'),
+        (f"git config -f .git/inner {name} '{value}'", "rm .git/inner"),
+    )
+    if random.random() < 0.4:
+        pair.run(f"git -c {name}={value} {random.choice(scripts.WRAPPED)}")
+    else:
+        within(pair, *random.choice(lasting))
+
+
+def mode(pair: Pair) -> None:
+    within(pair, *pair.seed.random.choice(scripts.MODES))
+
+
+def within(pair: Pair, enter: str, leave: str) -> None:
+    pair.run(enter)
+    for step in pair.seed.random.choices((edit, edit, look, look, command), k=4):
+        step(pair)
+    look(pair)
+    pair.run(leave)
+
+
+def hook_edits(pair: Pair) -> None:
+    """One of the repository's hooks changes files in the midst of a command, once."""
+    random = pair.seed.random
+    name, script = random.choice(scripts.HOOKED)
+    body = shlex.quote(f'#!/bin/sh\nrm "$0"; {random.choice(scripts.HOOK_BODIES)}; true')
+    hook = f".git/hooks/{name}"
+    pair.run(f"mkdir -p .git/hooks; echo {body} >{hook}; chmod +x {hook}\n{script}\nrm -f {hook}")
+
+
+WEIGHTS: dict[Step, float] = {
+    edit: 30,
+    command: 18,
+    look: 30,
+    one_of(scripts.IGNORES): 4,
+    one_of(scripts.DETOURS): 4,
+    one_of((scripts.UNMERGED,)): 0.7,
+    same_second_edit: 2,
+    edit_that_keeps_mtime: 1,
+    edit_through_descriptor: 1.5,
+    next_second: 2,
+    library: 3,
+    wrapped: 2,
+    setting: 2,
+    mode: 1,
+    hook_edits: 2,
+}
+
+
+def take(pair: Pair, count: int) -> None:
+    weights = dict(WEIGHTS)
+    if (pair.twin / "sub/.git").exists():
+        weights[one_of(scripts.IN_SUBMODULE)] = 8
+    for step in pair.seed.random.choices(list(weights), list(weights.values()), k=count):
+        step(pair)
