@@ -19,7 +19,6 @@ NODE_FLAGS = (
     f"--host-arg=--cache-disk-mib={CACHE_DISK_MIB}",
     "--host-arg=--cache-memory-mib=16",
     "--host-arg=--chunk-memory-mib=16",
-    "--host-arg=--spare-mounts-mib=256",
     "--server-arg=--cache-memory-mib=16",
 )
 """Caches that fill early, since one that is still filling looks like a leak."""

@@ -82,7 +82,7 @@ fn run(Cli { command, context }: Cli) -> Result<Report> {
     } else {
         Builder::new_multi_thread()
     };
-    let runtime = runtime.enable_all().on_thread_start(forklog_mount::release_new_thread).build();
+    let runtime = runtime.enable_all().build();
     let runtime = runtime.map_err(|cause| Error::internal(format!("cannot start: {cause}")))?;
     let outcome = runtime.block_on(command.run(&context));
     runtime.shutdown_background();

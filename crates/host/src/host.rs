@@ -10,7 +10,7 @@ use forklog_protocol::node::{
     AfterFlush, Drain, Files, Flush, HostReport, HostRun, HostStatus, Mount, Prepare, Probe, Revoke,
 };
 use forklog_protocol::{Address, Router, Servers};
-use forklog_tree::{Chunks, Tree};
+use forklog_tree::Chunks;
 use forklog_workspace::{Limits, Mounter, Resources};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -204,7 +204,6 @@ impl Host {
         self.0.stopped.cancel();
         self.0.tenures.close();
         self.0.tenures.wait().await;
-        self.0.mounter.stop().await;
         match unsaved.is_empty() {
             true => Ok(()),
             false => Err(Error::unavailable(format!("could not save {}", unsaved.join(", ")))),
@@ -213,8 +212,6 @@ impl Host {
 
     async fn prepare(self, Prepare { files }: Prepare) -> Result<()> {
         self.0.hints.prepared(&files);
-        let tree = Tree::open(self.0.resources.chunks().clone(), &files.snapshot);
-        self.0.mounter.prepare(&tree, files.base, self.0.owner_of(&files));
         Ok(())
     }
 

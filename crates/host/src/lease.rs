@@ -187,7 +187,7 @@ impl Lease {
         } else {
             host.hints.mounting(files);
             let workspace = Workspace::open(&host.resources, grant, owner);
-            (workspace.clone(), host.mounter.mount(self.id, workspace, files.base).await?)
+            (workspace.clone(), host.mounter.mount(self.id, workspace).await?)
         };
         workspace.attach(&mount);
         if is_inherited {

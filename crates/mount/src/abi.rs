@@ -86,7 +86,6 @@ pub mod set {
 
 pub mod notice {
     pub const INVAL_INODE: i32 = 2;
-    pub const INVAL_ENTRY: i32 = 3;
     pub const INC_EPOCH: i32 = 8;
 }
 
@@ -175,7 +174,6 @@ messages! {
 
     /// A negative `offset` spares the pages, and a `len` of 0 reaches the end.
     InvalInode { node: u64, offset: i64, len: i64 }
-    InvalEntry { parent: u64, name_len: u32, flags: u32 }
 }
 
 // The sizes that the kernel's header gives.

@@ -11,7 +11,6 @@ use rustix::io::Errno;
 use crate::abi::{self, Args, InHeader, WriteKind, opcode};
 use crate::cookies::Cookies;
 use crate::device::{Answer, Device, answer_with};
-use crate::habits::Watch;
 use crate::lookups::Lookups;
 use crate::nodes::ino_of;
 use crate::notices::Notices;
@@ -25,40 +24,29 @@ use crate::write_order::WriteOrder;
 /// A request up to this size takes less memory than the kernel's stack for its caller.
 const SMALL_REQUEST_BYTES: usize = 8 << 10;
 
-/// What a mount answers from.
-#[derive(Clone)]
-pub enum Shown {
-    /// The kernel learns nothing that it would remember.
-    Nothing,
-    /// The base of a spare, while it is crawled.
-    ToVisitors(Workspace),
-    ToAll(Workspace),
-}
+/// A program that has made this many lookups and listings is likely to want the rest of the tree.
+const REQUESTS_BEFORE_PREFETCH: u64 = 256;
 
 pub struct Connection {
     pub device: Device,
     visitors: Visitors,
-    shown: RwLock<Shown>,
+    /// Without one, the mount is blank and the kernel learns nothing that it would remember.
+    workspace: RwLock<Option<Workspace>>,
     pub lookups: Mutex<Lookups>,
     pub cookies: Mutex<Cookies>,
-    pub watch: Mutex<Watch>,
+    name_requests: AtomicU64,
     /// Counted only in a mount that has a doorbell.
     pub open_files: Mutex<Option<OpenFiles>>,
     pub notices: Notices,
     pub write_order: WriteOrder,
     pub stale: Arc<StalePages>,
-    /// Shared by each crawl and eviction, which need the mount to be served.
+    /// Shared by the evictions, which need the mount to be served.
     pub visits: Arc<tokio::sync::RwLock<()>>,
     /// Held while the kernel is dropping a file's pages, which takes one of the host's threads.
     pub evicting: Arc<tokio::sync::Mutex<()>>,
     /// Whether visitors can reach any file without the lock of a real directory.
     pub has_aliases: AtomicBool,
     waiting: Waiting,
-    /// Shared from before a request is read until it is answered or waiting.
-    intake: RwLock<()>,
-    /// Held while a request is read and its place in the order is noted.
-    reading: Mutex<()>,
-    /// While set, requests stay in the kernel.
     is_frozen: AtomicBool,
     /// The requests that were waiting when it froze.
     recalled: Mutex<Vec<Request>>,
@@ -71,44 +59,42 @@ impl Connection {
         Arc::new(Self {
             device,
             visitors,
-            shown: RwLock::new(Shown::Nothing),
+            workspace: RwLock::default(),
             lookups: Mutex::default(),
             cookies: Mutex::default(),
-            watch: Mutex::default(),
+            name_requests: AtomicU64::default(),
             open_files: Mutex::default(),
             write_order: WriteOrder::default(),
             stale: Arc::default(),
             visits: Arc::default(),
             evicting: Arc::default(),
             has_aliases: AtomicBool::default(),
-            reading: Mutex::default(),
             recalled: Mutex::default(),
             hears_syncfs: AtomicBool::default(),
             notices: Notices::default(),
             waiting: Waiting::default(),
-            intake: RwLock::default(),
             is_frozen: AtomicBool::default(),
             page_writes: AtomicU64::default(),
         })
     }
 
-    pub fn show(&self, shown: Shown) {
-        let mut current = self.shown.write();
-        *current = if self.waiting.is_closed() { Shown::Nothing } else { shown };
+    pub fn show(&self, workspace: Workspace) {
+        let mut current = self.workspace.write();
+        *current = Some(workspace).filter(|_| !self.waiting.is_closed());
     }
 
-    fn shown(&self) -> Shown {
-        self.shown.read().clone()
+    fn workspace(&self) -> Option<Workspace> {
+        self.workspace.read().clone()
     }
 
     pub fn has_unsaved_changes(&self) -> bool {
-        matches!(self.shown(), Shown::ToAll(files) if files.unsaved_bytes() > 0)
+        self.workspace().is_some_and(|files| files.unsaved_bytes() > 0)
     }
 
     /// Fails every request from now on, those that wait included.
     pub fn close(&self) {
         self.waiting.close();
-        self.show(Shown::Nothing);
+        *self.workspace.write() = None;
     }
 
     /// How many writes of mapped pages have arrived.
@@ -116,9 +102,8 @@ impl Connection {
         self.page_writes.load(Ordering::Relaxed)
     }
 
-    /// Returns once every write of mapped pages that has been read from the kernel is answered.
+    /// Returns once every write of mapped pages that has been served so far is answered.
     pub async fn page_writes_answered(&self) {
-        drop(self.intake.write());
         self.waiting.answered(|waiter| waiter.writes_pages).await;
     }
 
@@ -127,10 +112,9 @@ impl Connection {
         self.hears_syncfs.load(Ordering::Relaxed)
     }
 
-    /// Stops taking requests, and returns those that wait, none of which has changed anything.
+    /// Returns the requests that wait, none of which has changed anything. The reader must be paused.
     pub async fn freeze(&self) -> Vec<Request> {
         self.is_frozen.store(true, Ordering::SeqCst);
-        drop(self.intake.write());
         self.waiting.recall_all();
         self.waiting.answered(|_| true).await;
         self.recalled.lock().clone()
@@ -142,37 +126,27 @@ impl Connection {
         *self.recalled.lock() = requests;
     }
 
-    /// Serves the recalled requests. Returns whether it was frozen.
-    pub fn thaw(self: &Arc<Self>) -> bool {
-        let (was_frozen, recalled) = {
+    /// Serves the recalled requests.
+    pub fn thaw(self: &Arc<Self>) {
+        let recalled = {
             let recalled = &mut *self.recalled.lock();
-            (self.is_frozen.swap(false, Ordering::SeqCst), std::mem::take(recalled))
+            self.is_frozen.store(false, Ordering::SeqCst);
+            std::mem::take(recalled)
         };
         recalled.iter().for_each(|request| self.serve_again(request));
-        was_frozen
     }
 
     pub fn is_visitor(&self, header: InHeader) -> bool {
         self.visitors.include(header.thread)
     }
 
-    /// Takes one request from the kernel, for `serve` to pass on to [`Self::serve`].
-    pub fn take_one(
-        &self,
-        buffer: &mut [u8],
-        serve: impl FnOnce(InHeader, Args<'_>),
-    ) -> Result<(), Errno> {
-        let _intake = self.intake.read();
-        if self.is_frozen.load(Ordering::SeqCst) {
-            return Err(Errno::AGAIN);
+    /// Counts a lookup or a listing. Enough of them fetch all of the tree's metadata, which on a cold
+    /// host would otherwise cost a round trip to the store for each part.
+    pub fn note_name_request(&self, files: &Workspace) {
+        if self.name_requests.fetch_add(1, Ordering::Relaxed) == REQUESTS_BEFORE_PREFETCH {
+            let tree = files.tree();
+            tokio::spawn(async move { tree.prefetch().await });
         }
-        let reading = self.reading.lock();
-        let (header, args) = self.device.receive(buffer)?;
-        self.stale.note_request(header);
-        self.note_write(header, args);
-        drop(reading);
-        serve(header, args);
-        Ok(())
     }
 
     fn note_write(&self, header: InHeader, args: Args<'_>) {
@@ -182,8 +156,10 @@ impl Connection {
         }
     }
 
-    /// The thread must have entered the Tokio runtime.
+    /// Call it for each request in the kernel's order, from a thread that has entered the runtime.
     pub fn serve(self: &Arc<Self>, header: InHeader, mut args: Args<'_>) {
+        self.stale.note_request(header);
+        self.note_write(header, args);
         let answer = match header.opcode {
             opcode::FORGET => {
                 let node = header.node;
@@ -221,23 +197,20 @@ impl Connection {
     /// Does what a program's `syncfs` asks for, where the kernel sends no request for it.
     pub async fn sync_fs(self: &Arc<Self>) -> Answer {
         let header = InHeader { opcode: opcode::SYNCFS, node: abi::ROOT, ..Default::default() };
-        match self.shown() {
-            Shown::ToAll(files) => {
+        match self.workspace() {
+            Some(files) => {
                 Operation { header, args: Args(&[]), connection: self, files: &files }.run().await
             }
-            _ if self.waiting.is_closed() => Err(Errno::IO),
+            None if self.waiting.is_closed() => Err(Errno::IO),
             // The kernel would keep an error from now for the mount's first program.
-            Shown::ToVisitors(_) | Shown::Nothing => Ok(Vec::new()),
+            None => Ok(Vec::new()),
         }
     }
 
     fn serve_files(self: &Arc<Self>, header: InHeader, args: Args<'_>) {
-        match self.shown() {
-            Shown::ToAll(files) => self.start(header, args, files),
-            Shown::ToVisitors(files) if self.is_visitor(header) => self.start(header, args, files),
-            Shown::ToVisitors(_) | Shown::Nothing => {
-                self.answer(header, answer_blank(header));
-            }
+        match self.workspace() {
+            Some(files) => self.start(header, args, files),
+            None => self.answer(header, answer_blank(header)),
         }
     }
 
@@ -255,12 +228,12 @@ impl Connection {
     }
 
     fn forget(&self, references: impl IntoIterator<Item = abi::ForgetOne>) {
-        let shown = self.shown();
+        let workspace = self.workspace();
         // Held throughout, so that no lookup comes between a count's end and the inode's.
         let mut lookups = self.lookups.lock();
         for abi::ForgetOne { node, lookups: count } in references {
             let ino = ino_of(node);
-            if let (true, Shown::ToAll(files)) = (lookups.remove(ino, count), &shown) {
+            if let (true, Some(files)) = (lookups.remove(ino, count), &workspace) {
                 files.forget(ino);
                 self.stale.forget(ino);
             }

@@ -1,12 +1,16 @@
 //! One open `/dev/fuse`: requests come out of it, and answers and notices go in.
 
 use std::io::IoSlice;
+use std::ops::{Deref, DerefMut};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, Result};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
+use rustix::mm::{Advice, madvise};
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::abi::{self, Args, InHeader, feature, notice, opcode};
@@ -46,6 +50,42 @@ pub type Answer = Result<Vec<Bytes>, Errno>;
 
 pub fn answer_with(message: impl IntoBytes + Immutable) -> Answer {
     Ok(vec![Bytes::copy_from_slice(message.as_bytes())])
+}
+
+/// Room for any request. Its pages take memory only once a request has reached them.
+pub struct RequestBuffer(Box<[u8]>);
+
+impl Default for RequestBuffer {
+    fn default() -> Self {
+        let mut buffer = Self(vec![0; REQUEST_BYTES_MAX].into());
+        buffer.release_pages();
+        buffer
+    }
+}
+
+impl RequestBuffer {
+    pub fn release_pages(&mut self) {
+        let page = rustix::param::page_size();
+        let skipped = self.0.as_ptr().align_offset(page);
+        let pages = &mut self.0[skipped..];
+        let len = pages.len() / page * page;
+        // SAFETY: the pages lie wholly within the buffer, and only become zeroes.
+        let _ = unsafe { madvise(pages.as_mut_ptr().cast(), len, Advice::LinuxDontNeed) };
+    }
+}
+
+impl Deref for RequestBuffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl DerefMut for RequestBuffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.0
+    }
 }
 
 pub struct Device(pub OwnedFd);
@@ -91,8 +131,20 @@ impl Device {
             ..Default::default()
         };
         device.send(0, header.unique, &[terms.as_bytes()]).map_err(failed)?;
-        rustix::fs::fcntl_setfl(&device, OFlags::NONBLOCK).map_err(failed)?;
+        device.set_blocking(false);
         Ok(device)
+    }
+
+    /// Sets whether [`Self::receive`] sleeps until there is a request.
+    pub fn set_blocking(&self, blocks: bool) {
+        let flags = if blocks { OFlags::empty() } else { OFlags::NONBLOCK };
+        rustix::fs::fcntl_setfl(self, flags).expect("any open file takes this flag");
+    }
+
+    /// Whether there is a request, or the mount is gone, within `timeout`.
+    pub fn await_request(&self, timeout: Duration) -> bool {
+        let timeout = Timespec::try_from(timeout).ok();
+        poll(&mut [PollFd::new(self, PollFlags::IN)], timeout.as_ref()).is_ok_and(|ready| ready > 0)
     }
 
     /// `AGAIN` if no request waits, and `NODEV` once the mount is gone.
@@ -113,12 +165,6 @@ impl Device {
             Ok(()) | Err(Errno::NOENT | Errno::NODEV) => {}
             Err(errno) => tracing::error!(%errno, "the kernel refused an answer"),
         }
-    }
-
-    /// Drops what the kernel remembers of a name, be it an inode or that there is none.
-    pub fn invalidate_entry(&self, dir: u64, name: &[u8]) -> Result<(), Errno> {
-        let entry = abi::InvalEntry { parent: node_of(dir), name_len: name.len() as u32, flags: 0 };
-        self.notify(notice::INVAL_ENTRY, &[entry.as_bytes(), name, b"\0"])
     }
 
     /// Drops an inode's attributes and pages: a file's bytes, a link's target or a listing.

@@ -39,7 +39,6 @@ use crate::connection::Connection;
 use crate::device::{Answer, Device, REQUEST_BYTES_MAX, answer_with};
 use crate::loop_device::LoopDevice;
 use crate::mount::{blocking, failed};
-use crate::threads::await_request;
 use crate::visitors::{Root, Visitors};
 
 /// The size of the loop device, which is one block of the mount.
@@ -151,7 +150,7 @@ impl Doorbell {
             unsafe { libc::sync_file_range(disk.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
         });
         let (device, mut buffer) = (&self.bell.device, vec![0; REQUEST_BYTES_MAX]);
-        while await_request(device, LAST_RING_TIMEOUT)
+        while device.await_request(LAST_RING_TIMEOUT)
             && let Ok((header, args)) = device.receive(&mut buffer)
         {
             device.answer(header.unique, answer_as_file(header, args));

@@ -9,7 +9,6 @@
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +19,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::connection::{Connection, Shown};
+use crate::connection::Connection;
 use crate::cookies::Cookies;
 use crate::device::Device;
 use crate::doorbell::{Doorbell, FrozenDoorbell};
@@ -70,7 +69,6 @@ impl Mount {
     pub async fn quiesce(self: &Arc<Self>, path: PathBuf) -> Result<()> {
         let this = self.clone();
         blocking(move || this.check_is_mounted(path)).await?;
-        self.halts_crawls.store(true, SeqCst);
         loop {
             if let Ok(no_visits) =
                 timeout(QUIESCE_RETRY, self.connection.visits.clone().write_owned()).await
@@ -84,7 +82,7 @@ impl Mount {
     pub async fn freeze(&self) -> Result<Bytes> {
         let connection = &self.connection;
         let doorbell = OptionFuture::from(self.doorbell.get().map(Doorbell::freeze)).await;
-        self.site.workers.remove(connection);
+        self.reader.pause().await;
         let requests = connection.freeze().await;
         let device = connection.device.as_fd();
         fcntl_setfd(device, FdFlags::empty()).map_err(|errno| failed(errno.into()))?;
@@ -101,13 +99,9 @@ impl Mount {
     }
 
     pub fn thaw(&self) {
-        self.halts_crawls.store(false, SeqCst);
         let _ = fcntl_setfd(&self.connection.device, FdFlags::CLOEXEC);
-        if self.connection.thaw()
-            && let Err(error) = self.site.workers.add(&self.connection)
-        {
-            tracing::error!(%error, "could not serve a mount again");
-        }
+        self.connection.thaw();
+        self.reader.resume();
         self.quiesced.lock().take();
         if let Some(doorbell) = self.doorbell.get() {
             doorbell.thaw();
@@ -139,7 +133,7 @@ impl Mount {
         *connection.cookies.lock() = cookies;
         connection.stale.inherit(stale);
         connection.inherit(requests);
-        connection.show(Shown::ToAll(workspace));
+        connection.show(workspace);
         let place = Place::published(&site.dir, site.next_number(), lease);
         // These go first, since the kernel would repeat an interrupt for one until it was served.
         connection.thaw();

@@ -12,7 +12,7 @@ use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space,
 
 use crate::mount_table::mount_table;
 use crate::namespace::clone_mount;
-use crate::threads::proc_number;
+use crate::procfs::proc_number;
 
 const FIXED_PATH_XATTR: &str = "user.forklog.at";
 

@@ -3,8 +3,6 @@
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -21,6 +19,7 @@ use crate::doorbell::Doorbell;
 use crate::eviction::evict_stale_files;
 use crate::loop_device::LoopDevice;
 use crate::place::Place;
+use crate::reader::Reader;
 use crate::site::{Kind, Site};
 use crate::visitors::Root;
 
@@ -29,15 +28,13 @@ const RESERVED_DESCRIPTORS_MAX: u64 = 4096;
 
 pub struct Mount {
     pub connection: Arc<Connection>,
+    pub reader: Reader,
     pub root: Root,
     /// The directory through which visitors reach stale files.
     pub aliases: OnceLock<Root>,
-    pub site: Arc<Site>,
     pub doorbell: OnceLock<Doorbell>,
     /// Keeps visits out during a hand-over.
     pub quiesced: Mutex<Option<OwnedRwLockWriteGuard<()>>>,
-    pub crawling: Arc<tokio::sync::Mutex<()>>,
-    pub halts_crawls: Arc<AtomicBool>,
     evicting: OnceLock<AbortOnDropHandle<()>>,
     /// `None` once unmounted.
     place: Mutex<Option<Place>>,
@@ -73,26 +70,20 @@ impl Mount {
         connection: Result<Arc<Connection>>,
     ) -> Result<Arc<Self>> {
         let served = connection.and_then(|connection| {
-            site.workers.add(&connection).map_err(failed)?;
-            let root = site.visitors.open(place.path());
-            Ok((
-                root.inspect_err(|_| site.workers.remove(&connection)).map_err(failed)?,
-                connection,
-            ))
+            let reader = Reader::start(connection.clone()).map_err(failed)?;
+            Ok((site.visitors.open(place.path()).map_err(failed)?, reader, connection))
         });
-        let (root, connection) = match served {
+        let (root, reader, connection) = match served {
             Ok(served) => served,
             Err(error) => return place.unmount().and(Err(error)),
         };
         let mount = Arc::new(Self {
             connection,
+            reader,
             root,
             aliases: OnceLock::new(),
-            site: site.clone(),
             doorbell: OnceLock::new(),
             quiesced: Mutex::default(),
-            crawling: Arc::default(),
-            halts_crawls: Arc::default(),
             evicting: OnceLock::new(),
             place: Mutex::new(Some(place)),
         });
@@ -116,7 +107,6 @@ impl Mount {
         self.connection.close();
         self.connection.device.invalidate_all_entries();
         self.thaw();
-        self.halts_crawls.store(true, SeqCst);
         if let Some(doorbell) = self.doorbell.get().filter(|_| !loses_writes) {
             doorbell.silence();
         }
@@ -130,7 +120,6 @@ impl Drop for Mount {
     /// The device closes with the connection, and the kernel then fails all calls by itself.
     fn drop(&mut self) {
         self.unmount();
-        self.site.workers.remove(&self.connection);
     }
 }
 

@@ -5,30 +5,22 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, LeaseId, Result};
-use forklog_protocol::api::Owner;
-use forklog_tree::Tree;
+use forklog_core::{Error, LeaseId, Result};
 use forklog_workspace::{Mounted, Mounter, Workspace};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::attach::check;
-use crate::connection::Shown;
-use crate::escort::crawl;
-use crate::habits::{Habits, Walk, Watch};
 use crate::mount::{Mount, blocking, poll_until};
 use crate::site::{Kind, Site};
-use crate::spares::{Spares, Status};
-use crate::turns::Urgency;
 
-/// The part of a machine's memory that spare mounts may take by default.
-const SPARE_SHARE: u64 = 4;
+/// The kernel makes and removes mounts under a few locks, so more at once would only take the
+/// threads for blocking calls, which every save needs too.
+const MOUNTS_AT_ONCE: usize = 8;
+const UNMOUNTS_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct MountArgs {
-    /// Kernel memory for spare mounts, which are kept warm for bases in demand. The kernel takes it
-    /// back when short [default: a quarter of the machine's]
-    #[arg(long, env = "FORKLOG_SPARE_MOUNTS_MIB", value_name = "MIB")]
-    pub spare_mounts_mib: Option<u32>,
     /// Hear `syncfs` as on a kernel before 6.18, so that any kernel can test that way
     #[arg(long, hide = true)]
     pub hear_syncfs_by_doorbell: bool,
@@ -37,7 +29,8 @@ pub struct MountArgs {
 /// Mounts workspaces through FUSE.
 pub struct Fuse {
     site: Arc<Site>,
-    spares: Arc<Spares>,
+    mounting: Semaphore,
+    unmounting: Arc<Semaphore>,
 }
 
 impl Fuse {
@@ -52,14 +45,9 @@ impl Fuse {
         check()?;
         let kinds = if args.hear_syncfs_by_doorbell { &[Kind::Doorbell] } else { &Kind::ALL[..] };
         let site = Site::start(&dir.into(), leases, kinds)?;
-        let machine = rustix::system::sysinfo();
-        let by_default = machine.totalram * u64::from(machine.mem_unit) / SPARE_SHARE;
-        let budget = args.spare_mounts_mib.map_or(by_default, |mib| u64::from(mib) << 20);
-        Ok(Self { spares: Spares::start(site.clone(), budget), site })
-    }
-
-    pub fn status(&self) -> Status {
-        self.spares.status()
+        let (mounting, unmounting) =
+            (Semaphore::new(MOUNTS_AT_ONCE), Semaphore::new(UNMOUNTS_AT_ONCE));
+        Ok(Self { site, mounting, unmounting: unmounting.into() })
     }
 
     /// Whether `syncfs` reaches the mounts. That takes root, and loop devices.
@@ -67,61 +55,31 @@ impl Fuse {
         self.site.saves_on_syncfs()
     }
 
-    /// Watches a mount, and crawls it once a program starts to walk it.
-    fn watch(&self, mount: &Arc<Mount>, workspace: &Workspace, habits: Arc<Habits>, is_warm: bool) {
-        let (spares, watched, workspace) =
-            (self.spares.clone(), Arc::downgrade(mount), workspace.clone());
-        *mount.connection.watch.lock() = Watch::new(habits.clone(), is_warm, move |walk| {
-            let Some(mount) = watched.upgrade() else { return };
-            let (spares, tree) = (spares.clone(), workspace.tree());
-            if walk == Walk::Directories {
-                tokio::spawn(async move { tree.prefetch().await });
-                return;
-            }
-            let crawled = crawl(mount, habits.probes(), Urgency::Now);
-            tokio::spawn(async move {
-                let (crawled, _) = tokio::join!(crawled, tree.prefetch());
-                tracing::debug!(?crawled, "crawled ahead of a walk");
-                spares.note_crawl();
-            });
-        });
-    }
-}
-
-impl Drop for Fuse {
-    fn drop(&mut self) {
-        self.spares.close();
+    /// Gives `lease` the mount that `make` returns, which may block.
+    async fn publish(
+        &self,
+        lease: LeaseId,
+        make: impl FnOnce(&Arc<Site>) -> Result<Arc<Mount>> + Send + 'static,
+    ) -> Result<Arc<dyn Mounted>> {
+        let (site, unmounting) = (self.site.clone(), self.unmounting.clone());
+        blocking(move || {
+            let mount = make(&site)?;
+            let path = mount.publish(lease)?;
+            Ok(Arc::new(Leased { path, mount: Mutex::new(Some(mount)), unmounting }) as _)
+        })
+        .await
     }
 }
 
 #[async_trait]
 impl Mounter for Fuse {
-    async fn mount(
-        &self,
-        lease: LeaseId,
-        workspace: Workspace,
-        base: ChunkRef,
-    ) -> Result<Arc<dyn Mounted>> {
-        let habits = self.spares.note_mount(&workspace, base);
-        let (site, spare) = (self.site.clone(), self.spares.take(&workspace, base).await);
-        let is_warm = spare.is_some();
-        let mount = match spare {
-            Some(spare) => spare,
-            None => blocking(move || Mount::new(&site)).await?,
-        };
-        self.watch(&mount, &workspace, habits, is_warm);
-        mount.connection.show(Shown::ToAll(workspace));
-        blocking(move || Leased::publish(mount, lease)).await
-    }
-
-    fn prepare(&self, tree: &Tree, base: ChunkRef, owner: Owner) {
-        self.spares.prepare(tree.clone(), base, owner);
+    async fn mount(&self, lease: LeaseId, workspace: Workspace) -> Result<Arc<dyn Mounted>> {
+        let _permit = self.mounting.acquire().await;
+        self.publish(lease, |site| Mount::new(site).inspect(|it| it.connection.show(workspace)))
+            .await
     }
 
     async fn make_way(&self) {
-        let spares = self.spares.clone();
-        blocking(move || spares.clear()).await;
-        poll_until(|| !self.spares.is_making()).await;
         self.site.visitors.reaper.finish().await;
     }
 
@@ -135,32 +93,22 @@ impl Mounter for Fuse {
         workspace: Workspace,
         frozen: Bytes,
     ) -> Result<Arc<dyn Mounted>> {
-        let site = self.site.clone();
-        blocking(move || Leased::publish(Mount::adopt(&site, lease, workspace, &frozen)?, lease))
-            .await
+        self.publish(lease, move |site| Mount::adopt(site, lease, workspace, &frozen)).await
     }
 
     async fn disown(&self, lease: LeaseId, frozen: Bytes) {
         let site = self.site.clone();
         blocking(move || Mount::disown(&site, lease, &frozen)).await;
     }
-
-    async fn stop(&self) {
-        let spares = self.spares.clone();
-        blocking(move || spares.close()).await;
-    }
 }
 
 struct Leased {
     path: PathBuf,
     mount: Mutex<Option<Arc<Mount>>>,
+    unmounting: Arc<Semaphore>,
 }
 
 impl Leased {
-    fn publish(mount: Arc<Mount>, lease: LeaseId) -> Result<Arc<dyn Mounted>> {
-        Ok(Arc::new(Self { path: mount.publish(lease)?, mount: Mutex::new(Some(mount)) }))
-    }
-
     fn mount(&self) -> Result<Arc<Mount>> {
         self.mount.lock().clone().ok_or_else(|| Error::fenced("the mount is gone"))
     }
@@ -197,6 +145,7 @@ impl Mounted for Leased {
     async fn unmount(&self) {
         let mount = self.mount.lock().take();
         if let Some(mount) = mount {
+            let _permit = self.unmounting.acquire().await;
             blocking(move || mount.unmount()).await;
         }
     }

@@ -142,13 +142,12 @@ impl Operation<'_> {
     }
 
     async fn look_up(mut self) -> Answer {
+        self.connection.note_name_request(self.files);
         let name = self.args.name()?;
         let Some(attr) = self.files.lookup(self.ino(), name).await? else {
-            self.connection.watch.lock().missed(name);
             let absent = abi::EntryOut { entry_valid: FOREVER_SECONDS, ..Default::default() };
             return answer_with(absent);
         };
-        self.connection.watch.lock().found(name, attr.mode);
         self.entry(attr)
     }
 
@@ -194,6 +193,7 @@ impl Operation<'_> {
     }
 
     async fn list(mut self) -> Answer {
+        self.connection.note_name_request(self.files);
         let abi::TransferIn { offset, size, .. } = self.args.take()?;
         let (mut listing, mut listed) = (Vec::new(), Vec::new());
         let take = |DirEntry { name, cookie, attr }: DirEntry<'_>| {
@@ -217,7 +217,6 @@ impl Operation<'_> {
         let after = self.connection.cookies.lock().name_of(offset)?;
         let from = after.as_deref().map_or(ListFrom::Cookie(offset), ListFrom::Name);
         self.files.read_dir(self.ino(), from, take).await?;
-        self.connection.watch.lock().listed();
         let mut lookups = self.connection.lookups.lock();
         listed.into_iter().for_each(|ino| lookups.add(ino));
         Ok(vec![listing.into()])

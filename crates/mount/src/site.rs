@@ -8,15 +8,12 @@ use std::sync::{Arc, OnceLock};
 
 use forklog_core::{Error, LeaseId, Result};
 use rustix::io::Errno;
-use tokio::sync::Semaphore;
 
 use crate::abi::ROOT;
 use crate::clearing::clear_mounts;
 use crate::mount::{Mount, failed};
 use crate::open_files::write_back;
-use crate::turns::TURNS;
 use crate::visitors::Visitors;
-use crate::workers::Workers;
 
 /// The ways to mount, of which each kernel lets at most some hear `syncfs`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,9 +34,7 @@ pub struct Site {
     pub dir: PathBuf,
     /// Empty if no kind of mount that this user can make hears `syncfs`.
     hears_syncfs: OnceLock<Kind>,
-    pub workers: Workers,
     pub visitors: Visitors,
-    pub crawl_line: Semaphore,
     mounts_made: AtomicU64,
 }
 
@@ -56,8 +51,6 @@ impl Site {
             dir,
             hears_syncfs: OnceLock::new(),
             visitors: Visitors::start().map_err(failed)?,
-            workers: Workers::start().map_err(failed)?,
-            crawl_line: Semaphore::new(TURNS - 1),
             mounts_made: AtomicU64::default(),
         });
         for &kind in kinds {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use forklog_cache::HostCache;
 use forklog_core::retry::{FOREVER, retry};
-use forklog_core::{ChunkRef, LeaseId, Result};
+use forklog_core::{LeaseId, Result};
 use forklog_host::{Host, Limits, Parts};
 use forklog_protocol::api::Owner;
 use forklog_protocol::{Address, Router, Servers};
@@ -228,12 +228,7 @@ struct NoMount {
 
 #[async_trait]
 impl Mounter for NoKernel {
-    async fn mount(
-        &self,
-        lease: LeaseId,
-        workspace: Workspace,
-        _: ChunkRef,
-    ) -> Result<Arc<dyn Mounted>> {
+    async fn mount(&self, lease: LeaseId, workspace: Workspace) -> Result<Arc<dyn Mounted>> {
         sleep(self.process.world.while_up_to(Duration::from_millis(200))).await;
         self.process.running().await;
         let earlier = self.mounts.lock().insert(lease, (workspace, self.process.clone()));

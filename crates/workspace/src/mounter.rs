@@ -4,28 +4,14 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, LeaseId, Result};
-use forklog_protocol::api::Owner;
-use forklog_tree::Tree;
+use forklog_core::{Error, LeaseId, Result};
 
 use crate::Workspace;
 
 #[async_trait]
 pub trait Mounter: Send + Sync + 'static {
-    /// Shows `workspace` at a path that has the lease id as one component. `base` is the root of
-    /// the base that it descends from.
-    async fn mount(
-        &self,
-        lease: LeaseId,
-        workspace: Workspace,
-        base: ChunkRef,
-    ) -> Result<Arc<dyn Mounted>>;
-
-    /// Says that `tree` will probably be mounted soon.
-    fn prepare(&self, _tree: &Tree, _base: ChunkRef, _owner: Owner) {}
-
-    /// Lets go of whatever it keeps ready. Every lease's mount is gone by then.
-    async fn stop(&self) {}
+    /// Shows `workspace` at a path that has the lease id as one component.
+    async fn mount(&self, lease: LeaseId, workspace: Workspace) -> Result<Arc<dyn Mounted>>;
 
     /// Does now, while mounts are still served, whatever would hold up an `exec`.
     async fn make_way(&self) {}

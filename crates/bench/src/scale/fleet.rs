@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use forklog_cache::HostCache;
-use forklog_core::{ChunkRef, Env, LeaseId, Result, Store};
+use forklog_core::{Env, LeaseId, Result, Store};
 use forklog_host::{Config, Host, Limits, Parts};
 use forklog_net::{Credentials, Listener, Throttle, connect, routes};
 use forklog_protocol::api::Owner;
@@ -110,12 +110,7 @@ impl Fleet {
 
 #[async_trait]
 impl Mounter for Table {
-    async fn mount(
-        &self,
-        lease: LeaseId,
-        workspace: Workspace,
-        _: ChunkRef,
-    ) -> Result<Arc<dyn Mounted>> {
+    async fn mount(&self, lease: LeaseId, workspace: Workspace) -> Result<Arc<dyn Mounted>> {
         self.0.lock().insert(lease, workspace);
         Ok(Arc::new(Unmounted(lease)))
     }

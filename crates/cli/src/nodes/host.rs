@@ -124,7 +124,7 @@ impl HostArgs {
             env: Env::real(),
             servers: Servers::new(net, seeds),
             chunks: Chunks::new(Arc::new(cache.clone()), mebibytes(self.chunk_memory_mib)),
-            mounter: fuse.clone(),
+            mounter: fuse,
             peers: Some(Arc::new(cache.clone())),
         };
         let config = Config {
@@ -150,7 +150,7 @@ impl HostArgs {
         host.register(&mut router);
         cache.serve(&mut router);
         let routes = forklog_net::routes(router.into(), &credentials, &throttle);
-        let vitals = Arc::new(HostVitals { host: host.clone(), cache, fuse });
+        let vitals = Arc::new(HostVitals { host: host.clone(), cache });
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
         signals.unless_stopped(succession.serve(&host, patience)).await;
         tracing::info!("saving and releasing every mount");
@@ -199,7 +199,6 @@ fn gigabits(text: &str) -> Result<f64, &'static str> {
 struct HostVitals {
     host: Host,
     cache: HostCache,
-    fuse: Arc<Fuse>,
 }
 
 #[async_trait::async_trait]
@@ -214,9 +213,6 @@ impl Vitals for HostVitals {
         gauges.set("mounts", "Sessions mounted on this host", status.mounts.len());
         gauges.set("draining", "Whether it takes no new sessions", status.draining);
         gauges.set("unsaved_bytes", "Memory taken by unsaved changes", status.unsaved_bytes);
-        let (cache, fuse) = (self.cache.stats(), self.fuse.status());
-        gauges.set("spare_mounts", "Mounts kept warm for coming sessions", fuse.spares_ready);
-        gauges.set_total("spare_mounts_used", "Resumes that got a spare mount", fuse.spares_used);
-        gauges.set_cache(&cache);
+        gauges.set_cache(&self.cache.stats());
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
-use forklog_core::{ChunkRef, Env, Error, ErrorKind, LeaseId, Position, Result};
+use forklog_core::{Env, Error, ErrorKind, LeaseId, Position, Result};
 use forklog_host::{Config, Host, Legacy, Limits, Parts};
 use forklog_protocol::node::{
     AfterFlush, Drain, Flush, Grant, Heartbeat, HeartbeatReply, HostRun, Mount, Probe, Revoke,
@@ -63,7 +63,7 @@ struct Kernel {
 
 #[async_trait]
 impl Mounter for Kernel {
-    async fn mount(&self, id: LeaseId, files: Workspace, _: ChunkRef) -> Result<Arc<dyn Mounted>> {
+    async fn mount(&self, id: LeaseId, files: Workspace) -> Result<Arc<dyn Mounted>> {
         sleep(MOMENT).await;
         if self.is_broken.load(SeqCst) {
             return Err(Error::invalid("there is no /dev/fuse"));

@@ -11,4 +11,3 @@ mod rig;
 mod saves;
 mod stale_pages;
 mod syncfs;
-mod warm_caches;

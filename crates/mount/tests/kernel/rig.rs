@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Env, Epoch, LeaseId, Position, Result, SessionId, Snapshot};
-use forklog_mount::{Fuse, MountArgs, release_new_thread};
+use forklog_mount::{Fuse, MountArgs};
 use forklog_protocol::api::{Fsync, Owner};
 use forklog_protocol::node::{Append, Files, Fold, Grant};
 use forklog_protocol::{Address, Caller, Incoming, Net, Router, Servers, Transport};
@@ -41,8 +41,7 @@ pub struct Session<'a> {
 
 impl Rig {
     pub fn new(files: &[(&str, &[u8])]) -> Self {
-        let runtime =
-            Builder::new_multi_thread().enable_all().on_thread_start(release_new_thread).build();
+        let runtime = Builder::new_multi_thread().enable_all().build();
         let (runtime, dir) = (runtime.unwrap(), tempfile::tempdir().unwrap());
         let packs = MemoryPacks::new();
         let (base, fuse) = runtime.block_on(async {
@@ -82,7 +81,7 @@ impl Rig {
             Resources::new(Env::real(), self.packs.chunks(), server(&saved), self.limits);
         self.runtime.block_on(async {
             let workspace = Workspace::open(&resources, &grant, owner);
-            let mounted = fuse.mount(lease, workspace.clone(), self.base).await.unwrap();
+            let mounted = fuse.mount(lease, workspace.clone()).await.unwrap();
             workspace.attach(&mounted);
             Session { rig: self, path: mounted.path().into(), workspace, mounted, saved }
         })

@@ -14,7 +14,7 @@ use crate::rig::{Rig, Session, me, open};
 /// Runs `test` on a mount of each kind that hears the call. An ordinary user can make none.
 fn on_each_kind(test: impl Fn(&Session<'_>)) {
     let rig = Rig::new(&[("mapped", &[0; PAGE])]);
-    let args = MountArgs { hear_syncfs_by_doorbell: true, ..MountArgs::default() };
+    let args = MountArgs { hear_syncfs_by_doorbell: true };
     let start = async { Fuse::start(rig.dir.path().join("doorbell"), args).unwrap() };
     let by_doorbell = rig.runtime.block_on(start);
     let may_hear = me().uid == 0 && File::open("/dev/loop-control").is_ok();
