@@ -5,9 +5,11 @@
 
 mod config;
 mod hash;
+mod hook;
 pub mod index;
 mod layout;
 
 pub use config::{Config, Setting};
 pub use hash::{Hash, Hasher};
+pub use hook::{HOOK_FILE, could_override_hook, with_hook};
 pub use layout::{GitDirNames, gitdir_target, without_line_end};

@@ -4,15 +4,21 @@
 //! [`EntryList`] copies the entries, for lookups by path and for writing a new index.
 //! `journal/git-files.md` says why this is not `gix-index`.
 
+mod directories;
 mod entry;
+mod fsmonitor;
 mod list;
+mod untracked;
 
 use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 
+pub use self::directories::Directory;
 pub use self::entry::{Entry, Flags, Stat};
+pub use self::fsmonitor::Fsmonitor;
 pub use self::list::EntryList;
+pub use self::untracked::{CachedDirectory, PrimedDirectory, UntrackedCache};
 use crate::Hash;
 
 const SIGNATURE: &[u8] = b"DIRC";
@@ -203,6 +209,14 @@ fn finish<'a>(
     }
     file.extend(hash.digest(&file));
     file.into()
+}
+
+/// Compresses a bitmap as the extensions do.
+fn bitmap(bits: &[bool]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let bitmap = gix_bitmap::ewah::Vec::from_bits(bits).expect("there are few enough bits");
+    bitmap.write_to(&mut bytes).expect("a vector has room");
+    bytes
 }
 
 /// Takes the bytes before the next NUL, and the NUL.

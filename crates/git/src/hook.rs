@@ -1,0 +1,81 @@
+//! The lines of `.git/config` that let a forklog mount give git its settings.
+
+use crate::Config;
+
+/// The file in `.git` that the lines include. Only a mount has it, and git passes over a missing one.
+pub const HOOK_FILE: &str = "forklog-hook";
+
+/// They come first, so that the repository's own settings outrank them. Without the hook, git would
+/// trust its cache of untracked files by times in whole seconds, so only the included file turns
+/// that on. The pattern leaves out linked work trees, which share this file.
+const LINES: &str = "\
+[core]
+\tuntrackedCache = false
+[includeIf \"gitdir:**/.git\"]
+\tpath = forklog-hook
+";
+const INCLUDE_KEY: &[u8] = b"includeif.gitdir:**/.git.path";
+
+/// The text of a `config` with the lines at its start, unless it has the include already.
+pub fn with_hook(text: &[u8]) -> Vec<u8> {
+    const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+    if Config::parse(text).is_some_and(|config| config.includes_hook()) {
+        return text.to_vec();
+    }
+    let (mark, rest) = text.split_at(if text.starts_with(BYTE_ORDER_MARK) { 3 } else { 0 });
+    [mark, LINES.as_bytes(), rest].concat()
+}
+
+/// Whether a setting could replace the hook, or have git use another work tree. `key` is in lower
+/// case. An included file could set anything.
+pub fn could_override_hook(key: &[u8]) -> bool {
+    let starts: [&[u8]; 6] = [
+        b"core.fsmonitor",
+        b"core.usebuiltinfsmonitor",
+        b"core.worktree",
+        b"extensions.worktreeconfig",
+        b"include.",
+        b"includeif.",
+    ];
+    starts.iter().any(|start| key.starts_with(start))
+}
+
+impl Config {
+    pub fn includes_hook(&self) -> bool {
+        self.settings().iter().any(is_hook_include)
+    }
+
+    /// Whether the included file has the last word on the hook.
+    pub fn suits_hook(&self) -> bool {
+        let mut others = self.settings().iter().filter(|it| !is_hook_include(it));
+        self.includes_hook() && !others.any(|it| could_override_hook(&it.key))
+    }
+}
+
+fn is_hook_include(setting: &crate::Setting) -> bool {
+    setting.key == INCLUDE_KEY && setting.value.as_deref() == Some(HOOK_FILE.as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn suits(own: &str) -> bool {
+        Config::parse(&with_hook(own.as_bytes())).unwrap().suits_hook()
+    }
+
+    #[test]
+    fn the_lines_are_added_once_and_after_a_byte_order_mark() {
+        let once = with_hook("\u{feff}[core]\r\n\tbare = false\r\n".as_bytes());
+        assert_eq!(once, format!("\u{feff}{LINES}[core]\r\n\tbare = false\r\n").as_bytes());
+        assert_eq!(with_hook(&once), once);
+    }
+
+    #[test]
+    fn a_setting_that_could_override_the_hook_rules_it_out() {
+        assert!(suits("[branch \"include.fsmonitor\"]\n\tremote = origin\n"));
+        for own in ["[CORE]\nFsMonitor\n", "[include]\npath = x\n", "[core]\nworktree = /x\n"] {
+            assert!(!suits(own), "{own}");
+        }
+    }
+}
