@@ -96,8 +96,8 @@ LOOKS = (
     "git ls-files -m -d",
     "git ls-files -o --exclude-standard",
     "git ls-files -o --directory --exclude-standard",
-    "git grep -c 1",
-    "git grep --untracked -l 2",
+    "git grep --threads=1 -c 1",
+    "git grep --threads=1 --untracked -l 2",
     "git add -A -n",
     "git clean -nd | sort",
     "git commit -a --dry-run --short",
@@ -199,6 +199,8 @@ WRAPPED = ("status -s", "status -s", "add -A", "add -u", "diff HEAD --stat", "re
 
 _CHANGE = f"{WRITE}; {CREATE}"
 _STAGE = "git status -s; git add -A; git diff --cached --name-status"
+# Whether git comes to a closed directory inside an untracked one depends on the order of `readdir`.
+_STATUS_IN_ANY_ORDER = "git status -s 2>&1 | grep -v 'could not open directory' | sort"
 
 DETOURS = (
     f'cp -p .git/index "$HOME/index"; {_CHANGE}; export GIT_INDEX_FILE="$HOME/index"; {_STAGE}',
@@ -219,8 +221,8 @@ DETOURS = (
     "git status -s; rm -rf tree; git worktree prune",
     """unshare -Urm sh -c 'mount -t tmpfs none "$D"; seq $N >"$D/$B"; git status -s'""",
     """seq $N >"$HOME/over"; unshare -Urm sh -c 'mount --bind "$HOME/over" "$F"; git status -s'""",
-    'chmod 0 "$D"; git status -s 2>&1 | sort; chmod 755 "$D"',
-    'chmod 311 "$D"; seq $N >"$D/$B"; git status -s 2>&1 | sort; chmod 755 "$D"',
+    f'chmod 0 "$D"; {_STATUS_IN_ANY_ORDER}; chmod 755 "$D"',
+    f'chmod 311 "$D"; seq $N >"$D/$B"; {_STATUS_IN_ANY_ORDER}; chmod 755 "$D"',
     f"touch .git/index.lock; {_CHANGE}; git status -s; rm .git/index.lock",
     f"chmod 555 .git; {_CHANGE}; git status -s; chmod 755 .git",
     # The index is swapped under git, whose every answer must be that of one index or the other.

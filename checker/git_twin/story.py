@@ -46,6 +46,8 @@ def play(seed: Seed, directory: Path, episodes: int) -> None:
         pair.status()
         for move in seed.random.choices(list(_MOVES), list(_MOVES.values()), k=episodes):
             steps.take(pair, seed.random.randint(4, 16))
+            # Git can crash on what a library wrote, and then leaves its lock on both sides.
+            pair.run("rm -f .git/index.lock")
             seed.counts[move.__name__.strip("_").replace("_", " ")] += 1
             move(pair)
         steps.take(pair, 8)
@@ -178,9 +180,10 @@ def _conflicting_merge(pair: Pair) -> None:
         other.shells[1].run(other.fill(stage))
         other.pause()
     pair.run(stage)
+    is_staged = "staged-" in pair.shells[0].run(f"git ls-files staged-{seed.number}")
     pair.pause()
     conflicts = seed.call("merge", other.session, "--into", pair.session)["conflicts"]
-    pair.agree(".git/index", " ".join(conflict["path"] for conflict in conflicts))
+    pair.agree(".git/index" * is_staged, " ".join(conflict["path"] for conflict in conflicts))
     pair.resume()
 
 
