@@ -19,6 +19,7 @@ use forklog_tree::pack::INDEX_ROW_BYTES;
 
 use crate::checkpoints::family;
 use crate::fencing::Head;
+use crate::segments::IndexEntry;
 use crate::{Backend, format, segments};
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -81,7 +82,8 @@ impl Cleaner {
         while taken < bytes
             && let Some(sparse) = self.sparse.pop_front()
         {
-            let add = |_, _, key: &[u8]| _ = keys.insert(Bytes::copy_from_slice(key));
+            // An entry may have outlived its value, and would then keep the pack for ever.
+            let add = |it: IndexEntry<'_>| keys.extend([it.key, it.at].map(Bytes::copy_from_slice));
             segments::visit_index(map, Some(sparse.pack), add).await?;
             keys.extend(sparse.keys);
             packs.insert(sparse.pack);
@@ -132,7 +134,7 @@ impl Cleaner {
             *live.entry(pack).or_default() += u64::from(bytes) + INDEX_ROW_BYTES as u64;
         };
         current.nodes().await?.iter().for_each(|node| add(node.pack, node.stored_len));
-        segments::visit_index(current, None, |pack, bytes, _| add(pack, bytes)).await?;
+        segments::visit_index(current, None, |it| add(it.pack, it.stored_len)).await?;
 
         let known = BTreeSet::from_iter(self.dead.iter().flat_map(|(packs, _)| packs));
         let (mut dead, mut sparse) = (Vec::new(), BTreeMap::new());

@@ -5,7 +5,8 @@
 //! time that a neighbour in its leaf changes.
 //!
 //! The map also has an *index* entry for each such value, filed under its place in its segment, so
-//! that the live part of a segment can be found without reading the rows.
+//! that the live part of a segment can be found without reading the rows. An entry is not a value:
+//! it never goes to a segment, and it may well begin with the byte that marks a reference.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -36,10 +37,10 @@ pub enum Value {
 }
 
 impl Value {
-    /// From the bytes that a checkpoint's map has for it.
-    pub(crate) fn of_stored(stored: Bytes) -> Result<Self> {
+    /// From the bytes that a checkpoint's map has under `key`.
+    pub(crate) fn of_stored(key: &[u8], stored: Bytes) -> Result<Self> {
         match &stored[..] {
-            [REFERENCE, reference @ ..] => decode(reference).map(Self::InSegment),
+            [REFERENCE, reference @ ..] if key < INDEX => decode(reference).map(Self::InSegment),
             _ => Ok(Self::Loaded(stored)),
         }
     }
@@ -50,24 +51,21 @@ impl Value {
             Self::InSegment(chunk) => chunks.read(&chunk).await,
         }
     }
+}
 
-    fn chunk(&self) -> Option<ChunkRef> {
-        match self {
-            Self::Loaded(_) => None,
-            Self::InSegment(chunk) => Some(*chunk),
-        }
-    }
+/// The chunk that a stored value refers to, if it is a reference.
+fn referent(key: &[u8], stored: Option<Bytes>) -> Result<Option<ChunkRef>> {
+    Ok(match stored.map(|stored| Value::of_stored(key, stored)).transpose()? {
+        Some(Value::InSegment(chunk)) => Some(chunk),
+        _ => None,
+    })
 }
 
 pub async fn get(map: &Map, key: &[u8]) -> Result<Option<Bytes>> {
-    match find(map, key).await? {
-        Some(value) => value.load(map.chunks()).await.map(Some),
+    match map.get(key).await? {
+        Some(stored) => Value::of_stored(key, stored)?.load(map.chunks()).await.map(Some),
         None => Ok(None),
     }
-}
-
-async fn find(map: &Map, key: &[u8]) -> Result<Option<Value>> {
-    map.get(key).await?.map(Value::of_stored).transpose()
 }
 
 /// Writes the large values among `edits` to segments, and leaves references in their place.
@@ -92,12 +90,11 @@ pub async fn store(edits: &mut [Edit], writer: &PackWriter) -> Result<()> {
 /// gives the bytes of segments that they leave dead.
 pub async fn reindex(map: &Map, edits: &[Edit]) -> Result<(Vec<Edit>, u64)> {
     let keys = Vec::from_iter(edits.iter().map(|(key, _)| key.clone()));
-    let old = stream::iter(keys).map(|key| async move { find(map, &key).await });
+    let old = stream::iter(keys).map(|key| async move { referent(&key, map.get(&key).await?) });
     let old: Vec<_> = old.buffered(READS_AT_ONCE).try_collect().await?;
     let (mut index, mut dead) = (Vec::new(), 0);
     for ((key, new), old) in edits.iter().zip(old) {
-        let new = new.clone().map(Value::of_stored).transpose()?.and_then(|it| it.chunk());
-        let old = old.and_then(|it| it.chunk());
+        let new = referent(key, new.clone())?;
         if let Some(old) = old.filter(|old| Some(*old) != new) {
             index.push((index_key(&old), None));
             dead += u64::from(old.stored_len);
@@ -111,7 +108,8 @@ pub async fn reindex(map: &Map, edits: &[Edit]) -> Result<(Vec<Edit>, u64)> {
 }
 
 /// Edits, in stored form, that set each key to the value that it has. A value in one of the
-/// `leaving` segments is written to a new one.
+/// `leaving` segments is written to a new one, and an entry of their index is removed. Setting that
+/// again would bring it back if its value had moved in an earlier batch.
 pub async fn rewrite(
     map: &Map,
     keys: Vec<Bytes>,
@@ -119,8 +117,11 @@ pub async fn rewrite(
     writer: &PackWriter,
 ) -> Result<Vec<Edit>> {
     let read = stream::iter(keys).map(|key| async move {
+        if key >= INDEX && leaving.iter().any(|pack| key.starts_with(&index_prefix(*pack))) {
+            return Ok((false, (key, None)));
+        }
         let stored = map.get(&key).await?;
-        let chunk = stored.clone().map(Value::of_stored).transpose()?.and_then(|it| it.chunk());
+        let chunk = referent(&key, stored.clone())?;
         Ok::<_, Error>(match chunk.filter(|chunk| leaving.contains(&chunk.pack)) {
             Some(chunk) => (true, (key, Some(map.chunks().read(&chunk).await?))),
             None => (false, (key, stored.as_deref().map(Bytes::copy_from_slice))),
@@ -136,11 +137,20 @@ pub async fn rewrite(
     Ok(edits)
 }
 
-/// Shows `visit` the pack, the stored size and the key of each value in one segment, or in all.
+/// What the index says of one value.
+pub struct IndexEntry<'a> {
+    /// The entry's own key.
+    pub at: &'a [u8],
+    pub pack: PackId,
+    pub stored_len: u32,
+    pub key: &'a [u8],
+}
+
+/// Shows `visit` the entries of one segment, or of all.
 pub async fn visit_index(
     map: &Map,
     segment: Option<PackId>,
-    mut visit: impl FnMut(PackId, u32, &[u8]),
+    mut visit: impl FnMut(IndexEntry<'_>),
 ) -> Result<()> {
     let mut range = KeyRange::prefix(segment.map_or(INDEX.to_vec(), index_prefix));
     loop {
@@ -148,7 +158,9 @@ pub async fn visit_index(
         let (mut count, mut stop) = (0, None);
         let page = map.visit(&range, |at, entry| {
             count += 1;
-            match decode(&entry).map(|(pack, bytes, key)| visit(pack, bytes, key)) {
+            let show =
+                |(pack, stored_len, key)| visit(IndexEntry { at: &at, pack, stored_len, key });
+            match decode(&entry).map(show) {
                 Ok(()) if count < INDEX_PAGE_ENTRIES => return ControlFlow::Continue(()),
                 outcome => stop = Some(outcome.map(|()| at)),
             }

@@ -49,6 +49,10 @@ pub struct View {
 }
 
 impl View {
+    pub fn shard(&self) -> &Shard {
+        &self.shard
+    }
+
     pub async fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         match self.layers.recent(key) {
             Some(recent) => Ok(recent.clone()),
@@ -123,8 +127,10 @@ impl View {
         });
         self.shard.unless_deposed(merge).await?;
         let _ = edits.try_for_each(|edit| push(edit, false));
-        let entry = |(key, value, is_stored)| {
-            Ok((key, if is_stored { Value::of_stored(value)? } else { Value::Loaded(value) }))
+        let entry = |(key, value, is_stored): (Bytes, _, _)| {
+            let value =
+                if is_stored { Value::of_stored(&key, value)? } else { Value::Loaded(value) };
+            Ok((key, value))
         };
         entries.into_iter().map(entry).collect()
     }

@@ -11,8 +11,15 @@ use proptest::prelude::*;
 
 /// With an empty cache.
 async fn lead(store: &Arc<MemoryStore>) -> Result<Shard> {
-    Shard::take_over(&Backend::new(Env::real(), store.clone(), 1 << 20), ShardId(0)).await
+    lead_shard(store, ShardId(0)).await
 }
+
+async fn lead_shard(store: &Arc<MemoryStore>, id: ShardId) -> Result<Shard> {
+    Shard::take_over(&Backend::new(Env::real(), store.clone(), 1 << 20), id).await
+}
+
+/// Numbers are varints, so these begin with each kind of byte, `ff` among them.
+const SHARDS: [u16; 6] = [0, 127, 128, 255, 383, 1023];
 
 async fn put(shard: &Shard, key: impl Into<Bytes>, value: impl Into<Bytes>) -> Result<()> {
     let mut txn = shard.begin(0).await?;
@@ -39,7 +46,8 @@ fn step() -> impl Strategy<Value = Step> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn compare_with_a_plain_map(steps: Vec<Step>) -> Result<()> {
+async fn compare_with_a_plain_map(id: ShardId, steps: Vec<Step>) -> Result<()> {
+    let lead = async |store| lead_shard(store, id).await;
     let key = |byte: u8| Bytes::from(vec![byte]);
     let (store, mut plain) = (Arc::default(), BTreeMap::new());
     let mut shard = lead(&store).await?;
@@ -75,8 +83,11 @@ async fn compare_with_a_plain_map(steps: Vec<Step>) -> Result<()> {
 
 proptest! {
     #[test]
-    fn a_shard_is_a_map(steps in prop::collection::vec(step(), 0..40)) {
-        compare_with_a_plain_map(steps).unwrap();
+    fn a_shard_is_a_map(
+        id in prop::sample::select(&SHARDS[..]),
+        steps in prop::collection::vec(step(), 0..40),
+    ) {
+        compare_with_a_plain_map(ShardId(id), steps).unwrap();
     }
 }
 
@@ -269,4 +280,38 @@ async fn a_transaction_fails_if_what_it_read_has_changed_however_many_checkpoint
             [("sound".into(), "".into())]
         );
     }
+}
+
+/// More values move than one batch of edits takes, and so do the nodes that hold their index.
+#[tokio::test]
+async fn sparse_segments_are_emptied_and_deleted_in_any_shard() -> Result<()> {
+    const ROWS: u32 = 20_000;
+    let chance = Env::seeded(0, Arc::new(Default::default));
+    let noise = || Bytes::from_iter((0..70).flat_map(|_| chance.random().to_le_bytes()));
+    for id in [0, 255, 1023].map(ShardId) {
+        let store = Arc::default();
+        let shard = lead_shard(&store, id).await?;
+        let edit = async |rows: &mut dyn Iterator<Item = u32>, is_kept: bool| {
+            let mut txn = shard.begin(0).await?;
+            for key in rows.map(|row| row.to_be_bytes().to_vec()) {
+                if is_kept { txn.put(key, noise()) } else { txn.delete(key) }
+            }
+            txn.commit().await?;
+            shard.checkpoint().await.map(drop)
+        };
+        edit(&mut (0..ROWS), true).await?;
+        // These leave the first rows' leaves sparse too, and only some of the index's.
+        edit(&mut (0..ROWS).filter(|row| row % 3 == 0 && row % 4000 > 1000), false).await?;
+        edit(&mut (0..ROWS).filter(|row| row % 3 == 1 && row % 4000 > 1000), false).await?;
+        let all = Bytes::new()..Bytes::from_static(&[0xff]);
+        assert_eq!(lead_shard(&store, id).await?.scan(all, usize::MAX).await?.len(), 10_003);
+
+        let shard = lead_shard(&store, id).await?;
+        let mut txn = shard.begin(0).await?;
+        (1..ROWS).for_each(|row| txn.delete(row.to_be_bytes().to_vec()));
+        txn.commit().await?;
+        shard.checkpoint().await?;
+        assert!(store.bytes_stored() < 10_000, "{id}: {} bytes are left", store.bytes_stored());
+    }
+    Ok(())
 }
