@@ -7,6 +7,8 @@ use crate::Position;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+const UPGRADE: &str = "upgrade forklog";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorKind {
@@ -113,7 +115,17 @@ impl Error {
         Self::corrupt(format!(
             "{what} has format version {version}, which this release cannot read"
         ))
-        .with_hint("upgrade forklog")
+        .with_hint(UPGRADE)
+    }
+
+    /// From a server that meets what only a later release understands. During a rolling upgrade,
+    /// another server or a later try will do.
+    pub fn too_old(message: impl Into<String>) -> Self {
+        Self::unavailable(message).with_hint(UPGRADE)
+    }
+
+    pub fn is_too_old(&self) -> bool {
+        self.is_retryable() && self.hint.as_deref() == Some(UPGRADE)
     }
 
     #[must_use]

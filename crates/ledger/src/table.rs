@@ -29,10 +29,9 @@ pub(crate) fn decode<R: DeserializeOwned>(bytes: &[u8]) -> Result<R> {
     match bytes {
         [VERSION, body @ ..] => postcard::from_bytes(body)
             .map_err(|cause| Error::corrupt(format!("a row of the ledger is damaged: {cause}"))),
-        [version, ..] if *version > VERSION => Err(Error::corrupt(format!(
+        [version, ..] if *version > VERSION => Err(Error::too_old(format!(
             "a row of the ledger has format {version}, and this forklog reads only {VERSION}"
-        ))
-        .with_hint("upgrade forklog")),
+        ))),
         _ => Err(Error::corrupt("a row of the ledger has no version")),
     }
 }
@@ -49,6 +48,14 @@ pub trait Reader: Sync {
 
     fn row<R: Row>(&self, id: R::Id) -> impl Future<Output = Result<Option<R>>> + Send {
         async { self.get_bytes(&R::key(id)).await?.map(|bytes| decode(&bytes)).transpose() }
+    }
+
+    /// The last number that [`Txn::next`] gave, or 0.
+    fn counter(&self, key: &[u8]) -> impl Future<Output = Result<u64>> + Send {
+        async {
+            let bytes = self.get_bytes(key).await?.map_or(Ok([0; 8]), |it| it[..].try_into());
+            bytes.map(u64::from_be_bytes).map_err(|_| Error::corrupt("a counter is damaged"))
+        }
     }
 
     /// The first `limit` rows of a range that holds only this kind.

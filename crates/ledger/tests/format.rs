@@ -142,7 +142,7 @@ fn old_rows_are_read_and_newer_ones_refused() {
     assert_eq!(read_all(frozen_rows(VERSION_2)), Ok(5));
     let newer = |(key, row): (Bytes, Bytes)| (key, [&[2], &row[1..]].concat().into());
     let error = read_all(frozen_rows(VERSION_2).into_iter().map(newer).collect()).unwrap_err();
-    assert_eq!((error.kind, error.hint.as_deref()), (ErrorKind::Corrupt, Some("upgrade forklog")));
+    assert!(error.is_too_old(), "{error:?}");
 }
 
 proptest! {
@@ -161,7 +161,8 @@ proptest! {
         let rest = bytes.get(at + junk.len()..).filter(|_| !cut).unwrap_or(&[]);
         *bytes = [&bytes[..at], &junk, rest].concat().into();
         if let Err(error) = read_all(rows) {
-            prop_assert!(matches!(error.kind, ErrorKind::Corrupt | ErrorKind::NotFound), "{error}");
+            let is_damage = matches!(error.kind, ErrorKind::Corrupt | ErrorKind::NotFound);
+ prop_assert!(is_damage || error.is_too_old(), "{error}");
         }
     }
 }

@@ -30,7 +30,7 @@ impl Envelope {
         bytes.get(self.magic.len()).copied()
     }
 
-    /// `Corrupt` for damaged bytes, and `Invalid` for sound ones in a newer format.
+    /// `Corrupt` for damaged bytes, and [`Error::too_old`] for sound ones in a newer format.
     pub fn open<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T> {
         let damaged = |how: &str| Error::corrupt(format!("a stored {} {how}", self.noun));
         let (checked, _) = bytes
@@ -42,11 +42,10 @@ impl Envelope {
             .and_then(<[u8]>::split_first)
             .ok_or_else(|| damaged("is some other kind of object"))?;
         if version > self.version {
-            return Err(Error::invalid(format!(
+            return Err(Error::too_old(format!(
                 "the stored {} has format version {version}, but this forklog reads up to {}",
                 self.noun, self.version
-            ))
-            .with_hint("upgrade forklog"));
+            )));
         }
         postcard::from_bytes(body).map_err(|cause| damaged(&format!("is malformed: {cause}")))
     }

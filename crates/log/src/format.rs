@@ -125,7 +125,7 @@ mod tests {
     fn a_newer_format_and_a_misplaced_slot_are_refused() {
         let newer = Envelope { version: 3, ..SLOT }.seal(&slot());
         let error = SlotBody::decode(Slot(7), &newer).unwrap_err();
-        assert_eq!((error.kind, error.hint), (ErrorKind::Invalid, Some("upgrade forklog".into())));
+        assert!(error.is_too_old(), "{error:?}");
         assert_eq!(
             SlotBody::decode(Slot(8), &slot().encode()).unwrap_err().kind,
             ErrorKind::Corrupt

@@ -40,12 +40,12 @@ pub fn refuse_older_caller(name: &str, version: u8) -> Error {
     error.with_hint("upgrade forklog on the calling machine")
 }
 
-/// What a caller makes of a refusal. A node that lacks a call between nodes is waiting for its
-/// upgrade, so the call may still succeed later or elsewhere.
+/// What a caller makes of a refusal. It makes only calls that its own release has, so a node that
+/// lacks one is waiting for its upgrade, and the call may still succeed later or elsewhere.
 pub fn explain_refusal(node: &crate::Address, name: &str, refusal: Error) -> Error {
-    if refusal.message != NO_SUCH_CALL || version_of(name) == API_VERSION {
+    if refusal.message != NO_SUCH_CALL {
         return refusal;
     }
-    Error::unavailable(format!("{node} does not answer `{name}` in version {NODE_VERSION}"))
+    Error::unavailable(format!("{node} does not answer `{name}` in version {}", version_of(name)))
         .with_hint("upgrade forklog on that node")
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, Result, ShardId};
-use forklog_protocol::{Call, Router, call};
+use forklog_protocol::{Call, Router, call, while_wanted};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -115,7 +115,10 @@ impl Routes {
         });
         let typed = handler.clone();
         let untyped: LeaderHandler = Box::new(move |led, body| {
-            let reply = typed(led, C::WIRE.decode(body)?);
+            // The server that sent it could read it.
+            let too_old =
+                |cause| Error::too_old(format!("the leader cannot read the call: {cause}"));
+            let reply = typed(led, C::WIRE.decode(body).map_err(too_old)?);
             Ok(reply.map(|reply| Ok(C::WIRE.encode(&reply?))).boxed())
         });
         self.leader_handlers.insert(C::NAME, untyped);
@@ -127,7 +130,8 @@ impl Routes {
                     mark(&node, &mut call, std::mem::replace(&mut is_resent, true));
                     C::WIRE.encode(&call)
                 };
-                match reach_leader::<C>(&node, shard?, body).await? {
+                // Hanging up in turn tells the leader that the caller has gone.
+                match while_wanted(reach_leader::<C>(&node, shard?, body)).await? {
                     Reached::Here(led) => {
                         mark(&node, &mut call, is_resent);
                         handler(led, call).await
@@ -170,7 +174,7 @@ fn answer_here(
     name: &str,
     body: &[u8],
 ) -> BoxFuture<'static, Result<Bytes>> {
-    let unknown = || Error::invalid(format!("no leader answers a call named {name:?}"));
+    let unknown = || Error::too_old(format!("the leader answers no call named {name:?}"));
     let handler = node.leader_handlers.get().and_then(|handlers| handlers.get(name));
     let answer = handler.ok_or_else(unknown).and_then(|handler| handler(led, body));
     answer.unwrap_or_else(|error| std::future::ready(Err(error)).boxed())

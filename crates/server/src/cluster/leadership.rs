@@ -40,7 +40,7 @@ async fn steward(node: Arc<Node>, shard: ShardId) {
             () = cluster.until(|roster| !cluster.is_assigned(roster, shard)) => term.drain().await,
             outcome = term.serve() => {
                 match outcome {
-                    Err(error) if !error.is_retryable() => {
+                    Err(error) if !error.is_retryable() || error.is_too_old() => {
                         tracing::error!(shard = shard.0, %error, "cannot open the shard");
                         term.publish(Err(error));
                         sleep(PAUSE_AFTER_DAMAGE).await;

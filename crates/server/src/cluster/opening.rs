@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use forklog_core::{Result, Store};
+use forklog_core::{Error, ErrorKind, Result, Store};
 use forklog_log::{lost, require_head};
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,7 +16,12 @@ impl Cluster {
     /// Makes one attempt to read the roster, and refuses a store that has lost it or the whole log.
     /// A single damaged shard is refused when it is opened, so that the others can still serve.
     pub(super) async fn inspect_store(&self) -> Result<()> {
-        match self.read().await? {
+        // A server that is too old for the store has no caller who could try another.
+        let for_good = |error: Error| match error.is_too_old() {
+            true => Error { kind: ErrorKind::Invalid, ..error },
+            false => error,
+        };
+        match self.read().await.map_err(for_good)? {
             Some((roster, _)) if roster.is_version_1 => self.inspect_version_1(&roster).await,
             Some((roster, _)) => require_any_head(&self.store, &roster).await,
             None => {
