@@ -9,15 +9,17 @@ use forklog_ledger::families::Family;
 use forklog_ledger::mirrors::Proxy;
 use forklog_ledger::pins::{Pin, Use};
 use forklog_ledger::scan::{Kind, Scan};
-use forklog_ledger::uploads::{Hold, Open, Upload};
+use forklog_ledger::uploads::{Hold, Open, Purpose, Upload};
 use forklog_log::View;
 
+use crate::batches::Batches;
 use crate::limits::Charge;
 
 /// About what one takes in memory, with a hold.
 const CLAIM_BYTES: usize = 400;
 
 pub struct Claims<'a> {
+    view: View,
     pub id: FamilyId,
     pub base: Option<Base>,
     pub family: Option<Family>,
@@ -35,7 +37,8 @@ impl<'a> Claims<'a> {
         let (base, charge) = (view.row(BaseId(id)).await?, Charge::new(job));
         let is_proxy = view.row::<Proxy>(id).await?.is_some();
         let (family, open, pins, uses) = Default::default();
-        let mut claims = Self { id, base, family, is_proxy, open, pins, uses, charge };
+        let mut claims =
+            Self { view: view.clone(), id, base, family, is_proxy, open, pins, uses, charge };
         for mut scan in Scan::shared(view, id) {
             while let Some(entry) = scan.next().await? {
                 match entry.kind {
@@ -58,6 +61,28 @@ impl<'a> Claims<'a> {
             }
         }
         Ok(claims)
+    }
+
+    /// Closes the uploads that nobody is working under, and gives them. At worst a worker is told to
+    /// start again. An upload that has changed is left alone, since its worker may have gone because
+    /// it was done: the upload that makes a mirror stays open as that mirror.
+    pub async fn close_abandoned(
+        &self,
+        is_abandoned: impl Fn(UploadId, &Purpose) -> bool,
+    ) -> Result<Vec<UploadId>> {
+        let (mut batches, mut closed) = (Batches::new(&self.view, self.id), Vec::new());
+        for (&upload, open) in &self.open {
+            if !is_abandoned(upload, &open.purpose) {
+                continue;
+            }
+            let mut step = batches.next().await?;
+            if step.is_unchanged::<Upload>(upload).await? {
+                step.set(upload, &Upload::closed(None)).await?;
+                step.mark_dirty(self.id).await?;
+                closed.push(upload);
+            }
+        }
+        batches.stage().map(|()| closed)
     }
 
     /// The pins whose users may have come to nothing without saying so. A base that exists keeps

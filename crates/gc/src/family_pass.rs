@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use forklog_core::{FamilyId, Reservation, Result, UploadId};
 use forklog_ledger::pins::Use;
 use forklog_ledger::scan::{Kind, Scan};
-use forklog_ledger::{Writer, families, history};
+use forklog_ledger::{families, history};
 use forklog_log::View;
 
 use crate::batches::Batches;
@@ -31,7 +31,6 @@ pub enum Progress {
 
 /// A pass that has freed what it could. What is left is to give up the family's ended pins.
 pub struct FamilyPass<'a> {
-    collector: &'a Collector,
     plan: Plan<'a>,
     /// The pass has dealt with every change that this has.
     first_view: View,
@@ -41,7 +40,7 @@ pub struct FamilyPass<'a> {
 impl Collector {
     /// Any failure stops it, with nothing live deleted.
     pub async fn sweep_family<'a>(
-        &'a self,
+        &self,
         family: FamilyId,
         effort: Effort,
         job: &'a Reservation,
@@ -57,7 +56,7 @@ impl Collector {
             let mut marker = Marker::new(&self.chunks, job, own, uploads, bytes_max);
             let marks = mark(&plan, &mut marker).await?;
             if number == 0 {
-                plan.apply(&self.shard).await?;
+                plan.apply().await?;
             }
             let changed = self.condemn_all(&plan, marks).await?;
             if !changed.is_empty() {
@@ -69,7 +68,7 @@ impl Collector {
             self.reclaim(&family.pack_prefix(), effort, Some(marks)).await?;
             first = marks.uploads.end().number.checked_add(1);
         }
-        Ok(FamilyPass { collector: self, plan, first_view, progress })
+        Ok(FamilyPass { plan, first_view, progress })
     }
 
     /// Compacts, and prunes all but the last part of a graph that is too large for one plan. Gives
@@ -104,7 +103,7 @@ impl Collector {
                 }
                 repeats += 1;
             }
-            plan.apply(&self.shard).await?;
+            plan.apply().await?;
             first_row = next_row;
         }
     }
@@ -112,12 +111,12 @@ impl Collector {
     /// Gives the uploads that were closed in the view, but that it left alone since they have changed.
     async fn condemn_all(&self, plan: &Plan<'_>, marks: &Marks) -> Result<BTreeSet<UploadId>> {
         let mut changed = BTreeSet::new();
-        let mut batches = Batches::new(&self.shard, plan.claims.id);
+        let mut batches = Batches::new(&plan.view, plan.claims.id);
         let mut scan = Scan::uploads(&plan.view, &marks.uploads);
         while let Some(entry) = scan.next().await? {
             let Kind::Upload(upload) = entry.kind else { continue };
             if !plan.claims.open.contains_key(&upload)
-                && !condemn(batches.next().await?, &plan.view, upload, marks).await?
+                && !condemn(&mut batches.next().await?, upload, marks).await?
             {
                 changed.insert(upload);
             }
@@ -163,13 +162,14 @@ impl FamilyPass<'_> {
     /// Call it once the owners of [`Self::ended_uses`] have been told. It forgets those, and the
     /// changes that the pass has dealt with.
     pub async fn finish(self) -> Result<()> {
-        let family = self.plan.claims.id;
-        let mut batches = Batches::new(&self.collector.shard, family);
+        // The pass itself has since marked its uses as ended, which is final.
+        let (family, view) = (self.plan.claims.id, self.plan.view.shard().view());
+        let mut batches = Batches::new(&view, family);
         for ended in self.ended_uses() {
-            batches.next().await?.unset::<Use>(ended);
+            batches.next().await?.unset::<Use>(ended).await?;
         }
         if self.progress != Progress::All {
-            families::mark_dirty(batches.next().await?, family).await?;
+            batches.next().await?.mark_dirty(family).await?;
         }
         let mut rest = families::dirty_rows(family);
         // A family with more to do keeps its count of changes, and so its claim to the next pass.
@@ -178,7 +178,7 @@ impl FamilyPass<'_> {
             && !page.is_empty()
         {
             for (key, _) in page {
-                batches.next().await?.delete(key);
+                batches.next().await?.delete(key).await?;
             }
         }
         batches.commit().await

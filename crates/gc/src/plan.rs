@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use forklog_core::{ChunkRef, Error, FamilyId, Position, Reservation, Result, SessionId, UploadId};
+use forklog_ledger::Reader;
 use forklog_ledger::families::Family;
 use forklog_ledger::history::{self, Links, Recipe, Record};
 use forklog_ledger::mirrors::Proxy;
 use forklog_ledger::pins::Use;
 use forklog_ledger::scan::{Kind, Scan};
 use forklog_ledger::sessions::Session;
-use forklog_ledger::{Reader, Writer};
-use forklog_log::{Shard, View};
+use forklog_log::View;
 use forklog_protocol::api::Point;
 
 use crate::batches::Batches;
@@ -214,17 +214,17 @@ impl<'a> Plan<'a> {
 
     /// Removes the rows that are not kept. It takes many transactions, in an order that leaves
     /// nothing dangling between them.
-    pub async fn apply(&self, shard: &Shard) -> Result<()> {
+    pub async fn apply(&self) -> Result<()> {
         let id = self.claims.id;
-        let mut batches = Batches::new(shard, id);
+        let mut batches = Batches::new(&self.view, id);
         for (at, links) in &self.decision.graph.rewritten {
             match links.0.is_empty() {
-                true => batches.next().await?.unset::<Links>(*at),
-                false => batches.next().await?.set(*at, links),
+                true => batches.next().await?.unset::<Links>(*at).await?,
+                false => batches.next().await?.set(*at, links).await?,
             }
         }
         for at in &self.decision.graph.removed {
-            batches.next().await?.unset::<Links>(*at);
+            batches.next().await?.unset::<Links>(*at).await?;
         }
         // A record may name the edits of any session, so every record goes before any of those.
         for wants_records in [true, false] {
@@ -233,18 +233,18 @@ impl<'a> Plan<'a> {
             while let Some(entry) = scan.next().await? {
                 let is_record = matches!(entry.kind, Kind::Record(_));
                 if is_record == wants_records && !self.keeps_row(entry.kind) {
-                    batches.next().await?.delete(entry.key);
+                    batches.next().await?.remove(entry).await?;
                 }
             }
         }
         for ended in self.ended_uses() {
-            batches.next().await?.set(ended, &Use::Ended);
+            batches.next().await?.set(ended, &Use::Ended).await?;
         }
         if self.claims.family.is_some() && self.is_extinct() {
-            batches.next().await?.unset::<Family>(id);
+            batches.next().await?.unset::<Family>(id).await?;
         }
         if self.claims.is_proxy && self.is_extinct() {
-            batches.next().await?.unset::<Proxy>(id);
+            batches.next().await?.unset::<Proxy>(id).await?;
         }
         batches.commit().await
     }

@@ -1,8 +1,8 @@
 //! Bases. Each is a family of its own, and all live in one shard so that names change atomically.
 
-use forklog_core::{BaseId, ChunkRef, Error, Result, Timestamp, UploadId};
+use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Result, Timestamp, UploadId};
 use forklog_log::Txn;
-use forklog_protocol::api::Imported;
+use forklog_protocol::api::{BASES_SHARD, Imported};
 use serde::{Deserialize, Serialize};
 
 use crate::history::Recipe;
@@ -10,7 +10,7 @@ use crate::keys::{self, Keyed, Scope};
 use crate::layout::{BASES, Key};
 use crate::pins::{self, Use};
 use crate::uploads::{self, Hold, Purpose, Upload};
-use crate::{Reader, Row, Writer, families};
+use crate::{Reader, Row, Writer, families, mirrors};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Base {
@@ -36,7 +36,7 @@ pub(crate) struct BaseName(BaseId);
 /// The base that an id or a name stands for, which may have been deleted.
 pub async fn identify(from: &impl Reader, text: &str) -> Result<BaseId> {
     let found = match text.parse::<BaseId>() {
-        Ok(id) if id.0.shard != forklog_protocol::api::BASES_SHARD => None,
+        Ok(id) if id.0.shard != BASES_SHARD => None,
         Ok(id) if from.row::<families::Family>(id.0).await?.is_some() => None,
         Ok(id) => families::was_allocated(from, id.0).await?.then_some(id),
         Err(_) => from.row::<BaseName>(text.to_owned()).await?.map(|name| name.0),
@@ -45,7 +45,20 @@ pub async fn identify(from: &impl Reader, text: &str) -> Result<BaseId> {
 }
 
 pub async fn get(from: &impl Reader, text: &str) -> Result<Base> {
-    from.row(identify(from, text).await?).await?.ok_or_else(|| no_such(text))
+    // This spares a transaction the counter of families, which every `create` changes.
+    let id = match text.parse::<BaseId>() {
+        Ok(id) if id.0.shard == BASES_SHARD => id,
+        _ => identify(from, text).await?,
+    };
+    from.row(id).await?.ok_or_else(|| no_such(text))
+}
+
+/// Whether the family was a base, or an import that came to nothing.
+pub async fn may_be_deleted(from: &impl Reader, family: FamilyId) -> Result<bool> {
+    Ok(family.shard == BASES_SHARD
+        && !mirrors::is_proxy(family)
+        && from.row::<Base>(BaseId(family)).await?.is_none()
+        && from.row::<families::Family>(family).await?.is_none())
 }
 
 pub fn no_such(text: &str) -> Error {

@@ -41,9 +41,7 @@ pub async fn allocate(txn: &mut Txn) -> Result<FamilyId> {
 
 /// Whether the shard has ever given out this number.
 pub async fn was_allocated(from: &impl Reader, family: FamilyId) -> Result<bool> {
-    let Some(bytes) = from.get_bytes(FAMILY_COUNTER).await? else { return Ok(false) };
-    let last = bytes[..].try_into().map_err(|_| Error::corrupt("a counter is damaged"))?;
-    Ok((1..=u64::from_be_bytes(last)).contains(&family.number))
+    Ok((1..=from.counter(FAMILY_COUNTER).await?).contains(&family.number))
 }
 
 /// The family of a session that is known to exist.

@@ -21,6 +21,7 @@ use crate::leases::{Lost, Released};
 use crate::mirrors::{Mirror, Mirrored, Proxy};
 use crate::pins::{Pin, Use};
 use crate::private::{Event, Owned, Pending, Private};
+use crate::repair::Repaired;
 use crate::sessions::{Labelled, Session};
 use crate::uploads::{Mention, Upload};
 
@@ -187,6 +188,7 @@ rows! {
     Mirror: |spelling: Digest| Key::new(MIRRORS).bytes(&spelling.0);
     Mirrored: |base: BaseId| Key::new(MIRRORED).number(base.0.number);
     ShardCount: |_: ()| Key::new(COUNTERS).tag(b's');
+    Repaired: |_: ()| Key::new(COUNTERS).tag(b'r');
     Heard: |name: Name| match name {
         Name::Host(name) => Key::new(HOSTS).bytes(name.as_bytes()),
         Name::Machine(name) => Key::new(MACHINES).bytes(name.as_bytes()),

@@ -13,6 +13,7 @@ pub mod leases;
 pub mod mirrors;
 pub mod pins;
 pub mod private;
+pub mod repair;
 pub mod scan;
 pub mod sessions;
 pub mod stored;

@@ -13,13 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::bases::{self, Base};
 use crate::keys::Digest;
-use crate::layout::PROXY_COUNTER;
+use crate::layout::{Key, PROXY_COUNTER, UPLOAD};
 use crate::pins::Use;
 use crate::uploads::{self, Open, Purpose, Upload};
 use crate::{Reader, Writer};
 
 /// Proxies are numbered apart, so that they leave no gaps among the ids that people see.
-const PROXIES_FROM: u64 = 1 << 55;
+pub(crate) const PROXIES_FROM: u64 = 1 << 55;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mirror {
@@ -30,7 +30,7 @@ pub struct Mirror {
 
 /// Says that a family is a proxy, and under which spelling of its base.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Proxy(Digest);
+pub struct Proxy(pub(crate) Digest);
 
 /// The uploads of a base's proxies that have not been revoked, in every shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,8 +45,16 @@ pub async fn allocate_proxy(txn: &mut Txn) -> Result<FamilyId> {
     Ok(FamilyId { shard: txn.shard().id(), number: PROXIES_FROM + txn.next(PROXY_COUNTER).await? })
 }
 
+pub fn is_proxy(family: FamilyId) -> bool {
+    family.number > PROXIES_FROM
+}
+
+/// Gives a mirror only while its proxy's upload is open, since that is what keeps the base pinned.
 pub async fn find(from: &impl Reader, base: &str) -> Result<Option<Mirror>> {
-    from.row(spelling(base)).await
+    let Some(mirror) = from.row::<Mirror>(spelling(base)).await? else { return Ok(None) };
+    let uploads = from.rows(Key::of_family(mirror.proxy).tag(UPLOAD).range(), 1).await?;
+    Ok(matches!(uploads[..], [Upload::Open(Open { purpose: Purpose::Mirror, .. })])
+        .then_some(mirror))
 }
 
 /// In the bases' shard: pins the base that `text` stands for, for the upload of a proxy.

@@ -137,19 +137,26 @@ async fn note_loosened(txn: &mut Txn, owner: FamilyId) -> Result<()> {
 
 /// A family with sessions that `user` is, or that it is a proxy for.
 pub async fn find_user(from: &impl Reader, user: FamilyId) -> Result<Option<FamilyId>> {
-    const PAGE_PINS: usize = 256;
-    let has_sessions = async |family| -> Result<bool> {
-        Ok(from.row::<Family>(family).await?.is_some_and(|it| it.sessions_left > 0))
-    };
+    let has_sessions = |family: &Family| family.sessions_left > 0;
     if from.row::<Proxy>(user).await?.is_none() {
-        return Ok(has_sessions(user).await?.then_some(user));
+        return Ok(from.row(user).await?.filter(has_sessions).map(|_| user));
     }
+    Ok(find_family(from, user, has_sessions).await?.map(|(id, _)| id))
+}
+
+/// The first wanted family that has pinned `owner`.
+pub(crate) async fn find_family(
+    from: &impl Reader,
+    owner: FamilyId,
+    is_wanted: impl Fn(&Family) -> bool,
+) -> Result<Option<(FamilyId, Family)>> {
+    const PAGE_PINS: usize = 256;
     let mut after = None;
     loop {
-        let page = list(from, user, after, PAGE_PINS).await?;
-        for pin in &page {
-            if has_sessions(pin.user.family).await? {
-                return Ok(Some(pin.user.family));
+        let page = list(from, owner, after, PAGE_PINS).await?;
+        for id in page.iter().map(|pin| pin.user.family) {
+            if let Some(family) = from.row(id).await?.filter(&is_wanted) {
+                return Ok(Some((id, family)));
             }
         }
         let Some(last) = page.last() else { return Ok(None) };

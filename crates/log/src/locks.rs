@@ -11,8 +11,14 @@ use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
 /// Room for all the children of the largest fork, and no more: the rest are told to retry.
 const WAITERS_MAX: usize = 2 * forklog_core::limits::FORK_COUNT_MAX as usize;
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Locks<K = u64>(Arc<Mutex<HashMap<K, Lock>>>);
+
+impl<K> Default for Locks<K> {
+    fn default() -> Self {
+        Self(Arc::default())
+    }
+}
 
 #[derive(Default)]
 struct Lock {

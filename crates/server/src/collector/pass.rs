@@ -6,8 +6,8 @@ use std::sync::Arc;
 use forklog_core::{FamilyId, Result, SessionId, UploadId, offload};
 use forklog_gc::{Claims, Effort, Limits, Progress};
 use forklog_ledger::pins::{self, Pin, Standing};
-use forklog_ledger::uploads::{self, Open, Purpose};
-use forklog_ledger::{families, private};
+use forklog_ledger::uploads::{Open, Purpose};
+use forklog_ledger::{bases, families, private};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{PAGE_ROWS, PASSES_AT_ONCE};
@@ -23,13 +23,18 @@ const SESSION_PASS_BYTES: u64 = 128 << 10;
 /// another family is loosened.
 #[tracing::instrument(name = "collection", skip_all, fields(%family))]
 pub async fn sweep_family(led: &Arc<Led>, family: FamilyId, effort: Effort) -> Result<bool> {
+    if bases::may_be_deleted(&led.shard, family).await? {
+        led.repair_mirrors().await?;
+    }
     let (alone, led) = (led.passes.acquire(family.number).await?, led.clone());
     let job = led.node.work.reserve(FAMILY_PASS_BYTES).await?;
     offload(async move {
         // The lock goes with the work, which outlasts by a moment a caller who gives up.
         let _alone = alone;
         let claims = Claims::read(&led.shard.view(), family, &job).await?;
-        close_abandoned(&led, &claims).await?;
+        for closed in claims.close_abandoned(|id, it| led.workers.is_abandoned(id, it)).await? {
+            led.workers.forget(closed);
+        }
         let standings = drop_unwanted_pins(&led, &claims).await?;
         drop(claims);
 
@@ -97,19 +102,6 @@ pub async fn dirty_families(led: &Led) -> Result<Vec<FamilyId>> {
         all.push(family);
     }
     Ok(all)
-}
-
-/// Closing an upload is always safe: at worst its worker is told to start again.
-async fn close_abandoned(led: &Led, claims: &Claims<'_>) -> Result<()> {
-    for (upload, open) in &claims.open {
-        if led.workers.is_abandoned(*upload, &open.purpose) {
-            let mut txn = led.begin(claims.id).await?;
-            led.workers.forget(*upload);
-            uploads::close(&mut txn, *upload).await?;
-            drop(txn.stage_unsent()?);
-        }
-    }
-    Ok(())
 }
 
 /// Finds pins whose user's work came to nothing.

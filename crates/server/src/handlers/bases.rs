@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use forklog_core::{Error, Result};
+use forklog_core::{BaseId, Error, Result};
 use forklog_ledger::bases::{self, Base};
 use forklog_ledger::keys::Scope;
 use forklog_ledger::{Reader, finish, pins};
@@ -11,6 +11,7 @@ use forklog_protocol::api::{DeleteBase, Deleted};
 use futures::future::try_join_all;
 
 use super::pins::AskPin;
+use crate::memory::Flight;
 use crate::{Led, Routes};
 
 const PINS_ASKED_AT_ONCE: usize = 256;
@@ -23,9 +24,8 @@ impl Led {
     /// Locks the base that an id or a name stands for.
     pub(super) async fn begin_on_base(&self, text: &str) -> Result<(Txn, Base)> {
         let found = async {
-            let id = bases::identify(&self.shard, text).await?;
-            let txn = self.begin(id.0).await?;
-            let base = txn.row(id).await?.ok_or_else(|| bases::no_such(text))?;
+            let txn = self.begin(bases::identify(&self.shard, text).await?.0).await?;
+            let base = bases::get(&txn, text).await?;
             Ok((txn, base))
         };
         match found.await {
@@ -35,13 +35,33 @@ impl Led {
     }
 }
 
-/// A `create` that races it either fails or gets a pin, which keeps the data regardless.
 async fn delete_base(led: Arc<Led>, call: DeleteBase) -> Result<Deleted> {
     let id = led.confirmed(bases::identify(&led.shard, &call.base).await).await?;
+    led.repair_mirrors().await?;
+    // Asking first spares a base that is in use the loss of its mirrors.
+    if led.shard.row::<Base>(id).await?.is_some() {
+        check_unused(&led, id).await?;
+    }
+    let _catalog = led.flights.enter(Flight::Catalog).await?;
+    let mut txn = led.begin_unmirrored(id).await?;
+    let outcome = async {
+        if let Some(base) = txn.row::<Base>(id).await? {
+            // Only now can no `create` succeed, so only this answer stays true.
+            check_unused(&led, id).await?;
+            bases::delete(&mut txn, &base).await?;
+        }
+        Ok(Deleted { deleted: vec![id.to_string()] })
+    }
+    .await;
+    finish(txn, outcome).await
+}
+
+/// `Held` if any session comes from the base.
+async fn check_unused(led: &Led, id: BaseId) -> Result<()> {
     let mut after = None;
-    while led.shard.row::<Base>(id).await?.is_some() {
+    loop {
         let pins = pins::list(&led.shard, id.0, after, PINS_ASKED_AT_ONCE).await?;
-        let Some(last) = pins.last() else { break };
+        let Some(last) = pins.last() else { return Ok(()) };
         after = Some(last.user);
         let asks = pins.iter().map(|pin| async {
             let ask = AskPin { owner: id.0, user: pin.user };
@@ -55,10 +75,4 @@ async fn delete_base(led: Arc<Led>, call: DeleteBase) -> Result<Deleted> {
         });
         try_join_all(asks).await?;
     }
-    let _catalog = led.flights.enter_catalog().await?;
-    let mut txn = led.begin_unmirrored(id).await?;
-    if let Some(base) = txn.row::<Base>(id).await? {
-        bases::delete(&mut txn, &base).await?;
-    }
-    finish(txn, Ok(Deleted { deleted: vec![id.to_string()] })).await
 }

@@ -72,13 +72,25 @@ async fn shard_count(led: &Led) -> Result<u16> {
 
 /// One commit, once this shard has a mirror of the base.
 async fn create_here(led: &Led, call: Create, keyed: Keyed) -> Result<Created> {
-    led.mirror(&call.base).await?;
+    if let Err(refusal) = led.mirror(&call.base).await {
+        // That the key is unused was read here, and this server may no longer lead.
+        return led.confirmed(Err(refusal)).await;
+    }
     // It shares no row with another call but the mirror, which it only reads.
     let mut txn = led.shard.begin_on(NO_FAMILY_LOCK, led.node.env.random() >> 1).await?;
-    let changed = || Error::unavailable(format!("base {:?} has just changed; retry", call.base));
-    let mirror = mirrors::find(&txn, &call.base).await?.ok_or_else(changed)?;
-    let now = led.node.env.now();
-    let session = sessions::create(&mut txn, mirror, &call.labels, keyed.key, now).await?;
-    keyed.remember(&mut txn, &session);
-    finish(txn, Ok(Created { session })).await
+    let outcome = async {
+        // An import does not take turns with it, and may have used the key meanwhile.
+        if let Some(session) = keyed.recall(&txn).await? {
+            return Ok(Created { session });
+        }
+        let changed =
+            || Error::unavailable(format!("base {:?} has just changed; retry", call.base));
+        let mirror = mirrors::find(&txn, &call.base).await?.ok_or_else(changed)?;
+        let now = led.node.env.now();
+        let session = sessions::create(&mut txn, mirror, &call.labels, keyed.key, now).await?;
+        keyed.remember(&mut txn, &session);
+        Ok(Created { session })
+    }
+    .await;
+    finish(txn, outcome).await
 }

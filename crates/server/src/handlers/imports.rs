@@ -16,6 +16,7 @@ use forklog_tree::{Ino, Tree};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{NO_FAMILY_LOCK, limits};
+use crate::memory::Flight;
 use crate::{Led, Node, Routes};
 
 const READS_AT_ONCE: usize = 64;
@@ -95,7 +96,7 @@ async fn finish_import(led: Arc<Led>, call: FinishImport) -> Result<Imported> {
             return led.confirmed(Err(refusal)).await;
         }
     }
-    let _catalog = led.flights.enter_catalog().await?;
+    let _catalog = led.flights.enter(Flight::Catalog).await?;
     let mut txn = led.begin_to_finish_import(upload).await?;
     let outcome = bases::finish_import(&mut txn, upload, root, led.node.env.now()).await;
     led.workers.forget(upload);

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use forklog_core::{BaseId, ChunkRef, ErrorKind, Result, UploadId};
-use forklog_ledger::keys::{Keyed, Scope};
 use forklog_ledger::{bases, finish, mirrors};
 use forklog_log::Txn;
 use forklog_protocol::api::{BASES_SHARD, ShowBase};
@@ -12,6 +11,7 @@ use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::NO_FAMILY_LOCK;
+use crate::memory::Flight;
 use crate::{Led, Routes};
 
 #[derive(Serialize, Deserialize)]
@@ -36,10 +36,8 @@ impl Led {
         if mirrors::find(&self.shard, base).await?.is_some() {
             return Ok(());
         }
-        let spelling = mirrors::spelling(base);
         let make = async {
-            let turn = Keyed { scope: Scope::Shard, key: spelling, request: spelling };
-            let _turn = self.flights.enter(&turn).await?;
+            let _flight = self.flights.enter(Flight::Mirror(mirrors::spelling(base))).await?;
             if mirrors::find(&self.shard, base).await?.is_some() {
                 return Ok(());
             }

@@ -15,6 +15,7 @@ mod mounting;
 pub(crate) mod pins;
 pub(crate) mod relay;
 mod relayed;
+mod repairs;
 mod resumes;
 mod saves;
 mod sessions;
@@ -36,6 +37,7 @@ pub fn register(routes: &mut Routes) {
     mirrors::register(routes);
     pins::register(routes);
     relayed::register(routes);
+    repairs::register(routes);
     resumes::register(routes);
     saves::register(routes);
     sessions::register(routes);

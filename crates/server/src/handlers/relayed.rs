@@ -30,12 +30,10 @@ async fn drain(node: Arc<Node>, DrainHost { host, draining }: DrainHost) -> Resu
 }
 
 async fn show_unsaved(led: Arc<Led>, ShowUnsaved { session }: ShowUnsaved) -> Result<Unsaved> {
-    let holder = match sessions::get(&led.shard, session).await.map(|session| session.holder) {
-        Ok(Some(holder)) => holder,
-        other => return led.confirmed(other.map(|_| Unsaved::default())).await,
-    };
+    let session = led.confirmed(sessions::get(&led.shard, session).await).await?;
+    let Some(holder) = &session.holder else { return Ok(Unsaved::default()) };
     let mounts = led.node.net.call(&holder.host.address, &HostStatus {}).await?.mounts;
-    let own = mounts.iter().find(|mount| mount.lease.session == session);
+    let own = mounts.iter().find(|mount| mount.lease == session.lease());
     Ok(own.map_or_else(Unsaved::default, |mount| Unsaved {
         bytes: mount.unsaved_bytes,
         uploaded_bytes: mount.uploaded_bytes,

@@ -32,6 +32,8 @@ async fn fork(led: Arc<Led>, call: Fork) -> Result<Forked> {
     limits::check_fork(call.count, &call.labels)?;
     let parent = call.from.session;
     let keyed = Keyed::new(Scope::Session(parent), &call.key, &call)?;
+    // A merge reads its key long before it stores its answer, so no other call may use it between.
+    let _flight = led.flights.enter(&keyed).await?;
     led.settle_unless_repeated(&keyed, call.from).await?;
 
     let mut txn = led.begin_on(parent).await?;

@@ -7,32 +7,33 @@ use forklog_ledger::keys::{Digest, Keyed, Scope};
 use forklog_log::{Guard, Locks};
 
 /// A caller hedges every second, so copies would pile up behind one that is stuck.
-const PATIENCE: Duration = Duration::from_secs(5);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
-pub struct Flights(Locks);
+/// What calls take turns for. One call may hold several, so no two kinds may share a lock.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Flight {
+    Key(Scope, Digest),
+    /// Making the mirror of this spelling of a base.
+    Mirror(Digest),
+    /// Changing which bases there are.
+    Catalog,
+    Repair,
+}
 
-impl Flights {
-    pub async fn enter(&self, keyed: &Keyed) -> Result<Guard> {
-        let scope = match keyed.scope {
-            Scope::Shard => 0,
-            Scope::Session(session) => session.family.number.rotate_left(32) ^ session.number,
-        };
-        self.wait_for(scope ^ fold(keyed.key)).await
-    }
-
-    /// For the calls that change which bases there are.
-    pub async fn enter_catalog(&self) -> Result<Guard> {
-        self.wait_for(0).await
-    }
-
-    async fn wait_for(&self, lock: u64) -> Result<Guard> {
-        let busy = || Error::unavailable("an earlier copy of this call is still running");
-        tokio::time::timeout(PATIENCE, self.0.acquire(lock)).await.map_err(|_| busy())?
+impl From<&Keyed> for Flight {
+    fn from(keyed: &Keyed) -> Self {
+        Self::Key(keyed.scope, keyed.key)
     }
 }
 
-/// Two keys that fold alike merely take turns.
-fn fold(key: Digest) -> u64 {
-    u128::from_le_bytes(key.0) as u64
+#[derive(Default)]
+pub struct Flights(Locks<Flight>);
+
+impl Flights {
+    pub async fn enter(&self, flight: impl Into<Flight>) -> Result<Guard<Flight>> {
+        let busy = || Error::unavailable("an earlier copy of this call is still running");
+        tokio::time::timeout(WAIT_TIMEOUT, self.0.acquire(flight.into()))
+            .await
+            .map_err(|_| busy())?
+    }
 }

@@ -116,9 +116,13 @@ impl Holders {
         self.state.lock().hear_of(lease);
     }
 
-    /// The call to mount has returned, so the host has the lease or never will.
-    pub fn offered(&self, lease: LeaseId) {
-        self.state.lock().hear_of(lease).mounting = false;
+    /// The call to mount has returned. Only a success is a sign of life, or a caller who kept
+    /// retrying would keep a dead host's lease live.
+    pub fn offered(&self, lease: LeaseId, is_mounted: bool) {
+        if is_mounted {
+            self.renew(lease);
+        }
+        self.with(lease, |entry| entry.mounting = false);
     }
 
     /// The lease is being ended. Its entry keeps its time, since the commit may yet fail.

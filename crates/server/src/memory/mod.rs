@@ -6,7 +6,7 @@ mod hosts;
 mod mounts;
 mod workers;
 
-pub use flights::Flights;
+pub use flights::{Flight, Flights};
 pub use holders::Holders;
 pub use hosts::{ANY_HOST, Hosts, Need, Wanted};
 pub use mounts::Mounts;

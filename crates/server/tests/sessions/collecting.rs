@@ -266,3 +266,29 @@ async fn retention_deletes_only_what_is_neither_used_nor_held() {
     assert_eq!(rig.refused(Show { session: forgotten }).await, NotFound);
     assert_eq!(rig.ok(ListSessions::default()).await.sessions.len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_last_leaf_of_a_deleted_or_trimmed_parent_takes_its_files_along() {
+    for (is_trimmed, is_under_root) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let rig = Rig::collecting(Collection::default()).await;
+        let root = rig.session().await;
+        let (bystander, bytes) = (rig.child(root).await, rig.store.pack_bytes().await);
+        let parent = if is_under_root { root } else { rig.child(bystander).await };
+        let mut mount = rig.mount(parent).await;
+        mount.write_folded(&[("file", 4 * LARGE)]).await;
+        let leaf = rig.child(parent).await;
+        mount.write_folded(&[("file", 10)]).await;
+        mount.pause().await;
+        match is_trimmed {
+            true => rig.trim_to_head(parent).await,
+            false => rig.delete(&[parent]).await,
+        }
+        sleep(2 * MINUTE).await;
+        assert!(rig.store.pack_bytes().await > 4 * FILE);
+
+        rig.delete(&[leaf]).await;
+        sleep(3 * MINUTE).await;
+        assert!(rig.store.pack_bytes().await < bytes + FILE, "{is_trimmed} {is_under_root}");
+    }
+}

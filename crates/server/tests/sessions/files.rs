@@ -168,8 +168,7 @@ impl Rig {
     }
 
     pub async fn snapshot(&self, point: Point) -> Snapshot {
-        let led = self.node().led().into_iter().find(|led| led.shard.id() == point.session.shard());
-        history::snapshot(&led.unwrap().shard.view(), point).await.unwrap()
+        history::snapshot(&self.shard(point.session.shard()).view(), point).await.unwrap()
     }
 
     pub async fn head(&self, session: SessionId) -> Point {

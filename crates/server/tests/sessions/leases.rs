@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use forklog_core::ErrorKind::*;
 use forklog_core::limits::{LEASE_TERM, TAIL_RECORDS_MAX};
-use forklog_core::{Epoch, LeaseId, Position};
+use forklog_core::{Env, Epoch, LeaseId, Position, SessionId};
+use forklog_log::{Backend, Shard};
+use forklog_protocol::Call;
 use forklog_protocol::api::*;
-use forklog_protocol::node::{Append, Release};
-use tokio::time::sleep;
+use forklog_protocol::node::{Append, ConfirmLease, Release};
+use tokio::time::{Instant, sleep};
 
 use crate::rig::{Health, Rig};
 
@@ -299,4 +301,53 @@ async fn a_session_is_resumed_saved_and_paused_while_its_family_and_its_parent_a
     let _family = forklog_ledger::begin(&led.shard, parent.family).await.unwrap();
     rig.write(child, &[("file", 10)]).await;
     assert_eq!(rig.head(child).await.position, Position(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn retrying_a_resume_does_not_keep_a_dead_hosts_lease_live() {
+    for health in [Health::Killed, Health::Frozen] {
+        let rig = Rig::start().await;
+        let session = rig.session().await;
+        let (resume, spawn) = (rig.resume(session, Some("a")), rig.spawn(session, 1, &["a"]));
+        let child = rig.ok(spawn.clone()).await.children[0].session;
+        rig.ok(resume.clone()).await;
+        rig.set_health("a", health);
+        let until = Instant::now() + PAST_A_TERM;
+        while Instant::now() < until {
+            let retries = tokio::join!(rig.refused(resume.clone()), rig.refused(spawn.clone()));
+            assert_eq!(retries, (Unavailable, Unavailable));
+            sleep(Duration::from_millis(500)).await;
+        }
+        for session in [session, child] {
+            rig.ok(rig.resume(session, Some("b"))).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposed_server_answers_no_question() {
+    async fn ask<C: Call>(rig: &Rig, session: SessionId, call: C) {
+        // Only the store knows of the successor.
+        let backend = Backend::new(Env::real(), rig.store.clone(), 1 << 20);
+        for id in [BASES_SHARD, session.shard()] {
+            Shard::take_over(&backend, id).await.unwrap().resign();
+        }
+        assert_eq!(rig.refused(call).await, Unavailable, "{}", C::NAME);
+        rig.restart_server().await;
+    }
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let mount = rig.mount(session).await;
+    let base = rig.ok(Show { session }).await.base.to_string();
+    ask(&rig, session, ShowUnsaved { session }).await;
+    ask(&rig, session, Show { session }).await;
+    ask(&rig, session, Log { session, from: None, limit: None }).await;
+    ask(&rig, session, Graph { session, after: None, limit: None }).await;
+    ask(&rig, session, ConfirmLease { lease: mount.lease }).await;
+    ask(&rig, session, Delete { session }).await;
+    ask(&rig, session, rig.resume(session, None)).await;
+    ask(&rig, session, ListSessions::default()).await;
+    ask(&rig, session, ListBases::default()).await;
+    ask(&rig, session, ShowBase { base: base.clone() }).await;
+    ask(&rig, session, DeleteBase { base }).await;
 }

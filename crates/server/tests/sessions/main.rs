@@ -10,6 +10,7 @@ mod keys;
 mod leases;
 mod listings;
 mod merges;
+mod mirrors;
 mod reading;
 mod rig;
 mod store;

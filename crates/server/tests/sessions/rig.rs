@@ -9,7 +9,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_client::Client;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, MESSAGE_BYTES_MAX};
-use forklog_core::{Env, Error, ErrorKind, LeaseId, Position, Result, SessionId, Timestamp};
+use forklog_core::{Env, Error, ErrorKind, LeaseId, Position, Result, SessionId};
+use forklog_core::{ShardId, Timestamp};
+use forklog_log::Shard;
 use forklog_protocol::api::Fsync;
 use forklog_protocol::api::*;
 use forklog_protocol::node::*;
@@ -129,6 +131,10 @@ impl Rig {
 
     pub fn node(&self) -> Arc<forklog_server::Node> {
         self.server.lock().as_ref().unwrap().node().clone()
+    }
+
+    pub fn shard(&self, id: ShardId) -> Shard {
+        self.node().led().iter().find(|led| led.shard.id() == id).unwrap().shard.clone()
     }
 
     pub fn client(&self) -> Client {

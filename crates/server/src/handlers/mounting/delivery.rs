@@ -63,7 +63,9 @@ impl Request<'_> {
         let mut calls: FuturesUnordered<_> = groups.into_iter().map(start).collect();
         let (mut mounts, mut failed, mut first_error) = (Vec::new(), Vec::new(), None);
         while let Some((group, answer)) = calls.next().await {
-            group.iter().for_each(|seat| self.led.holders.offered(seat.grant.lease));
+            for seat in &group {
+                self.led.holders.offered(seat.grant.lease, answer.is_ok());
+            }
             let cause = match answer {
                 Ok(paths) => {
                     mounts.extend(group.into_iter().zip(paths).map(|(seat, at)| seat.mounted(at)));
