@@ -21,6 +21,7 @@ root=$work/debian/forklog
 
 install -Ds "$binary" "$root/usr/bin/forklog"
 install -Dm644 -t "$root/lib/systemd/system" packaging/*.service
+install -Dm644 -t "$root/lib/udev/rules.d" packaging/*.rules
 install -Dm644 -t "$root/etc/forklog" packaging/config.toml
 install -Dm644 -t "$root/usr/share/doc/forklog" docs/*.md
 install -Dm644 LICENSE "$root/usr/share/doc/forklog/copyright"

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
 use crate::abi::{self, Args, InHeader, WriteKind, opcode};
+use crate::background::BackgroundRequests;
 use crate::cookies::Cookies;
 use crate::device::{Answer, Device, answer_with};
 use crate::lookups::Lookups;
@@ -46,11 +47,11 @@ pub struct Connection {
     pub evicting: Arc<tokio::sync::Mutex<()>>,
     /// Whether visitors can reach any file without the lock of a real directory.
     pub has_aliases: AtomicBool,
-    waiting: Waiting,
+    pub waiting: Waiting,
     is_frozen: AtomicBool,
     /// The requests that were waiting when it froze.
     recalled: Mutex<Vec<Request>>,
-    page_writes: AtomicU64,
+    pub background: BackgroundRequests,
     hears_syncfs: AtomicBool,
 }
 
@@ -74,7 +75,7 @@ impl Connection {
             notices: Notices::default(),
             waiting: Waiting::default(),
             is_frozen: AtomicBool::default(),
-            page_writes: AtomicU64::default(),
+            background: BackgroundRequests::default(),
         })
     }
 
@@ -83,7 +84,7 @@ impl Connection {
         *current = Some(workspace).filter(|_| !self.waiting.is_closed());
     }
 
-    fn workspace(&self) -> Option<Workspace> {
+    pub fn workspace(&self) -> Option<Workspace> {
         self.workspace.read().clone()
     }
 
@@ -95,16 +96,6 @@ impl Connection {
     pub fn close(&self) {
         self.waiting.close();
         *self.workspace.write() = None;
-    }
-
-    /// How many writes of mapped pages have arrived.
-    pub fn page_writes(&self) -> u64 {
-        self.page_writes.load(Ordering::Relaxed)
-    }
-
-    /// Returns once every write of mapped pages that has been served so far is answered.
-    pub async fn page_writes_answered(&self) {
-        self.waiting.answered(|waiter| waiter.writes_pages).await;
     }
 
     /// Whether the kernel has passed on a flush's `syncfs`.
@@ -122,7 +113,7 @@ impl Connection {
 
     /// Takes over what a predecessor's [`Self::freeze`] returned, to serve at the next thaw.
     pub fn inherit(&self, requests: Vec<Request>) {
-        requests.iter().for_each(|request| self.note_write(request.header(), request.args()));
+        requests.iter().for_each(|request| self.note_arrival(request.header(), request.args()));
         *self.recalled.lock() = requests;
     }
 
@@ -149,7 +140,8 @@ impl Connection {
         }
     }
 
-    fn note_write(&self, header: InHeader, args: Args<'_>) {
+    fn note_arrival(&self, header: InHeader, args: Args<'_>) {
+        self.background.begin(header, args);
         if let Some(write) = abi::write_of_kind(header, args, WriteKind::Cached) {
             self.write_order.begin(header, write.range());
             self.stale.note_writable(ino_of(header.node));
@@ -159,7 +151,7 @@ impl Connection {
     /// Call it for each request in the kernel's order, from a thread that has entered the runtime.
     pub fn serve(self: &Arc<Self>, header: InHeader, mut args: Args<'_>) {
         self.stale.note_request(header);
-        self.note_write(header, args);
+        self.note_arrival(header, args);
         let answer = match header.opcode {
             opcode::FORGET => {
                 let node = header.node;
@@ -177,7 +169,7 @@ impl Connection {
                 Err(Errno::AGAIN)
             }
             opcode::OPEN => self.open(header, args),
-            opcode::RELEASE => self.release(header, args),
+            opcode::RELEASE => return self.answer(header, args, self.release(header, args)),
             // The kernel never sends these again, and keeps its caches from one open to the next.
             opcode::OPENDIR | opcode::FLUSH => Err(Errno::NOSYS),
             opcode::SYNCFS if self.open_files.lock().is_some() => Err(Errno::NOSYS),
@@ -210,7 +202,7 @@ impl Connection {
     fn serve_files(self: &Arc<Self>, header: InHeader, args: Args<'_>) {
         match self.workspace() {
             Some(files) => self.start(header, args, files),
-            None => self.answer(header, answer_blank(header)),
+            None => self.answer(header, args, answer_blank(header)),
         }
     }
 
@@ -220,11 +212,12 @@ impl Connection {
         self.waiting.signal(request.header().unique);
     }
 
-    fn answer(&self, header: InHeader, answer: Answer) {
+    fn answer(&self, header: InHeader, args: Args<'_>, answer: Answer) {
         if header.opcode == opcode::WRITE && self.write_order.end(header) && answer.is_err() {
             self.stale.mark(ino_of(header.node));
         }
         self.device.answer(header.unique, answer);
+        self.background.end(header, args);
     }
 
     fn forget(&self, references: impl IntoIterator<Item = abi::ForgetOne>) {
@@ -251,21 +244,18 @@ impl Connection {
                 .await
         });
         let writes_pages = abi::writes_mapped_pages(header, args);
-        if writes_pages {
-            self.page_writes.fetch_add(1, Ordering::Relaxed);
-        }
         if let Poll::Ready(answer) =
             operation.as_mut().poll(&mut Context::from_waker(Waker::noop()))
         {
-            return self.answer(header, answer);
+            return self.answer(header, args, answer);
         }
         // The kernel limits its dirty pages, and no program would hear of their refusal.
         let is_charged = args.0.len() > SMALL_REQUEST_BYTES && !writes_pages;
         let charge = match is_charged.then(|| files.charge_request(args.0.len())).transpose() {
             Ok(charge) => charge,
-            Err(errno) => return self.answer(header, Err(errno)),
+            Err(errno) => return self.answer(header, args, Err(errno)),
         };
-        let waiter = self.waiting.add(header.unique, header.thread, writes_pages);
+        let waiter = self.waiting.add(header, writes_pages);
         let this = self.clone();
         tokio::spawn(async move {
             let _charge = charge;
@@ -281,7 +271,7 @@ impl Connection {
                 () = waiter.recalled.cancelled() => None,
             };
             let Some(answer) = answer else { return this.put_aside(request) };
-            this.answer(header, answer);
+            this.answer(header, request.args(), answer);
             this.waiting.remove(header.unique);
         });
     }

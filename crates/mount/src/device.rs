@@ -20,8 +20,6 @@ use crate::nodes::node_of;
 const TRANSFER_BYTES_MAX: usize = 1 << 20;
 /// The kernel refuses to put any request in a buffer that the largest write would not fit.
 pub const REQUEST_BYTES_MAX: usize = TRANSFER_BYTES_MAX + 4096;
-/// How many write-backs and reads ahead the kernel may queue, which is all that it can.
-pub const BACKGROUND_REQUESTS_MAX: u16 = u16::MAX;
 /// Keeps an answer well within the number of pieces that one `writev` takes.
 const PIECES_MAX: usize = 256;
 
@@ -97,8 +95,9 @@ impl AsFd for Device {
 }
 
 impl Device {
-    /// Agrees on features with the kernel, whose first request to a new mount asks for that.
-    pub fn greet(fd: OwnedFd) -> Result<Self> {
+    /// Agrees on features with the kernel, whose first request to a new mount asks for that. It
+    /// may then queue `queue_limit` background requests.
+    pub fn greet(fd: OwnedFd, queue_limit: u16) -> Result<Self> {
         let device = Self(fd);
         let failed = |errno| Error::internal(format!("the FUSE handshake failed: {errno}"));
         let mut buffer = vec![0; 8192];
@@ -122,9 +121,8 @@ impl Device {
             max_readahead: init.max_readahead,
             flags: agreed as u32,
             flags2: (agreed >> 32) as u32,
-            // Nothing is held back in the kernel, so requests arrive in the order of their making.
-            max_background: BACKGROUND_REQUESTS_MAX,
-            congestion_threshold: BACKGROUND_REQUESTS_MAX,
+            max_background: queue_limit,
+            congestion_threshold: queue_limit,
             max_write: TRANSFER_BYTES_MAX as u32,
             max_pages: (TRANSFER_BYTES_MAX / 4096) as u16,
             time_gran: 1,

@@ -77,7 +77,7 @@ impl Doorbell {
     pub fn new(visitors: &Visitors) -> Result<Self> {
         let device = open_device()?;
         let file = mount_file(&device).map_err(failed)?;
-        let doorbell = Self::serve(Device::greet(device)?, None, None)?;
+        let doorbell = Self::serve(Device::greet(device, 0)?, None, None)?;
         // Binding the file calls into it, which only a visitor may.
         let file_path = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
         let claim = move || {

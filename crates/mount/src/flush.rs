@@ -1,56 +1,133 @@
-//! Brings what programs have stored to mapped pages into the workspace.
+//! Brings what programs have written to mapped pages into the workspace.
 //!
-//! A `syncfs` of the mount starts the write-back of every dirty page. A kernel that passes `syncfs`
-//! on first waits for those writes. Any other is asked again until its queue has drained. A
-//! mount with a doorbell names each file that may have such pages instead.
+//! A `syncfs` of the mount writes back every dirty page, and costs nothing for the files that have
+//! none. It falls short in two cases. While the mount's queue of background requests is full, the
+//! kernel may pass over a file without a word. And the call needs a lock which a remount takes, so it
+//! cannot start if the remount, or a `syncfs` ahead of that, is waiting for this very save.
+//!
+//! In both cases we write back each file that the kernel knows, one by one, which is slow but needs
+//! no lock and skips nothing. Only root can, so an ordinary user's host repeats the `syncfs` until
+//! the queue has stayed short. A mount with a doorbell always goes file by file.
 
+use std::io;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::{Error, Result};
+use rustix::fs::FileType;
+use rustix::io::Errno;
 
-use crate::device::BACKGROUND_REQUESTS_MAX;
+use crate::abi::opcode;
 use crate::mount::{Mount, blocking, failed};
+use crate::nodes::node_of;
 use crate::open_files::{OpenFiles, write_back};
 
-/// A round that brings fewer writes than this cannot have filled the queue of any user's mount.
-const FEW_PAGE_WRITES: u64 = 256;
-/// Busy programs dirty pages as fast as they are written, so a flush cannot wait for a quiet round.
-/// The kernel lets a mount have about two queues' worth of dirty pages.
-const ROUNDS_MAX: u32 = 4;
+/// A `syncfs` that brings no page for this long is taken to be locked out. A mistake costs only time.
+const STALL_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Mount {
     /// Has the kernel write its dirty pages to the workspace, and keep them cached.
     pub async fn flush_mapped_pages(self: &Arc<Self>) -> Result<()> {
-        for round in 0..ROUNDS_MAX {
-            let (this, before) = (self.clone(), self.connection.page_writes());
-            let open_files = self.connection.open_files.lock().as_ref().map(OpenFiles::nodes);
-            let flush = move || {
-                this.root.visit(|root| {
-                    match open_files {
-                        Some(nodes) => nodes.into_iter().try_for_each(|it| write_back(root, it))?,
-                        // The workspace knows of any page that it refused.
-                        None => drop(rustix::fs::syncfs(root)),
-                    }
-                    // The writes may only be queued. They have been read once a later request has.
-                    Ok(rustix::fs::fstatfs(root).map(drop)?)
-                })
+        let open_files = self.connection.open_files.lock().as_ref().map(OpenFiles::nodes);
+        let nodes = match open_files {
+            Some(nodes) => nodes,
+            None if self.flush_by_syncfs().await? => return Ok(()),
+            None => self.known_files().await?,
+        };
+        self.write_back(move |root| nodes.into_iter().try_for_each(|node| write_back(root, node)))
+            .await
+            .map(drop)
+    }
+
+    /// Whether every dirty page has certainly come.
+    async fn flush_by_syncfs(self: &Arc<Self>) -> Result<bool> {
+        // The workspace knows of any page that it refused, so the call's own error adds nothing.
+        let syncfs = |root: BorrowedFd<'_>| rustix::fs::syncfs(root).or(Ok(()));
+        loop {
+            let is_whole = tokio::select! {
+                stayed_short = self.write_back(syncfs) => stayed_short?,
+                () = self.stall_beside_syncfs() => false,
             };
-            blocking(flush).await.map_err(|error| match error.raw_os_error() {
-                Some(_) => Error::fenced(format!("the mount was aborted: {error}")),
-                None => failed(error),
-            })?;
-            self.connection.page_writes_answered().await;
-            let writes = self.connection.page_writes() - before;
-            let is_whole = match self.connection.hears_syncfs() {
-                // The kernel may pass over a file while its queue is full.
-                true => writes < BACKGROUND_REQUESTS_MAX.into(),
-                // It also holds a write back while one of the same page is under way.
-                false => writes == 0 || (round > 0 && writes < FEW_PAGE_WRITES),
-            };
-            if is_whole {
-                break;
+            if is_whole || self.site.saves_on_syncfs() {
+                return Ok(is_whole);
             }
         }
-        Ok(())
+    }
+
+    /// Calls `start`, and returns once the writes that it queued are answered, with whether the
+    /// kernel's queue stayed short of its limit.
+    async fn write_back(
+        self: &Arc<Self>,
+        start: impl FnOnce(BorrowedFd<'_>) -> io::Result<()> + Send + 'static,
+    ) -> Result<bool> {
+        let limit = u64::from(self.site.queue_limit);
+        let mut requests = self.take_queued_writes(start).await?;
+        let stayed_short = requests < limit;
+        // An answer can release a later write of the same page, or one that the queue had no room
+        // for. A kernel that passes `syncfs` on has waited for those already.
+        let mut may_hold_more = requests > 0 && !(stayed_short && self.connection.hears_syncfs());
+        while may_hold_more {
+            let was_full = requests >= limit;
+            requests = self.take_queued_writes(|_| Ok(())).await?;
+            may_hold_more = requests > 0 && (was_full || requests >= limit);
+        }
+        Ok(stayed_short)
+    }
+
+    /// Calls `start`, and answers the writes that are in the kernel's queue by then. Returns the most
+    /// requests that the queue can have held meanwhile.
+    async fn take_queued_writes(
+        self: &Arc<Self>,
+        start: impl FnOnce(BorrowedFd<'_>) -> io::Result<()> + Send + 'static,
+    ) -> Result<u64> {
+        let (this, answered) = (self.clone(), self.connection.background.answered());
+        let visit = move || {
+            this.root.visit(|root| {
+                start(root)?;
+                // Requests are served in order, so the writes have been once this one is.
+                Ok(rustix::fs::fstatfs(root).map(drop)?)
+            })
+        };
+        blocking(visit).await.map_err(|error| match error.raw_os_error() {
+            Some(_) => Error::fenced(format!("the mount was aborted: {error}")),
+            None => failed(error),
+        })?;
+        let requests = self.connection.background.begun() - answered;
+        self.connection.waiting.answered(|waiter| waiter.writes_pages).await;
+        Ok(requests)
+    }
+
+    /// Returns once a program waits in `syncfs` and no page is being written.
+    async fn stall_beside_syncfs(&self) {
+        let waiting = &self.connection.waiting;
+        loop {
+            let page_writes = self.connection.background.page_writes();
+            tokio::time::sleep(STALL_TIMEOUT).await;
+            if self.connection.background.page_writes() == page_writes
+                && !waiting.any(|waiter| waiter.writes_pages)
+                && waiting.any(|waiter| waiter.header.opcode == opcode::SYNCFS)
+            {
+                return;
+            }
+        }
+    }
+
+    /// The nodes of the regular files that the kernel has an inode for.
+    async fn known_files(&self) -> Result<Vec<u64>> {
+        let files =
+            self.connection.workspace().ok_or_else(|| Error::fenced("the mount is gone"))?;
+        let (known, mut nodes) = (Vec::from_iter(self.connection.lookups.lock().inodes()), vec![]);
+        for ino in known {
+            match files.getattr(ino).await {
+                Ok(attr) if FileType::from_raw_mode(attr.mode).is_file() => {
+                    nodes.push(node_of(ino))
+                }
+                Ok(_) | Err(Errno::STALE) => {}
+                Err(errno) => return Err(failed(errno.into())),
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(nodes)
     }
 }

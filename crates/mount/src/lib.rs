@@ -3,6 +3,7 @@
 mod abi;
 mod attach;
 mod attributes;
+mod background;
 mod clearing;
 mod connection;
 mod cookies;

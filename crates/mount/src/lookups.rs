@@ -23,6 +23,13 @@ impl Lookups {
         *count = count.wrapping_add(1);
     }
 
+    /// Those to which the kernel has a reference.
+    pub fn inodes(&self) -> impl Iterator<Item = u64> {
+        self.groups.iter().flat_map(|(group, counts)| {
+            (0..GROUP).filter(|&at| counts[at as usize] != 0).map(move |at| group * GROUP + at)
+        })
+    }
+
     /// Whether these were the last references.
     pub fn remove(&mut self, ino: u64, references: u64) -> bool {
         let Some(group) = self.groups.get_mut(&(ino / GROUP)) else { return false };

@@ -3,13 +3,17 @@
 //! It holds no files. Recent kernels pass `syncfs` on only to mounts that have one, and older ones
 //! can be heard through it, as the `doorbell` module explains.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{CWD, FileType, MemfdFlags, Mode, makedev, memfd_create, mknodat};
+use rustix::io::Errno;
 use zerocopy::{FromZeros, IntoBytes};
 
+/// The udev rule in `packaging/` knows our devices by this name of their backing file.
+const BACKING_NAME: &str = "forklog";
+const MAJOR: u32 = 7;
 const GET_FREE: libc::Ioctl = 0x4C82;
 const CONFIGURE: libc::Ioctl = 0x4C0A;
 /// The device is free again once nothing has it open or mounted, even after a crash.
@@ -35,7 +39,7 @@ pub struct LoopDevice {
 
 impl LoopDevice {
     pub fn empty() -> io::Result<Self> {
-        Self::claim(memfd_create("", MemfdFlags::CLOEXEC)?.as_fd())
+        Self::claim(memfd_create(BACKING_NAME, MemfdFlags::CLOEXEC)?.as_fd())
     }
 
     pub fn claim(backing_file: BorrowedFd<'_>) -> io::Result<Self> {
@@ -47,17 +51,35 @@ impl LoopDevice {
             // SAFETY: this request takes no argument.
             let number = checked(unsafe { libc::ioctl(control.as_raw_fd(), GET_FREE) })?;
             let path = format!("/dev/loop{number}");
-            let configured = open(&path).and_then(|device| {
-                // SAFETY: this request reads one `loop_config`.
-                checked(unsafe { libc::ioctl(device.as_raw_fd(), CONFIGURE, &raw const config) })?;
-                Ok(device)
-            });
+            let configured =
+                make_node(&path, number as u32).and_then(|()| open(&path)).and_then(|device| {
+                    // SAFETY: this request reads one `loop_config`.
+                    checked(unsafe {
+                        libc::ioctl(device.as_raw_fd(), CONFIGURE, &raw const config)
+                    })?;
+                    Ok(device)
+                });
             match configured {
                 Err(error) if matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENXIO)) => {}
                 configured => return Ok(Self { path, open: configured? }),
             }
         }
         Err(io::Error::other("others took every free loop device"))
+    }
+}
+
+/// A container's `/dev` is a copy made at its start, and lacks the devices that came later.
+fn make_node(path: &str, number: u32) -> io::Result<()> {
+    if fs::exists(path)? {
+        return Ok(());
+    }
+    // The numbers are spread out on a machine whose loop devices have room for partitions.
+    let numbers = fs::read_to_string(format!("/sys/block/loop{number}/dev")).unwrap_or_default();
+    let minor = numbers.trim().split_once(':').and_then(|(_, minor)| minor.parse().ok());
+    let device = makedev(MAJOR, minor.unwrap_or(number));
+    match mknodat(CWD, path, FileType::BlockDevice, Mode::RUSR | Mode::WUSR, device) {
+        Ok(()) | Err(Errno::EXIST) => Ok(()),
+        Err(errno) => Err(io::Error::other(format!("cannot make {path}: {errno}"))),
     }
 }
 

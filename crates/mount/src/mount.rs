@@ -29,6 +29,7 @@ const RESERVED_DESCRIPTORS_MAX: u64 = 4096;
 pub struct Mount {
     pub connection: Arc<Connection>,
     pub reader: Reader,
+    pub site: Arc<Site>,
     pub root: Root,
     /// The directory through which visitors reach stale files.
     pub aliases: OnceLock<Root>,
@@ -54,7 +55,7 @@ impl Mount {
         let disk = empty.as_ref().map(|it| &it.path[..]).or(doorbell.as_ref().map(Doorbell::disk));
         let (place, fd) = Place::mount(&site.dir, site.next_number(), disk)?;
         let connect = |device| Connection::new(device, site.visitors.clone());
-        let mount = Self::serve(site, place, Device::greet(fd).map(connect))?;
+        let mount = Self::serve(site, place, Device::greet(fd, site.queue_limit).map(connect))?;
         if let Some(doorbell) = doorbell {
             *mount.connection.open_files.lock() = Some(Default::default());
             mount.doorbell.get_or_init(|| doorbell).connect(&mount.connection)?;
@@ -80,6 +81,7 @@ impl Mount {
         let mount = Arc::new(Self {
             connection,
             reader,
+            site: site.clone(),
             root,
             aliases: OnceLock::new(),
             doorbell: OnceLock::new(),

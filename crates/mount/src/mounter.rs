@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::attach::check;
+use crate::background::queue_limit;
 use crate::mount::{Mount, blocking, poll_until};
 use crate::site::{Kind, Site};
 
@@ -24,6 +25,9 @@ pub struct MountArgs {
     /// Hear `syncfs` as on a kernel before 6.18, so that any kernel can test that way
     #[arg(long, hide = true)]
     pub hear_syncfs_by_doorbell: bool,
+    /// Shortens the kernel's queue of background requests, so that a test can fill it.
+    #[arg(skip)]
+    pub queue_limit: Option<u16>,
 }
 
 /// Mounts workspaces through FUSE.
@@ -44,7 +48,8 @@ impl Fuse {
     pub fn inherit(dir: impl Into<PathBuf>, args: MountArgs, leases: &[LeaseId]) -> Result<Self> {
         check()?;
         let kinds = if args.hear_syncfs_by_doorbell { &[Kind::Doorbell] } else { &Kind::ALL[..] };
-        let site = Site::start(&dir.into(), leases, kinds)?;
+        let site =
+            Site::start(&dir.into(), leases, kinds, args.queue_limit.unwrap_or_else(queue_limit))?;
         let (mounting, unmounting) =
             (Semaphore::new(MOUNTS_AT_ONCE), Semaphore::new(UNMOUNTS_AT_ONCE));
         Ok(Self { site, mounting, unmounting: unmounting.into() })

@@ -10,6 +10,7 @@ use forklog_core::{Error, LeaseId, Result};
 use rustix::io::Errno;
 
 use crate::abi::ROOT;
+use crate::background::queue_limit;
 use crate::clearing::clear_mounts;
 use crate::mount::{Mount, failed};
 use crate::open_files::write_back;
@@ -35,13 +36,20 @@ pub struct Site {
     /// Empty if no kind of mount that this user can make hears `syncfs`.
     hears_syncfs: OnceLock<Kind>,
     pub visitors: Visitors,
+    /// How many background requests the kernel may queue for each mount.
+    pub queue_limit: u16,
     mounts_made: AtomicU64,
 }
 
 impl Site {
     /// Clears every mount in `dir` but those of the leases to `keep`, and takes the first of
     /// `kinds` that hears `syncfs`. Blocks.
-    pub fn start(dir: &Path, keep: &[LeaseId], kinds: &[Kind]) -> Result<Arc<Self>> {
+    pub fn start(
+        dir: &Path,
+        keep: &[LeaseId],
+        kinds: &[Kind],
+        queue_limit: u16,
+    ) -> Result<Arc<Self>> {
         let dir =
             std::fs::create_dir_all(dir).and_then(|()| dir.canonicalize()).map_err(|error| {
                 Error::invalid(format!("cannot keep mounts in {}: {error}", dir.display()))
@@ -51,6 +59,7 @@ impl Site {
             dir,
             hears_syncfs: OnceLock::new(),
             visitors: Visitors::start().map_err(failed)?,
+            queue_limit,
             mounts_made: AtomicU64::default(),
         });
         for &kind in kinds {
@@ -89,17 +98,17 @@ impl Site {
                 std::thread::scope(|scope| scope.spawn(|| rustix::fs::syncfs(root)).join());
             called.map_err(|_| io::Error::other("a thread panicked"))
         });
-        let Some(doorbell) = mount.doorbell.get() else {
-            return Ok(outcome.map_err(failed)? == Err(Errno::IO));
+        let is_heard = match mount.doorbell.get() {
+            Some(doorbell) => doorbell.has_rung(),
+            None => outcome.map_err(failed)? == Err(Errno::IO),
         };
-        // Its flushes open files by their handles, which a container may forbid even to root.
-        mount.root.visit(|root| write_back(root, ROOT)).map_err(failed)?;
-        Ok(doorbell.has_rung())
+        // Flushes then have to open files by their handles, which a container may forbid even to root.
+        Ok(is_heard && mount.root.visit(|root| write_back(root, ROOT)).is_ok())
     }
 }
 
 /// Whether `syncfs` would save the mounts of a host that this user ran. It tries, in the empty
 /// directory `scratch`, and must be called in a Tokio runtime.
 pub fn would_save_on_syncfs(scratch: &Path) -> Result<bool> {
-    Ok(Site::start(scratch, &[], &Kind::ALL)?.saves_on_syncfs())
+    Ok(Site::start(scratch, &[], &Kind::ALL, queue_limit())?.saves_on_syncfs())
 }

@@ -7,13 +7,18 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use zerocopy::IntoBytes;
 
 use crate::abi::{Args, InHeader};
+use crate::procfs::is_dying;
 
 /// The kernel tells of a caller's first signal only, so a later `SIGKILL` has to be looked for.
 const KILL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Of a caller that we cannot see, we never learn whether its signal was fatal. It waits this long,
+/// which only an outage makes a request do, and is then interrupted so that it can be killed.
+const UNSEEN_CALLER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A request as the kernel sent it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,7 +46,7 @@ pub struct Waiting {
 
 #[derive(Clone)]
 pub struct Waiter {
-    thread: u32,
+    pub header: InHeader,
     pub writes_pages: bool,
     /// Cancelled when the request is wanted back unanswered, for a successor to serve.
     pub recalled: CancellationToken,
@@ -51,17 +56,17 @@ pub struct Waiter {
 }
 
 impl Waiting {
-    pub fn add(&self, unique: u64, thread: u32, writes_pages: bool) -> Waiter {
+    pub fn add(&self, header: InHeader, writes_pages: bool) -> Waiter {
         let (recalled, signalled, answered) = Default::default();
         let waiter = Waiter {
-            thread,
+            header,
             writes_pages,
             recalled,
             signalled,
             answered,
             closed: self.closed.clone(),
         };
-        self.requests.lock().insert(unique, waiter.clone());
+        self.requests.lock().insert(header.unique, waiter.clone());
         waiter
     }
 
@@ -89,6 +94,10 @@ impl Waiting {
         self.closed.is_cancelled()
     }
 
+    pub fn any(&self, is_chosen: fn(&Waiter) -> bool) -> bool {
+        self.requests.lock().values().any(is_chosen)
+    }
+
     /// Returns once the chosen ones of the requests that now wait have been answered.
     pub async fn answered(&self, chosen: fn(&Waiter) -> bool) {
         let waiters: Vec<_> =
@@ -106,7 +115,9 @@ impl Waiter {
     pub async fn abandoned(&self) -> Errno {
         let killed = async {
             self.signalled.cancelled().await;
-            while !is_dying(self.thread) {
+            let signalled = Instant::now();
+            let has_waited = || signalled.elapsed() >= UNSEEN_CALLER_TIMEOUT;
+            while !is_dying(self.header.thread).unwrap_or_else(has_waited) {
                 tokio::time::sleep(KILL_CHECK_INTERVAL).await;
             }
         };
@@ -114,23 +125,22 @@ impl Waiter {
     }
 }
 
-/// The kernel turns each signal that ends a process into a `SIGKILL` for every thread. A thread
-/// that cannot be seen counts as dying, since it could never be killed otherwise.
-fn is_dying(thread: u32) -> bool {
-    let status = std::fs::read_to_string(format!("/proc/{thread}/status")).unwrap_or_default();
-    let signals = |field: &str| {
-        let mask = status.lines().find_map(|line| line.strip_prefix(field))?;
-        u64::from_str_radix(mask.trim(), 16).ok()
-    };
-    let dying = || {
-        let pending = (signals("SigPnd:")? | signals("ShdPnd:")?) & !signals("SigBlk:")?;
-        // These would dump core, and so stay as they are until the thread leaves the kernel.
-        let dumping = (bit(libc::SIGQUIT) | bit(libc::SIGABRT)) & !signals("SigCgt:")?;
-        Some(pending & (bit(libc::SIGKILL) | dumping) != 0)
-    };
-    dying().unwrap_or(true)
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-fn bit(signal: i32) -> u64 {
-    1 << (signal - 1)
+    #[tokio::test(start_paused = true)]
+    async fn a_signal_interrupts_only_an_unseen_caller_and_only_after_a_long_wait() {
+        let waiting = Waiting::default();
+        let seen = rustix::thread::gettid().as_raw_pid() as u32;
+        let [unseen, seen] = [(2, 0), (4, seen)].map(|(unique, thread)| {
+            let waiter = waiting.add(InHeader { unique, thread, ..Default::default() }, false);
+            assert!(waiting.signal(unique));
+            waiter
+        });
+        let started = Instant::now();
+        assert_eq!(unseen.abandoned().await, Errno::INTR);
+        assert!(started.elapsed() >= UNSEEN_CALLER_TIMEOUT);
+        assert!(tokio::time::timeout(2 * UNSEEN_CALLER_TIMEOUT, seen.abandoned()).await.is_err());
+    }
 }

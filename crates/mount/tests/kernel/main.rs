@@ -1,4 +1,5 @@
-//! Tests through real mounts. They need `/dev/fuse`, and root or `fusermount3`.
+//! Tests through real mounts. They need `/dev/fuse`, and root or `fusermount3`. Those in `syncfs`
+//! need root and loop devices.
 
 mod coherence;
 mod failures;

@@ -4,10 +4,12 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::Ordering;
 
+use forklog_core::Snapshot;
+use forklog_mount::MountArgs;
 use rustix::fs::SeekFrom;
 
 use crate::mapping::{Mapping, PAGE, Program, map};
-use crate::rig::{Rig, open, wait_until};
+use crate::rig::{Rig, me, open, wait_until};
 
 #[test]
 fn a_save_takes_in_every_page_that_was_stored_to() {
@@ -29,6 +31,30 @@ fn a_save_takes_in_every_page_that_was_stored_to() {
         session.save();
         for (name, _) in &files {
             assert!(session.saved_file(name).unwrap() == bytes, "{name} in round {round}");
+        }
+    }
+}
+
+#[test]
+fn a_save_takes_in_every_page_though_they_overfill_the_kernels_queue() {
+    const PAGES: usize = 256;
+    let rig = Rig::new(&[]);
+    let host = rig.host("short", MountArgs { queue_limit: Some(4), ..MountArgs::default() });
+    let session = rig.mount(&host, Snapshot::of_root(rig.base), me());
+    let mut bytes = vec![0; PAGES * PAGE];
+    let files = Vec::from_iter((0..24).map(|number| {
+        let path = session.path.join(number.to_string());
+        File::create_new(&path).unwrap().set_len(bytes.len() as u64).unwrap();
+        (number.to_string(), Mapping::new(&path))
+    }));
+    for round in 1..=3 {
+        for at in (0..bytes.len()).step_by(2 * PAGE) {
+            bytes[at] = round;
+            files.iter().for_each(|(_, mapping)| mapping.store(at, &[round]));
+        }
+        let saved = session.save();
+        for (name, _) in &files {
+            assert!(rig.file_in(&saved, name).unwrap() == bytes, "{name} in round {round}");
         }
     }
 }
@@ -112,26 +138,34 @@ fn no_save_has_a_truncation_without_the_store_before_it() {
 }
 
 #[test]
-fn saves_end_while_programs_dirty_pages_faster_than_they_are_written() {
+fn saves_end_and_miss_nothing_while_programs_dirty_pages_faster_than_they_are_written() {
     const PAGES: usize = 2048;
     let rig = Rig::new(&[("a", &[0; PAGES * PAGE]), ("b", &[0; PAGES * PAGE])]);
     let session = rig.mount_base();
-    let _busy = ["a", "b"].map(|name| {
-        Program::start(|passes| {
+    let busy = ["a", "b"].map(|name| {
+        let program = Program::start(|passes| {
             let pages = map(&open(&session.path.join(name), 0), PAGES * PAGE);
-            loop {
-                let pass = passes.fetch_add(1, Ordering::SeqCst) as u8;
-                // SAFETY: each page is mapped. Every other one takes a write of its own.
-                (0..PAGES)
-                    .step_by(2)
-                    .for_each(|at| unsafe { pages.add(at * PAGE).write_volatile(pass) });
+            for pass in 1_u64.. {
+                // Every other page takes a write of its own.
+                for at in (0..PAGES).step_by(2) {
+                    // SAFETY: each page is mapped and aligned.
+                    unsafe { pages.add(at * PAGE).cast::<u64>().write_volatile(pass) };
+                }
+                passes.store(pass, Ordering::SeqCst);
             }
-        })
+        });
+        (name, program)
     });
     for text in ["first", "second", "third"] {
         fs::write(session.path.join("note"), text).unwrap();
+        let passes_before = busy.each_ref().map(|(name, program)| (name, program.report()));
         File::open(session.path.join("note")).unwrap().sync_all().unwrap();
         assert_eq!(session.saved_file("note").unwrap(), text);
+        for (name, passes) in passes_before {
+            let saved = session.saved_file(name).unwrap();
+            let oldest = saved.chunks(2 * PAGE).map(number_in).min().unwrap();
+            assert!(oldest >= passes, "{name} has a page of pass {oldest}, after {passes} passes");
+        }
     }
 }
 

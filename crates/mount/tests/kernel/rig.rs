@@ -59,6 +59,12 @@ impl Rig {
         }
     }
 
+    /// Another host on the same packs.
+    pub fn host(&self, name: &str, args: MountArgs) -> Fuse {
+        let _runtime = self.runtime.enter();
+        Fuse::start(self.dir.path().join(name), args).unwrap()
+    }
+
     pub fn mount_base(&self) -> Session<'_> {
         self.mount(&self.fuse, Snapshot::of_root(self.base), me())
     }

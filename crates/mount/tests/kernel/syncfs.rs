@@ -4,25 +4,21 @@ use std::fs::{self, File};
 use std::sync::atomic::Ordering::SeqCst;
 
 use forklog_core::{Error, Snapshot};
-use forklog_mount::{Fuse, MountArgs};
+use forklog_mount::MountArgs;
 use rustix::fs::syncfs;
 use rustix::io::Errno;
+use rustix::mount::{MountFlags, mount_remount};
 
-use crate::mapping::{PAGE, Program, map};
+use crate::mapping::{Mapping, PAGE, Program, map};
 use crate::rig::{Rig, Session, me, open};
 
-/// Runs `test` on a mount of each kind that hears the call. An ordinary user can make none.
+/// Runs `test` on a mount of each kind that hears the call.
 fn on_each_kind(test: impl Fn(&Session<'_>)) {
     let rig = Rig::new(&[("mapped", &[0; PAGE])]);
-    let args = MountArgs { hear_syncfs_by_doorbell: true };
-    let start = async { Fuse::start(rig.dir.path().join("doorbell"), args).unwrap() };
-    let by_doorbell = rig.runtime.block_on(start);
-    let may_hear = me().uid == 0 && File::open("/dev/loop-control").is_ok();
-    for fuse in [&rig.fuse, &by_doorbell] {
-        assert_eq!(fuse.saves_on_syncfs(), may_hear);
-        if may_hear {
-            test(&rig.mount(fuse, Snapshot::of_root(rig.base), me()));
-        }
+    let args = MountArgs { hear_syncfs_by_doorbell: true, ..MountArgs::default() };
+    for fuse in [&rig.fuse, &rig.host("doorbell", args)] {
+        assert!(fuse.saves_on_syncfs(), "this test needs root and loop devices");
+        test(&rig.mount(fuse, Snapshot::of_root(rig.base), me()));
     }
 }
 
@@ -64,6 +60,34 @@ fn a_save_of_any_kind_finds_pages_that_are_mapped_from_a_closed_file() {
                 }
                 assert_eq!(session.saved_file(name).unwrap()[0], byte);
             }
+        }
+    });
+}
+
+/// A remount locks out the `syncfs` of a flush, both while it runs and while it waits for another's.
+#[test]
+fn saves_have_every_mapped_page_while_the_mount_is_remounted() {
+    on_each_kind(|session| {
+        let mapping = Mapping::new(&session.path.join("mapped"));
+        let remount = || mount_remount(&session.path, MountFlags::NOSUID | MountFlags::NODEV, "");
+        for round in 1..=6 {
+            mapping.store(0, &[round]);
+            fs::write(session.path.join("file"), [round]).unwrap();
+            std::thread::scope(|scope| {
+                let rivals = (0..round / 2)
+                    .map(|_| scope.spawn(|| syncfs(File::open(&session.path).unwrap())));
+                let calls = Vec::from_iter(rivals.chain([scope.spawn(remount)]));
+                // These come after the kernel's own write-back for the calls that are waiting.
+                for at in (1..).take_while(|_| calls.iter().any(|call| !call.is_finished())) {
+                    let mark = [round, at as u8];
+                    mapping.store(8, &mark);
+                    session.save();
+                    assert_eq!(session.saved_file("mapped").unwrap()[8..10], mark);
+                }
+                calls.into_iter().for_each(|call| call.join().unwrap().unwrap());
+            });
+            assert_eq!(session.saved_file("file").unwrap()[..], [round]);
+            assert_eq!(session.saved_file("mapped").unwrap()[0], round);
         }
     });
 }
