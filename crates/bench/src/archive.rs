@@ -2,15 +2,17 @@
 //! unpacked in parallel.
 
 use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use forklog_core::retry::retry;
 use forklog_core::{Condition, Result, Store, compute};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 use crate::system::Context;
 
@@ -21,7 +23,9 @@ const PART_BYTES_MIN: u64 = 4 << 20;
 const FILE_WEIGHT: u64 = 16 << 10;
 /// Each connection to the store is slow, so a large part moves as several objects.
 const PIECE_BYTES: usize = 8 << 20;
-const PATIENCE: Duration = Duration::from_secs(120);
+/// Enough to fill a 10 Gbit/s link, and few enough that early parts unpack while later ones arrive.
+const FETCHES_MAX: usize = 24;
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Archive {
@@ -32,33 +36,51 @@ pub struct Archive {
 
 impl Archive {
     pub async fn save(store: &Arc<dyn Store>, dir: &Path, name: String) -> Result<Self> {
+        Self::save_changes(store, dir, UNIX_EPOCH, name).await
+    }
+
+    /// Leaves out whatever has not changed since then.
+    pub async fn save_changes(
+        store: &Arc<dyn Store>,
+        dir: &Path,
+        since: SystemTime,
+        name: String,
+    ) -> Result<Self> {
         let root = dir.to_owned();
-        let parts = compute(move || split(&root)).await.doing(dir.display())?;
+        let parts = compute(move || split(&root, since)).await.doing(dir.display())?;
         let uploads = parts.into_iter().enumerate().map(async |(part, files)| {
             let root = dir.to_owned();
             let packed = compute(move || pack(&root, &files)).await.doing(dir.display())?;
-            try_join_all(packed.chunks(PIECE_BYTES).enumerate().map(async |(piece, bytes)| {
-                let key = format!("baseline/{name}/{part}/{piece}");
-                retry(PATIENCE, || store.put(&key, packed.slice_ref(bytes), Condition::Always))
-                    .await?;
-                Result::<_>::Ok(key)
-            }))
-            .await
+            upload(store, &format!("{name}/{part}"), packed).await
         });
         Ok(Self { parts: try_join_all(uploads).await?, name })
     }
 
+    /// Saves one file as it is, for `fetch_file`.
+    pub async fn save_file(store: &Arc<dyn Store>, file: &Path, name: String) -> Result<Self> {
+        let bytes = tokio::fs::read(file).await.doing(file.display())?;
+        Ok(Self { parts: vec![upload(store, &name, bytes.into()).await?], name })
+    }
+
     pub async fn unpack(&self, store: &Arc<dyn Store>, dir: &Path) -> Result<()> {
         fs::create_dir_all(dir).doing(dir.display())?;
+        let fetches = Semaphore::new(FETCHES_MAX);
         let parts = self.parts.iter().map(async |keys| {
-            let pieces = try_join_all(keys.iter().map(async |key| {
-                retry(PATIENCE, || store.get(key)).await?.ok_or("it is missing").doing(key)
-            }));
-            let pieces = Vec::from_iter(pieces.await?.into_iter().map(|piece| piece.bytes));
+            let pieces = try_join_all(keys.iter().map(|key| fetch(store, key, &fetches))).await?;
             let root = dir.to_owned();
             compute(move || unpack(&pieces.concat(), &root)).await.doing(dir.display())
         });
         try_join_all(parts).await.map(drop)
+    }
+
+    pub async fn fetch_file(&self, store: &Arc<dyn Store>, to: &Path) -> Result<()> {
+        let file = Arc::new(fs::File::create(to).doing(to.display())?);
+        let fetches = Semaphore::new(FETCHES_MAX);
+        let pieces = self.parts[0].iter().zip((0..).step_by(PIECE_BYTES)).map(async |(key, at)| {
+            let (file, piece) = (file.clone(), fetch(store, key, &fetches).await?);
+            compute(move || file.write_all_at(&piece, at)).await.doing(to.display())
+        });
+        try_join_all(pieces).await.map(drop)
     }
 
     pub fn keys(&self) -> Vec<String> {
@@ -66,15 +88,33 @@ impl Archive {
     }
 }
 
+/// Returns the keys of the pieces.
+async fn upload(store: &Arc<dyn Store>, name: &str, bytes: Bytes) -> Result<Vec<String>> {
+    try_join_all(bytes.chunks(PIECE_BYTES).enumerate().map(async |(number, piece)| {
+        let key = format!("baseline/{name}/{number}");
+        retry(TIMEOUT, || store.put(&key, bytes.slice_ref(piece), Condition::Always)).await?;
+        Ok(key)
+    }))
+    .await
+}
+
+async fn fetch(store: &Arc<dyn Store>, key: &str, fetches: &Semaphore) -> Result<Bytes> {
+    let _permit = fetches.acquire().await;
+    Ok(retry(TIMEOUT, || store.get(key)).await?.ok_or("it is missing").doing(key)?.bytes)
+}
+
 /// Runs of neighbouring paths, of about equal weight.
-fn split(root: &Path) -> std::io::Result<Vec<Vec<PathBuf>>> {
+fn split(root: &Path, since: SystemTime) -> std::io::Result<Vec<Vec<PathBuf>>> {
     let (mut files, mut dirs) = (Vec::new(), vec![PathBuf::new()]);
     while let Some(dir) = dirs.pop() {
         for entry in fs::read_dir(root.join(&dir))? {
             let entry = entry?;
             let (path, metadata) = (dir.join(entry.file_name()), entry.metadata()?);
             dirs.extend(metadata.is_dir().then(|| path.clone()));
-            files.push((path, metadata.len() + FILE_WEIGHT));
+            let changed = Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32);
+            if UNIX_EPOCH + changed >= since {
+                files.push((path, metadata.len() + FILE_WEIGHT));
+            }
         }
     }
     let total: u64 = files.iter().map(|(_, weight)| weight).sum();

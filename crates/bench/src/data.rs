@@ -145,6 +145,6 @@ impl Repository {
 }
 
 /// Git rereads every file that is no older than its index.
-fn backdate(file: File) -> std::io::Result<()> {
+pub fn backdate(file: File) -> std::io::Result<()> {
     file.set_modified(SystemTime::now() - Duration::from_secs(24 * 3600))
 }

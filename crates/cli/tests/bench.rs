@@ -21,8 +21,8 @@ fn bench(line: &str) -> Value {
 fn every_child_of_every_storm_gets_ready() {
     // Only root can mount the baseline's overlays.
     let (flags, storms) =
-        if rustix::process::geteuid().is_root() { ("", 11) } else { ("--no-baseline", 6) };
-    let report = bench(&format!("storm {flags}"));
+        if rustix::process::geteuid().is_root() { ("--erofs", 17) } else { ("--no-baseline", 8) };
+    let report = bench(&format!("storm --gap 0 {flags}"));
     let ready = report["storms"].as_array().unwrap().iter().map(|it| &it["fork_to_ready"]["count"]);
     assert_eq!(Vec::from_iter(ready), vec![32; storms]);
 }

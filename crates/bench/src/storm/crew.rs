@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::{Result, Store};
+use forklog_core::Result;
 use forklog_net::Throttle;
 use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Transport};
 use futures::future::{join_all, try_join_all};
 
-use super::worker::{self, HostName, ReadUsage};
+use super::sandbox::Programs;
+use super::worker::{self, Introduce, ReadUsage};
 use crate::rig::{HOST_GBIT, Rig};
 use crate::system::Usage;
 
@@ -22,25 +23,34 @@ pub struct Crew {
     workers: Vec<Address>,
     pub hosts: Vec<String>,
     pub machines: usize,
+    pub git_version: String,
 }
 
 impl Crew {
-    pub fn local(rig: &Rig, open_store: impl Fn() -> Result<Arc<dyn Store>>) -> Result<Self> {
-        let hosts = rig.cluster.hosts();
-        let workers = Vec::from_iter(hosts.iter().map(|host| Address(host.as_str().into())));
-        let mut routers = BTreeMap::new();
-        for (host, address) in hosts.iter().zip(&workers) {
-            let store = Throttle::new(Some(HOST_GBIT)).store(open_store()?);
-            let dir = rig.scratch.join("baseline").join(host);
-            routers.insert(address.clone(), worker::router(host.clone(), &dir, store));
-        }
-        Ok(Self { net: Net(Arc::new(InProcess(routers))), workers, hosts, machines: 1 })
+    pub async fn local(rig: &Rig, programs: &Programs) -> Result<Self> {
+        let routers = try_join_all(rig.cluster.hosts().into_iter().map(async |host| {
+            let store = Throttle::new(Some(HOST_GBIT)).store(rig.cluster.store_args().open()?);
+            let (address, dir) =
+                (Address(host.as_str().into()), rig.scratch.join("baseline").join(&host));
+            worker::router(host, programs.clone(), &dir, store)
+                .await
+                .map(|router| (address, router))
+        }));
+        let routers = BTreeMap::from_iter(routers.await?);
+        let workers = routers.keys().cloned().collect();
+        Self::meet(Net(Arc::new(InProcess(routers))), workers, 1).await
     }
 
     pub async fn remote(net: Net, urls: &[String]) -> Result<Self> {
-        let workers = Vec::from_iter(urls.iter().map(|url| Address(url.as_str().into())));
-        let hosts = try_join_all(workers.iter().map(|worker| net.call(worker, &HostName))).await?;
-        Ok(Self { net, machines: workers.len(), workers, hosts })
+        let workers = urls.iter().map(|url| Address(url.as_str().into())).collect();
+        Self::meet(net, workers, urls.len()).await
+    }
+
+    async fn meet(net: Net, workers: Vec<Address>, machines: usize) -> Result<Self> {
+        let met = try_join_all(workers.iter().map(|worker| net.call(worker, &Introduce))).await?;
+        let git_version = met[0].git_version.clone();
+        let hosts = met.into_iter().map(|worker| worker.host).collect();
+        Ok(Self { net, workers, hosts, machines, git_version })
     }
 
     pub async fn call<C: Call>(&self, host: usize, call: &C) -> Result<C::Reply> {

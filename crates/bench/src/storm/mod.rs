@@ -1,9 +1,19 @@
 //! `storm`: parents sync and fork 16 ways at once, and the clock stops as each child is ready.
+//!
+//! This process plays the trainer. A worker beside each host runs the sandboxes' commands and is
+//! the baseline's daemon. A round measures the floor, and then takes the sides through each case in
+//! turn. Every side gets the same parents and children, and the baseline gets forklog's placement.
 
+mod base;
 mod crew;
 mod drive;
+mod faults;
 mod figures;
+mod goals;
+mod import;
 mod overlay;
+mod python;
+mod round;
 mod sandbox;
 mod sides;
 mod worker;
@@ -11,26 +21,33 @@ mod workload;
 
 use std::fmt;
 use std::num::NonZeroU32;
-use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use clap::ValueEnum;
 use forklog_client::{Client, fresh_key};
 use forklog_cluster::{LocalCluster, Options};
 use forklog_core::{Error, Result, compute};
-use forklog_standin::{Control, Faults};
+use forklog_standin::Control;
 use forklog_store::StoreArgs;
+use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
+use self::base::Base;
 use self::crew::Crew;
-use self::drive::{FORKS, Stage};
-use self::figures::Bounds;
+use self::drive::Stage;
+use self::faults::{Faults, Killer};
+use self::figures::Name;
+use self::goals::NarrowStore;
+use self::import::Imports;
 pub use self::overlay::mount_overlay;
-use self::sides::{Baseline, Forklog, Side};
+use self::round::{Baselines, Sides};
+use self::sandbox::{Commands, Programs};
+use self::sides::{Baseline, FORKS, Forklog};
 pub use self::worker::{WorkerArgs, work};
-use self::workload::{Base, Sizes};
+use self::workload::Sizes;
 use crate::archive::Archive;
 use crate::data::Repository;
 use crate::rig::{self, Remote, Rig};
@@ -45,7 +62,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// The cases to run after `cold`, which always comes first [default: all; wide: warm,warm]
+    /// The cases to run after `cold`, which always comes first [default: all; wide: warm,warm,faulted]
     #[arg(long, value_enum, value_delimiter = ',')]
     case: Vec<Case>,
     /// How many times each side runs each case [default: 1; full: 3]
@@ -57,13 +74,19 @@ pub struct Args {
     /// Leave out the baseline, which needs root
     #[arg(long)]
     no_baseline: bool,
+    /// Give the cold baseline the faster of tar.zst and an image made by mkfs.erofs
+    #[arg(long, conflicts_with_all = ["no_baseline", "mix"])]
+    erofs: bool,
     /// How many hosts a cluster on this machine gets [default: 3 small, 6 full, 24 wide]
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..), conflicts_with = "store")]
     hosts: Option<u32>,
     /// How many parents fork at once [default: 2 small, 7 full on this machine, else 27 children to a host]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     parents: Option<u16>,
-    /// How long parents live before they fork [default: 1 small, 30 full]
+    /// How many hosts run the cold storm's parents, and so have met the base [default: a quarter; wide: all]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    cold_parent_hosts: Option<u16>,
+    /// How long parents live between their work and their checkpoint [default: 1 small, else 5]
     #[arg(long, value_name = "SECONDS")]
     gap: Option<u64>,
     /// With --store: the `storm-worker` beside each host. They run one round, on fresh hosts
@@ -75,9 +98,11 @@ pub struct Args {
         conflicts_with = "rounds"
     )]
     workers: Vec<String>,
-    /// With --store: the Unix time at which the faulted storm starts, for you to fault it
-    #[arg(long, value_name = "SECONDS", requires = "store")]
-    faulted_at: Option<u64>,
+    /// With --store: the faulted storm waits for this file to hold the Unix time at which you will kill nodes
+    #[arg(long, value_name = "FILE", requires = "store")]
+    fault_time: Option<PathBuf>,
+    #[command(flatten)]
+    programs: Programs,
     #[command(flatten)]
     remote: Remote,
 }
@@ -91,8 +116,12 @@ enum Case {
     Warm,
     /// As warm, the moment that another storm is over
     BackToBack,
+    /// As warm, over 16 commits of the base, of which others are popular in each storm
+    ManyBases,
     /// As warm, with everything written just before the sync
     LastMoment,
+    /// As warm, and the clock runs on through a `git grep` of the whole tree
+    Searched,
     /// As warm, with `find` in place of `git status`
     Find,
     /// As warm, with a server and a host killed on the way
@@ -100,26 +129,18 @@ enum Case {
 }
 
 impl Case {
-    fn speedup_goal(self) -> Option<f64> {
+    fn commands(self) -> Commands {
         match self {
-            Self::Cold | Self::Warm | Self::BackToBack => Some(2.0),
-            Self::LastMoment => Some(1.0),
-            Self::Find | Self::Faulted => None,
-        }
-    }
-
-    fn floor_goal(self) -> Option<f64> {
-        match self {
-            Self::Cold => Some(2.5),
-            Self::Warm | Self::BackToBack => Some(1.5),
-            Self::LastMoment | Self::Find | Self::Faulted => None,
+            Self::Searched => Commands::StatusAndSearch,
+            Self::Find => Commands::Find,
+            _ => Commands::Status,
         }
     }
 }
 
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.to_possible_value().expect("no case is hidden").get_name())
+        f.pad(self.to_possible_value().expect("no case is hidden").get_name())
     }
 }
 
@@ -127,11 +148,13 @@ struct Venue<'a> {
     crew: Crew,
     client: Client,
     store: StoreArgs,
+    programs: Programs,
     cluster: Option<&'a LocalCluster>,
     scratch: &'a Path,
 }
 
 pub async fn run(args: &Args, common: &Common) -> Result<Report> {
+    let mut programs = args.programs.clone();
     let Some(store) = args.remote.store() else {
         let hosts = if common.scale == Scale::Wide { 24 } else { common.scale.pick(3, 6) };
         let options = Options {
@@ -140,11 +163,11 @@ pub async fn run(args: &Args, common: &Common) -> Result<Report> {
             ..Options::default()
         };
         return Rig::run(common, options, async |rig| {
-            let store = rig.cluster.store_args();
-            let crew = Crew::local(rig, || store.open())?;
-            let (client, cluster) = (rig.client.clone(), Some(&rig.cluster));
-            compare(args, common, Venue { crew, client, store, cluster, scratch: &rig.scratch })
-                .await
+            programs.cluster = Some(rig.scratch.join("cluster"));
+            let crew = Crew::local(rig, &programs).await?;
+            let (client, store) = (rig.client.clone(), rig.cluster.store_args());
+            let (cluster, scratch) = (Some(&rig.cluster), &rig.scratch);
+            compare(args, common, Venue { crew, client, store, programs, cluster, scratch }).await
         })
         .await;
     };
@@ -152,93 +175,105 @@ pub async fn run(args: &Args, common: &Common) -> Result<Report> {
         return Err(Error::invalid("a storm needs two workers or more"));
     }
     let scratch = tempfile::tempdir().doing("making a scratch directory")?;
-    let client = Client::from_env()?;
+    let (client, scratch) = (Client::from_env()?, scratch.path());
     let crew = Crew::remote(client.servers().net().clone(), &args.workers).await?;
-    compare(args, common, Venue { crew, client, store, cluster: None, scratch: scratch.path() })
-        .await
+    compare(args, common, Venue { crew, client, store, programs, cluster: None, scratch }).await
 }
 
 async fn compare(args: &Args, common: &Common, venue: Venue<'_>) -> Result<Report> {
-    let Venue { crew, client, store, cluster, scratch } = venue;
-    let (crew, scale) = (&crew, common.scale);
+    let Venue { crew, client, store, programs, cluster, scratch } = venue;
+    let (crew, scale, is_wide) = (&crew, common.scale, common.scale == Scale::Wide);
     let rng = &mut SmallRng::seed_from_u64(common.seed);
-    let (is_wide, control) = (scale == Scale::Wide, Control::new(&store)?);
+    let (control, store) = (Control::new(&store)?, store.open()?);
     if is_wide {
-        let mb_per_second = NonZeroU32::new(WIDE_STORE_MB_PER_SECOND);
-        control.set_faults(&Faults { mb_per_second, ..control.faults().await? }).await?;
+        let (mb_per_second, calm) = (NonZeroU32::new(WIDE_STORE_MB_PER_SECOND), control.faults());
+        control.set_faults(&forklog_standin::Faults { mb_per_second, ..calm.await? }).await?;
     }
-    let (client, store) = (client.with_timeout(CALL_TIMEOUT), store.open()?);
-    let mut ours = Forklog { crew, client, cluster, bases: Vec::new(), leases: Default::default() };
+    let killer =
+        cluster.map(Killer::Benchmark).or(args.fault_time.as_deref().map(Killer::Operator));
+    let cases = cases(args, is_wide, killer.is_some());
     // No store could feed the baseline a wide storm, since each of its hosts fetches the base.
-    let mut theirs = (!args.no_baseline && !is_wide).then(|| Baseline {
-        crew,
-        store: store.clone(),
-        bases: Vec::new(),
-        uppers: Default::default(),
-        children_placed: Default::default(),
-    });
+    let has_baseline = !args.no_baseline && !is_wide;
 
-    let (mut bases, mut base_bytes) = (Vec::new(), 0);
+    let mut imports = Imports::new(&programs, has_baseline.then_some(&store));
+    let written = control.stats().await?.bytes_written;
     for repository in repositories(args, common, scratch, rng).await? {
-        let written = control.stats().await?.bytes_written;
-        ours.import(&repository.dir).await?;
-        base_bytes += control.stats().await?.bytes_written - written;
-        if let Some(theirs) = &mut theirs {
-            theirs.import(&repository.dir).await?;
-        }
-        bases.push(Base::new(repository, rng));
+        imports.add(Base::read(repository, rng)?).await?;
     }
-    let plain = match &theirs {
-        Some(theirs) => theirs.bases[0].clone(),
-        None => Archive::save(&store, &bases[0].repository.dir, fresh_key()).await?,
+    let base_bytes = control.stats().await?.bytes_written - written;
+    let (repositories, first) = (imports.bases.len(), imports.bases[0].dir.clone());
+    let plain = Archive::save(&store, &first, fresh_key()).await?;
+    let image = async {
+        let file = scratch.join("image");
+        if args.erofs { Ok(vec![import::image(&store, &first, &file).await?]) } else { Ok(vec![]) }
     };
-    let share = if scale == Scale::Full { 1 } else { 10 };
+    let commits = async {
+        let is_needed = cases.contains(&Case::ManyBases);
+        if is_needed { imports.add_commits(&scratch.join("commits"), rng).await } else { Ok(()) }
+    };
+    let (image, ()): (Vec<_>, _) = futures::future::try_join(image, commits).await?;
+
+    let (hosts, share) = (crew.hosts.len(), if scale == Scale::Full { 1 } else { 10 });
     let parents = match scale {
         Scale::Small => 2,
         Scale::Full if cluster.is_some() => 7,
-        _ => (crew.hosts.len() * CHILDREN_PER_HOST).div_ceil(FORKS),
+        _ => (hosts * CHILDREN_PER_HOST).div_ceil(FORKS),
     };
+    let cold_parent_hosts = if is_wide { hosts } else { hosts.div_ceil(4) };
     let stage = Stage {
         crew,
-        store: control,
-        cluster,
-        bases,
+        store: &control,
+        faults: killer.map(|killer| Faults { killer, crew, store: &control, is_wide }),
+        bases: &imports.bases,
+        repositories,
         sizes: Sizes {
             written_files: 2000 / share,
             written_bytes: 50_000_000 / share,
             read_bytes: 20_000_000 / share,
         },
         parents: args.parents.map_or(parents, usize::from),
-        gap: Duration::from_secs(args.gap.unwrap_or(scale.pick(1, 30))),
-        faulted_at: args.faulted_at.map(|at| UNIX_EPOCH + Duration::from_secs(at)),
+        cold_parent_hosts: args.cold_parent_hosts.map_or(cold_parent_hosts, usize::from).min(hosts),
+        gap: Duration::from_secs(args.gap.unwrap_or(scale.pick(1, 5))),
+        placements: Default::default(),
     };
-    let bounds = Bounds {
-        floor_seconds: stage.floor(plain, rng).await?,
-        narrow_store: is_wide.then_some((WIDE_STORE_MB_PER_SECOND.into(), base_bytes)),
+    let client = client.with_timeout(CALL_TIMEOUT);
+    let ours = |python| Forklog::new(crew, &client, &imports.ids, python);
+    let kept = imports.layers.iter().map(|layers| layers[0].archive()).chain([&plain]);
+    let kept = Vec::from_iter(kept.map(|archive| archive.name.clone()));
+    let theirs = |name, bases| Baseline::new(name, crew, &store, bases, &kept);
+    let sides = Sides {
+        forklog: ours(None),
+        python: programs.python().await?.map(|python| ours(Some(python))),
+        baselines: has_baseline.then(|| Baselines {
+            tar: theirs(Name::Baseline, &imports.layers),
+            erofs: args.erofs.then(|| theirs(Name::Erofs, &image)),
+            mounted_ahead: theirs(Name::Overlayfs, &imports.layers),
+        }),
+        plain: &plain,
+        cluster,
     };
 
-    let our_cases = cases(args, is_wide, cluster.is_some());
-    let their_cases =
-        Vec::from_iter(our_cases.iter().copied().filter(|case| *case != Case::Faulted));
     let is_repeated = cluster.is_some() && scale == Scale::Full;
-    let mut storms = Vec::new();
+    let mut rounds = Vec::new();
     for _ in 0..args.rounds.unwrap_or(if is_repeated { 3 } else { 1 }) {
-        let seed = rng.random();
-        if let Some(theirs) = &theirs {
-            storms.extend(stage.round(theirs, &their_cases, seed).await?);
-        }
-        storms.extend(stage.round(&ours, &our_cases, seed).await?);
+        rounds.push(sides.round(&stage, &cases, rng).await?);
     }
-    Ok(figures::report(storms, &bounds))
+    let mb_per_second = WIDE_STORE_MB_PER_SECOND.into();
+    let mut report =
+        goals::report(rounds, is_wide.then_some(NarrowStore { mb_per_second, base_bytes }));
+    let (machines, git) = (crew.machines, &crew.git_version);
+    report.line(format!("hosts: {hosts}, machines: {machines}, {git}"));
+    report.figure("machines", machines);
+    report.figure("git", git);
+    Ok(report)
 }
 
-fn cases(args: &Args, is_wide: bool, is_local: bool) -> Vec<Case> {
+fn cases(args: &Args, is_wide: bool, can_fault: bool) -> Vec<Case> {
     let later = match &args.case[..] {
-        [] if is_wide => &[Case::Warm; 2],
+        [] if is_wide => &[Case::Warm, Case::Warm, Case::Faulted],
         [] => Case::value_variants(),
         named => named,
     };
-    let can_fault = is_local || args.faulted_at.is_some();
     let is_possible = |case: &&Case| **case != Case::Cold && (can_fault || **case != Case::Faulted);
     [Case::Cold].into_iter().chain(later.iter().filter(is_possible).copied()).collect()
 }
@@ -257,5 +292,5 @@ async fn repositories(
         let (dir, seed) = (scratch.join(format!("base-{number}")), rng.random());
         compute(move || Repository::generate(&dir, files, seed))
     });
-    futures::future::try_join_all(generated).await
+    try_join_all(generated).await
 }

@@ -1,9 +1,10 @@
-//! The baseline's host: overlayfs over archives that are each fetched and unpacked once.
+//! The baseline's host: overlayfs over layers that are each fetched once.
 
 use std::collections::HashMap;
 use std::ffi::CString;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -17,12 +18,26 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
 use crate::archive::Archive;
-use crate::system::Context;
+use crate::system::{Context, output};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Layer {
+    Tar(Archive),
+    /// A compressed image, which is mounted and not unpacked.
+    Erofs(Archive),
+}
+
+impl Layer {
+    pub fn archive(&self) -> &Archive {
+        let (Self::Tar(archive) | Self::Erofs(archive)) = self;
+        archive
+    }
+}
 
 /// Mounts a new upper directory over `layers`, the topmost first.
 #[derive(Serialize, Deserialize)]
 pub struct MountLayers {
-    pub layers: Vec<Archive>,
+    pub layers: Vec<Layer>,
 }
 call!(MountLayers => PathBuf, "storm/overlay/mount", Binary, Admin);
 
@@ -33,10 +48,10 @@ pub struct SaveUpper {
 }
 call!(SaveUpper => Archive, "storm/overlay/save", Binary, Admin);
 
-/// Unpacks an archive into a plain directory, which is no layer of any mount.
+/// Unpacks an archive into a directory of its own, unless it is there already.
 #[derive(Serialize, Deserialize)]
-pub struct UnpackPlain(pub Archive);
-call!(UnpackPlain => PathBuf, "storm/overlay/unpack", Binary, Admin);
+pub struct Unpack(pub Archive);
+call!(Unpack => PathBuf, "storm/overlay/unpack", Binary, Admin);
 
 /// Unmounts everything, and removes all layers but those named.
 #[derive(Serialize, Deserialize)]
@@ -61,9 +76,9 @@ impl Host {
         router.on(move |call| mounter.clone().mount(call));
         router.on(move |call| saver.clone().save(call));
         let unpacker = host.clone();
-        router.on(move |UnpackPlain(archive)| {
-            let (store, dir) = (unpacker.store.clone(), unpacker.dir.join("plain"));
-            async move { archive.unpack(&store, &dir).await.map(|()| dir) }
+        router.on(move |Unpack(archive)| {
+            let host = unpacker.clone();
+            async move { host.fetched(&Layer::Tar(archive)).await.map(PathBuf::from) }
         });
         router.on(move |Clear { keep }| {
             let host = host.clone();
@@ -72,7 +87,7 @@ impl Host {
     }
 
     async fn mount(self: Arc<Self>, MountLayers { layers }: MountLayers) -> Result<PathBuf> {
-        let lower = try_join_all(layers.iter().map(|layer| self.unpacked(layer))).await?.join(":");
+        let lower = try_join_all(layers.iter().map(|layer| self.fetched(layer))).await?.join(":");
         let dir =
             self.dir.join(format!("mount-{}", self.next_mount.fetch_add(1, Ordering::Relaxed)));
         compute(move || {
@@ -83,11 +98,27 @@ impl Host {
         .await
     }
 
-    async fn unpacked(&self, layer: &Archive) -> Result<String> {
-        let dir = self.dir.join(&layer.name);
-        let once = self.layers.lock().entry(layer.name.clone()).or_default().clone();
-        once.get_or_try_init(|| layer.unpack(&self.store, &dir)).await?;
+    async fn fetched(&self, layer: &Layer) -> Result<String> {
+        let name = &layer.archive().name;
+        let dir = self.dir.join(name);
+        let once = self.layers.lock().entry(name.clone()).or_default().clone();
+        once.get_or_try_init(async || match layer {
+            Layer::Tar(archive) => archive.unpack(&self.store, &dir).await,
+            Layer::Erofs(image) => self.mount_image(image, &dir).await,
+        })
+        .await?;
         Ok(dir.display().to_string())
+    }
+
+    async fn mount_image(&self, image: &Archive, dir: &Path) -> Result<()> {
+        fs::create_dir_all(dir).doing(dir.display())?;
+        let file = dir.join("image");
+        image.fetch_file(&self.store, &file).await?;
+        let mut mount = Command::new("mount");
+        mount.args(["--no-mtab", "-t", "erofs", "-o", "ro,loop"]).arg(file).arg(dir);
+        compute(move || output(&mut mount)).await?;
+        self.mounts.lock().push(dir.to_owned());
+        Ok(())
     }
 
     async fn save(self: Arc<Self>, SaveUpper { workspace, name }: SaveUpper) -> Result<Archive> {

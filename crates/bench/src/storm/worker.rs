@@ -1,8 +1,8 @@
 //! The part of a storm that runs on a host: its sandboxes, and the baseline's daemon.
 
 use std::convert::Infallible;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,9 +11,11 @@ use forklog_net::{ListenArgs, Listener, Throttle, routes};
 use forklog_protocol::{Router, call};
 use forklog_store::StoreArgs;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use super::overlay;
-use super::sandbox::Sandbox;
+use super::python::Python;
+use super::sandbox::{Commands, Programs, Sandbox};
 use crate::data::Generated;
 use crate::system::{Context, Usage, output};
 
@@ -26,14 +28,22 @@ pub struct WorkerArgs {
     #[arg(long)]
     dir: PathBuf,
     #[command(flatten)]
+    programs: Programs,
+    #[command(flatten)]
     listen: ListenArgs,
     #[command(flatten)]
     store: StoreArgs,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct HostName;
-call!(HostName => String, "storm/host", Binary, Admin);
+pub struct Introduce;
+call!(Introduce => Introduction, "storm/introduce", Binary, Admin);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Introduction {
+    pub host: String,
+    pub git_version: String,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct ReadUsage;
@@ -47,34 +57,38 @@ pub struct WriteFiles {
 }
 call!(WriteFiles => (), "storm/write", Binary, Admin);
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum FirstCommand {
-    GitStatus,
-    /// Looks at every file as git does, but nothing made for git can help it.
-    Find,
-}
-
-/// Runs the first command, then reads the working set one file at a time.
 #[derive(Serialize, Deserialize)]
 pub struct GetReady {
     pub sandbox: Sandbox,
     pub workspace: PathBuf,
-    pub command: FirstCommand,
-    pub working_set: Vec<String>,
+    pub commands: Commands,
+    /// Compressed paths. A parent has none.
+    pub working_set: Option<Vec<u8>>,
+    pub needle: String,
 }
 call!(GetReady => Ready, "storm/ready", Binary, Admin);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Ready {
-    pub output: String,
-    pub checksum: [u8; 32],
-    pub command_took: Duration,
-    pub reading_took: Duration,
+    pub first_output: String,
+    /// A hash of it.
+    pub cksum_output: [u8; 32],
+    pub search_output: String,
+    /// Of the first command, of `cksum` and of the search.
+    pub times: [Duration; 3],
 }
 
-pub fn router(host: String, dir: &Path, store: Arc<dyn Store>) -> Router {
+pub async fn router(
+    host: String,
+    programs: Programs,
+    dir: &Path,
+    store: Arc<dyn Store>,
+) -> Result<Router> {
+    let git_version = output(Command::new(&programs.git).arg("--version"))?.trim().to_owned();
+    let introduction = Introduction { host, git_version };
+    let runner = Arc::new(Runner { python: programs.python().await?, programs });
     let mut router = Router::default();
-    router.on(move |HostName| std::future::ready(Ok(host.clone())));
+    router.on(move |Introduce| std::future::ready(Ok(introduction.clone())));
     router.on(async |ReadUsage| Usage::now());
     router.on(|WriteFiles { sandbox, workspace, files }| {
         compute(move || {
@@ -82,37 +96,61 @@ pub fn router(host: String, dir: &Path, store: Arc<dyn Store>) -> Router {
             sandbox.note_changes(&workspace, &files)
         })
     });
-    router.on(|call: GetReady| compute(move || call.run()));
+    router.on(move |call| runner.clone().get_ready(call));
     overlay::Host::register(&mut router, dir, store);
-    router
+    Ok(router)
 }
 
 pub async fn work(args: &WorkerArgs) -> Result<Infallible> {
     let listener = Listener::bind(&args.listen)?;
-    let router = router(args.host.clone(), &args.dir, args.store.open()?);
+    let (host, programs) = (args.host.clone(), args.programs.clone());
+    let router = router(host, programs, &args.dir, args.store.open()?).await?;
     let routes = routes(Arc::new(router), listener.credentials(), &Throttle::default());
     Ok(listener.serve(routes).await)
 }
 
-impl GetReady {
-    fn run(self) -> Result<Ready> {
-        let started = Instant::now();
-        let output = match self.command {
-            FirstCommand::GitStatus => {
-                output(self.sandbox.git(&self.workspace)?.args(["status", "--porcelain"]))
+struct Runner {
+    programs: Programs,
+    python: Option<Python>,
+}
+
+impl Runner {
+    async fn get_ready(self: Arc<Self>, call: GetReady) -> Result<Ready> {
+        let git = [vec![self.programs.git.as_str()], call.sandbox.git_settings()].concat();
+        let first = match call.commands {
+            // `-links` makes it stat each file. It prints a dot for each C source.
+            Commands::Find => {
+                Vec::from_iter("find . -type f -links +0 -name *.c -printf .".split(' '))
             }
-            FirstCommand::Find => {
-                // `-links` makes it stat each file. It prints a dot for each C source.
-                let every_file = ["-type", "f", "-links", "+0", "-name", "*.c", "-printf", "."];
-                output(self.sandbox.enter(&self.workspace)?.args(["find", "."]).args(every_file))
-            }
-        }?;
-        let command_took = started.elapsed();
-        let mut hasher = blake3::Hasher::new();
-        for path in &self.working_set {
-            hasher.update(&fs::read(self.workspace.join(path)).doing(path)?);
+            _ => [&git[..], &["status", "--porcelain"]].concat(),
+        };
+        let mut ready = Ready::default();
+        (ready.first_output, ready.times[0]) = self.run(&call, &first).await?;
+        let Some(paths) = &call.working_set else { return Ok(ready) };
+
+        let paths = zstd::decode_all(&paths[..]).doing("reading the working set")?;
+        let paths = String::from_utf8_lossy(&paths);
+        let cksum = Vec::from_iter(["cksum", "--"].into_iter().chain(paths.split('\0')));
+        let (sums, took) = self.run(&call, &cksum).await?;
+        (ready.cksum_output, ready.times[1]) = (blake3::hash(sums.as_bytes()).into(), took);
+
+        if call.commands == Commands::StatusAndSearch {
+            let grep = [&git[..], &["grep", "-lzF", "-e", &call.needle]].concat();
+            (ready.search_output, ready.times[2]) = self.run(&call, &grep).await?;
         }
-        let (checksum, reading_took) = (hasher.finalize().into(), started.elapsed() - command_took);
-        Ok(Ready { output, checksum, command_took, reading_took })
+        Ok(ready)
+    }
+
+    async fn run(&self, call: &GetReady, words: &[&str]) -> Result<(String, Duration)> {
+        let started = Instant::now();
+        let printed = if let Sandbox::Python(mount) = &call.sandbox {
+            let python = self.python.as_ref().ok_or("it has no --python").doing("a worker")?;
+            let mount: Value = serde_json::from_str(mount).doing("reading a mount")?;
+            python.call(json!({ "run": words, "in": mount })).await?
+        } else {
+            let mut command = call.sandbox.enter(&self.programs, &call.workspace, words)?;
+            compute(move || output(&mut command)).await?
+        };
+        Ok((printed, started.elapsed()))
     }
 }

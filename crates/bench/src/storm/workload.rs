@@ -1,15 +1,18 @@
 //! What parents write and children read, with the answers that the children must get.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 
 use forklog_core::Result;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
 
-use crate::data::{Generated, Repository, file_size, zipf};
-use crate::system::Context;
+use super::base::{Base, File};
+use super::sandbox::Commands;
+use super::worker::Ready;
+use crate::data::{Generated, file_size, zipf};
+use crate::system::check;
 
 /// Of a parent's files, one in this many replaces a tracked file. The rest are new.
 const EDIT_ONE_IN: usize = 20;
@@ -23,34 +26,21 @@ pub struct Sizes {
     pub read_bytes: usize,
 }
 
-pub struct Base {
-    pub repository: Repository,
-    /// Indexes into its files, the most read first.
-    popularity: Vec<usize>,
-}
-
-impl Base {
-    pub fn new(repository: Repository, rng: &mut SmallRng) -> Self {
-        let mut popularity = Vec::from_iter(0..repository.files.len());
-        popularity.shuffle(rng);
-        Self { repository, popularity }
-    }
-}
-
 pub struct Parent<'a> {
-    base: &'a Base,
+    pub base: &'a Base,
     sizes: Sizes,
     /// In the order of writing.
     pub files: Vec<Generated>,
+    written: Vec<File>,
     by_path: BTreeMap<String, usize>,
     /// The lines of `git status --porcelain`.
-    pub status: BTreeSet<String>,
+    status: BTreeSet<String>,
 }
 
 impl<'a> Parent<'a> {
     pub fn plan(base: &'a Base, sizes: Sizes, seed: u64) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let tracked = &base.repository.files;
+        let tracked = &base.files;
         let weights = Vec::from_iter((0..sizes.written_files).map(|_| file_size(rng)));
         let scale = sizes.written_bytes as f64 / weights.iter().sum::<usize>() as f64;
 
@@ -62,7 +52,8 @@ impl<'a> Parent<'a> {
                 dir = format!("out-{number}/");
                 status.insert(format!("?? {dir}"));
             }
-            let (victim, old_len) = &tracked[rng.random_range(0..tracked.len())];
+            let File { path: victim, len: old_len, .. } =
+                &tracked[rng.random_range(0..tracked.len())];
             let is_source = victim.ends_with(".c") && !victim.contains(' ') && *old_len != len;
             let is_edit =
                 number % EDIT_ONE_IN == 1 && is_source && status.insert(format!(" M {victim}"));
@@ -70,7 +61,9 @@ impl<'a> Parent<'a> {
             files.push(Generated { path, len, seed: rng.random(), compressible: rng.random() });
         }
         let by_path = files.iter().enumerate().map(|(i, file)| (file.path.clone(), i)).collect();
-        Self { base, sizes, files, by_path, status }
+        let describe = |file: &Generated| File::describe(&file.path, &file.bytes(), &base.needle);
+        let written = files.par_iter().map(describe).collect();
+        Self { base, sizes, files, written, by_path, status }
     }
 
     /// Splits the files before the last fiftieth of their bytes.
@@ -85,36 +78,59 @@ impl<'a> Parent<'a> {
 
     /// Popular files of the base and recent ones of the parent are the likeliest, so working sets
     /// overlap only in part.
-    pub fn working_set(&self, rng: &mut SmallRng) -> Vec<String> {
-        let half = self.sizes.read_bytes / 2;
-        let Base { repository, popularity } = self.base;
-        let mut paths = pick(rng, half, popularity.len(), |rank| {
-            let (path, len) = &repository.files[popularity[rank]];
-            (path, *len)
-        });
-        paths.extend(pick(rng, half, self.files.len(), |rank| {
-            let file = &self.files[self.files.len() - 1 - rank];
-            (&file.path, file.len)
-        }));
-        paths.shuffle(rng);
-        paths
-    }
-
-    /// Worked out from the base's own directory and the seeds, with neither side's help.
-    pub fn checksum(&self, paths: &[String]) -> Result<[u8; 32]> {
-        let mut hasher = blake3::Hasher::new();
-        for path in paths {
-            hasher.update(&match self.by_path.get(path) {
-                Some(index) => self.files[*index].bytes(),
-                None => fs::read(self.base.repository.dir.join(path)).doing(path)?,
-            });
+    pub fn working_set(&self, rng: &mut SmallRng) -> WorkingSet {
+        let (half, written) = (self.sizes.read_bytes / 2, &self.written);
+        let mut files = pick(rng, half, self.base.files.len(), |rank| self.tracked(rank));
+        files.extend(pick(rng, half, written.len(), |rank| &written[written.len() - 1 - rank]));
+        files.shuffle(rng);
+        let lines = files.iter().map(|File { path, len, crc, .. }| format!("{crc} {len} {path}\n"));
+        let paths = Vec::from_iter(files.iter().map(|file| file.path.as_str())).join("\0");
+        WorkingSet {
+            paths: zstd::encode_all(paths.as_bytes(), 0).expect("it is written to memory"),
+            cksum_output: blake3::hash(String::from_iter(lines).as_bytes()),
         }
-        Ok(hasher.finalize().into())
     }
 
-    pub fn source_files(&self) -> usize {
-        self.base.repository.files.iter().filter(|(path, _)| path.ends_with(".c")).count()
+    /// The answers are worked out from the base's own directory and the seeds, with no side's help.
+    pub fn verify(&self, commands: Commands, read: &WorkingSet, ready: &Ready) -> Result<()> {
+        let tracked = || (0..self.base.files.len()).map(|rank| self.tracked(rank));
+        if commands == Commands::Find {
+            let sources = tracked().filter(|file| file.path.ends_with(".c")).count();
+            let found = ready.first_output.len();
+            check(found == sources, format_args!("find saw {found} sources of {sources}"))?;
+        } else {
+            same("git status", ready.first_output.lines(), self.status.iter())?;
+        }
+        if commands == Commands::StatusAndSearch {
+            let matches = tracked().filter(|file| file.has_needle).map(|file| &file.path);
+            same("git grep", ready.search_output.split_terminator('\0'), matches)?;
+        }
+        check(read.cksum_output == ready.cksum_output, "a child read other bytes")
     }
+
+    /// A file of the base, as the parent has left it.
+    fn tracked(&self, rank: usize) -> &File {
+        let file = &self.base.files[rank];
+        self.by_path.get(&file.path).map_or(file, |index| &self.written[*index])
+    }
+}
+
+/// The files that one child reads.
+pub struct WorkingSet {
+    /// Separated by NULs and compressed, since they travel to the host while the clock runs.
+    pub paths: Vec<u8>,
+    cksum_output: blake3::Hash,
+}
+
+fn same<'a>(
+    command: &str,
+    printed: impl Iterator<Item = &'a str>,
+    expected: impl Iterator<Item = &'a String>,
+) -> Result<()> {
+    let printed = BTreeSet::from_iter(printed);
+    let expected = BTreeSet::from_iter(expected.map(String::as_str));
+    let odd = Vec::from_iter(printed.symmetric_difference(&expected).take(10));
+    check(odd.is_empty(), format_args!("{command} on {odd:?}"))
 }
 
 /// Distinct files up to `bytes` in all, and none so large as to be most of that.
@@ -122,16 +138,16 @@ fn pick<'a>(
     rng: &mut SmallRng,
     bytes: usize,
     ranks: usize,
-    file: impl Fn(usize) -> (&'a String, usize),
-) -> Vec<String> {
-    let (mut seen, mut paths, mut total) = (BTreeSet::new(), Vec::new(), 0);
+    file: impl Fn(usize) -> &'a File,
+) -> Vec<&'a File> {
+    let (mut seen, mut files, mut total) = (BTreeSet::new(), Vec::new(), 0);
     while total < bytes && seen.len() < ranks {
         let rank = zipf(rng, ranks);
-        let (path, len) = file(rank);
-        if seen.insert(rank) && len <= bytes / 10 {
-            paths.push(path.clone());
-            total += len;
+        let file = file(rank);
+        if seen.insert(rank) && file.len <= bytes / 10 {
+            files.push(file);
+            total += file.len;
         }
     }
-    paths
+    files
 }
