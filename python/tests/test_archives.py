@@ -117,7 +117,7 @@ BAD_ARCHIVES = {
     "not an uncompressed tar": b"\x1f\x8b" * 1000,
     "`..`": archive_of(("a/../../b", {})),
     "too long": archive_of(("n" * 256, {})),
-    "twice": archive_of(("a", {}), ("./a", {})),
+    "not empty": archive_of(("a/b", {}), ("./a", {})),
     "not a directory": archive_of(("a", LINK_OUT), ("a/b", {})),
     "no earlier file": archive_of(("a", {"type": tarfile.LNKTYPE, "linkname": "b"})),
     "not supported": archive_of(("a", {"type": tarfile.CHRTYPE})),

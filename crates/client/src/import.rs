@@ -40,7 +40,7 @@ impl Client {
         let owner = refresh_git_index.as_ref().map(|owner| (owner.uid, owner.gid));
         let source = format!("{dir:?} {owner:?}");
         let begin = BeginImport { source, name, from, key: key.unwrap_or_else(fresh_key) };
-        let fixed_path = at.clone().unwrap_or_default();
+        let fixed_path = at.clone();
         let build = async |writer, from| {
             let options = ImportOptions { from, at: fixed_path, refresh_git_index, progress };
             forklog_tree::import(&dir, &writer, options).await

@@ -23,6 +23,10 @@ const KERNEL_DIRECTORIES: [&str; 3] = ["dev", "proc", "sys"];
 pub struct FixedPath(String);
 
 impl FixedPath {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
     /// The root of a durable tree that has this path and the files of `root`.
     pub async fn store_in(&self, root: ChunkRef, writer: &PackWriter) -> Result<ChunkRef> {
         let edit = (key(), Some(Bytes::from(self.0.clone())));

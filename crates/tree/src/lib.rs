@@ -14,6 +14,7 @@ mod chunks;
 mod disk;
 mod files;
 mod fixed_path;
+mod image;
 mod map;
 pub mod pack;
 pub mod testing;
@@ -27,6 +28,7 @@ pub use disk::{
 };
 pub use files::*;
 pub use fixed_path::{FixedPath, WORKSPACE_INO};
+pub use image::ImageConfig;
 pub use map::{Difference, KEY_BYTES_MAX, KeyRange, Layered, Map, VALUE_BYTES_MAX};
 pub use verify::read_verified;
 pub use writer::{PackWriter, batches};

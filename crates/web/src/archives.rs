@@ -18,7 +18,8 @@ use forklog_protocol::api::{
     BeginImport, FilePath, Imported, OpenFiles, OpenedFiles, Owner, Subject,
 };
 use forklog_protocol::{Access, Address, Caller, Incoming, Net, Router, Servers, Transport, Wire};
-use forklog_tree::{ArchiveOptions, ArchivePlan, Chunks, FixedPath, Kind, Tree, import_archive};
+use forklog_tree::{ArchiveOptions, ArchivePlan, Chunks, FixedPath, GitOwner, ImportOptions};
+use forklog_tree::{Kind, Tree, import_archive};
 use futures::StreamExt;
 use serde::Deserialize;
 use tokio_util::io::StreamReader;
@@ -45,6 +46,9 @@ pub struct ImportQuery {
     from: Option<String>,
     /// Where programs will see the workspace. The default is `/workspace`.
     at: Option<String>,
+    /// Updates the base's `.git/index` for mounts with this owner, given as `UID:GID`, so that git
+    /// need not reread every file.
+    refresh_git_index: Option<String>,
     /// What is being imported, in any words. The same key with another source is `key_reused`.
     source: Option<String>,
 }
@@ -105,17 +109,23 @@ async fn export(State(archives): State<Archives>, request: Request) -> Result<Re
 
 impl Archives {
     async fn import(&self, client: Client, query: ImportQuery, body: Body) -> Result<Imported> {
-        let ImportQuery { key, name, from, at, source } = query;
+        let ImportQuery { key, name, from, at, refresh_git_index, source } = query;
         let at: Option<FixedPath> = at.as_deref().map(str::parse).transpose()?;
-        let begin = BeginImport { source: source.unwrap_or_default(), name, from, key };
-        let (Self { work, turns, .. }, fixed_path) = (self.clone(), at.clone().unwrap_or_default());
+        let mut begin = BeginImport { source: source.unwrap_or_default(), name, from, key };
+        let refresh_git_index = refresh_git_index.as_deref().map(git_owner).transpose()?;
+        if let Some(GitOwner { uid, gid }) = refresh_git_index {
+            begin.source += &format!(" for {uid}:{gid}");
+        }
+        let (Self { work, turns, .. }, fixed_path) = (self.clone(), at.clone());
         // The reservation ends with the archive, before the server reserves to check the tree.
         let build = |writer, from| {
             offload(async move {
                 let input = StreamReader::new(turns.wait().await?.receive(body));
                 let job = work.reserve(IMPORT_BUFFER_BYTES).await?;
                 job.charge(IMPORT_BUFFER_BYTES).await?;
-                import_archive(input, &writer, from, &fixed_path, &job).await
+                let options =
+                    ImportOptions { from, at: fixed_path, refresh_git_index, progress: None };
+                import_archive(input, &writer, options, &job).await
             })
         };
         Ok(Imported { base: client.import_with(begin, at, build).await? })
@@ -158,6 +168,12 @@ impl Archives {
         let net = Net(Arc::new(InProcess { calls: self.calls.clone(), caller }));
         Ok(Client::new(Servers::new(net, vec![Address("this server".into())])))
     }
+}
+
+fn git_owner(text: &str) -> Result<GitOwner> {
+    let ids = text.split_once(':').and_then(|(uid, gid)| uid.parse().ok().zip(gid.parse().ok()));
+    let (uid, gid) = ids.ok_or_else(|| Error::invalid("`refresh_git_index` is not UID:GID"))?;
+    Ok(GitOwner { uid, gid })
 }
 
 struct InProcess {

@@ -94,7 +94,9 @@ impl Demo {
     async fn roll_out(&mut self, cluster: &LocalCluster, repository: &Path) -> Result<()> {
         let client = &cluster.client()?;
         let Owner { uid, gid } = own_user();
-        let import = Import { refresh_git_index: Some(GitOwner { uid, gid }), ..Import::default() };
+        // The demo runs none of the repository's programs, so a virtual environment does no harm.
+        let (at, refresh_git_index) = (Some(Default::default()), Some(GitOwner { uid, gid }));
+        let import = Import { at, refresh_git_index, ..Import::default() };
         let base = self.step("import a git repository", client.import(repository, import)).await?;
         let resume = async { client.resume(client.create(base).await?, Some("host-0")).await };
         let parent = self.step("create a session and mount it on host-0", resume).await?;

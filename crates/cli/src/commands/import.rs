@@ -25,7 +25,8 @@ pub struct ImportArgs {
     /// Share unchanged data with an earlier base
     #[arg(long, value_name = "BASE")]
     from: Option<String>,
-    /// Where `enter` and `run` show the workspace [default: /workspace]
+    /// Where `enter` and `run` show the workspace. A virtual environment needs the path that it
+    /// was made at [default: /workspace]
     #[arg(long, value_name = "PATH")]
     at: Option<FixedPath>,
     /// Update .git/index in the base (not in DIR), so that git need not reread every file

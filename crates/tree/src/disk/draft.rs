@@ -5,8 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::build::Item;
-use super::{Attributes, components};
+use super::{Attributes, can_hold, components};
 use crate::{Entry, Ino, Inode, Key, Kind};
+
+/// Bounds the names, symlinks included, that following one path may take.
+pub(super) const STEPS_MAX: usize = 4096;
 
 /// Inodes are numbered in the order in which they are added, starting with the root. They have the
 /// owners of their source until they are stored.
@@ -54,6 +57,28 @@ impl Draft {
         self.entries.insert((dir, name), ino);
     }
 
+    /// Takes a name away, and with a directory all that is in it.
+    pub fn unlink(&mut self, dir: Ino, name: &[u8]) {
+        let mut names = vec![(dir, Bytes::copy_from_slice(name))];
+        while let Some(key @ (dir, _)) = names.pop() {
+            let Some(ino) = self.entries.remove(&key) else { continue };
+            let subdirectories = u32::from(self.kind(ino) == Kind::Directory);
+            self.inodes[Self::index_of(dir)].nlink -= subdirectories;
+            self.inodes[Self::index_of(ino)].nlink -= 1 + subdirectories;
+            names.extend(self.entries(ino).map(|(name, _)| (ino, name.clone())));
+        }
+    }
+
+    /// With those that have lost their names.
+    pub fn inode_count(&self) -> usize {
+        self.inodes.len()
+    }
+
+    /// Whether it still has a name.
+    pub fn has(&self, ino: Ino) -> bool {
+        self.inodes[Self::index_of(ino)].nlink > 0
+    }
+
     pub fn attributes(&self, ino: Ino) -> &Attributes {
         &self.inodes[Self::index_of(ino)].attributes
     }
@@ -99,6 +124,15 @@ impl Draft {
         self.find(dir, path).filter(|&ino| self.kind(ino) == Kind::File)
     }
 
+    /// What each ending of an absolute path names, with how many names come before that ending.
+    pub fn endings(&self, path: &[u8]) -> Vec<(usize, Ino)> {
+        let names = Vec::from_iter(components(path).take(STEPS_MAX));
+        let find = |start: usize| {
+            Some((start, names[start..].iter().try_fold(Ino::ROOT, |at, it| self.lookup(at, it))?))
+        };
+        (0..names.len()).filter(|_| path.starts_with(b"/")).filter_map(find).collect()
+    }
+
     pub fn entries(&self, dir: Ino) -> impl Iterator<Item = (&Bytes, Ino)> {
         let names = self.entries.range((dir, Bytes::new())..(Ino(dir.0 + 1), Bytes::new()));
         names.map(|((_, name), ino)| (name, *ino))
@@ -131,8 +165,13 @@ impl Draft {
         let mut items = Vec::with_capacity(self.inodes.len() + 2 * self.entries.len());
         let mut put = |key: Key, value: Bytes| items.push((key.encode(), value));
         for (ino, Drafted { attributes, .. }) in Self::inos().zip(&self.inodes) {
+            if !self.has(ino) {
+                continue;
+            }
             put(Key::Inode(ino), self.stored_inode(ino).encode());
-            for (name, value) in attributes.xattrs.iter().cloned() {
+            for (name, value) in
+                attributes.xattrs.iter().filter(|it| can_hold(attributes.inode.kind, it)).cloned()
+            {
                 put(Key::Xattr { ino, name }, value);
             }
             if let Some(target) = &attributes.target {

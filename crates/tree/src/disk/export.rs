@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use super::root::{Place, Root};
 use super::walk::{Name, Walk};
 use super::{Attributes, OnProgress, Progress, batches, in_parallel};
-use crate::{Extent, Ino, Inode, Kind, Tree};
+use crate::{Extent, Ino, Inode, Kind, Tree, is_acl};
 
 /// With the size of a batch, this bounds the file data in memory.
 const FETCHES_AT_ONCE: usize = 16;
@@ -192,7 +192,7 @@ fn write_parts(root: &Root, parts: &[Part], data: &[Bytes]) -> Result<()> {
     })
 }
 
-/// Sets the attributes, and returns the paths whose owner could not be set.
+/// Sets the attributes, and returns the paths whose owner or xattrs could not be set.
 fn finish_all(root: &Root, names: &[Arc<Planned>], privileged: bool) -> Result<Vec<Bytes>> {
     let (mut cursor, mut restricted) = (root.cursor(), Vec::new());
     for Planned { name: Name { location, attributes, .. }, .. } in names.iter().map(Arc::as_ref) {
@@ -205,7 +205,19 @@ fn finish_all(root: &Root, names: &[Arc<Planned>], privileged: bool) -> Result<V
                 }
                 outcome => outcome?,
             }
-            finish(place, attributes)
+            for (name, value) in &attributes.xattrs {
+                match fs::lsetxattr(place.proc_path(), &name[..], value, XattrFlags::empty()) {
+                    // A mount holds more than ext4 does, and some file systems hold none. Dropping
+                    // an ACL would give the file's group what only its mask had.
+                    Err(Errno::NOSPC | Errno::TOOBIG | Errno::RANGE | Errno::NOTSUP)
+                        if !privileged && !is_acl(name) =>
+                    {
+                        restricted.push(location.path().into());
+                    }
+                    outcome => outcome?,
+                }
+            }
+            finish(place, &attributes.inode)
         })?;
     }
     Ok(restricted)
@@ -219,12 +231,9 @@ fn set_owner(place: Place, inode: &Inode) -> Result<(), Errno> {
     }
 }
 
-fn finish(place: Place, attributes: &Attributes) -> io::Result<()> {
-    let Inode { kind, mode, atime, mtime, .. } = attributes.inode;
+fn finish(place: Place, inode: &Inode) -> io::Result<()> {
+    let Inode { kind, mode, atime, mtime, .. } = *inode;
     let (dir, name) = (place.dir, place.name);
-    for (xattr, value) in &attributes.xattrs {
-        fs::lsetxattr(place.proc_path(), &xattr[..], value, XattrFlags::empty())?;
-    }
     let time = |at: Timestamp| Timespec { tv_sec: at.seconds, tv_nsec: at.nanos.into() };
     let times = fs::Timestamps { last_access: time(atime), last_modification: time(mtime) };
     fs::utimensat(dir, name, &times, AtFlags::SYMLINK_NOFOLLOW)?;

@@ -4,25 +4,21 @@
 //! changes the first two. Only those fixed-size fields and the checksum are rewritten, so every
 //! offset, and with it every extension, stays valid.
 
-use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::{Env, Result, Timestamp};
-use forklog_git::Hash;
+use forklog_core::{Env, Reservation, Result, Timestamp};
 use forklog_git::index::{Index, Stat};
-use futures::TryStreamExt;
 
 use super::draft::Draft;
-use super::import::{Replacements, Source};
-use super::root::Place;
-use super::scan::Found;
-use super::{BATCH_BYTES, batches, in_parallel};
+use super::finish::{Contents, Replacements};
 use crate::{Ino, Inode, Kind};
 
 /// In version 4 a small file can stand for paths of any size. This is room for ten million.
 const PATH_BYTES_MAX: usize = 1 << 30;
+const INDEX_BYTES_MAX: u64 = 1 << 30;
+/// The file, the new one, and what is noted of each entry in between.
+const INDEX_COPIES: u64 = 7;
 
 /// The user and group that mounts will show as owning the files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,20 +27,23 @@ pub struct GitOwner {
     pub gid: u32,
 }
 
-/// A new index for every repository in `source`. Their times are changed in `draft`.
+/// A new index for every repository in `draft`, where their times are changed.
 pub(super) async fn refresh(
-    source: &Arc<Source>,
     draft: &mut Draft,
+    contents: &impl Contents,
     owner: GitOwner,
+    job: &Reservation,
 ) -> Result<Replacements> {
     let mut replacements = Replacements::new();
     let mut first_error = None;
     for top in draft.holders_of(b".git") {
         let Some(ino) = draft.file_at(top, b".git/index") else { continue };
-        let unreadable = |cause| source.root.error(&draft.path_of(ino), cause);
-        match parse(source.read(ino)?).map_err(unreadable) {
+        let unreadable = |cause: &str| contents.refusal(&draft.path_of(ino), cause.into());
+        job.charge(INDEX_COPIES * draft.attributes(ino).inode.size.min(INDEX_BYTES_MAX)).await?;
+        let bytes = contents.read_whole(draft, ino, INDEX_BYTES_MAX).await?;
+        match parse(bytes).map_err(unreadable) {
             Ok(index) => {
-                let (mtime, bytes) = refresh_one(source, draft, (top, ino), index, owner).await?;
+                let (mtime, bytes) = refresh_one(draft, contents, (top, ino), index, owner).await?;
                 let inode = &mut draft.attributes_mut(ino).inode;
                 (inode.mtime, inode.atime) = (mtime, mtime);
                 replacements.insert(ino, bytes);
@@ -56,7 +55,7 @@ pub(super) async fn refresh(
     }
     match replacements.is_empty() {
         true => Err(first_error.unwrap_or_else(|| {
-            let error = source.root.error(b"", "it has no .git/index to refresh");
+            let error = contents.refusal(b"", "it has no .git/index to refresh".into());
             error.with_hint("import it without --refresh-git-index")
         })),
         false => Ok(replacements),
@@ -73,50 +72,42 @@ fn parse(bytes: Bytes) -> Result<Index, &'static str> {
     }
 }
 
-struct IndexEntry {
-    offset: usize,
-    stat: Stat,
-    id: Vec<u8>,
+/// A regular file or a symlink, and what its entry in an index records.
+pub(super) struct Tracked {
+    pub ino: Ino,
+    pub size: u64,
+    pub target: Option<Bytes>,
+    pub stat: Stat,
+    pub id: Vec<u8>,
 }
-
-/// A file that an entry names, with its inode as the tree will have it.
-type Tracked = Option<(Ino, Inode)>;
 
 /// The new mtime and contents of the index `own`, whose work tree is `top`.
 async fn refresh_one(
-    source: &Arc<Source>,
     draft: &Draft,
+    contents: &impl Contents,
     (top, own): (Ino, Ino),
     index: Index,
     owner: GitOwner,
 ) -> Result<(Timestamp, Bytes)> {
+    let (mut stats, mut files, mut if_clean) = (Vec::new(), Vec::new(), Vec::new());
+    let mut entries = index.entries();
+    while let Some(entry) = entries.next_entry() {
+        let is_blob = |&ino: &Ino| matches!(draft.kind(ino), Kind::File | Kind::Symlink);
+        if let Some(ino) = draft.find(top, entry.path).filter(is_blob) {
+            let (inode, target) = (draft.stored_inode(ino), draft.attributes(ino).target.clone());
+            let (stat, id) = (entry.stat, entry.id.to_vec());
+            files.push(Tracked { ino, size: inode.size, target, stat, id });
+            if_clean
+                .push((stats.len(), Stat { mode: stat.mode, ..stat_data(&inode, ino.0, owner) }));
+        }
+        // With no stat data, git compares the contents of whatever is not shown to be clean.
+        stats.push((entry.offset, entry.stat.cleared()));
+    }
     let index_mtime = draft.attributes(own).inode.mtime;
-    let locate = |path: &[u8]| draft.find(top, path).map(|ino| (ino, draft.stored_inode(ino)));
-    let (hash, mut cursor) = (index.hash(), index.entries());
-    let entries = std::iter::from_fn(|| {
-        let it = cursor.next_entry()?;
-        Some((locate(it.path), IndexEntry { offset: it.offset, stat: it.stat, id: it.id.to_vec() }))
-    });
-    let batches = batches(entries, |(file, _)| file.map_or(0, |(_, inode)| inode.size));
-    let source = source.clone();
-    let restat = move |entries: Vec<(Tracked, IndexEntry)>| {
-        let mut cursor = source.root.cursor();
-        let restat = |(file, entry): (Tracked, IndexEntry)| {
-            // With no stat data, git compares the contents of whatever was not shown to be clean.
-            let mut stat = Stat::default();
-            if let Some((ino, inode)) = file {
-                let found = source.found(ino);
-                let is_clean = |place: Place| entry.is_clean(found, index_mtime, hash, place);
-                if cursor.at(&found.location, is_clean)? {
-                    stat = stat_data(&inode, ino.0, owner);
-                }
-            }
-            stat.mode = entry.stat.mode;
-            Ok((entry.offset, stat))
-        };
-        entries.into_iter().map(restat).collect::<Result<Vec<_>>>()
-    };
-    let stats = in_parallel(batches, restat).try_concat().await?;
+    let are_clean = contents.are_clean(files, index.hash(), index_mtime).await?;
+    for ((at, stat), _) in if_clean.into_iter().zip(are_clean).filter(|(_, is_clean)| *is_clean) {
+        stats[at].1 = stat;
+    }
 
     let mtime = time_past(stats.iter().map(|(_, stat)| i64::from(stat.mtime)), index_mtime).await;
     Ok((mtime, index.rewrite(stats, index.extensions().map(|it| (it.name, it.data)))))
@@ -150,33 +141,15 @@ fn stat_data(inode: &Inode, ino: u64, owner: GitOwner) -> Stat {
     }
 }
 
-impl IndexEntry {
-    fn is_clean(
-        &self,
-        found: &Found,
-        index_mtime: Timestamp,
-        hash: Hash,
-        place: Place,
-    ) -> io::Result<bool> {
-        let inode = found.inode;
+impl Tracked {
+    /// Whether git would call it clean unread, given its inode and its number on disk.
+    pub fn matches_stat(&self, inode: &Inode, number: u64, index_mtime: Timestamp) -> bool {
         // What is found on disk has both of its ids, so the owner plays no part.
-        let mut actual = stat_data(&inode, found.identity.1, GitOwner { uid: 0, gid: 0 });
-        (actual.dev, actual.mode) = (self.stat.dev, self.stat.mode);
+        let actual = stat_data(inode, number, GitOwner { uid: 0, gid: 0 });
         let is_racy = inode.mtime.seconds >= index_mtime.seconds;
         // Git sets the size of a racy entry to zero, so an empty file proves nothing.
-        if actual == self.stat && !is_racy && inode.size > 0 {
-            return Ok(true);
-        }
-        let mut blob = hash.blob_hasher(inode.size);
-        match (&found.target, inode.kind) {
-            (Some(target), _) => blob.update(target),
-            (None, Kind::File) => {
-                for start in (0..inode.size).step_by(BATCH_BYTES as usize) {
-                    blob.update(&found.read(place, start..inode.size.min(start + BATCH_BYTES))?);
-                }
-            }
-            _ => return Ok(false),
-        }
-        Ok(blob.finish() == self.id)
+        Stat { dev: self.stat.dev, mode: self.stat.mode, ..actual } == self.stat
+            && !is_racy
+            && inode.size > 0
     }
 }

@@ -14,49 +14,41 @@
 //! | a symlink in a git directory | that part of it | refused |
 //! | `worktrees/NAME/gitdir` | a linked work tree, which `git worktree repair` writes to | emptied |
 //!
-//! An absolute path counts as outside, with one exception. `git worktree add` joins a work tree to
-//! its git directory with two absolute paths, and if both ends are in the import they are rewritten.
+//! An absolute path is inside if it starts with the fixed path. `git worktree add` joins a work tree
+//! to its git directory with two absolute paths, and if both ends are in the import they are rewritten.
 //!
 //! It looks at what a `.git` leads to, and at bare repositories that lie in no work tree. Git tracks
 //! neither, so the repositories that a project keeps as test data are imported as they are.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 
 use bytes::Bytes;
-use forklog_core::{Error, Result};
+use forklog_core::Result;
 use forklog_git::{Config, GitDirNames, gitdir_target, without_line_end};
-use futures::future::BoxFuture;
 
-use super::draft::Draft;
-use super::import::Replacements;
-use super::{Quoted, components};
+use super::draft::{Draft, STEPS_MAX};
+use super::finish::{Contents, Replacements};
+use super::{Quoted, components, within};
 use crate::{FixedPath, Ino, Kind};
 
 const FILE_BYTES_MAX: u64 = 4 << 20;
-/// A path that takes more steps than this, symlinks included, counts as leading outside.
-const STEPS_MAX: usize = 4096;
 /// Git itself only reads these, and people link them to files that they share among repositories.
 const READ_ONLY: [&[u8]; 3] = [b"hooks", b"info", b"description"];
 
 const CLONE: &str = "import a directory that holds the whole repository, or a `git clone` of it";
 const REPACK: &str = "run `git repack -a -d` in it and remove that file, or import a `git clone` \
                       made with --no-local";
+const AT: &str = "if that path is in the imported directory, pass --at with the directory's path";
 const RELATIVE: &str = "make that path relative, or remove it";
 
-/// Gives all of a regular file.
-type Read<'a> = &'a (dyn Fn(Ino) -> BoxFuture<'a, Result<Bytes>> + Sync);
-/// Makes the error for a path and what is wrong with it.
-type Refuse<'a> = &'a (dyn Fn(&[u8], String) -> Error + Sync);
-
 /// The files that must change, or an error if that is not enough.
-pub(super) async fn confine<'a>(
-    draft: &'a Draft,
-    at: &'a FixedPath,
-    read: Read<'a>,
-    refuse: Refuse<'a>,
+pub(super) async fn confine(
+    draft: &Draft,
+    contents: &impl Contents,
+    at: &FixedPath,
 ) -> Result<Replacements> {
-    let (replacements, pending) = (Replacements::new(), Vec::new());
-    let mut links = Links { draft, at, read, refuse, replacements, pending };
+    let mut links =
+        Links { draft, contents, at, replacements: Replacements::new(), pending: Vec::new() };
     for work_tree in draft.holders_of(b".git") {
         links.check_dot_git(work_tree).await?;
     }
@@ -70,11 +62,10 @@ pub(super) async fn confine<'a>(
     Ok(links.replacements)
 }
 
-struct Links<'a> {
+struct Links<'a, C> {
     draft: &'a Draft,
     at: &'a FixedPath,
-    read: Read<'a>,
-    refuse: Refuse<'a>,
+    contents: &'a C,
     replacements: Replacements,
     /// Directories of git's own that are still to be checked.
     pending: Vec<Ino>,
@@ -88,7 +79,7 @@ enum Target {
     Outside,
 }
 
-impl Links<'_> {
+impl<C: Contents> Links<'_, C> {
     async fn check_dot_git(&mut self, work_tree: Ino) -> Result<()> {
         let Some(dot_git) = self.follow_entry(work_tree, b".git")? else { return Ok(()) };
         if self.draft.kind(dot_git) != Kind::File {
@@ -122,7 +113,7 @@ impl Links<'_> {
     /// The git directory that the absolute `path` stood for where the two were made. It has a link
     /// back to `work_tree`, and both paths start with the same directory.
     async fn paired_git_dir(&self, work_tree: &[u8], path: &[u8]) -> Result<Option<Ino>> {
-        for (top_depth, git_dir) in self.endings(path) {
+        for (top_depth, git_dir) in self.draft.endings(path) {
             let Some(back_link) = self.draft.file_at(git_dir, b"gitdir") else { continue };
             let top = components(path).take(top_depth);
             let expected = top.chain(components(work_tree)).chain([&b".git"[..]]);
@@ -194,21 +185,10 @@ impl Links<'_> {
     /// the import does most likely names the original of that directory.
     fn check_hooks(&self, holder: Ino, path: &[u8]) -> Result<()> {
         let is_imported = |(_, ino): (_, Ino)| self.draft.kind(ino) == Kind::Directory;
-        if self.endings(path).into_iter().any(is_imported) {
+        if self.draft.endings(path).into_iter().any(is_imported) {
             self.follow(holder, Ino::ROOT, path, RELATIVE)?;
         }
         Ok(())
-    }
-
-    /// What each ending of an absolute path names in the import, with how many names come before it.
-    fn endings(&self, path: &[u8]) -> Vec<(usize, Ino)> {
-        let names = Vec::from_iter(components(path).take(STEPS_MAX));
-        let find = |start: usize| {
-            let found =
-                names[start..].iter().try_fold(Ino::ROOT, |at, it| self.draft.lookup(at, it));
-            Some((start, found?))
-        };
-        (0..names.len()).filter(|_| path.starts_with(b"/")).filter_map(find).collect()
     }
 
     fn bare_repositories(&self) -> Vec<Ino> {
@@ -240,11 +220,7 @@ impl Links<'_> {
 
     /// A file's contents, without the line break at the end.
     async fn text(&self, file: Ino) -> Result<Bytes> {
-        if self.draft.attributes(file).inode.size > FILE_BYTES_MAX {
-            let cause = format!("it is one of git's own files, and is over {FILE_BYTES_MAX} bytes");
-            return Err((self.refuse)(&self.draft.path_of(file), cause));
-        }
-        let mut text = (self.read)(file).await?;
+        let mut text = self.contents.read_whole(self.draft, file, FILE_BYTES_MAX).await?;
         text.truncate(without_line_end(&text).len());
         Ok(text)
     }
@@ -265,19 +241,29 @@ impl Links<'_> {
             Target::Nowhere => Ok(None),
             Target::Outside => {
                 let cause = format!("it would lead git out of the workspace, to {}", Quoted(path));
-                Err((self.refuse)(&self.draft.path_of(holder), cause).with_hint(hint))
+                let hint = match path.starts_with(b"/") {
+                    true => format!("{hint}; or {AT}"),
+                    false => hint.to_owned(),
+                };
+                Err(self.contents.refusal(&self.draft.path_of(holder), cause).with_hint(hint))
             }
         }
     }
 
-    /// Follows symlinks and `..` as the kernel would.
+    /// Follows symlinks and `..` as the kernel would, with the import at its fixed path.
     fn resolve(&self, mut dir: Ino, path: &[u8]) -> Target {
-        let mut names = VecDeque::from_iter(components(path));
-        if path.starts_with(b"/") {
-            return Target::Outside;
-        }
+        let (mut names, mut link) = (Vec::new(), Some(path));
         for _ in 0..STEPS_MAX {
-            let next = match names.pop_front() {
+            match link.take().map(|path| (path, within(self.at, path))) {
+                Some((_, Some(inside))) => {
+                    names.extend(inside.rev());
+                    dir = Ino::ROOT;
+                }
+                Some(([b'/', ..], None)) => return Target::Outside,
+                Some((path, None)) => names.extend(components(path).rev()),
+                None => {}
+            }
+            let next = match names.pop() {
                 None => return Target::Inside(dir),
                 Some(b"..") => self.draft.parent(dir).ok_or(Target::Outside),
                 Some(name) => self.draft.lookup(dir, name).ok_or(Target::Nowhere),
@@ -285,10 +271,7 @@ impl Links<'_> {
             match next.map(|ino| (ino, &self.draft.attributes(ino).target)) {
                 Err(end) => return end,
                 Ok((ino, None)) => dir = ino,
-                Ok((_, Some(target))) if target.starts_with(b"/") => return Target::Outside,
-                Ok((_, Some(target))) => {
-                    components(target).rev().for_each(|it| names.push_front(it))
-                }
+                Ok((_, Some(target))) => link = Some(target),
             }
         }
         Target::Outside

@@ -1,31 +1,34 @@
 //! Stores a directory as a tree.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::fs::File;
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Reservation, Result, compute};
-use futures::{FutureExt, TryStreamExt};
+use forklog_core::{ChunkRef, Error, Reservation, Result, Timestamp, compute};
+use forklog_git::Hash;
+use futures::TryStreamExt;
 
-use super::build::{Cutter, Item, Known, Piece, chunks_of, store_file, store_map};
+use super::build::{Cutter, Item, Known, Piece, chunks_of, store_map};
 use super::draft::Draft;
-use super::git_index::{self, GitOwner};
-use super::root::Root;
+use super::finish::{self, Contents, Replacements};
+use super::git_index::{GitOwner, Tracked};
+use super::root::{Place, Root};
 use super::scan::{Found, scan, xattrs_of};
 use super::{Attributes, BATCH_BYTES, OnProgress, Progress, Xattrs};
-use super::{batches, git_links, in_parallel};
+use super::{batches, can_hold, in_parallel};
 use crate::{FixedPath, Ino, Key, Kind, PackWriter};
 
 #[derive(Clone, Default)]
 pub struct ImportOptions {
     /// The root of an earlier tree, whose chunks are used again wherever the bytes are the same.
     pub from: Option<ChunkRef>,
-    /// Where programs will see the workspace.
-    pub at: FixedPath,
+    /// Where programs will see the workspace, if the caller has said.
+    pub at: Option<FixedPath>,
     /// Rewrites the imported copy of `.git/index`, so that git need not read every file again in
     /// a mount that shows this owner.
     pub refresh_git_index: Option<GitOwner>,
@@ -33,13 +36,10 @@ pub struct ImportOptions {
 }
 
 /// What is on disk, once for each inode, in the order of their numbers in the tree.
-pub(super) struct Source {
-    pub root: Arc<Root>,
+struct Source {
+    root: Arc<Root>,
     inodes: Vec<Found>,
 }
-
-/// The contents of files that are not imported as they are.
-pub(super) type Replacements = BTreeMap<Ino, Bytes>;
 
 /// Returns the tree's root once all of it is durable.
 ///
@@ -50,18 +50,8 @@ pub async fn import(dir: &Path, writer: &PackWriter, options: ImportOptions) -> 
     let (found, known) = futures::try_join!(scan(&root), chunks_of(options.from, writer, &job))?;
     let (mut draft, inodes) = compute(move || draft_of(found)).await;
     let source = Arc::new(Source { root, inodes });
-
-    let read = |ino| std::future::ready(source.read(ino)).boxed();
-    let refuse = |path: &[u8], cause| source.root.error(path, cause);
-    let mut replacements = git_links::confine(&draft, &options.at, &read, &refuse).await?;
-    if let Some(owner) = options.refresh_git_index {
-        replacements.extend(git_index::refresh(&source, &mut draft, owner).await?);
-    }
-    let mut replaced = Vec::new();
-    for (&ino, bytes) in &replacements {
-        draft.set_size(ino, bytes.len());
-        replaced.extend(store_file(ino, bytes.clone(), writer).await?);
-    }
+    let replacements = finish::replacements(&mut draft, &source, &options, &job).await?;
+    let replaced = finish::store_replacements(&replacements, &mut draft, writer).await?;
 
     let describe = compute(move || Ok(draft.into_items()));
     let store = store_data(&source, replacements, known, writer, options.progress);
@@ -99,14 +89,52 @@ fn draft_of(all: Vec<Found>) -> (Draft, Vec<Found>) {
 }
 
 impl Source {
-    pub fn found(&self, ino: Ino) -> &Found {
+    fn found(&self, ino: Ino) -> &Found {
         &self.inodes[Draft::index_of(ino)]
     }
 
-    /// All of a regular file.
-    pub fn read(&self, ino: Ino) -> Result<Bytes> {
+    fn is_clean(&self, file: &Tracked, hash: Hash, place: Place) -> io::Result<bool> {
+        let mut blob = hash.blob_hasher(file.size);
+        match &file.target {
+            Some(target) => blob.update(target),
+            None => {
+                for start in (0..file.size).step_by(BATCH_BYTES as usize) {
+                    let range = start..file.size.min(start + BATCH_BYTES);
+                    blob.update(&self.found(file.ino).read(place, range)?);
+                }
+            }
+        }
+        Ok(blob.finish() == file.id)
+    }
+}
+
+impl Contents for Arc<Source> {
+    async fn read(&self, ino: Ino, size: u64) -> Result<Bytes> {
         let found = self.found(ino);
-        self.root.cursor().at(&found.location, |place| found.read(place, 0..found.inode.size))
+        self.root.cursor().at(&found.location, |place| found.read(place, 0..size))
+    }
+
+    async fn are_clean(
+        &self,
+        files: Vec<Tracked>,
+        hash: Hash,
+        index_mtime: Timestamp,
+    ) -> Result<Vec<bool>> {
+        let source = self.clone();
+        let check = move |files: Vec<Tracked>| {
+            let mut cursor = source.root.cursor();
+            let check = |file: &Tracked| {
+                let found = source.found(file.ino);
+                Ok(file.matches_stat(&found.inode, found.identity.1, index_mtime)
+                    || cursor.at(&found.location, |place| source.is_clean(file, hash, place))?)
+            };
+            files.iter().map(check).collect::<Result<Vec<_>>>()
+        };
+        in_parallel(batches(files, |file| file.size), check).try_concat().await
+    }
+
+    fn refusal(&self, path: &[u8], cause: String) -> Error {
+        self.root.error(path, cause)
     }
 }
 
@@ -156,7 +184,7 @@ async fn store_data(
         for (part, pieces, xattrs) in batch {
             let (ino, mut offset) = (part.ino, part.range.start);
             let xattr = |(name, value)| (Key::Xattr { ino, name }.encode(), value);
-            items.extend(xattrs.into_iter().map(xattr));
+            items.extend(xattrs.into_iter().filter(|it| can_hold(Kind::File, it)).map(xattr));
             for piece in pieces {
                 let extent = piece.store(&mut written, writer).await?;
                 items.push((Key::Extent { ino, offset }.encode(), extent.encode()));

@@ -4,12 +4,14 @@ mod archive;
 mod build;
 mod draft;
 mod export;
+mod finish;
 mod git_index;
 mod git_links;
 mod import;
 mod location;
 mod root;
 mod scan;
+mod venvs;
 mod walk;
 
 use std::num::NonZero;
@@ -26,7 +28,7 @@ pub use git_index::GitOwner;
 pub use import::{ImportOptions, import};
 pub use location::Quoted;
 
-use crate::Inode;
+use crate::{ACCESS_ACL, DEFAULT_ACL, FixedPath, Inode, Kind};
 
 /// How much file data one thread takes at a time.
 const BATCH_BYTES: u64 = 4 << 20;
@@ -85,6 +87,35 @@ struct Attributes {
     xattrs: Xattrs,
     /// Where a symlink points.
     target: Option<Bytes>,
+}
+
+/// Whether Linux lets an inode of this kind have the xattr. Other systems, and some file systems,
+/// have more. Like tar, imports and exports pass over those.
+fn can_hold(kind: Kind, (name, value): &(Bytes, Bytes)) -> bool {
+    let is_in = |namespace: &[u8]| name.strip_prefix(namespace).is_some_and(|it| !it.is_empty());
+    match &name[..] {
+        ACCESS_ACL => kind != Kind::Symlink,
+        DEFAULT_ACL => kind == Kind::Directory,
+        // Revisions 2 and 3, each with or without the flag that makes it effective.
+        b"security.capability" => {
+            matches!(
+                (value.len(), &value[..]),
+                (20, [0 | 1, 0, 0, 2, ..]) | (24, [0 | 1, 0, 0, 3, ..])
+            )
+        }
+        _ if is_in(b"user.") => matches!(kind, Kind::File | Kind::Directory),
+        _ => is_in(b"trusted.") || is_in(b"security."),
+    }
+}
+
+/// The names that follow the fixed path `at` in an absolute path that starts with it.
+fn within<'a>(
+    at: &FixedPath,
+    path: &'a [u8],
+) -> Option<impl DoubleEndedIterator<Item = &'a [u8]> + use<'a>> {
+    let mut names = components(path);
+    let starts_with = components(at.as_str().as_bytes()).all(|it| names.next() == Some(it));
+    (path.starts_with(b"/") && starts_with).then_some(names)
 }
 
 /// The names in a path, without the empty ones and `.`.

@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use forklog_core::{Error, Reservation, Result};
 
-use super::Attributes;
 use super::location::Location;
+use super::{Attributes, can_hold};
 use crate::{Ino, Kind, Tree, is_acl};
 
 /// What remembering a name costs besides its own bytes.
@@ -60,6 +60,7 @@ impl<'a> Walk<'a> {
         let mut attributes = Attributes { inode, xattrs: Vec::new(), target: None };
         if first.is_none() {
             attributes.xattrs = self.tree.xattrs(ino).await?;
+            attributes.xattrs.retain(|xattr| can_hold(inode.kind, xattr));
         }
         if inode.kind == Kind::Symlink {
             attributes.target = Some(self.tree.target(ino).await?);

@@ -113,7 +113,8 @@ async fn an_export_counts_what_it_leaves_out() {
     let source = made_by("touch plain capable");
     let mut tree = imported(source.path(), ImportOptions::default()).await.unwrap();
     let (ino, name) = (inode_at(&tree, "capable").await.0, "security.capability");
-    tree.raw_mut().set(Key::Xattr { ino, name: name.into() }.encode(), Some("x".into()));
+    let capability = [&[1, 0, 0, 2][..], &[0; 16]].concat();
+    tree.raw_mut().set(Key::Xattr { ino, name: name.into() }.encode(), Some(capability.into()));
     for privileged in [false, true] {
         let (options, job) =
             (ArchiveOptions { privileged, owner: (0, 0) }, Reservation::unlimited());
@@ -129,10 +130,10 @@ async fn an_export_counts_what_it_leaves_out() {
 async fn an_archive_with_more_names_than_the_budget_holds_is_refused() {
     let source = made_by("mkdir d; cd d; seq 2000 | xargs touch");
     let (archive, budget) = (tar(source.path(), "."), WorkBudget::new(1 << 20));
-    let (writer, at) =
-        (PackWriter::new(MemoryPacks::new().chunks(), upload(1)), FixedPath::default());
+    let writer = PackWriter::new(MemoryPacks::new().chunks(), upload(1));
     let job = budget.reserve(0).await.unwrap();
-    let refusal = import_archive(&archive[..], &writer, None, &at, &job).await.unwrap_err();
+    let refusal =
+        import_archive(&archive[..], &writer, Default::default(), &job).await.unwrap_err();
     assert!(
         refusal.kind == ErrorKind::Invalid && refusal.message.contains("too many"),
         "{refusal}"
@@ -180,4 +181,70 @@ fn a_damaged_archive_is_refused_or_makes_a_tree_that_can_be_exported() {
         });
         outcome.unwrap();
     }
+}
+
+#[test]
+fn a_later_member_replaces_an_earlier_one_as_in_tar() {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let makers =
+        ["echo $RANDOM >", "mkdir -m 700", "mkfifo", "ln -s there", "ln first", "seq 999 >"];
+    let steps = prop::collection::vec((prop::sample::select(makers.to_vec()), "a|b|d/c"), 1..8);
+    let outcome = TestRunner::new(Config::with_cases(40)).run(&steps, |steps| {
+        // Naming a file twice at once makes the second a hard link to its own name.
+        let append = |(make, name): &(&str, String)| {
+            format!("rm -rf {name}; {make} {name}; tar -rf ../tar first {name} {name}\n")
+        };
+        let appends = String::from_iter(steps.iter().map(append));
+        let source = made_by(&format!("mkdir -p in/d; cd in; echo x > first; {appends}"));
+        let archive = std::fs::read(source.path().join("tar")).unwrap();
+        let ours = runtime.block_on(async {
+            let tree = from_tar(&archive).await.unwrap();
+            // A file that has lost its last name leaves nothing behind.
+            for (key, _) in tree.raw().scan(&KeyRange::all(), usize::MAX).await.unwrap() {
+                let ino = Key::decode(&key).unwrap().ino();
+                assert!(ino == Ino::ROOT || !tree.links(ino).await.unwrap().is_empty());
+            }
+            exported(&tree).await
+        });
+        let theirs = unpacked(&archive, "umask 022; tar -xpf");
+        prop_assert_eq!(sh(ours.path(), FILES), sh(&theirs.path().join("files"), FILES));
+        Ok(())
+    });
+    outcome.unwrap();
+}
+
+#[tokio::test]
+async fn labels_and_the_lists_of_a_dump_are_passed_over() {
+    let source = made_by("mkdir -p in/d; cd in; echo x > d/f");
+    let top = source.path().join("in");
+    for flags in ["-V nightly", "-V nightly --format=posix", "-g ../state", "-G --format=posix"] {
+        let tree = from_tar(&tar(&top, &format!("{flags} ."))).await.unwrap();
+        assert_eq!(sh(exported(&tree).await.path(), FILES), sh(&top, FILES), "{flags}");
+    }
+}
+
+#[tokio::test]
+async fn xattrs_that_linux_cannot_hold_are_neither_stored_nor_exported() {
+    let source = made_by("touch file; ln -s file link; mkfifo fifo");
+    let acl = "user::rw-\nuser:5:r--\ngroup::r--\nmask::r--\nother::r--";
+    let names =
+        ["user.kept", "com.apple.quarantine", "user.", "system.nfs4_acl", "security.capability"];
+    let records = names.map(|name| format!("--pax-option=SCHILY.xattr.{name}:=x")).join(" ");
+    let flags =
+        format!("--format=posix {records} '--pax-option=SCHILY.acl.default:={acl}' file link fifo");
+    let mut tree = from_tar(&tar(source.path(), &flags)).await.unwrap();
+    for (path, expected) in [("file", 1), ("link", 0), ("fifo", 0)] {
+        let ino = inode_at(&tree, path).await.0;
+        assert_eq!(tree.xattrs(ino).await.unwrap().len(), expected, "{path}");
+        // Earlier releases stored them.
+        for name in names {
+            tree.raw_mut().set(Key::Xattr { ino, name: name.into() }.encode(), Some("x".into()));
+        }
+    }
+    let (out, options) = (tempdir().unwrap(), ExportOptions { privileged: true, progress: None });
+    export(&tree, Ino::ROOT, out.path(), options).await.unwrap();
+    assert_eq!(
+        sh(out.path(), "getfattr -h -m ^user file link fifo"),
+        "# file: file\nuser.kept\n\n"
+    );
 }

@@ -26,25 +26,26 @@ async fn a_refreshed_index_vouches_only_for_clean_files() {
             touch -d 2001-01-01 dir/touched; rm gone"
         ));
         let before = sh(source.path(), "cksum .git/index");
-        let tree = imported(source.path(), refreshing()).await.unwrap();
+        let trees = both_imports(source.path(), refreshing()).await;
         assert_eq!(sh(source.path(), "cksum .git/index"), before);
-
-        let out = tempdir().unwrap();
-        export(&tree, Ino::ROOT, out.path(), Default::default()).await.unwrap();
-        let index_time = inode_at(&tree, ".git/index").await.1.mtime;
-        for path in ["dir/clean", "dir/touched", "link"] {
-            let (ino, Inode { ctime, mtime, size, .. }) = inode_at(&tree, path).await;
-            let shown = sh(out.path(), &format!("echo $(git ls-files --debug {path})"));
-            let expected = format!(
-                "{path} ctime: {}:{} mtime: {}:{} dev: 0 ino: {ino} uid: 12 gid: 34 size: {size} ",
-                ctime.seconds, ctime.nanos, mtime.seconds, mtime.nanos
-            );
-            assert!(shown.starts_with(&expected), "{init}: {shown}");
-            assert!(mtime.seconds < index_time.seconds);
+        for tree in trees.map(Result::unwrap) {
+            let out = tempdir().unwrap();
+            export(&tree, Ino::ROOT, out.path(), Default::default()).await.unwrap();
+            let index_time = inode_at(&tree, ".git/index").await.1.mtime;
+            for path in ["dir/clean", "dir/touched", "link"] {
+                let (ino, Inode { ctime, mtime, size, .. }) = inode_at(&tree, path).await;
+                let shown = sh(out.path(), &format!("echo $(git ls-files --debug {path})"));
+                let expected = format!(
+                    "{path} ctime: {}:{} mtime: {}:{} dev: 0 ino: {ino} uid: 12 gid: 34 size: {size} ",
+                    ctime.seconds, ctime.nanos, mtime.seconds, mtime.nanos
+                );
+                assert!(shown.starts_with(&expected), "{init}: {shown}");
+                assert!(mtime.seconds < index_time.seconds);
+            }
+            assert!(index_time <= forklog_core::Env::real().now());
+            let status = "git fsck --no-progress; git -c core.checkStat=minimal -c core.trustctime=false status -s";
+            assert_eq!(sh(out.path(), status), " D gone\n A intended\n M racy\n", "{init}");
         }
-        assert!(index_time <= forklog_core::Env::real().now());
-        let status = "git fsck --no-progress; git -c core.checkStat=minimal -c core.trustctime=false status -s";
-        assert_eq!(sh(out.path(), status), " D gone\n A intended\n M racy\n", "{init}");
     }
 }
 

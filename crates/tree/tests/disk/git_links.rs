@@ -6,11 +6,6 @@ const REPOSITORY: &str =
     "git init -q repo; cd repo; git config user.name a; git config user.email a@b
     echo 1 > f; echo .wt > .gitignore; git add .; git commit -qm one";
 
-/// The import of `top` as a directory, and as an archive.
-async fn both_imports(top: &Path) -> [Result<Tree>; 2] {
-    [imported(top, ImportOptions::default()).await, from_tar(&tar(top, ".")).await]
-}
-
 #[tokio::test]
 async fn a_repository_that_leads_outside_is_refused() {
     let submodule = "git -c protocol.file.allow=always submodule -q add $PWD/../repo sub";
@@ -44,7 +39,7 @@ async fn a_repository_that_leads_outside_is_refused() {
     ];
     for (script, file) in cases {
         let scratch = made_by(&format!("{REPOSITORY}; {script}"));
-        for outcome in both_imports(&scratch.path().join("in")).await {
+        for outcome in both_imports(&scratch.path().join("in"), Default::default()).await {
             let error = outcome.err().expect(script);
             let named = format!("{}\": it would lead git out", file.trim_start_matches("in/"));
             assert!(error.kind == ErrorKind::Invalid && error.message.contains(&named), "{error}");
@@ -59,16 +54,12 @@ async fn work_trees_are_joined_to_the_imported_repository() {
     ));
     let original = "cat task/.git repo/.wt/inner/.git; git -C repo log --all --format=%s";
     let before = sh(scratch.path(), original);
-    for tree in both_imports(&scratch.path().join("repo")).await {
+    for tree in both_imports(&scratch.path().join("repo"), Default::default()).await {
         let out = exported(&tree.unwrap()).await;
         let back_link = sh(out.path(), "cat .git/worktrees/inner/gitdir");
         assert_eq!(back_link, "/workspace/.wt/inner/.git\n");
         // An export has the fixed path in it, and can be imported at another.
-        let at = ImportOptions {
-            at: out.path().to_str().unwrap().parse().unwrap(),
-            ..Default::default()
-        };
-        let again = imported(out.path(), at).await.unwrap();
+        let again = imported(out.path(), at(out.path())).await.unwrap();
         sh(out.path(), "find . -mindepth 1 -delete");
         export(&again, Ino::ROOT, out.path(), Default::default()).await.unwrap();
 
@@ -88,8 +79,34 @@ async fn links_that_stay_inside_are_imported_as_they_are() {
         git clone -q --bare --shared ../repo fixture/test.git"
     ));
     let top = scratch.path().join("in");
-    for tree in both_imports(&top).await {
+    for tree in both_imports(&top, Default::default()).await {
         let out = exported(&tree.unwrap()).await;
         sh(out.path(), &format!("diff -r --no-dereference . {}", top.display()));
     }
+}
+
+#[tokio::test]
+async fn an_absolute_path_is_inside_only_under_the_fixed_path() {
+    let clone = format!("{REPOSITORY}; git clone -q . ../in; cd ../in");
+    let cases = [
+        "git clone -q --mirror ../repo deps/x; git clone -q --shared $PWD/deps/x checkout",
+        "mkdir hooks; git config core.hooksPath $PWD/hooks",
+        "git config core.worktree $PWD",
+        "mv .git own; echo \"gitdir: $PWD/own\" > .git",
+        "mv .git/refs refs; ln -s $PWD/refs .git",
+    ];
+    for script in cases {
+        let scratch = made_by(&format!("{clone}; {script}"));
+        let top = scratch.path().join("in");
+        for tree in both_imports(&top, at(&top)).await {
+            let out = exported(&tree.expect(script)).await;
+            sh(out.path(), &format!("diff -r --no-dereference . {}", top.display()));
+        }
+        for outcome in both_imports(&top, at(&scratch.path().join("i"))).await {
+            assert!(outcome.err().expect(script).hint.unwrap().contains("--at"), "{script}");
+        }
+    }
+    let scratch = made_by(&format!("{clone}; git config core.worktree $PWD/../repo"));
+    let top = scratch.path().join("in");
+    assert!(both_imports(&top, at(&top)).await.iter().all(Result::is_err));
 }

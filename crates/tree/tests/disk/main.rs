@@ -4,6 +4,7 @@ mod archives;
 mod directories;
 mod git_index;
 mod git_links;
+mod venvs;
 
 use std::path::Path;
 use std::process::Command;
@@ -41,9 +42,25 @@ async fn inode_at(tree: &Tree, path: &str) -> (Ino, Inode) {
 }
 
 async fn from_tar(archive: &[u8]) -> Result<Tree> {
+    from_tar_with(archive, ImportOptions::default()).await
+}
+
+/// The import of `top` as a directory, and as an archive.
+async fn both_imports(top: &Path, options: ImportOptions) -> [Result<Tree>; 2] {
+    [
+        imported(top, options.clone()).await,
+        from_tar_with(&tar(top, "--format=posix ."), options).await,
+    ]
+}
+
+fn at(path: &Path) -> ImportOptions {
+    ImportOptions { at: Some(path.to_str().unwrap().parse().unwrap()), ..Default::default() }
+}
+
+async fn from_tar_with(archive: &[u8], options: ImportOptions) -> Result<Tree> {
     let (packs, job) = (MemoryPacks::new(), Reservation::unlimited());
     let writer = PackWriter::new(packs.chunks(), upload(1));
-    let root = import_archive(archive, &writer, None, &FixedPath::default(), &job).await?;
+    let root = import_archive(archive, &writer, options, &job).await?;
     Ok(Tree::open(packs.chunks(), &Snapshot::of_root(root)))
 }
 
@@ -65,3 +82,7 @@ async fn exported(tree: &Tree) -> TempDir {
     export(tree, Ino::ROOT, out.path(), ExportOptions::default()).await.unwrap();
     out
 }
+
+/// Prints every name with its kind, mode, links and contents.
+const FILES: &str =
+    r"find . -mindepth 1 -printf '%p %y %m %n %l\n' | sort; find . -type f | sort | xargs -r cksum";

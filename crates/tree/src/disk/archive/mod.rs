@@ -5,19 +5,43 @@
 
 mod export;
 mod headers;
-mod import;
+mod listing;
 mod pax;
 mod read;
+mod unpacked;
 
-use forklog_core::Error;
+use std::sync::Arc;
+
+use forklog_core::{ChunkRef, Error, Reservation, Result};
+use tokio::io::AsyncRead;
 
 pub use self::export::{ArchiveOptions, ArchivePlan};
-pub use self::import::import_archive;
+use self::listing::Lister;
+use self::unpacked::Unpacked;
+use super::build::chunks_of;
+use super::{ImportOptions, Quoted};
+use crate::PackWriter;
 
 const BLOCK_BYTES: usize = 512;
 /// Each member carries its whole path, so an archive of nested directories grows as the square of
 /// their depth. This is twice what a system call takes.
 const PATH_BYTES_MAX: usize = 8 << 10;
+
+/// As [`crate::import()`], from an uncompressed tar stream. It charges `job` for what grows with
+/// the archive. If the top directory is no member, the first member's owner stands for its own.
+pub async fn import_archive(
+    input: impl AsyncRead + Unpin + Send,
+    writer: &PackWriter,
+    options: ImportOptions,
+    job: &Reservation,
+) -> Result<ChunkRef> {
+    let known = Arc::new(chunks_of(options.from, writer, job).await?);
+    let mut unpacked = Unpacked::new();
+    for member in Lister::new(input, job).list(known, writer).await? {
+        unpacked.add(member, job).await?;
+    }
+    unpacked.store(writer, &options, job).await
+}
 
 /// The zeros that follow `len` bytes.
 fn padding(len: u64) -> usize {
@@ -26,4 +50,8 @@ fn padding(len: u64) -> usize {
 
 fn malformed(cause: impl std::fmt::Display) -> Error {
     Error::invalid(format!("cannot import the archive: {cause}"))
+}
+
+fn refusal(path: &[u8], cause: impl std::fmt::Display) -> Error {
+    malformed(format!("{}: {cause}", Quoted(path)))
 }

@@ -19,6 +19,10 @@ const TRAILER_BYTES_MAX: u64 = 64 << 20;
 /// What one run of a sparse file costs until its data is read.
 const RUN_COST_BYTES: u64 = 64;
 
+/// The type of the header that `tar --label` writes, which stands for no file.
+const GNU_LABEL: u8 = b'V';
+const GNU_DUMPED_DIRECTORY: u8 = b'D';
+
 /// What an archive says of one name.
 pub(super) struct Member {
     pub path: Bytes,
@@ -26,6 +30,8 @@ pub(super) struct Member {
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
+    /// A device's number, and otherwise zero.
+    pub rdev: u32,
     pub mtime: Timestamp,
     pub btime: Option<Timestamp>,
     /// What a symlink or a hard link points to.
@@ -74,11 +80,19 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
             if header.cksum().ok() != summed.cksum().ok() {
                 return Err(malformed("it is damaged, or not an uncompressed tar archive"));
             }
-            let (kind, size) = (header.entry_type(), header.entry_size().map_err(bad("size"))?);
+            let kind = header.entry_type();
+            if kind.as_byte() == GNU_LABEL {
+                records.clear();
+                continue;
+            }
+            let size = header.entry_size().map_err(bad("size"))?;
             let key = match kind {
                 EntryType::GNULongName => Some("path"),
                 EntryType::GNULongLink => Some("linkpath"),
                 EntryType::XHeader | EntryType::XGlobalHeader => None,
+                _ if kind.as_byte() == GNU_DUMPED_DIRECTORY => {
+                    return self.dumped_directory(header, size, records).await.map(Some);
+                }
                 _ => return self.member(header, size, records).await.map(Some),
             };
             if size.saturating_add(self.position - start) > EXTENSION_BYTES_MAX {
@@ -159,6 +173,7 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
             mode: (header.mode().map_err(bad("mode"))? & 0o7777) as u16,
             uid: id("uid", header.uid())?,
             gid: id("gid", header.gid())?,
+            rdev: device_number(header).ok_or(()).map_err(bad("device number"))?,
             mtime,
             btime: time("LIBARCHIVE.creationtime")?,
             link: get("linkpath").unwrap_or_else(short_link),
@@ -166,6 +181,19 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
             data: runs_of(&map, size, stored).ok_or(()).map_err(bad(SPARSE_MAP))?,
             records,
         })
+    }
+
+    /// Its data lists the names in it, for `tar --listed-incremental` to delete all others.
+    async fn dumped_directory(
+        &mut self,
+        header: &Header,
+        mut size: u64,
+        records: Vec<(Bytes, Bytes)>,
+    ) -> Result<Member> {
+        while size > 0 {
+            size -= self.bytes(size.min(EXTENSION_BYTES_MAX) as usize).await?.len() as u64;
+        }
+        Ok(Member { kind: EntryType::Directory, ..self.member(header, 0, records).await? })
     }
 
     /// In GNU tar's own format the map starts in the header, and goes on in blocks after it.
@@ -233,6 +261,15 @@ fn runs_of(map: &[u64], size: u64, stored: u64) -> Option<Vec<Range<u64>>> {
         runs.extend((len > 0).then_some(start..end));
     }
     (sum == stored).then_some(runs)
+}
+
+/// Linux has 12 bits for the major number, and 20 for the minor.
+fn device_number(header: &Header) -> Option<u32> {
+    if !matches!(header.entry_type(), EntryType::Char | EntryType::Block) {
+        return Some(0);
+    }
+    let (major, minor) = (header.device_major().ok()??, header.device_minor().ok()??);
+    rustix::fs::makedev(major, minor).try_into().ok()
 }
 
 fn is_zeros(bytes: &[u8]) -> bool {
