@@ -109,9 +109,7 @@ pub async fn run(common: &Common) -> Result<Report> {
             ("connections", &crowded, Load::Reads, f64::from(CONNECTIONS) * one_connection),
         ] {
             let Outcome { bytes, seconds, saves, recovery } = bench.overload(faults, load).await?;
-            // A commit takes as much of the other two limits as a block does.
-            let commits = if faults == &narrow { 0 } else { saves.count };
-            let bytes_per_second = (bytes + commits * BLOCK_BYTES) as f64 / seconds;
+            let bytes_per_second = bytes as f64 / seconds;
             report.latencies(&format!("a bystander's save, {name}"), saves);
             report.at_least(
                 format!("{name}: useful share of the limit"),

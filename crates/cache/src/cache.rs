@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::flow::{Budget, Pace, Priority};
-use forklog_core::{ChunkRef, Error, Freshness, PackId, Packs, Result, Store, StorePacks};
+use forklog_core::flow::{Budget, Demand, Pace, Priority};
+use forklog_core::{
+    ChunkRef, Error, Freshness, PackId, Packs, Result, Store, StorePacks, UploadId,
+};
 use forklog_protocol::node::Files;
 use forklog_protocol::{Address, Net, Router};
 use futures::future::try_join_all;
@@ -180,20 +182,40 @@ impl HostCache {
 }
 
 impl Shared {
+    async fn read_chunk(
+        self: &Arc<Self>,
+        chunk: &ChunkRef,
+        freshness: Freshness,
+        tenant: UploadId,
+    ) -> Result<Bytes> {
+        let demand = Demand { priority: Priority::Waited, tenant };
+        let reads =
+            BlockId::covering(chunk).map(|(block, part)| self.read(block, part, freshness, demand));
+        let bytes = match try_join_all(reads).await?.as_slice() {
+            [whole] => whole.clone(),
+            parts => parts.concat().into(),
+        };
+        if bytes.len() != chunk.stored_len as usize {
+            return Err(Error::corrupt(format!("a chunk lies past the end of {}", chunk.pack)));
+        }
+        Ok(bytes)
+    }
+
     async fn read(
         self: &Arc<Self>,
         block: BlockId,
         part: Range<usize>,
         freshness: Freshness,
+        demand: Demand,
     ) -> Result<Bytes> {
         if freshness == Freshness::Cached
-            && let Some(bytes) = self.read_any_copy(block, part.clone()).await?
+            && let Some(bytes) = self.read_any_copy(block, part.clone(), demand).await?
             && bytes.len() == part.len()
         {
             return Ok(bytes);
         }
         // Only the store, asked afresh, may say that a pack is missing or short.
-        let problem = match self.fetch(block, Route::Repair, Priority::Waited).await? {
+        let problem = match self.fetch(block, Route::Repair, demand).await? {
             Some(fetched) if part.end <= fetched.bytes.len() => return Ok(fetched.part(part)),
             Some(_) => "is cut short",
             None => "is not in the store",
@@ -205,6 +227,7 @@ impl Shared {
         self: &Arc<Self>,
         block: BlockId,
         part: Range<usize>,
+        demand: Demand,
     ) -> Result<Option<Bytes>> {
         if let Some(bytes) = self.tiers.read(block, part.clone()).await {
             count(&self.counters.hits, 1);
@@ -212,7 +235,7 @@ impl Shared {
             return Ok(Some(bytes));
         }
         count(&self.counters.misses, 1);
-        let fetch = self.fetch(block, Route::Quickest, Priority::Waited);
+        let fetch = self.fetch(block, Route::Quickest, demand);
         let guesses = self.guesser.lock().missed(block, |other| self.tiers.has(other));
         self.enqueue(&self.guessed, guesses);
         Ok(fetch.await?.map(|fetched| fetched.part(part)))
@@ -228,13 +251,14 @@ impl Shared {
                 continue;
             }
             let (cache, lane) = (self.clone(), lane.clone());
+            let demand = Demand { priority: lane.priority, tenant: block.pack.upload };
             self.runtime.spawn(async move {
                 let is_held = timeout(GUESS_LIFETIME, async {
                     let _turn = lane.turns.acquire().await;
                     cache.tiers.ready().await;
                     // Whoever does need the block will try again, and hear any error.
                     cache.tiers.has(block)
-                        || cache.fetch(block, Route::Quickest, lane.priority).await.is_ok()
+                        || cache.fetch(block, Route::Quickest, demand).await.is_ok()
                 });
                 if is_held.await != Ok(true) {
                     cache.drop_guess(block);
@@ -253,16 +277,17 @@ impl Shared {
 #[async_trait]
 impl Packs for HostCache {
     async fn read(&self, chunk: &ChunkRef, freshness: Freshness) -> Result<Bytes> {
-        let reads =
-            BlockId::covering(chunk).map(|(block, part)| self.0.read(block, part, freshness));
-        let bytes = match try_join_all(reads).await?.as_slice() {
-            [whole] => whole.clone(),
-            parts => parts.concat().into(),
-        };
-        if bytes.len() != chunk.stored_len as usize {
-            return Err(Error::corrupt(format!("a chunk lies past the end of {}", chunk.pack)));
+        self.0.read_chunk(chunk, freshness, chunk.pack.upload).await
+    }
+
+    async fn read_for(&self, tenant: UploadId, chunk: &ChunkRef) -> Result<Bytes> {
+        self.0.read_chunk(chunk, Freshness::Cached, tenant).await
+    }
+
+    fn join_read(&self, tenant: UploadId, chunk: &ChunkRef) {
+        for (block, _) in BlockId::covering(chunk) {
+            self.0.add_demand(block, Demand { priority: Priority::Waited, tenant });
         }
-        Ok(bytes)
     }
 
     async fn write(&self, pack: PackId, bytes: Bytes) -> Result<()> {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::flow::{Interest, Priority};
+use forklog_core::flow::{Demand, Interest};
 use forklog_core::{Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -46,8 +46,8 @@ pub enum Route {
 }
 
 impl Fetch {
-    fn join(&mut self, priority: Priority) -> Outcome {
-        self.interest.raise(priority);
+    fn join(&mut self, demand: Demand) -> Outcome {
+        self.interest.add(demand);
         self.last_joined = Instant::now();
         self.outcome.clone()
     }
@@ -62,20 +62,27 @@ impl Shared {
         self.fetches.lock().get(&(block, false)).is_some_and(|fetch| fetch.is_owed)
     }
 
-    pub fn join_for_peer(&self, block: BlockId, role: Role, priority: Priority) -> Option<Outcome> {
+    pub fn add_demand(&self, block: BlockId, demand: Demand) {
+        if let Some(fetch) = self.fetches.lock().get(&(block, false)) {
+            fetch.interest.add(demand);
+        }
+    }
+
+    pub fn join_for_peer(&self, block: BlockId, role: Role, demand: Demand) -> Option<Outcome> {
         let mut fetches = self.fetches.lock();
         let fetch = fetches.get_mut(&(block, false))?;
         fetch.is_owed |= role == Role::Owner;
-        Some(fetch.join(priority))
+        Some(fetch.join(demand))
     }
 
     /// Starts or joins a fetch.
-    pub fn fetch(self: &Arc<Self>, block: BlockId, route: Route, priority: Priority) -> Outcome {
+    pub fn fetch(self: &Arc<Self>, block: BlockId, route: Route, demand: Demand) -> Outcome {
         let mut fetches = self.fetches.lock();
         let fetch = fetches.entry((block, route == Route::Repair)).or_insert_with(|| {
-            let (interest, (deliver, delivery)) = (Interest::new(priority), oneshot::channel());
+            let (interest, (deliver, delivery)) =
+                (Interest::new(demand.priority, demand.tenant), oneshot::channel());
             let pursuit = self.clone().pursue(block, route, interest.clone());
-            let span = tracing::debug_span!("fetch", %block, ?route, ?priority);
+            let span = tracing::debug_span!("fetch", %block, ?route, ?demand.priority);
             self.runtime.spawn(pursuit.map(|fetched| deliver.send(fetched)).instrument(span));
             let stopped = |_| Err(Error::unavailable("the host is shutting down"));
             let outcome = delivery.map(move |fetched| fetched.unwrap_or_else(stopped));
@@ -86,16 +93,22 @@ impl Shared {
                 is_owed: false,
             }
         });
-        fetch.join(priority)
+        fetch.join(demand)
     }
 
     async fn pursue(self: Arc<Self>, block: BlockId, route: Route, interest: Interest) -> Fetched {
         let key = (block, route == Route::Repair);
         loop {
-            let mut was_withdrawn = false;
-            let withdraw_if_unwanted = async {
+            let is_own =
+                || route == Route::Quickest && self.peers.lock().owners(block)[0].is_none();
+            let (was_own, mut was_withdrawn) = (is_own(), false);
+            // A host that has just started knows few peers, and takes their blocks for its own.
+            let review_until_owner_is_found = async {
                 loop {
                     sleep(HOLD).await;
+                    if was_own && !is_own() && !interest.is_in_flight() && !self.is_owed(block) {
+                        return;
+                    }
                     let fetch = &self.fetches.lock()[&key];
                     if fetch.outcome.strong_count() == Some(1)
                         && fetch.last_joined.elapsed() > GRACE
@@ -108,7 +121,7 @@ impl Shared {
             let fetched = tokio::select! {
                 biased;
                 fetched = self.obtain(block, route, &interest) => fetched,
-                never = withdraw_if_unwanted => never,
+                () = review_until_owner_is_found => continue,
             };
             // Under the lock, so that nobody who has joined since gets the error of the withdrawal.
             let mut fetches = self.fetches.lock();

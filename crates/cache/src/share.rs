@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::flow::Priority;
+use forklog_core::flow::Demand;
 use forklog_core::{Error, Result};
 use forklog_protocol::{Address, Router, call};
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,7 @@ impl Answer {
 pub struct AwaitBlock {
     pub block: BlockId,
     pub role: Role,
-    pub priority: Priority,
+    pub demand: Demand,
 }
 call!(AwaitBlock => Waited, "cache/await", Binary, Host);
 
@@ -143,14 +143,14 @@ async fn answer(cache: Arc<Shared>, GetBlock { block, asker, role }: GetBlock) -
 }
 
 async fn wait(cache: Arc<Shared>, call: AwaitBlock) -> Result<Waited> {
-    let AwaitBlock { block, role, priority } = call;
+    let AwaitBlock { block, role, demand } = call;
     check(block)?;
-    let outcome = match cache.join_for_peer(block, role, priority) {
+    let outcome = match cache.join_for_peer(block, role, demand) {
         Some(outcome) => outcome,
         None if cache.tiers.has(block) => return Ok(Waited::Ready),
         None if role != Role::Owner => return Ok(Waited::NotHere),
         None if cache.fetches.lock().len() < FETCHES_MAX => {
-            cache.fetch(block, Route::AsOwner, priority)
+            cache.fetch(block, Route::AsOwner, demand)
         }
         None => {
             sleep(HOLD).await;

@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::flow::{Interest, Priority, Progress, Transfer};
+use forklog_core::flow::{Demand, Interest, Priority, Progress, Transfer};
 use forklog_core::{Error, Result};
 use forklog_protocol::{Address, Call};
 use futures::future::{Either, select};
@@ -132,7 +132,7 @@ impl Shared {
             let peers = self.peers.lock();
             // If several owners are waiting for the store, the store is slow and not they.
             let is_store_slow =
-                peers.is_another_busy(&peer, 3 * HOLD) && !store.was_quick_since(since);
+                peers.is_another_busy(&peer, 3 * HOLD) && !store.was_quick_since(since, bytes);
             // Guesses go first in a storm, so they are the ones to find a frozen peer.
             let is_urgent =
                 request.interest.priority().is_some_and(|it| is_silent || !it.is_speculative());
@@ -182,7 +182,7 @@ impl Shared {
         let Request { block, interest, awaited } = request;
         *awaited.lock() = None;
         let limiter = self.peers.lock().limiter(peer);
-        let transfer = Transfer { bytes: BLOCK_BYTES as u64, upload: block.pack.upload, interest };
+        let transfer = Transfer { bytes: BLOCK_BYTES as u64, interest };
         let permit = limiter.acquire(transfer).await?;
         if !self.peers.lock().may_ask(peer) {
             return Ok(Answer::NotHere);
@@ -207,13 +207,13 @@ impl Shared {
             && (role != Role::Relay || since.elapsed() < RELAY_WAITS_MAX * HOLD)
         {
             let dropped = || Error::unavailable(format!("nobody waits for block {block} any more"));
-            let here = interest.priority().ok_or_else(dropped)?;
+            let here = interest.demand().ok_or_else(dropped)?;
             // The peer's own programs come first, but they must not keep ours waiting for ever.
-            let priority = match here.is_speculative() || since.elapsed() < HOLD {
-                true => here.max(Priority::Peer),
+            let priority = match here.priority.is_speculative() || since.elapsed() < HOLD {
+                true => here.priority.max(Priority::Peer),
                 false => Priority::Waited,
             };
-            let call = AwaitBlock { block: *block, role, priority };
+            let call = AwaitBlock { block: *block, role, demand: Demand { priority, ..here } };
             let waited = tokio::select! {
                 biased;
                 waited = self.call(peer, &call) => waited,

@@ -46,9 +46,8 @@ impl Packs for ImportPacks {
     }
 
     async fn write(&self, pack: PackId, bytes: Bytes) -> Result<()> {
-        let (len, interest) = (bytes.len() as u64, &Interest::new(Priority::Waited));
-        let permit =
-            self.limiter.acquire(Transfer { bytes: len, upload: pack.upload, interest }).await?;
+        let (len, interest) = (bytes.len() as u64, &Interest::new(Priority::Waited, pack.upload));
+        let permit = self.limiter.acquire(Transfer { bytes: len, interest }).await?;
         // One connection carries about a gigabyte a second, so the servers take packs in turn.
         let mut servers = self.client.servers().addresses();
         let first = pack.index as usize % servers.len();

@@ -23,6 +23,7 @@ struct Case {
     readers: usize,
     latency_ms: f64,
     bytes_per_second: f64,
+    connection_bytes_per_second: f64,
     requests_per_second: f64,
     connections: usize,
     failure_rate: f64,
@@ -53,6 +54,9 @@ impl Store {
     async fn get(&self, bytes: u64) -> Result<()> {
         let (case, now) = (self.case, Instant::now());
         let spent_until = self.budget_spent_until.get().max(now);
+        if spent_until > now + Duration::from_millis(250) {
+            Progress::report_throttled();
+        }
         let is_admitted = !self.is_full() && self.fraction() >= case.failure_rate;
         let connection = is_admitted.then(|| self.connections.clone());
         if is_admitted {
@@ -64,14 +68,17 @@ impl Store {
         sleep(Duration::from_secs_f64(case.latency_ms / 1e3 * (0.444 * normal).exp())).await;
         connection.as_ref().ok_or_else(|| Error::unavailable("refused"))?;
         Progress::report();
-        tokio::join!(self.link.carry(bytes), sleep(Duration::from_secs_f64(bytes as f64 / 94e6)));
+        tokio::join!(
+            self.link.carry(bytes),
+            sleep(Duration::from_secs_f64(bytes as f64 / case.connection_bytes_per_second))
+        );
         Ok(())
     }
 
     async fn read(&self, limiter: &Limiter, upload: u32, bytes: u64) -> Result<()> {
         let pack: PackId = format!("p-0-1-{upload:x}-0").parse()?;
-        let interest = &Interest::new(Priority::Waited);
-        let transfer = Transfer { bytes, upload: pack.upload, interest };
+        let interest = &Interest::new(Priority::Waited, pack.upload);
+        let transfer = Transfer { bytes, interest };
         limiter.run(transfer, |()| bytes, || self.get(bytes)).await
     }
 }
@@ -145,12 +152,18 @@ async fn main() {
         readers,
         latency_ms: 26.0,
         bytes_per_second,
+        connection_bytes_per_second: 94e6,
         requests_per_second: 1e6,
         connections: usize::MAX,
         failure_rate: 0.0,
         best: bytes_per_second / BLOCK as f64,
     };
     let fast = |name, hosts| link(name, hosts, 200, 1.25e9);
+    let slow_connections = |name, connection_bytes_per_second: f64| Case {
+        connection_bytes_per_second,
+        best: 200.0 / (0.029 + BLOCK as f64 / connection_bytes_per_second),
+        ..fast(name, 1)
+    };
     println!("| case | throughput | connections | time full | slowest small read (s) | fairness |");
     println!("|---|---|---|---|---|---|");
     for case in [
@@ -159,7 +172,13 @@ async fn main() {
         Case { failure_rate: 0.02, ..fast("1 host, 10 Gbit/s, 2% failures", 1) },
         link("1 host, 100 Mbit/s", 1, 200, 12.5e6),
         link("16 hosts, 200 MB/s", 16, 100, 200e6),
+        link("64 hosts, 200 MB/s", 64, 50, 200e6),
         link("240 hosts, 200 MB/s", 240, 30, 200e6),
+        link("1 host, 3 MB/s", 1, 200, 3e6),
+        slow_connections("1 host, 3 MB/s a connection", 3e6),
+        slow_connections("1 host, 1 MB/s a connection", 1e6),
+        Case { requests_per_second: 100.0, best: 100.0, ..fast("4 hosts, 100 requests/s", 4) },
+        Case { requests_per_second: 100.0, best: 100.0, ..fast("16 hosts, 100 requests/s", 16) },
         Case { requests_per_second: 500.0, best: 500.0, ..fast("16 hosts, 500 requests/s", 16) },
         Case {
             requests_per_second: 500.0,

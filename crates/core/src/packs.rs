@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{PackId, Result};
+use crate::{PackId, Result, UploadId};
 
 /// The BLAKE3 hash of a chunk's plain bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,6 +44,14 @@ pub enum Freshness {
 pub trait Packs: Send + Sync + 'static {
     /// The `stored_len` bytes of `chunk`. `Corrupt` if the store has no such pack.
     async fn read(&self, chunk: &ChunkRef, freshness: Freshness) -> Result<Bytes>;
+
+    /// As a cached [`Self::read`], for a `tenant` that should get its fair share of a full link.
+    async fn read_for(&self, _tenant: UploadId, chunk: &ChunkRef) -> Result<Bytes> {
+        self.read(chunk, Freshness::Cached).await
+    }
+
+    /// Says that `tenant` waits for a read of `chunk` that somebody else may have begun.
+    fn join_read(&self, _tenant: UploadId, _chunk: &ChunkRef) {}
 
     /// Returns once the pack is durable. Safe to repeat with the same bytes.
     async fn write(&self, pack: PackId, bytes: Bytes) -> Result<()>;

@@ -24,6 +24,15 @@ pub async fn retry<T, F: Future<Output = Result<T>>>(
     hedge(patience, FOREVER, attempt).await
 }
 
+/// As [`retry`], but an attempt that has begun within `patience` runs to its own end.
+pub async fn retry_slow<T, F: Future<Output = Result<T>>>(
+    patience: Duration,
+    attempt: impl FnMut() -> F,
+) -> Result<T> {
+    let started = Instant::now();
+    retry_while(attempt, |error| error.is_retryable() && started.elapsed() < patience).await
+}
+
 /// Repeats `attempt` for as long as `should_repeat` says of its error. Unlike [`retry`], it never
 /// cuts off an attempt.
 pub async fn retry_while<T, F: Future<Output = Result<T>>>(

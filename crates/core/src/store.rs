@@ -51,6 +51,13 @@ pub trait Store: Send + Sync + 'static {
     /// Every object under `prefix`, which ends in `/`, in key order. Never a partial answer.
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>>;
 
+    /// The part of that listing which follows the key `after`.
+    async fn list_after(&self, prefix: &str, after: &str) -> Result<Vec<Listed>> {
+        let mut listed = self.list(prefix).await?;
+        listed.retain(|object| object.key.as_str() > after);
+        Ok(listed)
+    }
+
     /// One page of that listing, in no order, and the token for the next unless it is the last. A
     /// store whose listings fit in memory may give them as one page.
     async fn list_page(

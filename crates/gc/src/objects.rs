@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use forklog_core::flow::{Interest, Priority, Transfer};
-use forklog_core::retry::retry;
+use forklog_core::retry::{retry, retry_slow};
 use forklog_core::{FamilyId, Listed, PackId, Result, UploadId, thin_key};
 use forklog_ledger::Reader;
 use forklog_ledger::uploads::{Closed, Upload};
@@ -86,7 +86,7 @@ impl Collector {
         let (mut survey, mut token) = (Survey::default(), None);
         loop {
             let list = || self.store.list_page(prefix, token.clone());
-            let (page, next) = retry(STORE_TIMEOUT, list).await?;
+            let (page, next) = retry_slow(STORE_TIMEOUT, list).await?;
             let judge = |(pack, stored)| async move {
                 self.live_bytes(pack, stored).await.map(|live| (pack, stored, live))
             };
@@ -165,7 +165,7 @@ impl Collector {
     async fn has_bytes(&self, pack: PackId, count: u64) -> Result<bool> {
         let key = pack.key();
         let transfer =
-            Transfer { bytes: 1, upload: pack.upload, interest: &Interest::new(Priority::Waited) };
+            Transfer { bytes: 1, interest: &Interest::new(Priority::Waited, pack.upload) };
         let get = || self.store.get_range(&key, count - 1..count);
         let last = self.packs.reads().run(transfer, |_| 1, get).await?;
         Ok(last.is_some_and(|last| !last.is_empty()))

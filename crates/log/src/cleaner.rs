@@ -12,13 +12,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::retry::retry;
+use forklog_core::retry::{retry, retry_slow};
 use forklog_core::{Listed, PackId, Result, ShardId};
 use forklog_tree::Map;
 use forklog_tree::pack::INDEX_ROW_BYTES;
 
 use crate::checkpoints::family;
-use crate::fencing::Head;
+use crate::fencing::{Head, Slot};
 use crate::segments::IndexEntry;
 use crate::{Backend, format, segments};
 
@@ -38,6 +38,9 @@ pub struct Cleaner {
     /// Dead packs, with the checkpoints that may still name them.
     dead: Vec<(Vec<PackId>, Vec<Weak<Map>>)>,
     sparse: VecDeque<Sparse>,
+    /// The spent slots up to here have been deleted. Listing them again would be slow in a versioned
+    /// bucket, so only a survey does, to find any that a deposed leader wrote late.
+    cleaned: Slot,
 }
 
 struct Sparse {
@@ -50,8 +53,8 @@ struct Sparse {
 
 impl Cleaner {
     pub fn new(backend: Backend, shard: ShardId) -> Self {
-        let (allowance, replaced, dead, sparse) = Default::default();
-        Self { backend, shard, allowance, replaced, dead, sparse }
+        let (allowance, replaced, dead, sparse, cleaned) = Default::default();
+        Self { backend, shard, allowance, replaced, dead, sparse, cleaned }
     }
 
     pub fn note_replaced(&mut self, checkpoint: &Arc<Map>) {
@@ -103,22 +106,27 @@ impl Cleaner {
         }
         if self.allowance == Some(0) {
             self.survey(head, current).await?;
+            self.cleaned = Slot::default();
         }
         let is_spent = |object: &Listed| {
             let is_fence = object.size == format::FENCE_BYTES;
             format::slot_of_key(&object.key).is_some_and(|slot| head.may_delete(slot, is_fence))
         };
-        let slots = self.list(&format::slot_prefix(self.shard)).await?;
+        let prefix = format::slot_prefix(self.shard);
+        let after = format::slot_key(self.shard, self.cleaned);
+        let slots =
+            retry_slow(STORE_TIMEOUT, || self.backend.store.list_after(&prefix, &after)).await?;
         let mut unused = Vec::from_iter(slots.into_iter().filter(is_spent).map(|slot| slot.key));
         let is_unread = |maps: &[Weak<Map>]| maps.iter().all(|map| map.strong_count() == 0);
         for (packs, _) in self.dead.extract_if(.., |(_, maps)| is_unread(maps)) {
             unused.extend(packs.iter().map(|pack| pack.key()));
             self.backend.chunks.forget(packs);
         }
-        if unused.is_empty() {
-            return Ok(());
+        if !unused.is_empty() {
+            retry(STORE_TIMEOUT, || self.backend.store.delete(&unused)).await?;
         }
-        retry(STORE_TIMEOUT, || self.backend.store.delete(&unused)).await
+        self.cleaned = head.floor;
+        Ok(())
     }
 
     /// The size of the shard's slots and of its checkpoints' packs.
@@ -165,7 +173,7 @@ impl Cleaner {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
-        retry(STORE_TIMEOUT, || self.backend.store.list(prefix)).await
+        retry_slow(STORE_TIMEOUT, || self.backend.store.list(prefix)).await
     }
 }
 

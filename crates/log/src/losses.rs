@@ -8,10 +8,14 @@ use std::sync::Arc;
 
 use forklog_core::retry::{FOREVER, hedge};
 use forklog_core::{Error, Result, ShardId, Store, overdue_after};
+use futures::future::try_join;
 
 use crate::fencing::{Head, Slot};
 use crate::format;
 use crate::reading::Objects;
+
+/// It holds the first leader's fence.
+const FIRST_SLOT: Slot = Slot(1);
 
 /// The error for an object that must exist and does not.
 pub fn lost(what: impl std::fmt::Display) -> Error {
@@ -31,11 +35,17 @@ pub async fn require_head(store: Arc<dyn Store>, shard: ShardId) -> Result<()> {
 pub(crate) async fn check_slots(objects: &Objects, head: Head) -> Result<Slot> {
     let Objects { store, shard } = objects;
     let (prefix, packs) = (format::slot_prefix(*shard), format!("packs/{:x}/", shard.0));
-    let mut slots = hedge(FOREVER, overdue_after(0), || store.list(&prefix)).await?;
+    // In a versioned bucket, a listing across the slots that were deleted can take minutes.
+    let floor = format::slot_key(*shard, head.floor);
+    let listing = hedge(FOREVER, overdue_after(0), || store.list_after(&prefix, &floor));
+    let (mut slots, first) = try_join(listing, objects.slot(FIRST_SLOT)).await?;
     slots.retain(|object| format::slot_of_key(&object.key).is_some());
-    let fences = slots.iter().filter(|object| object.size == format::FENCE_BYTES).count();
     // Every term began with a fence, and no fence is ever deleted.
-    if fences < head.term as usize {
+    if head.term > 0 && first.is_none() {
+        return Err(lost(format_args!("{} is missing", format::slot_key(*shard, FIRST_SLOT))));
+    }
+    let fences = slots.iter().filter(|object| object.size == format::FENCE_BYTES).count();
+    if head.floor < FIRST_SLOT && fences < head.term as usize {
         let term = head.term;
         return Err(lost(format_args!("{prefix} has {fences} of the fences of {term} terms")));
     }

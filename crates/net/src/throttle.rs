@@ -108,6 +108,10 @@ impl Store for ThrottledStore {
         self.store.list(prefix).await
     }
 
+    async fn list_after(&self, prefix: &str, after: &str) -> Result<Vec<Listed>> {
+        self.store.list_after(prefix, after).await
+    }
+
     async fn list_page(
         &self,
         prefix: &str,

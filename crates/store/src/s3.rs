@@ -1,6 +1,8 @@
 //! [`Store`] over the S3 API: one attempt per call, and no failure mistaken for an answer.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -19,12 +21,18 @@ use crate::{Location, StoreArgs, identity};
 
 /// Fifty times the p99 of a small request.
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// How long one page of a listing may take. In a versioned bucket each deleted object leaves a
+/// marker, and a page that crosses many has taken two minutes.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(300);
 /// A body that has begun to arrive may pause for this long, as TCP does on a crowded link.
 const STALL_MAX: Duration = Duration::from_secs(10);
-/// The end of an upload leaves the kernel's buffers unseen. It gets the time that this many bytes
-/// take at the slowest rate, on top.
+/// The end of an upload, up to this much, leaves the kernel's buffers unseen. So an upload may be
+/// silent while a link of the slowest rate sends it and those that began before it. If a whole wave
+/// of uploads is lost, its first one is then still repeated in good time.
 const BUFFERED_BYTES_MAX: usize = 4 << 20;
 const SLOWEST_BYTES_PER_SECOND: f64 = 50e3;
+/// The most packs that flow control has in flight at once.
+const UPLOADS_SHARING_MAX: usize = 64;
 /// The most that S3 deletes in one request.
 const DELETE_BATCH: usize = 1000;
 const DELETE_TIME_PER_KEY: Duration = Duration::from_millis(16);
@@ -34,6 +42,8 @@ pub struct S3Store {
     client: AmazonS3,
     location: Location,
     denial_logged: Mutex<Option<Instant>>,
+    /// What the uploads in flight may have in buffers.
+    buffered_bytes: AtomicUsize,
 }
 
 impl S3Store {
@@ -54,7 +64,7 @@ impl S3Store {
             .build()
             .map_err(|error| Error::invalid(format!("cannot use the store: {error}")))?;
         tracing::info!(%bucket, prefix = location.prefix, "using the store");
-        Ok(Self { client, location, denial_logged: Mutex::default() })
+        Ok(Self { client, location, denial_logged: Mutex::default(), buffered_bytes: 0.into() })
     }
 
     fn path(&self, key: &str) -> Result<Path> {
@@ -97,12 +107,13 @@ impl S3Store {
     async fn list_until(
         &self,
         prefix: &str,
+        after: Option<&str>,
         is_enough: fn(&[Listed]) -> bool,
     ) -> Result<Vec<Listed>> {
         let (mut listed, mut page_token) = (Vec::new(), None);
         loop {
             let page;
-            (page, page_token) = self.list_page(prefix, page_token).await?;
+            (page, page_token) = self.page(prefix, after, page_token).await?;
             listed.extend(page);
             if page_token.is_none() || is_enough(&listed) {
                 // Directory buckets list in no particular order.
@@ -110,6 +121,29 @@ impl S3Store {
                 return Ok(listed);
             }
         }
+    }
+
+    async fn page(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        page_token: Option<String>,
+    ) -> Result<(Vec<Listed>, Option<String>)> {
+        let root = &self.location.prefix;
+        let full_prefix = format!("{root}{prefix}");
+        let offset = after.filter(|_| page_token.is_none()).map(|key| format!("{root}{key}"));
+        let options =
+            PaginatedListOptions { page_token, offset, ..PaginatedListOptions::default() };
+        let page =
+            bounded(LISTING_TIMEOUT, self.client.list_paginated(Some(&full_prefix), options))
+                .await?;
+        let page = page.map_err(|error| self.explain("list", prefix, &error))?;
+        let listed = page.result.objects.iter().filter_map(|object| {
+            let key = object.location.as_ref().strip_prefix(root)?.to_owned();
+            Some(Listed { key, size: object.size })
+        });
+        // An empty token ends a listing too. Sending it back could start it over.
+        Ok((listed.collect(), page.page_token.filter(|token| !token.is_empty())))
     }
 
     fn explain(&self, verb: &str, key: &str, error: &object_store::Error) -> Error {
@@ -132,6 +166,10 @@ impl S3Store {
             }
             Some((405 | 501, _)) => Error::invalid(message)
                 .with_hint("forklog needs an S3 service with conditional writes"),
+            Some((429 | 503, _)) => {
+                Progress::report_throttled();
+                Error::unavailable(message)
+            }
             _ => Error::unavailable(message),
         }
     }
@@ -168,7 +206,11 @@ impl Store for S3Store {
                 PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
             }
         };
-        let (path, buffered) = (self.path(key)?, bytes.len().min(BUFFERED_BYTES_MAX));
+        let (path, own) = (self.path(key)?, bytes.len().min(BUFFERED_BYTES_MAX));
+        let earlier = self.buffered_bytes.fetch_add(own, Relaxed);
+        scopeguard::defer! { self.buffered_bytes.fetch_sub(own, Relaxed); }
+        // Connections share a link equally, so a small upload does not wait for large ones to end.
+        let buffered = own + earlier.min(own * UPLOADS_SHARING_MAX);
         let limit = TIMEOUT + Duration::from_secs_f64(buffered as f64 / SLOWEST_BYTES_PER_SECOND);
         match bounded(limit, self.client.put_opts(&path, bytes.into(), mode.into())).await? {
             Ok(stored) => Ok(PutOutcome::Stored(version(stored.e_tag)?)),
@@ -182,7 +224,11 @@ impl Store for S3Store {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
-        self.list_until(prefix, |_| false).await
+        self.list_until(prefix, None, |_| false).await
+    }
+
+    async fn list_after(&self, prefix: &str, after: &str) -> Result<Vec<Listed>> {
+        self.list_until(prefix, Some(after), |_| false).await
     }
 
     async fn list_page(
@@ -190,22 +236,11 @@ impl Store for S3Store {
         prefix: &str,
         page_token: Option<String>,
     ) -> Result<(Vec<Listed>, Option<String>)> {
-        let root = &self.location.prefix;
-        let full_prefix = format!("{root}{prefix}");
-        let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-        let page =
-            bounded(TIMEOUT, self.client.list_paginated(Some(&full_prefix), options)).await?;
-        let page = page.map_err(|error| self.explain("list", prefix, &error))?;
-        let listed = page.result.objects.iter().filter_map(|object| {
-            let key = object.location.as_ref().strip_prefix(root)?.to_owned();
-            Some(Listed { key, size: object.size })
-        });
-        // An empty token ends a listing too. Sending it back could start it over.
-        Ok((listed.collect(), page.page_token.filter(|token| !token.is_empty())))
+        self.page(prefix, None, page_token).await
     }
 
     async fn has_any(&self, prefix: &str) -> Result<bool> {
-        Ok(!self.list_until(prefix, |listed| !listed.is_empty()).await?.is_empty())
+        Ok(!self.list_until(prefix, None, |listed| !listed.is_empty()).await?.is_empty())
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {

@@ -5,7 +5,7 @@ use std::hash::{BuildHasherDefault, Hasher};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use forklog_core::{ChunkHash, ChunkRef, Freshness, PackId, Packs, Result, UploadId, compute};
+use forklog_core::{ChunkHash, ChunkRef, PackId, Packs, Result, UploadId, compute};
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -27,7 +27,7 @@ const ITEMS_SCANNED_PER_PACK: usize = 256;
 
 /// A cheap handle. One cache serves every mount of a host.
 #[derive(Clone)]
-pub struct Chunks(Arc<Shared>);
+pub struct Chunks(Arc<Shared>, Option<UploadId>);
 
 struct Shared {
     packs: Arc<dyn Packs>,
@@ -51,7 +51,12 @@ impl Chunks {
     pub fn new(packs: Arc<dyn Packs>, cache_bytes: u64) -> Self {
         let (nodes, data) = (cache(cache_bytes / 2), cache(cache_bytes / 2));
         let (forgotten, writers) = Default::default();
-        Self(Arc::new(Shared { packs, nodes, data, forgotten, writers }))
+        Self(Arc::new(Shared { packs, nodes, data, forgotten, writers }), None)
+    }
+
+    /// The same cache, for the lease that writes `upload`. Leases share a full link equally.
+    pub fn for_tenant(&self, upload: UploadId) -> Self {
+        Self(self.0.clone(), Some(upload))
     }
 
     pub fn packs(&self) -> &Arc<dyn Packs> {
@@ -63,6 +68,7 @@ impl Chunks {
         if let Some((_, plain)) = self.0.data.get(&chunk.hash) {
             return Ok(plain);
         }
+        self.join_read(chunk);
         let load = async { self.load(chunk).await.map(|plain| (chunk.pack, plain)) };
         Ok(Box::pin(self.0.data.get_or_insert_async(&chunk.hash, load)).await?.1)
     }
@@ -100,6 +106,7 @@ impl Chunks {
         if let Some((_, node)) = self.0.nodes.get(&chunk.hash) {
             return Ok(node);
         }
+        self.join_read(chunk);
         // Boxed, to keep the futures of cached reads small.
         let load =
             async { Node::decode(self.load(chunk).await?).map(|it| (chunk.pack, Arc::new(it))) };
@@ -128,10 +135,17 @@ impl Chunks {
         self.0.writers.lock().by_upload.get(&chunk.pack.upload)?.upgrade()
     }
 
+    /// Another tenant may be loading the chunk, from the end of a long backlog of its own.
+    fn join_read(&self, chunk: &ChunkRef) {
+        if let Some(tenant) = self.1 {
+            self.0.packs.join_read(tenant, chunk);
+        }
+    }
+
     async fn load(&self, chunk: &ChunkRef) -> Result<Bytes> {
         let stored = match self.writer_of(chunk).and_then(|writer| writer.read(chunk)) {
             Some(stored) => stored,
-            None => self.0.packs.read(chunk, Freshness::Cached).await?,
+            None => self.0.packs.read_for(self.1.unwrap_or(chunk.pack.upload), chunk).await?,
         };
         match decode(chunk, stored).await {
             Ok(plain) => Ok(plain),

@@ -88,7 +88,8 @@ impl Workspace {
         owner: Owner,
         remains: Remains,
     ) -> Result<Self> {
-        let shared = Shared::new(remains.view(resources.chunks())?, owner);
+        let shared =
+            Shared::new(remains.view(&resources.chunks().for_tenant(grant.upload))?, owner);
         let saver = Saver::new(shared.clone(), resources.clone(), grant, remains);
         Ok(Self { shared, saver: Some(saver) })
     }

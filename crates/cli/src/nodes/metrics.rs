@@ -191,6 +191,10 @@ impl Store for MeasuredStore {
         self.timed("list", self.store.list(prefix)).await
     }
 
+    async fn list_after(&self, prefix: &str, after: &str) -> Result<Vec<Listed>> {
+        self.timed("list", self.store.list_after(prefix, after)).await
+    }
+
     async fn list_page(
         &self,
         prefix: &str,

@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::connection_speed::{ConnectionSpeed, SlowTransfer};
+
 /// A request weighs one, and one more for each of these in its body. So a block weighs 5 and a
 /// pack 17, and one limit suits a store that is short of bandwidth or of requests.
 const BYTES_PER_WEIGHT: u64 = 256 << 10;
@@ -58,8 +60,9 @@ pub struct Sample {
     pub bytes: u64,
     pub took: Duration,
     pub first_byte: Option<Duration>,
-    /// Its own included.
+    /// At its end, with its own.
     pub weight_in_flight: u32,
+    pub weight_at_start: u32,
     pub is_any_queued: bool,
 }
 
@@ -69,6 +72,7 @@ pub struct Limit {
     least_latency: Option<(Duration, Instant)>,
     pressure: f64,
     last_trouble_was_failure: bool,
+    connection_speed: ConnectionSpeed,
 }
 
 impl Limit {
@@ -80,6 +84,7 @@ impl Limit {
             least_latency: None,
             pressure: 0.0,
             last_trouble_was_failure: false,
+            connection_speed: ConnectionSpeed::default(),
         }
     }
 
@@ -87,29 +92,64 @@ impl Limit {
         self.weight as u32
     }
 
-    pub fn is_calm(&self) -> bool {
+    /// A trial may be taking other nodes' share of the link, which a guess is not worth.
+    pub fn weight_for_guesses(&self) -> u32 {
+        if self.connection_speed.is_on_trial() { LIMIT_MIN as u32 } else { self.weight() }
+    }
+
+    /// How long after one start the next should be on a full link, for transfers that took `took`.
+    /// Those that start together also wait for their first bytes together, while the link idles.
+    pub fn stagger(&self, took: Duration, in_flight: usize) -> Duration {
+        if self.is_calm() {
+            Duration::ZERO
+        } else {
+            self.latency().min(took / (2 * in_flight as u32))
+        }
+    }
+
+    pub fn is_least(&self) -> bool {
+        self.weight <= LIMIT_MIN
+    }
+
+    /// Whether transfers have lately been about as quick as on an idle link.
+    pub fn is_quick(&self) -> bool {
+        self.is_calm() && !self.connection_speed.is_on_trial()
+    }
+
+    fn is_calm(&self) -> bool {
         self.pressure < CALM_PRESSURE_MAX
     }
 
-    fn target(&self, bytes: u64) -> Duration {
-        let latency = self.least_latency.map_or(LATENCY_MIN, |(latency, _)| latency);
-        (latency + sending_time(bytes)).mul_f64(TOLERANCE)
+    fn latency(&self) -> Duration {
+        self.least_latency.map_or(LATENCY_MIN, |(latency, _)| latency)
     }
 
-    /// Returns whether it met its target.
+    fn target(&self, bytes: u64) -> Duration {
+        (self.latency() + sending_time(bytes)).mul_f64(TOLERANCE)
+    }
+
+    /// Returns whether it was quick.
     pub fn succeeded(&mut self, sample: Sample) -> bool {
-        let Sample { bytes, took, first_byte, weight_in_flight, is_any_queued } = sample;
+        let Sample { bytes, took, first_byte, weight_in_flight, is_any_queued, .. } = sample;
         let limit_over_use = self.weight / f64::from(weight_in_flight);
         let was_binding = is_any_queued || limit_over_use <= 2.0;
         self.learn_latency(first_byte.unwrap_or(took.saturating_sub(sending_time(bytes))));
         let weight = f64::from(weight_of(bytes));
-        let headroom = self.target(bytes).div_duration_f64(took.max(Duration::from_micros(1)));
+        let is_quick = took <= self.target(bytes);
+        self.learn_connection_speed(&sample, is_quick);
+        let target = match self.connection_speed.allowance(bytes) {
+            Some(sending) => self.target(bytes).max(self.target(0) + sending),
+            None => self.target(bytes),
+        };
+        let headroom = target.div_duration_f64(took.max(Duration::from_micros(1)));
         self.last_trouble_was_failure &= headroom >= 1.0;
         let growth_max = if self.last_trouble_was_failure { GROWTH_AFTER_FAILURE_MAX } else { 1.0 };
         let one_per_round = weight * (weight / self.weight).min(growth_max);
         let change = if headroom < 1.0 {
             // The unused part of the limit is too much as well, unless this is a stray slow one.
             -weight * (1.0 - headroom) * if self.is_calm() { 1.0 } else { limit_over_use.max(1.0) }
+        } else if self.is_calm() && was_binding && self.connection_speed.is_on_trial() {
+            weight
         } else if self.is_calm() && was_binding {
             let most = if self.last_trouble_was_failure { CALM_GROWTH_AFTER_FAILURE } else { 2.0 };
             (weight * (headroom - 1.0).min(most)).max(one_per_round)
@@ -119,11 +159,33 @@ impl Limit {
             0.0
         };
         self.adjust(change, headroom < 1.0);
-        let is_wide = weight > 1.0 && headroom >= WIDE_LINK_HEADROOM;
+        let is_wide = weight > 1.0 && is_quick && headroom >= WIDE_LINK_HEADROOM;
         if is_wide && self.is_calm() && !self.last_trouble_was_failure {
             self.weight = self.weight.max(WIDE_LINK_LIMIT);
         }
-        headroom >= 1.0
+        is_quick
+    }
+
+    fn learn_connection_speed(&mut self, sample: &Sample, is_quick: bool) {
+        let weight = weight_of(sample.bytes);
+        if weight > 1 && is_quick {
+            self.connection_speed.observe_quick();
+        }
+        let sending = sample.took.saturating_sub(sample.first_byte.unwrap_or(self.latency()));
+        // One that only began late says nothing of its connection's speed.
+        if weight == 1 || is_quick || sending <= sending_time(sample.bytes).mul_f64(TOLERANCE) {
+            return;
+        }
+        let weight_in_flight = sample.weight_in_flight.max(sample.weight_at_start);
+        let slow = SlowTransfer {
+            bytes_per_second: sample.bytes as f64 / sending.as_secs_f64(),
+            weight_in_flight,
+            was_alone: weight_in_flight < 2 * weight,
+            started: Instant::now() - sample.took,
+        };
+        if let Some(trial_weight) = self.connection_speed.observe_slow(slow) {
+            (self.weight, self.pressure) = (self.weight.max(trial_weight.into()), 0.0);
+        }
     }
 
     pub fn failed(&mut self, weight: u32) {
@@ -137,6 +199,7 @@ impl Limit {
         self.weight = self.weight.max(self.initial.min(self.weight * doublings.exp2()));
         self.pressure /= (2.0 * doublings).exp2();
         self.last_trouble_was_failure &= !self.is_calm();
+        self.connection_speed.rested();
     }
 
     fn adjust(&mut self, change: f64, is_bad: bool) {

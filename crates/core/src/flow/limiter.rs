@@ -5,23 +5,23 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::limit::{Limit, REST, Sample, weight_of};
-use super::queue::{Place, Queue};
+use super::queue::{Queue, Ticket};
+use super::spacing::Spacing;
 use super::{Backoff, Budget, FlowStats, Interest, Link, Pace, Progress};
-use crate::{Error, Result, UploadId};
+use crate::{Error, Result};
 
 /// Outlasts a store's hiccups; in a real outage the caller decides whether to go on waiting.
 /// Time in a queue that is moving does not count.
-const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 pub struct Transfer<'a> {
     /// The most that it will move.
     pub bytes: u64,
-    /// Uploads get equal shares.
-    pub upload: UploadId,
     pub interest: &'a Interest,
 }
 
@@ -30,15 +30,20 @@ pub struct Limiter {
     state: Mutex<State>,
     budget: Budget,
     pace: Pace,
+    /// Held while waiting for the gap between two requests, so that they keep their order.
+    next_to_start: tokio::sync::Mutex<()>,
 }
 
 struct State {
     limit: Limit,
     queue: Queue,
+    spacing: Spacing,
     /// When the link last became busy or idle, a transfer last ended with some bytes moved, or the
     /// limit was last credited with a rest.
     last_active: Instant,
+    /// Of a transfer of any size, and of one that weighs more than one.
     last_quick_success: Option<Instant>,
+    last_large_quick_success: Option<Instant>,
     /// The latest error and the time of the first, if nothing has succeeded since.
     failing: Option<(Error, Instant)>,
     stats: FlowStats,
@@ -47,7 +52,8 @@ struct State {
 /// The right to have one transfer in flight, or until then its place in the queue.
 pub struct Permit<'a> {
     limiter: &'a Limiter,
-    place: Place,
+    ticket: Ticket,
+    _in_flight: Option<watch::Receiver<()>>,
 }
 
 impl Limiter {
@@ -56,13 +62,21 @@ impl Limiter {
         let state = State {
             limit: Limit::new(initial_bytes),
             queue: Queue::default(),
+            spacing: Spacing::default(),
             last_active: Instant::now(),
             last_quick_success: None,
+            last_large_quick_success: None,
             failing: None,
             stats: FlowStats::default(),
         };
         let like_s3 = Pace::new(Duration::from_millis(30), 80e6);
-        Self { link, state: state.into(), budget: Budget::new(1), pace: like_s3 }
+        Self {
+            link,
+            state: state.into(),
+            budget: Budget::new(1),
+            pace: like_s3,
+            next_to_start: Default::default(),
+        }
     }
 
     /// Repeats `attempt` until it has an answer. `moved` tells how many bytes that took.
@@ -78,6 +92,7 @@ impl Limiter {
         loop {
             let permit = self.acquire_since(transfer, began).await?;
             let (admitted, progress) = (Instant::now(), Progress::default());
+            self.keep_gap().await;
             let first = pin!(permit.send(&progress, &moved, attempt()));
             let rival = pin!(async {
                 self.hedge_is_due(transfer.bytes, &progress).await;
@@ -88,7 +103,9 @@ impl Limiter {
                 Either::Left((outcome, _)) | Either::Right((outcome, _)) => outcome,
             };
             match outcome {
-                Err(error) if error.is_retryable() && spent + admitted.elapsed() < PATIENCE => {
+                Err(error)
+                    if error.is_retryable() && spent + admitted.elapsed() < RETRY_TIMEOUT =>
+                {
                     tracing::debug!(%error, "retrying a transfer");
                     self.update(|state| state.stats.retries += 1);
                     // The permit is kept, so that the whole queue slows and not just this one.
@@ -107,23 +124,37 @@ impl Limiter {
     }
 
     async fn acquire_since(&self, transfer: Transfer<'_>, began: Instant) -> Result<Permit<'_>> {
-        let Transfer { bytes, upload, interest } = transfer;
-        while let Some(priority) = interest.priority() {
-            self.state.lock().check_patience(began)?;
-            let (place, mut admitted) =
-                self.update(|state| state.queue.join(priority, upload, weight_of(bytes)));
-            let permit = Permit { limiter: self, place };
+        let Transfer { bytes, interest } = transfer;
+        while let Some(mut demand) = interest.demand() {
+            self.state.lock().check_timeout(began)?;
+            let (ticket, mut admitted) =
+                self.update(|state| state.queue.join(demand, weight_of(bytes)));
+            let mut permit = Permit { limiter: self, ticket, _in_flight: None };
             loop {
                 tokio::select! {
                     biased;
-                    _ = &mut admitted => return Ok(permit),
-                    () = interest.changed_from(priority) => break,
-                    () = sleep(REST) => self.update(|state| state.check_patience(began))?,
+                    _ = &mut admitted => {
+                        permit._in_flight = Some(interest.mark_in_flight());
+                        return Ok(permit);
+                    }
+                    // A transfer that several tenants want starts in the earliest of their turns.
+                    () = interest.changed_from(demand) => match interest.demand() {
+                        Some(new) if !self.state.lock().queue.is_sooner(new, ticket) => demand = new,
+                        _ => break,
+                    },
+                    () = sleep(REST) => self.update(|state| state.check_timeout(began))?,
                 }
             }
         }
         self.update(|state| state.stats.dropped += 1);
         Err(Error::unavailable("nobody waits for this transfer any more"))
+    }
+
+    async fn keep_gap(&self) {
+        let _next = self.next_to_start.lock().await;
+        while let Err(wait) = self.update(|state| state.spacing.try_start()) {
+            sleep(wait).await;
+        }
     }
 
     /// How long a transfer of this size may take before it counts as unusually slow.
@@ -136,13 +167,17 @@ impl Limiter {
         self.update(|state| {
             let is_moving = state.queue.in_flight() == 0
                 || state.last_active.elapsed() < self.pace.overdue_after(bytes);
-            state.limit.is_calm() && !state.queue.is_anyone_waiting() && is_moving
+            state.limit.is_quick() && !state.queue.is_anyone_waiting() && is_moving
         })
     }
 
-    /// Whether a transfer has met its target since `then`.
-    pub fn was_quick_since(&self, then: Instant) -> bool {
-        self.state.lock().last_quick_success > Some(then)
+    /// Whether a transfer of about this size has been quick since `then`. A small one is quick even
+    /// on a full link, so it says nothing of large ones.
+    pub fn was_quick_since(&self, then: Instant, bytes: u64) -> bool {
+        let state = self.state.lock();
+        let is_large = weight_of(bytes) > 1;
+        Some(then)
+            < if is_large { state.last_large_quick_success } else { state.last_quick_success }
     }
 
     pub fn stats(&self) -> FlowStats {
@@ -155,7 +190,7 @@ impl Limiter {
         let started = Instant::now();
         loop {
             sleep(self.pace.overdue_after(bytes)).await;
-            let stands_out = self.stats().in_flight <= 2 || self.was_quick_since(started);
+            let stands_out = self.stats().in_flight <= 2 || self.was_quick_since(started, bytes);
             if progress.first().is_none() && stands_out && self.budget.try_hedge() {
                 return self.update(|state| state.stats.hedges += 1);
             }
@@ -168,11 +203,12 @@ impl Limiter {
         let (was_idle, quiet) = (state.queue.in_flight() == 0, state.last_active.elapsed());
         if was_idle && quiet >= REST {
             state.limit.rested(quiet);
+            state.spacing.stagger = Duration::ZERO;
             state.last_active = Instant::now();
         }
         let before = state.stats;
         let value = change(state);
-        state.queue.admit(state.limit.weight());
+        state.queue.admit(state.limit.weight(), state.limit.weight_for_guesses());
         if was_idle != (state.queue.in_flight() == 0) {
             state.last_active = Instant::now();
         }
@@ -192,9 +228,11 @@ impl Drop for Limiter {
 }
 
 impl State {
-    fn check_patience(&self, began: Instant) -> Result<()> {
+    fn check_timeout(&self, began: Instant) -> Result<()> {
         match &self.failing {
-            Some((error, since)) if began.max(*since).elapsed() >= PATIENCE => Err(error.clone()),
+            Some((error, since)) if began.max(*since).elapsed() >= RETRY_TIMEOUT => {
+                Err(error.clone())
+            }
             _ => Ok(()),
         }
     }
@@ -209,6 +247,7 @@ impl Permit<'_> {
         attempt: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let (limiter, started) = (self.limiter, Instant::now());
+        let weight_at_start = limiter.state.lock().queue.weight_in_flight();
         let outcome = progress.watch(attempt).await;
         let (now, took) = (Instant::now(), started.elapsed());
         limiter.update(|state| match &outcome {
@@ -219,14 +258,19 @@ impl Permit<'_> {
                     took,
                     first_byte: progress.first().map(|first| first - started),
                     weight_in_flight: state.queue.weight_in_flight(),
+                    weight_at_start,
                     is_any_queued: state.queue.waiting() > 0,
                 };
                 if state.limit.succeeded(sample) {
                     state.last_quick_success = Some(now);
+                    if weight_of(bytes) > 1 {
+                        state.last_large_quick_success = Some(now);
+                    }
                 } else {
                     state.stats.slow += 1;
                 }
                 state.failing = None;
+                state.spacing.stagger = state.limit.stagger(took, state.queue.in_flight());
                 // An empty answer, as for a block past a pack's end, is quick even on a full link.
                 if bytes > 0 {
                     state.last_active = now;
@@ -235,7 +279,10 @@ impl Permit<'_> {
                 limiter.budget.succeeded();
             }
             Err(error) if error.is_retryable() => {
-                state.limit.failed(self.place.weight);
+                state.limit.failed(self.ticket.weight);
+                if state.limit.is_least() && progress.is_throttled() {
+                    state.spacing.widen();
+                }
                 let since = state.failing.take().map_or(now, |(_, since)| since);
                 state.failing = Some((error.clone(), since));
             }
@@ -247,6 +294,6 @@ impl Permit<'_> {
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        self.limiter.update(|state| state.queue.leave(self.place));
+        self.limiter.update(|state| state.queue.leave(self.ticket));
     }
 }

@@ -10,12 +10,14 @@
 
 mod bandwidth;
 mod budget;
+mod connection_speed;
 mod limit;
 mod limiter;
 mod pace;
 mod priority;
 mod progress;
 mod queue;
+mod spacing;
 mod stats;
 #[cfg(test)]
 mod tests;
@@ -24,6 +26,6 @@ pub use bandwidth::Bandwidth;
 pub use budget::{Backoff, Budget};
 pub use limiter::{Limiter, Permit, Transfer};
 pub use pace::Pace;
-pub use priority::{Interest, Priority};
+pub use priority::{Demand, Interest, Priority};
 pub use progress::Progress;
 pub use stats::{FlowStats, Link};

@@ -15,12 +15,24 @@ tokio::task_local! {
 }
 
 #[derive(Clone, Default)]
-pub struct Progress(Arc<Mutex<Option<(Instant, Instant)>>>);
+pub struct Progress(Arc<Mutex<Reports>>);
+
+#[derive(Default)]
+struct Reports {
+    first: Option<Instant>,
+    last: Option<Instant>,
+    is_throttled: bool,
+}
 
 impl Progress {
     /// Says that some bytes of the transfer that this task is running have got through.
     pub fn report() {
         let _ = WATCHER.try_with(Self::note);
+    }
+
+    /// Says that the other side has refused this task's transfer for getting too many requests.
+    pub fn report_throttled() {
+        let _ = WATCHER.try_with(|watcher| watcher.0.lock().is_throttled = true);
     }
 
     /// The watcher of this task's transfer, for a part of it that another task will run.
@@ -29,8 +41,9 @@ impl Progress {
     }
 
     pub fn note(&self) {
-        let now = Instant::now();
-        self.0.lock().get_or_insert((now, now)).1 = now;
+        let reports = &mut *self.0.lock();
+        reports.last = Some(Instant::now());
+        reports.first = reports.first.or(reports.last);
     }
 
     /// Runs `transfer`, and takes its reports.
@@ -55,10 +68,14 @@ impl Progress {
     }
 
     pub fn first(&self) -> Option<Instant> {
-        self.0.lock().map(|(first, _)| first)
+        self.0.lock().first
     }
 
     pub fn last(&self) -> Option<Instant> {
-        self.0.lock().map(|(_, last)| last)
+        self.0.lock().last
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.0.lock().is_throttled
     }
 }

@@ -1,40 +1,51 @@
 //! The order in which waiting transfers start.
 //!
 //! Priorities are strict, and a transfer never waits for one of lower priority, not even for one
-//! that is in flight. Within a priority, uploads share the link equally by fair
-//! queueing, so one session's large backlog does not delay another's small save.
+//! that is in flight. Within a priority, tenants share the link equally by fair queueing, so one
+//! session's large backlog does not delay another's small read or save.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::sync::oneshot;
 
-use super::Priority;
+use super::{Demand, Priority};
 use crate::UploadId;
 
 /// This many small transfers may pass the limit, since the large ones that fill it may have seconds
 /// to go.
-const SMALL_EXEMPT: u32 = 2;
+const SMALL_EXEMPT: usize = 2;
+/// A transfer is small if it weighs one, or if one in flight weighs this many times as much.
+const SMALL_RATIO: u32 = 2;
 
-/// Sorts in the order of starting.
+/// A transfer's place in the queue. Tickets sort in the order of starting.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place {
+pub struct Ticket {
     priority: Priority,
-    /// In virtual time, which advances with the weight that each upload has sent.
+    /// In virtual time, which advances with the weight that each tenant has sent.
     end: u64,
     arrival: u64,
-    upload: UploadId,
+    tenant: UploadId,
     pub weight: u32,
+}
+
+/// What one tenant has waiting at one priority.
+#[derive(Default)]
+struct Backlog {
+    transfers: usize,
+    /// When the last of them ends, in virtual time.
+    end: u64,
 }
 
 #[derive(Default)]
 pub struct Queue {
-    waiting: BTreeMap<Place, oneshot::Sender<()>>,
-    /// When the last waiting transfer of each upload ends, in virtual time.
-    ends: BTreeMap<(Priority, UploadId), u64>,
+    waiting: BTreeMap<Ticket, oneshot::Sender<()>>,
+    backlogs: BTreeMap<(Priority, UploadId), Backlog>,
     virtual_time: [u64; Priority::COUNT],
     weight_in_flight: [u32; Priority::COUNT],
-    in_flight: usize,
-    small_in_flight: u32,
+    /// By weight and arrival.
+    in_flight: BTreeSet<(u32, u64)>,
+    /// The arrivals of those in flight that were small when they started.
+    small_in_flight: BTreeSet<u64>,
     arrivals: u64,
 }
 
@@ -44,67 +55,80 @@ impl Queue {
     }
 
     pub fn is_anyone_waiting(&self) -> bool {
-        self.waiting.keys().next().is_some_and(|place| !place.priority.is_speculative())
+        self.waiting.keys().next().is_some_and(|ticket| !ticket.priority.is_speculative())
     }
 
     pub fn in_flight(&self) -> usize {
-        self.in_flight
+        self.in_flight.len()
     }
 
     pub fn weight_in_flight(&self) -> u32 {
         self.weight_in_flight.iter().sum()
     }
 
-    /// The receiver hears when the transfer may start. Every place must be given to `leave`.
-    pub fn join(
-        &mut self,
-        priority: Priority,
-        upload: UploadId,
-        weight: u32,
-    ) -> (Place, oneshot::Receiver<()>) {
-        let end = self.ends.entry((priority, upload)).or_default();
-        *end = self.virtual_time[priority as usize].max(*end) + u64::from(weight);
+    /// The receiver hears when the transfer may start. Every ticket must be given to `leave`.
+    pub fn join(&mut self, demand: Demand, weight: u32) -> (Ticket, oneshot::Receiver<()>) {
+        let (Demand { priority, tenant }, end) = (demand, self.end_for(demand, weight));
+        let backlog = self.backlogs.entry((priority, tenant)).or_default();
+        *backlog = Backlog { transfers: backlog.transfers + 1, end };
         self.arrivals += 1;
-        let place = Place { priority, end: *end, arrival: self.arrivals, upload, weight };
+        let ticket = Ticket { priority, end, arrival: self.arrivals, tenant, weight };
         let (admit, admitted) = oneshot::channel();
-        self.waiting.insert(place, admit);
-        (place, admitted)
+        self.waiting.insert(ticket, admit);
+        (ticket, admitted)
     }
 
-    pub fn leave(&mut self, place: Place) {
-        if self.waiting.remove(&place).is_some() {
-            self.forget_if_last(place);
+    /// Whether the transfer would start sooner if it joined again for `demand`.
+    pub fn is_sooner(&self, demand: Demand, than: Ticket) -> bool {
+        (demand.priority, self.end_for(demand, than.weight)) < (than.priority, than.end)
+    }
+
+    pub fn leave(&mut self, ticket: Ticket) {
+        if self.waiting.remove(&ticket).is_some() {
+            self.shorten_backlog(ticket);
         } else {
-            self.weight_in_flight[place.priority as usize] -= place.weight;
-            self.in_flight -= 1;
-            self.small_in_flight -= u32::from(place.weight == 1);
+            self.weight_in_flight[ticket.priority as usize] -= ticket.weight;
+            self.in_flight.remove(&(ticket.weight, ticket.arrival));
+            self.small_in_flight.remove(&ticket.arrival);
         }
     }
 
     /// Starts what `limit` allows. Waited work may pass it by one transfer, so that any size gets
     /// through. Speculative work must fit.
-    pub fn admit(&mut self, limit: u32) {
+    pub fn admit(&mut self, limit: u32, limit_for_guesses: u32) {
         while let Some(next) = self.waiting.first_entry() {
-            let place @ Place { priority, weight, end, .. } = *next.key();
+            let ticket @ Ticket { priority, weight, end, arrival, .. } = *next.key();
+            let limit = if priority == Priority::Guess { limit_for_guesses } else { limit };
             let ahead: u32 = self.weight_in_flight[..=priority as usize].iter().sum();
-            let is_exempt = weight == 1 && self.small_in_flight < SMALL_EXEMPT;
+            let heaviest = self.in_flight.last().map_or(0, |(weight, _)| *weight);
+            let is_small = weight == 1 || weight * SMALL_RATIO <= heaviest;
+            let is_exempt = is_small && self.small_in_flight.len() < SMALL_EXEMPT;
             if ahead + if priority.is_speculative() { weight } else { 1 } > limit && !is_exempt {
                 return;
             }
             let _ = next.remove().send(());
             self.weight_in_flight[priority as usize] += weight;
-            self.in_flight += 1;
-            self.small_in_flight += u32::from(weight == 1);
-            // Uploads that come and go must advance it too, or they would pass a backlog for ever.
+            self.in_flight.insert((weight, arrival));
+            if is_small {
+                self.small_in_flight.insert(arrival);
+            }
+            // Tenants that come and go must advance it too, or they would pass a backlog for ever.
             let now = &mut self.virtual_time[priority as usize];
             *now = (end - u64::from(weight)).max(*now + 1);
-            self.forget_if_last(place);
+            self.shorten_backlog(ticket);
         }
     }
 
-    fn forget_if_last(&mut self, Place { priority, upload, end, .. }: Place) {
-        if self.ends.get(&(priority, upload)) == Some(&end) {
-            self.ends.remove(&(priority, upload));
+    fn end_for(&self, Demand { priority, tenant }: Demand, weight: u32) -> u64 {
+        let backlog_end = self.backlogs.get(&(priority, tenant)).map_or(0, |backlog| backlog.end);
+        self.virtual_time[priority as usize].max(backlog_end) + u64::from(weight)
+    }
+
+    fn shorten_backlog(&mut self, Ticket { priority, tenant, .. }: Ticket) {
+        let backlog = self.backlogs.get_mut(&(priority, tenant)).expect("it was waiting");
+        backlog.transfers -= 1;
+        if backlog.transfers == 0 {
+            self.backlogs.remove(&(priority, tenant));
         }
     }
 }

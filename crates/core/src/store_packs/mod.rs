@@ -58,7 +58,7 @@ impl StorePacks {
 
     /// Part of a pack, cut short at its end; `None` if the store has no such pack.
     pub async fn read_range(&self, pack: PackId, range: Range<u64>) -> Result<Option<Bytes>> {
-        self.read_range_for(&Interest::new(Priority::Waited), pack, range).await
+        self.read_range_for(&Interest::new(Priority::Waited, pack.upload), pack, range).await
     }
 
     /// As [`Self::read_range`], for a read that may be less urgent.
@@ -68,7 +68,7 @@ impl StorePacks {
         pack: PackId,
         range: Range<u64>,
     ) -> Result<Option<Bytes>> {
-        let transfer = Transfer { bytes: range.end - range.start, upload: pack.upload, interest };
+        let transfer = Transfer { bytes: range.end - range.start, interest };
         let thin = match self.known_thin(pack) {
             Some(thin) => Some(thin),
             None => {
@@ -153,8 +153,8 @@ impl StorePacks {
                 PutOutcome::Refused => Err(Error::unavailable(format!("the store refused {key}"))),
             }
         };
-        let interest = &Interest::new(Priority::Waited);
-        self.writes.run(Transfer { bytes: len, upload: pack.upload, interest }, |()| len, put).await
+        let interest = &Interest::new(Priority::Waited, pack.upload);
+        self.writes.run(Transfer { bytes: len, interest }, |()| len, put).await
     }
 }
 

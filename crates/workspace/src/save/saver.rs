@@ -121,7 +121,8 @@ impl Saver {
         let account = resources.budget.account();
         let Remains { position, snapshot, next_pack, .. } = remains;
         let first_pack = PackId { upload: grant.upload, index: next_pack };
-        let writer = PackWriter::starting_at(resources.chunks().clone(), first_pack);
+        let writer =
+            PackWriter::starting_at(resources.chunks().for_tenant(grant.upload), first_pack);
         let uploader = Uploader::new(shared.clone(), writer, account.clone());
         let servers = resources.servers().clone();
         let log =
