@@ -3,9 +3,13 @@
 //! Every future point descends from points that are retained now, so a future ancestor is retained
 //! itself or is a newest common ancestor of two that are. A point can be that only at a *meeting*:
 //! where no single child leads to all the retained points that it leads to.
+//!
+//! A merge counts the start of a fork as the point that it was forked from. So a start that is kept
+//! also keeps its way to that origin, if anything else descends from there.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use forklog_core::{FamilyId, Position, SessionId};
 use forklog_ledger::history::{Link, Links};
@@ -35,7 +39,8 @@ pub fn prune(
     retained: &BTreeMap<Point, u64>,
 ) -> Pruned {
     let graph = Graph::new(family, links, retained);
-    let ancestors = graph.possible_ancestors();
+    let mut ancestors = graph.possible_ancestors();
+    ancestors.extend(graph.ways_to_origins(&ancestors));
     let mut tops = BTreeMap::new();
     for point in retained.keys().chain(&ancestors).chain(&graph.crowded_tops(links)) {
         let top = tops.entry(point.session).or_insert((point.position, 0));
@@ -64,6 +69,8 @@ struct Graph<'a> {
     /// Deepest first.
     points: Vec<(Point, Children<'a>)>,
     retained: &'a BTreeMap<Point, u64>,
+    /// Where each fork starts from. A merge can look like a fork, which only keeps more.
+    origins: BTreeMap<Point, Point>,
 }
 
 impl<'a> Graph<'a> {
@@ -72,13 +79,16 @@ impl<'a> Graph<'a> {
         links: &'a BTreeMap<Point, Links>,
         retained: &'a BTreeMap<Point, u64>,
     ) -> Self {
-        let mut depths = retained.clone();
+        let (mut depths, mut origins) = (retained.clone(), BTreeMap::new());
         let mut children = BTreeMap::<_, Vec<_>>::new();
         for (at, link) in links.iter().flat_map(|(at, row)| row.0.iter().map(move |it| (*at, it))) {
             depths.insert(at, link.depth);
             if link.to.session.family == family {
                 depths.insert(link.to, link.to_depth);
                 children.entry(link.to).or_default().push((at, &link.policies[..]));
+                if link.to.position == at.position && link.depth == link.to_depth + 1 {
+                    origins.insert(at, link.to);
+                }
             }
         }
         for (point, next) in depths.keys().zip(depths.keys().skip(1)) {
@@ -89,7 +99,7 @@ impl<'a> Graph<'a> {
         let with_children = |point: &Point| (*point, children.remove(point).unwrap_or_default());
         let mut points: Vec<_> = depths.keys().map(with_children).collect();
         points.sort_by_cached_key(|(point, _)| Reverse(depths[point]));
-        Self { depths, points, retained }
+        Self { depths, points, retained, origins }
     }
 
     fn possible_ancestors(&self) -> BTreeSet<Point> {
@@ -133,9 +143,24 @@ impl<'a> Graph<'a> {
             }
             if all.len() > widest.len() {
                 found.insert(*point);
+                if self.origins.contains_key(point) {
+                    all = OrdSet::unit(index);
+                }
             }
             leads_to.insert(*point, all);
         }
+    }
+
+    /// The starts of forks that lie between a kept start and a kept origin.
+    fn ways_to_origins(&self, meetings: &BTreeSet<Point>) -> Vec<Point> {
+        let is_kept = |point: &Point| self.retained.contains_key(point) || meetings.contains(point);
+        let mut between = Vec::new();
+        for start in self.origins.keys().filter(|start| is_kept(start)) {
+            let way = successors(self.origins.get(start), |point| self.origins.get(point));
+            let len = way.clone().position(is_kept).unwrap_or(0);
+            between.extend(way.take(len));
+        }
+        between
     }
 
     /// Includes every meeting, under any policies.
