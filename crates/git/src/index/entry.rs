@@ -94,6 +94,14 @@ impl Flags {
         ((self.0 & Self::STAGE.0) >> 12) as u8
     }
 
+    /// Sets or clears the mark of a sparse checkout. `EXTENDED` is then set only if it is needed.
+    #[must_use]
+    pub fn with_skip_worktree(self, is_set: bool) -> Self {
+        let rest = self.without(Self::SKIP_WORKTREE | Self::EXTENDED);
+        let flags = if is_set { rest | Self::SKIP_WORKTREE } else { rest };
+        if flags.0 >> 16 == 0 { flags } else { flags | Self::EXTENDED }
+    }
+
     fn without(self, other: Self) -> Self {
         Self(self.0 & !other.0)
     }

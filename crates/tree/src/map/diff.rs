@@ -42,6 +42,23 @@ impl Map {
         batches.try_flatten_stream().boxed()
     }
 
+    /// A key at which the maps probably differ. It reads one node of each at each level.
+    pub(super) async fn probe(&self, new: &Map) -> Result<Option<Bytes>> {
+        if self.root.map(|root| root.hash) == new.root.map(|root| root.hash) {
+            return Ok(None);
+        }
+        let (mut old, mut new) = try_join(self.root_node(), new.root_node())
+            .await
+            .map(|(a, b)| (a.clone(), b.clone()))?;
+        while let Some((a, b)) =
+            old.children.iter().zip(&new.children).find(|(a, b)| a.hash != b.hash)
+        {
+            let below = self.chunks.nodes(&[*a, *b]).await?;
+            (old, new) = (below[0].clone(), below[1].clone());
+        }
+        Ok(old.items().zip(new.items()).find(|(a, b)| a != b).map(|(a, b)| a.0.min(b.0)))
+    }
+
     /// The leaves of each map that the other lacks.
     async fn unshared_leaves<'a>(&'a self, new: &'a Map) -> Result<(Leaves<'a>, Leaves<'a>)> {
         let (mut olds, mut news) = (Leaves::of(self), Leaves::of(new));

@@ -1,6 +1,7 @@
 //! A stored map seen through edits that are not yet folded into it.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::iter::from_fn;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
@@ -134,6 +135,22 @@ impl Layered {
             }))
         };
         start.try_flatten_stream().boxed()
+    }
+
+    /// Whether they hold the same. Maps that differ mostly show it at one of two keys, however much
+    /// they differ.
+    pub async fn same_as(&self, other: &Self) -> Result<bool> {
+        let edited = other.edits().find(|(key, value)| self.edits.get(*key) != Some(value));
+        let differs_at = async |key: Option<Bytes>| match key {
+            Some(key) => try_join(self.get(&key), other.get(&key)).await.map(|(a, b)| a != b),
+            None => Ok(false),
+        };
+        if differs_at(edited.map(|it| it.0.clone())).await?
+            || differs_at(self.map.probe(&other.map).await?).await?
+        {
+            return Ok(false);
+        }
+        self.differences(other).try_all(|batch| ready(batch.is_empty())).await
     }
 
     /// Both values of each key that either side has edited, even if they are equal.
