@@ -67,6 +67,19 @@ async fn find(old: &Files, new: &Files, is_outermost: bool) -> Result<BTreeSet<P
     Ok(paths)
 }
 
+/// The entries at `path` that [`outermost_changes`] leaves out, because only one tree has that
+/// directory there.
+pub async fn directly_below(old: &Files, new: &Files, path: &[u8]) -> Result<Vec<Path>> {
+    let (was, is) = (old.resolve(path).await?, new.resolve(path).await?);
+    let mut paths = Vec::new();
+    for (files, entry) in [(old, was), (new, is)].into_iter().filter(|_| was != is) {
+        if let Some(Entry { ino, kind: Kind::Directory }) = entry {
+            paths.extend(files.children(path, ino).await?.into_iter().map(|it| it.0));
+        }
+    }
+    Ok(paths)
+}
+
 /// Everything below these directories, but for what is in those that are `listed` already.
 pub async fn all_below(
     files: &Files,

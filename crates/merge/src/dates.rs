@@ -1,51 +1,42 @@
 //! Dates the files of a merge, so that builds redo what is stale and git misses no edit.
 //!
-//! A file that the source built has not seen the target's edits, so it must end older than those.
-//! A file that the source wrote must end newer than what the target built. Git's index says which
-//! files are certainly written, and those get the merge's time. What is certainly built is dated
-//! 2000. A file that could be either is dated just before the merge's time, and the target's edits
-//! are dated again to come just after it, which is right for both.
+//! It does not guess what a build made, and goes only by git's index and ignore files. A file that
+//! git does not track may have been built from other inputs than the result has, even from an edit
+//! that was since undone. So a merge that brings one makes every tracked file that either side
+//! touched newer than it. Ignored files keep their own times, which are in the past. Untracked ones
+//! may be inputs or outputs, so they come in between, in the order in which they were written.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use forklog_core::{Result, Timestamp};
-use forklog_protocol::api::Rule;
 use forklog_tree::{Ino, Inode};
+use futures::FutureExt;
 
 use crate::file::File;
+use crate::files::Files;
 use crate::git::{Git, Status};
-use crate::outputs::{OUTPUT_TIME, Outputs};
-use crate::path::{Path, check_count};
+use crate::path::Path;
 use crate::row::{Outcome, Row, Side};
+use crate::stamp::LEAD_NANOS;
 use crate::table::Table;
 use crate::{Ancestry, in_batches};
 
-/// What one edit of the target costs: its file, its date and its new key.
-const EDIT_BYTES: u64 = 700;
+/// What one touched file costs: the file, its date and its new key.
+const TOUCHED_BYTES: u64 = 700;
 
 /// The later of two is the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Date {
     At(Timestamp),
-    /// Just before the merge's time, in this order. The time is the file's own so far.
-    Ranked(Rank, Timestamp),
+    /// Just before the stamp, in the order of these times.
+    BeforeStamp(Timestamp),
     Stamp,
-}
-
-/// Each is more likely than the one before to be an input, and so is dated later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Rank {
-    /// It is ignored, compiled or a makefile's target, yet the target's outputs may depend on it.
-    LikelyOutput,
-    UntrackedInTarget,
-    UntrackedInSource,
-    Tracked,
 }
 
 #[derive(Default)]
 pub struct Dates {
-    /// The changed paths that get another date than the merge's time.
+    /// The paths of changed files that get another date than the stamp.
     pub changed: BTreeMap<Path, Date>,
     /// The target's files that stay as they are, but for their dates.
     pub unchanged: BTreeMap<Ino, (Inode, Date)>,
@@ -53,57 +44,31 @@ pub struct Dates {
     pub seconds_to_avoid: BTreeSet<i64>,
 }
 
-/// A file or directory that the target changed, and git does not ignore.
-struct Edit {
+/// A path at which a side wrote or touched the file that it has.
+struct Touched {
     path: Path,
     file: Arc<File>,
-    status: Status,
 }
 
 impl Dates {
     pub async fn choose(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<Self> {
-        let (mut dates, outputs) =
-            (Self::default(), Outputs::among(&table.rows, &table.sides.source));
-        let is_changed =
-            |row: &Row| row.changes_target() && row.result().is_some_and(|it| it.is_regular());
-        let changed = Vec::from_iter(table.rows.iter().filter(|(_, row)| is_changed(row)));
-        let choices =
-            in_batches(&changed, |it| date_of_change(it.0, it.1, table, git, &outputs)).await?;
-        // Renewing the target's edits takes time, so it waits for some sign of a build.
-        let is_unknown = |date: &Date| matches!(date, Date::Ranked(Rank::UntrackedInSource, _));
-        let has_built = choices.iter().any(|date| *date != Date::Stamp && !is_unknown(date));
-        for ((path, row), date) in changed.iter().zip(choices) {
-            if date != Date::Stamp && has_built {
-                dates.changed.insert((*path).clone(), date);
-            }
-            if let (Outcome::Make(made), Some(source)) = (&row.outcome, &row.source)
-                && made.inode.size == source.inode.size
-            {
-                dates.seconds_to_avoid.insert(source.inode.mtime.seconds);
-            }
-        }
+        let mut dates = Self::default();
+        let brings_untracked = dates.date_changes(table, git).await?;
+        let is_brought_index = |(path, row): &(&Path, &Row)| {
+            git.is_index(path) && row.changes_target() && row.result().is_some()
+        };
         let indexes =
-            Vec::from_iter(changed.iter().map(|it| it.0).filter(|it| git.is_index(it)).cloned());
-        let brings_bytecode = changed.iter().any(|(path, _)| path.ends_with(b".pyc"));
-        dates.age_contested_objects(table, git, &outputs).await?;
-
-        let ranked = dates.changed.values().filter_map(|date| match date {
-            Date::Ranked(rank, time) => Some((*rank, *time)),
-            _ => None,
-        });
-        let lowest = ranked.reduce(|a, b| (a.0.min(b.0), a.1.min(b.1)));
-        if lowest.is_none() && indexes.is_empty() && !brings_bytecode {
+            Vec::from_iter(table.rows.iter().filter(is_brought_index).map(|it| it.0.clone()));
+        if !brings_untracked && indexes.is_empty() {
             return Ok(dates);
         }
-        let wants_untracked = lowest.is_some_and(|(rank, _)| rank < Rank::UntrackedInTarget);
-        let edits = target_edits(table, git, wants_untracked).await?;
-        dates.date_indexes(table, indexes, &edits);
-        if let Some((lowest, oldest)) = lowest {
-            dates.renew_edits(table, git, &edits, lowest, &outputs).await?;
-            dates.renew_touched(table, git, oldest, &outputs).await?;
-        }
-        if brings_bytecode {
-            dates.renew_look_alikes(table, &edits).await?;
+        let mut touched = touched_in_target(table, git, brings_untracked).await?;
+        dates.date_indexes(table, indexes, &touched);
+        if brings_untracked {
+            let unchanged = table.rows.iter().filter(|(_, row)| !row.changes_target());
+            let paths = Vec::from_iter(unchanged.map(|it| it.0.clone()));
+            touched.extend(touched_among(table, Side::Source, &paths).await?);
+            dates.renew(table, git, &touched).await?;
         }
         Ok(dates)
     }
@@ -114,38 +79,58 @@ impl Dates {
         paths.iter().map(date).max().unwrap_or(Date::Stamp)
     }
 
-    /// Turns each date into a time. Those that are ranked stay within the stamp's second.
+    /// Turns each date into a time. Those before the stamp stay within its second, and lie as far
+    /// apart as that allows, since some tools compare only milliseconds.
     pub fn times(&self, mut stamp: Timestamp) -> impl Fn(Date) -> Timestamp + use<> {
         let all = self.changed.values().chain(self.unchanged.values().map(|(_, date)| date));
-        let ranked = BTreeSet::from_iter(all.copied().filter(|it| matches!(it, Date::Ranked(..))));
-        let ranked = Vec::from_iter(ranked);
-        stamp.nanos = stamp.nanos.max(ranked.len() as u32);
+        let before = all.copied().filter(|it| matches!(it, Date::BeforeStamp(_)));
+        let before = Vec::from_iter(BTreeSet::from_iter(before));
+        if !before.is_empty() {
+            stamp.nanos = stamp.nanos.max(LEAD_NANOS);
+        }
         move |date| match date {
             Date::At(time) => time,
-            _ => {
-                let steps = ranked.len() - ranked.partition_point(|it| *it < date);
-                Timestamp { nanos: stamp.nanos - steps as u32, ..stamp }
+            Date::Stamp => stamp,
+            Date::BeforeStamp(_) => {
+                let later = before.len() - before.partition_point(|it| *it <= date);
+                let step = LEAD_NANOS / 2 / before.len() as u32;
+                Timestamp { nanos: stamp.nanos - LEAD_NANOS / 2 - later as u32 * step, ..stamp }
             }
         }
     }
 
-    /// An object that the target keeps against the source's change may have lost the list of what
-    /// it was made from, so it is made again.
-    async fn age_contested_objects(
-        &mut self,
-        table: &Table<'_, impl Ancestry>,
-        git: &Git,
-        outputs: &Outputs,
-    ) -> Result<()> {
-        for (path, row) in table.rows.iter().filter(|(_, row)| row.rule == Some(Rule::KeepTarget)) {
-            if let Some(file) = row.target.as_ref().filter(|it| it.is_regular())
-                && outputs.is_object(path)
-                && git.status(path, false).await? > Status::Tracked
-            {
-                self.unchanged.insert(file.ino, (file.inode, Date::At(OUTPUT_TIME)));
+    /// Says whether the merge brings a file that git does not track.
+    async fn date_changes(&mut self, table: &Table<'_, impl Ancestry>, git: &Git) -> Result<bool> {
+        // A new name changes a file, so its old names have a say in its date.
+        let files = table.rows.iter().filter_map(|(path, row)| {
+            let file = row.result().filter(|it| !it.is_dir())?;
+            let is_linked = row.source.iter().chain(&row.target).any(|it| it.has_other_names());
+            (row.changes_target() || is_linked).then_some((path, row, file))
+        });
+        let files = Vec::from_iter(files);
+        let statuses = in_batches(&files, |(path, ..)| git.status(path, false)).await?;
+        // With no repository nothing tells inputs from outputs, and all get the stamp.
+        let has_repository = statuses.iter().any(|it| *it <= Status::Tracked);
+        let mut brings_untracked = false;
+        for ((path, row, file), status) in files.into_iter().zip(statuses) {
+            let status = match status {
+                Status::Outside if has_repository => Status::Untracked,
+                status => status,
+            };
+            let is_untracked = matches!(status, Status::Ignored | Status::Untracked);
+            brings_untracked |= is_untracked && row.changes_target();
+            if let Outcome::Make(_) = row.outcome {
+                self.avoid_second_of(row.source.as_deref(), file);
+                let newest = row.source.iter().chain(&row.target).map(|it| it.inode.mtime).max();
+                let date = newest.filter(|_| is_untracked).map(Date::BeforeStamp);
+                self.changed.extend(date.map(|date| (path.clone(), date)));
+            } else if status == Status::Ignored {
+                self.changed.insert(path.clone(), Date::At(file.inode.mtime));
+            } else if is_untracked {
+                self.changed.insert(path.clone(), Date::BeforeStamp(file.inode.mtime));
             }
         }
-        Ok(())
+        Ok(brings_untracked)
     }
 
     /// Git trusts an entry whose stat data matches, unless the file is as new as the index. The
@@ -154,7 +139,7 @@ impl Dates {
         &mut self,
         table: &Table<'_, impl Ancestry>,
         indexes: Vec<Path>,
-        edits: &[Edit],
+        edits: &[Touched],
     ) {
         let kept = table.rows.values().filter(|row| row.differs && row.rule.is_some());
         let kept = kept.filter(|row| row.ends_as(Side::Target)).filter_map(|row| {
@@ -173,171 +158,81 @@ impl Dates {
         }
     }
 
-    /// Makes the target's edits newer than what the source may have built.
-    async fn renew_edits(
+    /// Dates again the files that the merge leaves as the target has them.
+    async fn renew(
         &mut self,
         table: &Table<'_, impl Ancestry>,
         git: &Git,
-        edits: &[Edit],
-        lowest: Rank,
-        outputs: &Outputs,
+        touched: &[Touched],
     ) -> Result<()> {
-        let ranked = edits.iter().map(|edit| (edit, rank_of(edit.status, Side::Target)));
-        let ranked = Vec::from_iter(ranked.filter(|(_, rank)| *rank > lowest));
-        let checks =
-            in_batches(&ranked, |(edit, _)| edit.may_be_input(table, git, outputs)).await?;
-        for ((edit, rank), _) in ranked.iter().zip(checks).filter(|it| it.1) {
-            let inode = edit.file.inode;
-            self.unchanged.insert(edit.file.ino, (inode, Date::Ranked(*rank, inode.mtime)));
-        }
-        Ok(())
-    }
-
-    /// An output can be stale in the source itself because of an input that both sides have, as
-    /// after a pull from the target. Such an input is newer there, and must stay so.
-    async fn renew_touched(
-        &mut self,
-        table: &Table<'_, impl Ancestry>,
-        git: &Git,
-        oldest_output: Timestamp,
-        outputs: &Outputs,
-    ) -> Result<()> {
-        for (path, row) in table.rows.iter().filter(|(_, row)| !row.differs) {
-            let (Some(source), Some(file)) = (&row.source, &row.target) else { continue };
-            let time = source.inode.mtime;
-            if !file.is_regular() || time == file.inode.mtime || time <= oldest_output {
-                continue;
-            }
-            let edit = Edit {
-                path: path.clone(),
-                file: file.clone(),
-                status: git.status(path, false).await?,
+        let stays = |path| table.rows.get(path).is_none_or(|row: &Row| !row.changes_target());
+        let touched =
+            Vec::from_iter(touched.iter().filter(|it| !it.file.is_dir() && stays(&it.path)));
+        let looks = in_batches(&touched, |Touched { path, .. }| async move {
+            Ok((git.status(path, false).await?, table.sides.versions(path).await?))
+        });
+        for (touched, (status, (source, target))) in touched.iter().zip(looks.await?) {
+            let Some(file) = target.filter(|it| !it.is_dir()) else { continue };
+            let date = match status {
+                Status::Internal | Status::Ignored => continue,
+                Status::Tracked => Date::Stamp,
+                Status::Untracked | Status::Outside => Date::BeforeStamp(touched.file.inode.mtime),
             };
-            if !matches!(edit.status, Status::Internal | Status::Ignored)
-                && edit.may_be_input(table, git, outputs).await?
-            {
-                let date = Date::Ranked(rank_of(edit.status, Side::Source), time);
-                self.unchanged.entry(file.ino).or_insert((file.inode, date));
+            let (_, latest) = self.unchanged.entry(file.ino).or_insert((file.inode, date));
+            *latest = date.max(*latest);
+            if table.rows.get(&touched.path).is_none_or(|row| row.differs) {
+                self.avoid_second_of(source.as_deref(), &file);
             }
         }
         Ok(())
     }
 
-    /// Python trusts bytecode while its file has the same size and whole second.
-    async fn renew_look_alikes(
-        &mut self,
-        table: &Table<'_, impl Ancestry>,
-        edits: &[Edit],
-    ) -> Result<()> {
-        for Edit { path, file, .. } in edits.iter().filter(|edit| edit.path.ends_with(b".py")) {
-            let looks = |file: &File| (file.inode.size, file.inode.mtime.seconds);
-            if let Some(seen) = table.sides.source.at(path).await?
-                && looks(&seen) == looks(file)
-                && !seen.same_as(file, table.chunks()).await?
-            {
-                self.unchanged.insert(file.ino, (file.inode, Date::Stamp));
-                self.seconds_to_avoid.insert(file.inode.mtime.seconds);
-            }
-        }
-        Ok(())
+    /// The source's index and its Python bytecode know a file by its size and whole second.
+    fn avoid_second_of(&mut self, seen: Option<&File>, result: &File) {
+        let look_alike = seen.filter(|it| it.inode.size == result.inode.size);
+        self.seconds_to_avoid.extend(look_alike.map(|it| it.inode.mtime.seconds));
     }
 }
 
-impl Edit {
-    async fn may_be_input(
-        &self,
-        table: &Table<'_, impl Ancestry>,
-        git: &Git,
-        outputs: &Outputs,
-    ) -> Result<bool> {
-        let Self { path, file, status } = self;
-        if *status == Status::Tracked || !file.is_regular() {
-            return Ok(file.is_regular());
-        }
-        Ok(!outputs.looks_built(path, file, table.chunks()).await?
-            && !outputs.is_target(path, git).await?)
-    }
-}
-
-fn rank_of(status: Status, side: Side) -> Rank {
-    match (status, side) {
-        (Status::Tracked, _) => Rank::Tracked,
-        (_, Side::Source) => Rank::UntrackedInSource,
-        (_, Side::Target) => Rank::UntrackedInTarget,
-    }
-}
-
-async fn date_of_change(
-    path: &[u8],
-    row: &Row,
-    table: &Table<'_, impl Ancestry>,
-    git: &Git,
-    outputs: &Outputs,
-) -> Result<Date> {
-    let file = row.result().expect("only files are dated");
-    let time = row.source.as_ref().unwrap_or(file).inode.mtime;
-    let (old, is_new) = (Date::At(OUTPUT_TIME), row.target.is_none());
-    let status = git.status(path, false).await?;
-    Ok(match status {
-        Status::Internal | Status::Tracked => Date::Stamp,
-        Status::Ignored if is_new || outputs.is_named(path, false) => old,
-        Status::Ignored => Date::Ranked(Rank::LikelyOutput, time),
-        _ if outputs.looks_built(path, file, table.chunks()).await? => match status {
-            Status::Untracked if !is_new => Date::Ranked(Rank::LikelyOutput, time),
-            _ => old,
-        },
-        _ if outputs.is_target(path, git).await? => Date::Ranked(Rank::LikelyOutput, time),
-        Status::Untracked => Date::Ranked(Rank::UntrackedInSource, time),
-        Status::Outside => Date::Stamp,
-    })
-}
-
-/// It enters a directory that the target added only if git tracks something there, or if asked to.
-async fn target_edits(
+/// It leaves out what is ignored, and directories in which git tracks nothing unless asked.
+async fn touched_in_target(
     table: &mut Table<'_, impl Ancestry>,
     git: &Git,
     enters_untracked: bool,
-) -> Result<Vec<Edit>> {
-    let mut paths = Vec::from_iter(table.target_changes().await?.iter().cloned());
-    let table = &*table;
-    let mut edits = Vec::new();
-    while !paths.is_empty() {
-        check_count(edits.len() + paths.len())?;
-        table.sides.target.job().charge(paths.len() as u64 * EDIT_BYTES).await?;
-        let looks = in_batches(&paths, |path| look_at(path, table, git, enters_untracked)).await?;
-        paths.clear();
-        for (edit, below) in looks.into_iter().flatten() {
-            edits.push(edit);
-            paths.extend(below);
-        }
-    }
-    Ok(edits)
+) -> Result<Vec<Touched>> {
+    let is_wanted = |path: Path, is_dir: bool| {
+        let answer = async move {
+            Ok(match git.status(&path, is_dir).await? {
+                Status::Internal | Status::Ignored => false,
+                Status::Tracked => true,
+                Status::Untracked | Status::Outside => {
+                    enters_untracked || !is_dir || path.is_empty()
+                }
+            })
+        };
+        answer.boxed()
+    };
+    let paths = table.target_changes_where(&table.usual_ancestors(), is_wanted).await?;
+    touched_among(table, Side::Target, &Vec::from_iter(paths)).await
 }
 
-/// The edit at a path, and the paths below it if it is a directory to enter.
-async fn look_at(
-    path: &[u8],
+async fn touched_among(
     table: &Table<'_, impl Ancestry>,
-    git: &Git,
-    enters_untracked: bool,
-) -> Result<Option<(Edit, Vec<Path>)>> {
-    let target = &table.sides.target;
-    let Some(file) = target.at(path).await? else { return Ok(None) };
-    let status = git.status(path, file.is_dir()).await?;
-    if matches!(status, Status::Internal | Status::Ignored) {
-        return Ok(None);
-    }
-    let mut below = Vec::new();
-    if file.is_dir() && (enters_untracked || status == Status::Tracked) {
-        for ancestor in table.usual_ancestors().iter() {
-            if ancestor.resolve(path).await?.is_none_or(|it| it.ino != file.ino) {
-                below = target.children(path, file.ino).await?;
-                break;
-            }
+    side: Side,
+    paths: &[Path],
+) -> Result<Vec<Touched>> {
+    let (files, ancestors) = (table.sides.of(side), table.usual_ancestors());
+    files.job().charge(paths.len() as u64 * TOUCHED_BYTES).await?;
+    let found = in_batches(paths, |path| touched_at(path, files, &ancestors)).await?;
+    Ok(found.into_iter().flatten().collect())
+}
+
+async fn touched_at(path: &[u8], files: &Files, ancestors: &[Files]) -> Result<Option<Touched>> {
+    let Some(file) = files.at(path).await? else { return Ok(None) };
+    for ancestor in ancestors {
+        if ancestor.at(path).await?.is_none_or(|old| old != file) {
+            return Ok(Some(Touched { path: path.to_vec(), file }));
         }
     }
-    Ok(Some((
-        Edit { path: path.to_vec(), file, status },
-        below.into_iter().map(|it| it.0).collect(),
-    )))
+    Ok(None)
 }

@@ -60,10 +60,17 @@ impl File {
 
     /// Whether they differ only in times, inode numbers, link counts, holes and chunking.
     pub async fn same_as(&self, other: &Self, chunks: &Chunks) -> Result<bool> {
-        let facts = |it: &Inode| (it.kind, it.mode, it.uid, it.gid, it.size, it.rdev);
-        if facts(&self.inode) != facts(&other.inode)
-            || (&self.xattrs, &self.link_target) != (&other.xattrs, &other.link_target)
-        {
+        Ok(self.has_attributes_of(other) && self.has_bytes_of(other, chunks).await?)
+    }
+
+    pub(crate) fn has_attributes_of(&self, other: &Self) -> bool {
+        let facts = |it: &Inode| (it.kind, it.mode, it.uid, it.gid, it.rdev);
+        facts(&self.inode) == facts(&other.inode)
+            && (&self.xattrs, &self.link_target) == (&other.xattrs, &other.link_target)
+    }
+
+    pub(crate) async fn has_bytes_of(&self, other: &Self, chunks: &Chunks) -> Result<bool> {
+        if self.inode.size != other.inode.size {
             return Ok(false);
         }
         let mut pieces = Aligned { left: &self.extents, right: &other.extents, at: 0 };

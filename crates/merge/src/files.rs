@@ -58,6 +58,10 @@ impl Files {
         Self(Arc::new(Shared { tree, job, trail, parents, reads: Mutex::default(), linked }))
     }
 
+    pub fn ptr_eq(left: &Self, right: &Self) -> bool {
+        Arc::ptr_eq(&left.0, &right.0)
+    }
+
     /// What is read through this is not recorded, so it counts as reading everything.
     pub fn tree(&self) -> &Tree {
         self.0.reads.lock().add_everything();

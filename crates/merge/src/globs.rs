@@ -32,7 +32,7 @@ struct LastDirectory {
 
 impl Globs {
     pub fn new<'a>(globs: impl IntoIterator<Item = &'a str>) -> Self {
-        globs.into_iter().filter_map(|glob| Pattern::from_bytes(glob.as_bytes())).collect()
+        globs.into_iter().filter_map(|glob| Pattern::from_bytes(&bytes_of(glob))).collect()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -68,7 +68,7 @@ impl Matcher {
     }
 
     /// The outermost directory above `path` that matches.
-    pub(crate) fn directory_above<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
+    fn directory_above<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
         let dir = &path[..path.iter().rposition(|&byte| byte == b'/')? + 1];
         let mut last = self.last.lock();
         let shared = dir.iter().zip(&last.path).take_while(|(a, b)| a == b).count();
@@ -87,6 +87,32 @@ impl FromIterator<Pattern> for Globs {
     fn from_iter<I: IntoIterator<Item = Pattern>>(patterns: I) -> Self {
         Self(patterns.into_iter().collect())
     }
+}
+
+/// A glob that matches just this name or path. Globs are stored as text, so a byte that is not UTF-8
+/// is written as a NUL, which no name has, and then the character with that number.
+pub fn quote(path: &[u8]) -> String {
+    let mut glob = String::new();
+    for chunk in path.utf8_chunks() {
+        for char in chunk.valid().chars() {
+            glob.extend(matches!(char, '*' | '?' | '[' | '\\' | ' ').then_some('\\'));
+            glob.push(char);
+        }
+        glob.extend(chunk.invalid().iter().flat_map(|&byte| ['\0', char::from(byte)]));
+    }
+    glob
+}
+
+/// Reads the bytes that [`quote`] could not write as they are.
+fn bytes_of(glob: &str) -> Vec<u8> {
+    let (mut bytes, mut chars) = (Vec::new(), glob.chars());
+    while let Some(char) = chars.next() {
+        match char {
+            '\0' => bytes.push(chars.next().and_then(|it| it.try_into().ok()).unwrap_or(0)),
+            _ => bytes.extend(char.encode_utf8(&mut [0; 4]).bytes()),
+        }
+    }
+    bytes
 }
 
 /// The globs in a text that may come from a file, as git reads one: with no byte order mark, line
@@ -135,5 +161,33 @@ fn check(glob: &str) -> Result<()> {
     match in_brackets {
         true => Err(Error::invalid(format!("the glob {glob:?} has a `[` with no `]`"))),
         false => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quoted_name_matches_only_itself() {
+        let names: [&[u8]; _] = [
+            b"a",
+            b"*",
+            b"?",
+            b"[a]",
+            b"\\a",
+            b"a ",
+            b"a\n",
+            b"\xff",
+            b"\xfe",
+            "\u{ff}".as_bytes(),
+        ];
+        for name in names {
+            let matcher = Globs::new([&format!("/{}", quote(name))[..]]).matcher();
+            assert_eq!(
+                Vec::from_iter(names.into_iter().filter(|it| matcher.matches(it, false))),
+                [name]
+            );
+        }
     }
 }

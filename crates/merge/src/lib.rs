@@ -3,7 +3,7 @@
 //! A merge is a table with one row for each path that may change, and passes over that table:
 //!
 //! 1. `table` finds the rows, and `verdict` decides each by itself, strictly.
-//! 2. `git` decides the insides of repositories, and `preset` and `resolve` apply the policy.
+//! 2. `git` decides the insides of repositories, and `ignored` and `resolve` apply the policy.
 //! 3. `structure` makes sure that every path lies in a directory.
 //! 4. `dates` chooses the files' times.
 //! 5. `inodes` gathers paths into inodes, and `write` turns those into edits of the target.
@@ -18,14 +18,13 @@ mod file;
 mod files;
 mod git;
 mod globs;
+mod ignored;
 mod inodes;
+mod left_behind;
 mod lineage;
 mod lines;
-mod makefiles;
-mod outputs;
 pub mod path;
 mod policy;
-mod preset;
 mod read_set;
 mod resolve;
 mod row;
@@ -76,6 +75,8 @@ pub struct Inputs<'a, A> {
 pub struct Plan {
     pub action: Action,
     pub decided: Vec<Decision>,
+    /// Globs for the ignored files that stay behind, which the merge must record as excluded.
+    pub left_behind: Vec<String>,
     /// Set if the plan may outlast a move of the target.
     basis: Option<Basis>,
 }
@@ -97,13 +98,13 @@ pub enum Action {
 
 impl Plan {
     fn new(action: Action, decided: Vec<Decision>) -> Self {
-        Self { action, decided, basis: None }
+        Self { action, decided, left_behind: Vec::new(), basis: None }
     }
 
     /// The plan for a later state of its target, if the records since then changed nothing that it
     /// read. That is the plan that would be made anew, at a small part of the cost.
     pub async fn follow(self, target: &State, ancestry: &impl Ancestry) -> Result<Option<Self>> {
-        let (Action::Rewrite(rewrite), Some(basis)) = (self.action, self.basis) else {
+        let (Action::Rewrite(rewrite), Some(basis)) = (self.action, &self.basis) else {
             return Ok(None);
         };
         let (old, new) = (&basis.target, &target.snapshot);
@@ -118,7 +119,7 @@ impl Plan {
             return Ok(None);
         }
         let rewrite = rewrite.after(records).await?;
-        Ok(rewrite.map(|it| Self::new(Action::Rewrite(Box::new(it)), self.decided)))
+        Ok(rewrite.map(|it| Self { action: Action::Rewrite(Box::new(it)), basis: None, ..self }))
     }
 
     /// Whether some change of the source was left out, and so must keep its earlier ancestor.
@@ -137,11 +138,12 @@ async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
         inputs;
     let fast_forward = Plan::new(Action::FastForward, Vec::new());
     let lineage = Lineage::new(chunks, job, ancestry).await?;
-    if lineage.ends_at(source).await? && lineage.is_at(source.position) && !lineage.has_exclusions()
-    {
+    let (source_is_ancestor, target_is_ancestor) =
+        futures::try_join!(lineage.ends_at(source), lineage.ends_at(target))?;
+    if source_is_ancestor && lineage.is_at(source.position) && !lineage.has_exclusions() {
         return Ok(Plan::new(Action::Nothing, Vec::new()));
     }
-    let target_is_ancestor = may_fast_forward && lineage.ends_at(target).await?;
+    let target_is_ancestor = target_is_ancestor && may_fast_forward;
     let is_plain = policy.exclusion().is_empty() && !policy.is_for_code();
     if target_is_ancestor && !lineage.has_exclusions() && is_plain {
         return Ok(fast_forward);
@@ -154,18 +156,19 @@ async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
     let mut table = Table::new(source, target, lineage, policy);
     table.add_changes().await?;
     let git = Git::find(&table).await?;
+    git.compare_indexes(&mut table).await?;
     if policy.is_for_code() {
-        git.leave_locks(&mut table.rows);
+        git.leave_locks(&mut table.rows).await?;
     }
     let ends_as_source = |row: &Row| row.rule.is_none() && row.ends_as(Side::Source);
     if target_is_ancestor && table.rows.values().all(ends_as_source) {
         return Ok(fast_forward);
     }
 
-    let mut refused = Vec::new();
+    let (mut refused, mut left_behind) = (Vec::new(), Vec::new());
     if policy.is_for_code() {
         refused = git.merge_repositories(&mut table, source_session).await?;
-        preset::keep_target_outputs(&mut table, &git).await?;
+        left_behind = ignored::take_from_one_side(&mut table, &git).await?;
     }
     if policy.merges_lines() {
         lines::merge_texts(&mut table.rows, &git, job).await?;
@@ -182,7 +185,7 @@ async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
     }
     let dates = Dates::choose(&mut table, &git).await?;
     let rewrite = Rewrite::new(&table.sides.target, table.rows, dates).await?;
-    Ok(Plan { action: Action::Rewrite(Box::new(rewrite)), decided, basis })
+    Ok(Plan { action: Action::Rewrite(Box::new(rewrite)), decided, left_behind, basis })
 }
 
 fn report(rows: &Rows) -> (Vec<Conflict>, Vec<Decision>) {

@@ -4,13 +4,11 @@
 //! the earlier exclusions that match them, and each class has its own search.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::ready;
 use std::sync::Arc;
 
 use forklog_core::limits::TAIL_BYTES_MAX;
 use forklog_core::{Position, Reservation, Result, Snapshot};
 use forklog_tree::{Chunks, Tree};
-use futures::TryStreamExt;
 
 use crate::Exclusion;
 use crate::files::Files;
@@ -26,7 +24,8 @@ pub struct State {
 /// The history of the two sides.
 pub trait Ancestry: Sync {
     /// Their newest common ancestors, of which there is at least one, if the merges that were made
-    /// with an exclusion in `ignored` never happened. Adds each exclusion on the way to `met`.
+    /// with an exclusion in `ignored` never happened. If ignoring more could change the answer, it
+    /// adds each exclusion on the way to `met`.
     fn ancestors(
         &self,
         ignored: &BTreeSet<Exclusion>,
@@ -80,16 +79,14 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         self.classes[&BTreeSet::new()].clone()
     }
 
-    /// Whether nothing at all has happened to `state` since the usual ancestor.
+    /// Whether `state` has the usual ancestor's very files, times and all. Compaction gives equal
+    /// trees different snapshots, so those cannot tell.
     pub async fn ends_at(&self, state: &State) -> Result<bool> {
         let [ancestor] = &self.usual[..] else { return Ok(false) };
-        if ancestor.snapshot == state.snapshot || ancestor.position != state.position {
-            return Ok(ancestor.snapshot == state.snapshot);
+        if ancestor.snapshot == state.snapshot {
+            return Ok(true);
         }
-        // Compaction may have given a parent and its untouched fork different snapshots.
-        let (old, new) = (&self.usual()[0], self.open(&state.snapshot));
-        let batches = old.tree().raw().differences(new.tree().raw());
-        batches.try_all(|batch| ready(batch.is_empty())).await
+        self.usual()[0].tree().raw().same_as(self.open(&state.snapshot).tree().raw()).await
     }
 
     pub fn is_at(&self, position: Position) -> bool {

@@ -4,11 +4,18 @@ use forklog_core::{Error, Result};
 use forklog_protocol::api::{MergePolicy, Preset};
 
 use crate::globs::{self, Globs, Matcher};
-use crate::preset;
 use crate::row::Side;
 
 /// A policy is stored with its merge, and matched against the paths of later ones.
 const GLOBS_MAX: usize = 256;
+
+/// The preset excluded these in stored format 1. A merge from then names the preset in its link,
+/// and these paths still have their earlier ancestors, so this list never changes.
+const EXCLUDED_IN_VERSION_1: &str = "*.o *.lo *.gch *.gcda *.gcno *.o.d .*.cmd .ninja_deps \
+    .ninja_log **/target/debug/ **/target/release/ **/target/doc/ **/target/*-*-*/debug/ \
+    **/target/*-*-*/release/ **/target/.future-incompat-report.json **/target/.rustc_info.json \
+    **/target/.rustdoc_fingerprint.json __pycache__/ *.pyc .pytest_cache/ .mypy_cache/ \
+    .ruff_cache/ .coverage **/node_modules/.cache/ *.tsbuildinfo **/.git/**/*.lock";
 
 /// The paths that one merge left out.
 pub type Exclusion = Globs;
@@ -16,7 +23,7 @@ pub type Exclusion = Globs;
 impl Exclusion {
     /// `policy` is that of a stored link. Only links of stored format 1 name the preset.
     pub fn excluded_by(policy: &MergePolicy) -> Self {
-        let preset = policy.preset.map_or("", |Preset::Code| preset::EXCLUDED_IN_VERSION_1);
+        let preset = policy.preset.map_or("", |Preset::Code| EXCLUDED_IN_VERSION_1);
         Self::new(preset.split_whitespace().chain(policy.exclude.iter().map(String::as_str)))
     }
 }
@@ -50,9 +57,11 @@ impl Policy {
         })
     }
 
-    /// The policy with one bare glob in each item, which is what a merge records.
-    pub fn as_read(&self) -> &MergePolicy {
-        &self.as_read
+    /// What a merge records: one bare glob in each item, and what it left behind as exclusions.
+    pub fn recorded_with(&self, left_behind: Vec<String>) -> MergePolicy {
+        let mut policy = self.as_read.clone();
+        policy.exclude.extend(left_behind);
+        policy
     }
 
     pub(crate) fn exclusion(&self) -> &Matcher {

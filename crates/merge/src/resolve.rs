@@ -36,7 +36,7 @@ pub fn refuse(rows: &mut Rows, paths: &[Path]) {
 }
 
 /// Gives a path to one side. If the other had renamed the file, its new names go too.
-pub fn settle(rows: &mut Rows, path: &[u8], winner: Side, policy: &Policy) {
+fn settle(rows: &mut Rows, path: &[u8], winner: Side, policy: &Policy) {
     let row = rows.get_mut(path).expect("a contested path has a row");
     let outcome = row.outcome.clone();
     row.award(winner);

@@ -5,9 +5,10 @@ use std::mem;
 use std::sync::Arc;
 
 use forklog_core::Result;
-use forklog_tree::{Chunks, Ino};
+use forklog_tree::{Ino, Kind};
+use futures::future::BoxFuture;
 
-use crate::changes::{all_below, changed_paths, outermost_changes};
+use crate::changes::{all_below, changed_paths, directly_below, outermost_changes};
 use crate::file::{File, is_dir};
 use crate::files::Files;
 use crate::lineage::Lineage;
@@ -30,7 +31,8 @@ pub struct Table<'a, A> {
     named: HashSet<(Side, Ino)>,
     /// The target's directories whose entries all have rows, or are about to.
     listed: HashSet<Ino>,
-    target_changes: Option<Arc<BTreeSet<Path>>>,
+    /// What the target changed since each ancestor that has been asked about.
+    target_changes: Vec<(Files, Arc<BTreeSet<Path>>)>,
 }
 
 impl<'a, A: Ancestry> Table<'a, A> {
@@ -43,12 +45,8 @@ impl<'a, A: Ancestry> Table<'a, A> {
             lineage,
             named: HashSet::new(),
             listed: HashSet::new(),
-            target_changes: None,
+            target_changes: Vec::new(),
         }
-    }
-
-    pub fn chunks(&self) -> &Chunks {
-        self.sides.target.chunks()
     }
 
     /// The ancestors of a path that no merge has excluded.
@@ -77,15 +75,53 @@ impl<'a, A: Ancestry> Table<'a, A> {
     }
 
     /// What the target changed, as [`outermost_changes`] gives it. Most merges need not ask.
-    pub async fn target_changes(&mut self) -> Result<Arc<BTreeSet<Path>>> {
-        if self.target_changes.is_none() {
-            let mut paths = BTreeSet::new();
-            for ancestor in self.lineage.usual().iter() {
-                paths.extend(outermost_changes(ancestor, &self.sides.target).await?);
-            }
-            self.target_changes = Some(Arc::new(paths));
+    pub async fn target_changes(&mut self) -> Result<BTreeSet<Path>> {
+        let mut paths = BTreeSet::new();
+        for ancestor in self.lineage.usual().iter() {
+            paths.extend(self.target_changes_since(ancestor).await?.iter().cloned());
         }
-        Ok(self.target_changes.clone().expect("they were just found"))
+        Ok(paths)
+    }
+
+    /// The target's changes that are wanted, at any depth. `is_wanted` is told whether a path is a
+    /// directory, and a new or removed one that it does not want is not entered.
+    pub async fn target_changes_where<'f>(
+        &mut self,
+        ancestors: &[Files],
+        is_wanted: impl Fn(Path, bool) -> BoxFuture<'f, Result<bool>> + Sync,
+    ) -> Result<BTreeSet<Path>> {
+        let (target, mut found) = (&self.sides.target.clone(), BTreeSet::new());
+        let is_wanted = &is_wanted;
+        for old in ancestors {
+            let mut paths = Vec::from_iter(self.target_changes_since(old).await?.iter().cloned());
+            while !paths.is_empty() {
+                check_count(found.len() + paths.len())?;
+                let looks = in_batches(&paths, |path| async move {
+                    let entry = target.resolve(path).await?.or(old.resolve(path).await?);
+                    let is_dir = entry.is_some_and(|it| it.kind == Kind::Directory);
+                    match is_wanted(path.clone(), is_dir).await? {
+                        true => directly_below(old, target, path).await.map(Some),
+                        false => Ok(None),
+                    }
+                });
+                let (looks, mut below) = (looks.await?, BTreeSet::new());
+                for (path, entries) in paths.into_iter().zip(looks) {
+                    found.extend(entries.is_some().then_some(path));
+                    below.extend(entries.into_iter().flatten());
+                }
+                paths = Vec::from_iter(below);
+            }
+        }
+        Ok(found)
+    }
+
+    async fn target_changes_since(&mut self, ancestor: &Files) -> Result<Arc<BTreeSet<Path>>> {
+        if let Some(known) = self.target_changes.iter().find(|it| Files::ptr_eq(&it.0, ancestor)) {
+            return Ok(known.1.clone());
+        }
+        let paths = Arc::new(outermost_changes(ancestor, &self.sides.target).await?);
+        self.target_changes.push((ancestor.clone(), paths.clone()));
+        Ok(paths)
     }
 
     /// Adds these paths, and the others that [`Rows`] promises with them.

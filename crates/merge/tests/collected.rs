@@ -14,8 +14,9 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 
+/// The links, and the starts of forks whose records are kept.
 #[derive(Default)]
-struct Rows(BTreeMap<Point, Links>);
+struct Rows(BTreeMap<Point, Links>, BTreeSet<Point>);
 
 impl Graph for Rows {
     async fn last_links(&self, Point { session, position }: Point) -> Result<Vec<Link>> {
@@ -23,6 +24,12 @@ impl Graph for Rows {
         let links = rows.flat_map(|(_, row)| row.0.clone());
         let link = |history::Link { at, depth, to, policies, .. }| Link { at, depth, to, policies };
         Ok(last_links_among(&Vec::from_iter(links.map(link)), position))
+    }
+
+    async fn forked_from(&self, point: Point) -> Result<Option<Point>> {
+        let link = self.0.get(&point).and_then(|row| row.0.first());
+        let link = link.filter(|it| self.1.contains(&point) && it.depth == it.to_depth + 1);
+        Ok(link.map(|link| link.to))
     }
 }
 
@@ -62,8 +69,10 @@ impl History {
         let to_depth = self.records[&to];
         let row =
             Links(vec![history::Link { at: at.position, depth, to, to_depth, policies, pin }]);
-        self.whole.0.insert(at, row.clone());
-        self.pruned.0.insert(at, row);
+        for rows in [&mut self.whole, &mut self.pruned] {
+            rows.0.insert(at, row.clone());
+            rows.1.extend(after.is_none().then_some(at));
+        }
     }
 
     fn collect(&mut self, family: FamilyId, limits: Limits, first_row: Option<Point>) {
@@ -86,6 +95,7 @@ impl History {
         self.pruned.0.extend(graph.rewritten);
         self.pruned.0.retain(|at, _| !graph.removed.contains(at));
         self.records.retain(|it, _| !is_own(it) || self.retained.contains(it) || kept.contains(it));
+        self.pruned.1.retain(|it| self.records.contains_key(it));
     }
 
     fn step(&mut self, rng: &mut StdRng, policies: &[MergePolicy]) {

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use crate::common::Cluster;
-use crate::{C_PROJECT, CODE, MAKE, pair, work, work_on_code};
+use crate::{C_PROJECT, CODE, MAKE, conflict, pair, work, work_on_code};
 
 const RUST_PROJECT: &str = r#"
     printf '[package]\nname = "app"\nedition = "2021"\n[workspace]\n' > Cargo.toml
@@ -17,25 +17,66 @@ fn cargo(command: &str) -> String {
 }
 
 #[test]
-fn lists_of_dependencies_do_not_conflict_but_programs_in_d_do() {
+fn outputs_conflict_unless_git_ignores_them() {
     let cluster = Cluster::start();
     let parent = cluster.session(C_PROJECT);
-    cluster.edit(&parent, "printf 'CFLAGS = -MMD\\n-include main.d\\n' >> Makefile; touch prog.d");
+    cluster.edit(&parent, "printf 'CFLAGS = -MMD\\n-include main.d\\n' >> Makefile");
     cluster.edit(&parent, "touch a.h; sed -i '1i #include \"a.h\"' main.c; make -s");
     let (inner, value) = (
         "touch b.h; echo '#include \"b.h\"' > a.h; make -s",
         "echo '#define HEADER 3' > c.h; echo '#include \"c.h\"' > value.h; make -s",
     );
+    assert_eq!(pair(&cluster, &parent, inner, value, CODE), conflict("main.d"));
+    cluster.edit(&parent, "echo '*.d' >> .gitignore");
     work_on_code(&cluster, &parent, &[inner, value]);
     assert_eq!(cluster.edit(&parent, MAKE), "3 0 0");
+}
 
-    let source = cluster.fork(&parent, 1).remove(0);
-    cluster.edit(&source, "echo 'int a;' > prog.d");
-    cluster.edit(&parent, "echo 'int b;' > prog.d");
-    assert_eq!(
-        cluster.forklog(&format!("merge {source} --into {parent} --preset code")).stdout,
-        "edit/edit: prog.d\n"
-    );
+#[test]
+fn an_edit_that_was_built_and_undone_does_not_survive() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(&format!("{C_PROJECT}; make -s"));
+    let undone = "sed -i s/0/1/ a.c; make -s; git checkout -q a.c";
+    for (target, flags) in
+        [("touch new", ""), ("touch new", CODE), ("sed -i s/0/0/ b.c; make -s", CODE)]
+    {
+        for (source, target) in [(undone, target), (target, undone)] {
+            let merged = pair(&cluster, &parent, source, target, flags).unwrap();
+            assert_eq!(cluster.edit(&merged, MAKE), "0 0 0", "{source} into {target} {flags}");
+        }
+    }
+}
+
+#[test]
+fn ignored_files_keep_their_times_and_untracked_ones_their_order() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let source = "touch -d @1500000000 saved.o; touch -d @30 u3; touch -d @10 u1; touch a.c";
+    let target = "mkdir d; touch -d @20 d/u2; echo >> b.c; touch -d @1400000000 own.o";
+    let merged = pair(&cluster, &parent, source, target, "").unwrap();
+    assert_eq!(cluster.edit(&merged, "stat -c %Y saved.o own.o | xargs"), "1500000000 1400000000");
+    let order = "ls -rt a.c b.c u1 d/u2 u3 main.c | xargs; stat -c %y a.c b.c | uniq | wc -l";
+    assert_eq!(cluster.edit(&merged, order), "main.c u1 d/u2 u3 b.c a.c\n1");
+
+    // A merge that brings only what git tracks leaves the target's other files alone.
+    let merged = pair(&cluster, &parent, "echo >> a.c", "touch -d @20 b.c u", "").unwrap();
+    assert_eq!(cluster.edit(&merged, "stat -c %Y b.c u | xargs"), "20 20");
+}
+
+#[test]
+fn the_log_lists_what_stays_behind_and_a_later_merge_brings_it() {
+    let cluster = Cluster::start();
+    let parent = cluster
+        .session(&format!("mkdir out; touch out/.keep; {C_PROJECT}; echo out/ >> .gitignore"));
+    let build =
+        |name: &str| format!("mkdir out/{name}; touch out/{name}/x out/$(printf '\\377'){name}");
+    let (forks, notes) = work_on_code(&cluster, &parent, &[&build("one"), &build("two")]);
+    assert!(notes.contains("exclude: out/two/x\n"), "{notes}");
+    assert!(cluster.ok(&format!("log {parent} --json")).contains("/out/two"));
+    let listing = "LC_ALL=C ls -Ab out | xargs -d'\\n'";
+    assert_eq!(cluster.edit(&parent, listing), r".keep one \377one");
+    cluster.ok(&format!("merge {} --into {parent} {CODE} --take-source out/", forks[1]));
+    assert_eq!(cluster.edit(&parent, listing), r".keep two \377two");
 }
 
 #[test]
@@ -60,7 +101,7 @@ fn a_built_library_is_made_again_and_a_prebuilt_one_is_linked_again() {
         )
     };
     let rules = "printf 'app: main.o own.a vendor.a\\n\\tcc -o $@ $^\\nown.a: a.o\\n\\tar rcs $@ $^\\n' > Makefile";
-    cluster.edit(&parent, &format!("{rules}; {}; make -s", prebuild(0)));
+    cluster.edit(&parent, &format!("{rules}; echo own.a >> .gitignore; {}; make -s", prebuild(0)));
     let [fork, courier] = cluster.fork(&parent, 2).try_into().unwrap();
     let merge =
         |from: &str, into: &str| cluster.ok(&format!("merge {from} --into {into} --preset code"));
@@ -125,19 +166,18 @@ fn a_file_that_may_be_an_input_or_an_output_leaves_nothing_stale() {
         printf '\t./tool local *.in > $@\n' >> Makefile";
     let cases = [
         ("make -sB", "echo 3 >> a.in"),
-        ("make -sB", "echo 3 > b.in"),
         ("echo 3 > b.in", "make -sB"),
         ("echo new > local", "make -sB"),
         ("make -sB; echo 3 >> a.in", "touch other"),
         ("cp $(which tac) tool", "make -sB"),
+        ("make -sB", "echo 3 > b.in"),
     ];
     let git = "git init -q; git add Makefile a.in";
+    // In the last case an untracked output would be newer than its untracked input, and stay so.
     for (setup, cases) in [
-        (format!("{git} tool"), &cases[..]),
-        (format!("{git}; make -s"), &cases),
-        (format!("{git}; printf 'out\\nlocal\\ntool\\n' > .gitignore"), &cases),
-        // With no repository, a program is taken for an output.
-        ("true".to_owned(), &cases[..5]),
+        (format!("{git} tool"), &cases[..5]),
+        (format!("{git}; make -s"), &cases[..5]),
+        (format!("{git}; echo out > .gitignore"), &cases),
     ] {
         let parent = cluster.session(&format!("{project}; {setup}"));
         for (source, target) in cases {
@@ -152,7 +192,7 @@ fn a_file_that_may_be_an_input_or_an_output_leaves_nothing_stale() {
 fn python_does_not_run_the_sources_bytecode_for_the_targets_edit() {
     let cluster = Cluster::start();
     let write = |value| format!("echo 'print({value})' > m.py; touch -d 2020-01-01 m.py");
-    let parent = cluster.session(&write(1));
+    let parent = cluster.session(&format!("{}; git init -q; git add .", write(1)));
     let run = "PYTHONDONTWRITEBYTECODE= python3 -c 'import m'; ls -d __pycache__";
     let merged = pair(&cluster, &parent, run, &write(2), CODE).unwrap();
     assert_eq!(cluster.edit(&merged, run), "2\n__pycache__");
@@ -161,7 +201,7 @@ fn python_does_not_run_the_sources_bytecode_for_the_targets_edit() {
 #[test]
 fn caches_do_not_keep_a_directory_from_being_deleted() {
     let cluster = Cluster::start();
-    let parent = cluster.session("mkdir old; touch old/m.py");
+    let parent = cluster.session("mkdir old; touch old/m.py; echo __pycache__ > .gitignore");
     let cache = "mkdir old/__pycache__; touch old/__pycache__/m.pyc";
     let merged = pair(&cluster, &parent, cache, "rm -r old", CODE).unwrap();
     assert_eq!(cluster.edit(&merged, "ls"), "");

@@ -17,7 +17,8 @@ fn no_file_is_dropped_for_its_name() {
     );
     let merged = pair(&cluster, &parent, &add, "touch *.c; git status", CODE).unwrap();
     assert_eq!(cluster.edit(&merged, &format!("cat {paths}; git status -s")), "1\n1\n1");
-    for path in paths.split(' ') {
+    // Git tracks these two, and ignores the third.
+    for path in paths.split(' ').take(2) {
         let [source, target] = [2, 3].map(|it| format!("printf '\\177ELF{it}' > {path}"));
         assert_eq!(pair(&cluster, &merged, &source, &target, CODE), conflict(path));
     }
@@ -132,6 +133,94 @@ fn settings_merge_by_name_and_unknown_files_do_not_merge() {
     ] {
         assert_eq!(pair(&cluster, &parent, source, target, CODE), conflict(path));
     }
+}
+
+#[test]
+fn no_setting_moves_past_an_include() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(&format!(
+        "{C_PROJECT}; git config a.early 0; git config include.path more; git config b.late 0
+        for it in a.early a.new b.late; do git config -f .git/more $it included; done"
+    ));
+    let (one, other) = ("git config a.early 1; git config a.new 1", "git config b.late 2");
+    let include = "git config includeIf.onbranch:other.path more";
+    for (source, target, late) in [(one, other, 2), (other, one, 2), (one, include, 0)] {
+        let merged = pair(&cluster, &parent, source, target, CODE).unwrap();
+        let values = "for it in a.early a.new b.late; do git config --get-all $it; done | xargs";
+        let expected = format!("1 included 1 included included {late}");
+        assert_eq!(cluster.edit(&merged, values), expected, "{source} into {target}");
+    }
+}
+
+#[test]
+fn indexes_with_the_same_entries_are_the_same_file() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let look = "touch *.c; git status";
+    let (stage, both) =
+        ("echo >> a.c; git add a.c", "echo >> a.c; git add a.c; touch b.c; git status");
+    let rewrite = "umask 077; git update-index --index-version 4 --untracked-cache";
+    for (source, target, status) in [
+        (look, rewrite, ""),
+        (stage, look, "M  a.c"),
+        (rewrite, stage, "M  a.c"),
+        (stage, both, "M  a.c"),
+    ] {
+        let merged = pair(&cluster, &parent, source, target, "").unwrap();
+        assert_eq!(cluster.edit(&merged, "git status -s"), status, "{source} into {target}");
+    }
+    let resolve = r#"id=$(git rev-parse :b.c)
+        printf "0 $id\tb.c\n100644 $id 2\tb.c\n" | git update-index --index-info; git add b.c"#;
+    for source in [
+        "git update-index --chmod=+x b.c",
+        "git update-index --assume-unchanged b.c",
+        "git update-index --split-index",
+        "touch n; git add -N n",
+        resolve,
+    ] {
+        assert_eq!(pair(&cluster, &parent, source, stage, ""), conflict(".git/index"), "{source}");
+    }
+}
+
+#[test]
+fn what_a_sparse_checkout_hides_is_not_deleted() {
+    let cluster = Cluster::start();
+    let full = cluster.session(&format!("mkdir in out; touch in/i out/o; {C_PROJECT}"));
+    // Git hides only the files whose stat data it knows.
+    cluster.edit(&full, "git status");
+    let sparse = cluster.fork(&full, 1).remove(0);
+    let (narrow, widen) = ("git sparse-checkout set in", "git sparse-checkout add out");
+    cluster.edit(&sparse, narrow);
+    let commit = |name| format!("git commit -q --allow-empty -m {name}");
+    for (start, change, expected) in
+        [(&full, narrow, "H in/i\nS out/o"), (&sparse, widen, "H in/i\nH out/o")]
+    {
+        let (one, other) = (format!("{change}; {}", commit("one")), commit("other"));
+        for (source, target) in [(&one, &other), (&other, &one)] {
+            let merged = pair(&cluster, start, source, target, CODE).unwrap();
+            let state = cluster.edit(&merged, "git status -s; git ls-files -t in out");
+            assert_eq!(state, expected, "{source} into {target}");
+        }
+    }
+    // No file would carry this edit.
+    let hidden = format!("{widen}; echo 1 > out/o; git commit -qam s; {narrow}");
+    assert_eq!(pair(&cluster, &sparse, &hidden, &commit("t"), CODE), conflict(".git/index"));
+}
+
+#[test]
+fn a_projects_files_inside_a_git_directory_are_not_gits() {
+    let cluster = Cluster::start();
+    let parent = cluster
+        .session(&format!("seq 9 > Cargo.lock; {C_PROJECT}; git clone -q --bare . bare.git"));
+    let trees = "bare.git/main bare.git/logs/tree .git/inside";
+    let each = |script: &str| format!("for it in {trees}; do {script}; done");
+    let add = "git -C ${it%%/*} worktree add -q --detach $PWD/$it
+        echo gitdir: $(realpath --relative-to $it ${it%%/*})/worktrees/${it##*/} > $it/.git";
+    cluster.edit(&parent, &each(add));
+    let source = each("sed -i 1d $it/Cargo.lock; touch bare.git/yarn.lock bare.git/config.lock");
+    let merged = pair(&cluster, &parent, &source, &each("sed -i 9d $it/Cargo.lock"), CODE).unwrap();
+    let state = format!("{} | uniq; ls bare.git/*.lock", each("xargs < $it/Cargo.lock"));
+    assert_eq!(cluster.edit(&merged, &state), "2 3 4 5 6 7 8\nbare.git/yarn.lock");
 }
 
 #[test]

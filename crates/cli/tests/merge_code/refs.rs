@@ -18,7 +18,7 @@ fn forks_that_build_and_commit_all_merge() {
         ],
     );
     let saved = format!("save-ref: .git/refs/merged/{}/heads/main", forks[1]);
-    for note in ["lines: notes", "keep-target: .git/refs/heads/main", "keep-target: app", &saved] {
+    for note in ["lines: notes", "keep-target: .git/refs/heads/main", "exclude: app", &saved] {
         assert!(notes.lines().any(|line| line == note), "{note} is not in\n{notes}");
     }
     assert_eq!(cluster.edit(&parent, MAKE), "3 1 2");
@@ -27,9 +27,34 @@ fn forks_that_build_and_commit_all_merge() {
         cluster.edit(&parent, "git log -1 --format=%s; git status --short; grep ! notes"),
         "one\n M b.c\n M notes\n M value.h\n?? new\n2!\n19!"
     );
-    let record = format!("git merge -s ours --no-commit merged/{}/heads/main", forks[1]);
-    cluster.edit(&parent, &format!("{record}; git commit -am winners"));
-    assert_eq!(cluster.edit(&parent, "git log --format=%s | sort"), "first\none\ntwo\nwinners");
+    cluster.edit(&parent, &recipe(&forks[1]));
+    assert_eq!(
+        cluster.edit(&parent, "git log --format=%s | LC_ALL=C sort"),
+        "Merge the winner\nfirst\none\ntwo"
+    );
+}
+
+/// The commands that the manual gives for recording a merge in git.
+fn recipe(source: &str) -> String {
+    let manual = include_str!("../../../../docs/merging.md");
+    let start = manual.find("$ winner=").unwrap();
+    let lines = manual[start..].lines().map_while(|line| line.strip_prefix("$ "));
+    Vec::from_iter(lines).join("\n").replace("s-0-1-2", source)
+}
+
+#[test]
+fn the_recipe_records_what_the_source_began_and_ceased_to_track() {
+    let cluster = Cluster::start();
+    let parent =
+        cluster.session(&format!("{C_PROJECT}; touch old.o; git add -f old.o; git commit -qm old"));
+    let source =
+        "touch 'new one.o'; git add -f 'new one.o'; git rm -q --cached old.o; git commit -qm s";
+    let (forks, _) = work_on_code(&cluster, &parent, &["git commit --allow-empty -qm t", source]);
+    cluster.edit(&parent, &recipe(&forks[1]));
+    assert_eq!(
+        cluster.edit(&parent, "git status -s; git diff --no-renames --name-status @^"),
+        "A\tnew one.o\nD\told.o"
+    );
 }
 
 #[test]

@@ -1,23 +1,63 @@
 //! Merges a repository's settings by name. Git adds each at the end of its section, and each section
 //! at the end of the file, so two sides' new settings would nearly always conflict as lines.
+//!
+//! An include overrides what comes before it and yields to what comes after. So no setting may move
+//! past one, and each stretch between two includes merges by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::lines;
+use forklog_git::{Config, Setting};
+
 use super::repository::Texts;
+use crate::merge_lines;
 
 pub const FILE: &[u8] = b"config";
+/// Parsing can take fifty times the size of the file.
+pub const BYTES_MAX: u64 = 256 << 10;
 
-/// A section's header, and a setting's name in lower case. A comment is its own name.
-type Name<'a> = (&'a [u8], Vec<u8>);
-
-/// `None` if both sides changed one setting, or if a file is not as git writes it.
+/// `None` if both sides changed one setting, or if git could not read a file.
 pub fn merge(texts: &Texts) -> Option<Vec<u8>> {
-    let (source, target) = (settings(&texts.source)?, settings(&texts.target)?);
-    let (theirs, ours) = (by_name(&source), by_name(&target));
-    let ancestors: Vec<_> = texts.ancestors.iter().map(|it| settings(it)).collect::<Option<_>>()?;
-    let ancestors = Vec::from_iter(ancestors.iter().map(|it| by_name(it)));
+    let all = [&texts.source, &texts.target].into_iter().chain(&texts.ancestors);
+    let configs: Vec<Config> = all.map(|text| parse(text)).collect::<Option<_>>()?;
+    let versions = Vec::from_iter(configs.iter().map(Config::settings));
+    // Two values for one name conflict in whichever stretches they are.
+    merge_stretch(&versions)?;
+    let includes = |settings: &[Setting]| {
+        Vec::from_iter(
+            settings
+                .iter()
+                .filter(|it| is_include(it))
+                .map(|it| (it.key.clone(), it.value.clone())),
+        )
+    };
+    if versions.iter().any(|it| includes(it) != includes(versions[0])) {
+        // The stretches do not line up, but a merge of lines keeps the order of both sides.
+        let [ancestor] = &texts.ancestors[..] else { return None };
+        return merge_lines(ancestor, &texts.source, &texts.target)
+            .filter(|it| parse(it).is_some());
+    }
 
+    let mut stretches = Vec::from_iter(versions.iter().map(|it| it.split(is_include)));
+    let (mut merged, mut includes) = (Vec::new(), versions[1].iter().filter(|it| is_include(it)));
+    while let Some(stretch) = stretches.iter_mut().map(Iterator::next).collect::<Option<Vec<_>>>() {
+        merged.extend(merge_stretch(&stretch)?);
+        merged.extend(includes.next());
+    }
+    let (mut text, mut header) = (Vec::new(), &b""[..]);
+    for setting in merged {
+        if setting.header != header {
+            header = &setting.header;
+            text.extend([header, b"\n"].concat());
+        }
+        text.extend([&setting.text[..], b"\n"].concat());
+    }
+    Some(text)
+}
+
+/// `versions` are the source's, the target's, and then those of the ancestors.
+fn merge_stretch<'a>(versions: &[&'a [Setting]]) -> Option<Vec<&'a Setting>> {
+    let values = Vec::from_iter(versions.iter().map(|it| by_name(it)));
+    let [theirs, ours, ancestors @ ..] = &values[..] else { return None };
     let mut taken = BTreeSet::new();
     for name in theirs.keys().chain(ours.keys()).filter(|it| theirs.get(*it) != ours.get(*it)) {
         if ancestors.iter().all(|old| old.get(name) == ours.get(name)) {
@@ -26,53 +66,38 @@ pub fn merge(texts: &Texts) -> Option<Vec<u8>> {
             return None;
         }
     }
-    let kept = target.iter().filter(|(name, _)| !taken.contains(name));
-    let (mut merged, mut section) = (Vec::new(), &b""[..]);
-    for (name, line) in kept.chain(source.iter().filter(|(name, _)| taken.contains(name))) {
-        if name.0 != section {
-            section = name.0;
-            merged.extend([section, b"\n"].concat());
-        }
-        merged.extend([line, &b"\n"[..]].concat());
-    }
-    Some(merged)
-}
-
-fn settings(text: &[u8]) -> Option<Vec<(Name<'_>, &[u8])>> {
-    let (mut section, mut settings) = (&b""[..], Vec::new());
-    for line in lines(text) {
-        match line.trim_ascii() {
-            [] => {}
-            header @ [b'[', .., b']'] => section = header,
-            [b'[', ..] | [.., b'\\'] => return None,
-            setting => {
-                let name = setting.split(|&byte| byte == b'=').next()?.trim_ascii();
-                settings.push(((section, name.to_ascii_lowercase()), line));
-            }
-        }
-    }
-    Some(settings)
+    let is_taken = |it: &&Setting| taken.contains(name_of(it));
+    let kept = versions[1].iter().filter(|it| !is_taken(it));
+    Some(kept.chain(versions[0].iter().filter(is_taken)).collect())
 }
 
 /// A setting may have several values, which merge as one.
-fn by_name<'a>(settings: &'a [(Name<'a>, &'a [u8])]) -> BTreeMap<&'a Name<'a>, Vec<&'a [u8]>> {
+fn by_name(settings: &[Setting]) -> BTreeMap<&[u8], Vec<&Option<Vec<u8>>>> {
     let mut values = BTreeMap::<_, Vec<_>>::new();
-    settings
-        .iter()
-        .for_each(|(name, line)| values.entry(name).or_default().push(line.trim_ascii()));
+    for setting in settings {
+        values.entry(name_of(setting)).or_default().push(&setting.value);
+    }
     values
+}
+
+/// A comment is its own name.
+fn name_of(setting: &Setting) -> &[u8] {
+    if setting.key.is_empty() { &setting.text } else { &setting.key }
+}
+
+fn is_include(Setting { key, .. }: &Setting) -> bool {
+    key == b"include.path" || key.starts_with(b"includeif.") && key.ends_with(b".path")
+}
+
+fn parse(text: &[u8]) -> Option<Config> {
+    Config::parse(Some(text).filter(|it| (it.len() as u64) < BYTES_MAX)?)
 }
 
 /// Whether the settings can keep git from merging a file as text although no attribute in the
 /// repository says so.
 pub fn may_forbid_text_merges(text: &[u8]) -> bool {
-    let forbids = |((section, name), line): &(Name, &[u8])| match (
-        &section.to_ascii_lowercase()[..],
-        &name[..],
-    ) {
-        (b"[core]", b"attributesfile") => true,
-        (b"[merge]", b"default") => !line.trim_ascii().ends_with(b" text"),
-        _ => false,
-    };
-    settings(text).is_some_and(|settings| settings.iter().any(forbids))
+    parse(text).is_none_or(|config| {
+        config.get("core.attributesfile").is_some()
+            || config.string("merge.default").is_some_and(|driver| driver != b"text")
+    })
 }

@@ -1,36 +1,58 @@
-//! Git's index, read from a stored tree.
+//! Git's index, read from a stored tree, compared and merged.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use forklog_core::{Result, compute};
-use gix_index::entry::{Flags, Stat};
-use gix_index::hash::Kind as HashKind;
-use gix_index::{Entry, State, decode, write};
+use forklog_git::Hash;
+use forklog_git::index::{self as stored, Entry, EntryList, Flags};
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 
 use super::layout::INDEX;
 use crate::file::File;
 use crate::files::Files;
-use crate::path::join;
+use crate::path::{join, parents};
 
 /// Bounds the file, and its paths once they are expanded. It holds some 600,000 entries.
 const INDEX_BYTES_MAX: usize = 64 << 20;
-/// The file, the part that is parsed, and the entries.
+/// The file, and the entries that are copied from it and then sorted.
 const INDEX_COPIES: u64 = 4;
-/// A server keeps this much of parsed indexes besides its budget: some eight of Linux's.
+/// A server keeps this much of parsed indexes besides its budget: some seven of Linux's.
 const CACHE_BYTES: u64 = 96 << 20;
 
-#[derive(Clone)]
-pub struct Index(Arc<State>);
+const RESOLVE_UNDO: [u8; 4] = *b"REUC";
+const SPARSE: [u8; 4] = *b"sdir";
+/// The extensions that git can make again from the entries and the files.
+const CACHES: [&[u8; 4]; 5] = [b"TREE", b"UNTR", b"FSMN", b"EOIE", b"IEOT"];
 
-/// An index that holds what both sides staged or committed.
+#[derive(Clone)]
+pub struct Index(Arc<Parsed>);
+
+struct Parsed {
+    entries: EntryList,
+    resolve_undo: Vec<u8>,
+    /// Whether an entry may stand for a whole directory that is not checked out.
+    is_sparse: bool,
+    /// Whether the file says nothing more than the fields above, apart from caches.
+    is_understood: bool,
+    /// The file, if it holds only the changes to a shared index.
+    split: Option<stored::Index>,
+}
+
+/// An index that holds what both sides did.
 pub enum Merged {
     Own,
     Other,
     Both(Bytes),
+}
+
+/// How the changes of the side that does not lead reach the result.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Arrival {
+    Staged,
+    Unstaged,
 }
 
 /// Sessions of one base mostly share one index, and parsing Linux's takes longer than a merge.
@@ -49,9 +71,11 @@ struct ByBytes;
 
 impl Weighter<Vec<u8>, Option<Index>> for ByBytes {
     fn weight(&self, key: &Vec<u8>, index: &Option<Index>) -> u64 {
-        let state =
-            index.as_ref().map_or(0, |it| size_of_val(it.0.entries()) + it.0.path_backing().len());
-        (key.len() + state + size_of::<State>()) as u64
+        let held = index.as_ref().map_or(0, |Index(it)| {
+            let split = it.split.as_ref().map_or(0, |file| file.bytes().len());
+            it.entries.memory_bytes() + it.resolve_undo.len() + split
+        });
+        (key.len() + held + size_of::<Parsed>()) as u64
     }
 }
 
@@ -60,124 +84,181 @@ impl Index {
     /// one that is damaged or too large is `None`.
     pub async fn read(files: &Files, dir: &[u8]) -> Result<Option<Self>> {
         let Some(file) = files.at(&join(dir, INDEX)).await? else {
-            return Ok(Some(Self(State::new(HashKind::Sha1).into())));
+            return Ok(Some(Self::of(EntryList::new(Hash::Sha1, []), None)));
         };
         let Some(own) = Self::parse(files, &file).await? else { return Ok(None) };
-        let shared = own.0.link().map(|link| link.shared_index_checksum);
-        let Some(shared) = shared.filter(|hash| !hash.is_null()) else { return Ok(Some(own)) };
-        let name = format!("sharedindex.{shared}");
+        let Some(split) = own.0.split.clone() else { return Ok(Some(own)) };
+        let name = split.shared_name().unwrap_or_default();
         let Some(shared) = files.at(&join(dir, name.as_bytes())).await? else { return Ok(None) };
-        let key = contents_key(&[&file, &shared]);
-        if let Some(known) = PARSED.get(&key) {
-            return Ok(known);
-        }
-        files.job().charge(2 * shared.inode.size.min(INDEX_BYTES_MAX as u64)).await?;
-        let Some(shared) = Self::parse(files, &shared).await? else { return Ok(None) };
-        let joined =
-            compute(move || Some(Self(unsplit(&own.0, State::clone(&shared.0))?.into()))).await;
-        PARSED.insert(key, joined.clone());
-        Ok(joined)
+        let unsplit = move |shared| Some(Self::of(EntryList::of_split(&split, &shared)?, None));
+        Self::cached(files, contents_key(&[&file, &shared]), &shared, unsplit).await
     }
 
-    async fn parse(files: &Files, file: &File) -> Result<Option<Self>> {
+    /// Reads one file, which for a split index is only a part.
+    pub async fn parse(files: &Files, file: &File) -> Result<Option<Self>> {
+        let build = |file| Some(Self::of(EntryList::of(&file), Some(file)));
+        Self::cached(files, contents_key(&[file]), file, build).await
+    }
+
+    async fn cached(
+        files: &Files,
+        key: Vec<u8>,
+        file: &File,
+        build: impl FnOnce(stored::Index) -> Option<Self> + Send + 'static,
+    ) -> Result<Option<Self>> {
         if !file.is_regular() || file.inode.size > INDEX_BYTES_MAX as u64 {
             return Ok(None);
-        }
-        let key = contents_key(&[file]);
-        if let Some(known) = PARSED.get(&key) {
+        } else if let Some(known) = PARSED.get(&key) {
             return Ok(known);
         }
         // The charge comes first, since others wait for whichever merge parses the file.
         let bytes = INDEX_COPIES * file.inode.size;
         files.job().charge(bytes).await?;
-        let index = PARSED.get_or_insert_async(&key, read_state(files, file)).await;
+        let read = async {
+            let bytes = file.read(files.chunks(), file.inode.size).await?;
+            Ok(compute(move || build(stored::Index::parse(bytes, INDEX_BYTES_MAX)?)).await)
+        };
+        let index = PARSED.get_or_insert_async(&key, read).await;
         files.job().refund(bytes - file.inode.size);
         index
     }
 
+    fn of(entries: EntryList, file: Option<stored::Index>) -> Self {
+        let extension = |name| file.as_ref()?.extension(name);
+        let is_known = |name| CACHES.contains(&&name) || [RESOLVE_UNDO, SPARSE].contains(&name);
+        Self(Arc::new(Parsed {
+            entries,
+            resolve_undo: extension(&RESOLVE_UNDO).map_or(Vec::new(), |it| it.data.to_vec()),
+            is_sparse: extension(&SPARSE).is_some(),
+            is_understood: file
+                .as_ref()
+                .is_some_and(|it| it.extensions().all(|it| is_known(it.name))),
+            split: file.filter(|it| it.shared_name().is_some()),
+        }))
+    }
+
+    /// Whether they are known to differ only in stat data and other caches.
+    pub fn means_same(&self, other: &Self) -> bool {
+        let (left, right) = (&self.0, &other.0);
+        left.is_understood
+            && right.is_understood
+            && left.resolve_undo == right.resolve_undo
+            && self.paths_that_differ_in(other).next().is_none()
+    }
+
     /// Whether it has this path, or for a directory any path below it.
     pub fn tracks(&self, path: &[u8], is_dir: bool) -> bool {
-        self.0.entry_range(path.into()).is_some()
-            || is_dir && self.0.prefixed_entries(join(path, b"")[..].into()).is_some()
+        let entries = &self.0.entries;
+        entries.at(path).next().is_some()
+            || is_dir && entries.starting_with(&join(path, b"")).next().is_some()
+            || self.0.is_sparse && parents(path).any(|it| entries.at(&join(it, b"")).count() > 0)
     }
 
     pub fn assumes_unchanged(&self, path: &[u8]) -> bool {
-        self.entries(path)
-            .iter()
-            .any(|it| it.flags.intersects(Flags::ASSUME_VALID | Flags::SKIP_WORKTREE))
+        self.has_flag(path, Flags::ASSUME_VALID | Flags::SKIP_WORKTREE)
     }
 
-    /// Takes each entry that only `other` changed. Where both changed one, this one's stands, and
-    /// the merged file shows as not staged. It is `None` if the entries cannot be put together.
-    pub fn merge(self, other: &Self, ancestors: &[Self]) -> Option<Merged> {
-        let differing = self.paths_that_differ_in(other);
-        let is_taken = |path: &&Vec<u8>| ancestors.iter().all(|old| old.agrees_on(&self, path));
-        let taken = BTreeSet::from_iter(differing.iter().filter(is_taken).map(|it| &it[..]));
-        if taken.is_empty() {
-            return Some(Merged::Own);
-        } else if taken.len() == differing.len() {
-            return Some(Merged::Other);
-        }
-        let hash = self.0.object_hash();
-        if self.0.is_sparse() || other.0.is_sparse() || other.0.object_hash() != hash {
-            return None;
-        }
-        let mut state = Arc::unwrap_or_clone(self.0);
-        state.remove_entries(|_, path, _| taken.contains(&**path));
-        let fits = |path: &&[u8]| state.file_directory_conflict((*path).into()).is_none();
-        for path in Vec::from_iter(taken.into_iter().filter(fits)) {
-            for it in other.entries(path) {
-                // With no stat data, git compares the file's contents.
-                state.dangerously_push_entry(
-                    Stat::default(),
-                    it.id,
-                    it.flags,
-                    it.mode,
-                    path.into(),
-                );
+    /// Keeps this index's entries, but for those that only `other` changed if they arrive staged.
+    /// Whether a sparse checkout hides a path merges by itself, as the file's presence does.
+    ///
+    /// It is `None` if the entries cannot be put together, or if a change to a hidden path would be
+    /// lost, since no file carries it.
+    pub fn merge(&self, other: &Self, ancestors: &[Self], arrival: Arrival) -> Option<Merged> {
+        let differing = BTreeSet::from_iter(self.paths_that_differ_in(other));
+        let (mut replaced, mut new, mut is_as_other) = (BTreeSet::new(), Vec::new(), true);
+        for &path in &differing {
+            let has_changed = |side| ancestors.iter().any(|old| !old.agrees_on(side, path));
+            let is_taken = arrival == Arrival::Staged && !has_changed(self);
+            let (winner, loser) = if is_taken { (other, self) } else { (self, other) };
+            let is_hidden = match (winner.has(path), loser.has(path)) {
+                (true, true) if ancestors.iter().all(|it| it.hides(path) == winner.hides(path)) => {
+                    loser.hides(path)
+                }
+                _ => winner.hides(path),
+            };
+            let is_dropped = has_changed(loser) && (loser.hides(path) || winner.hides(path));
+            let is_stale = winner.hides(path) && !is_hidden;
+            if !self.agrees_on(other, path) && (is_dropped || is_stale) {
+                return None;
+            }
+            let ends_as =
+                |side: &Self| side.agrees_on(winner, path) && side.hides(path) == is_hidden;
+            is_as_other &= ends_as(other);
+            if !ends_as(self) {
+                replaced.insert(path);
+                new.extend(winner.0.entries.at(path).map(|it| Entry {
+                    stat: it.stat.cleared(),
+                    flags: it.flags.with_skip_worktree(is_hidden),
+                    ..it
+                }));
             }
         }
-        state.sort_entries();
-        let options = write::Options { extensions: write::Extensions::None, skip_hash: false };
-        let mut bytes = Vec::new();
-        gix_index::File::from_state(state, "").write_to(&mut bytes, options).ok()?;
-        Some(Merged::Both(bytes.into()))
-    }
-
-    /// A path has several entries while git's own merge of it is unresolved.
-    fn entries(&self, path: &[u8]) -> &[Entry] {
-        &self.0.entries()[self.0.entry_range(path.into()).unwrap_or_default()]
-    }
-
-    fn agrees_on(&self, other: &Self, path: &[u8]) -> bool {
-        self.entries(path).iter().map(staged).eq(other.entries(path).iter().map(staged))
-    }
-
-    fn paths_that_differ_in(&self, other: &Self) -> BTreeSet<Vec<u8>> {
-        let [mut left, mut right] = [&self.0, &other.0]
-            .map(|state| state.entries().iter().map(|it| (it.path(state), staged(it))).peekable());
-        let mut paths = BTreeSet::new();
-        loop {
-            let next = match (left.peek(), right.peek()) {
-                (Some(a), Some(b)) if a == b => {
-                    _ = (left.next(), right.next());
-                    continue;
-                }
-                (Some(a), Some(b)) if a.0 > b.0 => right.next(),
-                (Some(_), _) => left.next(),
-                (None, Some(_)) => right.next(),
-                (None, None) => return paths,
-            };
-            paths.extend(next.map(|(path, _)| path.to_vec()));
+        if replaced.is_empty() {
+            Some(Merged::Own)
+        } else if is_as_other && arrival == Arrival::Staged {
+            Some(Merged::Other)
+        } else if self.0.is_sparse || other.0.is_sparse {
+            None
+        } else {
+            self.replace(&replaced, new).map(Merged::Both)
         }
     }
-}
 
-/// All that an entry says, less its stat data.
-fn staged(entry: &Entry) -> impl PartialEq + use<> {
-    let meant =
-        Flags::STAGE_MASK | Flags::ASSUME_VALID | Flags::INTENT_TO_ADD | Flags::SKIP_WORKTREE;
-    (entry.id, entry.mode, entry.flags & meant)
+    /// The file that has `new` in place of the entries at `paths`.
+    fn replace(&self, paths: &BTreeSet<&[u8]>, mut new: Vec<Entry>) -> Option<Bytes> {
+        let Parsed { entries, resolve_undo, .. } = &*self.0;
+        if new.iter().any(|it| it.id.len() != entries.hash().id_len()) {
+            return None;
+        }
+        // Git refuses an index in which one name is both a file and a directory.
+        let stays = |it: &Entry| !paths.contains(it.path);
+        new.retain(|new| {
+            !entries.starting_with(&join(new.path, b"")).any(|it| stays(&it))
+                && !parents(new.path).any(|dir| entries.at(dir).any(|it| stays(&it)))
+        });
+        let merged = EntryList::new(entries.hash(), entries.iter().filter(stays).chain(new));
+        Some(merged.write((!resolve_undo.is_empty()).then_some((RESOLVE_UNDO, &resolve_undo[..]))))
+    }
+
+    fn has(&self, path: &[u8]) -> bool {
+        self.0.entries.at(path).next().is_some()
+    }
+
+    fn hides(&self, path: &[u8]) -> bool {
+        self.has_flag(path, Flags::SKIP_WORKTREE)
+    }
+
+    fn has_flag(&self, path: &[u8], flags: Flags) -> bool {
+        self.0.entries.at(path).any(|it| it.flags.intersects(flags))
+    }
+
+    /// Whether both stage the same at this path, hidden or not.
+    fn agrees_on(&self, other: &Self, path: &[u8]) -> bool {
+        let [left, right] = [self, other].map(|index| {
+            index
+                .0
+                .entries
+                .at(path)
+                .map(|it| (it.id, it.stat.mode, it.flags.with_skip_worktree(false)))
+        });
+        left.eq(right)
+    }
+
+    /// It gives them in order, and may give one twice.
+    fn paths_that_differ_in<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a [u8]> {
+        let [mut left, mut right] = [self, other].map(|it| it.0.entries.iter().peekable());
+        std::iter::from_fn(move || {
+            while left.peek().zip(right.peek()).is_some_and(|(a, b)| a.stages_same(b)) {
+                _ = (left.next(), right.next());
+            }
+            let next = match (left.peek(), right.peek()) {
+                (Some(a), Some(b)) if a.path > b.path => right.next(),
+                (Some(_), _) => left.next(),
+                (None, _) => right.next(),
+            };
+            next.map(|entry| entry.path)
+        })
+    }
 }
 
 /// Names the bytes of some files without reading them.
@@ -192,46 +273,4 @@ fn contents_key(files: &[&File]) -> Vec<u8> {
         }
     }
     key
-}
-
-async fn read_state(files: &Files, file: &File) -> Result<Option<Index>> {
-    let bytes = file.read(files.chunks(), file.inode.size).await?;
-    // An index does not name its hash, but its entries line up under only one length.
-    let parse = move |hash| {
-        let options = decode::Options { thread_limit: Some(1), ..decode::Options::default() };
-        let time = State::new(hash).timestamp();
-        let (state, _) =
-            State::from_bytes(&without_caches(&bytes, hash)?, time, hash, options).ok()?;
-        Some(Index(state.into()))
-    };
-    Ok(compute(move || [HashKind::Sha1, HashKind::Sha256].into_iter().find_map(parse)).await)
-}
-
-/// Leaves out the optional extensions, and checks the size of the paths. An agent wrote the file,
-/// and the library would recurse as deep as its caches nest and expand its paths without bound.
-fn without_caches(bytes: &Bytes, hash: HashKind) -> Option<Bytes> {
-    let index = forklog_git::index::Index::parse(bytes.clone(), INDEX_BYTES_MAX)?;
-    let needed = index.extensions().filter(|it| !it.is_optional()).map(|it| (it.name, it.data));
-    (index.hash().id_len() == hash.len_in_bytes()).then(|| index.rewrite([], needed))
-}
-
-/// Applies a split index to its shared one. The library does that only for files on a disk.
-fn unsplit(split: &State, mut shared: State) -> Option<State> {
-    let mut own = split.entries().iter();
-    if let Some(bitmaps) = &split.link()?.bitmaps {
-        bitmaps.replace.for_each_set_bit(|at| {
-            let (old, new) = (shared.entries_mut().get_mut(at)?, own.next()?);
-            (old.stat, old.id, old.flags, old.mode) = (new.stat, new.id, new.flags, new.mode);
-            Some(())
-        })?;
-        bitmaps.delete.for_each_set_bit(|at| {
-            shared.entries_mut().get_mut(at).map(|entry| entry.flags.insert(Flags::REMOVE))
-        })?;
-    }
-    shared.remove_entries(|_, _, entry| entry.flags.contains(Flags::REMOVE));
-    for it in own {
-        shared.dangerously_push_entry(it.stat, it.id, it.flags, it.mode, it.path(split));
-    }
-    shared.sort_entries();
-    Some(shared)
 }

@@ -43,7 +43,12 @@ impl Part {
     pub fn of(name: &[u8]) -> Self {
         let names = Vec::from_iter(name.splitn(4, |&byte| byte == b'/'));
         match names[..] {
-            _ if name.ends_with(b".lock") => Self::Lock,
+            [b"refs" | b"logs" | b"objects" | b"reftable" | b"info" | b"lfs", ..]
+                if name.ends_with(b".lock") =>
+            {
+                Self::Lock
+            }
+            [top] if top.strip_suffix(b".lock").is_some_and(is_lockable) => Self::Lock,
             [b"gc.pid"] => Self::Lock,
 
             [b"objects", b"info", b"packs" | b"commit-graph"]
@@ -70,6 +75,14 @@ impl Part {
             _ => Self::Other,
         }
     }
+}
+
+/// Whether git locks such a file at the top of its directory. A project may keep its own files in a
+/// bare repository, and `Cargo.lock` is no lock.
+fn is_lockable(name: &[u8]) -> bool {
+    let starts = ["index", "next-index", "config", "shallow", "packed-refs", "gc."];
+    starts.iter().any(|start| name.starts_with(start.as_bytes()))
+        || name.iter().all(|byte| matches!(byte, b'A'..=b'Z' | b'_'))
 }
 
 /// The checkout that a file of a git directory is in, and its name there. The main one is empty.

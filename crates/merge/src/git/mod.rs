@@ -1,17 +1,20 @@
-//! All that a merge knows of git.
+//! All that a merge knows of git, behind [`Git`].
 //!
-//! [`Git`] answers the other passes' questions about a path, from the work trees of both sides, and
+//! It answers the other passes' questions about a path, from the work trees of both sides, and
 //! merges the insides of repositories for the preset. `layout` says what each file in a git
 //! directory is, and `repository` applies the rule for each kind. An agent controls all that is read
-//! here, so an answer may only make a merge keep more, refuse more, or date a file differently.
+//! here, so an answer may only make a merge keep more, refuse more, or date a file differently. The
+//! one exception is [`Git::ignored_group`], by which the preset leaves files behind.
 
 mod checkouts;
 mod config;
+mod hidden_edits;
 mod index;
 mod layout;
 mod ref_merge;
 mod refs;
 mod repository;
+mod same_index;
 mod shallow;
 mod stash;
 mod work_trees;
@@ -20,25 +23,36 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use forklog_core::{Result, SessionId};
+use forklog_git::GitDirNames;
+use forklog_tree::Ino;
 
 use self::layout::{HEAD, Part};
 use self::repository::Repository;
 pub use self::work_trees::{Status, WorkTrees};
-use crate::file::{Version, is_dir};
 use crate::files::Files;
-use crate::path::{Path, join, split};
+use crate::path::{Path, join, parents, relative, split};
 use crate::row::{Rows, Side};
 use crate::table::Table;
-use crate::verdict::Sides;
 use crate::{Ancestry, in_batches};
 
 pub struct Git {
     source: WorkTrees,
     target: WorkTrees,
-    /// The git directories in which the source changed something, each before those inside it.
-    dirs: Vec<Path>,
+    /// The git directories in which the source changed something, those of linked work trees too.
+    dirs: BTreeSet<Path>,
     /// Those of them that lie in no other, each with a slash at its end.
     outermost: BTreeSet<Path>,
+    /// Those of them that have objects and refs, each before those inside it.
+    repositories: Vec<Path>,
+}
+
+/// Ignored files that come from one side together.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum IgnoredGroup {
+    /// All in this outermost ignored directory.
+    Directory(Path),
+    /// All in the work tree with this top that lie in no ignored directory.
+    Scattered(Path),
 }
 
 impl Git {
@@ -48,52 +62,67 @@ impl Git {
         let mut git = Self {
             source: WorkTrees::of(source.clone()),
             target: WorkTrees::of(target.clone()),
-            dirs: Vec::new(),
+            dirs: BTreeSet::new(),
             outermost: BTreeSet::new(),
+            repositories: Vec::new(),
         };
-        let dirs = Vec::from_iter(table.rows.iter().filter(|(_, row)| is_dir(&row.source)));
-        let found = in_batches(&dirs, |it| git.is_git_dir(source, it.0, &it.1.source)).await?;
-        for ((path, _), _) in dirs.iter().zip(found).filter(|(_, is_found)| *is_found) {
-            if !git.is_internal(path) {
+        let dirs = table.rows.iter().filter_map(|(path, row)| {
+            Some((path, row.source.as_ref().filter(|it| it.is_dir())?.ino))
+        });
+        let dirs = Vec::from_iter(dirs);
+        let names = in_batches(&dirs, |(_, ino)| git_dir_names(source, *ino)).await?;
+        for ((path, _), names) in dirs.iter().zip(names).filter(|(_, names)| names.is_git_dir()) {
+            // One that another repository tracks is test data, and merges as any files do.
+            if git.status(&join(path, HEAD), false).await? == Status::Tracked {
+                continue;
+            }
+            if git.dir_above(path).is_none() {
                 git.outermost.insert(join(path, b""));
             }
-            git.dirs.push((*path).clone());
+            git.dirs.insert((*path).clone());
+            git.repositories.extend(names.is_repository().then(|| (*path).clone()));
         }
         Ok(git)
     }
 
-    /// The strongest claim that either side has on it.
+    /// A path is tracked if either index has it, and ignored only if both sides' rules say so.
     pub async fn status(&self, path: &[u8], is_dir: bool) -> Result<Status> {
-        if self.is_internal(path) {
+        if self.internal_name(path).await?.is_some() {
             return Ok(Status::Internal);
         }
-        Ok(match self.target.status(path, is_dir).await? {
-            status @ (Status::Internal | Status::Tracked) => status,
-            status => status.min(self.source.status(path, is_dir).await?),
+        let in_target = self.target.status(path, is_dir).await?;
+        if in_target <= Status::Tracked {
+            return Ok(in_target);
+        }
+        Ok(match self.source.status(path, is_dir).await? {
+            status if status == in_target || status <= Status::Tracked => status,
+            _ => Status::Untracked,
         })
+    }
+
+    /// It is `None` unless the path is ignored.
+    pub async fn ignored_group(&self, path: &[u8], is_dir: bool) -> Result<Option<IgnoredGroup>> {
+        if self.status(path, is_dir).await? != Status::Ignored {
+            return Ok(None);
+        }
+        // What lies in an ignored directory is ignored, so both sides ignore the deeper of the two.
+        let in_source = self.source.outermost_ignored(path, is_dir).await?;
+        Ok(Some(match in_source.zip(self.target.outermost_ignored(path, is_dir).await?) {
+            Some((one, other)) => IgnoredGroup::Directory(one.max(other).to_vec()),
+            None => IgnoredGroup::Scattered(self.top(path).await?.unwrap_or_default()),
+        }))
     }
 
     /// Whether git itself would merge it line by line, or it is a file that people edit by hand.
     pub async fn merges_as_text(&self, path: &[u8]) -> Result<bool> {
-        if self.is_internal(path) {
+        if self.internal_name(path).await?.is_some() {
             return Ok(layout::is_edited_by_hand(path));
         }
         Ok(self.source.merges_as_text(path).await? && self.target.merges_as_text(path).await?)
     }
 
-    /// The top of the source's work tree that holds `path`, or else the root, and whether that
-    /// directory has a `.gitignore`.
-    pub async fn project_of(&self, path: &[u8]) -> Result<(Path, bool)> {
-        self.source.project_of(path).await
-    }
-
     pub fn is_index(&self, path: &[u8]) -> bool {
-        split(path).is_some_and(|(_, name)| name == layout::INDEX) && self.is_internal(path)
-    }
-
-    /// Whether it says that a command of git's is running.
-    fn is_lock(&self, path: &[u8]) -> bool {
-        self.is_internal(path) && split(path).is_some_and(|(_, it)| Part::of(it) == Part::Lock)
+        split(path).is_some_and(|(dir, name)| name == layout::INDEX && self.dirs.contains(dir))
     }
 
     /// Decides the rows inside each repository that both sides have. It returns the paths that must
@@ -104,85 +133,56 @@ impl Git {
         source: SessionId,
     ) -> Result<Vec<Path>> {
         let mut conflicts = Vec::new();
-        for dir in &self.dirs {
+        for dir in &self.repositories {
             if !table.rows[dir].is_excluded {
-                conflicts.extend(Repository::merge(table, dir, source).await?);
+                let work_trees = self.work_trees_within(&table.rows, dir).await?;
+                conflicts.extend(Repository::merge(table, dir, work_trees, source).await?);
             }
         }
         Ok(conflicts)
     }
 
-    /// The files that one side edited, and that the other has since told git not to look at. Git
-    /// would call them clean, so they must end as conflicts unless a glob lets a side win.
-    pub async fn hidden_edits(&self, table: &mut Table<'_, impl Ancestry>) -> Result<Vec<Path>> {
-        let changed =
-            table.rows.iter().filter(|(_, row)| row.changes_target() && row.target.is_some());
-        let mut edits = Vec::from_iter(changed.map(|(path, _)| (path.clone(), Side::Source)));
-        if edits.iter().any(|(path, _)| self.is_index(path)) {
-            let changes = table.target_changes().await?;
-            edits.extend(changes.iter().map(|path| (path.clone(), Side::Target)));
-        }
-        edits.retain(|(path, _)| {
-            !self.is_internal(path) && table.policy.winner(path, false).is_none()
-        });
-        let ancestors = Vec::from_iter(table.usual_ancestors().iter().cloned().map(WorkTrees::of));
-        let sides = &table.sides;
-        let found = in_batches(&edits, |it| self.is_hidden(&it.0, it.1, &ancestors, sides)).await?;
-        let hidden =
-            Vec::from_iter(edits.into_iter().zip(found).filter(|it| it.1).map(|it| it.0.0));
-        table.add(hidden.iter().cloned().collect()).await?;
-        Ok(hidden)
-    }
-
-    async fn is_hidden(
-        &self,
-        path: &[u8],
-        editor: Side,
-        ancestors: &[WorkTrees],
-        sides: &Sides,
-    ) -> Result<bool> {
-        let (own, other) = match editor {
-            Side::Source => (&self.source, &self.target),
-            Side::Target => (&self.target, &self.source),
-        };
-        if !other.is_assumed_unchanged(path).await? || own.is_assumed_unchanged(path).await? {
-            return Ok(false);
-        }
-        for ancestor in ancestors {
-            if !ancestor.is_assumed_unchanged(path).await? {
-                // A sparse checkout marks the files that it removes, which is no edit of them.
-                let (source, target) = sides.versions(path).await?;
-                return Ok(source.is_some()
-                    && target.is_some()
-                    && !sides.same(&source, &target).await?);
-            }
-        }
-        Ok(false)
-    }
-
     /// A lock belongs to a process of the source, and would stop every command in the target.
-    pub fn leave_locks(&self, rows: &mut Rows) {
-        for (_, row) in rows.iter_mut().filter(|(path, row)| self.is_lock(path) && !row.is_excluded)
-        {
-            row.overrule(Side::Target);
-        }
-    }
-
-    fn is_internal(&self, path: &[u8]) -> bool {
-        let mut before = self.outermost.range::<[u8], _>((Bound::Unbounded, Bound::Included(path)));
-        before.next_back().is_some_and(|dir| path.starts_with(dir))
-    }
-
-    /// One that another repository tracks is test data, and merges as any files do.
-    async fn is_git_dir(&self, files: &Files, path: &[u8], dir: &Version) -> Result<bool> {
-        let Some(dir) = dir else { return Ok(false) };
-        for name in [HEAD, b"objects", b"refs"] {
-            if files.lookup(dir.ino, name).await?.is_none() {
-                return Ok(false);
+    pub async fn leave_locks(&self, rows: &mut Rows) -> Result<()> {
+        for (path, row) in rows.iter_mut().filter(|(_, row)| !row.is_excluded) {
+            if self.internal_name(path).await?.is_some_and(|name| Part::of(name) == Part::Lock) {
+                row.overrule(Side::Target);
             }
         }
-        Ok(self.status(&join(path, HEAD), false).await? != Status::Tracked)
+        Ok(())
     }
+
+    /// Its name within its git directory. A work tree that lies in one is no part of it.
+    async fn internal_name<'a>(&self, path: &'a [u8]) -> Result<Option<&'a [u8]>> {
+        let Some(dir) = self.dir_above(path) else { return Ok(None) };
+        let is_in_work_tree = self.top(path).await?.is_some_and(|top| top.len() > dir.len());
+        Ok((!is_in_work_tree).then(|| relative(dir, path)))
+    }
+
+    /// The tops of the work trees below `dir` that have rows.
+    async fn work_trees_within(&self, rows: &Rows, dir: &[u8]) -> Result<BTreeSet<Path>> {
+        let (prefix, mut tops) = (join(dir, b""), BTreeSet::new());
+        for (path, _) in rows.range(prefix.clone()..).take_while(|it| it.0.starts_with(&prefix)) {
+            tops.extend(self.top(path).await?.filter(|top| top.len() > dir.len()));
+        }
+        Ok(tops)
+    }
+
+    /// The top of the innermost work tree that holds `path` on either side.
+    async fn top(&self, path: &[u8]) -> Result<Option<Path>> {
+        Ok(self.source.top(path).await?.max(self.target.top(path).await?))
+    }
+
+    /// The innermost git directory above `path`.
+    fn dir_above<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
+        let mut before = self.outermost.range::<[u8], _>((Bound::Unbounded, Bound::Included(path)));
+        before.next_back().filter(|dir| path.starts_with(dir))?;
+        parents(path).find(|dir| self.dirs.contains(*dir))
+    }
+}
+
+async fn git_dir_names(files: &Files, dir: Ino) -> Result<GitDirNames> {
+    GitDirNames::look_up(|name| async move { Ok(files.lookup(dir, name).await?.is_some()) }).await
 }
 
 fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {

@@ -7,7 +7,7 @@ use forklog_core::Result;
 use forklog_tree::Kind;
 
 use super::layout::{HEAD, PACKED_REFS, Part, REFTABLE, UNFINISHED, WORKTREES};
-use super::lines;
+use super::{git_dir_names, lines};
 use crate::files::{Files, ITEM_BYTES};
 use crate::in_batches;
 use crate::path::{Path, below, check_count, join, parents, relative};
@@ -42,11 +42,14 @@ impl Refs {
     /// It has no checkout unless `dir` is a repository, and is `None` if the refs are too many.
     pub async fn read(files: &Files, dir: &[u8]) -> Result<Option<Self>> {
         let mut refs = Self::default();
-        let (head, loose) = (join(dir, HEAD), join(dir, b"refs"));
-        let (Some(_), Some(top)) = (files.resolve(&head).await?, files.resolve(&loose).await?)
+        let loose = join(dir, b"refs");
+        let (Some(own), Some(top)) = (files.resolve(dir).await?, files.resolve(&loose).await?)
         else {
             return Ok(Some(refs));
         };
+        if !git_dir_names(files, own.ino).await?.is_repository() {
+            return Ok(Some(refs));
+        }
         if let Some(file) = files.at(&join(dir, PACKED_REFS)).await? {
             if !file.is_regular() || file.inode.size > PACKED_BYTES_MAX {
                 return Ok(None);

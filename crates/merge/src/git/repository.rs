@@ -13,7 +13,7 @@ use forklog_protocol::api::Rule;
 use forklog_tree::{Inode, Kind};
 
 use super::checkouts::{Leaders, Versions};
-use super::index::{Index, Merged};
+use super::index::{Arrival, Index, Merged};
 use super::layout::{HEAD, INDEX, PACKED_REFS, Part, REFTABLE, locate};
 use super::refs::{Refs, is_hash};
 use super::{config, lines};
@@ -34,6 +34,8 @@ pub struct Repository<'t, 'a, A> {
     pub table: &'t mut Table<'a, A>,
     pub dir: &'t [u8],
     pub source_session: SessionId,
+    /// The tops of the work trees that lie inside it, whose files are not git's own.
+    work_trees: BTreeSet<Path>,
     ancestors: Arc<[Files]>,
     conflicts: Vec<Path>,
 }
@@ -50,10 +52,12 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
     pub async fn merge(
         table: &'t mut Table<'a, A>,
         dir: &'t [u8],
+        work_trees: BTreeSet<Path>,
         source_session: SessionId,
     ) -> Result<Vec<Path>> {
         let ancestors = table.rows[dir].ancestors.clone();
-        let mut repository = Self { table, dir, source_session, ancestors, conflicts: Vec::new() };
+        let mut repository =
+            Self { table, dir, source_session, work_trees, ancestors, conflicts: Vec::new() };
         match repository.read_refs().await? {
             Some(versions)
                 if Side::BOTH.iter().any(|it| versions.side(*it).checkouts.is_empty()) => {}
@@ -156,14 +160,13 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
             self.keep_shared_indexes(name).await?;
         }
         // Its commit reaches the files unstaged, since `git merge` refuses to start otherwise.
-        if versions.has_left_commit(leader.other(), name) {
-            let row = self.row(&join(name, INDEX)).await?;
-            if is_undecided(row) {
-                row.overrule(leader);
-            }
-            return Ok(());
-        }
-        self.merge_index(name, leader).await
+        let is_unstaged = versions.has_left_commit(leader.other(), name);
+        self.merge_index(
+            name,
+            leader,
+            if is_unstaged { Arrival::Unstaged } else { Arrival::Staged },
+        )
+        .await
     }
 
     /// A linked checkout has the shared parts of its split index to itself.
@@ -178,10 +181,17 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
         Ok(())
     }
 
-    async fn merge_index(&mut self, checkout: &[u8], leader: Side) -> Result<()> {
+    async fn merge_index(&mut self, checkout: &[u8], leader: Side, arrival: Arrival) -> Result<()> {
         let name = join(checkout, INDEX);
         let path = join(self.dir, &name);
-        if !self.table.rows.get(&path).is_some_and(Row::is_conflict) {
+        let is_open = match arrival {
+            Arrival::Staged => self.table.rows.get(&path).is_some_and(Row::is_conflict),
+            Arrival::Unstaged => {
+                let row = self.row(&name).await?;
+                is_undecided(row) && !row.ends_as(leader)
+            }
+        };
+        if !is_open {
             return Ok(());
         }
         let (sides, dir) = (&self.table.sides, parents(&path).next().unwrap_or_default());
@@ -198,7 +208,7 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
         let merge = move || {
             let mut indexes: Vec<Index> = indexes.into_iter().collect::<Option<_>>()?;
             let (own, other) = (indexes.pop()?, indexes.pop()?);
-            own.merge(&other, &indexes)
+            own.merge(&other, &indexes, arrival)
         };
         match compute(merge).await {
             Some(Merged::Own) => self.row(&name).await?.award(leader),
@@ -234,11 +244,13 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
         is_chosen: impl Fn(&[u8], &Row) -> bool,
     ) -> impl Iterator<Item = &mut Row> {
         let (dir, start) = (self.dir, join(self.dir, &join(checkout, b"")));
-        let inside = self.table.rows.range_mut(start.clone()..);
+        let (inside, work_trees) = (self.table.rows.range_mut(start.clone()..), &self.work_trees);
         inside.take_while(move |(path, _)| path.starts_with(&start)).filter_map(
             move |(path, row)| {
                 let (own, name) = locate(relative(dir, path));
-                (own == checkout && is_undecided(row) && is_chosen(name, row)).then_some(row)
+                let is_gits = || !parents(path).any(|dir| work_trees.contains(dir));
+                (own == checkout && is_undecided(row) && is_chosen(name, row) && is_gits())
+                    .then_some(row)
             },
         )
     }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use bytes::Buf;
 use forklog_core::Result;
 use forklog_tree::Ino;
-use gix_index::hash::ObjectId;
+use gix_hash::ObjectId;
 
 use super::lines;
 use super::repository::Repository;

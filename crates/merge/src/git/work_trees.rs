@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Reservation, Result};
+use forklog_git::{gitdir_target, without_line_end};
 use forklog_tree::{Ino, Kind, Tree};
 use futures::future::{try_join, try_join_all};
 use gix_attributes::StateRef;
@@ -20,8 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::index::Index;
-use super::layout::HEAD;
-use super::{config, lines};
+use super::{config, git_dir_names, lines};
 use crate::files::{Files, ITEM_BYTES};
 use crate::globs::Globs;
 use crate::path::{Path, join, parents, relative, split};
@@ -59,7 +59,8 @@ struct Dir {
     checkout: Option<Arc<Checkout>>,
     /// Those of the nearest directory, this one included, that has any or is such a top.
     rules: Arc<Rules>,
-    is_ignored: OnceCell<bool>,
+    /// The length of the outermost ignored directory on its path.
+    ignored_at: OnceCell<Option<usize>>,
 }
 
 /// The `.gitignore` and `.gitattributes` of one directory.
@@ -94,18 +95,19 @@ impl WorkTrees {
 
     /// The path need not exist.
     pub async fn status(&self, path: &[u8], is_dir: bool) -> Result<Status> {
-        if path.split(|&byte| byte == b'/').any(|name| name == b".git") {
-            return Ok(Status::Internal);
-        }
         let Some((dir, _)) = split(path) else { return Ok(Status::Outside) };
         let dir = self.dir(dir).await?;
+        let own = dir.checkout.as_ref().map_or(path, |checkout| relative(&checkout.top, path));
+        if own.split(|&byte| byte == b'/').any(|name| name == b".git") {
+            return Ok(Status::Internal);
+        }
         if let Some(checkout) = dir.checkout.as_deref() {
             let index = self.index(checkout).await?;
             if index.is_none_or(|index| index.tracks(relative(&checkout.top, path), is_dir)) {
                 return Ok(Status::Tracked);
             }
         }
-        Ok(if self.is_ignored(&dir).await? || self.matches(&dir, path, is_dir).await? {
+        Ok(if self.ignored_at(&dir).await?.is_some() || self.matches(&dir, path, is_dir).await? {
             Status::Ignored
         } else if dir.checkout.is_some() {
             Status::Untracked
@@ -120,10 +122,18 @@ impl WorkTrees {
         Ok(dir.checkout.as_ref().map(|checkout| checkout.top.clone()))
     }
 
-    pub(super) async fn project_of(&self, path: &[u8]) -> Result<(Path, bool)> {
-        let dir = self.dir(split(path).map_or(path, |(dir, _)| dir)).await?;
-        let top = dir.rules.upwards().last().expect("every directory has rules");
-        Ok((top.dir.to_vec(), top.ignore_files[1].is_some()))
+    /// The outermost directory of its work tree that a rule ignores, and that is or holds `path`.
+    pub(super) async fn outermost_ignored<'a>(
+        &self,
+        path: &'a [u8],
+        is_dir: bool,
+    ) -> Result<Option<&'a [u8]>> {
+        let Some((dir, _)) = split(path) else { return Ok(None) };
+        let dir = self.dir(dir).await?;
+        Ok(match self.ignored_at(&dir).await? {
+            Some(len) => Some(&path[..len]),
+            None => (is_dir && self.matches(&dir, path, true).await?).then_some(path),
+        })
     }
 
     /// Whether its attributes let git merge it as text: it is not marked `binary` or `-merge`, and
@@ -173,8 +183,10 @@ impl WorkTrees {
 
     async fn forbids_text_merges(&self, checkout: &Checkout) -> Result<bool> {
         let read = async {
-            let text =
-                self.files.read(&join(&checkout.common_dir, config::FILE), RULES_BYTES_MAX).await?;
+            let text = self
+                .files
+                .read(&join(&checkout.common_dir, config::FILE), config::BYTES_MAX)
+                .await?;
             Ok(config::may_forbid_text_merges(&text))
         };
         checkout.forbids_text_merges.get_or_try_init(|| read).await.copied()
@@ -229,7 +241,7 @@ impl WorkTrees {
         let path = Arc::from(path);
         let rules = self.find_rules(&path, ino, parent.as_deref(), checkout.as_deref()).await?;
         self.files.job().charge(4 * ITEM_BYTES + path.len() as u64).await?;
-        Ok(Dir { path, ino, parent, checkout, rules, is_ignored: OnceCell::new() })
+        Ok(Dir { path, ino, parent, checkout, rules, ignored_at: OnceCell::new() })
     }
 
     async fn find_rules(
@@ -268,7 +280,7 @@ impl WorkTrees {
     async fn read_checkout(&self, top: &[u8]) -> Result<Option<Checkout>> {
         let dot_git = join(top, b".git");
         let pointer = self.files.read(&dot_git, POINTER_BYTES_MAX).await?;
-        let pointer = pointer.strip_prefix(b"gitdir: ").unwrap_or(b".git");
+        let pointer = gitdir_target(&pointer).unwrap_or(b".git");
         let Some(git_dir) = self.follow(top, pointer).await? else { return Ok(None) };
         let common = self.files.read(&join(&git_dir, b"commondir"), POINTER_BYTES_MAX).await?;
         let common_dir = self.follow(&git_dir, &common).await?.unwrap_or_else(|| git_dir.clone());
@@ -280,7 +292,7 @@ impl WorkTrees {
     /// is not known, so an absolute path stands for the longest end of it that is one.
     async fn follow(&self, dir: &[u8], pointer: &[u8]) -> Result<Option<Path>> {
         let is_absolute = pointer.starts_with(b"/");
-        let whole = join(if is_absolute { b"" } else { dir }, pointer.trim_ascii_end());
+        let whole = join(if is_absolute { b"" } else { dir }, without_line_end(pointer));
         let mut names = Vec::new();
         for name in whole.split(|&byte| byte == b'/') {
             match name {
@@ -292,29 +304,33 @@ impl WorkTrees {
         }
         for skipped in 0..if is_absolute { names.len() } else { 1 } {
             let path = names[skipped..].join(&b'/');
-            if self.files.resolve(&join(&path, HEAD)).await?.is_some() {
+            if let Some(entry) = self.files.resolve(&path).await?
+                && git_dir_names(&self.files, entry.ino).await?.is_git_dir()
+            {
                 return Ok(Some(path));
             }
         }
         Ok(None)
     }
 
-    async fn is_ignored(&self, dir: &Dir) -> Result<bool> {
-        let unknown = Vec::from_iter(dir.upwards().take_while(|it| !it.is_ignored.initialized()));
+    async fn ignored_at(&self, dir: &Dir) -> Result<Option<usize>> {
+        let unknown = Vec::from_iter(dir.upwards().take_while(|it| !it.ignored_at.initialized()));
         // The rules on the way are read at once, and not one level after another.
         if !unknown.is_empty() {
             let unread = dir.rules.upwards().take_while(|it| !it.ignores.initialized());
             try_join_all(Vec::from_iter(unread.map(|it| self.ignores(it)))).await?;
         }
         for dir in unknown.into_iter().rev() {
-            let is_ignored = match dir.parent.as_deref() {
-                Some(parent) if parent.is_ignored.get() == Some(&true) => true,
-                Some(parent) => self.matches(parent, &dir.path, true).await?,
-                None => false,
+            let ignored_at = match dir.parent.as_deref() {
+                Some(parent) if let Some(&Some(len)) = parent.ignored_at.get() => Some(len),
+                Some(parent) => {
+                    self.matches(parent, &dir.path, true).await?.then_some(dir.path.len())
+                }
+                None => None,
             };
-            dir.is_ignored.get_or_init(async || is_ignored).await;
+            dir.ignored_at.get_or_init(async || ignored_at).await;
         }
-        Ok(dir.is_ignored.get() == Some(&true))
+        Ok(dir.ignored_at.get().copied().flatten())
     }
 
     /// Whether the nearest rule that names this entry of `dir` ignores it.

@@ -74,3 +74,18 @@ async fn a_conflict_that_a_side_won_is_settled() {
     assert!(world.merge(SOURCE, TARGET).await.conflicts.is_empty());
     assert_eq!(world.fs(TARGET).listing()[0], "a=2");
 }
+
+#[tokio::test]
+async fn a_fork_that_wrote_nothing_counts_as_its_parent() {
+    let mut world = World::new(0, |fs| fs.write("a", "0")).await;
+    let idle = world.fork(MAIN);
+    let idle = world.fork(idle);
+    let [one, other] = [world.fork(idle), world.fork(idle)];
+    world.edit(MAIN, |fs| fs.write("a", "1")).await;
+    world.merge(MAIN, one).await;
+    world.merge(MAIN, other).await;
+    world.edit(one, |fs| fs.write("a", "2")).await;
+    world.edit(other, |fs| fs.write("b", "3")).await;
+    world.merge(one, other).await;
+    assert_eq!(world.fs(other).listing(), ["a=2", "b=3"]);
+}

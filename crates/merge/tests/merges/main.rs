@@ -4,6 +4,7 @@ mod conflicts;
 mod cost;
 mod fs;
 mod histories;
+mod ignored;
 mod lines;
 mod links;
 mod policies;

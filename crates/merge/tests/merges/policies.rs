@@ -44,7 +44,8 @@ fn a_glob_that_could_never_match_is_refused() {
 
 #[test]
 fn globs_from_a_file_are_read_as_git_reads_them() {
-    let read = |text| Policy::new(&excluding(&[text])).map(|it| it.as_read().exclude.clone());
+    let read =
+        |text| Policy::new(&excluding(&[text])).map(|it| it.recorded_with(Vec::new()).exclude);
     for text in ["*.env\r", "*.env  ", "\u{feff}*.env", "*.env \r\n", "# see a//b\r\n\r\n*.env"] {
         assert_eq!(read(text), Ok(globs(&["*.env"])), "{text:?}");
     }

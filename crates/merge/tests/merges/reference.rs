@@ -29,6 +29,8 @@ fn lineage(records: &[Record], tip: usize, path: &str) -> BTreeSet<usize> {
 pub fn newest_common<'a>(records: &'a [Record], tips: [usize; 2], path: &str) -> Vec<&'a Fs> {
     let [left, right] = tips.map(|tip| lineage(records, tip, path));
     let mut common = &left & &right;
+    // The start of a fork is the record that it was forked from, which is among them too.
+    common.retain(|index| records[*index].origin().is_none());
     let mut newest = Vec::new();
     while let Some(last) = common.pop_last() {
         newest.push(&records[last].fs);

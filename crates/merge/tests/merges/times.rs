@@ -39,21 +39,28 @@ async fn a_true_merge_stamps_what_it_changes_and_nothing_else() {
 }
 
 #[tokio::test]
-async fn what_the_source_built_looks_older_than_the_targets_edits() {
-    let build = |fs: &mut Fs| {
-        for (path, mode) in [("main.o", 0o644), ("app", 0o755), ("target/debug/dep-bin", 0o644)] {
-            fs.write(path, "\x7fELF");
-            fs.change(path, |it| it.mode = mode);
-        }
-        fs.write("script", "#!/bin/sh");
-        fs.change("script", |it| it.mode = 0o755);
-    };
-    let today = |fs: &mut Fs| fs.clock = 1_800_000_000;
-    let mut world = World::diverged_from(today, build, |fs| fs.write("main.h", "1")).await;
+async fn with_no_repository_no_name_or_contents_give_a_file_another_date() {
+    let paths = ["main.o", "app", "target/debug/dep-bin"];
+    let build = |fs: &mut Fs| paths.iter().for_each(|path| fs.write(path, "\x7fELF"));
+    let mut world = World::diverged(build, |fs| fs.write("main.h", "1")).await;
+    let edited = world.fs(TARGET).mtime("main.h");
     world.merge(SOURCE, TARGET).await;
-    let fs = world.fs(TARGET);
-    let older = fs.names.keys().filter(|path| fs.mtime(path) < fs.mtime("main.h"));
-    assert_eq!(Vec::from_iter(older), ["app", "main.o", "target/debug/dep-bin"]);
+    assert_eq!(paths.map(|path| world.fs(TARGET).mtime(path)), [world.clock; 3]);
+    assert_eq!(world.fs(TARGET).mtime("main.h"), edited);
+}
+
+#[tokio::test]
+async fn a_target_that_only_ever_pulls_keeps_all_times_however_the_trees_are_stored() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, |fs| fs.write("a", "a")).await;
+        let source = world.fork(MAIN);
+        for round in 0..3 {
+            world.edit(source, |fs| fs.write("a", round.to_string())).await;
+            world.edit(source, |fs| fs.write("b", round.to_string())).await;
+            assert!(world.merge(source, MAIN).await.is_fast_forward, "seed {seed}");
+            world.compact([source, MAIN][seed as usize % 2]).await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -68,6 +75,7 @@ async fn a_stamp_avoids_the_given_seconds_and_the_future() {
         choose_stamp(&env, &[99, 101].into()).await,
         Timestamp { seconds: 100, nanos: 250_000_000 }
     );
-    assert_eq!(choose_stamp(&env, &[100].into()).await, at(101));
+    // Its second has room for the files that are dated just before it.
+    assert_eq!(choose_stamp(&env, &[100].into()).await, Timestamp { nanos: 2_000_000, ..at(101) });
     assert_eq!(choose_stamp(&env, &BTreeSet::from_iter(100..200)).await.seconds, 99);
 }

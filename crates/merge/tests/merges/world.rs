@@ -19,6 +19,14 @@ pub struct Record {
     pub parents: Vec<(usize, Option<MergePolicy>)>,
     pub fs: Fs,
     snapshot: Snapshot,
+    is_fork: bool,
+}
+
+impl Record {
+    /// The record that it was forked from, if it is the start of a fork.
+    pub fn origin(&self) -> Option<usize> {
+        self.is_fork.then(|| self.parents[0].0)
+    }
 }
 
 pub struct World {
@@ -37,6 +45,7 @@ pub struct Answer {
     pub conflicts: Vec<String>,
     /// Each as `path rule`.
     pub decided: Vec<String>,
+    pub left_behind: Vec<String>,
     pub is_fast_forward: bool,
     /// Whether a plan for an earlier state of the target still held.
     pub has_followed: bool,
@@ -60,7 +69,7 @@ impl World {
         let snapshot = stored::store(&writer, &mut rng, None, &fs).await;
         let point = Point { session: session_id(MAIN), position: Position(0) };
         let clock = fs.clock;
-        let records = vec![Record { point, parents: Vec::new(), fs, snapshot }];
+        let records = vec![Record { point, parents: Vec::new(), fs, snapshot, is_fork: false }];
         Self { records, heads: vec![0], clock, writer, rng }
     }
 
@@ -95,7 +104,7 @@ impl World {
         let point = Point { session: session_id(self.heads.len()), ..*point };
         let (parents, fs, snapshot) = (vec![(index, None)], fs.clone(), snapshot.clone());
         self.heads.push(self.records.len());
-        self.records.push(Record { point, parents, fs, snapshot });
+        self.records.push(Record { point, parents, fs, snapshot, is_fork: true });
         self.heads.len() - 1
     }
 
@@ -107,6 +116,13 @@ impl World {
         let old = Some((&old.fs, &old.snapshot));
         let snapshot = stored::store(&self.writer, &mut self.rng, old, &fs).await;
         self.append(session, None, fs, snapshot);
+    }
+
+    /// Stores a session's newest files as one root.
+    pub async fn compact(&mut self, session: usize) {
+        let snapshot = &mut self.records[self.heads[session]].snapshot;
+        let root = Tree::open(self.writer.chunks().clone(), snapshot).fold(&self.writer).await;
+        *snapshot = Snapshot::of_root(root.unwrap());
     }
 
     pub async fn merge(&mut self, source: usize, target: usize) -> Answer {
@@ -134,7 +150,10 @@ impl World {
         }
         answer.decided = plan.decided.iter().map(|it| format!("{} {}", it.path, it.rule)).collect();
         self.clock += 1;
-        let excludes = plan.excludes();
+        let recorded = Policy::new(policy).unwrap().recorded_with(plan.left_behind.clone());
+        let exclusion = MergePolicy { exclude: recorded.exclude, ..MergePolicy::default() };
+        let exclusion = plan.excludes().then_some(exclusion);
+        answer.left_behind.clone_from(&plan.left_behind);
         let snapshot = match plan.action {
             Action::Refuse(conflicts) => {
                 for it in &conflicts {
@@ -165,7 +184,7 @@ impl World {
         };
         let fs = stored::load(&Tree::open(self.writer.chunks().clone(), &snapshot)).await;
         reference::check(&self.records, [from, self.heads[into]], policy, Ok(&fs));
-        self.append(into, Some((from, excludes.then(|| policy.clone()))), fs, snapshot);
+        self.append(into, Some((from, exclusion)), fs, snapshot);
         answer
     }
 
@@ -219,7 +238,7 @@ impl World {
         let before = self.records[last].point;
         let point = Point { position: before.position.next(), ..before };
         let parents = [(last, None)].into_iter().chain(merged).collect();
-        self.records.push(Record { point, parents, fs, snapshot });
+        self.records.push(Record { point, parents, fs, snapshot, is_fork: false });
     }
 }
 
@@ -251,6 +270,11 @@ impl Graph for World {
             }
         }
         Ok(forklog_merge::last_links_among(&links, position))
+    }
+
+    async fn forked_from(&self, point: Point) -> Result<Option<Point>> {
+        let origin = self.records.iter().find(|it| it.point == point).and_then(Record::origin);
+        Ok(origin.map(|origin| self.records[origin].point))
     }
 }
 

@@ -97,7 +97,7 @@ impl Attempt {
         keyed: &Keyed,
     ) -> Result<Option<(Merged, Staged)>> {
         let Shared { led, call, policy, work, source, .. } = &*self.shared;
-        let Prepared { merged, encoded, is_recorded, change, excludes } = prepared;
+        let Prepared { merged, encoded, is_recorded, change, excludes, left_behind } = prepared;
         let mut txn = led.begin_on(call.into).await?;
         let mut session = sessions::get(&txn, call.into).await?;
         if !self.is_against(&session) {
@@ -111,7 +111,7 @@ impl Attempt {
                 source: source.point,
                 source_depth: source.depth,
                 change,
-                policy: policy.as_read().clone(),
+                policy: policy.recorded_with(left_behind),
                 excludes,
             };
             history::merge(&mut txn, &mut session, record, led.node.env.now()).await?;

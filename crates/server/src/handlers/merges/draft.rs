@@ -61,6 +61,7 @@ pub struct Prepared {
     pub is_recorded: bool,
     pub change: Option<Change>,
     pub excludes: bool,
+    pub left_behind: Vec<String>,
 }
 
 impl Draft {
@@ -125,7 +126,7 @@ impl Draft {
     }
 
     async fn carry_out(&self, plan: Plan, job: &Reservation) -> Result<Prepared> {
-        let (excludes, Plan { action, decided, .. }) = (plan.excludes(), plan);
+        let (excludes, Plan { action, decided, left_behind, .. }) = (plan.excludes(), plan);
         let applied = !self.shared.call.dry_run && !matches!(action, Action::Refuse(_));
         let is_recorded = applied && !matches!(action, Action::Nothing);
         let head = self.target.point.position;
@@ -150,7 +151,7 @@ impl Draft {
             }
             _ => None,
         };
-        Ok(Prepared { merged, encoded, is_recorded, change, excludes })
+        Ok(Prepared { merged, encoded, is_recorded, change, excludes, left_behind })
     }
 
     async fn fast_forward(&self, job: &Reservation) -> Result<Option<Change>> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use forklog_core::{Error, Position, Result, SessionId, Snapshot};
-use forklog_ledger::history;
+use forklog_ledger::history::{self, Cause};
 use forklog_ledger::pins::{self, Held};
 use forklog_log::View;
 use forklog_merge::{
@@ -41,6 +41,25 @@ pub async fn links_below(led: Arc<Led>, LinksBelow(tip): LinksBelow) -> Result<L
     led.confirmed(Ok(found)).await
 }
 
+/// What a point was forked from, if it is the start of a fork.
+#[derive(Serialize, Deserialize)]
+pub struct ForkedFrom(Point);
+call!(ForkedFrom => Option<Point>, "server/forked-from", Binary, Admin, |c| [c.0.session.family]);
+
+pub async fn forked_from(led: Arc<Led>, ForkedFrom(point): ForkedFrom) -> Result<Option<Point>> {
+    led.confirmed(origin_of(&led.shard.view(), point).await).await
+}
+
+/// The collector leads a fork's link past an origin that nothing else descends from.
+async fn origin_of(view: &View, point: Point) -> Result<Option<Point>> {
+    let records = history::records(view, point.session, point.position, point.position).await?;
+    if records.first().is_none_or(|record| record.cause != Cause::Forked) {
+        return Ok(None);
+    }
+    let links = history::last_links(view, point).await?;
+    Ok(links.first().filter(|link| link.depth == link.to_depth + 1).map(|link| link.to))
+}
+
 /// The graph as one search sees it.
 struct Ledgers<'a> {
     led: &'a Led,
@@ -63,6 +82,13 @@ impl Graph for Ledgers<'_> {
         }
         let others = self.others.lock();
         Ok(last_links_among(others.get(&session).map_or(&[], |it| it), point.position))
+    }
+
+    async fn forked_from(&self, point: Point) -> Result<Option<Point>> {
+        match point.session.shard() {
+            shard if shard == self.led.shard.id() => origin_of(&self.own, point).await,
+            shard => self.led.node.call(shard, &ForkedFrom(point)).await,
+        }
     }
 }
 

@@ -33,6 +33,7 @@ const PLAN_KEPT_MAX: Duration = Duration::from_millis(500);
 pub fn register(routes: &mut Routes) {
     routes.on_attempt(|it: &Merge| Scope::Session(it.into), |led, it, _| merge(led, it));
     routes.on_leader(lineage::links_below);
+    routes.on_leader(lineage::forked_from);
 }
 
 #[tracing::instrument(name = "merge", skip_all, fields(into = %call.into))]

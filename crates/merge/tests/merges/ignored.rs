@@ -1,0 +1,121 @@
+//! The preset takes each group of ignored files from one side.
+
+use forklog_protocol::api::{MergePolicy, Preset};
+
+use crate::fs::Fs;
+use crate::world::{MAIN, SOURCE, TARGET, World, globs};
+
+fn code() -> MergePolicy {
+    MergePolicy { preset: Some(Preset::Code), ..MergePolicy::default() }
+}
+
+/// Writes each `path=text`, and removes each path that has no text.
+fn change(fs: &mut Fs, changes: &str) {
+    for change in changes.split_whitespace() {
+        match change.split_once('=') {
+            Some((path, text)) => fs.write(path, text),
+            None => fs.remove(change),
+        }
+    }
+}
+
+async fn diverged(source: &str, target: &str) -> World {
+    let base = |fs: &mut Fs| {
+        fs.write(".gitignore", "out/\ncache/\n*.o\n");
+        change(fs, "a=0 out/x=0 out/y=0");
+    };
+    World::diverged_from(base, |fs| change(fs, source), |fs| change(fs, target)).await
+}
+
+fn files(world: &World, session: usize) -> String {
+    world.fs(session).listing()[1..].join(" ")
+}
+
+#[tokio::test]
+async fn a_group_is_the_targets_if_the_target_changed_any_of_it() {
+    for (source, target, expected, left) in [
+        ("out/x=s", "a=t", "a=t out/x=s out/y=0", ""),
+        ("out/x=s", "out/y=0", "a=0 out/x=s out/y=0", ""),
+        ("out/x=s", "out out/x=0 out/y=0", "a=0 out/x=s out/y=0", ""),
+        ("out/x=s", "out/y=t", "a=0 out/x=0 out/y=t", "/out"),
+        ("out/x=s", "out/x=t", "a=0 out/x=t out/y=0", "/out"),
+        ("out/x=s", "out out/x=0 out/y=t", "a=0 out/x=0 out/y=t", "/out"),
+        ("out/x=s", "out/d/e/z=t", "a=0 out/d/e/z=t out/x=0 out/y=0", "/out"),
+        ("out/x=s out/y=1", "out/y=1", "a=0 out/x=0 out/y=1", "/out"),
+        ("out", "out/z=t", "a=0 out/x=0 out/y=0 out/z=t", "/out"),
+        ("out/z=s", "out", "a=0", "/out"),
+        ("out cache/z=s", "m.o=t", "a=0 cache/z=s m.o=t", ""),
+        ("out m.o=s d/n.o=s", "e/f/k.o=t", "a=0 e/f/k.o=t", "/d/n.o /m.o"),
+    ] {
+        let mut world = diverged(source, target).await;
+        let answer = world.merge_with(SOURCE, TARGET, &code()).await;
+        assert_eq!(answer.conflicts, [""; 0], "{source} into {target}");
+        assert_eq!(files(&world, TARGET), expected, "{source} into {target}");
+        assert_eq!(answer.left_behind.join(" "), left, "{source} into {target}");
+    }
+}
+
+#[tokio::test]
+async fn what_stays_behind_keeps_its_ancestor_and_can_be_brought_whole() {
+    let mut world = diverged("a=s out/x=s", "out/y=t out/z=t").await;
+    let answer = world.merge_with(SOURCE, TARGET, &code()).await;
+    assert_eq!(answer.decided, ["out exclude", "out/x exclude"]);
+
+    let [back, strict] = [world.fork(SOURCE), world.fork(TARGET)];
+    world.merge_with(TARGET, back, &code()).await;
+    assert_eq!(files(&world, back), "a=s out/x=s out/y=0");
+    world.merge(SOURCE, strict).await;
+    assert_eq!(files(&world, strict), "a=s out/x=s out/y=t out/z=t");
+    let policy = MergePolicy { take_source: globs(&["out/"]), ..code() };
+    assert_eq!(world.merge_with(SOURCE, TARGET, &policy).await.left_behind, [""; 0]);
+    assert_eq!(files(&world, TARGET), "a=s out/x=s out/y=0");
+}
+
+#[tokio::test]
+async fn a_rule_that_only_one_side_has_leaves_nothing_behind() {
+    let mut world = diverged("new/x=s", "new/y=t").await;
+    world.edit(TARGET, |fs| fs.write(".gitignore", "new/\n")).await;
+    assert_eq!(world.merge_with(SOURCE, TARGET, &code()).await.decided, [""; 0]);
+    assert_eq!(files(&world, TARGET), "a=0 new/x=s new/y=t out/x=0 out/y=0");
+}
+
+#[tokio::test]
+async fn ignored_files_do_not_keep_a_directory_from_being_deleted() {
+    for (source, target, expected) in
+        [("d/cache/z=s", "d", ""), ("d", "d/cache/z=t", "d/cache/z=t")]
+    {
+        let mut world = diverged("", "").await;
+        world.edit(MAIN, |fs| change(fs, "a out d/m=0")).await;
+        let [from, into] = [world.fork(MAIN), world.fork(MAIN)];
+        world.edit(from, |fs| change(fs, source)).await;
+        world.edit(into, |fs| change(fs, target)).await;
+        assert_eq!(world.merge_with(from, into, &code()).await.conflicts, [""; 0]);
+        assert_eq!(files(&world, into), expected);
+    }
+}
+
+#[tokio::test]
+async fn many_files_and_odd_names_are_recorded_and_can_be_brought_later() {
+    for (count, left) in [(1, r"/\[a]\*.o /n0.o"), (100, "*.o")] {
+        let objects = Vec::from_iter((0..count).map(|it| format!("n{it}.o=s")));
+        let mut world = diverged(&format!("[a]*.o=s a=s {}", objects.join(" ")), "t.o=t").await;
+        assert_eq!(world.merge_with(SOURCE, TARGET, &code()).await.left_behind.join(" "), left);
+        assert_eq!(files(&world, TARGET), "a=s out/x=0 out/y=0 t.o=t");
+        world
+            .merge_with(SOURCE, TARGET, &MergePolicy { take_source: globs(&["*.o"]), ..code() })
+            .await;
+        assert_eq!(files(&world, TARGET), files(&world, SOURCE));
+    }
+}
+
+#[tokio::test]
+async fn what_earlier_winners_left_behind_does_not_make_later_ones_plan_again() {
+    let mut world = diverged("", "").await;
+    let winners = Vec::from_iter((0..8).map(|_| world.fork(MAIN)));
+    for (index, &winner) in winners.iter().enumerate() {
+        let objects = if index < 7 { format!("{index}.o=s") } else { String::new() };
+        world.edit(winner, |fs| change(fs, &format!("{index}=s {objects}"))).await;
+        let answer = world.merge_with(winner, MAIN, &code()).await;
+        assert_eq!(answer.has_followed, index == 7, "winner {index}");
+    }
+}
