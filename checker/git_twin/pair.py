@@ -92,7 +92,12 @@ class Pair:
         return [path for path, about in walk(self.twin).items() if kind(about.st_mode)]
 
     def file(self) -> str:
-        return self.seed.random.choice(self.paths(stat.S_ISREG) or ["none"])
+        """Each directory is as likely as any other, however many files it has."""
+        files = self.paths(stat.S_ISREG) or ["none"]
+        sizes = Counter(map(os.path.dirname, files))
+        return self.seed.random.choices(files, [sizes[os.path.dirname(it)] ** -1 for it in files])[
+            0
+        ]
 
     def fill(self, script: str, **given: str) -> str:
         """Puts values before a script for the variables that it uses."""

@@ -36,6 +36,9 @@ EDITS = (
     'seq $N >"$F.tmp"; mv "$F.tmp" "$F"',
     'cp -p "$F" "$F.tmp"; mv "$F.tmp" "$F"',
     ': >"$F"',
+    'touch -d @$((T * 2)) "$F"',
+    # Git would wait for ever to read its rules from a pipe.
+    'case "$F" in *.git*) exit; esac; rm "$F"; mkfifo "$F"; git status -s; rm "$F"',
     'truncate -s +$N "$F"',
     'rm -r "$D"',
     'rm -r "$D"; seq $N >"$D"',
@@ -53,6 +56,8 @@ EDITS = (
     'seq $N >"$D/$B"; touch -d @$T "$D"',
     'touch -r "$D" "$HOME/time"; seq $N >"$D/$B"; touch -r "$HOME/time" "$D"',
     'git init -q --template= "$D/nested"; seq $N >"$D/nested/$B"',
+    'git clone -q --template= --no-checkout --no-hardlinks . "$D/clone"; git add "$D/clone"\n'
+    'git status -s; rm -rf "$D/clone/.git"',
     'git init -q --template= "$D"; git status -s; rm -rf "$D/.git"',
 )
 
@@ -86,6 +91,9 @@ LOOKS = (
     "git diff --stat",
     "git diff HEAD",
     "git diff HEAD --name-status",
+    "for i in 1 2 3 4; do git diff @ --name-status; done",
+    '"$(git --exec-path)/git-diff" HEAD --stat',
+    'git diff --stat "$F"',
     "git diff HEAD~ --stat",
     'git diff $R -- "$D"',
     "git diff --cached --name-status",
@@ -128,6 +136,8 @@ COMMANDS = (
     "git checkout -qB $R",
     "git checkout $R",
     "git checkout -f $R",
+    "git switch --detach $R",
+    "git init -q --template= .",
     "git reset",
     "git reset HEAD~",
     "git reset --hard",
@@ -195,6 +205,17 @@ WRAPPERS = (
 )
 """Other ways to start git."""
 
+CACHING = (
+    "git -c core.untrackedCache=true status",
+    "git -c core.untrackedCache=true -c core.fsmonitor= status",
+    "git -c core.untrackedCache=keep -c core.fsmonitor= status",
+    "git -c feature.manyFiles=true status",
+    "git update-index --untracked-cache; git status",
+    "git update-index --no-fsmonitor; git status",
+    "git update-index --fsmonitor; git status",
+)
+"""These run only in the workspace, since an untracked cache would make the twin less than right."""
+
 WRAPPED = ("status -s", "status -s", "add -A", "add -u", "diff HEAD --stat", "reset -q")
 
 _CHANGE = f"{WRITE}; {CREATE}"
@@ -211,6 +232,7 @@ DETOURS = (
     "cat .git/index >.git/copy; touch -r .git/index .git/copy; mv .git/copy .git/index",
     f'cp -a .git "$HOME/git"; {_CHANGE}; git status -s; rm -rf .git; mv "$HOME/git" .git',
     f"cp -a .git .git2; {_CHANGE}; git --git-dir=.git2 --work-tree=. status -s; rm -rf .git2",
+    f'mv .git .real; echo "gitdir: .real" >.git; {_CHANGE}; git status -s; rm .git; mv .real .git',
     f"mkdir copy; cp -a .git copy; (cd copy; {CREATE}; git status -s); rm -rf copy",
     f'cp -a . "$HOME/copy"; (cd "$HOME/copy"; {_CHANGE}; {_STAGE}); rm -rf "$HOME/copy"',
     f'mkdir "$HOME/tree"; git --work-tree="$HOME/tree" status -s; rmdir "$HOME/tree"; {_CHANGE}',

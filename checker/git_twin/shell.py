@@ -3,6 +3,7 @@
 import os
 import select
 import shlex
+import signal
 import stat
 import subprocess
 from collections.abc import Mapping, Sequence
@@ -26,7 +27,9 @@ class Shell:
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             bufsize=0,
+            start_new_session=True,
         )
+        self._is_busy = False
         self._names: dict[str, str] = {}
         self._write(_START)
         top_inside, home = self.run('pwd -P; echo "$HOME"').splitlines()[-4:-2]
@@ -37,6 +40,7 @@ class Shell:
         self._process.stdin.write(os.fsencode(text))
 
     def send(self, script: str) -> None:
+        self._is_busy = True
         end = _END.decode().replace("\0", "\\0")
         self._write(f"(eval {shlex.quote(script)}) </dev/null; printf '\\nexit %s{end}' $?\n")
 
@@ -50,6 +54,7 @@ class Shell:
             if not (part := self._process.stdout.read(1 << 16)):
                 raise EOFError(f"the shell ended after printing {output!r}")
             output += part
+        self._is_busy = False
         text = os.fsdecode(output.removesuffix(_END))
         for path, name in self._names.items():
             text = text.replace(path, name)
@@ -63,6 +68,8 @@ class Shell:
         assert self._process.stdin and self._process.stdout
         self._process.stdin.close()
         self._process.stdout.close()
+        if self._is_busy:
+            os.killpg(self._process.pid, signal.SIGKILL)
         self._process.wait(HUNG_SECONDS)
 
 

@@ -104,6 +104,13 @@ def wrapped(pair: Pair) -> None:
     pair.run(f"{random.choice(scripts.WRAPPERS)} {random.choice(scripts.WRAPPED)}")
 
 
+def meddle_with_caches(pair: Pair) -> None:
+    script = pair.seed.random.choice(scripts.CACHING)
+    pair.seed.log.append(f"{script} # the twin runs a plain status")
+    pair.shells[0].run("git status")
+    pair.shells[1].run(script)
+
+
 def setting(pair: Pair) -> None:
     """One setting holds for a short while, and comes from any of the places that git reads."""
     random = pair.seed.random
@@ -156,6 +163,7 @@ WEIGHTS: dict[Step, float] = {
     next_second: 2,
     library: 3,
     wrapped: 2,
+    meddle_with_caches: 1.5,
     setting: 2,
     mode: 1,
     hook_edits: 2,

@@ -73,6 +73,9 @@ def _make_repository(seed: Seed, twin: Path) -> None:
     for path in sorted(paths - set(DIRECTORIES)):
         lines.append(f"echo {shlex.quote(path)} >{shlex.quote(path)}")
     lines.append(f"echo {random.choice(('build/', 'x.o', 'nothing'))} >.gitignore")
+    if random.random() < 0.15:
+        # Git's bitmaps have 64 entries to a word.
+        lines.append("mkdir many; (cd many; seq 1000 1140 | xargs touch)")
     if random.random() < 0.8:
         lines.append("find . -name .git -prune -o -exec touch -d @1500000000 {} +")
     if random.random() < 0.15:
@@ -125,6 +128,10 @@ def _killed_host(pair: Pair) -> None:
     pair.seed.call("cluster", "kill", pair.mount["host"])
     pair.seed.call("cluster", "restart", pair.mount["host"])
     pair.resume()
+
+
+def _upgraded_host(pair: Pair) -> None:
+    pair.seed.call("cluster", "restart", pair.mount["host"], "--keep-mounts")
 
 
 def _strict_merge(pair: Pair) -> None:
@@ -192,6 +199,7 @@ _MOVES = {
     _fork_of_an_old_position: 2,
     _takeover: 1,
     _killed_host: 0.3,
+    _upgraded_host: 0.3,
     _resume_without_the_hook: 1,
     _strict_merge: 4,
     _conflicting_merge: 0.5,
