@@ -1,9 +1,10 @@
 //! The lines of `.git/config` that let a forklog mount give git its settings.
 
 use crate::Config;
+use crate::index::{Flags, Index};
 
 /// The file in `.git` that the lines include. Only a mount has it, and git passes over a missing one.
-pub const HOOK_FILE: &str = "forklog-hook";
+pub const HOOK_FILE: &str = ".forklog-git-hook";
 
 /// They come first, so that the repository's own settings outrank them. Without the hook, git would
 /// trust its cache of untracked files by times in whole seconds, so only the included file turns
@@ -12,7 +13,7 @@ const LINES: &str = "\
 [core]
 \tuntrackedCache = false
 [includeIf \"gitdir:**/.git\"]
-\tpath = forklog-hook
+\tpath = .forklog-git-hook
 ";
 const INCLUDE_KEY: &[u8] = b"includeif.gitdir:**/.git.path";
 
@@ -49,6 +50,15 @@ impl Config {
     pub fn suits_hook(&self) -> bool {
         let mut others = self.settings().iter().filter(|it| !is_hook_include(it));
         self.includes_hook() && !others.any(|it| could_override_hook(&it.key))
+    }
+}
+
+impl Index {
+    /// Git can take an entry with one of these flags for clean whatever a hook says. A split or a
+    /// sparse index has an extension that is not optional.
+    pub fn suits_hook(&self) -> bool {
+        !self.flags().intersects(Flags::ASSUME_VALID | Flags::STAGE | Flags::SKIP_WORKTREE)
+            && self.extensions().all(|it| it.is_optional())
     }
 }
 

@@ -12,6 +12,7 @@ use crate::abi::{self, Args, InHeader, WriteKind, opcode};
 use crate::background::BackgroundRequests;
 use crate::cookies::Cookies;
 use crate::device::{Answer, Device, answer_with};
+use crate::git_hook::GitHook;
 use crate::lookups::Lookups;
 use crate::nodes::ino_of;
 use crate::notices::Notices;
@@ -39,6 +40,7 @@ pub struct Connection {
     /// Counted only in a mount that has a doorbell.
     pub open_files: Mutex<Option<OpenFiles>>,
     pub notices: Notices,
+    pub git_hook: GitHook,
     pub write_order: WriteOrder,
     pub stale: Arc<StalePages>,
     /// Shared by the evictions, which need the mount to be served.
@@ -73,6 +75,7 @@ impl Connection {
             recalled: Mutex::default(),
             hears_syncfs: AtomicBool::default(),
             notices: Notices::default(),
+            git_hook: GitHook::default(),
             waiting: Waiting::default(),
             is_frozen: AtomicBool::default(),
             background: BackgroundRequests::default(),

@@ -11,6 +11,8 @@ mod device;
 mod doorbell;
 mod eviction;
 mod flush;
+mod git_caller;
+mod git_hook;
 mod handover;
 mod invalidator;
 mod locate;

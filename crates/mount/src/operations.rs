@@ -16,6 +16,7 @@ use crate::abi::{self, Args, InHeader, opcode};
 use crate::attributes::{FOREVER_SECONDS, attributes, change, entry_out, extended_attributes};
 use crate::connection::Connection;
 use crate::device::{Answer, answer_with};
+use crate::git_hook::needs_lookup;
 use crate::nodes::{ino_of, node_of};
 use crate::notices::Notices;
 
@@ -37,6 +38,9 @@ impl Operation<'_> {
         let Connection { device, notices, .. } = &**connection;
         notices.note_request(header);
         if let Some(answer) = connection.answer_visit(header, args, files).await {
+            return answer;
+        }
+        if let Some(answer) = connection.answer_for_git(header, args, files).await {
             return answer;
         }
         let answer = self.carry_out().await?;
@@ -202,7 +206,8 @@ impl Operation<'_> {
                 return false;
             }
             let (name_len, kind) = (name.len() as u32, attr.mode >> 12);
-            let entry = entry_out(attr);
+            let mut entry = entry_out(attr);
+            entry.entry_valid *= u64::from(!needs_lookup(name));
             let cookie = cookie.unwrap_or_else(|| self.connection.cookies.lock().issue(name));
             let dirent = abi::DirentPlus { entry, ino: attr.number, cookie, name_len, kind };
             listing.extend_from_slice(dirent.as_bytes());

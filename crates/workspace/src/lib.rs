@@ -10,6 +10,7 @@ mod budget;
 mod extents;
 mod fault;
 mod files;
+mod live;
 mod mounter;
 mod ops;
 mod orphan;
@@ -25,6 +26,7 @@ mod view;
 mod workspace;
 
 pub use budget::Charge;
+pub use live::LiveFiles;
 pub use mounter::{Mounted, Mounter};
 pub use ops::COOKIES_END;
 pub use remains::{LastSave, Remains};

@@ -302,7 +302,7 @@ impl Workspace {
     }
 
     /// Makes what programs have stored to mapped pages visible to a query.
-    pub(crate) async fn take_in_stores(&self) -> FsResult<()> {
+    pub async fn take_in_stores(&self) -> FsResult<()> {
         let Some(saver) = &self.saver else { return Ok(()) };
         Box::pin(saver.flush_for_query()).await.or(Err(Errno::IO))
     }

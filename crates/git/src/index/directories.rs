@@ -16,6 +16,13 @@ pub struct Directory<File> {
     pub files: Vec<File>,
 }
 
+impl<File> Directory<File> {
+    /// Where `name` is among its subdirectories.
+    pub fn find_subdirectory(&self, name: &[u8]) -> Option<usize> {
+        self.subdirectories.binary_search_by_key(&name, |it| &it.0[..]).ok()
+    }
+}
+
 impl Index {
     /// `file` is given each entry with the last name in its path. It is `None` if the entries are
     /// out of order, or if there are too many directories.

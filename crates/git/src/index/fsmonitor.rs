@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Buf;
 
-use super::{Index, take_string};
+use super::{Index, Patch, take_string};
 
 pub struct Fsmonitor {
     /// As git passes it to the hook.
@@ -52,10 +52,9 @@ impl Fsmonitor {
         self.bit_count <= index.entry_count()
     }
 
-    /// Empties the bitmap in a copy of the file, without moving anything.
-    pub fn clear_bitmap(&self, file: &mut [u8]) {
-        let (header, words) = file[self.bitmap.clone()].split_at_mut(BITMAP_HEADER_BYTES);
-        header[..4].fill(0);
-        words.fill(0);
+    /// What empties the bitmap.
+    pub fn emptying(&self) -> Vec<Patch> {
+        let words = self.bitmap.start + BITMAP_HEADER_BYTES..self.bitmap.end;
+        vec![(self.bitmap.start, vec![0; 4]), (words.start, vec![0; words.len()])]
     }
 }

@@ -24,6 +24,9 @@ use crate::Hash;
 const SIGNATURE: &[u8] = b"DIRC";
 const HEADER_BYTES: usize = 12;
 
+/// Bytes to write over those at an offset.
+pub type Patch = (usize, Vec<u8>);
+
 #[derive(Clone)]
 pub struct Index {
     bytes: Bytes,
@@ -136,6 +139,21 @@ impl Index {
             entries[offset..][..Stat::BYTES].copy_from_slice(&stat.encode());
         }
         finish(entries, extensions, self.hash)
+    }
+
+    /// Those of `patches` that change the file, and one for its checksum. It is `None` if none does.
+    pub fn patched(&self, mut patches: Vec<Patch>) -> Option<Vec<Patch>> {
+        let (body, checksum) = self.bytes.split_at(self.body().len());
+        patches.retain(|(at, bytes)| body[*at..][..bytes.len()] != **bytes);
+        patches.first()?;
+        if checksum.iter().any(|&byte| byte != 0) {
+            let mut new = body.to_vec();
+            for (at, bytes) in &patches {
+                new[*at..][..bytes.len()].copy_from_slice(bytes);
+            }
+            patches.push((body.len(), self.hash.digest(&new)));
+        }
+        Some(patches)
     }
 }
 

@@ -1,13 +1,17 @@
 //! The extension `UNTR`: git's cache of the untracked names in each directory that it has listed.
 
+use std::ops::Range;
+
 use bytes::{Buf, BufMut};
 
 use super::directories::{DIRECTORIES_MAX, DIRECTORY_PATH_BYTES_MAX};
-use super::{Directory, Index, bitmap, take_string, take_varint};
+use super::{Directory, Index, Patch, bitmap, take_string, take_varint};
 use crate::Hash;
 
 /// The stat data of an entry, without the mode.
 const STAT_BYTES: usize = 36;
+/// No directory has stat data that is all this byte, so git never finds it to match.
+const NO_STAT: u8 = 0xff;
 /// `DIR_SHOW_OTHER_DIRECTORIES` and `DIR_HIDE_EMPTY_DIRECTORIES`, as `git status` sets by default.
 const USUAL_FLAGS: u32 = 6;
 
@@ -18,6 +22,8 @@ pub struct UntrackedCache {
     pub invalidates_upwards: bool,
     /// The top comes first, and every other comes after its parent.
     pub directories: Vec<CachedDirectory>,
+    /// Where the stat data of the directories is in the extension.
+    stats: Range<usize>,
 }
 
 pub struct CachedDirectory {
@@ -29,6 +35,7 @@ pub struct CachedDirectory {
 }
 
 /// What a new cache says of a directory.
+#[derive(Clone, Default)]
 pub struct PrimedDirectory {
     /// Whether nothing at or below it is untracked. Git lists any other.
     pub is_all_tracked: bool,
@@ -40,8 +47,12 @@ pub struct PrimedDirectory {
 impl UntrackedCache {
     pub const NAME: [u8; 4] = *b"UNTR";
 
-    /// It is `None` if `data` is malformed or has too many directories.
-    pub fn parse(data: &[u8], hash: Hash) -> Option<Self> {
+    /// It is `None` if the index has none, or one that is malformed or has too many directories.
+    pub fn of(index: &Index) -> Option<Self> {
+        Self::parse(index.extension(&Self::NAME)?.data, index.hash())
+    }
+
+    fn parse(data: &[u8], hash: Hash) -> Option<Self> {
         let mut rest = data.strip_suffix(b"\0")?;
         let len = take_varint(&mut rest)?;
         let identity = take_string(&mut rest.split_off(..len)?)?;
@@ -52,10 +63,15 @@ impl UntrackedCache {
         // A cache with no directories ends with the name of the ignore files, and a count of zero.
         take_string(&mut rest)?;
         let count = if rest.is_empty() { 0 } else { take_varint(&mut rest)? };
+        let directories = take_directories(&mut rest, count)?;
+        let mut take_bitmap = || if count == 0 { Some(0) } else { take_bitmap(&mut rest, count) };
+        let (valid, _check_only, _with_id) = (take_bitmap()?, take_bitmap()?, take_bitmap()?);
+        let start = data.len() - 1 - rest.len();
         Some(Self {
+            stats: start..start + rest.get(..valid * STAT_BYTES)?.len(),
             location: location.unwrap_or_default().to_vec(),
             invalidates_upwards: flags == USUAL_FLAGS,
-            directories: take_directories(&mut rest, count)?,
+            directories,
         })
     }
 
@@ -89,20 +105,34 @@ impl UntrackedCache {
         let valid = Vec::from_iter(in_order.iter().map(|it| it.is_all_tracked));
         let with_id = Vec::from_iter(in_order.iter().map(|it| it.ignore_id.is_some()));
         data.extend([bitmap(&valid), bitmap(&[]), bitmap(&with_id)].concat());
-        // No directory has this stat data, so only a hook can have git trust what is cached.
-        data.put_bytes(0xff, STAT_BYTES * valid.iter().filter(|it| **it).count());
+        data.put_bytes(NO_STAT, STAT_BYTES * valid.iter().filter(|it| **it).count());
         data.extend(in_order.iter().filter_map(|it| it.ignore_id.as_ref()).flatten());
         data.push(0);
         data
     }
 
-    /// Has git pass over the cache in a copy of the file, without moving anything. Git silently drops
-    /// one that does not end with a NUL.
-    pub fn void(index: &Index, file: &mut [u8]) {
-        if let Some(last) = index.extension(&Self::NAME).and_then(|it| it.range().last()) {
-            file[last] = 1;
-        }
+    /// What wipes the stat data of the directories, unless that has been done. Git then trusts the
+    /// cache only as far as a hook vouches for it. `index` is the one that the cache is from.
+    pub fn forgetting_times(&self, index: &Index) -> Option<Patch> {
+        let extension = index.extension(&Self::NAME)?;
+        let stats = &extension.data[self.stats.clone()];
+        let is_kept = |byte: &u8| *byte != NO_STAT;
+        let (first, last) = (stats.iter().position(is_kept)?, stats.iter().rposition(is_kept)?);
+        Some((extension.offset + self.stats.start + first, vec![NO_STAT; last + 1 - first]))
     }
+
+    /// What has git drop the cache, as it silently does with one that does not end with a NUL.
+    pub fn voiding(index: &Index) -> Option<Patch> {
+        Some((index.extension(&Self::NAME)?.range().last()?, vec![1]))
+    }
+}
+
+/// Returns how many of the first `len` bits are set.
+fn take_bitmap(rest: &mut &[u8], len: usize) -> Option<usize> {
+    let (bitmap, mut count) = (gix_bitmap::ewah::decode(rest).ok()?, 0);
+    *rest = bitmap.1;
+    bitmap.0.for_each_set_bit(|at| (at < len).then(|| count += 1))?;
+    Some(count)
 }
 
 fn take_directories(rest: &mut &[u8], count: usize) -> Option<Vec<CachedDirectory>> {

@@ -1,0 +1,267 @@
+//! Does git's `lstat` of every tracked file, and its search for untracked ones, from the tree's own
+//! metadata.
+//!
+//! The unit of work is one directory. What was found in a directory that no edit touches depends
+//! only on the index and on the stored map, so every mount that has both shares it. A query then
+//! costs a step for each directory, and a listing of those that were edited.
+
+use std::collections::HashSet;
+use std::sync::{Arc, LazyLock};
+
+use forklog_core::Result;
+use forklog_git::index::{Directory, Stat, UntrackedCache};
+use forklog_tree::{ACCESS_ACL, Ino, Inode, Key, Kind, Tree};
+use tokio::sync::Mutex;
+use tokio::task::coop::consume_budget;
+
+use crate::shared::{SharedCache, shared_cache};
+use crate::summary::{Summary, Tracked, TrackedFile};
+
+/// This holds the findings for about sixty trees of the Linux source.
+const FINDINGS_BYTES: u64 = 64 << 20;
+const LISTING_PAGE: usize = 1024;
+/// Git lists a directory again when it hears of a name in it. Any name will do.
+const ANY_NAME: &[u8] = b"-";
+
+/// One slot for each directory of an index.
+type Slots = Vec<Option<Arc<Findings>>>;
+
+static FINDINGS: LazyLock<SharedCache<Arc<Mutex<Slots>>>> =
+    LazyLock::new(|| shared_cache(FINDINGS_BYTES));
+
+/// The user that git runs as.
+#[derive(Clone, Copy)]
+pub struct User {
+    pub uid: u32,
+    /// Whom the mount shows as the owner of a file that has none stored.
+    pub workspace_uid: u32,
+}
+
+pub struct Check<'a> {
+    pub tree: &'a Tree,
+    pub top: Ino,
+    pub user: User,
+    pub summary: &'a Summary,
+    pub tracked: &'a Tracked,
+    /// The seconds of the index's mtime. Git does not trust the stat data of a file as new as that.
+    pub written: u32,
+}
+
+/// How one directory of the tree compares with one of the index.
+struct Findings {
+    dir: Ino,
+    /// Whether each of the index's files is clean by its stat data alone.
+    is_clean: Box<[bool]>,
+    is_all_clean: bool,
+    /// Each of the index's subdirectories, if it is there and the user may list it.
+    subdirectories: Box<[Option<Ino>]>,
+    has_untracked: bool,
+}
+
+impl User {
+    /// Whether the user surely has these permissions, given as the bits for others. Groups and
+    /// privileges are not looked into, so anyone but the owner needs them to be given to all.
+    pub async fn may(self, tree: &Tree, ino: Ino, inode: &Inode, wanted: u16) -> Result<bool> {
+        let has = |bits| inode.mode & bits == bits;
+        if self.uid == inode.uid.unwrap_or(self.workspace_uid) {
+            return Ok(has(wanted << 6));
+        }
+        Ok(has(wanted << 3 | wanted) && tree.xattr(ino, ACCESS_ACL).await?.is_none())
+    }
+
+    pub async fn may_list(self, tree: &Tree, ino: Ino, inode: &Inode) -> Result<bool> {
+        Ok(inode.kind == Kind::Directory && self.may(tree, ino, inode, 0o5).await?)
+    }
+}
+
+impl Check<'_> {
+    /// The paths that git must look at for itself, each ended by a NUL. All of them come from the
+    /// index, so they tell its reader no new name. It is `None` if git would pass over one of them.
+    pub async fn paths(&self) -> Result<Option<Vec<u8>>> {
+        let found = self.walk().await?;
+        let mut paths = Vec::new();
+        for (directory, found) in self.tracked.directories.iter().zip(&found) {
+            if found.as_ref().is_some_and(|it| it.is_all_clean) {
+                continue;
+            }
+            for (at, file) in directory.files.iter().enumerate() {
+                if !found.as_ref().is_some_and(|it| it.is_clean[at]) {
+                    paths.extend(directory.path.iter().chain(self.tracked.name_of(file)));
+                    paths.push(0);
+                }
+            }
+        }
+        if let Some(cache) = &self.summary.cache {
+            for directory in self.directories_to_list(cache, &found) {
+                if directory.split(|byte| b"/\\".contains(byte)).any(looks_like_git_dir) {
+                    return Ok(None);
+                }
+                paths.extend([directory, ANY_NAME, b"\0"].concat());
+            }
+        }
+        Ok(Some(paths))
+    }
+
+    /// Git may skip a directory only if every name at or below it is tracked, and its cache says so
+    /// too. It reads a `.gitignore` that is new only in a directory that it lists, so whatever is
+    /// above one that it lists must be listed as well.
+    fn directories_to_list<'a>(&self, cache: &'a UntrackedCache, found: &Slots) -> Vec<&'a [u8]> {
+        let directories = &self.tracked.directories;
+        let mut is_all_tracked = vec![false; directories.len()];
+        for (at, directory) in directories.iter().enumerate().rev() {
+            is_all_tracked[at] = found[at].as_ref().is_some_and(|it| !it.has_untracked)
+                && directory.subdirectories.iter().all(|(_, below)| is_all_tracked[*below]);
+        }
+        // Where the index has each cached directory.
+        let mut places = Vec::<Option<usize>>::with_capacity(cache.directories.len());
+        for cached in &cache.directories {
+            places.push(match cached.path.strip_suffix(b"/") {
+                None => Some(0),
+                Some(path) => places[cached.parent].and_then(|parent| {
+                    let parent = &directories[parent];
+                    let at = parent.find_subdirectory(&path[parent.path.len()..])?;
+                    Some(parent.subdirectories[at].1)
+                }),
+            });
+        }
+        let (mut named, mut is_above_named) = (Vec::new(), vec![false; places.len()]);
+        for (at, cached) in cache.directories.iter().enumerate().rev() {
+            let may_skip = !cached.lists_names && places[at].is_some_and(|it| is_all_tracked[it]);
+            // Git writes its index again after more than 100 paths, so none is named needlessly.
+            let is_implied = is_above_named[at] && cache.invalidates_upwards;
+            if !may_skip || is_above_named[at] {
+                named.extend((!is_implied).then_some(&cached.path[..]));
+                is_above_named[cached.parent] = true;
+            }
+        }
+        named
+    }
+
+    /// A slot is empty if the user cannot list such a directory.
+    async fn walk(&self) -> Result<Slots> {
+        let directories = &self.tracked.directories;
+        let shared = self.shared_slots();
+        let edited = self.edited_directories().await?;
+        // Siblings ask at once, and all but the first wait here for its findings.
+        let mut shared = shared.lock().await;
+        if shared[0].is_none() {
+            self.tree.prefetch().await?;
+        }
+        let mut inos = vec![None; directories.len()];
+        let top = self.tree.named_inode(self.top).await?;
+        inos[0] = self.user.may_list(self.tree, self.top, &top).await?.then_some(self.top);
+        let mut found = vec![None; directories.len()];
+        for (at, directory) in directories.iter().enumerate() {
+            let Some(dir) = inos[at] else { continue };
+            let is_stored = !edited.contains(&dir);
+            let findings = match shared[at].as_ref().filter(|it| is_stored && it.dir == dir) {
+                Some(findings) => findings.clone(),
+                None => Arc::new(self.compare(directory, dir).await?),
+            };
+            if is_stored {
+                shared[at] = Some(findings.clone());
+            }
+            for ((_, below), ino) in directory.subdirectories.iter().zip(&findings.subdirectories) {
+                inos[*below] = *ino;
+            }
+            found[at] = Some(findings);
+        }
+        Ok(found)
+    }
+
+    fn shared_slots(&self) -> Arc<Mutex<Slots>> {
+        let directories = &self.tracked.directories;
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.summary.key);
+        for number in [self.written, self.user.uid, self.user.workspace_uid] {
+            hasher.update(&number.to_le_bytes());
+        }
+        if let Some(root) = self.tree.raw().map().root() {
+            hasher.update(&root.hash.0);
+        }
+        let new = || {
+            let bytes = |it: &Directory<_>| 2 * size_of::<Findings>() + it.files.len();
+            let slots = Arc::new(Mutex::new(vec![None; directories.len()]));
+            Ok::<_, std::convert::Infallible>((
+                slots,
+                directories.iter().map(bytes).sum::<usize>() as u64,
+            ))
+        };
+        let Ok((slots, _)) = FINDINGS.get_or_insert_with(hasher.finalize().as_bytes(), new);
+        slots
+    }
+
+    /// The directories in which an edit over the stored map changes a name or what it stands for.
+    async fn edited_directories(&self) -> Result<HashSet<Ino>> {
+        let (mut directories, mut previous) = (HashSet::new(), None);
+        for (key, _) in self.tree.raw().edits() {
+            match Key::decode(key)? {
+                Key::Entry { dir, .. } => _ = directories.insert(dir),
+                Key::Inode(ino) | Key::Xattr { ino, .. } if previous != Some(ino) => {
+                    previous = Some(ino);
+                    directories.extend(self.tree.links(ino).await?.iter().map(|it| it.parent));
+                }
+                _ => {}
+            }
+            consume_budget().await;
+        }
+        Ok(directories)
+    }
+
+    async fn compare(&self, directory: &Directory<TrackedFile>, dir: Ino) -> Result<Findings> {
+        let mut is_clean = vec![false; directory.files.len()];
+        let mut subdirectories = vec![None; directory.subdirectories.len()];
+        let (mut has_untracked, mut after) = (false, None);
+        loop {
+            let page = self.tree.entries_plus(dir, after.as_deref(), LISTING_PAGE).await?;
+            for (named, inode) in &page {
+                let (name, ino) = (&named.name[..], named.entry.ino);
+                if inode.kind == Kind::Directory {
+                    match directory.find_subdirectory(name) {
+                        Some(at) if self.user.may_list(self.tree, ino, inode).await? => {
+                            subdirectories[at] = Some(ino);
+                        }
+                        _ => has_untracked |= name != b".git",
+                    }
+                    continue;
+                }
+                match directory.files.binary_search_by_key(&name, |it| self.tracked.name_of(it)) {
+                    Ok(at) => {
+                        let stat = directory.files[at].stat;
+                        is_clean[at] = stat.is_some_and(|it| self.is_clean(it, ino, inode));
+                    }
+                    Err(_) => has_untracked = true,
+                }
+            }
+            // Cached reads never wait, and this must not hold up the thread's other work.
+            consume_budget().await;
+            let Some((last, _)) = page.get(LISTING_PAGE - 1) else { break };
+            after = Some(last.name.clone());
+        }
+        let is_all_clean = is_clean.iter().all(|it| *it);
+        let (is_clean, subdirectories) = (is_clean.into(), subdirectories.into());
+        Ok(Findings { dir, is_clean, is_all_clean, subdirectories, has_untracked })
+    }
+
+    /// This is stricter than git is under any settings. The owner needs no comparing, since a change
+    /// of owner changes the ctime.
+    fn is_clean(&self, stat: Stat, ino: Ino, inode: &Inode) -> bool {
+        let mode = match inode.kind {
+            Kind::File if inode.mode & 0o100 == 0 => 0o100644,
+            Kind::File => 0o100755,
+            Kind::Symlink => 0o120000,
+            _ => return false,
+        };
+        let actual = inode.git_stat(inode.shown_number(ino));
+        stat == Stat { mode, dev: stat.dev, uid: stat.uid, gid: stat.gid, ..actual }
+            && u64::from(stat.size) == inode.size
+            && stat.mtime < self.written
+    }
+}
+
+/// Git passes over a path with a name that Windows or macOS would take for `.git`.
+fn looks_like_git_dir(name: &[u8]) -> bool {
+    let name = Vec::from_iter(name.iter().filter(|it| it.is_ascii()).map(u8::to_ascii_lowercase));
+    let rest = name.strip_prefix(b".git").or(name.strip_prefix(b"git~1"));
+    rest.is_some_and(|rest| rest.first().is_none_or(|next| b". :".contains(next)))
+}

@@ -1,0 +1,272 @@
+//! Is git's `core.fsmonitor` for a workspace, so that git need not look at every file.
+//!
+//! Git meets the hook twice. First it reads its settings, from a file that `.git/config` includes
+//! and that the mount makes up for each caller. Whatever is not known to be safe gets an empty
+//! one, and with it plain git. Then it runs the command in those settings, which prints the answer.
+//!
+//! The answer does not depend on what git or the hook has seen before. It comes from comparing the
+//! index that git has read with the tree as it is now, and names every entry that is not clean by
+//! its stat data alone, and every directory in git's cache that has something untracked.
+//!
+//! Where the hook cannot tell which index git has read, it answers "everything", and a hook that
+//! fails has the same effect. Git would then still trust its cache of untracked files by the times
+//! of directories, in whole seconds. So those times are wiped from each index before it takes its
+//! place, and the cache counts only when the hook has just checked it.
+
+mod check;
+mod command;
+mod mend;
+mod shared;
+mod summary;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_core::Result;
+use forklog_git::Config;
+use forklog_tree::{Ino, Inode, Key, Kind, Tree, WORKSPACE_INO};
+use forklog_workspace::{FsResult, LiveFiles, Workspace};
+use parking_lot::Mutex;
+
+use crate::check::{Check, User};
+pub use crate::command::{Command, NO_GIT_HOOK_VARIABLE};
+use crate::summary::{IndexFile, Summary};
+
+/// A `config` that is larger gets plain git.
+const CONFIG_BYTES_MAX: u64 = 256 << 10;
+/// A git whose record is pushed out by this many others looks at everything.
+const GITS_KEPT: usize = 64;
+
+/// What git is told to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Settings {
+    Plain,
+    /// Git uses the cache of untracked files that it has, and writes no index for its sake.
+    Hook,
+    /// Git starts such a cache.
+    HookWithNewCache,
+    /// As [`Self::Hook`], and the question carries git's version.
+    HookWithVersion,
+}
+
+/// A git that is reading its settings.
+pub struct Git {
+    pub pid: u32,
+    pub command: Command,
+    pub working_directory: Vec<u8>,
+}
+
+/// What the hook's command asks for a git.
+pub struct Question<'a> {
+    /// The git's process, if the hook's command runs at the top of the work tree and sees only this
+    /// workspace below that.
+    pub pid: Option<u32>,
+    pub uid: u32,
+    /// The token in the index that git has read.
+    pub token: &'a str,
+    /// The output of `git version`, if the settings asked for it.
+    pub version: &'a str,
+}
+
+/// The hook of one mount. Its caller makes one call at a time, which bounds what a mount can cost.
+#[derive(Default)]
+pub struct Hook {
+    /// The latest gits to be given the hook.
+    gits: Mutex<VecDeque<Started>>,
+    /// The key of the latest index, which takes milliseconds to work out for an unsaved one.
+    last_key: Mutex<Option<(IndexFile, shared::Key)>>,
+}
+
+struct Started {
+    pid: u32,
+    git_dir: Ino,
+    command: Command,
+    /// The index from before git read one. If that is still there, git has read no later one. It is
+    /// taken by the first question, since a second can be about an index that git itself wrote.
+    index: Option<IndexFile>,
+}
+
+impl Hook {
+    /// The settings for a git that is reading those of `git_dir`. Also returns the index if it had
+    /// to be mended, so that the kernel's copy can be dropped.
+    pub async fn settings(
+        &self,
+        workspace: &Workspace,
+        git_dir: Ino,
+        git: &Git,
+    ) -> FsResult<(Settings, Option<Ino>)> {
+        self.gits.lock().retain(|it| (it.pid, it.git_dir) != (git.pid, git_dir));
+        let look = |files| async move {
+            let config = read_config(&files, git_dir).await?;
+            if !config.is_some_and(|it| it.suits_hook()) {
+                return Ok(None);
+            }
+            self.index(&files, git_dir, b"index").await
+        };
+        // A mount with no lease can save nothing, so it could not keep an index safe.
+        let found = if workspace.lease().is_some() { workspace.inspect(look).await? } else { None };
+        let Some((index, summary)) = found else { return Ok((Settings::Plain, None)) };
+        if summary.needs_mending {
+            let is_mended = mend::mend(workspace, index, mend::repairs).await?;
+            return Ok((Settings::Plain, is_mended.then_some(index.ino)));
+        }
+        if summary.tracked.is_none() {
+            return Ok((Settings::Plain, None));
+        }
+        let Git { pid, command, .. } = *git;
+        let gits = &mut *self.gits.lock();
+        gits.truncate(GITS_KEPT - 1);
+        gits.push_front(Started { pid, git_dir, command, index: Some(index) });
+
+        let has_cache = summary.cache.as_ref().is_some_and(|cache| {
+            cache.location == git.working_directory && !cache.directories.is_empty()
+        });
+        let settings = match command {
+            Command::Status | Command::Commit if !has_cache => Settings::HookWithNewCache,
+            Command::ReadsCommit => Settings::HookWithVersion,
+            _ => Settings::Hook,
+        };
+        Ok((settings, None))
+    }
+
+    /// A new token and then paths, each ended by a NUL. The path `/` stands for everything.
+    pub async fn answer(
+        &self,
+        workspace: &Workspace,
+        git_dir: Ino,
+        question: &Question<'_>,
+    ) -> FsResult<Bytes> {
+        let everything = Bytes::from_static(b"unchecked\0/\0");
+        let Some((command, seen)) = self.take_index(question.pid, git_dir) else {
+            return Ok(everything);
+        };
+        if command == Command::ReadsCommit && !command::reads_commits_rightly(question.version) {
+            return Ok(everything);
+        }
+        workspace.take_in_stores().await?;
+        let user = User { uid: question.uid, workspace_uid: workspace.owner().uid };
+        let check = |files: LiveFiles| async move {
+            let (tree, found) = (files.tree(), self.index(&files, git_dir, b"index").await?);
+            let Some((index, summary)) = found.filter(|(index, _)| *index == seen) else {
+                return Ok(None);
+            };
+            let (Some(tracked), Some(top)) = (&summary.tracked, work_tree(tree, git_dir).await?)
+            else {
+                return Ok(None);
+            };
+            // For an index with no token, git makes one up from the time.
+            let is_read = match &summary.token {
+                Some(token) => token == question.token.as_bytes(),
+                None => question.token.parse::<u64>().is_ok(),
+            };
+            if !is_read || !user.may(tree, index.ino, &index.inode, 0o4).await? {
+                return Ok(None);
+            }
+            let written = index.inode.mtime.seconds as u32;
+            let paths =
+                Check { tree, top, user, summary: &summary, tracked, written }.paths().await?;
+            let token = format!("checked-{:.16}\0", blake3::Hash::from(summary.key).to_hex());
+            Ok(paths.map(|paths| [token.into_bytes(), paths].concat().into()))
+        };
+        Ok(workspace.inspect(check).await?.unwrap_or(everything))
+    }
+
+    /// Whether the index that this git writes may have the times of directories in its cache.
+    pub fn saves_listings(&self, pid: u32) -> bool {
+        self.gits.lock().iter().any(|it| it.pid == pid && it.command == Command::Status)
+    }
+
+    /// Mends the file `name` of `git_dir`, which is about to become its index, and returns it if
+    /// that changed it. No other program is reading it yet, and no crash can come in between.
+    pub async fn mend_new_index(
+        workspace: &Workspace,
+        git_dir: Ino,
+        name: &[u8],
+    ) -> FsResult<Option<Ino>> {
+        mend_if(workspace, (git_dir, name), true, mend::repairs).await
+    }
+
+    /// An earlier release gave git a hook with no lines in `config`, and left caches of untracked
+    /// files that plain git would trust too far. This removes one, and returns the index if it did.
+    pub async fn mend_old_index(workspace: &Workspace, git_dir: Ino) -> FsResult<Option<Ino>> {
+        mend_if(workspace, (git_dir, b"index"), false, mend::removals).await
+    }
+
+    fn take_index(&self, pid: Option<u32>, git_dir: Ino) -> Option<(Command, IndexFile)> {
+        let gits = &mut *self.gits.lock();
+        let git = gits.iter_mut().find(|it| (Some(it.pid), it.git_dir) == (pid, git_dir))?;
+        Some((git.command, git.index.take()?))
+    }
+
+    async fn index(
+        &self,
+        files: &LiveFiles,
+        git_dir: Ino,
+        name: &[u8],
+    ) -> Result<Option<(IndexFile, Arc<Summary>)>> {
+        let Some(index) = IndexFile::find(files, git_dir, name).await? else { return Ok(None) };
+        let known = self.last_key.lock().filter(|(last, _)| *last == index);
+        let key = match known {
+            Some((_, key)) => key,
+            None => index.key(files).await?,
+        };
+        *self.last_key.lock() = Some((index, key));
+        Ok(index.summary(files, key).await?.map(|summary| (index, summary)))
+    }
+}
+
+/// Mends an index if its repository's `config` has the hook's lines, or else if it lacks them.
+async fn mend_if(
+    workspace: &Workspace,
+    (git_dir, name): (Ino, &[u8]),
+    includes_hook: bool,
+    repairs: mend::Repairs,
+) -> FsResult<Option<Ino>> {
+    let find = |files| async move {
+        let config = read_config(&files, git_dir).await?;
+        match config.is_some_and(|it| it.includes_hook()) == includes_hook {
+            true => IndexFile::find(&files, git_dir, name).await,
+            false => Ok(None),
+        }
+    };
+    let Some(index) = workspace.inspect(find).await? else { return Ok(None) };
+    Ok(mend::mend(workspace, index, repairs).await?.then_some(index.ino))
+}
+
+/// The directory that has `git_dir` as its `.git`, if there is one.
+pub async fn work_tree(tree: &Tree, git_dir: Ino) -> Result<Option<Ino>> {
+    let links = tree.links(git_dir).await?;
+    Ok(links.first().filter(|link| link.name == b".git"[..]).map(|link| link.parent))
+}
+
+/// Whether git has used the hook of an earlier release in this tree, which kept a journal there.
+pub async fn had_old_hook(tree: &Tree) -> Result<bool> {
+    let journal = Key::Xattr { ino: WORKSPACE_INO, name: Bytes::from_static(b"j") }.encode();
+    let keys = forklog_tree::KeyRange { start: journal, ..Key::xattrs_of(WORKSPACE_INO) };
+    Ok(!tree.raw().scan(&keys, 1).await?.is_empty())
+}
+
+async fn read_config(files: &LiveFiles, git_dir: Ino) -> Result<Option<Config>> {
+    let found = file_in(files.tree(), git_dir, b"config", CONFIG_BYTES_MAX).await?;
+    let Some((ino, inode)) = found else { return Ok(None) };
+    Ok(Config::parse(&read(files, ino, 0..inode.size).await?))
+}
+
+/// The regular file `name` of `dir`, if it has at most `bytes_max`.
+async fn file_in(
+    tree: &Tree,
+    dir: Ino,
+    name: &[u8],
+    bytes_max: u64,
+) -> Result<Option<(Ino, Inode)>> {
+    let Some(entry) = tree.lookup(dir, name).await? else { return Ok(None) };
+    let inode = tree.named_inode(entry.ino).await?;
+    Ok((inode.kind == Kind::File && inode.size <= bytes_max).then_some((entry.ino, inode)))
+}
+
+async fn read(files: &LiveFiles, ino: Ino, range: Range<u64>) -> Result<Bytes> {
+    let extents = files.extents(ino, range.clone()).await?;
+    files.tree().chunks().read_extents(&extents, range).await
+}

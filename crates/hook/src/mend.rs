@@ -1,0 +1,37 @@
+//! Repairs an index in place. Nothing in the file moves, so a git that is reading it comes to no harm.
+
+use forklog_core::compute;
+use forklog_git::index::{Fsmonitor, Index, Patch, UntrackedCache};
+use forklog_workspace::{FsResult, Workspace};
+
+use crate::summary::{IndexFile, parse};
+
+/// Given an index and its cache of untracked files, says what to overwrite.
+pub type Repairs = fn(&Index, Option<&UntrackedCache>) -> Vec<Patch>;
+
+/// What keeps an index safe for every git, with the hook or without.
+pub fn repairs(index: &Index, cache: Option<&UntrackedCache>) -> Vec<Patch> {
+    let too_long = Fsmonitor::of(index).filter(|it| !it.fits(index));
+    let mut patches = too_long.map_or_else(Vec::new, |it| it.emptying());
+    patches.extend(cache.and_then(|cache| cache.forgetting_times(index)));
+    patches
+}
+
+/// What makes an index as safe as if no hook had ever been on.
+pub fn removals(index: &Index, _: Option<&UntrackedCache>) -> Vec<Patch> {
+    let mut patches = Fsmonitor::of(index).map_or_else(Vec::new, |it| it.emptying());
+    patches.extend(UntrackedCache::voiding(index));
+    patches
+}
+
+/// Returns whether it changed the file. The mtime stays, since it tells git which entries are racy.
+pub async fn mend(workspace: &Workspace, file: IndexFile, repairs: Repairs) -> FsResult<bool> {
+    let (bytes, permit) = workspace.inspect(|files| async move { file.read(&files).await }).await?;
+    let plan = move || {
+        let (index, _permit) = (parse(bytes)?, permit);
+        index.patched(repairs(&index, UntrackedCache::of(&index).as_ref()))
+    };
+    let Some(parts) = compute(plan).await else { return Ok(false) };
+    let parts = Vec::from_iter(parts.iter().map(|(at, bytes)| (*at as u64, &bytes[..])));
+    workspace.patch(file.ino, &file.inode, &parts).await.map(|()| true)
+}

@@ -1,0 +1,65 @@
+//! Reads from `/proc` what git's hook needs to know of a caller. It runs nothing of the caller's.
+//! Each function may block, and gives `None` for a caller that the host cannot see.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+
+use forklog_hook::{Command, Git};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+
+use crate::mount_table::mount_table;
+use crate::procfs::proc_number;
+
+/// A git with longer arguments or a longer environment than this gets no hook.
+const TEXT_BYTES_MAX: u64 = 2 << 20;
+
+#[derive(Clone, Copy)]
+pub struct Caller(pub u32);
+
+impl Caller {
+    pub fn is_git(self) -> Option<bool> {
+        let name = self.read("comm")?;
+        Some(name == b"git\n" || name.starts_with(b"git-"))
+    }
+
+    /// It is also `None` for a git that may not use the hook.
+    pub fn as_git(self) -> Option<Git> {
+        let command = Command::of(&self.read("cmdline")?, &self.read("environ")?)?;
+        let working_directory = self.working_directory()?.into_os_string().into_vec();
+        Some(Git { pid: self.0, command, working_directory })
+    }
+
+    /// Its parent, if it works in the directory with this inode number and sees only a workspace
+    /// below that. The tree says nothing of a mount inside the work tree, or of an overlay above it.
+    pub fn parent_if_alone_in(self, number: u64) -> Option<u32> {
+        // This flag keeps the kernel from asking the directory's file system.
+        let cwd = statx(CWD, self.path("cwd"), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        let top = self.working_directory()?;
+        let mounts = mount_table(self.path("")).ok()?;
+        let (above, others): (Vec<_>, Vec<_>) =
+            mounts.into_iter().partition(|mount| top.starts_with(&mount.path));
+        let is_alone = cwd.stx_ino == number
+            && above.iter().max_by_key(|mount| mount.path.as_os_str().len())?.is_workspace
+            && !others.iter().any(|mount| mount.path.starts_with(&top));
+        let parent = proc_number(&File::open(self.path("stat")).ok()?, 1)?;
+        is_alone.then_some(parent as u32)
+    }
+
+    /// As the caller itself would name it.
+    fn working_directory(self) -> Option<PathBuf> {
+        let link = |name| fs::read_link(self.path(name)).ok();
+        Some(Path::new("/").join(link("cwd")?.strip_prefix(link("root")?).ok()?))
+    }
+
+    fn read(self, name: &str) -> Option<Vec<u8>> {
+        let mut text = Vec::with_capacity(8 << 10);
+        File::open(self.path(name)).ok()?.take(TEXT_BYTES_MAX).read_to_end(&mut text).ok()?;
+        (text.len() < TEXT_BYTES_MAX as usize).then_some(text)
+    }
+
+    fn path(self, name: &str) -> PathBuf {
+        PathBuf::from(format!("/proc/{}/{name}", self.0))
+    }
+}

@@ -1,0 +1,290 @@
+//! Shows git the files of its hook. [`forklog_hook`] decides what they say.
+//!
+//! A container has none of our programs, so the settings and the answers are files of each `.git`
+//! that no listing shows. The settings name a shell command, which prints the file whose name is
+//! git's question. No program can make a file with such a name, and the kernel never remembers one,
+//! so every caller's lookup comes here and no stored file can stand in for one.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use forklog_git::HOOK_FILE;
+use forklog_hook::{Hook, Question, Settings, had_old_hook, work_tree};
+use forklog_tree::Ino;
+use forklog_workspace::{Charge, LiveFiles, Workspace};
+use parking_lot::Mutex;
+use rustix::io::Errno;
+
+use crate::abi::{self, Args, InHeader, opcode};
+use crate::attributes::{FOREVER_SECONDS, entry_out};
+use crate::connection::Connection;
+use crate::device::{Answer, answer_with};
+use crate::git_caller::Caller;
+use crate::mount::blocking;
+use crate::nodes::{ino_of, node_of};
+
+/// Every git looks for this in its git directory before it reads the index.
+const FIRST_PROBE: &[u8] = b"commondir";
+/// The first of a run of ids that no version of the stored format gives to a file. Those of the
+/// settings come first, and stand for the same text in every process of a host.
+const FIRST_INO: u64 = 1 << 54;
+const INOS: u64 = 1 << 24;
+/// An answer is read at once. A git whose answer is pushed out first looks at everything.
+const ANSWERS_KEPT: usize = 16;
+
+/// The text of each [`Settings`], in their order.
+static SETTINGS: LazyLock<[Bytes; 4]> = LazyLock::new(|| {
+    // The process id makes each name new. Git adds its arguments again, after the comment sign.
+    let hook = |cache: &str, version: &str| {
+        let question = format!(r#"\".git/{HOOK_FILE},$$,$1,$2,{version}\""#);
+        let command = format!("exec 2>/dev/null; PATH=/bin:/usr/bin:$PATH; exec cat {question} #");
+        let rest = format!("\tfsmonitorHookVersion = 2\n\tuntrackedCache = {cache}\n");
+        format!("[core]\n\tfsmonitor = \"{command}\"\n{rest}").into()
+    };
+    [Bytes::new(), hook("keep", ""), hook("true", ""), hook("keep", "$(/proc/$PPID/exe version)")]
+});
+
+#[derive(Default)]
+pub struct GitHook {
+    hook: Hook,
+    working: Arc<tokio::sync::Mutex<()>>,
+    /// The latest answers that git has yet to read.
+    unread: Mutex<VecDeque<Unread>>,
+}
+
+struct Unread {
+    ino: u64,
+    contents: Bytes,
+    bytes_left: usize,
+    _charge: Charge,
+}
+
+/// Whether the kernel must look this name up itself, even if it has seen it in a listing.
+pub fn needs_lookup(name: &[u8]) -> bool {
+    is_reserved(name) || name == FIRST_PROBE
+}
+
+fn is_reserved(name: &[u8]) -> bool {
+    name.starts_with(HOOK_FILE.as_bytes())
+}
+
+/// A request that concerns the hook.
+struct Call {
+    connection: Arc<Connection>,
+    files: Workspace,
+    header: InHeader,
+    dir: Ino,
+    name: Vec<u8>,
+}
+
+impl Connection {
+    /// Answers a request if it is the hook's to answer.
+    pub async fn answer_for_git(
+        self: &Arc<Self>,
+        header: InHeader,
+        mut args: Args<'_>,
+        files: &Workspace,
+    ) -> Option<Answer> {
+        let dir = Ino(ino_of(header.node));
+        if (FIRST_INO..FIRST_INO + INOS).contains(&dir.0) {
+            return Some(self.git_hook.answer_about_file(header, args));
+        }
+        // The names that a request gives follow a part of fixed size.
+        let fixed_bytes = match header.opcode {
+            opcode::LOOKUP | opcode::SYMLINK => 0,
+            opcode::CREATE => size_of::<abi::CreateIn>(),
+            opcode::MKNOD => size_of::<abi::MknodIn>(),
+            opcode::MKDIR => size_of::<abi::MkdirIn>(),
+            opcode::LINK | opcode::RENAME => size_of::<u64>(),
+            opcode::RENAME2 => size_of::<abi::Rename2In>(),
+            _ => return None,
+        };
+        args.bytes(fixed_bytes as u32).ok()?;
+        let name = args.name().ok()?;
+        let is_rename = matches!(header.opcode, opcode::RENAME | opcode::RENAME2);
+        let new_name = if is_rename { args.name().ok()? } else { name };
+        if header.opcode != opcode::LOOKUP && (is_reserved(name) || is_reserved(new_name)) {
+            return Some(Err(Errno::PERM));
+        }
+        (header.opcode == opcode::LOOKUP && needs_lookup(name)
+            || is_rename && new_name == b"index")
+            .then_some(())?;
+        let (connection, files, name) = (self.clone(), files.clone(), name.to_vec());
+        Box::pin(Call { connection, files, header, dir, name }.run()).await
+    }
+}
+
+impl Call {
+    async fn run(self) -> Option<Answer> {
+        let (connection, files) = (self.connection.clone(), self.files.clone());
+        let (dir, name, is_lookup) =
+            (self.dir, self.name.clone(), self.header.opcode == opcode::LOOKUP);
+        let is_probe = is_lookup && name == FIRST_PROBE;
+        let look = |files: LiveFiles| async move {
+            let (tree, top) = (files.tree(), work_tree(files.tree(), dir).await?);
+            let top = match top {
+                Some(top) => Some(tree.named_inode(top).await?.shown_number(top)),
+                None => None,
+            };
+            Ok((top, is_probe && had_old_hook(tree).await?))
+        };
+        let (top_number, is_old) = match files.inspect(look).await {
+            Ok(found) => found,
+            Err(errno) => return Some(Err(errno)),
+        };
+        let outcome = match top_number {
+            _ if is_old => self.apart(|call| async move { call.probe().await }).await,
+            _ if is_probe => Outcome::AsUsual,
+            Some(top) if is_lookup => self.apart(move |call| call.look_up(top)).await,
+            Some(_) => self.apart(|call| async move { call.mend_new_index().await }).await,
+            None if is_lookup => Outcome::Stored,
+            None => Outcome::AsUsual,
+        };
+        match outcome {
+            Outcome::Answer(answer) => Some(answer),
+            Outcome::AsUsual => None,
+            Outcome::Stored => Some(files.lookup(dir.0, &name).await.and_then(|found| {
+                let attr = found.ok_or(Errno::NOENT)?;
+                connection.lookups.lock().add(attr.ino);
+                answer_with(abi::EntryOut { entry_valid: 0, ..entry_out(attr) })
+            })),
+        }
+    }
+
+    /// Runs `work` to its end even if the request is dropped, so that the kernel hears of a mended
+    /// index. A mount runs one at a time, and so can hold only one of the host's threads.
+    async fn apart<F>(self, work: impl FnOnce(Self) -> F) -> Outcome
+    where
+        F: Future<Output = Outcome> + Send + 'static,
+    {
+        let working = self.connection.git_hook.working.clone().lock_owned().await;
+        let work = work(self);
+        let task = tokio::spawn(async move { (work.await, working).0 });
+        task.await.unwrap_or(Outcome::Answer(Err(Errno::IO)))
+    }
+
+    /// `top_number` is the inode number of the work tree.
+    async fn look_up(self, top_number: u64) -> Outcome {
+        match &self.name[HOOK_FILE.len()..] {
+            [] => self.settings().await,
+            [b',', question @ ..] => Outcome::Answer(self.ask(top_number, question).await),
+            _ => Outcome::Stored,
+        }
+    }
+
+    async fn settings(&self) -> Outcome {
+        let caller = Caller(self.header.thread);
+        let look = move || caller.as_git().ok_or_else(|| caller.is_git());
+        let found = match blocking(look).await {
+            Ok(git) => self.hook().settings(&self.files, self.dir, &git).await.ok(),
+            Err(Some(false)) => return Outcome::Stored,
+            Err(_) => None,
+        };
+        // Git would stop if it could not read the file, and plain git is always right.
+        let (settings, mended) = found.unwrap_or((Settings::Plain, None));
+        self.drop_pages(mended).await;
+        Outcome::Answer(entry(FIRST_INO + settings as u64, 0, &SETTINGS[settings as usize]))
+    }
+
+    async fn ask(&self, top_number: u64, question: &[u8]) -> Answer {
+        let fields = Vec::from_iter(str::from_utf8(question).unwrap_or_default().split(','));
+        let [_, "2", token, version] = fields[..] else { return Err(Errno::NOENT) };
+        let InHeader { thread, uid, unique, .. } = self.header;
+        let pid = blocking(move || Caller(thread).parent_if_alone_in(top_number)).await;
+        let question = Question { pid, uid, token, version };
+        let contents = self.hook().answer(&self.files, self.dir, &question).await?;
+
+        // Should an id come round again, the generation has the kernel drop its old pages.
+        let (generation, settings) = (unique / 2, SETTINGS.len() as u64);
+        let ino = FIRST_INO + settings + generation % (INOS - settings);
+        let unread = &mut *self.connection.git_hook.unread.lock();
+        unread.truncate(ANSWERS_KEPT - 1);
+        let _charge = self.files.charge_request(contents.len()).inspect_err(|_| unread.clear())?;
+        let found = entry(ino, generation, &contents);
+        unread.push_front(Unread { ino, bytes_left: contents.len(), contents, _charge });
+        found
+    }
+
+    /// Lets the first git in a tree that had the old hook find a safe index.
+    async fn probe(&self) -> Outcome {
+        if self.is_git().await == Some(false) {
+            return Outcome::Stored;
+        }
+        self.drop_pages(Hook::mend_old_index(&self.files, self.dir).await.ok().flatten()).await;
+        Outcome::AsUsual
+    }
+
+    async fn mend_new_index(&self) -> Outcome {
+        // No other git writes anything that needs mending, and to find that out takes a while.
+        if self.hook().saves_listings(self.header.thread) || self.is_git().await != Some(true) {
+            let mended = Hook::mend_new_index(&self.files, self.dir, &self.name).await;
+            self.drop_pages(mended.ok().flatten()).await;
+        }
+        Outcome::AsUsual
+    }
+
+    async fn is_git(&self) -> Option<bool> {
+        let caller = Caller(self.header.thread);
+        blocking(move || caller.is_git()).await
+    }
+
+    async fn drop_pages(&self, mended: Option<Ino>) {
+        if let Some(Ino(ino)) = mended {
+            let connection = self.connection.clone();
+            // It fails only if the mount is gone.
+            let _ = blocking(move || connection.device.invalidate_inode(ino)).await;
+        }
+    }
+
+    fn hook(&self) -> &Hook {
+        &self.connection.git_hook.hook
+    }
+}
+
+enum Outcome {
+    Answer(Answer),
+    /// The lookup finds what the tree has, but the kernel must ask again for the next caller.
+    Stored,
+    /// The request is carried out like any other.
+    AsUsual,
+}
+
+impl GitHook {
+    fn answer_about_file(&self, request: InHeader, mut args: Args<'_>) -> Answer {
+        let (ino, unread) = (ino_of(request.node), &mut *self.unread.lock());
+        let at = unread.iter().position(|answer| answer.ino == ino);
+        let settings = SETTINGS.get((ino - FIRST_INO) as usize);
+        let contents = settings.or(at.map(|at| &unread[at].contents)).ok_or(Errno::IO)?.clone();
+        match request.opcode {
+            opcode::GETATTR => {
+                let (valid, attr) = (FOREVER_SECONDS, attributes(ino, &contents));
+                answer_with(abi::AttrOut { valid, attr, ..Default::default() })
+            }
+            opcode::READ => {
+                let abi::TransferIn { offset, size, .. } = args.take()?;
+                let rest = contents.slice(contents.len().min(offset as usize)..);
+                let read = rest.slice(..rest.len().min(size as usize));
+                // The kernel keeps what it has read, so an answer that it has read whole can go.
+                if let Some(at) = at {
+                    unread[at].bytes_left = unread[at].bytes_left.saturating_sub(read.len());
+                    unread.retain(|answer| answer.bytes_left > 0);
+                }
+                Ok(vec![read])
+            }
+            opcode::GETXATTR => Err(Errno::NODATA),
+            _ => Err(Errno::PERM),
+        }
+    }
+}
+
+fn entry(ino: u64, generation: u64, contents: &[u8]) -> Answer {
+    let (node, attr_valid, attr) = (node_of(ino), FOREVER_SECONDS, attributes(ino, contents));
+    answer_with(abi::EntryOut { node, generation, attr_valid, attr, ..Default::default() })
+}
+
+fn attributes(ino: u64, contents: &[u8]) -> abi::Attr {
+    // The number fits 32 bits, for the sake of programs that can take no more.
+    let (ino, size) = (u64::from(u32::MAX) - ino % INOS, contents.len() as u64);
+    abi::Attr { ino, size, mode: libc::S_IFREG | 0o444, nlink: 1, ..Default::default() }
+}
