@@ -39,7 +39,9 @@ pub(super) async fn install(
         let Some(config) = Config::parse(&text).filter(Config::suits_hook) else { continue };
         replacements.insert(config_ino, text.into());
 
-        let Some(index) = Index::parse(index, usize::MAX).filter(Index::suits_hook) else { continue };
+        let Some(index) = Index::parse(index, usize::MAX).filter(Index::suits_hook) else {
+            continue;
+        };
         let mut location = [at.to_string().as_bytes(), b"/", &draft.path_of(top)].concat();
         location.pop_if(|last| *last == b'/');
         let Some(cache) = repository.untracked_cache(&index, &config, &location).await? else {
@@ -90,8 +92,8 @@ impl<C: Contents> Repository<'_, C> {
             let below = || directory.subdirectories.iter().map(|(_, below)| *below);
             counts_below[at] = below().map(|below| 1 + counts_below[below]).sum();
             let Some(dir) = self.draft.find(self.top, &directory.path) else { continue };
-            primed[at].is_all_tracked = self.has_only(dir, directory)
-                && below().all(|below| primed[below].is_all_tracked);
+            primed[at].is_all_tracked =
+                self.has_only(dir, directory) && below().all(|below| primed[below].is_all_tracked);
             if at == 0 || counts_below[at] > FEW_DIRECTORIES {
                 // Git takes the id from the index if it need not convert the file.
                 let tracked = directory.files.iter().find_map(|file| file.ignore_id.clone());
@@ -102,7 +104,13 @@ impl<C: Contents> Repository<'_, C> {
             }
         }
         let exclude_id = self.id_of_patterns(self.top, b".git/info/exclude", hash).await?;
-        Ok(Some(UntrackedCache::primed(location, hash, exclude_id.as_deref(), &directories, &primed)))
+        Ok(Some(UntrackedCache::primed(
+            location,
+            hash,
+            exclude_id.as_deref(),
+            &directories,
+            &primed,
+        )))
     }
 
     /// Whether `dir` has no name that `directory` of the index lacks.

@@ -124,21 +124,10 @@ async fn time_past(mtimes: impl Iterator<Item = i64>, own: Timestamp) -> Timesta
     own.min(now).max(Timestamp { seconds: newest + 1, nanos: 0 })
 }
 
-/// Git keeps the low 32 bits of each field, and does not compare `dev`.
+/// Git does not compare `dev`.
 fn stat_data(inode: &Inode, ino: u64, owner: GitOwner) -> Stat {
     let (uid, gid) = (inode.uid.unwrap_or(owner.uid), inode.gid.unwrap_or(owner.gid));
-    let Inode { ctime, mtime, size, .. } = *inode;
-    Stat {
-        ctime: ctime.seconds as u32,
-        ctime_nanos: ctime.nanos,
-        mtime: mtime.seconds as u32,
-        mtime_nanos: mtime.nanos,
-        ino: ino as u32,
-        uid,
-        gid,
-        size: size as u32,
-        ..Stat::default()
-    }
+    Stat { uid, gid, ..inode.git_stat(ino) }
 }
 
 impl Tracked {

@@ -5,6 +5,7 @@ mod build;
 mod draft;
 mod export;
 mod finish;
+mod git_hook;
 mod git_index;
 mod git_links;
 mod import;
