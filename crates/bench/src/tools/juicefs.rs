@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use forklog_core::{Result, compute};
+use forklog_core::{Result, SessionId, compute};
 use forklog_store::Keys;
 
 use super::places::Mounted;
@@ -36,15 +36,15 @@ impl JuiceFs {
         Ok(Self(Mounted(path)))
     }
 
-    /// Where the files that sessions start from belong.
-    pub fn base(&self) -> PathBuf {
-        self.root().join("base")
+    /// Where the files that the forks of `parent` start from belong.
+    pub fn base(&self, parent: SessionId) -> PathBuf {
+        self.root().join(parent.to_string())
     }
 
-    pub async fn fork(&self) -> Result<PathBuf> {
+    pub async fn fork(&self, parent: SessionId) -> Result<PathBuf> {
         let dir = tempfile::tempdir_in(self.root()).doing("mkdir")?.keep().join("files");
         let mut clone = juicefs("clone --preserve");
-        clone.arg(self.base()).arg(&dir);
+        clone.arg(self.base(parent)).arg(&dir);
         run(clone).await?;
         // The kernel remembers that the name was missing, until someone tries to make it.
         check(std::fs::create_dir(&dir).is_err(), "JuiceFS made no clone").map(|()| dir)

@@ -9,10 +9,12 @@ use std::time::{Duration, Instant};
 
 use forklog_cluster::Options;
 use forklog_core::{Error, Result};
+use forklog_protocol::api::Fsync;
 use futures::future::try_join_all;
 
+use self::juicefs::JuiceFs;
 use self::places::{Place, Places, Side};
-use self::steps::{TOOLS, TURN, Tool, UNDO_EPISODE};
+use self::steps::{TOOLS, TURN, Tool, Tree, UNDO_EPISODE};
 use crate::report::Latencies;
 use crate::rig::Rig;
 use crate::system::check;
@@ -57,7 +59,7 @@ impl Row {
             [Side::Overlay, Side::JuiceFs, Side::Forklog].map(|side| self.over_local(side));
         let worst = ours.worst / local;
         let line =
-            format!("{name:26}{local:8.3}{overlay:8.2}{juicefs:8.2}{forklog:8.2}{worst:7.2}");
+            format!("{name:34}{local:8.3}{overlay:8.2}{juicefs:8.2}{forklog:8.2}{worst:7.2}");
         // A full run is long, so each row is shown as soon as it is known.
         eprintln!("{line}");
         report.line(line);
@@ -73,12 +75,12 @@ struct Episode {
 }
 
 struct Bench<'a> {
-    places: Places<'a>,
+    places: &'a Places<'a>,
     /// The local disk is first, since its answers are the right ones.
     sides: Vec<Side>,
     rounds: u8,
     turns: usize,
-    report: Report,
+    report: &'a mut Report,
 }
 
 pub async fn run(args: &Args, common: &Common) -> Result<Report> {
@@ -96,25 +98,32 @@ pub async fn run(args: &Args, common: &Common) -> Result<Report> {
     sides.sort();
 
     Rig::run(common, Options { hosts: Some(1), ..Options::default() }, async |rig| {
-        let mut bench = Bench {
-            places: Places::prepare(rig, common).await?,
-            sides,
-            rounds: args.rounds.unwrap_or(common.scale.pick(1, 3)),
-            turns: common.scale.pick(2, 3),
-            report: Report::default(),
+        let juicefs = match &args.juicefs {
+            Some(metadata) => Some(JuiceFs::mount(rig, metadata).await?),
+            None => None,
         };
-        if let Some(metadata) = &args.juicefs {
-            bench.places.add_juicefs(metadata).await?;
-        }
+        let (rounds, turns) =
+            (args.rounds.unwrap_or(common.scale.pick(1, 3)), common.scale.pick(2, 3));
+        let mut report = Report::default();
         let columns = "local s overlay juicefs forklog  worst";
-        bench.report.line(format!("{:26} {columns}", "medians, over local"));
-        for tool in tools {
-            bench.tool(tool).await?;
+        report.line(format!("{:34} {columns}", "medians, over local"));
+        for (tree, crowds) in [(Tree::Projects, crowds), (Tree::Large, Vec::new())] {
+            let tools = Vec::from_iter(tools.iter().filter(|tool| tool.tree == tree));
+            let places = &match tree {
+                _ if tools.is_empty() && crowds.is_empty() => continue,
+                Tree::Projects => Places::of_projects(rig, common, juicefs.as_ref()).await?,
+                Tree::Large => Places::of_large_tree(rig, common, juicefs.as_ref()).await?,
+            };
+            let mut bench =
+                Bench { places, sides: sides.clone(), rounds, turns, report: &mut report };
+            for tool in tools {
+                bench.tool(tool).await?;
+            }
+            for sessions in crowds {
+                bench.episodes(sessions).await?;
+            }
         }
-        for sessions in crowds {
-            bench.episodes(sessions).await?;
-        }
-        Ok(bench.report)
+        Ok(report)
     })
     .await
 }
@@ -135,8 +144,9 @@ impl Bench<'_> {
     async fn tool(&mut self, tool: &Tool) -> Result<()> {
         let (mut fresh, mut again, mut expected) = (Row::default(), Row::default(), None);
         for &side in (0..self.rounds).flat_map(|_| &self.sides) {
-            let place = self.places.open(side, 1).await?.remove(0);
+            let place = self.places.open(side, 1, tool.fsync).await?.remove(0);
             for row in [&mut fresh, &mut again] {
+                self.places.shell.run(place.path(), tool.prepare).await?;
                 let (time, printed) = self.places.shell.run(place.path(), tool.run).await?;
                 self.places.sync(&place).await?;
                 let answer = printed + &self.places.shell.run(place.path(), tool.finish).await?.1;
@@ -145,10 +155,10 @@ impl Bench<'_> {
             }
             self.places.close(place).await?;
         }
-        fresh.report(tool.name, &mut self.report);
-        again.report(&format!("{}, again", tool.name), &mut self.report);
+        fresh.report(tool.name, self.report);
+        again.report(&format!("{}, again", tool.name), self.report);
         let ratio = fresh.over_local(Side::Forklog).max(again.over_local(Side::Forklog));
-        self.report.at_most(format!("{} over the local disk's", tool.name), ratio, 3.0);
+        self.report.at_most(format!("{} over the local disk's", tool.name), ratio, tool.goal);
         if self.sides.contains(&Side::JuiceFs) {
             // Either of two goals will do, so the looser one is the limit.
             let share_of_limit = |row: &Row| {
@@ -166,7 +176,7 @@ impl Bench<'_> {
         for round in 0..self.rounds {
             let mut expected = None;
             for &side in &self.sides {
-                let places = self.places.open(side, sessions).await?;
+                let places = self.places.open(side, sessions, Fsync::Wait).await?;
                 let episodes = places.iter().enumerate().map(|(number, place)| {
                     self.episode(place, usize::from(round) * sessions + number)
                 });
@@ -187,10 +197,10 @@ impl Bench<'_> {
             }
         }
 
-        let report = &mut self.report;
+        let report = &mut *self.report;
         whole.report(&name, report);
         let seconds = |kind, side| by_kind[kind].of(side).p50;
-        report.line(format!("{:26}{:7.2} s", "  forklog's syncs", seconds("sync", Side::Forklog)));
+        report.line(format!("{:34}{:7.2} s", "  forklog's syncs", seconds("sync", Side::Forklog)));
         if sessions == 1 {
             for step in &TURN {
                 by_kind[step.kind].report(&format!("  {}", step.kind), report);

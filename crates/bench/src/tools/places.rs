@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use forklog_client::latest;
+use forklog_client::{Client, latest};
 use forklog_core::{LeaseId, Result, SessionId, compute};
+use forklog_protocol::api::{Fsync, Resume};
 use futures::future::try_join_all;
 use rustix::mount::{UnmountFlags, unmount};
 use serde::Serialize;
@@ -14,7 +15,7 @@ use serde::Serialize;
 use super::juicefs::JuiceFs;
 use super::steps::PRELUDE;
 use crate::data::Generated;
-use crate::rig::Rig;
+use crate::rig::{self, Rig};
 use crate::storm::mount_overlay;
 use crate::system::{Context, output};
 use crate::{Common, Scale};
@@ -62,7 +63,9 @@ impl Drop for Mounted {
 pub struct Shell(Vec<(&'static str, String)>);
 
 impl Shell {
-    fn new(common: &Common, inputs: &Path) -> Result<Self> {
+    fn new(common: &Common, rig: &Rig) -> Result<Self> {
+        let inputs = rig.scratch.join("inputs");
+        fs::create_dir_all(&inputs).doing("mkdir")?;
         // A launcher in front of Python would add the same time to both sides of each ratio.
         let python = ["-c", "import sys; print(sys.executable, end='')"];
         let inputs = inputs.display();
@@ -98,58 +101,83 @@ impl Shell {
     }
 }
 
+/// The copies of one tree.
 pub struct Places<'a> {
     rig: &'a Rig,
     pub shell: Shell,
-    projects: PathBuf,
+    tree: PathBuf,
     parent: SessionId,
-    juicefs: Option<JuiceFs>,
+    juicefs: Option<&'a JuiceFs>,
 }
 
 impl<'a> Places<'a> {
-    pub async fn prepare(rig: &'a Rig, common: &Common) -> Result<Self> {
-        let [projects, inputs] = ["projects", "inputs"].map(|name| rig.scratch.join(name));
-        [&projects, &inputs].into_iter().try_for_each(fs::create_dir).doing("mkdir")?;
-        let shell = Shell::new(common, &inputs)?;
+    pub async fn of_projects(
+        rig: &'a Rig,
+        common: &Common,
+        juicefs: Option<&'a JuiceFs>,
+    ) -> Result<Self> {
+        let (shell, projects) = (Shell::new(common, rig)?, rig.scratch.join("projects"));
+        fs::create_dir(&projects).doing("mkdir")?;
         let script = format!("SEED={}\n{}", common.seed % 1000, include_str!("projects.sh"));
         let kind = if common.scale == Scale::Full { "real" } else { "tiny" };
         shell.bash(&projects, &["-c", &script, "projects.sh", kind]).await?;
 
         let len = common.scale.pick(4 << 20, 1 << 30);
         let large = Generated { path: "large".into(), len, seed: common.seed, compressible: false };
+        let inputs = rig.scratch.join("inputs");
         compute(move || large.write_in(&inputs)).await?;
         shell
             .run(&projects, r#"echo /large >>.git/info/exclude; ln "$INPUTS/large" large"#)
             .await?;
-
-        let base = rig.client.import(&projects, Default::default()).await?;
-        Ok(Self { rig, shell, projects, parent: rig.client.create(base).await?, juicefs: None })
+        Self::import(rig, shell, projects, juicefs).await
     }
 
-    pub async fn add_juicefs(&mut self, metadata: &str) -> Result<()> {
-        let juicefs = JuiceFs::mount(self.rig, metadata).await?;
-        let base = juicefs.base();
-        self.shell
-            .bash(&self.projects, &["-c", r#"cp -a . "$0""#, &base.to_string_lossy()])
-            .await?;
-        self.juicefs = Some(juicefs);
-        Ok(())
+    pub async fn of_large_tree(
+        rig: &'a Rig,
+        common: &Common,
+        juicefs: Option<&'a JuiceFs>,
+    ) -> Result<Self> {
+        let tree = rig::repository(common, &rig.scratch).await?.dir;
+        Self::import(rig, Shell::new(common, rig)?, tree, juicefs).await
     }
 
-    pub async fn open(&self, side: Side, count: usize) -> Result<Vec<Place>> {
+    async fn import(
+        rig: &'a Rig,
+        shell: Shell,
+        tree: PathBuf,
+        juicefs: Option<&'a JuiceFs>,
+    ) -> Result<Self> {
+        let mut import = Command::new(std::env::current_exe().doing("finding forklog")?);
+        import.env("FORKLOG_CLUSTER", rig.scratch.join("cluster")).env_remove("FORKLOG_URL");
+        import.arg("import").arg(&tree).arg("--refresh-git-index");
+        let base = compute(move || output(&mut import)).await?;
+        let parent = rig.client.create(base.trim()).await?;
+        // As in a rollout, the session that is forked has used git.
+        let mount = rig.client.resume(parent, None).await?;
+        shell.run(mount.path.as_ref(), "git status").await?;
+        rig.client.pause(mount.lease).await?;
+        if let Some(juicefs) = juicefs {
+            let base = juicefs.base(parent);
+            shell.bash(&tree, &["-c", r#"cp -a . "$0""#, &base.to_string_lossy()]).await?;
+        }
+        Ok(Self { rig, shell, tree, parent, juicefs })
+    }
+
+    pub async fn open(&self, side: Side, count: usize, fsync: Fsync) -> Result<Vec<Place>> {
         match side {
             Side::Local => try_join_all((0..count).map(|number| self.copy(number))).await,
             Side::Overlay => (0..count).map(|_| self.overlay()).collect(),
             Side::JuiceFs => {
-                let juicefs = self.juicefs.as_ref().expect("it is a side only once it is added");
-                try_join_all((0..count).map(async |_| juicefs.fork().await.map(Place::JuiceFs)))
-                    .await
+                let juicefs = self.juicefs.expect("it is a side only if there is one");
+                let fork = async |_| juicefs.fork(self.parent).await.map(Place::JuiceFs);
+                try_join_all((0..count).map(fork)).await
             }
             Side::Forklog => {
                 let client = &self.rig.client;
                 let children = client.fork(latest(self.parent), count as u32).await?.children;
                 try_join_all(children.into_iter().map(async |child| {
-                    let mount = client.resume(child, None).await?;
+                    let mount =
+                        client.call(&Resume { fsync, ..Client::resume_call(child, None) }).await?;
                     Ok(Place::Forklog(mount.path.into(), mount.lease))
                 }))
                 .await
@@ -158,19 +186,20 @@ impl<'a> Places<'a> {
     }
 
     async fn copy(&self, number: usize) -> Result<Place> {
-        let dir = self.rig.scratch.join(format!("copy-{number}"));
+        let dir = self.rig.scratch.join(format!("copy-{}-{number}", self.parent));
         if !dir.exists() {
             fs::create_dir(&dir).doing(dir.display())?;
             let copy =
-                r#"cd ../projects; cp -a $(ls -A | grep -vx large) "$OLDPWD"; ln large "$OLDPWD""#;
-            self.shell.run(&dir, copy).await?;
+                r#"cp -a $(ls -A | grep -vx large) "$0" && { [ ! -f large ] || ln large "$0"; }"#;
+            self.shell.bash(&self.tree, &["-c", copy, &dir.to_string_lossy()]).await?;
+            self.shell.run(&dir, "git status").await?;
         }
         Ok(Place::Local(dir))
     }
 
     fn overlay(&self) -> Result<Place> {
         let dir = tempfile::tempdir_in(&self.rig.scratch).doing("mkdir")?.keep();
-        mount_overlay(&self.projects.to_string_lossy(), &dir).map(Mounted).map(Place::Overlay)
+        mount_overlay(&self.tree.to_string_lossy(), &dir).map(Mounted).map(Place::Overlay)
     }
 
     /// Only forklog is made to save: the other sides are timed at their fastest.

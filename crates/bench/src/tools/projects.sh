@@ -4,7 +4,21 @@ set -euo pipefail
 
 commit() { git add -A && git commit -qm "$1" && git tag "$1"; }
 
+# Packs a directory with no maintainer scripts, which dpkg would run outside the workspace.
+deb() {
+    mkdir -p "$1/DEBIAN" "$INPUTS/debs"
+    printf 'Package: %s\nVersion: 1\nArchitecture: all\nMaintainer: bench\nDescription: bench\n' \
+        "${1##*/}" >"$1/DEBIAN/control"
+    dpkg-deb --root-owner-group -Zxz -z1 -b "$1" "$INPUTS/debs" >/dev/null
+}
+
 real() {
+    local gcc=$(cc -dumpversion) package
+    for package in "gcc-$gcc" "cpp-$gcc" "libgcc-$gcc-dev" libc6-dev linux-libc-dev make; do
+        (cd "$INPUTS" && apt-get download -qq "$package" && dpkg-deb -x "$package"_*.deb "$package")
+        deb "$INPUTS/$package"
+    done
+
     for version in 4.2.16 5.1.4; do
         "$PYTHON" -m pip download -q --no-deps --no-binary django -d "$INPUTS/$version" "django==$version"
     done
@@ -40,6 +54,8 @@ tiny() {
     for name in lzio lctype; do echo "int $name(void) { return $SEED; }" >"c/$name.c"; done
     printf '[package]\nname = "rg"\nedition = "2021"\n[workspace]\n' >rust/Cargo.toml
     echo "fn main() { println!(\"$SEED\") }" >rust/src/main.rs
+
+    mkdir -p "$INPUTS/app/usr" && cp -r python/app "$INPUTS/app/usr" && deb "$INPUTS/app"
 
     local info=app-1.dist-info
     mkdir "python/$info" && touch "python/$info/RECORD"

@@ -1,9 +1,11 @@
 //! What is timed, as shell commands run at the workspace's root.
 
+use forklog_protocol::api::Fsync;
+
 /// Defined for every command. `settings` holds what differs between real and tiny projects.
 pub const PRELUDE: &str = r#"
 set -euo pipefail
-. "$INPUTS/settings"
+[ ! -f "$INPUTS/settings" ] || . "$INPUTS/settings"
 digest() {
     find "$1" -name __pycache__ -prune -o -printf '%p %y %m %l\n' | sort | cksum
     find "$1" -name __pycache__ -prune -o -type f -print0 | sort -z | xargs -0 cat | cksum
@@ -11,20 +13,39 @@ digest() {
 tests() { "$PYTHON" -m $1 2>&1 | grep -Eo '[0-9]+ passed|Ran [0-9]+'; }
 "#;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Tree {
+    Projects,
+    /// The storm's base.
+    Large,
+}
+
 pub struct Tool {
     pub name: &'static str,
+    pub tree: Tree,
+    pub fsync: Fsync,
+    /// The most that it may take, over the local disk's time.
+    pub goal: f64,
+    /// Runs first, off the clock.
+    pub prepare: &'static str,
     pub run: &'static str,
     /// Describes what `run` left, to be compared with the local disk's, and then undoes it.
     pub finish: &'static str,
 }
 
 const fn tool(name: &'static str, run: &'static str, finish: &'static str) -> Tool {
-    Tool { name, run, finish }
+    Tool { name, tree: Tree::Projects, fsync: Fsync::Wait, goal: 3.0, prepare: "", run, finish }
 }
+
+const fn on_large_tree(name: &'static str, prepare: &'static str, run: &'static str) -> Tool {
+    Tool { tree: Tree::Large, prepare, ..tool(name, run, "") }
+}
+
+const SEARCH_ALL: &str = "rg --count-matches --no-config 'mutex_lock|z[a-z]{5}' . | sort | cksum";
 
 const DIGEST_MADE: &str = "digest made; rm -r made";
 
-pub const TOOLS: [Tool; 13] = [
+pub const TOOLS: [Tool; 17] = [
     tool("git status", "git status --porcelain --branch", ""),
     tool("git checkout", "git checkout -q old", "digest python; git checkout -q main"),
     tool("grep -r", "grep -rn 'import os' c python rust site | sort", ""),
@@ -61,6 +82,24 @@ with open('made', 'ab', buffering=0) as log:
     ),
     tool("write a large file", r#"dd if="$INPUTS/large" of=made bs=1M status=none"#, DIGEST_MADE),
     tool("read a large file", "cksum <large", ""),
+    Tool {
+        fsync: Fsync::Background,
+        goal: 2.0,
+        ..tool(
+            "dpkg -i, background fsync",
+            r#"mkdir -p made/var/lib/dpkg
+            dpkg --root="$PWD/made" --log=/dev/null --force-depends,not-root,bad-path \
+                -i "$INPUTS"/debs/*.deb | grep -c '^Setting up'"#,
+            "digest made/usr; rm -r made",
+        )
+    },
+    on_large_tree("large: rg", "", SEARCH_ALL),
+    on_large_tree(
+        "large: find",
+        "",
+        "find . -name .git -prune -o -type f -size -9 -print | sort | cksum",
+    ),
+    on_large_tree("large: git status after rg", SEARCH_ALL, "git status --porcelain --branch"),
 ];
 
 pub struct Step {
