@@ -19,7 +19,9 @@ from .shell import Shell, describe, walk
 NOBODY = 65534
 DIRECTORIES = ("src", "src/deep", "src/deep/er", "src.d", "docs", "a b", "build")
 # Some sort on either side of "a/", differ only in case, or need quoting.
-NAMES = ("a", "a.o", "a-b", "a0", "A", "b", "deep", "x.o", "é", "caf\udce9", "tab\there")
+NAMES = ("a", "a.o", "a-b", "a0", "A", "b", "deep", "x.o", "é", "tab\there")
+# GitPython cannot read an index that has this name, so only some seeds use it.
+NOT_UTF_8 = "caf\udce9"
 _VARIABLES = {
     "LC_ALL": "C",
     "GIT_CONFIG_NOSYSTEM": "1",
@@ -47,6 +49,7 @@ class Seed:
     log: list[str] = field(default_factory=list)
     counts: Counter[str] = field(default_factory=Counter)
     number: int = 10
+    names: tuple[str, ...] = NAMES
 
     def shell(self, top: Path, *enter: str) -> Shell:
         ids = [f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
@@ -107,8 +110,8 @@ class Pair:
             "F": self.file,
             "G": self.file,
             "D": lambda: random.choice(self.paths(stat.S_ISDIR) or ["none"]),
-            "P": lambda: os.path.join(random.choice(("", *DIRECTORIES)), random.choice(NAMES)),
-            "B": lambda: random.choice(NAMES),
+            "P": lambda: os.path.join(random.choice(("", *DIRECTORIES)), random.choice(seed.names)),
+            "B": lambda: random.choice(seed.names),
             "N": lambda: seed.number,
             "T": lambda: 1_600_000_000 + seed.number,
             "R": lambda: random.choice(("main", "other")),
@@ -144,9 +147,10 @@ class Pair:
         plain, seen = (_figures(shell.run(read)) for shell in self.shells)
         counts = self.seed.counts
         counts["statuses"] += 1
-        counts["statuses that skipped files"] += seen["sum_lstat"] < plain["sum_lstat"] / 2
-        skipped = "opendir" in seen and seen["opendir"] < plain["directories-visited"]
-        counts["statuses that skipped directories"] += skipped
+        if seen["sum_lstat"] < plain["sum_lstat"] / 2:
+            counts["statuses that skipped files"] += 1
+            skipped = "opendir" in seen and seen["opendir"] < plain["directories-visited"]
+            counts["statuses that skipped directories"] += skipped
 
     def compare(self) -> None:
         """The files, the index and the history."""

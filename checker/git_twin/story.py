@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 from . import scripts, steps
-from .pair import DIRECTORIES, NAMES, NOBODY, Difference, Pair, Seed
+from .pair import DIRECTORIES, NOBODY, NOT_UTF_8, Difference, Pair, Seed
 from .shell import walk
 
 _CONFIG = """[user]
@@ -59,6 +59,8 @@ def play(seed: Seed, directory: Path, episodes: int) -> None:
 
 def _make_repository(seed: Seed, twin: Path) -> None:
     random = seed.random
+    if random.random() < 0.25:
+        seed.names += (NOT_UTF_8,)
     hashing = "sha256" if random.random() < 0.1 else "sha1"
     seed.counts[f"{hashing} repositories"] += 1
     lines = [
@@ -68,7 +70,8 @@ def _make_repository(seed: Seed, twin: Path) -> None:
         f"mkdir {shlex.join(DIRECTORIES)}",
     ]
     paths = {
-        os.path.join(random.choice(("", *DIRECTORIES)), random.choice(NAMES)) for _ in range(30)
+        os.path.join(random.choice(("", *DIRECTORIES)), random.choice(seed.names))
+        for _ in range(30)
     }
     for path in sorted(paths - set(DIRECTORIES)):
         lines.append(f"echo {shlex.quote(path)} >{shlex.quote(path)}")
