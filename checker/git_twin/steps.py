@@ -121,7 +121,15 @@ def setting(pair: Pair) -> None:
     lasting = (
         (f"git config {name} '{value}'", f"git config --unset {name}"),
         (f"git config --global {name} '{value}'", 'rm "$HOME/.gitconfig"'),
-        (f"git config -f .git/inner {name} '{value}'", "rm .git/inner"),
+        (
+            f"git config -f .git/inner {name} '{value}'; git config --add include.path outer",
+            "rm .git/inner; git config --unset include.path outer",
+        ),
+        (
+            f"git config -f .git/inner {name} '{value}'\n"
+            'git config --global include.path "$PWD/.git/outer"',
+            'rm .git/inner "$HOME/.gitconfig"',
+        ),
     )
     if random.random() < 0.4:
         pair.run(f"git -c {name}={value} {random.choice(scripts.WRAPPED)}")

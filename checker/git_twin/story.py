@@ -27,8 +27,6 @@ resetQuiet = false
 resetNoRefresh = false
 [protocol "file"]
 allow = always
-[include]
-path = outer
 """
 
 
