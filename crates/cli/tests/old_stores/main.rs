@@ -3,6 +3,7 @@
 //! `KEEP_STORE=NAME cargo test --test old_stores` adds one, written by this version. Do that when
 //! a stored format changes, and leave the others as they are.
 
+mod answers;
 #[path = "../common/mod.rs"]
 mod common;
 mod migration;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use common::{LISTING, Shell};
 use forklog_core::Condition;
 use forklog_standin::{Args, StandIn};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Runtime;
 
 const KEPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stores");
@@ -79,9 +81,9 @@ impl Rig {
 
     fn upload(&self, objects: impl IntoIterator<Item = (String, Bytes)>) {
         let store = self.stand_in.store_args().open().unwrap();
-        for (key, bytes) in objects {
-            self.runtime.block_on(store.put(&key, bytes, Condition::Absent)).unwrap();
-        }
+        let put = async |(key, bytes): (String, _)| store.put(&key, bytes, Condition::Absent).await;
+        let puts = stream::iter(objects).map(put).buffer_unordered(32);
+        self.runtime.block_on(puts.try_collect::<Vec<_>>()).unwrap();
     }
 
     fn labelled(&self, role: &str) -> String {
@@ -158,7 +160,7 @@ fn a_store_written_now_opens_from_a_copy_of_its_objects() {
 #[test]
 fn the_stores_of_earlier_versions_open() {
     let stores = fs::read_dir(KEPT).unwrap().map(|entry| entry.unwrap().path());
-    // The others come with questions of their own, which `migration` asks.
+    // The others come with questions of their own, which `answers` asks.
     let stores = Vec::from_iter(stores.filter(|dir| !dir.join("questions.sh").exists()));
     assert!(!stores.is_empty());
     stores.iter().for_each(|dir| check_store(dir));

@@ -1,7 +1,6 @@
 //! A store of version 1 keeps its keys and merge ancestors, wherever its migration is killed.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,8 +17,8 @@ use forklog_server::{Config, Server};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
-use crate::common::LISTING;
-use crate::{KEPT, Rig, objects_in};
+use crate::answers::check_answers;
+use crate::{KEPT, objects_in};
 
 type Objects = BTreeMap<String, Bytes>;
 
@@ -134,41 +133,9 @@ fn a_migration_that_is_killed_after_any_write_is_finished_by_the_next_server() {
     }
 }
 
-/// Whether `now` says all that `then` did. A later release may add members.
-fn includes(now: &Value, then: &Value) -> bool {
-    match (now, then) {
-        (Value::Object(_), Value::Object(then)) => {
-            then.iter().all(|(name, then)| includes(&now[name], then))
-        }
-        (Value::Array(now), Value::Array(then)) => {
-            now.len() == then.len() && now.iter().zip(then).all(|(now, then)| includes(now, then))
-        }
-        _ => now == then,
-    }
-}
-
-fn check_answers(objects: Objects) {
-    let read = |name| fs::read_to_string(kept().join(name)).unwrap();
-    let (ids, questions) = (read("ids.sh"), read("questions.sh"));
-    let answers: Vec<String> = serde_json::from_str(&read("answers.json")).unwrap();
-    let questions = Vec::from_iter(questions.lines().skip(1));
-    assert_eq!(questions.len(), answers.len());
-    let files =
-        format!("files() (cd $(mktemp -dp .); forklog export $1 out >&2; cd out; {LISTING})");
-    let value = |text: &str| serde_json::from_str(text).unwrap_or(Value::from(text));
-
-    let rig = Rig::new();
-    rig.upload(objects);
-    rig.up();
-    for (question, then) in questions.into_iter().zip(answers) {
-        let now = rig.shell.sh(&format!("{ids}\n{files}\n{question}"));
-        assert!(includes(&value(&now), &value(&then)), "{question}\nthen: {then}\nnow: {now}");
-    }
-}
-
 #[test]
 fn every_answer_is_the_one_that_the_writer_gave() {
-    check_answers(Objects::from_iter(objects_in(&kept())));
+    check_answers(&kept(), objects_in(&kept()));
 }
 
 #[test]
@@ -178,5 +145,5 @@ fn the_answers_survive_a_run_of_killed_servers() {
     for round in 1..12 {
         objects = run_server(objects, (chance.random() % (4 * round)) as i64, round).0;
     }
-    check_answers(objects);
+    check_answers(&kept(), objects);
 }

@@ -1,0 +1,12 @@
+old=s-d-1-1
+main=s-ff-1-1
+try=40
+abroad=s-a4-2-1
+primed=s-ff-1-2
+dirty=s-ff-1-3
+left=s-ff-1-4
+left_at=34
+right=s-ff-1-5
+gone=s-ff-1-6
+idle=s-ff-1-7
+heir=s-ff-1-8
