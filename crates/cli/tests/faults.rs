@@ -205,3 +205,29 @@ fn down_saves_through_an_injected_outage_and_says_when_it_cannot_save() {
 fn mounts() -> String {
     std::fs::read_to_string("/proc/self/mounts").unwrap()
 }
+
+/// The store is so slow that each merge needs many times as long as its caller waits.
+#[test]
+fn a_merge_stops_with_its_caller_through_any_server() {
+    let cluster = Cluster::on_stand_in("--shards 1 --hosts 1");
+    let root = cluster.session("echo 1 > file");
+    let source = cluster.fork(&root, 1).remove(0);
+    for session in [&source, &root] {
+        cluster.edit(session, &format!("mkdir {session}; cd {session}; seq 3000 | xargs touch"));
+    }
+    let urls = std::fs::read_to_string(cluster.cluster_dir().join("url")).unwrap();
+    let position = |session: &str| cluster.json(&format!("show {session}"))["position"].clone();
+    for (url, target) in urls.trim().split(',').zip(cluster.fork(&root, 2)) {
+        cluster.ok("cluster faults --latency-ms 1500");
+        let token = "FORKLOG_TOKEN=$(cat cluster/token)";
+        let merge = format!("forklog merge {source} --into {target} --key k");
+        assert_eq!(
+            cluster.try_sh(&format!("FORKLOG_URL={url} {token} {merge} --timeout 1")).code,
+            5
+        );
+        cluster.ok("cluster faults");
+        // This waits its turn behind the merge, whose key it would find used.
+        cluster.ok(&format!("fork {target} --key k"));
+        assert_eq!(position(&target), position(&root));
+    }
+}

@@ -11,6 +11,7 @@ use crate::history::{Files, History, Lease};
 pub fn check(history: &History) -> Result<(), String> {
     nothing_is_stale(history)?;
     each_session_has_one_writer(history)?;
+    no_base_in_use_is_deleted(history)?;
     each_position_has_one_content(history)
 }
 
@@ -37,6 +38,15 @@ fn nothing_is_stale(history: &History) -> Result<(), String> {
             let is_in_order = later.resumed.ended > lease.resumed.began;
             ensure!(is_in_order, "stale: {id} was granted after {later_id}");
         }
+    }
+    Ok(())
+}
+
+/// It is also checked at each answer to a delete, since the sessions may be deleted afterwards.
+pub fn no_base_in_use_is_deleted(history: &History) -> Result<(), String> {
+    for (id, _) in history.sessions.iter().filter(|(_, session)| session.deletes == 0) {
+        let base = history.families[&id.family];
+        ensure!(history.bases[&base].deleted.is_none(), "lost: {base} was deleted under {id}");
     }
     Ok(())
 }

@@ -45,9 +45,16 @@ pub struct History {
     pub merges: Vec<Point>,
 }
 
+#[derive(Default)]
 pub struct Base {
     pub files: Files,
+    /// Its maker has been told of it. Others may learn of it sooner, through its name.
+    pub is_made: bool,
+    pub is_named: bool,
+    /// When an answer showed that the name had moved on from it.
+    pub unnamed: Option<Moment>,
     pub is_delete_asked: bool,
+    pub deleted: Option<Moment>,
 }
 
 #[derive(Default)]
@@ -93,6 +100,10 @@ impl History {
         self.families.insert(session.family, base);
         let start = Point { session, position: Position(0) };
         self.expectations.insert(start, self.bases[&base].files.clone());
+    }
+
+    pub fn base(&mut self, id: BaseId) -> &mut Base {
+        self.bases.get_mut(&id).expect("bases are recorded before they are made")
     }
 
     pub fn session(&mut self, id: SessionId) -> &mut Session {

@@ -1,25 +1,38 @@
-//! Bases come and go too, while other shards make sessions of them.
+//! Bases come and go too, and a name moves among them, while other shards make sessions of them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry};
-use forklog_core::{BaseId, ErrorKind, StorePacks};
-use forklog_protocol::api::{BeginImport, Create, DeleteBase, FinishImport, ImportBegun};
+use forklog_core::{BaseId, ErrorKind, SessionId, StorePacks};
+use forklog_protocol::api::{BeginImport, Create, DeleteBase, FinishImport, Gc, ImportBegun, Show};
 use forklog_tree::testing::store_files;
 use forklog_tree::{Chunks, PackWriter};
+use futures::future::join_all;
 
 use super::Lab;
 use super::agent::NAMES;
 use crate::history::{Base, Files};
 
+/// The only name, so that imports compete for it.
+const NAME: &str = "repo";
+
 /// Imports new files, or a copy of a base that shares all its data.
-pub async fn import(lab: &Lab) {
+pub async fn import(lab: &Lab) -> Option<BaseId> {
     let original = some_base(lab).filter(|_| lab.world().odds(0.7));
-    let from = original.map(|base| base.to_string());
-    let begin = BeginImport { source: "dir".into(), name: None, from, key: lab.fresh_key() };
+    import_from(lab, original, lab.world().odds(0.3)).await
+}
+
+async fn import_from(lab: &Lab, original: Option<BaseId>, is_named: bool) -> Option<BaseId> {
+    let (from, name) = (original.map(|base| base.to_string()), is_named.then(|| NAME.to_owned()));
+    let begin = BeginImport { source: "dir".into(), name, from, key: lab.fresh_key() };
+    let is_name_taken = |kind| is_named && kind == ErrorKind::Invalid;
     let (upload, shared) = match lab.ask(&begin).await {
         Ok(ImportBegun::Open { upload, from }) => (upload, from),
-        Err(error) if original.is_some_and(|base| may_be_deleted(lab, base, error.kind)) => return,
+        Err(error) if is_name_taken(error.kind) => return None,
+        Err(error) if original.is_some_and(|it| may_be_deleted(lab, it, error.kind)) => {
+            return None;
+        }
         other => panic!("{begin:?} gave {other:?}"),
     };
     let (root, files) = match original.zip(shared) {
@@ -34,41 +47,98 @@ pub async fn import(lab: &Lab) {
             (retry(FOREVER, || store_files(&writer, &listed)).await.expect("they are valid"), files)
         }
     };
-    match lab.ask(&FinishImport { upload, root, key: begin.key }).await {
-        Ok(imported) => {
-            lab.history.lock().bases.insert(imported.base, Base { files, is_delete_asked: false });
-        }
+    let id = BaseId(upload.family);
+    lab.history.lock().bases.insert(id, Base { files, is_named, ..Base::default() });
+    if let Err(error) = lab.ask(&FinishImport { upload, root, key: begin.key }).await {
         // An import that is silent for too long is given up.
-        Err(error) => {
-            assert!(error.kind == ErrorKind::Fenced && !lab.is_calm, "{upload}: {error:?}")
-        }
+        let is_given_up = error.kind == ErrorKind::Fenced && !lab.is_calm;
+        assert!(is_given_up || is_name_taken(error.kind), "{upload}: {error:?}");
+        return None;
     }
+    let (now, mut history) = (lab.now(), lab.history.lock());
+    history.base(id).is_made = true;
+    if let Some(original) = original.filter(|_| is_named) {
+        history.base(original).unnamed.get_or_insert(now);
+    }
+    Some(id)
 }
 
 pub async fn create(lab: &Lab) {
-    let Some(base) = some_base(lab) else { return };
-    let create =
-        Create { base: base.to_string(), labels: Default::default(), key: lab.fresh_key() };
-    match lab.ask(&create).await {
-        Ok(created) => lab.history.lock().add_root(created.session, base),
-        Err(error) => {
-            assert!(may_be_deleted(lab, base, error.kind), "{create:?} was refused: {error:?}");
-            import(lab).await;
-        }
+    let by_id = some_base(lab).filter(|_| lab.world().odds(0.7));
+    if create_from(lab, by_id).await.is_none() {
+        import(lab).await;
     }
 }
 
+/// With no `base`, it goes by the name.
+async fn create_from(lab: &Lab, base: Option<BaseId>) -> Option<SessionId> {
+    let text = base.map_or(NAME.to_owned(), |base| base.to_string());
+    let create = Create { base: text, labels: Default::default(), key: lab.fresh_key() };
+    let began = lab.now();
+    let session = match lab.ask(&create).await {
+        Ok(created) => created.session,
+        Err(error) => {
+            let is_explained = base.is_none_or(|base| may_be_deleted(lab, base, error.kind));
+            assert!(is_explained && error.kind == ErrorKind::NotFound, "{create:?}: {error:?}");
+            return None;
+        }
+    };
+    let given = lab.must(&Show { session }).await.base;
+    let mut history = lab.history.lock();
+    let Base { is_named, unnamed, deleted, .. } = *history.base(given);
+    let is_meant =
+        base.map_or(is_named && unnamed.is_none_or(|at| at > began), |base| base == given);
+    assert!(is_meant, "stale: {create:?} gave {given}");
+    assert!(deleted.is_none(), "lost: {given} was deleted under {session}");
+    history.add_root(session, given);
+    Some(session)
+}
+
+/// Has each shard make its first mirror of a new base while that is collected, deleted or renamed.
+/// The second round finds out whether the first has left every mirror sound.
+pub async fn race(lab: &Lab) {
+    let world = lab.world();
+    let Some(base) = import_from(lab, None, world.odds(0.5)).await else { return };
+    let is_named = lab.history.lock().bases[&base].is_named;
+    let soon = || lab.think(Duration::from_millis(300));
+    for _ in 0..2 {
+        let create = async |_| {
+            soon().await;
+            create_from(lab, Some(base).filter(|_| !is_named || world.odds(0.5))).await
+        };
+        let rival = async {
+            soon().await;
+            match world.below(4) {
+                0 => delete(lab, base).await,
+                1 => drop(import_from(lab, Some(base), is_named).await),
+                _ => drop(lab.must(&Gc {}).await),
+            }
+        };
+        let (sessions, ()) = tokio::join!(biased; join_all((0..3).map(create)), rival);
+        if world.odds(0.5) && sessions.iter().any(Option::is_some) {
+            delete(lab, base).await;
+        }
+        join_all(sessions.into_iter().flatten().map(|session| lab.delete(session))).await;
+        lab.must(&Gc {}).await;
+    }
+    world.strike("checked: races for a base");
+}
+
 pub async fn delete(lab: &Lab, base: BaseId) {
-    lab.history.lock().bases.entry(base).and_modify(|base| base.is_delete_asked = true);
-    let refusal = lab.ask(&DeleteBase { base: base.to_string() }).await.err();
-    assert!(
-        refusal.as_ref().is_none_or(|error| error.kind == ErrorKind::Held),
-        "{base}: {refusal:?}"
-    );
+    lab.history.lock().base(base).is_delete_asked = true;
+    match lab.ask(&DeleteBase { base: base.to_string() }).await {
+        Ok(_) => {
+            let (now, mut history) = (lab.now(), lab.history.lock());
+            history.base(base).deleted.get_or_insert(now);
+            crate::checker::no_base_in_use_is_deleted(&history).unwrap_or_else(|it| panic!("{it}"));
+        }
+        Err(refusal) => assert_eq!(refusal.kind, ErrorKind::Held, "{base}: {refusal:?}"),
+    }
 }
 
 pub fn some_base(lab: &Lab) -> Option<BaseId> {
-    lab.world().pick(lab.history.lock().bases.keys().copied())
+    let history = lab.history.lock();
+    lab.world().pick(history.bases.iter().filter(|(_, base)| base.is_made).map(|(id, _)| *id))
 }
 
 fn may_be_deleted(lab: &Lab, base: BaseId, refusal: ErrorKind) -> bool {
