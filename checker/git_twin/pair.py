@@ -27,10 +27,6 @@ _VARIABLES = {
     "GIT_CONFIG_NOSYSTEM": "1",
     **{f"GIT_{who}_DATE": "1700000000 +0000" for who in ("AUTHOR", "COMMITTER")},
 }
-# Drops the first path from each answer.
-_BREAK_HOOK = """real=$(git config core.fsmonitor) &&
-echo "export GIT_CONFIG_PARAMETERS=\\"'core.fsmonitor=$HOME/hook'\\"" >"$HOME/profile" &&
-printf '#!/bin/sh\\n%s "$@" | sed -z 2d\\n' "$real" >"$HOME/hook" && chmod +x "$HOME/hook\""""
 
 
 class Difference(Exception):
@@ -80,8 +76,6 @@ class Pair:
         seed.log.append(f"# forklog {shlex.join(enter[1:])} sh")
         self.shells.append(seed.shell(self.twin))
         self.shells.append(seed.shell(Path(self.mount["path"]), *enter))
-        if seed.break_hook:
-            self.shells[1].run(_BREAK_HOOK)
 
     def close(self) -> None:
         while self.shells:
@@ -127,9 +121,8 @@ class Pair:
         script = self.fill(script, **given)
         self.seed.log.append(script)
         self.seed.counts["commands"] += 1
-        profile = '! [ -e "$HOME/profile" ] || . "$HOME/profile"\n' if self.seed.break_hook else ""
         for shell in self.shells:
-            shell.send(profile + script)
+            shell.send(script)
         self.agree(*(shell.receive() for shell in self.shells))
         return script
 

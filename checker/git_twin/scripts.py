@@ -206,13 +206,13 @@ WRAPPERS = (
 """Other ways to start git."""
 
 CACHING = (
-    "git -c core.untrackedCache=true status",
-    "git -c core.untrackedCache=true -c core.fsmonitor= status",
-    "git -c core.untrackedCache=keep -c core.fsmonitor= status",
-    "git -c feature.manyFiles=true status",
-    "git update-index --untracked-cache; git status",
-    "git update-index --no-fsmonitor; git status",
-    "git update-index --fsmonitor; git status",
+    "git -c core.untrackedCache=true status --ignore-submodules",
+    "git -c core.untrackedCache=true -c core.fsmonitor= status --ignore-submodules",
+    "git -c core.untrackedCache=keep -c core.fsmonitor= status --ignore-submodules",
+    "git -c feature.manyFiles=true status --ignore-submodules",
+    "git update-index --untracked-cache; git status --ignore-submodules",
+    "git update-index --no-fsmonitor; git status --ignore-submodules",
+    "git update-index --fsmonitor; git status --ignore-submodules",
 )
 """These run only in the workspace, since an untracked cache would make the twin less than right."""
 
@@ -263,7 +263,7 @@ HOOKED = (
     ("pre-commit", "git commit --allow-empty -m $N"),
     ("post-commit", "git commit --allow-empty -am $N"),
     ("post-checkout", "git checkout -f $R"),
-    ("post-index-change", 'git add -f "$G"'),
+    ("post-index-change", "seq $N >added-$N; git add -f added-$N"),
     ("pre-rebase", "git rebase -q --autostash -f HEAD~ || git rebase --quit"),
     ("post-commit", "git revert --no-edit HEAD HEAD~ || git revert --quit"),
     ("editor", "GIT_EDITOR=.git/hooks/editor git commit -a -e -m $N"),

@@ -107,7 +107,7 @@ def wrapped(pair: Pair) -> None:
 def meddle_with_caches(pair: Pair) -> None:
     script = pair.seed.random.choice(scripts.CACHING)
     pair.seed.log.append(f"{script} # the twin runs a plain status")
-    pair.shells[0].run("git status")
+    pair.shells[0].run("git status --ignore-submodules")
     pair.shells[1].run(script)
 
 

@@ -28,6 +28,10 @@ resetNoRefresh = false
 [protocol "file"]
 allow = always
 """
+# Drops the first path from each answer.
+_BREAK_HOOK = """real=$(git config core.fsmonitor)
+git config core.fsmonitor "($real
+) | sed -z 2d #\""""
 
 
 def play(seed: Seed, directory: Path, episodes: int) -> None:
@@ -38,9 +42,13 @@ def play(seed: Seed, directory: Path, episodes: int) -> None:
         for path in (directory, twin):
             os.chown(path, NOBODY, NOBODY)
     _make_repository(seed, twin)
-    base = seed.call("import", twin, "--refresh-git-index")["base"]
+    # With another owner than the mounts have, every entry of the index starts stale.
+    owner = [f"--owner={NOBODY}:{NOBODY}"] if seed.as_nobody and seed.random.random() < 0.7 else []
+    base = seed.call("import", twin, "--refresh-git-index", *owner)["base"]
     with closing(Pair(seed, seed.call("create", base)["session"], twin)) as pair:
         pair.resume()
+        if seed.break_hook:
+            pair.shells[1].run(_BREAK_HOOK)
         pair.status()
         for move in seed.random.choices(list(_MOVES), list(_MOVES.values()), k=episodes):
             steps.take(pair, seed.random.randint(4, 16))
