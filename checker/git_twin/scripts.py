@@ -248,7 +248,7 @@ DETOURS = (
     f"touch .git/index.lock; {_CHANGE}; git status -s; rm .git/index.lock",
     f"chmod 555 .git; {_CHANGE}; git status -s; chmod 755 .git",
     # The index is swapped under git, whose every answer must be that of one index or the other.
-    f"""look() {{ git --no-optional-locks status -s | cksum; }}
+    f"""look() {{ git --no-optional-locks status -s 2>/dev/null | cksum; }}
     {_CHANGE}; cp -p .git/index .git/one; one=$(look)
     git add -A; cp -p .git/index .git/two; two=$(look)
     for i in 1 2 3 4 5 6 7 8; do
