@@ -92,6 +92,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 ## Testing
 
 - [simulation](simulation.md): the real logic under seeded faults, and what it found
+- [git-twin](git-twin.md): plain git in a twin directory as the reference, and keeping its own races out
 - [history-checker](history-checker.md): real processes and mounts under faults, and what that found
 - [soak](soak.md): the rule for levelling off, and what an hour found
 - [flaky-tests](flaky-tests.md): hunting tests that fail by chance, and the race that it found

@@ -1,0 +1,52 @@
+# A twin directory as the reference for git
+
+## The problem
+
+The first hook had a random test that passed on five versions of git, and the hook still gave wrong
+answers in a dozen ways. That test compared `git status` with a `git status` that used no hook, in the
+same repository. Once a wrong `git add -A` has happened, both read the same wrong index and agree. It
+also tried only what the hook's author had thought of, and took a conflict in `.git/index` as allowed.
+
+## The choice
+
+| reference | |
+|---|---|
+| the same repository without the hook | misses whatever a wrong answer has already done |
+| a model of git | would have the faults of our own understanding |
+| **plain git in a twin directory** | needs no understanding, but plain git is not deterministic |
+
+The comparison was written from the design's rules, without reading the hook.
+
+## Making plain git agree with itself
+
+Git compares times in whole seconds, so two runs of one script can differ. Running each seed again and
+ignoring what does not repeat would also hide the hook's own races, such as the uninitialised `stat` of
+gits before 2.42.1. So each step is made independent of timing instead:
+
+- Every write has a size that the file never had, or is meant to keep the size.
+- An edit that restores the mtime waits for the next second, so that the ctime differs.
+- Git writes the index just before a library does. Libraries do not mark racily clean entries, and
+  GitPython keeps a stale cache of trees.
+- Commands that turn the untracked cache on run only in the workspace. The cache trusts directory
+  times, and would make the twin wrong.
+
+A control run of 700 seeds with the hook off then showed three sources of noise that I had not
+foreseen: the threads of `git grep` (15 seeds), a warning that depends on the order of `readdir` (1),
+and a lock that git left when it crashed (1).
+
+## Showing that it can fail
+
+Against the hook of 06c1d01, 49 of 60 seeds differ. Leaving out its false conflicts and its warning
+about the untracked cache, 24 of 90 still do.
+
+Counting what the hook spared, from git's own trace, caught two faults in the comparison itself. It
+first cleared the variables that carried the old hook's settings. Later every repository had an
+`[include]`, for which the new hook rightly gives plain git. Both times most seeds passed and proved
+nothing. A count of successful writes likewise showed that GitPython was refusing nearly every index,
+because of one name that is not UTF-8.
+
+## What it found
+
+- Git 2.56 takes FUSE for a remote file system, warns, and ignores the hook.
+- A store through a mapping that is still open does not move the mtime until it is written back. ext4
+  moves it at the first store. POSIX allows either, so the step calls `msync`.
