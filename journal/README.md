@@ -76,8 +76,9 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [merge-ancestors](merge-ancestors.md): finding common ancestors, deleted ones too
 - [merge-round-trips](merge-round-trips.md): a merge in four round trips to the store
 - [bounded-merges](bounded-merges.md): merges within a byte budget, and plans that follow their target
-- [merge-times](merge-times.md): file times after a merge, so that builds stay right
-- [merge-dates-by-index](merge-dates-by-index.md): dating a file that may be an input or an output
+- [merge-times](merge-times.md): file times after a merge, so that builds stay right (outdated)
+- [merge-dates-by-index](merge-dates-by-index.md): dating a file that may be an input or an output (outdated)
+- [merge-without-guessing](merge-without-guessing.md): dates and ignored files from what git says, and what stays behind
 - [merging-git](merging-git.md): a rule for each file in a git directory
 
 ## Interfaces

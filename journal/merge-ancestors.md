@@ -39,3 +39,33 @@ use an older one. So a search reads its own shard from one snapshot, and gets an
 in one call for the whole family. `crates/merge/tests/collected.rs` runs the real pruning against an
 unpruned copy: 5,000 histories of 150 steps, with up to three families and six exclusion lists, gave
 the same ancestors, and the collector had kept each.
+
+## A fork that wrote nothing
+
+Two forks of such a fork, which both pull from the grandparent, had two newest ancestors: the idle
+fork's start, and the grandparent's later state. The start is the grandparent's earlier state under
+another name, but the graph did not say so, and whatever the two disagreed on was a conflict.
+
+| option | why not |
+|---|---|
+| link a new fork to its parent's origin | The collector assumes that new points descend from retained ones, and may be removing that origin. Stored histories would keep the fault. |
+| give a fork's start its origin's depth | An older collector would visit parents before their children. |
+| know a start by its link alone | A merge of `S@3` into `T@3` looks the same. Dropping that ancestor would silently undo an edit. |
+| **drop an answer whose origin is an ancestor of another answer** | Chosen. The record says whether it is a start, and only a search with several answers asks. |
+
+That alone made results depend on the collector, which led a start's link past a deleted origin:
+`collected.rs` failed at its first seed. The collector now keeps the origin of a kept start when
+anything else descends from it, and 3,000 histories agree.
+
+A fast-forward depended on compaction too, since trees were compared only at equal positions. They
+are now always compared. One probe down each map nearly always finds a difference, so the cost does
+not follow the target's changes.
+
+## Exclusions that change nothing
+
+Since the preset records what it leaves behind as exclusions, 16 winners can bring 15 different lists
+into one target. Each would have doubled the classes, and kept later plans from following their
+target. But those links lead to siblings, and on to an ancestor that the target's own line reaches
+anyway. So the search carries a second coat of paint that crosses no exclusion, and reports exclusions
+only if the two coats disagree at a common point. The reference, which searches for each path by
+itself, agrees on the random histories.

@@ -1,5 +1,8 @@
 # Dating merged files by what git knows
 
+Outdated by [merge-without-guessing](merge-without-guessing.md), but for "The index" and the cache of
+parsed indexes.
+
 ## The problem
 
 [merge-times](merge-times.md) knew outputs by name or magic number, and left two stale builds: a

@@ -12,7 +12,7 @@ and its leaves, store a pack, and commit the record.
 |---|---|
 | open the upload | none: it is staged but not sent, and goes in the record's slot. No pack is written until it is durable |
 | read the trees | none if the server has the base; two for its first merge on that base, the root and then the leaves |
-| read the start of each changed executable, to tell programs from scripts | one, unless all are named as scripts are |
+| read git's index and ignore files ([no executable is read any more](merge-without-guessing.md)) | one, if the server has not seen them |
 | store a root | none while the target's tail has room for the edits, and otherwise two |
 | commit | one, after what is left of any slot in flight |
 

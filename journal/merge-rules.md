@@ -71,7 +71,7 @@ saved pulled from the target, which moved its branch, and its next saved commit 
 name. The merge reads no git objects and cannot tell whether one descends from the other, so the
 earlier one always gets a name made of its hash.
 
-A bare `target/` or `build/` is not excluded: Linux has `drivers/target/` and `tools/build/`.
+No output is known by its name or contents any more: see [merge-without-guessing](merge-without-guessing.md).
 
 ## Bugs, and what found them
 

@@ -1,5 +1,7 @@
 # Times after a merge, and build outputs
 
+Outdated by [merge-without-guessing](merge-without-guessing.md), but for "The same second".
+
 ## The problem
 
 `make` and cargo rebuild when an input is newer than its output. Stamping every merged file with one

@@ -1,5 +1,7 @@
 # Merging a git directory by rule
 
+What this says of build outputs is outdated by [merge-without-guessing](merge-without-guessing.md).
+
 ## The problem
 
 The first preset knew one checkout, loose and packed refs, and a list of names to exclude. Whatever

@@ -252,3 +252,32 @@ fn a_target_that_is_only_merged_into_keeps_every_position() {
         test $round = 80"
     ));
 }
+
+#[test]
+fn a_fork_that_wrote_nothing_counts_as_its_parent_after_collection_and_between_families() {
+    let cluster = Cluster::start();
+    let base = cluster.base(FILES);
+    let fork = |from: &str| cluster.fork(from, 1).remove(0);
+    let root = cluster.ok(&format!("create {base}"));
+    let parent = fork(&root);
+    cluster.edit(&parent, "echo 0 > a");
+    let (idle, sibling) = (fork(&parent), fork(&parent));
+    let idler = fork(&idle);
+    let (one, other) = (fork(&idler), fork(&idler));
+    cluster.edit(&sibling, "echo 1 > a");
+    for (session, edit) in [(&one, "echo 2 > a"), (&other, "echo 3 > b")] {
+        cluster.ok(&format!("merge {sibling} --into {session}"));
+        cluster.edit(session, edit);
+    }
+    cluster.ok(&format!("delete {root} {parent} {idle} {idler} {sibling}"));
+    cluster.ok("gc");
+
+    let creates = std::iter::repeat_with(|| cluster.ok(&format!("create {base}")));
+    let abroad =
+        creates.take(99).find(|it| it[..4] != root[..4]).expect("there are several shards");
+    cluster.ok(&format!("merge {other} --into {abroad}"));
+    for target in [&other, &abroad] {
+        cluster.ok(&format!("merge {one} --into {target}"));
+        assert_eq!(cluster.edit(target, SHOW), "a:2 b:3 d/x:d/x");
+    }
+}

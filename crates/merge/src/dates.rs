@@ -110,7 +110,8 @@ impl Dates {
         let files = Vec::from_iter(files);
         let statuses = in_batches(&files, |(path, ..)| git.status(path, false)).await?;
         // With no repository nothing tells inputs from outputs, and all get the stamp.
-        let has_repository = statuses.iter().any(|it| *it <= Status::Tracked);
+        let has_repository =
+            statuses.iter().any(|it| !matches!(it, Status::Ignored | Status::Outside));
         let mut brings_untracked = false;
         for ((path, row, file), status) in files.into_iter().zip(statuses) {
             let status = match status {
@@ -213,7 +214,7 @@ async fn touched_in_target(
         answer.boxed()
     };
     let paths = table.target_changes_where(&table.usual_ancestors(), is_wanted).await?;
-    touched_among(table, Side::Target, &Vec::from_iter(paths)).await
+    touched_among(table, Side::Target, &Vec::from_iter(paths.into_keys())).await
 }
 
 async fn touched_among(

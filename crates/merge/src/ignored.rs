@@ -28,29 +28,8 @@ pub async fn take_from_one_side(
     table: &mut Table<'_, impl Ancestry>,
     git: &Git,
 ) -> Result<Vec<String>> {
-    let mut groups = group_rows(table, git).await?;
-    groups.retain(|_, paths| paths.iter().any(|path| is_changed_in_source(&table.rows[path])));
-
-    // Two builds mostly write the same files, so the rows often show that the target changed a
-    // group. Its own changes are listed only for the others, and for those that must go.
-    let mut unknown = Groups::new();
-    for (group, paths) in &groups {
-        let is_taken = |path: &Path| is_asked_for(table, path);
-        if paths.iter().any(is_taken) || !is_changed_in_target(table, paths).await? {
-            unknown.insert(group.clone(), paths.clone());
-        }
-    }
-    if !unknown.is_empty() {
-        add_changes_of_target(table, git, &unknown).await?;
-        let all = group_rows(table, git).await?;
-        groups = all.into_iter().filter(|(group, _)| groups.contains_key(group)).collect();
-    }
-
     let mut left = BTreeSet::new();
-    for (group, paths) in groups {
-        if !is_changed_in_target(table, &paths).await? {
-            continue;
-        }
+    for (group, paths) in changed_by_both(table, git).await? {
         for path in paths {
             let is_taken = is_asked_for(table, &path);
             let row = table.rows.get_mut(&path).expect("groups are made of rows");
@@ -96,11 +75,53 @@ async fn group_rows(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<Group
     Ok(groups)
 }
 
-async fn add_changes_of_target(
+/// It adds rows for the target's changes that `--take-source` is about to undo.
+async fn changed_by_both(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<Groups> {
+    let mut groups = group_rows(table, git).await?;
+    groups.retain(|_, paths| paths.iter().any(|path| is_changed_in_source(&table.rows[path])));
+
+    // Two builds mostly write the same files, so the rows often show that the target changed a
+    // group. Its own changes are listed only for the other groups, and for those that are asked for.
+    let (mut contested, mut to_list) = (BTreeSet::new(), Groups::new());
+    for (group, paths) in &groups {
+        for path in paths {
+            let is_as_before = table.rows[path].outcome == Outcome::Take(Side::Source);
+            if !is_as_before && table.has_target_changed(path).await? {
+                contested.insert(group.clone());
+                break;
+            }
+        }
+        if !contested.contains(group) || paths.iter().any(|path| is_asked_for(table, path)) {
+            to_list.insert(group.clone(), paths.clone());
+        }
+    }
+    let mut undone = BTreeSet::new();
+    for (path, is_dir) in changes_of_target(table, git, &to_list).await? {
+        let Some(group) = git.ignored_group(&path, is_dir).await? else { continue };
+        if !contested.contains(&group) && table.has_target_changed(&path).await? {
+            contested.insert(group);
+        }
+        if table.policy.winner(&path, is_dir) == Some(Side::Source) {
+            undone.insert(path);
+        }
+    }
+    if !undone.is_empty() {
+        table.add(undone).await?;
+        groups = group_rows(table, git).await?;
+    }
+    groups.retain(|group, _| contested.contains(group));
+    Ok(groups)
+}
+
+/// The target's changes in these groups, and the directories on the way to them.
+async fn changes_of_target(
     table: &mut Table<'_, impl Ancestry>,
     git: &Git,
     groups: &Groups,
-) -> Result<()> {
+) -> Result<BTreeMap<Path, bool>> {
+    if groups.is_empty() {
+        return Ok(BTreeMap::new());
+    }
     let mut ancestors = table.usual_ancestors().to_vec();
     for tree in groups.values().flatten().flat_map(|path| table.rows[path].ancestors.iter()) {
         if !ancestors.iter().any(|it| Files::ptr_eq(it, tree)) {
@@ -116,32 +137,11 @@ async fn add_changes_of_target(
         };
         answer.boxed()
     };
-    let paths = table.target_changes_where(&ancestors, is_wanted).await?;
-    table.add(paths).await
+    table.target_changes_where(&ancestors, is_wanted).await
 }
 
 fn is_changed_in_source(row: &Row) -> bool {
     row.outcome != Outcome::Take(Side::Target)
-}
-
-/// Times are no change.
-async fn is_changed_in_target(
-    table: &Table<'_, impl Ancestry>,
-    paths: &BTreeSet<Path>,
-) -> Result<bool> {
-    for path in paths {
-        let row = &table.rows[path];
-        // The strict rule takes the source's only where the target is as in every ancestor.
-        if row.outcome == Outcome::Take(Side::Source) {
-            continue;
-        }
-        for ancestor in row.ancestors.iter() {
-            if !table.sides.same(&ancestor.at(path).await?, &row.target).await? {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
 }
 
 /// Whether `--take-source` matches it or a directory above it.

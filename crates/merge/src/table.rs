@@ -1,6 +1,6 @@
 //! Finds the rows of a merge. A path with no row stays as the target has it.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::mem;
 use std::sync::Arc;
 
@@ -74,6 +74,17 @@ impl<'a, A: Ancestry> Table<'a, A> {
         self.add(paths).await
     }
 
+    /// Whether the target has other at `path` than one of that path's ancestors. Times are no change.
+    pub async fn has_target_changed(&mut self, path: &[u8]) -> Result<bool> {
+        let (source, target) = self.sides.versions(path).await?;
+        for ancestor in self.lineage.of(path, is_dir(&source) || is_dir(&target)).await?.iter() {
+            if !self.sides.same(&ancestor.at(path).await?, &target).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// What the target changed, as [`outermost_changes`] gives it. Most merges need not ask.
     pub async fn target_changes(&mut self) -> Result<BTreeSet<Path>> {
         let mut paths = BTreeSet::new();
@@ -83,14 +94,14 @@ impl<'a, A: Ancestry> Table<'a, A> {
         Ok(paths)
     }
 
-    /// The target's changes that are wanted, at any depth. `is_wanted` is told whether a path is a
-    /// directory, and a new or removed one that it does not want is not entered.
+    /// The target's changes that are wanted, at any depth, each with whether it is a directory. A new
+    /// or removed directory that is not wanted is not entered.
     pub async fn target_changes_where<'f>(
         &mut self,
         ancestors: &[Files],
         is_wanted: impl Fn(Path, bool) -> BoxFuture<'f, Result<bool>> + Sync,
-    ) -> Result<BTreeSet<Path>> {
-        let (target, mut found) = (&self.sides.target.clone(), BTreeSet::new());
+    ) -> Result<BTreeMap<Path, bool>> {
+        let (target, mut found) = (&self.sides.target.clone(), BTreeMap::new());
         let is_wanted = &is_wanted;
         for old in ancestors {
             let mut paths = Vec::from_iter(self.target_changes_since(old).await?.iter().cloned());
@@ -100,14 +111,16 @@ impl<'a, A: Ancestry> Table<'a, A> {
                     let entry = target.resolve(path).await?.or(old.resolve(path).await?);
                     let is_dir = entry.is_some_and(|it| it.kind == Kind::Directory);
                     match is_wanted(path.clone(), is_dir).await? {
-                        true => directly_below(old, target, path).await.map(Some),
+                        true => Ok(Some((is_dir, directly_below(old, target, path).await?))),
                         false => Ok(None),
                     }
                 });
                 let (looks, mut below) = (looks.await?, BTreeSet::new());
-                for (path, entries) in paths.into_iter().zip(looks) {
-                    found.extend(entries.is_some().then_some(path));
-                    below.extend(entries.into_iter().flatten());
+                for (path, look) in paths.into_iter().zip(looks) {
+                    if let Some((is_dir, entries)) = look {
+                        found.insert(path, is_dir);
+                        below.extend(entries);
+                    }
                 }
                 paths = Vec::from_iter(below);
             }

@@ -1,0 +1,56 @@
+# Merging builds without guessing
+
+## The problem
+
+A merge knew outputs by a list of names, by their first bytes and by reading makefiles
+([merge-times](merge-times.md), [merge-dates-by-index](merge-dates-by-index.md)). Real tools showed
+three faults:
+
+- A fork edited a file, built, and undid the edit. The file's bytes were as before, so the merge left
+  its time alone and brought the output. `make` kept the abandoned code.
+- Under `tsc` no time would have helped. The merge took `dist/b.js` from the source and
+  `.tsbuildinfo` from the target, and `tsc` trusts that record over any time.
+- A new ignored checkpoint was dated 2000, and vitest's cache, which was not on the list, conflicted.
+
+## Options
+
+| | reverted code | `tsc` | unknown caches | loses |
+|---|---|---|---|---|
+| lengthen the list | stale | stale | conflict until listed | nothing |
+| the target wins each conflict in an ignored file | stale | stale: only one side wrote `dist/b.js` | merge | the source's version, for good |
+| exclude all that is ignored | right | right | merge | every build and package of the source, even into an idle target |
+| **each group of ignored files from one side, and date all that was touched** | right | right | merge | the source's group if both changed it, until a later merge asks for it |
+
+The first three were worked out on paper. The last is built, and removed the makefile parser, the
+sniffing of contents and the list of names. With real tools, three winners that edit, build and undo
+give the merged program under `make`, `cargo`, `tsc -b` and pytest.
+
+Its price is that a cache which git does not ignore now conflicts, and that a merge which brings any
+untracked file reads and dates all of the target's changes.
+
+## Recording what stays behind
+
+It must keep its earlier ancestor, or merging back would silently undo the source's build. Links
+already hold globs for that, so the merge adds its own to the caller's, and the stored format and the
+answer's rules stay as they were.
+
+- A directory is one glob, unless something in it did merge, such as a tracked `.gitkeep`.
+- A build in the source tree leaves thousands of objects. Past 64 paths they are named by their
+  endings, where no path that merged has the same ending.
+- Globs are text and names are bytes. A `?` for each bad byte would also match a sibling, so such a
+  byte is written after a NUL, which no name can hold.
+
+[merge-ancestors](merge-ancestors.md) says how the search stays cheap with a list for each winner.
+
+## Judgements
+
+- **With no repository, every changed file gets the stamp.** Taking all of them for untracked would
+  read and date the target's changes in every such merge, and still promise nothing.
+- **Untracked files are ordered by their own times, across both sides.** Putting the source's after
+  the target's is right for one of two mirror cases, and so is this. One case of the older tests, an
+  untracked output built after the other side added an untracked input, is now a stated limit.
+- **They lie a millisecond before the stamp,** and not a nanosecond, since JavaScript's dates end there.
+- **An index's own mode and owner count only while its bytes are the same.** Git writes each index
+  anew with its own user and umask, so a `git status` would otherwise be a change after all.
+- **A sparse checkout's marks merge apart from the entries.** The files that it hides are removed by
+  the ordinary rule, whichever side's index the result has.
