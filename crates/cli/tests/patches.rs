@@ -57,3 +57,65 @@ fn a_patch_leaves_out_what_git_would_refuse_and_keeps_what_may_be_tracked() {
     assert!(cluster.refused(&format!("diff {session} -p"), "invalid").contains("zeros"));
     cluster.ok(&format!("diff {session} -p -- old.log"));
 }
+
+/// `FORKLOG_PATCH_SEEDS=500` tries more.
+#[test]
+fn a_patch_is_what_git_records_after_random_work() {
+    let seeds = std::env::var("FORKLOG_PATCH_SEEDS").map_or(24, |count| count.parse().unwrap());
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let script = concat!("bash ", env!("CARGO_MANIFEST_DIR"), "/tests/patches_random.sh");
+    let mut refused = 0;
+    for seed in 0..seeds {
+        let session = cluster.session(&format!("{script} start {seed}"));
+        let mount = cluster.resume(&session, "");
+        cluster.within(&mount, &format!("{script} work {}", seed + 100_000));
+        let diff = cluster.try_sh(&format!("forklog diff {session} -p > patch"));
+        // Git complains of new files outside a sparse checkout, and adds the rest.
+        let list = "git ls-tree -r $(git write-tree)";
+        cluster.within(&mount, &format!("git add -A || true; {list} > ~/wanted"));
+        cluster.pause(&mount);
+        if diff.code != 0 {
+            assert!(diff.stderr.contains("only its index has"), "seed {seed}: {diff}");
+            refused += 1;
+            continue;
+        }
+        let applied = cluster.try_sh(&format!(
+            "rm -rf old clone; forklog export {session}@0 old >&2; git clone -q old clone; cd clone
+            git apply --cached --allow-empty --whitespace=nowarn ../patch; {list} | diff - ../wanted"
+        ));
+        assert!(applied.code == 0, "seed {seed}: {applied}{}", cluster.sh("cat -v patch"));
+    }
+    assert!(refused <= seeds / 8, "{refused} patches were refused");
+}
+
+#[test]
+fn a_converted_file_applies_to_a_checkout_or_is_named() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let session = cluster.session(
+        r"git init -q; printf '*.bat text eol=crlf\n*.csv text=auto\n*.c ident\n' > .gitattributes
+        printf '*.up filter=up\n*.none filter=none\n*.16 working-tree-encoding=UTF-16\n' >> .gitattributes
+        git config filter.up.clean 'tr a-z A-Z'; printf 'a\nb\n' > a.bat; printf '$Id$\nx\n' > a.c
+        git add -A; git commit -qm one; rm a.bat a.c; git checkout -q .",
+    );
+    let edits = r"printf 'c\r\n' >> a.bat; echo y >> a.c; echo x > a.none; seq 500000 | sed 's/$/\r/' > large.csv";
+    cluster.edit(&session, edits);
+    assert_applies(&cluster, &session, ".");
+    for name in ["a.up", "a.16"] {
+        cluster.edit(&session, &format!("rm -f a.up; echo x > {name}"));
+        assert!(cluster.refused(&format!("diff {session} -p"), "invalid").contains(name));
+    }
+}
+
+#[test]
+fn a_repository_inside_another_is_in_a_patch_only_if_it_is_named() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let session = cluster.session(
+        "git init -q; echo x > f; echo ignored > .gitignore; git add .; git commit -qm one
+        git worktree add -q linked; git worktree add -q ignored/tree",
+    );
+    cluster.edit(&session, "echo y | tee linked/f ignored/tree/f");
+    let headers =
+        |paths| cluster.sh(&format!("forklog diff {session} -p {paths} | sed -n 's/^+++ //p'"));
+    assert_eq!(headers(""), "");
+    assert_eq!(headers("-- linked ignored/tree/f"), "b/ignored/tree/f\nb/linked/f");
+}

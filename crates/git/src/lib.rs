@@ -4,12 +4,15 @@
 //! memory grows only with the input or with a bound that the caller gives.
 
 mod config;
+mod conversion;
 mod hash;
 mod hook;
 pub mod index;
 mod layout;
 
 pub use config::{Config, Setting};
-pub use hash::{Hash, Hasher};
+pub use conversion::Conversion;
+pub use hash::{Hash, Hasher, from_hex, to_hex};
 pub use hook::{HOOK_FILE, could_override_hook, with_hook};
+pub use index::GITLINK_MODE;
 pub use layout::{GitDirNames, gitdir_target, without_line_end};

@@ -44,7 +44,7 @@ use futures::future::BoxFuture;
 
 pub use ancestors::{Graph, Link, last_links_among, newest_common_ancestors};
 pub use file::File;
-pub use git::{Status, WorkTrees};
+pub use git::{Record, Records, Status, WorkTrees};
 pub use lineage::{Ancestry, State};
 pub use lines::merge_lines;
 pub use policy::{Exclusion, Policy};

@@ -96,6 +96,15 @@ impl WorkBudget {
 
     /// Starts a job once `bytes` are free. It can charge that much without waiting again.
     pub async fn reserve(&self, bytes: u64) -> Result<Reservation> {
+        self.start(bytes, bytes <= self.total / 8 / SMALL_JOBS_MIN).await
+    }
+
+    /// As [`Self::reserve`], for a job that may run long or grow. It leaves the small pool to others.
+    pub async fn reserve_shared(&self, bytes: u64) -> Result<Reservation> {
+        self.start(bytes, false).await
+    }
+
+    async fn start(&self, bytes: u64, is_small: bool) -> Result<Reservation> {
         let mut job = Reservation::empty(self.clone());
         // Archives may keep a quarter of the budget for long, so only an eighth is sure to be shared.
         if bytes > self.total / 8 {
@@ -105,7 +114,6 @@ impl WorkBudget {
         // A job of a fixed size stays out of the overflow, which a long download would keep from
         // the jobs that cannot finish without it.
         let (count, permits) = (permits_for(bytes), job.permits.get_mut());
-        let is_small = bytes <= self.total / 8 / SMALL_JOBS_MIN;
         let take = async {
             tokio::select! {
                 biased;

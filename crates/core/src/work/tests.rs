@@ -75,3 +75,14 @@ async fn an_offloaded_job_leaves_the_runtime_free_and_stops_when_dropped() {
     caller.abort();
     assert!(ended.await.is_err());
 }
+
+#[tokio::test]
+async fn shared_jobs_leave_the_small_pool_alone() {
+    let (budget, bytes) = (WorkBudget::new(128 << 20), 1 << 20);
+    let mut jobs = Vec::new();
+    while let Some(job) = futures::FutureExt::now_or_never(budget.reserve_shared(bytes)) {
+        jobs.push(job.unwrap());
+    }
+    assert_eq!(jobs.len(), 48);
+    assert!(futures::FutureExt::now_or_never(budget.reserve(bytes)).is_some());
+}

@@ -85,6 +85,41 @@ impl EntryList {
         rest.take_while(move |it| it.path.starts_with(prefix))
     }
 
+    /// The id of the tree object that git would write for `dir`, if there are entries below it.
+    pub fn tree_id(&self, dir: &[u8]) -> Option<Vec<u8>> {
+        let close = |body: &[u8]| {
+            self.hash.digest(&[format!("tree {}\0", body.len()).as_bytes(), body].concat())
+        };
+        let row = |mode: u32, name: &[u8], id: &[u8]| {
+            [format!("{mode:o} ").as_bytes(), name, b"\0", id].concat()
+        };
+        // Each directory that is still open, by its path and a slash, with its rows so far.
+        let prefix = [dir, b"/"].concat();
+        let mut open = vec![(&prefix[..], Vec::new())];
+        let entries =
+            self.starting_with(&prefix).filter(|it| !it.flags.intersects(Flags::INTENT_TO_ADD));
+        for entry in entries.map(Some).chain([None]) {
+            let path = entry.map_or(&prefix[..], |it| it.path);
+            while let Some((done, body)) = open.pop_if(|(dir, _)| !path.starts_with(dir)) {
+                let (above, rows) = open.last_mut()?;
+                rows.extend(row(0o40_000, &done[above.len()..done.len() - 1], &close(&body)));
+            }
+            match entry {
+                // A sparse index has one entry for the whole directory.
+                Some(entry) if entry.path == prefix => return Some(entry.id.to_vec()),
+                Some(entry) => {
+                    let path = path.strip_suffix(b"/").unwrap_or(path);
+                    let slashes = (open.last()?.0.len()..path.len()).filter(|&at| path[at] == b'/');
+                    open.extend(slashes.map(|at| (&path[..=at], Vec::new())));
+                    let (dir, rows) = open.last_mut()?;
+                    rows.extend(row(entry.stat.mode, path.get(dir.len()..)?, entry.id));
+                }
+                None => {}
+            }
+        }
+        open.pop().filter(|(_, body)| !body.is_empty()).map(|(_, body)| close(&body))
+    }
+
     /// An index file with these entries and extensions.
     pub fn write<'a>(&self, extensions: impl IntoIterator<Item = ([u8; 4], &'a [u8])>) -> Bytes {
         let is_extended = self.rows.iter().any(|row| row.flags.intersects(Flags::EXTENDED));

@@ -21,6 +21,9 @@ pub use self::list::EntryList;
 pub use self::untracked::{CachedDirectory, PrimedDirectory, UntrackedCache};
 use crate::Hash;
 
+/// The mode of an entry that names the commit of a repository inside the work tree.
+pub const GITLINK_MODE: u32 = 0o160_000;
+
 const SIGNATURE: &[u8] = b"DIRC";
 const HEADER_BYTES: usize = 12;
 
@@ -123,8 +126,7 @@ impl Index {
     /// The name of the file beside this one that holds the rest of a split index.
     pub fn shared_name(&self) -> Option<String> {
         let id = self.extension(b"link")?.data.get(..self.hash.id_len())?;
-        let hex = String::from_iter(id.iter().map(|byte| format!("{byte:02x}")));
-        id.iter().any(|&byte| byte != 0).then(|| format!("sharedindex.{hex}"))
+        id.iter().any(|&byte| byte != 0).then(|| format!("sharedindex.{}", crate::to_hex(id)))
     }
 
     /// A new file with these extensions, and with the stat data of the entries at these offsets

@@ -146,6 +146,14 @@ impl Index {
             && self.paths_that_differ_in(other).next().is_none()
     }
 
+    pub fn entries(&self) -> &EntryList {
+        &self.0.entries
+    }
+
+    pub fn is_sparse(&self) -> bool {
+        self.0.is_sparse
+    }
+
     /// Whether it has this path, or for a directory any path below it.
     pub fn tracks(&self, path: &[u8], is_dir: bool) -> bool {
         let entries = &self.0.entries;
@@ -245,7 +253,7 @@ impl Index {
     }
 
     /// It gives them in order, and may give one twice.
-    fn paths_that_differ_in<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a [u8]> {
+    pub fn paths_that_differ_in<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a [u8]> {
         let [mut left, mut right] = [self, other].map(|it| it.0.entries.iter().peekable());
         std::iter::from_fn(move || {
             while left.peek().zip(right.peek()).is_some_and(|(a, b)| a.stages_same(b)) {

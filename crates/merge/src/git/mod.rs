@@ -28,7 +28,7 @@ use forklog_tree::Ino;
 
 use self::layout::{HEAD, Part};
 use self::repository::Repository;
-pub use self::work_trees::{Status, WorkTrees};
+pub use self::work_trees::{Record, Records, Status, WorkTrees};
 use crate::files::Files;
 use crate::path::{Path, join, parents, relative, split};
 use crate::row::{Rows, Side};

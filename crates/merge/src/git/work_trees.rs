@@ -4,7 +4,9 @@
 //! once, and its index, ignore rules and attributes are read only when a question needs them. Git's
 //! settings outside the workspace, such as `core.excludesFile`, play no part.
 
-use std::collections::HashMap;
+mod records;
+
+use std::collections::{BTreeSet, HashMap};
 use std::iter::successors;
 use std::sync::Arc;
 
@@ -13,13 +15,14 @@ use forklog_core::{Reservation, Result};
 use forklog_git::{gitdir_target, without_line_end};
 use forklog_tree::{Ino, Kind, Tree};
 use futures::future::{try_join, try_join_all};
-use gix_attributes::StateRef;
 use gix_attributes::search::{Attributes, MetadataCollection, Outcome};
+use gix_attributes::{State, StateRef};
 use gix_glob::pattern::Case;
 use gix_glob::search::pattern::List;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+pub use self::records::{Record, Records};
 use super::index::Index;
 use super::{config, git_dir_names, lines};
 use crate::files::{Files, ITEM_BYTES};
@@ -48,6 +51,8 @@ pub enum Status {
 pub struct WorkTrees {
     files: Files,
     dirs: Mutex<HashMap<Arc<[u8]>, Arc<Dir>>>,
+    /// If it is set, only these directories can start a work tree inside another.
+    tops: Option<BTreeSet<Path>>,
 }
 
 struct Dir {
@@ -90,7 +95,7 @@ impl WorkTrees {
     }
 
     pub(crate) fn of(files: Files) -> Self {
-        Self { files, dirs: Mutex::default() }
+        Self { files, dirs: Mutex::default(), tops: None }
     }
 
     /// The path need not exist.
@@ -145,11 +150,27 @@ impl WorkTrees {
             Some(checkout) => !self.forbids_text_merges(checkout).await?,
             None => true,
         };
+        let Some([merge]) = self.attributes_of(path, ["merge"]).await? else { return Ok(false) };
+        Ok(match merge.as_ref() {
+            StateRef::Set => true,
+            StateRef::Unspecified => is_text_by_default,
+            StateRef::Value(driver) => ["text", "union"].iter().any(|it| driver.as_bstr() == it),
+            StateRef::Unset => false,
+        })
+    }
+
+    /// It is `None` if a file of attributes is too large to read whole.
+    async fn attributes_of<const N: usize>(
+        &self,
+        path: &[u8],
+        wanted: [&str; N],
+    ) -> Result<Option<[State; N]>> {
+        let dir = self.dir(split(path).map_or(path, |(dir, _)| dir)).await?;
         let chain = Vec::from_iter(dir.rules.upwards());
         let texts =
             try_join_all(Vec::from_iter(chain.iter().map(|it| self.attributes(it)))).await?;
         if texts.iter().flat_map(|it| *it).any(|text| text.len() as u64 == RULES_BYTES_MAX) {
-            return Ok(false);
+            return Ok(None);
         }
         // The weakest comes first, and the repository's own file is the strongest.
         let top = &chain[chain.len() - 1].dir;
@@ -166,19 +187,15 @@ impl WorkTrees {
             search.add_pattern_list(list, &mut names, base == top);
         }
         let mut found = Outcome::default();
-        found.initialize_with_selection(&names, ["merge"]);
+        found.initialize_with_selection(&names, wanted);
         search.pattern_matching_relative_path(
             path.into(),
             Case::Sensitive,
             Some(false),
             &mut found,
         );
-        Ok(found.iter_selected().all(|it| match it.assignment.state {
-            StateRef::Set => true,
-            StateRef::Unspecified => is_text_by_default,
-            StateRef::Value(driver) => ["text", "union"].iter().any(|it| driver.as_bstr() == it),
-            StateRef::Unset => false,
-        }))
+        let mut states = found.iter_selected().map(|it| it.assignment.state.to_owned());
+        Ok(Some(wanted.map(|_| states.next().unwrap_or(State::Unspecified))))
     }
 
     async fn forbids_text_merges(&self, checkout: &Checkout) -> Result<bool> {
@@ -230,7 +247,9 @@ impl WorkTrees {
             }
             (Some(_), None) => None,
         };
+        let is_inside = parent.as_ref().is_some_and(|parent| parent.checkout.is_some());
         let own = match ino {
+            _ if is_inside && self.tops.as_ref().is_some_and(|tops| !tops.contains(path)) => None,
             Some(ino) if self.files.lookup(ino, b".git").await?.is_some() => {
                 self.read_checkout(path).await?.map(Arc::new)
             }

@@ -5,14 +5,18 @@ mod chunks;
 mod diff;
 mod results;
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
-use forklog_core::{Error, ErrorKind, Result, ShardId, Snapshot};
+use forklog_core::{Error, ErrorKind, Reservation, Result, ShardId, Snapshot};
 use forklog_ledger::bases;
 use forklog_merge::path::join;
 use forklog_protocol::api::*;
 use forklog_tree::{DirEntry, Entry, Ino, Key, Kind, Tree};
 use futures::future::try_join_all;
+use futures::poll;
+use tokio::task::coop::unconstrained;
 
 use crate::handlers::limits;
 use crate::{Led, Node, Routes};
@@ -66,6 +70,22 @@ impl Files {
         Ok(Self { at, tree: Tree::open(node.chunks.clone(), &snapshot), snapshot })
     }
 
+    /// A tree's tail takes memory, so a call that must wait for its reservation lets go of its trees
+    /// and opens them again afterwards. Opening an exact position takes no lock.
+    async fn once_reserved<const N: usize>(
+        node: &Node,
+        all: [Self; N],
+        reserve: impl Future<Output = Result<Reservation>>,
+    ) -> Result<([Self; N], Reservation)> {
+        let mut reserve = pin!(unconstrained(reserve));
+        if let Poll::Ready(job) = poll!(&mut reserve) {
+            return Ok((all, job?));
+        }
+        let (subjects, job) = (all.map(|files| files.at), reserve.await?);
+        let all = try_join_all(subjects.map(|at| Self::open(node, at))).await?;
+        Ok((all.try_into().ok().expect("as many were opened"), job))
+    }
+
     /// Nothing holds the files while they are read, so what looks like damage may only mean that
     /// they were deleted or compacted, and then collected.
     async fn explain<T>(&self, node: &Node, outcome: Result<T>) -> Result<T> {
@@ -105,9 +125,10 @@ impl Files {
 async fn list_files(node: Arc<Node>, call: ListFiles) -> Result<FilePage> {
     let (path, limit) = (normalize(&call.path)?, limits::page_size(call.limit)?);
     let after = call.after.as_ref().map(Base64::bytes).transpose()?;
-    let files = Files::open(&node, call.at).await?;
+    let (files, reserve) =
+        (Files::open(&node, call.at).await?, node.work.reserve(LISTING_MEMORY_BYTES));
+    let ([files], _job) = Files::once_reserved(&node, [files], reserve).await?;
     let list = async {
-        let _job = node.work.reserve(LISTING_MEMORY_BYTES).await?;
         let (at, Entry { ino, kind }) = (files.at.clone(), files.find(&path).await?);
         if kind != Kind::Directory {
             return Ok(FilePage { at, files: vec![files.describe(path, ino).await?], next: None });
@@ -139,19 +160,20 @@ async fn read_file(node: Arc<Node>, call: ReadFile) -> Result<FileData> {
         return Err(Error::invalid(format!("one read takes at most {READ_BYTES_MAX} bytes")));
     }
     let files = Files::open(&node, call.at).await?;
-    let read = async {
+    let find = async {
         let Entry { ino, kind } = files.find(&path).await?;
         if kind != Kind::File {
             return Err(Error::invalid(format!("{} is not a regular file", call.path))
                 .with_hint("`forklog ls` shows what it is"));
         }
-        let size = files.tree.named_inode(ino).await?.size;
-        let range = call.offset.min(size)..call.offset.saturating_add(length).min(size);
-        let _job = node.work.reserve(MEMORY_PER_BYTE_READ * (range.end - range.start)).await?;
-        let data = files.tree.read_in_steps(ino, range).await?;
-        Ok(FileData { at: files.at.clone(), size, data_base64: Base64::new(&data) })
+        Ok((ino, files.tree.named_inode(ino).await?.size))
     };
-    files.explain(&node, read.await).await
+    let (ino, size) = files.explain(&node, find.await).await?;
+    let range = call.offset.min(size)..call.offset.saturating_add(length).min(size);
+    let reserve = node.work.reserve(MEMORY_PER_BYTE_READ * (range.end - range.start));
+    let ([files], _job) = Files::once_reserved(&node, [files], reserve).await?;
+    let data = files.explain(&node, files.tree.read_in_steps(ino, range).await).await?;
+    Ok(FileData { at: files.at, size, data_base64: Base64::new(&data) })
 }
 
 /// With no empty or `.` components, so the root is empty.

@@ -4,23 +4,14 @@
 use adler2::Adler32;
 use flate2::{Compress, Compression, FlushCompress};
 use forklog_core::{Error, Result};
-use forklog_tree::{Ino, Tree};
-use gix_hash::{Kind as HashKind, ObjectId};
+use forklog_git::{Hash, to_hex};
 
-/// How much of a file one piece holds.
-pub const PIECE_BYTES: u64 = 2 << 20;
+use super::blob::{Contents, PIECE_BYTES};
+
 const LINE_BYTES: usize = 52;
 const ZLIB_HEADER: [u8; 2] = [0x78, 0x01];
 const DIGITS: &[u8; 85] =
     b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz!#$%&()*+-;<=>?@^_`{|}~";
-
-/// A regular file.
-#[derive(Clone, Copy)]
-pub struct Contents<'a> {
-    pub tree: &'a Tree,
-    pub ino: Ino,
-    pub size: u64,
-}
 
 /// How far a file's pieces have come.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,35 +26,27 @@ impl Progress {
 }
 
 /// What follows the modes, and comes before the first piece.
-pub async fn header(sides: [Option<Contents<'_>>; 2], hash: HashKind) -> Result<String> {
-    let (old, new) = (blob_id(sides[0], hash).await?, blob_id(sides[1], hash).await?);
-    let size = sides[1].map_or(0, |new| new.size);
-    Ok(format!("index {old}..{new}\nGIT binary patch\nliteral {size}\n"))
-}
-
-async fn blob_id(file: Option<Contents<'_>>, hash: HashKind) -> Result<ObjectId> {
-    let Some(Contents { tree, ino, size }) = file else { return Ok(hash.null()) };
-    let mut hasher = gix_hash::hasher(hash);
-    hasher.update(format!("blob {size}\0").as_bytes());
-    for start in (0..size).step_by(PIECE_BYTES as usize) {
-        hasher.update(&tree.read_in_steps(ino, start..size.min(start + PIECE_BYTES)).await?);
-        tokio::task::yield_now().await;
+pub async fn header(sides: [Option<&Contents<'_>>; 2], hash: Hash) -> Result<String> {
+    let mut ids = [vec![0; hash.id_len()], vec![0; hash.id_len()]];
+    for (id, side) in ids.iter_mut().zip(sides) {
+        if let Some(contents) = side {
+            *id = contents.id(hash).await?;
+        }
     }
-    hasher
-        .try_finalize()
-        .map_err(|cause| Error::invalid(format!("git cannot name a file: {cause}")))
+    let ([old, new], size) = (ids.map(|id| to_hex(&id)), sides[1].map_or(0, Contents::size));
+    Ok(format!("index {old}..{new}\nGIT binary patch\nliteral {size}\n"))
 }
 
 /// Adds the next piece of `file`, and says where the one after it starts, if there is one.
 pub async fn add_piece(
     patch: &mut Vec<u8>,
-    file: Option<Contents<'_>>,
+    file: Option<&Contents<'_>>,
     from: Progress,
 ) -> Result<Option<Progress>> {
-    let size = file.map_or(0, |file| file.size);
+    let size = file.map_or(0, Contents::size);
     let range = from.offset.min(size)..from.offset.saturating_add(PIECE_BYTES).min(size);
     let plain = match file {
-        Some(file) => file.tree.read_in_steps(file.ino, range.clone()).await?,
+        Some(file) => file.read(range.clone()).await?,
         None => Default::default(),
     };
     let mut checksum = Adler32::from_checksum(from.checksum);

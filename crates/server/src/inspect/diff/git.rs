@@ -1,77 +1,253 @@
-//! Which changes belong in a patch: those that `git add -A` would record.
+//! What belongs in a patch: the difference between what `git add -A` would record in two trees.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use forklog_core::{Reservation, Result};
-use forklog_merge::{Status, WorkTrees};
-use forklog_tree::{Kind, Tree};
+use bytes::Bytes;
+use forklog_core::{Error, Reservation, Result};
+use forklog_git::{Conversion, GITLINK_MODE, Hash, to_hex};
+use forklog_merge::{Record, Records};
+use forklog_tree::{Entry, Kind, Quoted, Tree};
 use gix_validate::path::component::{Mode, Options};
 
+use super::blob::{Blob, Blobs, Contents, SYMLINK_MODE};
 use super::changes::Entries;
 
-const CONFIG_BYTES_MAX: usize = 256 << 10;
+/// `git apply` takes no patch of a gibibyte or more.
+const FILE_BYTES_MAX: u64 = 1 << 30;
+/// A file is converted in memory, once for each page of its patch.
+const CONVERTED_BYTES_MAX: u64 = 32 << 20;
+/// The file, its blob, and a step in between.
+const CONVERSION_COPIES: u64 = 3;
 
-pub struct GitView {
-    old: Tree,
-    sides: [WorkTrees; 2],
+/// Whether git looks in a directory, in the old tree and in the new.
+pub type Reached = [bool; 2];
+
+pub struct GitView<'a> {
+    trees: [&'a Tree; 2],
+    sides: [Records; 2],
+    job: &'a Reservation,
 }
 
-impl GitView {
-    pub fn new(trees: [&Tree; 2], job: &Arc<Reservation>) -> Self {
-        Self {
-            old: trees[0].clone(),
-            sides: trees.map(|tree| WorkTrees::new(tree.clone(), job.clone())),
+impl<'a> GitView<'a> {
+    pub fn new(trees: [&'a Tree; 2], only: &BTreeSet<Vec<u8>>, job: &'a Arc<Reservation>) -> Self {
+        Self { trees, sides: trees.map(|tree| Records::new(tree.clone(), job.clone(), only)), job }
+    }
+
+    pub fn sides(&self) -> &[Records; 2] {
+        &self.sides
+    }
+
+    pub async fn enters(&self, dir: &[u8], above: Reached) -> Result<Reached> {
+        let [old, new] = &self.sides;
+        if !is_applicable(dir, false) {
+            return Ok([false; 2]);
+        }
+        let [old_has, new_has] = self.have_repositories(dir).await?;
+        let in_old = old.enters(dir, above[0], !old_has).await?;
+        Ok([in_old, new.enters(dir, above[1], in_old && !(old_has && new_has)).await?])
+    }
+
+    /// With no repository to say what is tracked, all that the old tree has may be. Ignore rules
+    /// then leave out only what was added.
+    pub async fn records(
+        &self,
+        path: &[u8],
+        entries: Entries,
+        reached: Reached,
+    ) -> Result<[Record; 2]> {
+        let mut records = [Record::Nothing, Record::Nothing];
+        let is_symlink = entries.iter().flatten().any(|entry| entry.kind == Kind::Symlink);
+        if reached == [false; 2] || !is_applicable(path, is_symlink) {
+            return Ok(records);
+        }
+        let [old_has, new_has] = self.have_repositories(path).await?;
+        if reached[0] {
+            records[0] = self.sides[0].at(path, entries[0], !old_has).await?;
+        }
+        if reached[1] {
+            let is_tracked = records[0] != Record::Nothing && !(old_has && new_has);
+            records[1] = self.sides[1].at(path, entries[1], is_tracked).await?;
+        }
+        Ok(records)
+    }
+
+    async fn have_repositories(&self, path: &[u8]) -> Result<[bool; 2]> {
+        Ok([self.sides[0].has_repository(path).await?, self.sides[1].has_repository(path).await?])
+    }
+
+    /// What a patch for `path` goes between, or the reason why none can be given.
+    pub async fn blobs(
+        &self,
+        path: &[u8],
+        entries: Entries,
+        reached: Reached,
+    ) -> Result<Blobs<'a>> {
+        let mut records = self.records(path, entries, reached).await?;
+        let is_in_tree = |record: &Record| matches!(record, Record::InTree { .. });
+        let (are_both_hidden, mut changed) = (records.iter().all(is_in_tree), None);
+        for side in [0, 1] {
+            if let Record::InTree { dir, id } = &records[side] {
+                match self.sides[1 - side].in_tree(path, dir, id).await? {
+                    Some(_) if are_both_hidden => return Ok([None, None]),
+                    Some(record) => records[side] = record,
+                    None => changed = Some(hidden(dir)),
+                }
+            }
+        }
+        changed.map_or(Ok(()), Err)?;
+        let (old, new) = (self.blob(0, &records[0]).await?, self.blob(1, &records[1]).await?);
+        if let (Some(old), Some(new)) = (&old, &new)
+            && old.is_of_kind(new)
+            && old.contents.is_same(&new.contents).await?
+        {
+            // Only the mode can differ, so neither has to be converted or found.
+            let same = |blob: &Blob| Some(Blob { mode: blob.mode, contents: Contents::EMPTY });
+            return Ok([same(old), same(new)]);
+        }
+        let old = self.converted(0, path, old, None).await?;
+        let new = self.converted(1, path, new, old.as_ref()).await?;
+        let new = self.found(path, new, entries, old.as_ref()).await?;
+        let old = self.found(path, old, entries, new.as_ref()).await?;
+        match &new {
+            Some(Blob { contents: Contents::Unknown(_), .. }) => Err(hidden(path)),
+            _ if [&old, &new]
+                .into_iter()
+                .flatten()
+                .any(|it| it.contents.size() >= FILE_BYTES_MAX) =>
+            {
+                Err(Error::invalid(format!("{} is too large for a patch", Quoted(path)))
+                    .with_hint("git applies none of 1 GiB or more: name the paths to compare"))
+            }
+            _ => Ok([old, new]),
         }
     }
 
-    /// For a directory, whether anything below it could be. So a repository that lies in an ignored
-    /// directory, such as an installed package's, stays out.
-    pub async fn would_patch(&self, path: &[u8], entries: Entries) -> Result<bool> {
-        let has = |kind| entries.iter().flatten().any(|entry| entry.kind == kind);
-        // `git apply` refuses a whole patch for one name that could pass for `.git`.
-        let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or(path);
-        let on_linux = Options { protect_windows: false, protect_hfs: false, protect_ntfs: true };
-        let mode = has(Kind::Symlink).then_some(Mode::Symlink);
-        let is_refused = |part: &[u8]| {
-            let verdict = gix_validate::path::component(part.into(), mode, on_linux);
-            verdict.is_err() && !matches!(part, b"" | b"." | b"..")
-        };
-        if name.split(|&byte| byte == b'\\').any(is_refused) {
-            return Ok(false);
-        }
-        for (side, (git, entry)) in self.sides.iter().zip(entries).enumerate() {
-            let is_dir = entry.map_or(has(Kind::Directory), |entry| entry.kind == Kind::Directory);
-            let is_recorded = match git.status(path, is_dir).await? {
-                Status::Tracked => true,
-                _ if entry.is_none() => false,
-                Status::Untracked | Status::Outside => true,
-                // With no repository to say what is tracked, all that the old tree has may be.
-                Status::Ignored => side == 0 && git.top(path).await?.is_none(),
-                Status::Internal => false,
-            };
-            if is_recorded {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+    /// The hash that names objects where the patch will be applied.
+    pub async fn object_hash(&self, path: &[u8]) -> Result<Hash> {
+        let hash = self.sides[0].hash(path).await?.or(self.sides[1].hash(path).await?);
+        Ok(hash.unwrap_or(Hash::Sha1))
     }
 
-    /// The hash that names objects where the patch will be applied: in the outermost repository.
-    pub async fn object_hash(&self, path: &[u8]) -> Result<gix_hash::Kind> {
-        let mut outermost = None;
-        while let Some(top) = self.sides[0].top(outermost.as_deref().unwrap_or(path)).await? {
-            if outermost.insert(top).is_empty() {
-                break;
+    async fn blob(&self, side: usize, record: &Record) -> Result<Option<Blob<'a>>> {
+        let tree = self.trees[side];
+        let (mode, contents) = match *record {
+            Record::Nothing | Record::InTree { .. } => return Ok(None),
+            Record::Object { ref id, mode: GITLINK_MODE } => {
+                let text = format!("Subproject commit {}\n", to_hex(id));
+                (GITLINK_MODE, Contents::Loaded(text.into()))
+            }
+            Record::Object { ref id, mode } => (mode, Contents::Unknown(id.clone())),
+            Record::WorkTree { entry: Entry { ino, kind: Kind::Symlink }, .. } => {
+                (SYMLINK_MODE, Contents::Loaded(tree.target(ino).await?))
+            }
+            Record::WorkTree { entry: Entry { ino, .. }, mode } => {
+                let inode = tree.named_inode(ino).await?;
+                let own = if inode.mode & 0o100 == 0 { 0o100_644 } else { 0o100_755 };
+                (mode.unwrap_or(own), Contents::Stored { tree, ino, inode })
+            }
+        };
+        Ok(Some(Blob { mode, contents }))
+    }
+
+    /// Replaces an id with the contents of `other`, or of a file in either tree, if they have that id.
+    async fn found(
+        &self,
+        path: &[u8],
+        blob: Option<Blob<'a>>,
+        entries: Entries,
+        other: Option<&Blob<'a>>,
+    ) -> Result<Option<Blob<'a>>> {
+        let Some(Blob { mode, contents: Contents::Unknown(id) }) = &blob else { return Ok(blob) };
+        let hash = self.object_hash(path).await?;
+        let mut candidates = Vec::from_iter(other.cloned());
+        for side in [0, 1] {
+            if let Some(entry @ Entry { kind: Kind::File | Kind::Symlink, .. }) = entries[side] {
+                candidates.extend(self.blob(side, &Record::WorkTree { entry, mode: None }).await?);
             }
         }
-        let Some(top) = outermost else { return Ok(gix_hash::Kind::Sha1) };
-        let text = match self.old.resolve(&[&top[..], b"/.git/config"].concat()).await? {
-            Some(config) => self.old.read(config.ino, 0, CONFIG_BYTES_MAX).await?,
-            None => Default::default(),
-        };
-        Ok(match forklog_git::Config::parse(&text).map(|config| config.object_hash()) {
-            Some(forklog_git::Hash::Sha256) => gix_hash::Kind::Sha256,
-            _ => gix_hash::Kind::Sha1,
-        })
+        for Blob { contents, .. } in candidates {
+            let is_known = !matches!(contents, Contents::Unknown(_));
+            if is_known && contents.size() < FILE_BYTES_MAX && contents.id(hash).await? == *id {
+                return Ok(Some(Blob { mode: *mode, contents }));
+            }
+        }
+        Ok(blob)
     }
+
+    /// Applies git's attributes to a file of the work tree. `old` stands for the blob that is staged.
+    async fn converted(
+        &self,
+        side: usize,
+        path: &[u8],
+        blob: Option<Blob<'a>>,
+        old: Option<&Blob<'a>>,
+    ) -> Result<Option<Blob<'a>>> {
+        let Some(Blob { mode, contents: file @ Contents::Stored { .. } }) = &blob else {
+            return Ok(blob);
+        };
+        let conversion = self.sides[side].conversion(path).await?;
+        if conversion == Conversion::default()
+            || file.size() >= FILE_BYTES_MAX
+            || conversion.foreign.is_none() && !may_change(file, &conversion).await?
+        {
+            return Ok(blob);
+        }
+        // A file that was committed before it had its attributes is still as it was.
+        let staged_id = self.sides[side].staged_id(path).await?;
+        let is_staged = staged_id.is_some();
+        if is_staged && staged_id == Some(file.id(self.object_hash(path).await?).await?) {
+            return Ok(blob);
+        } else if conversion.foreign.is_some() || file.size() > CONVERTED_BYTES_MAX {
+            let attribute = conversion.foreign.unwrap_or("text");
+            let cause = format!(
+                "no patch can be given for {}, since git converts it (`{attribute}`)",
+                Quoted(path)
+            );
+            return Err(Error::invalid(cause).with_hint(ELSEWHERE));
+        }
+        let old =
+            old.map(|it| &it.contents).filter(|it| is_staged && it.size() <= CONVERTED_BYTES_MAX);
+        let bytes = CONVERSION_COPIES * file.size() + old.map_or(0, Contents::size);
+        self.job.charge(bytes).await?;
+        let staged = match old {
+            Some(old) => old.read(0..old.size()).await?,
+            None => Bytes::new(),
+        };
+        let converted = conversion.to_blob(&file.read(0..file.size()).await?, &staged);
+        self.job.refund(bytes);
+        Ok(Some(Blob { mode: *mode, contents: Contents::Loaded(converted.into()) }))
+    }
+}
+
+const ELSEWHERE: &str = "name other paths to compare, or run `git diff` in the session";
+
+fn hidden(path: &[u8]) -> Error {
+    let cause = format!(
+        "no patch can be given for {}: git records a change that only its index has",
+        Quoted(path)
+    );
+    Error::invalid(cause).with_hint(ELSEWHERE)
+}
+
+async fn may_change(file: &Contents<'_>, conversion: &Conversion) -> Result<bool> {
+    let mut may_change = false;
+    for piece in file.pieces() {
+        let part = file.read(piece).await?;
+        let Some(has_cause) = conversion.may_change(&part) else { return Ok(false) };
+        may_change |= has_cause;
+    }
+    Ok(may_change)
+}
+
+/// `git apply` refuses a whole patch for one name that could pass for `.git`.
+fn is_applicable(path: &[u8], is_symlink: bool) -> bool {
+    let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or(path);
+    let on_linux = Options { protect_windows: false, protect_hfs: false, protect_ntfs: true };
+    let is_refused = |part: &[u8]| {
+        let mode = is_symlink.then_some(Mode::Symlink);
+        let verdict = gix_validate::path::component(part.into(), mode, on_linux);
+        verdict.is_err() && !matches!(part, b"" | b"." | b"..")
+    };
+    !name.split(|&byte| byte == b'\\').any(is_refused)
 }

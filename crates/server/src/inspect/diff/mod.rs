@@ -4,6 +4,7 @@
 //! server can answer any page, since a cursor is a path.
 
 mod binary;
+mod blob;
 mod changes;
 mod compare;
 mod git;
@@ -18,8 +19,8 @@ use bytes::{Buf, BufMut};
 use forklog_core::{Error, Position, Reservation, Result};
 use forklog_protocol::Wire;
 use forklog_protocol::api::*;
-use forklog_tree::{Quoted, Tree};
 use futures::future::{try_join, try_join_all};
+use tokio::sync::Semaphore;
 
 use self::binary::Progress;
 use self::changes::{Change, ChangeList, LIST_BYTES_MAX};
@@ -42,6 +43,12 @@ const _: () = assert!(LIST_BYTES_MAX < CACHE_BYTES / 10 * 9);
 /// By a hash of the exact ends, the paths that were asked for, and whether patches were.
 type Lists = Cache<blake3::Hash, Arc<ChangeList>>;
 
+struct Diffs {
+    lists: Lists,
+    /// Lets one diff at a time queue for the budget, so that other work waits behind no more.
+    waiting: Semaphore,
+}
+
 impl Size for ChangeList {
     fn bytes(&self) -> u64 {
         self.memory_bytes
@@ -49,11 +56,11 @@ impl Size for ChangeList {
 }
 
 pub fn register(routes: &mut Routes) {
-    let lists = Arc::new(cache(CACHE_BYTES));
-    routes.on_work(move |node, call| diff_files(node, lists.clone(), call));
+    let diffs = Arc::new(Diffs { lists: cache(CACHE_BYTES), waiting: Semaphore::new(1) });
+    routes.on_work(move |node, call| diff_files(node, diffs.clone(), call));
 }
 
-async fn diff_files(node: Arc<Node>, lists: Arc<Lists>, call: DiffFiles) -> Result<ChangePage> {
+async fn diff_files(node: Arc<Node>, diffs: Arc<Diffs>, call: DiffFiles) -> Result<ChangePage> {
     let limit = limits::page_size(call.limit)?;
     let mut only = call.paths.iter().map(normalize).collect::<Result<BTreeSet<_>>>()?;
     only.extend(call.paths.is_empty().then(Vec::new));
@@ -62,23 +69,24 @@ async fn diff_files(node: Arc<Node>, lists: Arc<Lists>, call: DiffFiles) -> Resu
         Some(from) => from,
         None => start_of(&node, &call.to).await?,
     };
-    let (old, new) = try_join(Files::open(&node, from), Files::open(&node, call.to)).await?;
+    let files = try_join(Files::open(&node, from), Files::open(&node, call.to)).await?;
+    let reserve = async {
+        let _place = diffs.waiting.acquire().await;
+        node.work.reserve_shared(FIRST_RESERVATION_BYTES).await
+    };
+    let ([old, new], job) = Files::once_reserved(&node, files.into(), reserve).await?;
+    let (lists, job) = (&diffs.lists, Arc::new(job));
 
     let compare = async {
-        let job = Arc::new(node.work.reserve(FIRST_RESERVATION_BYTES).await?);
         job.charge(FIXED_COST_BYTES).await?;
         let trees = [&old.tree, &new.tree];
-        let git = call.patch.then(|| GitView::new(trees, &job));
+        let git = call.patch.then(|| GitView::new(trees, &only, &job));
         let question = blake3::hash(&Wire::Binary.encode(&(&old.at, &new.at, &only, call.patch)));
         let list = match lists.get(&question) {
             Some(list) => list,
-            None => {
-                let list = ChangeList::find(trees, &only, git.as_ref(), &job).await?;
-                check_sizes(&list, trees).await?;
-                Arc::new(list)
-            }
+            None => Arc::new(ChangeList::find(trees, &only, git.as_ref(), &job).await?),
         };
-        let (changes, next) = page(&list, trees, git.as_ref(), after, limit, &job).await?;
+        let (changes, next) = page(&list, git.as_ref(), after, limit, &job).await?;
         match next {
             Some(_) => lists.insert(question, list),
             None => drop(lists.remove(&question)),
@@ -87,19 +95,6 @@ async fn diff_files(node: Arc<Node>, lists: Arc<Lists>, call: DiffFiles) -> Resu
         Ok(ChangePage { from, to, changes, next })
     };
     old.explain(&node, new.explain(&node, compare.await).await).await
-}
-
-/// Refuses before the first page, since a patch that broke off might still apply.
-async fn check_sizes(list: &ChangeList, trees: [&Tree; 2]) -> Result<()> {
-    for change in list.changes.iter().filter(|change| change.is_in_patch) {
-        let blobs = patch::blobs(trees, change.entries).await?;
-        if patch::sizes(&blobs).any(|size| size >= patch::FILE_BYTES_MAX) {
-            let path = list.path_of(change);
-            return Err(Error::invalid(format!("{} is too large for a patch", Quoted(&path)))
-                .with_hint("git applies none of 1 GiB or more: name the paths to compare"));
-        }
-    }
-    Ok(())
 }
 
 /// The last path of a page, and how far its patch got if that goes on in the next page.
@@ -134,8 +129,7 @@ impl Cursor {
 
 async fn page(
     list: &ChangeList,
-    trees: [&Tree; 2],
-    git: Option<&GitView>,
+    git: Option<&GitView<'_>>,
     after: Option<Cursor>,
     limit: usize,
     job: &Reservation,
@@ -151,24 +145,27 @@ async fn page(
     while page.len() < rest.len() {
         let (mut patches, mut memory_bytes) = (Vec::new(), 0);
         for change in rest[page.len()..].iter().take(PATCHES_AT_ONCE.min(limit - page.len())) {
-            let entries = if change.is_in_patch { change.entries } else { [None; 2] };
-            let (path, blobs) = (list.path_of(change), patch::blobs(trees, entries).await?);
+            let (path, mut blobs) = (list.path_of(change), [None, None]);
+            if let Some(git) = git {
+                blobs = git.blobs(&path, change.entries, change.reached).await?;
+            }
             let from = from.take().unwrap_or(Progress::START);
             memory_bytes += patch::memory_bytes(&blobs);
+            let recorded = blobs.each_ref().map(Option::is_some);
             patches.push(async move {
-                let Some(git) = git else { return Ok((change, path, None)) };
+                let Some(git) = git else { return Ok((change, recorded, path, None)) };
                 let patch = patch::between(&path, blobs, from, git).await?;
-                Ok::<_, Error>((change, path, Some(patch)))
+                Ok::<_, Error>((change, recorded, path, Some(patch)))
             });
             if memory_bytes >= PATCH_MEMORY_BYTES {
                 break;
             }
         }
         job.charge(memory_bytes).await?;
-        for (change, path, patch) in try_join_all(patches).await? {
+        for (change, recorded, path, patch) in try_join_all(patches).await? {
             let (patch, unfinished) = patch.unzip();
             page_bytes += path.len() + patch.as_ref().map_or(0, Vec::len);
-            page.push(describe(change, &path, patch.as_deref()));
+            page.push(describe(change, recorded, &path, patch.as_deref()));
             let is_full = page.len() == limit || page_bytes >= PAGE_BYTES;
             let unfinished = unfinished.flatten();
             if unfinished.is_some() || is_full && page.len() < rest.len() {
@@ -181,17 +178,19 @@ async fn page(
     Ok((page, None))
 }
 
-fn describe(change: &Change, path: &[u8], patch: Option<&[u8]>) -> FileChange {
-    let (change, entry) = match change.entries {
-        [None, Some(new)] => (ChangeKind::Added, new),
-        [Some(_), Some(new)] => (ChangeKind::Modified, new),
-        [Some(old), None] => (ChangeKind::Deleted, old),
-        [None, None] => unreachable!("a name is in one of the trees"),
+/// A path that has a patch, and whose file did not change, is described as git records it.
+fn describe(change: &Change, recorded: [bool; 2], path: &[u8], patch: Option<&[u8]>) -> FileChange {
+    let [old, new] = change.entries;
+    let kind = new.or(old).map_or(FileKind::File, |entry| file_kind(entry.kind));
+    let change = match if change.is_same { recorded } else { [old.is_some(), new.is_some()] } {
+        [false, _] => ChangeKind::Added,
+        [true, true] => ChangeKind::Modified,
+        [true, false] => ChangeKind::Deleted,
     };
     FileChange {
         path: FilePath::new(if path.is_empty() { b"." } else { path }),
         change,
-        kind: file_kind(entry.kind),
+        kind,
         patch: patch.map(|patch| String::from_utf8_lossy(patch).into_owned()),
         patch_base64: patch.filter(|patch| str::from_utf8(patch).is_err()).map(Base64::new),
     }

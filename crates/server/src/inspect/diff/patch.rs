@@ -4,17 +4,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use forklog_core::Result;
-use forklog_tree::{Entry, Inode, Kind, Tree};
 use futures::future::try_join;
 use gix_imara_diff::{Algorithm, Diff, Hunk, InternedInput};
 
-use super::binary::{self, Contents, Progress};
-use super::changes::Entries;
-use super::compare::same_bytes;
+use super::binary::{self, Progress};
+use super::blob::{Blob, Blobs, Contents, PIECE_BYTES};
 use super::git::GitView;
 
-/// `git apply` takes no patch of a gibibyte or more.
-pub const FILE_BYTES_MAX: u64 = 1 << 30;
 /// A larger file is sent as a binary one, which can be done in pieces.
 const TEXT_BYTES_MAX: u64 = 2 << 20;
 /// So is a file whose hunks would be larger than this. Even fully escaped, they fit in an answer.
@@ -22,60 +18,34 @@ const HUNK_BYTES_MAX: usize = 2 << 20;
 /// What comparing lines takes for each byte, if every line is as short as it can be.
 const MEMORY_PER_BYTE: u64 = 24;
 const CONTEXT_LINES: u32 = 3;
-const SYMLINK_MODE: u32 = 0o120_000;
-
-/// A file or a symlink as git sees it. It sees nothing else.
-#[derive(Clone, Copy)]
-pub struct Blob<'a> {
-    contents: Contents<'a>,
-    inode: Inode,
-}
-
-/// The old one and the new.
-pub type Blobs<'a> = [Option<Blob<'a>>; 2];
-
-pub async fn blobs<'a>(trees: [&'a Tree; 2], entries: Entries) -> Result<Blobs<'a>> {
-    let blob = async |tree: &'a Tree, entry| {
-        let Some(Entry { ino, kind: Kind::File | Kind::Symlink }) = entry else { return Ok(None) };
-        let inode = tree.named_inode(ino).await?;
-        Ok(Some(Blob { contents: Contents { tree, ino, size: inode.size }, inode }))
-    };
-    Ok(try_join(blob(trees[0], entries[0]), blob(trees[1], entries[1])).await?.into())
-}
-
-pub fn sizes<'a>(blobs: &'a Blobs) -> impl Iterator<Item = u64> + 'a {
-    blobs.iter().flatten().map(|blob| blob.inode.size)
-}
 
 /// The most that making their patch, or one piece of it, takes.
 pub fn memory_bytes(blobs: &Blobs) -> u64 {
-    let cost = |size| match size <= TEXT_BYTES_MAX {
-        true => MEMORY_PER_BYTE * size,
-        false => 8 * binary::PIECE_BYTES,
+    let cost = |blob: &Blob| match (blob.contents.size(), &blob.contents) {
+        (size @ ..=TEXT_BYTES_MAX, _) => MEMORY_PER_BYTE * size,
+        (size, Contents::Loaded(_)) => 8 * PIECE_BYTES + size,
+        _ => 8 * PIECE_BYTES,
     };
-    sizes(blobs).map(cost).sum()
+    blobs.iter().flatten().map(cost).sum()
 }
 
-impl Blob<'_> {
-    fn mode(&self) -> u32 {
-        match self.inode.kind {
-            Kind::Symlink => SYMLINK_MODE,
-            _ if self.inode.mode & 0o100 == 0 => 0o100_644,
-            _ => 0o100_755,
+/// Whether git can tell the two apart.
+pub async fn differ(blobs: &Blobs<'_>) -> Result<bool> {
+    Ok(match blobs {
+        [Some(old), Some(new)] => {
+            old.mode != new.mode || !old.contents.is_same(&new.contents).await?
         }
-    }
+        [old, new] => old.is_some() || new.is_some(),
+    })
+}
 
-    /// `None` if it is binary.
-    async fn text(blob: Option<Self>) -> Result<Option<Bytes>> {
-        let Some(Self { contents: Contents { tree, ino, size }, inode }) = blob else {
-            return Ok(Some(Bytes::new()));
-        };
-        Ok(match inode.kind {
-            Kind::Symlink => Some(tree.target(ino).await?),
-            _ if size > TEXT_BYTES_MAX => None,
-            _ => Some(tree.read_in_steps(ino, 0..size).await?).filter(|text| !text.contains(&0)),
-        })
-    }
+/// `None` if it is binary.
+async fn text(contents: Option<&Contents<'_>>) -> Result<Option<Bytes>> {
+    Ok(match contents {
+        None => Some(Bytes::new()),
+        Some(it) if it.size() > TEXT_BYTES_MAX || matches!(it, Contents::Unknown(_)) => None,
+        Some(it) => Some(it.read(0..it.size()).await?).filter(|text| !text.contains(&0)),
+    })
 }
 
 /// The patch from where `from` says, and where its next piece starts if this is not all of it. It is
@@ -84,19 +54,19 @@ pub async fn between(
     path: &[u8],
     blobs: Blobs<'_>,
     from: Progress,
-    git: &GitView,
+    git: &GitView<'_>,
 ) -> Result<(Vec<u8>, Option<Progress>)> {
     let mut patch = Vec::new();
-    let next = match blobs {
+    let next = match blobs.each_ref().map(Option::as_ref) {
         [_, new] if from != Progress::START => {
-            binary::add_piece(&mut patch, new.map(|new| new.contents), from).await?
+            binary::add_piece(&mut patch, new.map(|new| &new.contents), from).await?
         }
         // Git has a file turn into a symlink, or back, by deleting it first.
-        [Some(old), Some(new)] if old.inode.kind != new.inode.kind => {
+        [Some(old), Some(new)] if !old.is_of_kind(new) => {
             write(&mut patch, path, [Some(old), None], git).await?;
             write(&mut patch, path, [None, Some(new)], git).await?
         }
-        _ => write(&mut patch, path, blobs, git).await?,
+        blobs => write(&mut patch, path, blobs, git).await?,
     };
     Ok((patch, next))
 }
@@ -104,19 +74,13 @@ pub async fn between(
 async fn write(
     patch: &mut Vec<u8>,
     path: &[u8],
-    blobs @ [old, new]: Blobs<'_>,
-    git: &GitView,
+    blobs @ [old, new]: [Option<&Blob<'_>>; 2],
+    git: &GitView<'_>,
 ) -> Result<Option<Progress>> {
-    let (old_text, new_text) = try_join(Blob::text(old), Blob::text(new)).await?;
-    let is_same = match (old, new) {
-        _ if old_text.is_some() || new_text.is_some() => old_text == new_text,
-        (Some(Blob { contents: old, inode }), Some(Blob { contents: new, .. })) => {
-            old.size == new.size
-                && same_bytes([old.tree, new.tree], [old.ino, new.ino], inode).await?
-        }
-        _ => false,
-    };
-    let modes = match blobs.map(|blob| blob.map(|blob| blob.mode())) {
+    let sides = blobs.map(|blob| blob.map(|blob| &blob.contents));
+    let empty = Contents::EMPTY;
+    let is_same = sides[0].unwrap_or(&empty).is_same(sides[1].unwrap_or(&empty)).await?;
+    let modes = match blobs.map(|blob| blob.map(|blob| blob.mode)) {
         [None, Some(new)] => format!("new file mode {new:o}\n"),
         [Some(old), None] => format!("deleted file mode {old:o}\n"),
         [Some(old), Some(new)] if old != new => format!("old mode {old:o}\nnew mode {new:o}\n"),
@@ -128,7 +92,7 @@ async fn write(
     if is_same {
         return Ok(None);
     }
-    if let (Some(old_text), Some(new_text)) = (old_text, new_text) {
+    if let (Some(old_text), Some(new_text)) = try_join(text(sides[0]), text(sides[1])).await? {
         let (a, b) = (old.map_or("/dev/null", |_| &a), new.map_or("/dev/null", |_| &b));
         let mut hunks = format!("--- {a}\n+++ {b}\n").into_bytes();
         write_hunks(&mut hunks, &old_text, &new_text);
@@ -137,7 +101,6 @@ async fn write(
             return Ok(None);
         }
     }
-    let sides = blobs.map(|blob| blob.map(|blob| blob.contents));
     patch.extend(binary::header(sides, git.object_hash(path).await?).await?.bytes());
     binary::add_piece(patch, sides[1], Progress::START).await
 }

@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use forklog_core::{ErrorKind, Snapshot, WorkBudget};
 use forklog_tree::testing::{MemoryPacks, store_files, upload};
-use forklog_tree::{Entry, Extent, Ino, Inode, Key, Kind, PackWriter};
+use forklog_tree::{Entry, Extent, Ino, Inode, Key, Kind, PackWriter, Tree};
 use proptest::prelude::*;
 
 use super::*;
@@ -24,7 +24,7 @@ async fn paths(trees: [&Tree; 2], only: &str) -> Result<Vec<String>> {
     let list = ChangeList::find(trees, &[only.into()].into(), None, &job).await?;
     let (mut paths, mut after) = (Vec::new(), None);
     loop {
-        let (changes, next) = page(&list, trees, None, after, 2, &job).await?;
+        let (changes, next) = page(&list, None, after, 2, &job).await?;
         paths.extend(changes.into_iter().map(|change| change.path.path));
         let Some(next) = next else { return Ok(paths) };
         after = Some(Cursor::decode(&next.encode())?);
