@@ -42,3 +42,12 @@ One of two old servers was restarted as a new one, under an old host with a moun
 
 `crates/cli/tests/old_stores/migration.rs` kills the migration after each of its writes, and holds a
 store of that release to the answers that the release itself gave.
+
+## Version 3 of the calls between nodes
+
+Raising the version of every call, as version 2 did, leaves an old host with no way to save once the
+servers are new. The calls that it needs to save and leave had not changed, so they keep the path of
+version 2, and a test holds their bytes. An old host is refused only new mounts.
+
+A server that met a newer format used to answer `invalid`, which no client retries, although the next
+server could have answered. It is `unavailable` now, except at start-up, where nobody could try another.

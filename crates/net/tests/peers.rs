@@ -83,18 +83,22 @@ async fn a_node_with_only_an_admin_token_does_not_start() {
 }
 
 #[tokio::test]
-async fn a_call_of_version_1_between_nodes_is_refused_unread() {
+async fn a_call_of_an_older_version_between_nodes_is_refused_unread() {
     let cluster = Cluster::new();
     let mut router = Router::default();
     router.on(async |Append| Ok(())).on(async |Forward| Ok(()));
     let current = routes(Arc::new(router), &cluster.credentials("server"), &Throttle::default());
     let node = serve(current.clone()).await;
     // The calls that pass through this arrive as an old node would send them.
-    let downgrade = async move |mut request: Request| {
-        *request.uri_mut() = request.uri().path().replace("/v2/", "/v1/").parse().unwrap();
-        TowerToHyperService::new(current).call(request).await
+    let in_version = |version: u8| {
+        let current = current.clone();
+        serve(axum::Router::new().fallback(async move |mut request: Request| {
+            let name = request.uri().path().splitn(3, '/').nth(2).unwrap();
+            *request.uri_mut() = format!("/v{version}/{name}").parse().unwrap();
+            TowerToHyperService::new(current).call(request).await
+        }))
     };
-    let as_old_node = serve(axum::Router::new().fallback(downgrade)).await;
+    let (as_old_node, as_version_2) = (in_version(1).await, in_version(2).await);
 
     let (host, server) = (cluster.net("host"), cluster.net("server"));
     assert_eq!(host.call(&node, &Append).await, Ok(()));
@@ -102,6 +106,8 @@ async fn a_call_of_version_1_between_nodes_is_refused_unread() {
     assert_eq!(refusal.kind, ErrorKind::Invalid);
     assert!(refusal.message.contains("an older forklog"), "{refusal}");
     assert!(server.call(&as_old_node, &Forward).await.unwrap_err().is_retryable());
+    assert!(server.call(&as_version_2, &Forward).await.unwrap_err().is_retryable());
+    assert_eq!(host.call(&as_version_2, &Append).await, Ok(()));
 }
 
 #[tokio::test]

@@ -10,7 +10,23 @@ use forklog_core::Error;
 pub const API_VERSION: u8 = 1;
 /// The version of the calls between nodes. Raise it with any change to one of them, or to a stored
 /// format that hosts write.
-pub const NODE_VERSION: u8 = 2;
+pub const NODE_VERSION: u8 = 3;
+/// These have not changed since version 2, and keep its path. They let servers of both versions see
+/// each other, and a host of version 2 save its mounts and leave. `tests/version.rs` has their bytes.
+const AS_IN_VERSION_2: [&str; 12] = [
+    "host/append",
+    "host/confirm-lease",
+    "host/fold",
+    "host/heartbeat",
+    "host/release",
+    "mount/drain",
+    "mount/flush",
+    "mount/probe",
+    "mount/revoke",
+    "mount/status",
+    "server/heartbeats",
+    "server/ping",
+];
 
 /// A node's answer to a path that it does not serve. Callers recognise it, so it never changes.
 pub const NO_SUCH_CALL: &str = "this node has no such call";
@@ -23,19 +39,22 @@ pub fn is_between_servers(name: &str) -> bool {
 /// The `N` of the call's path, `/vN/NAME`.
 pub fn version_of(name: &str) -> u8 {
     let involves_host = ["host/", "mount/", "cache/"].iter().any(|kind| name.starts_with(kind));
-    if involves_host || is_between_servers(name) { NODE_VERSION } else { API_VERSION }
+    match involves_host || is_between_servers(name) {
+        true if AS_IN_VERSION_2.contains(&name) => 2,
+        true => NODE_VERSION,
+        false => API_VERSION,
+    }
 }
 
 /// The answer to a node that made the call `name` in an earlier version.
 pub fn refuse_older_caller(name: &str, version: u8) -> Error {
-    let message = format!(
-        "`{name}` came from an older forklog, which speaks version {version} and not {NODE_VERSION}"
-    );
-    // An old server passes this on to its client, who should try another server. An old host has
-    // nowhere else to save, so its programs get an error instead of waiting for ever.
-    let error = match is_between_servers(name) {
-        true => Error::unavailable(message),
-        false => Error::invalid(message),
+    let (message, current) = (format!("`{name}` came from an older forklog"), version_of(name));
+    let message = format!("{message}, which speaks version {version} and not {current}");
+    // A host of version 1 can never save again, so its programs get an error instead of waiting for
+    // ever. Any other caller can wait, or try another node.
+    let error = match version == 1 && !is_between_servers(name) {
+        true => Error::invalid(message),
+        false => Error::unavailable(message),
     };
     error.with_hint("upgrade forklog on the calling machine")
 }

@@ -1,0 +1,67 @@
+//! The calls that keep the path of version 2 must keep its bytes, which a node of that version sent.
+
+use forklog_core::{Change, ChunkHash, ChunkRef, Edits, Error, LeaseId, Position, ShardId};
+use forklog_protocol::node::*;
+use forklog_protocol::version::version_of;
+use forklog_protocol::{Address, Call};
+
+fn line<C: Call>(call: C, reply: C::Reply) -> String {
+    assert_eq!(version_of(C::NAME), 2);
+    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    format!("{} {} {}\n", C::NAME, hex(&C::WIRE.encode(&call)), hex(&C::WIRE.encode(&reply)))
+}
+
+#[test]
+fn what_an_older_host_needs_to_save_and_leave_is_unchanged() {
+    let (lease, position): (LeaseId, _) = ("l-1-2-3-4".parse().unwrap(), Position(5));
+    let (pack, address) = ("p-1-2-6-7".parse().unwrap(), Address("u".into()));
+    let root = ChunkRef { pack, offset: 8, stored_len: 9, len: 10, hash: ChunkHash([11; 32]) };
+    let beat = Heartbeat {
+        host: HostRun { name: "h".into(), run: 12, address: address.clone() },
+        sequence: 13,
+        machine: "m".into(),
+        zone: "z".into(),
+        draining: true,
+        capacity: 14,
+        leases: vec![lease],
+        bases: vec![BaseHint::of(&root)],
+        servers_revision: 15,
+        peers_version: 16,
+    };
+    let reply = HeartbeatReply {
+        is_cut_off: true,
+        servers: Some(ServerList {
+            revision: 17,
+            members: vec![(address.clone(), vec![ShardId(1)])],
+        }),
+        peers_version: 18,
+        peers: Some(vec![address]),
+    };
+    let mount =
+        MountReport { lease, path: "p".into(), position, unsaved_bytes: 19, uploaded_bytes: 20 };
+    let report = HostReport {
+        name: "h".into(),
+        ready: true,
+        draining: false,
+        hand_overs: 21,
+        failed_hand_overs: 22,
+        hand_over_failure: Some(Error::invalid("e")),
+        unsaved_bytes: 23,
+        mounts: vec![mount],
+    };
+    let edits = Change::Edits(Edits::from_iter([("k".into(), Some("v".into()))]));
+    let lines = [
+        line(Append { lease, after: position, change: edits }, position),
+        line(Append { lease, after: position, change: Change::Root(root) }, position),
+        line(ConfirmLease { lease }, ()),
+        line(Fold { lease, position, root }, ()),
+        line(beat.clone(), reply),
+        line(Release { lease }, position),
+        line(Drain { draining: true }, report.clone()),
+        line(Flush { lease, then: AfterFlush::Pause }, position),
+        line(Probe {}, beat),
+        line(Revoke { lease }, ()),
+        line(HostStatus {}, report),
+    ];
+    assert_eq!(lines.concat(), include_str!("calls-v2.txt"));
+}
