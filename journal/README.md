@@ -27,7 +27,9 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [keys](keys.md): making a repeated call act once
 - [garbage-collection](garbage-collection.md): freeing space with no clock and no grace period
 - [collecting-by-session](collecting-by-session.md): passes that cost what changed, in a family of a million
-- [mirrors](mirrors.md): creating a family with one commit in one shard
+- [mirrors](mirrors.md): creating a family with one commit in one shard, how that lost data, and the repair
+- [namespaces](namespaces.md): keeping teams apart by the numbers of their families
+- [lifetimes-and-commits](lifetimes-and-commits.md): mounts that expire, bases made of sessions, and counting shared bytes
 
 ## Fork storms
 

@@ -189,6 +189,7 @@ impl<'a> Chain<'a> {
             hosts,
             owner: None,
             fsync: Fsync::Wait,
+            ttl_ms: None,
             labels: Labels::new(),
             key: fresh_key(),
         };

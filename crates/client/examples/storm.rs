@@ -26,8 +26,16 @@ async fn family(client: Client, lease: LeaseId, started: Instant) -> Result<Vec<
     let saved = client.sync(lease).await?;
     let from = At { session: saved.session, when: When::Exactly(saved.position) };
     let (hosts, labels) = Default::default();
-    let spawn =
-        Spawn { from, count: 16, hosts, owner: None, fsync: Fsync::Wait, labels, key: fresh_key() };
+    let spawn = Spawn {
+        from,
+        count: 16,
+        hosts,
+        owner: None,
+        fsync: Fsync::Wait,
+        ttl_ms: None,
+        labels,
+        key: fresh_key(),
+    };
     let children = client.call(&spawn).await?.children;
     let (mounted, mut commands) = (started.elapsed().as_secs_f64(), JoinSet::new());
     for Resumed { path, .. } in children {

@@ -6,16 +6,17 @@
 mod endpoint;
 mod files;
 mod import;
+mod lifetimes;
 mod mount;
 mod packs;
 mod patience;
 
 use std::time::Duration;
 
-use forklog_core::{LeaseId, Result, SessionId};
+use forklog_core::{BaseId, LeaseId, Result, SessionId};
 use forklog_protocol::api::{
-    At, Create, Delete, Fork, Forked, Fsync, Merge, Merged, Pause, Resume, Resumed, Save, Saved,
-    When,
+    At, Commit, Create, Delete, Fork, Forked, Fsync, Merge, Merged, Pause, Resume, Resumed, Save,
+    Saved, When,
 };
 use forklog_protocol::{Address, Call, Servers};
 
@@ -96,6 +97,7 @@ impl Client {
             takeover: false,
             owner: None,
             fsync: Fsync::Wait,
+            ttl_ms: None,
             key: fresh_key(),
         }
     }
@@ -136,7 +138,13 @@ impl Client {
         self.call_merging(&call).await
     }
 
+    /// Makes a base of `from`, copying no data.
+    pub async fn commit(&self, from: At, name: &str) -> Result<BaseId> {
+        let call = Commit { from, name: name.to_owned(), key: fresh_key() };
+        Ok(self.call_saving(&call, from.session).await?.base)
+    }
+
     pub async fn delete(&self, session: SessionId) -> Result<()> {
-        self.call(&Delete { session }).await.map(drop)
+        self.call(&Delete { session, force: false }).await.map(drop)
     }
 }

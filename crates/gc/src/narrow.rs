@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use forklog_core::limits::PACK_BYTES_MAX;
-use forklog_core::{FamilyId, Reservation, Result};
+use forklog_core::{FamilyId, Reservation, Result, ShardId};
 use forklog_ledger::pins::{self, Pin, Run, Use};
 use forklog_ledger::{Reader, Writer, begin};
 
@@ -28,12 +28,16 @@ impl Collector {
         if wide.is_none_or(|pin| pin.holds.is_empty()) {
             return Ok(());
         }
-        // Every base is in this shard.
-        let family = |number| FamilyId { shard: self.shard.id(), number };
-        let all = *uploads_from(family(0), 0).start()..=*uploads_from(family(u64::MAX), 0).end();
+        let family = |shard, number| FamilyId { shard: ShardId(shard), number };
+        let (first, last) = (family(0, 0), family(u16::MAX, u64::MAX));
+        let all = *uploads_from(first, 0).start()..=*uploads_from(last, 0).end();
         let mut marker = Marker::new(&self.chunks, job, all.clone(), all, usize::MAX);
         marker.add_root(base.root).await?;
         let mut shared = runs_by_family(marker.finish(&[]).await?, base.id.0);
+        // A base that `commit` made has its data in any shard, and only its own pin keeps that.
+        if shared.keys().any(|owner| owner.shard != self.shard.id()) {
+            return Ok(());
+        }
         let last = (from.0, shared.remove(&from.0).unwrap_or_default());
 
         let mut txn = begin(&self.shard, base.id.0).await?;

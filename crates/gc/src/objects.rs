@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_core::flow::{Interest, Priority, Transfer};
 use forklog_core::retry::{retry, retry_slow};
-use forklog_core::{FamilyId, Listed, PackId, Result, UploadId, thin_key};
+use forklog_core::{FamilyId, Listed, Namespace, PackId, Reservation, Result, UploadId, thin_key};
 use forklog_ledger::Reader;
 use forklog_ledger::uploads::{Closed, Upload};
 use forklog_log::is_checkpoint;
@@ -72,7 +72,35 @@ impl Collector {
     /// Lists every pack of the shard and deletes those that are condemned, such as one that landed
     /// after its upload was swept. It reads no tree.
     pub async fn survey(&self, effort: Effort) -> Result<Survey> {
-        self.reclaim(&format!("packs/{:x}/", self.shard.id().0), effort, None).await
+        self.reclaim(&self.pack_prefix(), effort, None).await
+    }
+
+    /// The size of the packs of each upload that `namespace` admits. The result is charged to `job`.
+    pub async fn bytes_by_upload(
+        &self,
+        namespace: Namespace,
+        job: &Reservation,
+    ) -> Result<BTreeMap<UploadId, u64>> {
+        const ENTRY_BYTES: u64 = 64;
+        let (prefix, mut uploads, mut token) = (self.pack_prefix(), BTreeMap::new(), None);
+        loop {
+            let list = || self.store.list_page(&prefix, token.clone());
+            let ((page, next), before) = (retry(STORE_TIMEOUT, list).await?, uploads.len());
+            for (PackId { upload, .. }, stored) in packs_in(page) {
+                if namespace.admits(upload.family) {
+                    *uploads.entry(upload).or_default() += stored.bytes();
+                }
+            }
+            job.charge((uploads.len() - before) as u64 * ENTRY_BYTES).await?;
+            match next {
+                Some(_) => token = next,
+                None => return Ok(uploads),
+            }
+        }
+    }
+
+    fn pack_prefix(&self) -> String {
+        format!("packs/{:x}/", self.shard.id().0)
     }
 
     /// Goes through the packs under `prefix`, a page at a time. A pack is thinned only if `marks`

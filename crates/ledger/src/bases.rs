@@ -1,6 +1,6 @@
 //! Bases. Each is a family of its own, and all live in one shard so that names change atomically.
 
-use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Result, Timestamp, UploadId};
+use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Namespace, Result, Timestamp, UploadId};
 use forklog_log::Txn;
 use forklog_protocol::api::{BASES_SHARD, Imported};
 use serde::{Deserialize, Serialize};
@@ -33,24 +33,59 @@ pub struct Import {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BaseName(BaseId);
 
+/// A base's id or name, as a caller in some namespace typed it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Spelling {
+    namespace: Namespace,
+    text: String,
+}
+
+impl Spelling {
+    /// `Denied` for the id of another namespace's base.
+    pub fn new(namespace: Namespace, text: &str) -> Result<Self> {
+        if let Ok(BaseId(family)) = text.parse() {
+            namespace.check(family)?;
+        }
+        Ok(Self { namespace, text: text.to_owned() })
+    }
+
+    pub fn text(&self) -> &str {
+        &self.text
+    }
+
+    pub(crate) fn qualified(&self) -> String {
+        qualified(self.namespace, &self.text)
+    }
+
+    fn no_such(&self) -> Error {
+        Error::not_found(format!("there is no base {:?}", self.text))
+            .with_hint("`forklog import DIR` makes one")
+    }
+}
+
+/// A name as it is stored. No name has a space, so no two namespaces share one.
+fn qualified(namespace: Namespace, name: &str) -> String {
+    if namespace == Namespace::ROOT { name.to_owned() } else { format!("{} {name}", namespace.0) }
+}
+
 /// The base that an id or a name stands for, which may have been deleted.
-pub async fn identify(from: &impl Reader, text: &str) -> Result<BaseId> {
-    let found = match text.parse::<BaseId>() {
+pub async fn identify(from: &impl Reader, base: &Spelling) -> Result<BaseId> {
+    let found = match base.text.parse::<BaseId>() {
         Ok(id) if id.0.shard != BASES_SHARD => None,
         Ok(id) if from.row::<families::Family>(id.0).await?.is_some() => None,
         Ok(id) => families::was_allocated(from, id.0).await?.then_some(id),
-        Err(_) => from.row::<BaseName>(text.to_owned()).await?.map(|name| name.0),
+        Err(_) => from.row::<BaseName>(base.qualified()).await?.map(|name| name.0),
     };
-    found.ok_or_else(|| no_such(text))
+    found.ok_or_else(|| base.no_such())
 }
 
-pub async fn get(from: &impl Reader, text: &str) -> Result<Base> {
+pub async fn get(from: &impl Reader, base: &Spelling) -> Result<Base> {
     // This spares a transaction the counter of families, which every `create` changes.
-    let id = match text.parse::<BaseId>() {
+    let id = match base.text.parse::<BaseId>() {
         Ok(id) if id.0.shard == BASES_SHARD => id,
-        _ => identify(from, text).await?,
+        _ => identify(from, base).await?,
     };
-    from.row(id).await?.ok_or_else(|| no_such(text))
+    from.row(id).await?.ok_or_else(|| base.no_such())
 }
 
 /// Whether the family was a base, or an import that came to nothing.
@@ -61,20 +96,25 @@ pub async fn may_be_deleted(from: &impl Reader, family: FamilyId) -> Result<bool
         && from.row::<families::Family>(family).await?.is_none())
 }
 
-pub fn no_such(text: &str) -> Error {
-    Error::not_found(format!("there is no base {text:?}"))
-        .with_hint("`forklog import DIR` makes one")
-}
-
 /// Keeps a base's files for `user`, even if the base is deleted.
 pub async fn pin(txn: &mut Txn, base: &Base, user: UploadId) -> Result<()> {
     pins::add(txn, base.id.0, user, Hold { point: None, recipe: Recipe::of_root(base.root) }).await
 }
 
+/// A family for a new base, unless its name is taken.
+pub async fn allocate(txn: &mut Txn, namespace: Namespace, import: &Import) -> Result<FamilyId> {
+    check_name_is_free(txn, namespace, import).await?;
+    families::allocate(txn, namespace).await
+}
+
 /// Opens an upload for a new base. `txn` is on the family of `import.from`, if there is one.
-pub async fn begin_import(txn: &mut Txn, import: Import, from: Option<&Base>) -> Result<UploadId> {
-    check_name_is_free(txn, &import).await?;
-    let family = families::allocate(txn).await?;
+pub async fn begin_import(
+    txn: &mut Txn,
+    namespace: Namespace,
+    import: Import,
+    from: Option<&Base>,
+) -> Result<UploadId> {
+    let family = allocate(txn, namespace, &import).await?;
     let upload = uploads::open(txn, family, Purpose::Import(Box::new(import))).await?;
     if let Some(from) = from {
         pin(txn, from, upload).await?;
@@ -102,12 +142,40 @@ pub async fn finish_import(
     if root.pack.upload != upload && import.from.is_none() {
         return Err(Error::invalid(format!("the root is not in a pack of upload {upload}")));
     }
-    if let Some(name) = &import.name {
-        check_name_is_free(txn, &import).await?;
-        txn.set(name.clone(), &BaseName(id));
-    }
     if let Some(from) = import.from {
         txn.set((from.0, upload), &Use::WhileFamilyLasts);
+    }
+    publish(txn, upload, import, root, now).await
+}
+
+/// Makes a base of `root`, which the family `owner` has pinned for `upload`. As for
+/// [`finish_import`], no other base may be made or deleted beside it.
+pub async fn commit(
+    txn: &mut Txn,
+    upload: UploadId,
+    import: Import,
+    (owner, root): (FamilyId, ChunkRef),
+    now: Timestamp,
+) -> Result<Imported> {
+    if let Some(first) = import.keyed.recall(txn).await? {
+        return Ok(Imported { base: first });
+    }
+    uploads::opened(txn, upload).await?;
+    txn.set((owner, upload), &Use::WhileFamilyLasts);
+    publish(txn, upload, import, root, now).await
+}
+
+async fn publish(
+    txn: &mut Txn,
+    upload: UploadId,
+    import: Import,
+    root: ChunkRef,
+    now: Timestamp,
+) -> Result<Imported> {
+    let (id, namespace) = (BaseId(upload.family), upload.family.namespace());
+    if let Some(name) = &import.name {
+        check_name_is_free(txn, namespace, &import).await?;
+        txn.set(qualified(namespace, name), &BaseName(id));
     }
     uploads::close(txn, upload).await?;
     import.keyed.remember(txn, &id);
@@ -125,13 +193,16 @@ pub async fn importing(from: &impl Reader, upload: UploadId) -> Result<Import> {
 }
 
 /// Refuses a name that is taken, unless by the base that the import follows on from.
-async fn check_name_is_free(from: &impl Reader, import: &Import) -> Result<()> {
+async fn check_name_is_free(
+    from: &impl Reader,
+    namespace: Namespace,
+    import: &Import,
+) -> Result<()> {
     let Some(name) = &import.name else { return Ok(()) };
-    let Some(BaseName(id)) = from.row(name.clone()).await? else { return Ok(()) };
+    let Some(BaseName(id)) = from.row(qualified(namespace, name)).await? else { return Ok(()) };
     if import.from != Some(id) && from.row::<Base>(id).await?.is_some() {
-        return Err(Error::invalid(format!("base {id} already has the name {name:?}")).with_hint(
-            format!("choose another name, or add `--from {name}` to move it to the new base"),
-        ));
+        return Err(Error::invalid(format!("base {id} already has the name {name:?}"))
+            .with_hint(format!("choose another name, or move it with `import --from {name}`")));
     }
     Ok(())
 }
@@ -139,7 +210,8 @@ async fn check_name_is_free(from: &impl Reader, import: &Import) -> Result<()> {
 /// The name that a base was given, unless that has moved on.
 pub async fn name_of(from: &impl Reader, base: &Base) -> Result<Option<String>> {
     let Some(name) = &base.import.name else { return Ok(None) };
-    Ok((from.row(name.clone()).await? == Some(BaseName(base.id))).then(|| name.clone()))
+    let holder = from.row(qualified(base.id.0.namespace(), name)).await?;
+    Ok((holder == Some(BaseName(base.id))).then(|| name.clone()))
 }
 
 /// Its data stays for as long as it is pinned.
@@ -149,6 +221,11 @@ pub async fn delete(txn: &mut Txn, base: &Base) -> Result<()> {
     families::mark_dirty(txn, base.id.0).await
 }
 
-pub async fn list(from: &impl Reader, after: Option<BaseId>, limit: usize) -> Result<Vec<Base>> {
-    from.rows(Key::new(BASES).range_after(after.map(Base::key)), limit).await
+pub async fn list(
+    from: &impl Reader,
+    namespace: Namespace,
+    after: Option<BaseId>,
+    limit: usize,
+) -> Result<Vec<Base>> {
+    from.rows(Key::new(BASES).range_within(namespace, after.map(Base::key)), limit).await
 }

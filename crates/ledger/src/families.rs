@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Result};
+use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Namespace, Result};
 use forklog_log::{Txn, WHOLE_GROUP};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Digest;
 use crate::layout::{CHANGE_COUNTER, DIRTY, FAMILY_COUNTER, Key};
-use crate::{Reader, Writer};
+use crate::{Reader, Writer, mirrors};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Family {
@@ -35,13 +35,16 @@ pub struct Dirty {
 pub struct ShardCount(pub u16);
 
 /// A family that nobody else knows of yet, so that any lock will do for its first rows.
-pub async fn allocate(txn: &mut Txn) -> Result<FamilyId> {
-    Ok(FamilyId { shard: txn.shard().id(), number: txn.next(FAMILY_COUNTER).await? })
+pub async fn allocate(txn: &mut Txn, namespace: Namespace) -> Result<FamilyId> {
+    let (shard, count) = (txn.shard().id(), txn.next(FAMILY_COUNTER).await?);
+    let spent = || Error::invalid(format!("shard {shard} has made all the families that it can"));
+    Ok(FamilyId { shard, number: namespace.family_number(count).ok_or_else(spent)? })
 }
 
-/// Whether the shard has ever given out this number.
+/// Whether the shard has ever given out this number, in this namespace or another.
 pub async fn was_allocated(from: &impl Reader, family: FamilyId) -> Result<bool> {
-    Ok((1..=from.counter(FAMILY_COUNTER).await?).contains(&family.number))
+    let count = family.number - family.namespace().first_number();
+    Ok(!mirrors::is_proxy(family) && (1..=from.counter(FAMILY_COUNTER).await?).contains(&count))
 }
 
 /// The family of a session that is known to exist.

@@ -1,7 +1,7 @@
 //! Keys, which make a call happen once. The outcome is stored with the change itself.
 
 use bytes::Bytes;
-use forklog_core::{Error, ErrorKind, Result, SessionId};
+use forklog_core::{Error, ErrorKind, Namespace, Result, SessionId};
 use forklog_log::Txn;
 use forklog_protocol::Call;
 use serde::de::DeserializeOwned;
@@ -52,8 +52,17 @@ pub struct Keyed {
 }
 
 impl Keyed {
-    pub fn has_key(&self, key: &str) -> bool {
-        self.key == Digest::of(&[key.as_bytes()])
+    pub fn has_key(&self, namespace: Namespace, key: &str) -> bool {
+        self.key == Self { key: Digest::of(&[key.as_bytes()]), ..*self }.within(namespace).key
+    }
+
+    /// Keeps a team's keys apart from all others. A session's keys are apart already.
+    #[must_use]
+    pub fn within(self, namespace: Namespace) -> Self {
+        if self.scope != Scope::Shard || namespace == Namespace::ROOT {
+            return self;
+        }
+        Self { key: Digest::of(&[b"namespace", &namespace.0.to_le_bytes(), &self.key.0]), ..self }
     }
 
     pub fn new<C: Call>(scope: Scope, key: &str, call: &C) -> Result<Self> {

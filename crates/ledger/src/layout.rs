@@ -7,7 +7,7 @@ use std::ops::{Deref, Range};
 
 use bytes::Bytes;
 use forklog_core::{BaseId, Edits, Error, FamilyId, LeaseId, Position, Result, SessionId};
-use forklog_core::{ShardId, UploadId};
+use forklog_core::{Namespace, NamespaceName, ShardId, UploadId};
 use forklog_log::prefix_range;
 use forklog_protocol::api::Point;
 
@@ -17,7 +17,7 @@ use crate::families::{Dirty, Family, ShardCount};
 use crate::history::{Links, NamedChunks, Record};
 use crate::hosts::{Heard, Name};
 use crate::keys::{Digest, Outcome, Scope};
-use crate::leases::{Lost, Released};
+use crate::leases::{Lost, Released, Terms};
 use crate::mirrors::{Mirror, Mirrored, Proxy};
 use crate::pins::{Pin, Use};
 use crate::private::{Event, Owned, Pending, Private};
@@ -29,6 +29,7 @@ pub const FAMILY_COUNTER: &[u8] = b"cf";
 pub const PROXY_COUNTER: &[u8] = b"cp";
 pub const UPLOAD_COUNTER: &[u8] = b"cu";
 pub const CHANGE_COUNTER: &[u8] = b"cc";
+pub const NAMESPACE_COUNTER: &[u8] = b"cn";
 
 // The first byte of a key.
 const MIRRORS: u8 = b'a';
@@ -42,6 +43,7 @@ const MACHINES: u8 = b'm';
 const NAMES: u8 = b'n';
 pub const PENDING: u8 = b'q';
 const MIRRORED: u8 = b'r';
+const NAMESPACES: u8 = b't';
 const LABELS: u8 = b'x';
 
 // After a family's number.
@@ -64,6 +66,7 @@ pub const LOST: u8 = 6;
 pub const PRIVATE: u8 = 7;
 pub const OWNED: u8 = 8;
 pub const NAMED_CHUNKS: u8 = 9;
+pub const TERMS: u8 = 10;
 
 pub struct Key(Vec<u8>);
 
@@ -124,6 +127,14 @@ impl Key {
     pub(crate) fn range_after(self, last: Option<Key>) -> Range<Bytes> {
         let all = self.range();
         last.map_or(all.start, |last| last.tag(0).into())..all.end
+    }
+
+    /// As [`Self::range_after`], for keys that go on with the number of a family in `namespace`.
+    pub(crate) fn range_within(self, namespace: Namespace, last: Option<Key>) -> Range<Bytes> {
+        let (numbers, key) =
+            (namespace.numbers(), |it| Bytes::from(Self(self.0.clone()).number(it)));
+        let (first, end) = (key(numbers.start), key(numbers.end));
+        self.range_after(last).start.max(first)..end
     }
 }
 
@@ -188,6 +199,7 @@ rows! {
     Mirror: |spelling: Digest| Key::new(MIRRORS).bytes(&spelling.0);
     Mirrored: |base: BaseId| Key::new(MIRRORED).number(base.0.number);
     ShardCount: |_: ()| Key::new(COUNTERS).tag(b's');
+    Namespace: |name: NamespaceName| Key::new(NAMESPACES).bytes(name.to_string().as_bytes());
     Repaired: |_: ()| Key::new(COUNTERS).tag(b'r');
     Heard: |name: Name| match name {
         Name::Host(name) => Key::new(HOSTS).bytes(name.as_bytes()),
@@ -212,6 +224,7 @@ rows! {
     Edits: |point: Point| Key::at(point, EDITS);
     NamedChunks: |point: Point| Key::at(point, NAMED_CHUNKS);
     Private: |session: SessionId| Key::of_session(session).tag(PRIVATE);
+    Terms: |session: SessionId| Key::of_session(session).tag(TERMS);
     Owned: |(session, upload): (SessionId, UploadId)|
         Key::of_session(session).tag(OWNED).number(upload.number);
     Released: |lease: LeaseId| Key::of_session(lease.session).tag(RELEASED).number(lease.epoch.0);

@@ -3,7 +3,7 @@
 use forklog_core::{Change, ChunkRef, Error, LeaseId, Position, Result, SessionId};
 use forklog_core::{Timestamp, UploadId};
 use forklog_log::Txn;
-use forklog_protocol::api::Point;
+use forklog_protocol::api::{Owner, Point};
 use forklog_protocol::node::HostRun;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,27 @@ pub(crate) struct Released(Position);
 /// The last position saved under a lease that was taken from its host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lost(Position);
+
+/// What a session's current or last lease was asked for. There is no row for the defaults.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    pub ttl_ms: Option<u64>,
+    #[serde(with = "crate::stored")]
+    pub owner: Option<Owner>,
+}
+
+pub async fn terms(from: &impl Reader, session: SessionId) -> Result<Terms> {
+    Ok(from.row(session).await?.unwrap_or_default())
+}
+
+pub async fn set_terms(txn: &mut Txn, session: SessionId, new: Terms) -> Result<()> {
+    match terms(txn, session).await? {
+        old if old == new => {}
+        _ if new == Terms::default() => txn.unset::<Terms>(session),
+        _ => txn.set(session, &new),
+    }
+    Ok(())
+}
 
 impl Session {
     /// The current lease, or the last one if nobody holds the session.

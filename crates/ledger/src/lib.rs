@@ -11,6 +11,7 @@ pub mod keys;
 mod layout;
 pub mod leases;
 pub mod mirrors;
+pub mod namespaces;
 pub mod pins;
 pub mod private;
 pub mod repair;

@@ -7,11 +7,11 @@
 //! A mirror is found by the id or name that a caller typed. The bases' shard lists each base's
 //! mirrors, and revokes them before it deletes the base or moves its name.
 
-use forklog_core::{BaseId, ChunkRef, FamilyId, Result, UploadId};
+use forklog_core::{BaseId, ChunkRef, FamilyId, Namespace, Result, UploadId};
 use forklog_log::Txn;
 use serde::{Deserialize, Serialize};
 
-use crate::bases::{self, Base};
+use crate::bases::{self, Base, Spelling};
 use crate::keys::Digest;
 use crate::layout::{Key, PROXY_COUNTER, UPLOAD};
 use crate::pins::Use;
@@ -19,7 +19,7 @@ use crate::uploads::{self, Open, Purpose, Upload};
 use crate::{Reader, Writer};
 
 /// Proxies are numbered apart, so that they leave no gaps among the ids that people see.
-pub(crate) const PROXIES_FROM: u64 = 1 << 55;
+pub(crate) const PROXIES_FROM: u64 = Namespace::END.first_number();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mirror {
@@ -36,8 +36,9 @@ pub struct Proxy(pub(crate) Digest);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mirrored(Vec<UploadId>);
 
-pub fn spelling(base: &str) -> Digest {
-    Digest::of(&[base.as_bytes()])
+/// What a mirror is found by.
+pub fn digest(base: &Spelling) -> Digest {
+    Digest::of(&[base.qualified().as_bytes()])
 }
 
 /// A family to be a proxy, which nobody else knows of yet.
@@ -50,15 +51,15 @@ pub fn is_proxy(family: FamilyId) -> bool {
 }
 
 /// Gives a mirror only while its proxy's upload is open, since that is what keeps the base pinned.
-pub async fn find(from: &impl Reader, base: &str) -> Result<Option<Mirror>> {
-    let Some(mirror) = from.row::<Mirror>(spelling(base)).await? else { return Ok(None) };
+pub async fn find(from: &impl Reader, base: &Spelling) -> Result<Option<Mirror>> {
+    let Some(mirror) = from.row::<Mirror>(digest(base)).await? else { return Ok(None) };
     let uploads = from.rows(Key::of_family(mirror.proxy).tag(UPLOAD).range(), 1).await?;
     Ok(matches!(uploads[..], [Upload::Open(Open { purpose: Purpose::Mirror, .. })])
         .then_some(mirror))
 }
 
 /// In the bases' shard: pins the base that `text` stands for, for the upload of a proxy.
-pub async fn grant(txn: &mut Txn, text: &str, proxy: UploadId) -> Result<Base> {
+pub async fn grant(txn: &mut Txn, text: &Spelling, proxy: UploadId) -> Result<Base> {
     let base = bases::get(txn, text).await?;
     bases::pin(txn, &base, proxy).await?;
     let mut proxies = proxies_of(txn, base.id).await?;
@@ -73,14 +74,14 @@ pub async fn grant(txn: &mut Txn, text: &str, proxy: UploadId) -> Result<Base> {
 pub async fn establish(
     txn: &mut Txn,
     upload: UploadId,
-    text: &str,
+    text: &Spelling,
     (base, root): (BaseId, ChunkRef),
 ) -> Result<()> {
     uploads::opened(txn, upload).await?;
     txn.set(upload, &Upload::Open(Open { purpose: Purpose::Mirror, holds: Vec::new() }));
     txn.set((base.0, upload), &Use::WhileFamilyLasts);
-    txn.set(upload.family, &Proxy(spelling(text)));
-    txn.set(spelling(text), &Mirror { base, root, proxy: upload.family });
+    txn.set(upload.family, &Proxy(digest(text)));
+    txn.set(digest(text), &Mirror { base, root, proxy: upload.family });
     Ok(())
 }
 

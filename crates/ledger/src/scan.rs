@@ -25,7 +25,7 @@ pub enum Kind {
     Links(Point),
     Record(Point),
     Edits(Point),
-    /// An outcome or the end of a lease, which lasts as long as its session.
+    /// An outcome, or the terms or the end of a lease, which lasts as long as its session.
     Note(SessionId),
     Private(SessionId),
     Owned(SessionId, UploadId),
@@ -38,6 +38,16 @@ pub struct Entry {
     pub key: Bytes,
     pub kind: Kind,
     value: Value,
+}
+
+impl Entry {
+    /// The size of its value.
+    pub fn bytes(&self) -> u64 {
+        match &self.value {
+            Value::Loaded(bytes) => bytes.len() as u64,
+            Value::InSegment(chunk) => chunk.stored_len.into(),
+        }
+    }
 }
 
 pub struct Scan<'a> {
@@ -134,7 +144,9 @@ impl Kind {
                     layout::LINKS => Self::Links(at(number()?)),
                     layout::RECORD => Self::Record(at(number()?)),
                     layout::EDITS => Self::Edits(at(number()?)),
-                    layout::OUTCOME | layout::RELEASED | layout::LOST => Self::Note(session),
+                    layout::OUTCOME | layout::RELEASED | layout::LOST | layout::TERMS => {
+                        Self::Note(session)
+                    }
                     layout::PRIVATE => Self::Private(session),
                     layout::OWNED => Self::Owned(session, UploadId { family, number: number()? }),
                     layout::NAMED_CHUNKS => Self::NamedChunks(at(number()?)),

@@ -1,6 +1,6 @@
 //! Sessions: making, forking, trimming, deleting and finding them.
 
-use forklog_core::{Epoch, Error, FamilyId, Position, Result, SessionId, Timestamp};
+use forklog_core::{Epoch, Error, FamilyId, Namespace, Position, Result, SessionId, Timestamp};
 use forklog_log::Txn;
 use forklog_protocol::Address;
 use forklog_protocol::api::{Labels, Point, When};
@@ -103,7 +103,7 @@ pub async fn create(
     key: Digest,
     now: Timestamp,
 ) -> Result<SessionId> {
-    let family = families::allocate(txn).await?;
+    let family = families::allocate(txn, base.0.namespace()).await?;
     let user = uploads::allocate(txn, family).await?;
     let hold = Hold { point: None, recipe: Recipe::of_root(base_root) };
     txn.set((proxy, user), &Pin { user, holds: vec![hold], runs: Vec::new() });
@@ -213,12 +213,14 @@ pub async fn check_deleted(from: &impl Reader, id: SessionId) -> Result<()> {
 /// last one looked at if there may be more.
 pub async fn list(
     from: &impl Reader,
+    namespace: Namespace,
     labels: &Labels,
     after: Option<SessionId>,
     limit: usize,
 ) -> Result<(Vec<Session>, Option<SessionId>)> {
     let label = *index_labels(labels).last().expect("every session has a label");
-    let range = Key::of_label(label).range_after(after.map(|after| Labelled::key((label, after))));
+    let last = after.map(|after| Labelled::key((label, after)));
+    let range = Key::of_label(label).range_within(namespace, last);
     let entries = from.rows::<Labelled>(range, limit).await?;
     let has_all = |session: &Session| {
         labels.iter().all(|(name, value)| session.labels.get(name) == Some(value))

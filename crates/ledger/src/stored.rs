@@ -6,7 +6,7 @@
 
 use forklog_core::{Position, SessionId};
 use forklog_protocol::Address;
-use forklog_protocol::api::{MergePolicy, Point, Preset};
+use forklog_protocol::api::{MergePolicy, Owner, Point, Preset};
 use forklog_protocol::node::HostRun;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -36,6 +36,18 @@ impl Stored for Point {
 
     fn load((session, position): Self::Form) -> Self {
         Self { session, position }
+    }
+}
+
+impl Stored for Owner {
+    type Form = (u32, u32);
+
+    fn store(&self) -> Self::Form {
+        (self.uid, self.gid)
+    }
+
+    fn load((uid, gid): Self::Form) -> Self {
+        Self { uid, gid }
     }
 }
 

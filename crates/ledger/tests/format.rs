@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use forklog_core::{Change, ChunkHash, ChunkRef, Edits, ErrorKind, FamilyId, PackId, Result};
-use forklog_core::{Position, ShardId, Timestamp, UploadId};
+use forklog_core::{Namespace, Position, SessionId, ShardId, Timestamp, UploadId};
 use forklog_ledger::bases::{self, Import};
 use forklog_ledger::history::{self, MergeRecord};
 use forklog_ledger::hosts::{Heard, Name};
@@ -10,10 +10,10 @@ use forklog_ledger::keys::{Keyed, Scope};
 use forklog_ledger::pins::{self, Run};
 use forklog_ledger::scan::{Kind, Scan};
 use forklog_ledger::uploads::{self, Purpose};
-use forklog_ledger::{Writer, families, leases, mirrors, private, sessions};
+use forklog_ledger::{Writer, families, leases, mirrors, namespaces, private, repair, sessions};
 use forklog_log::Shard;
 use forklog_protocol::Address;
-use forklog_protocol::api::{BeginImport, Labels, MergePolicy};
+use forklog_protocol::api::{BeginImport, Labels, MergePolicy, Owner};
 use forklog_protocol::node::HostRun;
 use forklog_tree::{Extent, Ino, Key};
 use proptest::prelude::*;
@@ -22,6 +22,10 @@ const VERSION_1: &str = include_str!("rows-v1.txt");
 const VERSION_2: &str = include_str!("rows-v2.txt");
 const NOW: Timestamp = Timestamp { seconds: 1_800_000_000, nanos: 0 };
 
+fn repo() -> bases::Spelling {
+    bases::Spelling::new(Namespace::ROOT, "repo").unwrap()
+}
+
 /// Leaves a row of every kind.
 async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
     let shard = Shard::in_memory(ShardId(0)).await;
@@ -29,15 +33,15 @@ async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
     let call = BeginImport { source: "dir".into(), name: None, from: None, key: "key".into() };
     let keyed = Keyed::new(Scope::Shard, &call.key, &call)?;
     let import = Import { keyed, name: Some("repo".into()), from: None };
-    let upload = bases::begin_import(txn, import, None).await?;
+    let upload = bases::begin_import(txn, Namespace::ROOT, import, None).await?;
     let pack = PackId { upload, index: 0 };
     let root = ChunkRef { pack, offset: 8, stored_len: 90, len: 200, hash: ChunkHash([7; 32]) };
     bases::finish_import(txn, upload, root, NOW).await?;
 
     let proxy = mirrors::allocate_proxy(txn).await?;
     let work = uploads::open(txn, proxy, Purpose::Work).await?;
-    let base = mirrors::grant(txn, "repo", work).await?;
-    mirrors::establish(txn, work, "repo", (base.id, root)).await?;
+    let base = mirrors::grant(txn, &repo(), work).await?;
+    mirrors::establish(txn, work, &repo(), (base.id, root)).await?;
     pins::narrow(
         txn,
         base.id.0,
@@ -46,7 +50,7 @@ async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
     )
     .await?;
     let labels = Labels::from([("task".into(), "7".into())]);
-    let mirror = mirrors::find(txn, "repo").await?.unwrap();
+    let mirror = mirrors::find(txn, &repo()).await?.unwrap();
     let id = sessions::create(txn, mirror, &labels, keyed.key, NOW).await?;
 
     let host = HostRun { name: "host".into(), run: 5, address: Address("http://host".into()) };
@@ -98,9 +102,9 @@ async fn read_all(rows: Vec<(Bytes, Bytes)>) -> Result<usize> {
     rows.into_iter().for_each(|(key, row)| txn.put(key, row));
     txn.commit().await?;
     let view = &shard.view();
-    bases::get(view, "repo").await?;
-    sessions::list(view, &Labels::new(), None, 10).await?;
-    mirrors::find(view, "repo").await?;
+    bases::get(view, &repo()).await?;
+    sessions::list(view, Namespace::ROOT, &Labels::new(), None, 10).await?;
+    mirrors::find(view, &repo()).await?;
     families::next_dirty(view, None).await?;
     private::pending(view, None, 10).await?;
     let mut records = 0;
@@ -134,6 +138,23 @@ async fn rows_are_written_as_they_were_frozen() {
     let text =
         String::from_iter(rows.iter().map(|(key, row)| format!("{} {}\n", hex(key), hex(row))));
     assert!(text == VERSION_2, "now written:\n{text}");
+}
+
+/// These kinds came after the others, with no new version.
+#[tokio::test]
+async fn later_rows_are_written_as_they_were_frozen() -> Result<()> {
+    let shard = Shard::in_memory(ShardId(0)).await;
+    let txn = &mut shard.begin(0).await?;
+    let namespace = namespaces::find_or_add(txn, "team".parse()?).await?;
+    let session = SessionId { family: families::allocate(txn, namespace).await?, number: 1 };
+    let owner = Some(Owner { uid: 3, gid: 4 });
+    leases::set_terms(txn, session, leases::Terms { ttl_ms: Some(5), owner }).await?;
+    txn.set((), &repair::Repaired);
+    let frozen = "6366 0000000000000001\n636e 0000000000000001\n6372 01
+660510000000010401010a 010105010304\n747465616d 0101";
+    let rows = txn.scan(Bytes::new()..Bytes::from_static(&[0xff]), usize::MAX).await?;
+    assert_eq!(rows, frozen_rows(frozen));
+    Ok(())
 }
 
 #[test]

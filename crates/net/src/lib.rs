@@ -3,6 +3,7 @@
 //! An [`Authority`] issues each node a directory of [`Credentials`]. A node binds a [`Listener`],
 //! serves its [`routes`] on it, and reaches other nodes through [`connect`].
 
+mod audit;
 mod authority;
 mod credentials;
 mod lingering;
@@ -24,7 +25,7 @@ pub use private_file::write_private;
 pub use refusal::Refusal;
 pub use routes::{authenticate, authorize, routes};
 pub use throttle::Throttle;
-pub use tokens::Grant;
+pub use tokens::{Grant, token_id};
 pub use transport::connect;
 
 /// Room for a few packs in flight, so that one large call does not hold up the small ones.

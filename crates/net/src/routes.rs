@@ -15,6 +15,7 @@ use forklog_protocol::{Access, Caller, Incoming, Router, Served, Wire, not_allow
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tokio::sync::Semaphore;
 
+use crate::audit::Removal;
 use crate::{Credentials, Refusal, Throttle};
 
 /// For each kind of call, so that a flood of one kind cannot shut out heartbeats and appends.
@@ -74,9 +75,14 @@ impl Endpoint {
             Error::unavailable(format!("too many `{}` calls at once", self.name))
                 .with_hint("retry later with the same key")
         })?;
+        let removal = Removal::of(self.name, caller, request.headers());
         let body = self.read_body(request).await?;
         self.throttle.received(body.len()).await;
-        let reply = self.router.answer(Incoming { caller, name: self.name, body: &body }).await?;
+        let answer = self.router.answer(Incoming { caller, name: self.name, body: &body });
+        let reply = match removal {
+            Some(removal) => removal.watch(&body, answer).await?,
+            None => answer.await?,
+        };
         self.throttle.sent(reply.len()).await;
         Ok(reply)
     }
@@ -111,12 +117,14 @@ pub fn authorize(
 
 /// Who the bearer token says is calling. The call counts against the token's rate.
 pub fn authenticate(credentials: &Credentials, headers: &HeaderMap) -> Result<Caller, Refusal> {
-    match headers.get(AUTHORIZATION).and_then(|header| header.to_str().ok()?.split_once(' ')) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
-            credentials.current().verifier.admit(token)
-        }
-        _ => Err(Error::denied("this call needs a token")
+    let token = bearer(headers).ok_or_else(|| {
+        Error::denied("this call needs a token")
             .with_hint("set FORKLOG_TOKEN, or send `Authorization: Bearer TOKEN`")
-            .into()),
-    }
+    })?;
+    credentials.current().verifier.admit(token)
+}
+
+pub(crate) fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }

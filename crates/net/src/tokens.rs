@@ -49,7 +49,7 @@ struct Claims {
 
 /// Nodes show the other scopes, and nothing may hold up their heartbeats and appends.
 fn is_limited(scope: Caller) -> bool {
-    matches!(scope, Caller::Client | Caller::ReadOnly | Caller::Family(_))
+    !matches!(scope, Caller::Admin | Caller::Host)
 }
 
 pub fn sign(pkcs8_key: &[u8], Grant { scope, lifetime, rate }: Grant) -> Result<String> {
@@ -61,6 +61,11 @@ pub fn sign(pkcs8_key: &[u8], Grant { scope, lifetime, rate }: Grant) -> Result<
     let key = EncodingKey::from_ed_der(pkcs8_key);
     jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &key)
         .map_err(|error| Error::invalid(format!("cannot sign with the token key: {error}")))
+}
+
+/// What the log calls a token. It reveals nothing of it, and says nothing of whether it is valid.
+pub fn token_id(token: &str) -> String {
+    blake3::hash(token.trim().as_bytes()).to_hex()[..16].to_owned()
 }
 
 struct Verified {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::{Error, FamilyId, Result, ShardId};
+use forklog_core::{Error, FamilyId, NamespaceName, Result, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -94,12 +94,23 @@ pub enum Caller {
     Client,
     ReadOnly,
     Family(FamilyId),
+    /// A client within one namespace. A release that knows no namespaces cannot read this scope, and
+    /// so refuses the token.
+    Team {
+        namespace: NamespaceName,
+        is_read_only: bool,
+    },
 }
 
 impl Caller {
+    /// A team may do nothing by this test. Only a [`Router`](crate::Router) knows what is a team's.
     pub fn may(self, access: Access, families: &[FamilyId]) -> bool {
-        let is_within = |own| !families.is_empty() && families.iter().all(|it| *it == own);
-        self.has(access) && self.family().is_none_or(is_within)
+        self.has(access)
+            && match self {
+                Self::Family(own) => !families.is_empty() && families.iter().all(|it| *it == own),
+                Self::Team { .. } => false,
+                _ => true,
+            }
     }
 
     /// Whether it may make any call of this kind, which is known before the call is read.
@@ -107,13 +118,11 @@ impl Caller {
         match self {
             Self::Admin => true,
             Self::Host => access == Access::Host,
-            Self::Client | Self::Family(_) => matches!(access, Access::Read | Access::Write),
-            Self::ReadOnly => access == Access::Read,
+            Self::Client | Self::Family(_) | Self::Team { is_read_only: false, .. } => {
+                matches!(access, Access::Read | Access::Write)
+            }
+            Self::ReadOnly | Self::Team { .. } => access == Access::Read,
         }
-    }
-
-    fn family(self) -> Option<FamilyId> {
-        if let Self::Family(own) = self { Some(own) } else { None }
     }
 }
 

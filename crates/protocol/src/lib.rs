@@ -6,6 +6,7 @@
 pub mod api;
 mod attempt;
 mod call;
+mod namespaces;
 pub mod node;
 mod router;
 mod servers;
@@ -13,6 +14,7 @@ pub mod version;
 
 pub use attempt::{Attempt, Attempted, Series};
 pub use call::{Access, Address, Call, Caller, Net, Transport, Wire};
+pub use namespaces::{in_namespace, namespace};
 pub use router::{Incoming, Router, Served, not_allowed, while_wanted};
 pub use servers::Servers;
 

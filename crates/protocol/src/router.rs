@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use forklog_core::{Error, Result, offload};
+use forklog_core::{Error, Namespace, NamespaceName, Result, offload};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
-use crate::{Access, Call, Caller, Wire};
+use crate::namespaces::confine;
+use crate::{Access, Call, Caller, Wire, in_namespace, namespace};
 
 /// A call that a router answers.
 #[derive(Clone, Copy, Debug, serde::Serialize)]
@@ -30,11 +31,13 @@ pub struct Incoming<'a> {
 }
 
 type Answer = BoxFuture<'static, Result<Bytes>>;
-type Handler = Box<dyn Fn(Caller, &[u8]) -> Result<Answer> + Send + Sync>;
+type Handler = Box<dyn Fn(Caller, Namespace, &[u8]) -> Result<Answer> + Send + Sync>;
+type Resolver = Box<dyn Fn(NamespaceName) -> BoxFuture<'static, Result<Namespace>> + Send + Sync>;
 
 #[derive(Default)]
 pub struct Router {
     handlers: BTreeMap<&'static str, (Served, Handler)>,
+    resolver: Option<Resolver>,
 }
 
 impl Router {
@@ -53,14 +56,29 @@ impl Router {
         C: Call,
         F: Future<Output = Result<C::Reply>> + Send + 'static,
     {
-        self.add(move |call: C| while_wanted(offload(handler(call).map(encode::<C>))).boxed())
+        self.add(move |call: C| {
+            let work = handler(call).map(encode::<C>);
+            async { while_wanted(offload(in_namespace(namespace().ok(), work))).await }.boxed()
+        })
+    }
+
+    /// Without this, it refuses every token that names a namespace.
+    pub fn resolve_namespaces<F>(
+        &mut self,
+        resolve: impl Fn(NamespaceName) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<Namespace>> + Send + 'static,
+    {
+        self.resolver = Some(Box::new(move |name| resolve(name).boxed()));
     }
 
     fn add<C: Call>(&mut self, handler: impl Fn(C) -> Answer + Send + Sync + 'static) -> &mut Self {
-        let checked: Handler = Box::new(move |caller, body| {
+        let checked: Handler = Box::new(move |caller, namespace, body| {
             let call: C = C::WIRE.decode(body)?;
-            if !caller.may(C::ACCESS, &call.families()) {
-                return Err(not_allowed(C::NAME));
+            match caller {
+                Caller::Team { .. } if caller.has(C::ACCESS) => confine(&call, namespace)?,
+                _ if caller.may(C::ACCESS, &call.families()) => {}
+                _ => return Err(not_allowed(C::NAME)),
             }
             Ok(handler(call))
         });
@@ -80,9 +98,15 @@ impl Router {
     pub async fn answer(&self, Incoming { caller, name, body }: Incoming<'_>) -> Result<Bytes> {
         let unknown = || Error::invalid(format!("this node has no call named {name:?}"));
         let (_, handler) = self.handlers.get(name).ok_or_else(unknown)?;
+        let namespace = match (caller, &self.resolver) {
+            (Caller::Team { namespace, .. }, Some(resolve)) => resolve(namespace).await?,
+            (Caller::Team { .. }, None) => return Err(not_allowed(name)),
+            _ => Namespace::ROOT,
+        };
+        let answer = in_namespace(Some(namespace), handler(caller, namespace, body)?);
         let gone = CancellationToken::new();
         let _on_drop = gone.clone().drop_guard();
-        tokio::spawn(CALLER_GONE.scope(gone, handler(caller, body)?)).await.map_err(|error| {
+        tokio::spawn(CALLER_GONE.scope(gone, answer)).await.map_err(|error| {
             match error.is_panic() {
                 true => Error::internal(format!("`{name}` failed: {error}")),
                 false => Error::unavailable("the node is shutting down"),

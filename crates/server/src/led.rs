@@ -9,7 +9,7 @@ use forklog_ledger::sessions::Session;
 use forklog_ledger::uploads::{self, Purpose};
 use forklog_log::{Locks, Shard, Txn};
 
-use crate::handlers::liveness;
+use crate::handlers::{lifetimes, liveness};
 use crate::memory::{Flights, Holders, Work, Workers};
 use crate::{Node, collector};
 
@@ -47,6 +47,7 @@ impl Led {
         let timed = led.clone();
         led.shard.spawn(async move { timed.holders.keep_time().await });
         led.shard.spawn(liveness::revoke_ended_leases(led.clone()));
+        led.shard.spawn(lifetimes::pause_expired(led.clone()));
         led
     }
 

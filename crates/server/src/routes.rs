@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::{Error, Result, ShardId};
-use forklog_protocol::{Call, Router, call, while_wanted};
+use forklog_core::{Error, Namespace, NamespaceName, Result, ShardId};
+use forklog_protocol::{Call, Router, call, in_namespace, namespace, while_wanted};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,8 @@ struct Forward {
     shard: ShardId,
     /// The sender's roster, which may be the first news of the receiver's new shard.
     revision: u64,
+    /// `None` for work that no caller asked for.
+    namespace: Option<Namespace>,
     name: String,
     body: Bytes,
 }
@@ -142,13 +144,23 @@ impl Routes {
         })
     }
 
+    pub(crate) fn resolve_namespaces<F>(
+        &mut self,
+        resolve: impl Fn(Arc<Node>, NamespaceName) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<Namespace>> + Send + 'static,
+    {
+        let node = self.node.clone();
+        self.router.resolve_namespaces(move |name| resolve(node.clone(), name));
+    }
+
     pub(crate) fn finish(mut self) -> Router {
-        self.on_any(|node, Forward { shard, revision, name, body }| async move {
+        self.on_any(|node, Forward { shard, revision, namespace, name, body }| async move {
             node.cluster.catch_up(revision).await;
             let led = node.cluster.term_of(shard).await?.ok_or_else(|| {
                 Error::unavailable(format!("shard {shard} is moving to another server"))
             })?;
-            Ok(answer_here(&node, led, &name, &body).await)
+            Ok(in_namespace(namespace, answer_here(&node, led, &name, &body)).await)
         });
         let first = self.node.leader_handlers.set(self.leader_handlers).is_ok();
         assert!(first, "a node has one set of routes");
@@ -161,6 +173,7 @@ pub async fn call_leader<C: Call>(node: &Node, shard: ShardId, call: &C) -> Resu
         Reached::Here(led) => {
             // On a task of its own, like any handler, so that it is never cut off halfway.
             let answer = answer_here(node, led, C::NAME, &C::WIRE.encode(call));
+            let answer = in_namespace(namespace().ok(), answer);
             let failed = |error| Error::internal(format!("`{}` failed: {error}", C::NAME));
             C::WIRE.decode(&tokio::spawn(answer).await.map_err(failed)??)
         }
@@ -199,8 +212,8 @@ async fn reach_leader<C: Call>(
         let leader = roster
             .leader_of(shard)
             .ok_or_else(|| Error::unavailable(format!("shard {shard} has no leader")))?;
-        let (name, body) = (C::NAME.to_owned(), body());
-        let forward = Forward { shard, revision: roster.revision, name, body };
+        let (namespace, name, body) = (namespace().ok(), C::NAME.to_owned(), body());
+        let forward = Forward { shard, revision: roster.revision, namespace, name, body };
         let send = async {
             let reply = node.net.call(&leader.address, &forward).await;
             if reply.as_ref().is_err_and(Error::is_retryable) {

@@ -89,7 +89,16 @@ async fn mount(lab: &Lab, base: BaseId) -> Workspace {
     let session = lab.must(&create).await.session;
     let (host, machine, owner, key) = (None, None, None, lab.fresh_key());
     let resumed = lab
-        .must(&Resume { session, host, machine, takeover: false, owner, fsync: Fsync::Wait, key })
+        .must(&Resume {
+            session,
+            host,
+            machine,
+            takeover: false,
+            owner,
+            fsync: Fsync::Wait,
+            ttl_ms: None,
+            key,
+        })
         .await;
     lab.fleet.mount_of(resumed.lease).expect("nothing fails").0
 }

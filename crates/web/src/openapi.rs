@@ -26,10 +26,10 @@ pub fn routes(credentials: &Credentials) -> axum::Router {
 fn document() -> Value {
     let mut api = Api::default();
     api.call::<Create>().call::<Resume>().call::<Save>().call::<Pause>().call::<ShowUnsaved>();
-    api.call::<Fork>().call::<Spawn>().call::<Merge>();
+    api.call::<Fork>().call::<Spawn>().call::<Merge>().call::<Commit>().call::<Renew>();
     api.call::<Delete>().call::<DeleteBase>().call::<Trim>().call::<Gc>();
     api.call::<ListSessions>().call::<Show>().call::<Log>().call::<Graph>();
-    api.call::<ListBases>().call::<ShowBase>();
+    api.call::<ListBases>().call::<ShowBase>().call::<DiskUsage>();
     api.call::<ListFiles>().call::<ReadFile>().call::<DiffFiles>().call::<Check>();
     api.call::<ClusterStatus>().call::<ListHosts>().call::<AddShards>().call::<DrainHost>();
     api.archives();

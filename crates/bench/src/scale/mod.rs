@@ -234,6 +234,7 @@ async fn storm(
             hosts: fleet.names.sample(rng, HOSTS_PER_FORK).cloned().collect(),
             owner: None,
             fsync: Fsync::Wait,
+            ttl_ms: None,
             labels: Default::default(),
             key: fresh_key(),
         };

@@ -6,8 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_core::Namespace;
 use forklog_core::retry::retry;
 use forklog_core::{BaseId, Change, Edits, Env, Result, SessionId, ShardId, Store, Timestamp};
+use forklog_ledger::bases::Spelling;
 use forklog_ledger::keys::Digest;
 use forklog_ledger::private::{Event, Pending};
 use forklog_ledger::uploads::Upload;
@@ -76,7 +78,8 @@ pub async fn store(store: Arc<dyn Store>, wanted: &Population) -> Result<()> {
 impl Seeder {
     async fn add_family(&self, base: BaseId) -> Result<()> {
         let mut txn = self.shard.begin_on(0, 0).await?;
-        let mirror = mirrors::find(&txn, &base.to_string()).await?;
+        let mirror =
+            mirrors::find(&txn, &Spelling::new(Namespace::ROOT, &base.to_string())?).await?;
         let mirror = mirror.ok_or("this shard has not used it").doing(base)?;
         let (labels, key) = (Labels::new(), Digest([0; 16]));
         let id = sessions::create(&mut txn, mirror, &labels, key, self.now).await?;

@@ -4,8 +4,8 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use forklog_core::{Error, FamilyId, Result, SessionId};
-use forklog_net::{Authority, Grant, Role};
+use forklog_core::{Error, FamilyId, NamespaceName, Result, SessionId};
+use forklog_net::{Authority, Grant, Role, token_id};
 use forklog_protocol::Caller;
 use serde_json::json;
 
@@ -43,6 +43,9 @@ pub struct TokenArgs {
     /// Confine a client's token to one family, named by its id or any of its sessions
     #[arg(long, value_name = "S", value_parser = family, conflicts_with = "scope")]
     family: Option<FamilyId>,
+    /// Confine a client's or a read-only token to this namespace, with its own keys, bases and sessions
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["family", "rotate_key", "retire_keys"])]
+    namespace: Option<NamespaceName>,
     /// How long it lasts, such as 90m or 7d [default: until its key is retired]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     expires: Option<Duration>,
@@ -84,8 +87,8 @@ impl Command {
             }
             Self::Token(args) if args.rotate_key || args.retire_keys => args.change_keys(cx).await,
             Self::Token(args) => {
-                let token = args.authority(cx)?.token(args.grant())?;
-                Ok(Report::new(&json!({ "token": token }), token))
+                let token = args.authority(cx)?.token(args.grant()?)?;
+                Ok(Report::new(&json!({ "token": token, "id": token_id(&token) }), token))
             }
         }
     }
@@ -103,14 +106,21 @@ impl TokenArgs {
         }
     }
 
-    fn grant(&self) -> Grant {
+    fn grant(&self) -> Result<Grant> {
         let scope = self.family.map(Caller::Family).unwrap_or(match self.scope {
             Scope::Admin => Caller::Admin,
             Scope::Host => Caller::Host,
             Scope::Client => Caller::Client,
             Scope::ReadOnly => Caller::ReadOnly,
         });
-        Grant { scope, lifetime: self.expires, rate: self.rate }
+        let scope = match (self.namespace, scope) {
+            (None, _) => scope,
+            (Some(namespace), Caller::Client | Caller::ReadOnly) => {
+                Caller::Team { namespace, is_read_only: scope == Caller::ReadOnly }
+            }
+            (Some(_), _) => return Err(Error::invalid("admin and host tokens have no namespace")),
+        };
+        Ok(Grant { scope, lifetime: self.expires, rate: self.rate })
     }
 
     async fn change_keys(&self, cx: &Context) -> Result<Report> {

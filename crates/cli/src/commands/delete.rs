@@ -7,6 +7,7 @@ use forklog_core::{BaseId, ErrorKind, Result, SessionId};
 use forklog_protocol::api::{Delete, DeleteBase, Deleted, ListSessions, Show, ShowBase};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::flags::Labels;
 use crate::report::Report;
 
 /// Enough for many deletions to share each commit.
@@ -15,8 +16,13 @@ const AT_ONCE: usize = 64;
 #[derive(clap::Args)]
 pub struct DeleteArgs {
     /// The id of a session, or the id or name of a base
-    #[arg(required = true, value_name = "S")]
+    #[arg(required_unless_present = "labels", conflicts_with = "labels", value_name = "S")]
     names: Vec<String>,
+    #[command(flatten)]
+    labels: Labels,
+    /// End the leases of sessions that are mounted, instead of refusing
+    #[arg(long)]
+    force: bool,
 }
 
 /// Each deletion is a commit of its own, in this order. Those that will probably be refused go
@@ -31,9 +37,15 @@ enum Turn {
 
 impl DeleteArgs {
     pub async fn delete(self, client: &Client) -> Result<Report> {
+        let force = self.force;
+        if self.names.is_empty() {
+            let ids = client.delete_labelled(&self.labels.into_map()?, force).await?;
+            let deleted = Vec::from_iter(ids.iter().map(SessionId::to_string));
+            return Ok(Report::lines(&Deleted { deleted: deleted.clone() }, deleted));
+        }
         let mut turns = match self.names.len() {
             1 => vec![Turn::Doubtful],
-            _ => each(&self.names, |name| turn_of(client, name)).await?,
+            _ => each(&self.names, |name| turn_of(client, name, force)).await?,
         };
         if turns.iter().any(|turn| matches!(turn, Turn::Base(_))) {
             let kept = bases_in_use_without(client, &self.names).await?;
@@ -48,14 +60,14 @@ impl DeleteArgs {
 
         let mut deleted = vec![String::new(); order.len()];
         for group in order.chunk_by(|a, b| a.0 == b.0) {
-            let ids =
-                each(group, |(_, (_, name))| delete(client, name)).await.map_err(|error| {
-                    match group[0].0 > Turn::Session && order.iter().any(|it| it.0 == Turn::Session)
-                    {
-                        true => error.with_hint("the sessions that were named are deleted"),
-                        false => error,
-                    }
-                })?;
+            let ids = each(group, |(_, (_, name))| delete(client, name, force)).await.map_err(
+                |error| match group[0].0 > Turn::Session
+                    && order.iter().any(|it| it.0 == Turn::Session)
+                {
+                    true => error.with_hint("the sessions that were named are deleted"),
+                    false => error,
+                },
+            )?;
             group.iter().zip(ids).for_each(|((_, (index, _)), id)| deleted[*index] = id);
         }
         Ok(Report::lines(&Deleted { deleted: deleted.clone() }, deleted))
@@ -69,10 +81,10 @@ async fn each<'a, I, T, F: Future<Output = Result<T>>>(
     stream::iter(items).map(work).buffered(AT_ONCE).try_collect().await
 }
 
-async fn turn_of(client: &Client, name: &str) -> Result<Turn> {
+async fn turn_of(client: &Client, name: &str, force: bool) -> Result<Turn> {
     let turn = match name.parse::<SessionId>() {
         Ok(session) => client.call(&Show { session }).await.map(|info| match info.holder {
-            Some(holder) if holder.live => Turn::Doubtful,
+            Some(holder) if holder.live && !force => Turn::Doubtful,
             _ => Turn::Session,
         }),
         Err(_) => {
@@ -100,9 +112,9 @@ async fn bases_in_use_without(client: &Client, names: &[String]) -> Result<HashS
     }
 }
 
-async fn delete(client: &Client, name: &str) -> Result<String> {
+async fn delete(client: &Client, name: &str, force: bool) -> Result<String> {
     let done = match name.parse() {
-        Ok(session) => client.call(&Delete { session }).await?,
+        Ok(session) => client.call(&Delete { session, force }).await?,
         Err(_) => client.call(&DeleteBase { base: name.to_owned() }).await?,
     };
     Ok(done.deleted.concat())

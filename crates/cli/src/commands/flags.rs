@@ -1,6 +1,7 @@
 //! Flags that several commands share.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use forklog_core::{Error, Result};
@@ -42,6 +43,19 @@ impl Labels {
             }
         }
         Ok(labels)
+    }
+}
+
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Ttl {
+    /// Pause the mount once nobody has renewed it for this long, such as 90s or 20m
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    ttl: Option<Duration>,
+}
+
+impl Ttl {
+    pub fn ms(self) -> Option<u64> {
+        self.ttl.map(|ttl| ttl.as_millis().try_into().unwrap_or(u64::MAX))
     }
 }
 

@@ -53,6 +53,12 @@ pub enum Command {
         #[arg(value_name = "S")]
         session: Option<SessionId>,
     },
+    /// Say what the stored bytes belong to
+    Du {
+        /// Group them by `base`, by `family`, or by the values of a label
+        #[arg(long, value_name = "base|family|LABEL", default_value = "base")]
+        by: String,
+    },
     /// Compact and collect now, and return when the space is free
     Gc,
     /// Run and inspect a cluster
@@ -95,6 +101,7 @@ impl Command {
             Self::Files(command) => command.run(cx).await,
             Self::Export(args) => args.run(cx).await,
             Self::Check { session } => upkeep::check(cx, session).await,
+            Self::Du { by } => upkeep::du(cx, by).await,
             Self::Gc => upkeep::gc(cx).await,
             Self::Demo(args) => args.run(cx).await,
             Self::Doctor(args) => args.run(cx).await,

@@ -4,10 +4,10 @@ use std::path::PathBuf;
 
 use forklog_client::{Client, find_mount};
 use forklog_core::{Error, LeaseId, Position, Result, SessionId};
-use forklog_protocol::api::{At, Create, Fork, Fsync, Owner, Resume, Resumed, Spawn, Trim};
+use forklog_protocol::api::{At, Commit, Create, Fork, Fsync, Owner, Resume, Resumed, Spawn, Trim};
 
 use super::delete::DeleteArgs;
-use super::flags::{Key, Labels, fsync, owner};
+use super::flags::{Key, Labels, Ttl, fsync, owner};
 use crate::context::Context;
 use crate::report::Report;
 
@@ -27,15 +27,30 @@ pub enum Command {
         #[command(flatten)]
         resume: ResumeArgs,
         #[command(flatten)]
+        ttl: Ttl,
+        #[command(flatten)]
         key: Key,
     },
+    /// Start a mount's --ttl again
+    Renew(MountArg),
     /// Save every finished write of a mount
     Sync(MountArg),
     /// Sync, release the lease and unmount
     Pause(MountArg),
     /// Make children of a session, copying nothing
     Fork(ForkArgs),
-    /// Delete sessions that nobody holds, or unused bases. Forks live on
+    /// Make a base of a session's files, copying nothing
+    Commit {
+        /// With no position its holder syncs first; S@saved does not wait for that
+        #[arg(value_name = "S[@P]")]
+        from: At,
+        /// A name to use in place of the base's id
+        #[arg(long, value_name = "N")]
+        name: String,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Delete sessions that nobody holds, by id or label, or unused bases. Forks live on
     Delete(DeleteArgs),
     /// Give up a session's older positions
     Trim {
@@ -68,6 +83,9 @@ pub struct ResumeArgs {
     /// Whether a program's `fsync` waits for a save or only starts one
     #[arg(long, value_name = "MODE", value_parser = fsync(), default_value = "wait")]
     fsync: Fsync,
+    /// `run` has none, since it pauses by itself.
+    #[arg(skip)]
+    ttl: Ttl,
 }
 
 #[derive(clap::Args)]
@@ -78,6 +96,7 @@ pub struct MountArg {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("ttl", |ttl| ttl.requires("resume")))]
 pub struct ForkArgs {
     /// The parent. With no position its holder syncs first; S@saved does not wait for that
     #[arg(value_name = "S[@P]")]
@@ -91,12 +110,14 @@ pub struct ForkArgs {
     /// The hosts to spread them over, separated by commas [default: any]
     #[arg(long, value_name = "H", value_delimiter = ',', requires = "resume")]
     host: Vec<String>,
-    /// Show their files as owned by this user and group
+    /// Show their files as owned by this user and group [default: as the parent's mount does]
     #[arg(long, value_name = "UID:GID", value_parser = owner, requires = "resume")]
     owner: Option<Owner>,
     /// Whether a program's `fsync` waits for a save or only starts one
     #[arg(long, value_name = "MODE", value_parser = fsync(), default_value = "wait", requires = "resume")]
     fsync: Fsync,
+    #[command(flatten)]
+    ttl: Ttl,
     #[command(flatten)]
     labels: Labels,
     #[command(flatten)]
@@ -113,10 +134,21 @@ impl Command {
                 let created = key.with(create).await?;
                 Report::new(&created, created.session)
             }
-            Self::Resume { resume, key } => {
+            Self::Resume { resume, ttl, key } => {
+                let resume = ResumeArgs { ttl, ..resume };
                 let resumed =
                     key.with(async |key| resume.resume(&client, key, || false).await).await?;
                 Report::new(&resumed, &resumed.path)
+            }
+            Self::Renew(mount) => {
+                let renewed = client.renew(mount.lease(cx).await?).await?;
+                Report::new(&renewed, renewed.lease)
+            }
+            Self::Commit { from, name, key } => {
+                let commit =
+                    async |key| client.call_saving(&Commit { from, name, key }, from.session).await;
+                let made = key.with(commit).await?;
+                Report::new(&made, made.base)
             }
             Self::Sync(mount) => {
                 let saved = client.sync(mount.lease(cx).await?).await?;
@@ -158,15 +190,21 @@ impl ResumeArgs {
         gives_up: impl Fn() -> bool,
     ) -> Result<Resumed> {
         let plain = Client::resume_call(self.session, self.host.as_deref());
-        let call =
-            Resume { takeover: self.takeover, owner: self.owner, fsync: self.fsync, key, ..plain };
+        let call = Resume {
+            takeover: self.takeover,
+            owner: self.owner,
+            fsync: self.fsync,
+            ttl_ms: self.ttl.ms(),
+            key,
+            ..plain
+        };
         client.call_when_free(&call, || !self.wait || gives_up()).await
     }
 }
 
 impl ForkArgs {
     async fn fork(self, client: &Client) -> Result<Report> {
-        let Self { from, count, resume, host: hosts, owner, fsync, labels, key } = self;
+        let Self { from, count, resume, host: hosts, owner, fsync, ttl, labels, key } = self;
         let labels = labels.into_map()?;
         let fork = async |key| {
             if !resume {
@@ -174,7 +212,7 @@ impl ForkArgs {
                 let forked = client.call_saving(&call, from.session).await?;
                 return Ok(Report::lines(&forked, &forked.children));
             }
-            let call = Spawn { from, count, hosts, owner, fsync, labels, key };
+            let call = Spawn { from, count, hosts, owner, fsync, ttl_ms: ttl.ms(), labels, key };
             let spawned = client.call_saving(&call, from.session).await?;
             let line = |it: &Resumed| format!("{} {} {}", it.session, it.host, it.path);
             Ok(Report::lines(&spawned, spawned.children.iter().map(line)))

@@ -1,7 +1,7 @@
-//! `check` and `gc`, which go over what is stored and take as long as that does.
+//! `check`, `du` and `gc`, which go over what is stored and take as long as that does.
 
 use forklog_core::{ErrorKind, Result, SessionId};
-use forklog_protocol::api::{Check, Checked, Gc, Problem};
+use forklog_protocol::api::{Check, Checked, DiskUsage, FilePath, Gc, Problem, UsageGroup};
 use indicatif::HumanBytes;
 
 use crate::context::Context;
@@ -22,6 +22,17 @@ pub async fn check(cx: &Context, session: Option<SessionId>) -> Result<Report> {
         None => format!("damaged: {at}: {message}"),
     };
     Ok(Report::lines(&checked, problems.iter().map(line)).with_exit(exit_code(ErrorKind::Corrupt)))
+}
+
+pub async fn du(cx: &Context, by: String) -> Result<Report> {
+    let _bar = progress_bar("{spinner} counting, {elapsed}");
+    let usage = cx.client()?.call_long(&DiskUsage { by: Some(by) }).await?;
+    let line = |UsageGroup { name, bytes, sessions }: &UsageGroup| {
+        let (size, name) = (HumanBytes(*bytes).to_string(), name.as_deref().unwrap_or("(none)"));
+        format!("{size:>11} {sessions:>7} sessions  {}", FilePath::new(name.as_bytes()))
+    };
+    let total = format!("{:>11} in all", HumanBytes(usage.bytes).to_string());
+    Ok(Report::lines(&usage, usage.groups.iter().map(line).chain([total])))
 }
 
 pub async fn gc(cx: &Context) -> Result<Report> {

@@ -6,7 +6,7 @@ use forklog_core::{BaseId, ChunkRef, PackId, ShardId, UploadId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Deleted;
+use super::{At, Deleted};
 use crate::call;
 
 /// The shard that has every base, so that a name can be taken or moved in one commit.
@@ -69,6 +69,18 @@ call!(FinishImport => Imported, "import/finish", Binary, Write, |c| [c.upload.fa
 pub struct Imported {
     pub base: BaseId,
 }
+
+/// Makes a base of a session's files, copying no data. The base outlives the session.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Commit {
+    pub from: At,
+    /// No other base may have it.
+    pub name: String,
+    pub key: String,
+}
+// It names no family, so that a token for one may not make bases.
+call!(Commit => Imported, "commit", Json, Write);
 
 /// Deletes a base that no session uses.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

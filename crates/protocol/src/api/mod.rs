@@ -11,6 +11,7 @@ mod merges;
 mod path;
 mod sessions;
 mod subject;
+mod usage;
 
 pub use at::*;
 pub use bases::*;
@@ -23,3 +24,4 @@ pub use merges::*;
 pub use path::*;
 pub use sessions::*;
 pub use subject::*;
+pub use usage::*;

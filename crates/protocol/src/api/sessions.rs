@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 use super::At;
 use crate::call;
 
-/// Names and values to find sessions by. A fork has only those that it is given.
+/// Names and values to find sessions by. A fork has its parent's, unless it is given other values.
 pub type Labels = BTreeMap<String, String>;
 
 /// Makes a session that nobody holds.
@@ -70,6 +70,9 @@ pub struct Resume {
     pub owner: Option<Owner>,
     #[serde(default, skip_serializing_if = "Fsync::is_default")]
     pub fsync: Fsync,
+    /// The mount is paused once nobody has called `renew` for this long: a second at least.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ttl_ms: Option<u64>,
     pub key: String,
 }
 call!(Resume => Resumed, "resume", Json, Write, |c| [c.session.family]);
@@ -83,6 +86,20 @@ pub struct Resumed {
     pub lease: LeaseId,
     pub epoch: Epoch,
     pub position: Position,
+}
+
+/// Starts a lease's time to live again. It does nothing to a lease that has none.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Renew {
+    pub lease: LeaseId,
+}
+call!(Renew => Renewed, "renew", Json, Write, |c| [c.lease.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Renewed {
+    pub lease: LeaseId,
+    pub ttl_ms: Option<u64>,
 }
 
 /// Saves every finished write of a mount.
@@ -136,9 +153,13 @@ pub struct Spawn {
     /// the list. If it is empty or `any`, the cluster chooses, and puts a few siblings on each.
     #[serde(default)]
     pub hosts: Vec<String>,
+    /// By default, that of the parent's mount, or of its last one.
     pub owner: Option<Owner>,
     #[serde(default, skip_serializing_if = "Fsync::is_default")]
     pub fsync: Fsync,
+    /// The mount is paused once nobody has called `renew` for this long: a second at least.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ttl_ms: Option<u64>,
     #[serde(default)]
     pub labels: Labels,
     pub key: String,
@@ -157,6 +178,9 @@ pub struct Spawned {
 #[serde(deny_unknown_fields)]
 pub struct Delete {
     pub session: SessionId,
+    /// Ends a live lease instead of answering `held`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub force: bool,
 }
 call!(Delete => Deleted, "delete", Json, Write, |c| [c.session.family]);
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{ErrorKind, FamilyId, Result};
+use forklog_core::{ErrorKind, FamilyId, Namespace, Result};
 use forklog_gc::Effort;
 use forklog_ledger::families::Family;
 use forklog_ledger::sessions::{self, Session};
@@ -136,7 +136,8 @@ async fn expire(led: &Led, retention: Duration) -> Result<()> {
     let is_forgotten = |it: &Session| now.saturating_sub(it.touched) > retention.as_secs() as i64;
     let mut after = None;
     loop {
-        let (page, next) = sessions::list(&led.shard, &Labels::new(), after, PAGE_ROWS).await?;
+        let (page, next) =
+            sessions::list(&led.shard, Namespace::ROOT, &Labels::new(), after, PAGE_ROWS).await?;
         for id in page.into_iter().filter(is_forgotten).map(|session| session.id) {
             let mut txn = led.begin_on(id).await?;
             let Some(session) = txn.row(id).await?.filter(is_forgotten) else { continue };

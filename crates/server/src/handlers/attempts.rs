@@ -11,7 +11,7 @@ use forklog_ledger::Reader;
 use forklog_ledger::keys::{Keyed, Scope};
 use forklog_ledger::sessions::Session;
 use forklog_protocol::api::BASES_SHARD;
-use forklog_protocol::{Attempt, Attempted, Call, Wire};
+use forklog_protocol::{Attempt, Attempted, Call, Wire, namespace};
 
 use super::NO_FAMILY_LOCK;
 use crate::{Led, Node, Routes};
@@ -58,7 +58,7 @@ async fn unless_refused<T>(
     attempt: Attempt,
     answer: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let series = Keyed::of_series(scope, attempt.series);
+    let series = Keyed::of_series(scope, attempt.series).within(namespace()?);
     let _flight = led.flights.enter(&series).await?;
     if let Some(refusal) = series.recall::<Bytes>(&led.shard).await? {
         return led.confirmed(Err(Wire::Json.decode(&refusal)?)).await;

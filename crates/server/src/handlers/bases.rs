@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use forklog_core::{BaseId, Error, Result};
-use forklog_ledger::bases::{self, Base};
+use forklog_ledger::bases::{self, Base, Spelling};
 use forklog_ledger::keys::Scope;
 use forklog_ledger::{Reader, finish, pins};
 use forklog_log::Txn;
 use forklog_protocol::api::{DeleteBase, Deleted};
 use futures::future::try_join_all;
 
+use super::namespaces::spelling;
 use super::pins::AskPin;
 use crate::memory::Flight;
 use crate::{Led, Routes};
@@ -22,7 +23,7 @@ pub fn register(routes: &mut Routes) {
 
 impl Led {
     /// Locks the base that an id or a name stands for.
-    pub(super) async fn begin_on_base(&self, text: &str) -> Result<(Txn, Base)> {
+    pub(super) async fn begin_on_base(&self, text: &Spelling) -> Result<(Txn, Base)> {
         let found = async {
             let txn = self.begin(bases::identify(&self.shard, text).await?.0).await?;
             let base = bases::get(&txn, text).await?;
@@ -36,7 +37,7 @@ impl Led {
 }
 
 async fn delete_base(led: Arc<Led>, call: DeleteBase) -> Result<Deleted> {
-    let id = led.confirmed(bases::identify(&led.shard, &call.base).await).await?;
+    let id = led.confirmed(bases::identify(&led.shard, &spelling(&call.base)?).await).await?;
     led.repair_mirrors().await?;
     // Asking first spares a base that is in use the loss of its mirrors.
     if led.shard.row::<Base>(id).await?.is_some() {

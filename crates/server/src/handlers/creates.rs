@@ -11,9 +11,10 @@ use forklog_ledger::families::ShardCount;
 use forklog_ledger::keys::{Digest, Keyed, Scope};
 use forklog_ledger::{Reader, Writer, finish, mirrors, sessions};
 use forklog_protocol::api::{Create, Created};
-use forklog_protocol::call;
+use forklog_protocol::{call, namespace};
 use serde::{Deserialize, Serialize};
 
+use super::namespaces::spelling;
 use super::{NO_FAMILY_LOCK, limits};
 use crate::{Led, Routes};
 
@@ -28,7 +29,7 @@ pub fn register(routes: &mut Routes) {
 
 async fn create(led: Arc<Led>, call: Create) -> Result<Created> {
     limits::check_labels(&call.labels)?;
-    let keyed = Keyed::new(Scope::Shard, &call.key, &call)?;
+    let keyed = Keyed::new(Scope::Shard, &call.key, &call)?.within(namespace()?);
     let _flight = led.flights.enter(&keyed).await?;
     if let Some(first) = keyed.recall(&led.shard).await.transpose() {
         return led.confirmed(first.map(|session| Created { session })).await;
@@ -72,7 +73,8 @@ async fn shard_count(led: &Led) -> Result<u16> {
 
 /// One commit, once this shard has a mirror of the base.
 async fn create_here(led: &Led, call: Create, keyed: Keyed) -> Result<Created> {
-    if let Err(refusal) = led.mirror(&call.base).await {
+    let base = spelling(&call.base)?;
+    if let Err(refusal) = led.mirror(&base).await {
         // That the key is unused was read here, and this server may no longer lead.
         return led.confirmed(Err(refusal)).await;
     }
@@ -85,7 +87,7 @@ async fn create_here(led: &Led, call: Create, keyed: Keyed) -> Result<Created> {
         }
         let changed =
             || Error::unavailable(format!("base {:?} has just changed; retry", call.base));
-        let mirror = mirrors::find(&txn, &call.base).await?.ok_or_else(changed)?;
+        let mirror = mirrors::find(&txn, &base).await?.ok_or_else(changed)?;
         let now = led.node.env.now();
         let session = sessions::create(&mut txn, mirror, &call.labels, keyed.key, now).await?;
         keyed.remember(&mut txn, &session);

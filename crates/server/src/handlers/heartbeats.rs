@@ -7,8 +7,8 @@ use forklog_core::{Error, Result};
 use forklog_ledger::hosts::{Heard, Name};
 use forklog_ledger::{Reader, Writer};
 use forklog_protocol::api::{BASES_SHARD, HostList, ListHosts};
-use forklog_protocol::call;
 use forklog_protocol::node::{BaseHint, Heartbeat, HeartbeatReply, ServerList};
+use forklog_protocol::{call, namespace};
 use serde::{Deserialize, Serialize};
 
 use super::{NO_FAMILY_LOCK, relay};
@@ -25,7 +25,15 @@ call!(WasHeard => bool, "server/was-heard", Binary, Admin);
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), was_heard);
     routes.on_any(heartbeat).on_any(relay::receive);
-    routes.on_any(|node, ListHosts {}| async move { Ok(HostList { hosts: node.hosts.list() }) });
+    routes.on_any(list_hosts);
+}
+
+async fn list_hosts(node: Arc<Node>, ListHosts {}: ListHosts) -> Result<HostList> {
+    let (namespace, mut hosts) = (namespace()?, node.hosts.list());
+    for host in &mut hosts {
+        host.leases.retain(|lease| namespace.admits(lease.session.family));
+    }
+    Ok(HostList { hosts })
 }
 
 async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {

@@ -11,10 +11,11 @@ use forklog_ledger::keys::{Keyed, Scope};
 use forklog_ledger::{Reader, finish, pins};
 use forklog_protocol::api::{BASES_SHARD, BeginImport, FinishImport};
 use forklog_protocol::api::{ImportBegun, Imported, ReadPack, TouchImport, WritePack};
-use forklog_protocol::while_wanted;
+use forklog_protocol::{namespace, while_wanted};
 use forklog_tree::{Ino, Tree};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::namespaces::spelling;
 use super::{NO_FAMILY_LOCK, limits};
 use crate::memory::Flight;
 use crate::{Led, Node, Routes};
@@ -30,16 +31,18 @@ pub fn register(routes: &mut Routes) {
 
 async fn begin_import(led: Arc<Led>, call: BeginImport) -> Result<ImportBegun> {
     call.name.as_deref().map_or(Ok(()), limits::check_base_name)?;
-    let keyed = Keyed::new(Scope::Shard, &call.key, &call)?;
+    let keyed = Keyed::new(Scope::Shard, &call.key, &call)?.within(namespace()?);
     if let Some(first) = keyed.recall(&led.shard).await.transpose() {
         return led.confirmed(first.map(|base| ImportBegun::Done(Imported { base }))).await;
     }
     let (mut txn, from) = match &call.from {
-        Some(from) => led.begin_on_base(from).await.map(|(txn, base)| (txn, Some(base)))?,
+        Some(from) => {
+            led.begin_on_base(&spelling(from)?).await.map(|(txn, base)| (txn, Some(base)))?
+        }
         None => (led.shard.begin(NO_FAMILY_LOCK).await?, None),
     };
     let import = Import { keyed, name: call.name, from: from.as_ref().map(|from| from.id) };
-    let upload = bases::begin_import(&mut txn, import, from.as_ref()).await;
+    let upload = bases::begin_import(&mut txn, namespace()?, import, from.as_ref()).await;
     upload.iter().for_each(|upload| led.workers.touch(*upload));
     let from = from.map(|from| from.root);
     finish(txn, upload.map(|upload| ImportBegun::Open { upload, from })).await
@@ -48,7 +51,7 @@ async fn begin_import(led: Arc<Led>, call: BeginImport) -> Result<ImportBegun> {
 /// The open import `upload`, if `key` is the one that it began with.
 async fn own_import(led: &Led, upload: UploadId, key: &str) -> Result<Import> {
     let import = bases::importing(&led.shard, upload).await?;
-    if !import.keyed.has_key(key) {
+    if !import.keyed.has_key(upload.family.namespace(), key) {
         return Err(Error::denied(format!("import {upload} began with another key")));
     }
     led.workers.touch(upload);

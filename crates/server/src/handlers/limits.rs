@@ -3,6 +3,7 @@
 use forklog_core::limits::{FORK_COUNT_MAX, MESSAGE_BYTES_MAX};
 use forklog_core::{BaseId, ChunkRef, Error, Result};
 use forklog_protocol::api::Labels;
+use forklog_protocol::namespace;
 
 /// Labels are copied into every child of a fork, and into every record of a sync.
 const LABELS_MAX: usize = 16;
@@ -11,6 +12,8 @@ const LABEL_BYTES_MAX: usize = 1024;
 const FORK_LABEL_BYTES_MAX: usize = 2 << 20;
 const NAME_BYTES_MAX: usize = 128;
 const READ_CHUNKS_MAX: usize = 1 << 16;
+/// A client could hardly renew a shorter one in time.
+const TTL_MS_MIN: u64 = 1000;
 const PAGE_MAX: u32 = 1000;
 
 pub fn check_labels(labels: &Labels) -> Result<()> {
@@ -67,7 +70,16 @@ pub fn check_chunks(chunks: &[ChunkRef]) -> Result<()> {
     if chunks.iter().any(|chunk| forklog_log::is_checkpoint(chunk.pack)) {
         return Err(Error::denied("only the packs of bases and sessions can be read"));
     }
-    Ok(())
+    // A team's trees name only its own packs.
+    let namespace = namespace()?;
+    chunks.iter().try_for_each(|chunk| namespace.check(chunk.pack.upload.family))
+}
+
+pub fn check_ttl(ttl_ms: Option<u64>) -> Result<()> {
+    match ttl_ms {
+        Some(..TTL_MS_MIN) => Err(Error::invalid("a time to live is a second at least")),
+        _ => Ok(()),
+    }
 }
 
 pub fn stored_bytes(chunks: &[ChunkRef]) -> u64 {

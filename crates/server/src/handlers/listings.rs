@@ -9,11 +9,12 @@ use forklog_ledger::history::{self, Cause, Record};
 use forklog_ledger::sessions::{self, Session};
 use forklog_log::View;
 use forklog_protocol::api::*;
-use forklog_protocol::call;
+use forklog_protocol::{call, namespace};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::limits;
+use super::namespaces::spelling;
 use crate::{Led, Node, Routes};
 
 /// Most shards of a small cluster are nearly empty, so several are asked at once.
@@ -62,7 +63,8 @@ pub async fn list(node: Arc<Node>, call: ListSessions) -> Result<SessionPage> {
 
 async fn list_shard(led: Arc<Led>, call: ListShard) -> Result<SessionPage> {
     let view = led.shard.view();
-    let (found, next) = sessions::list(&view, &call.labels, call.after, call.limit).await?;
+    let (found, next) =
+        sessions::list(&view, namespace()?, &call.labels, call.after, call.limit).await?;
     let sessions = describe_all(&led, &view, found).await;
     led.confirmed(sessions.map(|sessions| SessionPage { sessions, next })).await
 }
@@ -112,7 +114,7 @@ async fn graph(led: Arc<Led>, call: Graph) -> Result<GraphPage> {
 async fn list_bases(led: Arc<Led>, call: ListBases) -> Result<BasePage> {
     let limit = limits::page_size(call.limit)?;
     let view = led.shard.view();
-    let found = bases::list(&view, call.after, limit).await?;
+    let found = bases::list(&view, namespace()?, call.after, limit).await?;
     let next = found.get(limit - 1).map(|last| last.id);
     let bases = try_join_all(found.into_iter().map(|base| describe_base(&view, base))).await;
     led.confirmed(bases.map(|bases| BasePage { bases, next })).await
@@ -120,7 +122,8 @@ async fn list_bases(led: Arc<Led>, call: ListBases) -> Result<BasePage> {
 
 async fn show_base(led: Arc<Led>, call: ShowBase) -> Result<BaseInfo> {
     let view = led.shard.view();
-    let read = async { describe_base(&view, bases::get(&view, &call.base).await?).await };
+    let read =
+        async { describe_base(&view, bases::get(&view, &spelling(&call.base)?).await?).await };
     led.confirmed(read.await).await
 }
 

@@ -46,7 +46,12 @@ pub async fn revoke_ended_leases(led: Arc<Led>) {
     loop {
         let claims = led.holders.take_unchecked(CHECKS_AT_ONCE).await;
         let view = led.shard.view();
-        let found = join_all(claims.iter().map(|(lease, _)| leases::current(&view, *lease))).await;
+        let look_up = async |lease: LeaseId| {
+            leases::current(&view, lease).await?;
+            let terms = leases::terms(&view, lease.session).await;
+            terms.map(|terms| led.holders.learn_ttl(lease, terms.ttl_ms))
+        };
+        let found = join_all(claims.iter().map(|(lease, _)| look_up(*lease))).await;
         let mut ended = Vec::new();
         for ((lease, host), found) in claims.into_iter().zip(found) {
             let Err(error) = found else { continue };
@@ -64,6 +69,6 @@ pub async fn revoke_ended_leases(led: Arc<Led>) {
     }
 }
 
-async fn revoke(led: Arc<Led>, lease: LeaseId, host: Address) {
+pub(super) async fn revoke(led: Arc<Led>, lease: LeaseId, host: Address) {
     let _ = timeout(REVOKE_TIMEOUT, led.node.net.call(&host, &Revoke { lease })).await;
 }

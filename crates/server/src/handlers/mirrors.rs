@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use forklog_core::{BaseId, ChunkRef, ErrorKind, Result, UploadId};
+use forklog_ledger::bases::Spelling;
 use forklog_ledger::{bases, finish, mirrors};
 use forklog_log::Txn;
 use forklog_protocol::api::{BASES_SHARD, ShowBase};
@@ -16,7 +17,7 @@ use crate::{Led, Routes};
 
 #[derive(Serialize, Deserialize)]
 struct GrantMirror {
-    base: String,
+    base: Spelling,
     proxy: UploadId,
 }
 call!(GrantMirror => (BaseId, ChunkRef), "server/grant-mirror", Binary, Admin);
@@ -32,12 +33,12 @@ pub fn register(routes: &mut Routes) {
 impl Led {
     /// Stages a mirror of `base` unless there is one. That takes a commit here and one in the bases'
     /// shard, once for all the calls that want it.
-    pub(super) async fn mirror(&self, base: &str) -> Result<()> {
+    pub(super) async fn mirror(&self, base: &Spelling) -> Result<()> {
         if mirrors::find(&self.shard, base).await?.is_some() {
             return Ok(());
         }
         let make = async {
-            let _flight = self.flights.enter(Flight::Mirror(mirrors::spelling(base))).await?;
+            let _flight = self.flights.enter(Flight::Mirror(mirrors::digest(base))).await?;
             if mirrors::find(&self.shard, base).await?.is_some() {
                 return Ok(());
             }
@@ -46,14 +47,14 @@ impl Led {
             let work = self.open_work(&mut txn, proxy).await?;
             txn.commit().await?;
 
-            let grant = GrantMirror { base: base.to_owned(), proxy: work.id };
+            let grant = GrantMirror { base: base.clone(), proxy: work.id };
             let granted = self.node.call(BASES_SHARD, &grant).await?;
             let mut txn = self.begin(proxy).await?;
             mirrors::establish(&mut txn, work.id, base, granted).await?;
             txn.stage_unsent().map(drop)
         };
         // Calls that name a missing base hear of it at once, and not each in its turn.
-        let show = ShowBase { base: base.to_owned() };
+        let show = ShowBase { base: base.text().to_owned() };
         try_join(make, self.node.call(BASES_SHARD, &show)).await.map(drop)
     }
 

@@ -3,15 +3,18 @@
 mod appends;
 mod attempts;
 mod bases;
+mod commits;
 mod creates;
 mod heartbeats;
 mod imports;
+pub(crate) mod lifetimes;
 pub(crate) mod limits;
 pub(crate) mod listings;
 pub(crate) mod liveness;
 mod merges;
 mod mirrors;
 mod mounting;
+pub(crate) mod namespaces;
 pub(crate) mod pins;
 pub(crate) mod relay;
 mod relayed;
@@ -20,6 +23,7 @@ mod resumes;
 mod saves;
 mod sessions;
 mod settling;
+mod usage;
 
 use crate::Routes;
 
@@ -29,16 +33,20 @@ const NO_FAMILY_LOCK: u64 = 0;
 pub fn register(routes: &mut Routes) {
     appends::register(routes);
     bases::register(routes);
+    commits::register(routes);
     creates::register(routes);
     heartbeats::register(routes);
     imports::register(routes);
+    lifetimes::register(routes);
     listings::register(routes);
     merges::register(routes);
     mirrors::register(routes);
+    namespaces::register(routes);
     pins::register(routes);
     relayed::register(routes);
     repairs::register(routes);
     resumes::register(routes);
     saves::register(routes);
     sessions::register(routes);
+    usage::register(routes);
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use forklog_core::limits::FORK_COUNT_MAX;
 use forklog_core::{Error, Result};
 use forklog_ledger::keys::{Keyed, Scope};
+use forklog_ledger::leases::{self, Terms};
 use forklog_ledger::{history, sessions};
 use forklog_log::Txn;
 use forklog_protocol::Attempt;
@@ -21,13 +22,15 @@ pub fn register(routes: &mut Routes) {
 }
 
 async fn resume(led: Arc<Led>, call: Resume, attempt: Attempt) -> Result<Resumed> {
+    limits::check_ttl(call.ttl_ms)?;
     let keyed = Keyed::new(Scope::Session(call.session), &call.key, &call)?;
     let wanted = match (&call.host, &call.machine) {
         (Some(host), _) => Wanted::hosts(std::slice::from_ref(host)),
         (None, Some(machine)) => Wanted::Machine(machine),
         (None, None) => Wanted::Anywhere,
     };
-    let request = Request::new(&led, keyed, attempt, wanted, call.owner, call.fsync).await;
+    let terms = Terms { ttl_ms: call.ttl_ms, owner: call.owner };
+    let request = Request::new(&led, keyed, attempt, wanted, terms, call.fsync).await;
     let _flight = led.flights.enter(&keyed).await?;
     let _admitted = led.node.mounts.admit(1).await?;
 
@@ -54,13 +57,16 @@ async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<
 
 async fn spawn(led: Arc<Led>, call: Spawn, attempt: Attempt) -> Result<Spawned> {
     limits::check_fork(call.count, &call.labels)?;
+    limits::check_ttl(call.ttl_ms)?;
     if call.hosts.len() > FORK_COUNT_MAX as usize {
         return Err(Error::invalid(format!("a spawn names at most {FORK_COUNT_MAX} hosts")));
     }
     let parent = call.from.session;
     let keyed = Keyed::new(Scope::Session(parent), &call.key, &call)?;
     let wanted = Wanted::hosts(&call.hosts);
-    let request = Request::new(&led, keyed, attempt, wanted, call.owner, call.fsync).await;
+    let owner = call.owner.or(leases::terms(&led.shard, parent).await?.owner);
+    let terms = Terms { ttl_ms: call.ttl_ms, owner };
+    let request = Request::new(&led, keyed, attempt, wanted, terms, call.fsync).await;
     let _flight = led.flights.enter(&keyed).await?;
     led.settle_unless_repeated(&keyed, call.from).await?;
     let _admitted = led.node.mounts.admit(call.count).await?;

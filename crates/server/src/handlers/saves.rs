@@ -16,7 +16,7 @@ pub fn register(routes: &mut Routes) {
 }
 
 /// Only the host knows whether every write is saved, so its yes needs no commit here.
-async fn flush(led: Arc<Led>, lease: LeaseId, then: AfterFlush) -> Result<Saved> {
+pub(super) async fn flush(led: Arc<Led>, lease: LeaseId, then: AfterFlush) -> Result<Saved> {
     let saved = |position| Saved { session: lease.session, position };
     match leases::current(&led.shard, lease).await {
         Ok(_) if led.holders.is_mounting(lease) => {

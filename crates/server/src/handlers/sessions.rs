@@ -12,7 +12,7 @@ use forklog_protocol::api::{Labels, Point, Trim, Trimmed};
 use forklog_protocol::node::AfterFlush;
 use serde::{Deserialize, Serialize};
 
-use super::limits;
+use super::{limits, liveness};
 use crate::{Led, Routes};
 
 pub fn register(routes: &mut Routes) {
@@ -63,13 +63,23 @@ async fn trim(led: Arc<Led>, call: Trim) -> Result<Trimmed> {
     finish(txn, outcome).await
 }
 
-async fn delete(led: Arc<Led>, Delete { session: id }: Delete) -> Result<Deleted> {
+async fn delete(led: Arc<Led>, Delete { session: id, force }: Delete) -> Result<Deleted> {
     let mut txn = led.begin_on(id).await?;
-    let outcome = match txn.row::<Session>(id).await? {
-        Some(session) => led.delete(&mut txn, session).await,
-        None => sessions::check_deleted(&txn, id).await,
-    };
-    finish(txn, outcome.map(|()| Deleted { deleted: vec![id.to_string()] })).await
+    let outcome = async {
+        let Some(mut session) = txn.row::<Session>(id).await? else {
+            return sessions::check_deleted(&txn, id).await.map(|()| None);
+        };
+        let fenced = session.holder.clone().filter(|_| force).map(|it| (session.lease(), it.host));
+        if force {
+            led.end_lease(&mut txn, &mut session).await?;
+        }
+        led.delete(&mut txn, session).await.map(|()| fenced)
+    }
+    .await;
+    if let Some((lease, host)) = finish(txn, outcome).await? {
+        liveness::revoke(led, lease, host.address).await;
+    }
+    Ok(Deleted { deleted: vec![id.to_string()] })
 }
 
 impl Led {
@@ -93,7 +103,9 @@ impl Led {
     ) -> Result<(Point, Vec<Session>)> {
         let mut parent = sessions::get(txn, from.session).await?;
         let (from, now) = (parent.resolve(from.when)?, self.node.env.now());
-        Ok((from, sessions::fork(txn, &mut parent, from, count, labels, now).await?))
+        let labels = Labels::from_iter(parent.labels.clone().into_iter().chain(labels.clone()));
+        limits::check_fork(count, &labels)?;
+        Ok((from, sessions::fork(txn, &mut parent, from, count, &labels, now).await?))
     }
 
     pub(crate) async fn delete(&self, txn: &mut Txn, mut session: Session) -> Result<()> {

@@ -13,12 +13,14 @@ use forklog_core::{Error, ErrorKind, Reservation, Result, ShardId, Snapshot};
 use forklog_ledger::bases;
 use forklog_merge::path::join;
 use forklog_protocol::api::*;
+use forklog_protocol::namespace;
 use forklog_tree::{DirEntry, Entry, Ino, Key, Kind, Tree};
 use futures::future::try_join_all;
 use futures::poll;
 use tokio::task::coop::unconstrained;
 
 use crate::handlers::limits;
+use crate::handlers::namespaces::spelling;
 use crate::{Led, Node, Routes};
 
 /// A page ends once its paths and patches reach this size.
@@ -45,12 +47,15 @@ fn shard_of(subject: &Subject) -> ShardId {
 async fn open_files(led: Arc<Led>, call: OpenFiles) -> Result<OpenedFiles> {
     match call.at {
         Subject::Session(at) => {
+            // A diff with a base comes here unchecked.
+            namespace()?.check(at.session.family)?;
             let (Point { session, position }, snapshot) = led.read(at).await?;
             let at = Subject::Session(At { session, when: When::Exactly(position) });
             Ok(OpenedFiles { at, snapshot })
         }
         Subject::Base(name) => {
-            let base = led.confirmed(bases::get(&led.shard.view(), &name).await).await?;
+            let base =
+                led.confirmed(bases::get(&led.shard.view(), &spelling(&name)?).await).await?;
             let (at, snapshot) = (Subject::Base(base.id.to_string()), Snapshot::of_root(base.root));
             Ok(OpenedFiles { at, snapshot })
         }

@@ -1,4 +1,4 @@
-//! When each lease of a shard was last heard of.
+//! When each lease of a shard was last heard of, and last renewed by its client.
 //!
 //! A heartbeat counts from its arrival: it is noted here before any row is read or any lock is
 //! taken. An entry therefore shows only that a host claims the lease. Whether the lease is still
@@ -39,6 +39,26 @@ struct Entry {
     checked: Option<Instant>,
     /// Nobody has been given the mount's path yet.
     mounting: bool,
+    ttl: Ttl,
+}
+
+#[derive(Clone, Copy)]
+enum Ttl {
+    /// The lease has none, or has yet to be looked up.
+    None,
+    Running {
+        length: Duration,
+        since: Instant,
+    },
+    Expired,
+}
+
+impl Ttl {
+    fn starting(ttl_ms: Option<u64>) -> Self {
+        let running =
+            |ms| Self::Running { length: Duration::from_millis(ms), since: Instant::now() };
+        ttl_ms.map_or(Self::None, running)
+    }
 }
 
 impl State {
@@ -50,7 +70,7 @@ impl State {
     fn hear_of(&mut self, lease: LeaseId) -> &mut Entry {
         let seen = Instant::now();
         let entry = self.entries.entry(lease);
-        let entry = entry.or_insert(Entry { seen, checked: None, mounting: false });
+        let entry = entry.or_insert(Entry { seen, checked: None, mounting: false, ttl: Ttl::None });
         entry.seen = seen;
         entry
     }
@@ -81,9 +101,46 @@ impl Holders {
         }
     }
 
-    pub fn granted(&self, lease: LeaseId) {
+    pub fn granted(&self, lease: LeaseId, ttl_ms: Option<u64>) {
         let (now, entries) = (Instant::now(), &mut self.state.lock().entries);
-        entries.insert(lease, Entry { seen: now, checked: Some(now), mounting: true });
+        let ttl = Ttl::starting(ttl_ms);
+        entries.insert(lease, Entry { seen: now, checked: Some(now), mounting: true, ttl });
+    }
+
+    /// Starts the time to live of a lease that an earlier leader granted.
+    pub fn learn_ttl(&self, lease: LeaseId, ttl_ms: Option<u64>) {
+        self.with(lease, |entry| {
+            if let Ttl::None = entry.ttl {
+                entry.ttl = Ttl::starting(ttl_ms);
+            }
+        });
+    }
+
+    /// False if it is too late.
+    pub fn restart_ttl(&self, lease: LeaseId) -> bool {
+        let restart = |entry: &mut Entry| {
+            if let Ttl::Running { since, .. } = &mut entry.ttl {
+                *since = Instant::now();
+            }
+            !matches!(entry.ttl, Ttl::Expired)
+        };
+        self.with(lease, restart).unwrap_or(true)
+    }
+
+    /// Gives each lease once. A leader that has just woken gives every one a fresh term.
+    pub fn take_expired(&self) -> Vec<LeaseId> {
+        let mut state = self.state.lock();
+        let (listening_since, now, mut expired) =
+            (state.listening_since(), Instant::now(), Vec::new());
+        for (lease, entry) in state.entries.iter_mut().filter(|(_, entry)| !entry.mounting) {
+            if let Ttl::Running { length, since } = entry.ttl
+                && now - since.max(listening_since) >= length
+            {
+                entry.ttl = Ttl::Expired;
+                expired.push(*lease);
+            }
+        }
+        expired
     }
 
     /// The host at `by` lists the lease in a heartbeat.
@@ -121,13 +178,19 @@ impl Holders {
     pub fn offered(&self, lease: LeaseId, is_mounted: bool) {
         if is_mounted {
             self.renew(lease);
+            self.restart_ttl(lease);
         }
         self.with(lease, |entry| entry.mounting = false);
     }
 
     /// The lease is being ended. Its entry keeps its time, since the commit may yet fail.
     pub fn forget(&self, lease: LeaseId) {
-        self.with(lease, |entry| (entry.mounting, entry.checked) = (false, None));
+        self.with(lease, |entry| {
+            (entry.mounting, entry.checked) = (false, None);
+            if let Ttl::Running { .. } = entry.ttl {
+                entry.ttl = Ttl::None;
+            }
+        });
     }
 
     /// A leader that is new, or has just woken, gives every holder a fresh term.

@@ -74,7 +74,7 @@ async fn no_late_copy_applies_once_its_client_was_refused() {
         let resume = rig.resume(session, None);
         assert_eq!(wires[0].refused(&resume).await, Some(Held));
         assert_eq!(wires[1].refused(&rig.merge(source, session)).await, Some(Held));
-        assert_eq!(wires[2].refused(&Delete { session }).await, Some(Held));
+        assert_eq!(wires[2].refused(&Delete { session, force: false }).await, Some(Held));
 
         rig.ok(Pause { lease }).await;
         rig.restart_server().await;

@@ -1,6 +1,6 @@
 //! Stops the collector at each of its requests to the store in turn.
 
-use forklog_core::{BaseId, Position, SessionId};
+use forklog_core::{Position, SessionId};
 use forklog_protocol::api::*;
 
 use crate::files::LARGE;
@@ -10,7 +10,6 @@ use crate::store::Trap;
 /// Gives a pass everything to do: compact, splice, delete, thin and unpin.
 struct Scene {
     rig: Rig,
-    base: BaseId,
     cousins: [SessionId; 2],
     stranger: SessionId,
 }
@@ -36,7 +35,7 @@ impl Scene {
         rig.delete(&[root, gone]).await;
         // With an empty cache, marking reads the store.
         rig.restart_server().await;
-        Self { rig, base, cousins, stranger }
+        Self { rig, cousins, stranger }
     }
 
     /// Checks that the ancestor is intact too, and that nothing has leaked.
@@ -52,7 +51,9 @@ impl Scene {
             assert!(rig.ok(rig.merge(self.cousins[1], self.cousins[0])).await.applied);
         }
         rig.delete(&sessions).await;
-        rig.ok(DeleteBase { base: self.base.to_string() }).await;
+        for info in rig.ok(ListBases::default()).await.bases {
+            rig.ok(DeleteBase { base: info.base.to_string() }).await;
+        }
         rig.ok(Gc {}).await;
         assert_eq!((rig.store.packs().await, rig.rows().await), (Vec::new(), 0));
     }
@@ -127,6 +128,16 @@ async fn a_pass_races_a_resume_with_uploads_and_a_fold() {
         rig.ok(mount.folded().await).await;
         mount.write_folded(&[("newer", 9000)]).await;
         mount.pause().await;
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pass_races_a_commit_and_the_deletion_of_its_session() {
+    race_every_step(async |Scene { rig, cousins, .. }| {
+        rig.ok(rig.commit(cousins[0], "made")).await;
+        rig.delete(cousins).await;
+        rig.create("made").await;
     })
     .await;
 }

@@ -96,13 +96,19 @@ async fn delete_and_trim_are_safe_to_repeat() {
     assert_eq!(rig.refused(Trim { session, before: Position(3) }).await, NotFound);
     assert_eq!(rig.refused(rig.fork(format!("{session}@1"), 1)).await, Trimmed);
     assert_eq!(rig.refused(rig.fork(format!("{session}@3"), 1)).await, NotFound);
-    assert_eq!(rig.refused(Delete { session: SessionId { number: 7, ..session } }).await, NotFound);
+    assert_eq!(
+        rig.refused(Delete { session: SessionId { number: 7, ..session }, force: false }).await,
+        NotFound
+    );
 
     rig.delete(&[session, session]).await;
     rig.ok(Gc {}).await;
     rig.delete(&[session]).await;
     assert_eq!(rig.refused(rig.fork(session, 1)).await, NotFound);
-    assert_eq!(rig.refused(Delete { session: "s-0-ff-1".parse().unwrap() }).await, NotFound);
+    assert_eq!(
+        rig.refused(Delete { session: "s-0-ff-1".parse().unwrap(), force: false }).await,
+        NotFound
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -50,7 +50,7 @@ async fn expiry_revokes_nothing_and_only_lets_another_acquire() {
     let session = rig.session().await;
     let mut napper = rig.mount(session).await;
     sleep(3 * LEASE_TERM).await;
-    assert_eq!(rig.refused(Delete { session }).await, Held);
+    assert_eq!(rig.refused(Delete { session, force: false }).await, Held);
 
     rig.set_health("a", Health::Frozen);
     sleep(PAST_A_TERM).await;
@@ -104,7 +104,7 @@ async fn a_host_whose_heartbeats_are_lost_keeps_the_leases_that_it_still_claims(
         sleep(PAST_A_TERM).await;
         assert_eq!(rig.refused(rig.resume(kept, Some("b"))).await, Held);
         sleep(PAST_A_TERM).await;
-        assert_eq!(rig.refused(Delete { session: kept }).await, Held);
+        assert_eq!(rig.refused(Delete { session: kept, force: false }).await, Held);
     }
     rig.ok(rig.resume(dropped, Some("b"))).await;
 }
@@ -129,7 +129,7 @@ async fn a_leader_that_was_frozen_does_not_blame_the_hosts() {
     // Its heartbeats are still on their way when the leader wakes.
     rig.set_health("a", Health::Frozen);
     tokio::time::advance(3 * LEASE_TERM).await;
-    assert_eq!(rig.refused(Delete { session }).await, Held);
+    assert_eq!(rig.refused(Delete { session, force: false }).await, Held);
     sleep(PAST_A_TERM).await;
     rig.delete(&[session]).await;
 }
@@ -344,7 +344,7 @@ async fn a_deposed_server_answers_no_question() {
     ask(&rig, session, Log { session, from: None, limit: None }).await;
     ask(&rig, session, Graph { session, after: None, limit: None }).await;
     ask(&rig, session, ConfirmLease { lease: mount.lease }).await;
-    ask(&rig, session, Delete { session }).await;
+    ask(&rig, session, Delete { session, force: false }).await;
     ask(&rig, session, rig.resume(session, None)).await;
     ask(&rig, session, ListSessions::default()).await;
     ask(&rig, session, ListBases::default()).await;

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use forklog_core::ErrorKind::*;
-use forklog_core::{BaseId, Reservation, SessionId, ShardId, Timestamp, UploadId};
+use forklog_core::{BaseId, Namespace, Reservation, SessionId, ShardId, Timestamp, UploadId};
 use forklog_gc::Claims;
 use forklog_ledger::Writer;
 use forklog_ledger::keys::Digest;
@@ -23,6 +23,10 @@ fn create(rig: &Rig, base: impl ToString) -> Create {
     Create { base: base.to_string(), labels: Labels::new(), key: rig.key() }
 }
 
+fn spelled(base: BaseId) -> bases::Spelling {
+    bases::Spelling::new(Namespace::ROOT, &base.to_string()).unwrap()
+}
+
 fn delete(base: BaseId) -> DeleteBase {
     DeleteBase { base: base.to_string() }
 }
@@ -30,7 +34,7 @@ fn delete(base: BaseId) -> DeleteBase {
 #[tokio::test(start_paused = true)]
 async fn a_pass_leaves_alone_an_upload_that_has_become_a_mirror_since_its_view() {
     let rig = Rig::start().await;
-    let (base, shard) = (rig.import(None, &[]).await.to_string(), rig.shard(BASES_SHARD));
+    let (base, shard) = (spelled(rig.import(None, &[]).await), rig.shard(BASES_SHARD));
     let mut txn = shard.begin(0).await.unwrap();
     let proxy = mirrors::allocate_proxy(&mut txn).await.unwrap();
     let upload = uploads::open(&mut txn, proxy, Purpose::Work).await.unwrap();
@@ -86,7 +90,7 @@ async fn orphaned(rig: &Rig) -> (BaseId, SessionId, Create) {
     let first = rig.ok(call.clone()).await.session;
     rig.delete(&[first]).await;
     let shard = rig.shard(first.shard());
-    let spelling = mirrors::spelling(&call.base);
+    let spelling = mirrors::digest(&spelled(base));
     let mirror: Mirror = shard.row(spelling).await.unwrap().unwrap();
     let proxies = mirrors::proxies_of(&rig.shard(BASES_SHARD), base).await.unwrap();
     let [upload]: [UploadId; 1] = proxies.try_into().unwrap();
@@ -112,7 +116,7 @@ async fn forget_repair(rig: &Rig) {
 /// As the earlier release did, which saw no pin.
 async fn delete_unchecked(rig: &Rig, base: BaseId) {
     let mut txn = begin(&rig.shard(ShardId(0)), base.0).await.unwrap();
-    let row = bases::get(&txn, &base.to_string()).await.unwrap();
+    let row = bases::get(&txn, &spelled(base)).await.unwrap();
     mirrors::forget(&mut txn, base);
     bases::delete(&mut txn, &row).await.unwrap();
     txn.commit().await.unwrap();

@@ -184,6 +184,7 @@ impl Rig {
             takeover: false,
             owner: None,
             fsync: Fsync::Wait,
+            ttl_ms: None,
             key,
         }
     }
@@ -200,7 +201,7 @@ impl Rig {
     pub fn spawn(&self, from: SessionId, count: u32, hosts: &[&str]) -> Spawn {
         let Fork { from, labels, key, .. } = self.fork(from, count);
         let hosts = hosts.iter().map(|host| host.to_string()).collect();
-        Spawn { from, count, hosts, owner: None, fsync: Fsync::Wait, labels, key }
+        Spawn { from, count, hosts, owner: None, fsync: Fsync::Wait, ttl_ms: None, labels, key }
     }
 
     pub fn merge(&self, from: SessionId, into: SessionId) -> Merge {
@@ -210,7 +211,7 @@ impl Rig {
 
     pub async fn delete(&self, sessions: &[SessionId]) {
         for &session in sessions {
-            self.ok(Delete { session }).await;
+            self.ok(Delete { session, force: false }).await;
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{BaseId, ErrorKind, SessionId, StorePacks};
+use forklog_protocol::api::{At, Commit, When};
 use forklog_protocol::api::{BeginImport, Create, DeleteBase, FinishImport, Gc, ImportBegun, Show};
 use forklog_tree::testing::store_files;
 use forklog_tree::{Chunks, PackWriter};
@@ -12,6 +13,7 @@ use futures::future::join_all;
 
 use super::Lab;
 use super::agent::NAMES;
+use super::merges::{self, Side};
 use crate::history::{Base, Files};
 
 /// The only name, so that imports compete for it.
@@ -61,6 +63,39 @@ async fn import_from(lab: &Lab, original: Option<BaseId>, is_named: bool) -> Opt
         history.base(original).unnamed.get_or_insert(now);
     }
     Some(id)
+}
+
+/// Makes a base of a fork that nobody else touches. That is deleted, so only the base keeps its files.
+pub async fn commit(lab: &Lab, from: At) {
+    let Some(forked) = lab.fork(from, 1, true).await else { return };
+    let session = forked.children[0];
+    if let Ok(Side { head, files, .. }) = merges::edit(lab, session).await {
+        let (from, key) = (At { session, when: When::Exactly(head.position) }, lab.fresh_key());
+        let commit = Commit { from, name: key.clone(), key };
+        let collect = async {
+            lab.think(Duration::from_millis(300)).await;
+            lab.must(&Gc {}).await
+        };
+        let (made, _) = tokio::join!(biased; lab.must(&commit), collect);
+        while !lab.delete(session).await {
+            lab.think(Duration::from_secs(2)).await;
+        }
+        assert_eq!(lab.must(&commit).await, made, "applied twice: {commit:?}");
+        lab.history
+            .lock()
+            .bases
+            .insert(made.base, Base { files, is_made: true, ..Base::default() });
+        lab.world().strike("checked: commits");
+        // A base that follows on from it must keep those files too, once it is deleted.
+        if lab.world().odds(0.5)
+            && let Some(next) = import_from(lab, Some(made.base), false).await
+        {
+            lab.must(&Gc {}).await;
+            delete(lab, made.base).await;
+            create_from(lab, Some(next)).await;
+        }
+    }
+    lab.history.lock().session(session).is_private = false;
 }
 
 pub async fn create(lab: &Lab) {

@@ -141,6 +141,8 @@ impl Lab {
             takeover,
             owner: None,
             fsync: Fsync::Wait,
+            // Nobody renews it, so the mount is paused under its agent or after that has left.
+            ttl_ms: self.world().odds(0.1).then(|| 5000 + self.world().below(20_000) as u64),
             key: self.fresh_key(),
         };
         let began = self.now();
@@ -168,6 +170,7 @@ impl Lab {
             hosts,
             owner: None,
             fsync: Fsync::Wait,
+            ttl_ms: None,
             labels,
             key: self.fresh_key(),
         };
@@ -181,8 +184,9 @@ impl Lab {
 
     pub async fn delete(&self, session: SessionId) -> bool {
         self.history.lock().session(session).deletes += 1;
-        let refusal = self.ask(&Delete { session }).await.err().map(|error| error.kind);
-        assert!(matches!(refusal, None | Some(ErrorKind::Held)), "{session}: {refusal:?}");
+        let force = self.world().odds(0.2);
+        let refusal = self.ask(&Delete { session, force }).await.err().map(|error| error.kind);
+        assert!(refusal.is_none_or(|it| it == ErrorKind::Held && !force), "{session}: {refusal:?}");
         let is_deleted = refusal.is_none();
         if is_deleted {
             let now = self.now();

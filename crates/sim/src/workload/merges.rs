@@ -43,13 +43,13 @@ async fn merge_again(lab: &Lab, target: &mut Side, source: SessionId) -> Result<
     Ok(())
 }
 
-struct Side {
-    head: Point,
+pub struct Side {
+    pub head: Point,
     ancestor: Files,
-    files: Files,
+    pub files: Files,
 }
 
-async fn edit(lab: &Lab, session: SessionId) -> Result<Side, Gone> {
+pub async fn edit(lab: &Lab, session: SessionId) -> Result<Side, Gone> {
     let world = lab.world();
     let mut agent = Agent::enter(lab, &lab.resume(session, true).await.ok_or(Gone)?).await?;
     let ancestor = agent.files.clone();

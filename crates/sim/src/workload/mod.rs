@@ -34,7 +34,7 @@ pub async fn train(lab: Arc<Lab>, end: Instant) {
         let when = [When::Latest, When::Saved, When::Exactly(point.position)][world.below(3)];
         let (session, at) = (point.session, At { session: point.session, when });
         let is_crowded = live_points(&lab).len() > SESSIONS_ENOUGH;
-        match world.below(if is_crowded { 33 } else { 24 }) {
+        match world.below(if is_crowded { 34 } else { 25 }) {
             0..=7 => {
                 if let Some(resumed) = lab.resume(session, world.odds(0.6)).await {
                     let _ = work(&lab, &resumed).await;
@@ -58,6 +58,7 @@ pub async fn train(lab: Arc<Lab>, end: Instant) {
             19 => drop(import(&lab).await),
             20 => bases::delete(&lab, bases::some_base(&lab).expect("one came first")).await,
             21 => bases::race(&lab).await,
+            22 => bases::commit(&lab, at).await,
             _ => drop(lab.delete(session).await),
         }
     }

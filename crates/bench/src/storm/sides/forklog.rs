@@ -86,6 +86,7 @@ impl Side for Forklog<'_> {
             hosts: Vec::new(),
             owner: None,
             fsync: Fsync::Wait,
+            ttl_ms: None,
             labels: Default::default(),
             key: fresh_key(),
         };

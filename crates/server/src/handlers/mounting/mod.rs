@@ -13,10 +13,11 @@ use std::sync::Arc;
 use forklog_core::{ChunkRef, Error, LeaseId, Result};
 use forklog_ledger::history::{self, Recipe};
 use forklog_ledger::keys::Keyed;
+use forklog_ledger::leases::Terms;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, families, leases, uploads};
 use forklog_log::Txn;
-use forklog_protocol::api::{Fsync, Owner, Point};
+use forklog_protocol::api::{Fsync, Point};
 use forklog_protocol::node::{BaseHint, Files, HostRun};
 use forklog_protocol::{Address, Attempt};
 
@@ -32,7 +33,7 @@ pub struct Request<'a> {
     keyed: Keyed,
     attempt: Attempt,
     wanted: Wanted<'a>,
-    owner: Option<Owner>,
+    terms: Terms,
     fsync: Fsync,
     /// This server has not heard the wanted hosts, but they may well exist.
     are_away: bool,
@@ -53,14 +54,14 @@ impl<'a> Request<'a> {
         keyed: Keyed,
         attempt: Attempt,
         wanted: Wanted<'a>,
-        owner: Option<Owner>,
+        terms: Terms,
         fsync: Fsync,
     ) -> Self {
         let are_away = match led.node.hosts.strangers(wanted) {
             Some(names) => may_exist(&led.node, names).await,
             None => false,
         };
-        Self { led, keyed, attempt, wanted, owner, fsync, are_away }
+        Self { led, keyed, attempt, wanted, terms, fsync, are_away }
     }
 
     /// Acquires consecutive sessions whose heads all have the files of `from`.
@@ -153,14 +154,15 @@ impl<'a> Request<'a> {
         host: HostRun,
     ) -> Result<Seat> {
         let holder = leases::acquire(txn, session, recipe, host, self.led.node.env.now()).await?;
-        self.led.holders.granted(session.lease());
+        leases::set_terms(txn, session.id, self.terms).await?;
+        self.led.holders.granted(session.lease(), self.terms.ttl_ms);
         Ok(Seat::new(session.lease(), holder, files))
     }
 
     async fn files(&self, txn: &Txn, session: &Session, recipe: &Recipe) -> Result<Files> {
         let base = families::get(txn, session.id.family).await?.base_root;
         let snapshot = recipe.snapshot(txn, session.id.family).await?;
-        let (owner, fsync) = (self.owner, self.fsync);
+        let (owner, fsync) = (self.terms.owner, self.fsync);
         Ok(Files { snapshot, owner, fsync, base, written_on: session.written_on.clone() })
     }
 }

@@ -149,9 +149,9 @@ impl Hosts {
                 Error::unavailable("the cluster has no hosts").with_hint("start `forklog host`")
             }
             Wanted::Anywhere => none("every host is".into()),
-            Wanted::Machine(machine) if !state.by_machine.0.contains_key(machine) => {
-                self.unknown(format!("no host runs on machine {machine:?}"))
-            }
+            Wanted::Machine(machine) if !state.by_machine.0.contains_key(machine) => self
+                .unknown(format!("no host runs on machine {machine:?}"))
+                .with_hint("`--host any` lets the cluster choose a host elsewhere"),
             Wanted::Machine(machine) => none(format!("every host on machine {machine:?} is")),
             Wanted::Named(names) if !names.iter().any(is_known) => {
                 self.unknown(format!("there is no host {:?}", names[0]))

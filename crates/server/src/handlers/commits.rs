@@ -1,0 +1,48 @@
+//! `commit`, which makes a base of a session's files.
+//!
+//! The base is a family with no packs of its own. It pins the position as a merge pins its source,
+//! under an upload that is opened first, and keeps the pin until it is deleted and unused.
+
+use std::sync::Arc;
+
+use forklog_core::Result;
+use forklog_ledger::bases::{self, Import};
+use forklog_ledger::finish;
+use forklog_ledger::keys::{Keyed, Scope};
+use forklog_protocol::api::{Commit, Imported};
+use forklog_protocol::namespace;
+
+use super::{NO_FAMILY_LOCK, limits};
+use crate::memory::Flight;
+use crate::{Led, Routes};
+
+pub fn register(routes: &mut Routes) {
+    routes.on_attempt(|_| Scope::Shard, |led, call, _| commit(led, call));
+}
+
+async fn commit(led: Arc<Led>, call: Commit) -> Result<Imported> {
+    let (namespace, source) = (namespace()?, call.from.session.family);
+    namespace.check(source)?;
+    limits::check_base_name(&call.name)?;
+    let keyed = Keyed::new(Scope::Shard, &call.key, &call)?.within(namespace);
+    let _flight = led.flights.enter(&keyed).await?;
+    if let Some(first) = keyed.recall(&led.shard).await.transpose() {
+        return led.confirmed(first.map(|base| Imported { base })).await;
+    }
+    let import = Import { keyed, name: Some(call.name), from: None };
+    let mut txn = led.shard.begin(NO_FAMILY_LOCK).await?;
+    let work = match bases::allocate(&mut txn, namespace, &import).await {
+        Ok(family) => led.open_work(&mut txn, family).await,
+        Err(refusal) => Err(refusal),
+    };
+    let work = finish(txn, work).await?;
+    let root = match led.hold_at(&work, call.from).await {
+        Ok(held) => held.snapshot.root,
+        Err(refusal) => return led.confirmed(Err(refusal)).await,
+    };
+
+    let _catalog = led.flights.enter(Flight::Catalog).await?;
+    let (mut txn, now) = (led.begin(work.id.family).await?, led.node.env.now());
+    let outcome = bases::commit(&mut txn, work.id, import, (source, root), now).await;
+    finish(txn, outcome).await
+}

@@ -1,0 +1,68 @@
+//! Pauses the mounts that nobody has renewed.
+//!
+//! A lease's time to live is stored with it, but its renewals are noted only in the leader's memory.
+//! A new leader therefore starts each term afresh, when a heartbeat first shows it the lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::retry::{FOREVER, retry};
+use forklog_core::{Error, ErrorKind, LeaseId, Result};
+use forklog_ledger::leases;
+use forklog_protocol::api::{Renew, Renewed};
+use forklog_protocol::node::AfterFlush;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::saves;
+use crate::{Led, Routes};
+
+/// A trainer that crashes may leave thousands of mounts, and each pause is a save.
+const PAUSES_AT_ONCE: usize = 256;
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+
+pub fn register(routes: &mut Routes) {
+    routes.on_leader(renew);
+}
+
+/// It counts from its arrival, so that a slow store cannot make a living client lose its mount.
+async fn renew(led: Arc<Led>, Renew { lease }: Renew) -> Result<Renewed> {
+    let is_in_time = led.holders.restart_ttl(lease);
+    let view = led.shard.view();
+    let read = async {
+        if let Err(error) = leases::current(&view, lease).await {
+            let is_over = error.kind == ErrorKind::Fenced;
+            return Err(if is_over { leases::fenced_at(&view, lease).await? } else { error });
+        }
+        if !is_in_time {
+            return Err(Error::unavailable(format!("lease {lease} expired, and is being paused")));
+        }
+        Ok(Renewed { lease, ttl_ms: leases::terms(&view, lease.session).await?.ttl_ms })
+    };
+    led.confirmed(read.await).await
+}
+
+pub async fn pause_expired(led: Arc<Led>) {
+    let mut pauses = JoinSet::new();
+    loop {
+        sleep(LOOK_INTERVAL).await;
+        while pauses.try_join_next().is_some() {}
+        for lease in led.holders.take_expired() {
+            if pauses.len() >= PAUSES_AT_ONCE {
+                pauses.join_next().await;
+            }
+            pauses.spawn(pause(led.clone(), lease));
+        }
+    }
+}
+
+async fn pause(led: Arc<Led>, lease: LeaseId) {
+    let attempt = || async {
+        // The renewals may have gone to a successor.
+        led.shard.confirm().await?;
+        saves::flush(led.clone(), lease, AfterFlush::Pause).await
+    };
+    if let Ok(saved) = retry(FOREVER, attempt).await {
+        tracing::info!(%lease, position = %saved.position, "paused a mount that nobody renewed");
+    }
+}
