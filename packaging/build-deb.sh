@@ -24,6 +24,7 @@ install -Dm644 -t "$root/lib/systemd/system" packaging/*.service
 install -Dm644 -t "$root/lib/udev/rules.d" packaging/*.rules
 install -Dm644 -t "$root/etc/forklog" packaging/config.toml
 install -Dm644 -t "$root/usr/share/doc/forklog" docs/*.md
+install -Dm644 -t "$root/usr/share/forklog" packaging/apparmor-profile
 install -Dm644 LICENSE "$root/usr/share/doc/forklog/copyright"
 completions() { "$binary" completions "$1" | install -Dm644 /dev/stdin "$root/usr/share/$2"; }
 completions bash bash-completion/completions/forklog
@@ -43,7 +44,7 @@ Architecture: $architecture
 Maintainer: forklog developers
 Installed-Size: $(du -sk "$root" | cut -f1)
 Depends: $libraries, passwd, procps
-Recommends: ca-certificates, fuse3, git
+Recommends: ca-certificates, fuse3, git, slirp4netns
 Section: admin
 Priority: optional
 Description: workspace filesystem that forks and merges

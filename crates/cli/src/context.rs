@@ -33,7 +33,7 @@ impl Context {
     }
 }
 
-fn seconds(text: &str) -> Result<Duration, &'static str> {
+pub fn seconds(text: &str) -> Result<Duration, &'static str> {
     match text.parse::<f64>() {
         Ok(seconds) if seconds > 0.0 => {
             Ok(Duration::from_secs_f64(seconds.min(FOREVER.as_secs_f64())))

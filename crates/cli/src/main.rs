@@ -37,6 +37,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    forklog_sandbox::serve_if_init();
     let words: Vec<OsString> = std::env::args_os().collect();
     // What follows `--` is another program's.
     let own_words = words.split(|word| word == "--").next().unwrap_or_default();

@@ -60,12 +60,16 @@ pub fn print_error(error: &Error, as_json: bool) -> ExitCode {
     if as_json {
         let _ = writeln!(io::stdout(), "{}", json!({ "error": error }));
     } else {
-        note(format_args!("error: {error}"));
-        for line in error.hint.iter().flat_map(|hint| hint.lines()) {
-            note(format_args!("hint: {line}"));
-        }
+        note_error(error);
     }
     exit_code(error.kind).into()
+}
+
+pub fn note_error(error: &Error) {
+    note(format_args!("error: {error}"));
+    for line in error.hint.iter().flat_map(|hint| hint.lines()) {
+        note(format_args!("hint: {line}"));
+    }
 }
 
 /// Prints a part of the plain result, ahead of the rest.

@@ -199,8 +199,12 @@ fn run_saves_and_exits_as_its_command_did() {
 fn a_hang_up_does_not_stop_what_runs_under_nohup() {
     let cluster = Cluster::start();
     // Longer than a command is given to stop.
-    let work = "kill -HUP $PPID; sleep 6; echo finished";
-    let script = format!("nohup forklog run {} -- sh -c '{work}'", cluster.session(""));
+    let work = "touch ~/started; sleep 6; echo finished";
+    let script = format!(
+        "nohup forklog run {} -- sh -c '{work}' &
+        until [ -e started ]; do kill -0 $!; sleep 0.05; done; kill -HUP $!; wait $!",
+        cluster.session("")
+    );
     assert_eq!(cluster.sh(&script), "finished");
 }
 
@@ -208,13 +212,13 @@ fn a_hang_up_does_not_stop_what_runs_under_nohup() {
 fn run_pauses_when_it_is_preempted() {
     let cluster = Cluster::start();
     let session = cluster.session("");
-    for (trap, code) in [("trap - TERM", 128 + 15), ("trap \"\" TERM", 128 + 9)] {
-        let work = format!("{trap}; echo {code} > file; touch ~/{code}; exec sleep 600");
+    for (round, trap) in ["trap - TERM", "trap \"\" TERM"].into_iter().enumerate() {
+        let work = format!("{trap}; echo {round} > file; touch ~/{round}; exec sleep 600");
         let script = format!("exec forklog run {session} -- sh -c '{work}'");
         let mut run = cluster.command(&script).spawn().unwrap();
-        eventually("it has written", || cluster.home().join(code.to_string()).metadata().ok());
+        eventually("it has written", || cluster.home().join(round.to_string()).metadata().ok());
         cluster.sh(&format!("kill -TERM {}", run.id()));
-        assert_eq!(run.wait().unwrap().code(), Some(code));
-        assert_eq!(cluster.edit(&session, "cat file"), code.to_string());
+        assert_eq!(run.wait().unwrap().code(), Some(125));
+        assert_eq!(cluster.edit(&session, "cat file"), round.to_string());
     }
 }

@@ -99,6 +99,9 @@ impl LocalCluster {
                 command.args(layout.allows_unheard_syncfs.then_some("--allow-unheard-syncfs"));
                 command.arg("--cache-dir").arg(self.disk_of(node));
                 command.arg("--mount-dir").arg(self.mounts_of(node));
+                for path in self.private_paths() {
+                    command.arg("--hide").arg(path);
+                }
                 command.args(layout.host_gbit.map(|cap| format!("--gbit-max={cap}")));
                 command.args(&layout.host_args);
             }

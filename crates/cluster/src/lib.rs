@@ -91,6 +91,15 @@ impl LocalCluster {
         self.dir().join(SECRETS)
     }
 
+    /// Where its tokens, keys and sessions' data are. The directory itself may hold more than that.
+    pub fn private_paths(&self) -> [PathBuf; 4] {
+        [self.dir().to_owned(), self.dir().join(NODES), self.secrets_dir(), self.dir.token_file()]
+    }
+
+    pub fn mount_dirs(&self) -> Vec<PathBuf> {
+        self.layout.hosts().into_iter().map(|host| self.mounts_of(host)).collect()
+    }
+
     /// A client with an admin token and connections of its own.
     pub fn client(&self) -> Result<Client> {
         Ok(self.dir.connect(None)?.with_timeout(self.timeout))

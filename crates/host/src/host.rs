@@ -23,6 +23,7 @@ use crate::hand_over::{self, HandOvers, Legacy, Standstill};
 use crate::heartbeat;
 use crate::hints::{Hints, Peers};
 use crate::lease::{Lease, answer_after};
+use crate::sandboxes::Sandboxes;
 use crate::table::Table;
 
 /// A fork can ask for a flush between a resume's commit and its `Mount`. Waiting this long lets
@@ -51,6 +52,7 @@ pub struct Parts {
     pub servers: Servers,
     pub chunks: Chunks,
     pub mounter: Arc<dyn Mounter>,
+    pub sandboxes: Vec<Arc<dyn Sandboxes>>,
     pub peers: Option<Arc<dyn Peers>>,
 }
 
@@ -62,6 +64,7 @@ pub(crate) struct Shared {
     pub run: HostRun,
     pub resources: Arc<Resources>,
     pub mounter: Arc<dyn Mounter>,
+    pub sandboxes: Vec<Arc<dyn Sandboxes>>,
     pub hints: Hints,
     pub table: Table,
     pub draining: watch::Sender<bool>,
@@ -94,13 +97,14 @@ impl Host {
 
     fn with(config: Config, parts: Parts, legacy: Legacy) -> Self {
         let Legacy { run, hand_overs, draining, held, ended } = legacy;
-        let Parts { env, servers, chunks, mounter, peers } = parts;
+        let Parts { env, servers, chunks, mounter, sandboxes, peers } = parts;
         let (name, address) = (config.name.clone(), config.address.clone());
         let shared = Arc::new(Shared {
             run: HostRun { name, run, address },
             resources: Resources::new(env, chunks, servers, config.limits),
             config,
             mounter,
+            sandboxes,
             hints: Hints::new(peers),
             table: Table::default(),
             draining: watch::Sender::new(draining),

@@ -1,4 +1,8 @@
-//! The life of one lease on its host: mounted, then paused or lost, then unmounted.
+//! The life of one lease on its host.
+//!
+//! However a lease ends, it is first marked as ending, then its processes are killed and waited
+//! for, and only then is it saved. The mark comes first so that no command takes what follows for a
+//! failure of its own. The wait comes before the save so that no process outlives what is saved.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,9 +11,9 @@ use forklog_core::retry::FOREVER;
 use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
 use forklog_protocol::node::{AfterFlush, Grant, MountReport, Release};
 use forklog_workspace::{Mounted, Workspace};
-use tokio::sync::SetOnce;
-use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
+use futures::future::join_all;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
 use crate::hand_over::Frozen;
 use crate::host::Shared;
@@ -17,31 +21,61 @@ use crate::table::Ending;
 
 /// After this, a lease that could not be given back is left to lapse.
 const GIVE_BACK_PATIENCE: Duration = Duration::from_secs(5);
+/// A killed process can wait in the kernel for any length of time, and the save must not.
+const KILL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Lease {
     pub id: LeaseId,
     grant: Grant,
-    open: SetOnce<Open>,
-    pause_wanted: CancellationToken,
-    revoked: SetOnce<Error>,
-    ending: SetOnce<Ending>,
+    life: watch::Sender<Life>,
 }
 
+/// A lease only ever moves down this list. Calls move it to `Pausing` or `Lost`, and its own task
+/// does the rest.
+enum Life {
+    Mounting,
+    Open(Open),
+    /// It is ending, and its last writes are to be saved.
+    Pausing(Open),
+    /// It is ending, and nothing more can be saved.
+    Lost(Error),
+    Ended(Ending),
+}
+
+#[derive(Clone)]
 struct Open {
     workspace: Workspace,
     mount: Arc<dyn Mounted>,
 }
 
+impl Open {
+    fn thaw(&self) {
+        self.mount.thaw();
+        self.workspace.thaw();
+    }
+}
+
+impl Life {
+    fn open(&self) -> Option<&Open> {
+        match self {
+            Self::Open(open) | Self::Pausing(open) => Some(open),
+            Self::Mounting | Self::Lost(_) | Self::Ended(_) => None,
+        }
+    }
+
+    fn ending(&self) -> Option<Ending> {
+        if let Self::Ended(ending) = self { Some(ending.clone()) } else { None }
+    }
+
+    fn loss(&self) -> Option<Error> {
+        if let Self::Lost(cause) = self { Some(cause.clone()) } else { None }
+    }
+}
+
 impl Lease {
     pub fn start(host: &Arc<Shared>, grant: Grant, inherited: Option<Frozen>) -> Arc<Self> {
-        let lease = Arc::new(Self {
-            id: grant.lease,
-            grant,
-            open: SetOnce::new(),
-            pause_wanted: CancellationToken::new(),
-            revoked: SetOnce::new(),
-            ending: SetOnce::new(),
-        });
+        let life = watch::Sender::new(Life::Mounting);
+        let lease = Arc::new(Self { id: grant.lease, grant, life });
         host.tenures.spawn(lease.clone().tenure(host.clone(), inherited));
         lease
     }
@@ -60,7 +94,11 @@ impl Lease {
             (Ok(open), AfterFlush::CarryOn) => open.workspace.save().await.ok(),
             (Ok(open), AfterFlush::Fork) => open.workspace.save_for_fork().await.ok(),
             (Ok(_), AfterFlush::Pause) => {
-                self.pause_wanted.cancel();
+                self.life.send_modify(|life| {
+                    if let Life::Open(open) = life {
+                        *life = Life::Pausing(open.clone());
+                    }
+                });
                 None
             }
         };
@@ -68,15 +106,19 @@ impl Lease {
         // under a pause that is still saving.
         match saved {
             Some(position) => Ok(position),
-            None => answer_after(self.id, self.ending.wait().await.clone(), then),
+            None => answer_after(self.id, self.until(Life::ending).await, then),
         }
     }
 
     pub fn revoke(&self, cause: Error) {
-        if let Some(open) = self.open.get() {
-            open.workspace.fail(cause.clone());
-        }
-        let _ = self.revoked.set(cause);
+        self.life.send_modify(|life| {
+            if let Some(open) = life.open() {
+                open.workspace.fail(cause.clone());
+            }
+            if !matches!(life, Life::Lost(_) | Life::Ended(_)) {
+                *life = Life::Lost(cause);
+            }
+        });
     }
 
     /// Does most of the saving for a hand-over while programs carry on. Returns how long it took.
@@ -91,7 +133,13 @@ impl Lease {
 
     /// What a successor needs to carry on with it, unless it has ended.
     pub async fn freeze(&self) -> Result<Option<(Grant, Frozen)>> {
-        let Ok(Open { workspace, mount }) = self.opened().await else { return Ok(None) };
+        // A lease that is marked as ending cannot carry on, so a pause is waited for.
+        let settled = self.until(|life| match life {
+            Life::Open(open) => Some(Some(open.clone())),
+            life => life.ending().map(|_| None),
+        });
+        let Some(open) = settled.await else { return Ok(None) };
+        let Open { workspace, mount } = &open;
         let freeze = async {
             mount.quiesce().await?;
             let last_save = workspace.freeze().await?;
@@ -109,7 +157,7 @@ impl Lease {
         match frozen {
             // Left frozen, it would outlast the `exec` with nobody to serve it.
             None | Some(Err(Error { kind: ErrorKind::Fenced, .. })) => {
-                self.thaw();
+                open.thaw();
                 Ok(None)
             }
             Some(frozen) => Ok(Some((grant, frozen?))),
@@ -117,14 +165,13 @@ impl Lease {
     }
 
     pub fn thaw(&self) {
-        if let Some(open) = self.open.get() {
-            open.mount.thaw();
-            open.workspace.thaw();
+        if let Some(open) = self.open() {
+            open.thaw();
         }
     }
 
     pub fn report(&self) -> Option<MountReport> {
-        let Open { workspace, mount } = self.open.get()?;
+        let Open { workspace, mount } = self.open()?;
         Some(MountReport {
             lease: self.id,
             path: mount.path(),
@@ -134,11 +181,22 @@ impl Lease {
         })
     }
 
-    async fn opened(&self) -> Result<&Open, Ending> {
-        tokio::select! {
-            biased;
-            ending = self.ending.wait() => Err(ending.clone()),
-            open = self.open.wait() => Ok(open),
+    fn open(&self) -> Option<Open> {
+        self.life.borrow().open().cloned()
+    }
+
+    async fn opened(&self) -> Result<Open, Ending> {
+        self.until(|life| life.open().cloned().map(Ok).or_else(|| life.ending().map(Err))).await
+    }
+
+    /// Waits for a stage of which `look` makes something.
+    async fn until<T>(&self, look: impl Fn(&Life) -> Option<T>) -> T {
+        let mut life = self.life.subscribe();
+        loop {
+            if let Some(found) = look(&life.borrow_and_update()) {
+                return found;
+            }
+            life.changed().await.expect("the lease holds the sender");
         }
     }
 
@@ -147,24 +205,28 @@ impl Lease {
             Ok(open) => open,
             Err(cause) => {
                 tracing::warn!(lease = %self.id, %cause, "could not mount; giving the lease back");
+                self.stop_commands(&host).await;
                 let _ = self.release(&host, GIVE_BACK_PATIENCE).await;
                 return self.end(&host, Err(cause));
             }
         };
-        let (workspace, mount) = (open.workspace.clone(), open.mount.clone());
-        if self.revoked.get().is_none() {
-            let _ = self.open.set(open);
+        self.life.send_modify(|life| match life {
+            Life::Lost(cause) => open.workspace.fail(cause.clone()),
+            _ => *life = Life::Open(open.clone()),
+        });
+        tokio::select! {
+            biased;
+            cause = open.workspace.failed() => self.revoke(cause),
+            () = self.until(|life| matches!(life, Life::Pausing(_)).then_some(())) => {}
         }
-        let ending = self.hold(&host, &workspace).await;
-        match &ending {
-            Ok(_) => workspace.fail(paused(self.id)),
-            Err(cause) => {
-                tracing::warn!(lease = %self.id, %cause, "ended with its last writes unsaved");
-                workspace.fail(cause.clone());
-            }
+        self.stop_commands(&host).await;
+        let ending = self.save_and_release(&host, &open.workspace).await;
+        if let Err(cause) = &ending {
+            tracing::warn!(lease = %self.id, %cause, "ended with its last writes unsaved");
         }
+        open.workspace.fail(ending.clone().err().unwrap_or_else(|| paused(self.id)));
         self.end(&host, ending);
-        mount.unmount().await;
+        open.mount.unmount().await;
     }
 
     async fn mount(&self, host: &Shared, inherited: Option<Frozen>) -> Result<Open> {
@@ -172,6 +234,7 @@ impl Lease {
         let (owner, is_inherited) = (host.owner_of(files), inherited.is_some());
         let (workspace, mount) = if let Some(Frozen { workspace, mount }) = inherited {
             let adopt = async {
+                host.sandboxes.iter().try_for_each(|sandboxes| sandboxes.admit(self.id))?;
                 let workspace = Workspace::inherit(&host.resources, grant, owner, workspace)?;
                 // Its programs are served before it is attached.
                 workspace.expect_mount();
@@ -185,6 +248,7 @@ impl Lease {
             }
             adopted?
         } else {
+            host.sandboxes.iter().try_for_each(|sandboxes| sandboxes.admit(self.id))?;
             host.hints.mounting(files);
             let workspace = Workspace::open(&host.resources, grant, owner);
             (workspace.clone(), host.mounter.mount(self.id, workspace).await?)
@@ -198,19 +262,26 @@ impl Lease {
         Ok(Open { workspace, mount })
     }
 
-    async fn hold(&self, host: &Shared, workspace: &Workspace) -> Ending {
-        tokio::select! {
-            biased;
-            cause = self.revoked.wait() => return Err(cause.clone()),
-            cause = workspace.failed() => return Err(cause),
-            () = self.pause_wanted.cancelled() => {}
+    async fn stop_commands(&self, host: &Shared) {
+        for sandboxes in &host.sandboxes {
+            sandboxes.mark_ending(self.id);
+        }
+        let kills = join_all(host.sandboxes.iter().map(|sandboxes| sandboxes.kill(self.id)));
+        if timeout(KILL_TIMEOUT, kills).await.is_err() {
+            tracing::warn!(lease = %self.id, "ending while some of its processes are not yet gone");
+        }
+    }
+
+    async fn save_and_release(&self, host: &Shared, workspace: &Workspace) -> Ending {
+        if let Some(cause) = self.life.borrow().loss() {
+            return Err(cause);
         }
         let position = workspace.close().await?;
         // Every write is saved, so the pause has succeeded however the lease now ends.
         tokio::select! {
             biased;
             _ = self.release(host, FOREVER) => {}
-            _ = self.revoked.wait() => {}
+            _ = self.until(Life::loss) => {}
         }
         Ok(position)
     }
@@ -221,7 +292,7 @@ impl Lease {
 
     fn end(&self, host: &Shared, ending: Ending) {
         host.table.end(self.id, ending.clone().map_err(as_fenced));
-        let _ = self.ending.set(ending);
+        self.life.send_replace(Life::Ended(ending));
     }
 }
 

@@ -7,9 +7,11 @@ mod heartbeat;
 mod hints;
 mod host;
 mod lease;
+mod sandboxes;
 mod table;
 
 pub use forklog_workspace::Limits;
 pub use hand_over::{LEGACY_FORMAT, Legacy, Standstill};
 pub use hints::Peers;
 pub use host::{Config, Host, Parts};
+pub use sandboxes::Sandboxes;

@@ -192,6 +192,7 @@ impl Fleet {
             servers: self.connect(process),
             chunks: Chunks::new(Arc::new(cache.clone()), cache_bytes),
             mounter: Arc::new(NoKernel { mounts: self.mounts.clone(), process: process.clone() }),
+            sandboxes: Vec::new(),
             peers: Some(Arc::new(cache.clone())),
         };
         let (name, machine, limits) = (name.to_owned(), name.to_owned(), Limits::default());

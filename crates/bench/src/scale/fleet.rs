@@ -80,6 +80,7 @@ impl Machine {
             servers: Servers::new(net, self.servers.clone()),
             chunks: Chunks::new(Arc::new(cache.clone()), CHUNK_CACHE_BYTES),
             mounter: self.table.clone(),
+            sandboxes: Vec::new(),
             peers: Some(Arc::new(cache.clone())),
         };
         (Host::start(config, parts), cache)

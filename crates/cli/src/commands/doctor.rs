@@ -1,4 +1,4 @@
-//! `doctor`: says why this machine cannot mount, or reach its store or its cluster.
+//! `doctor`: says why this machine cannot mount, make a sandbox, or reach its store or its cluster.
 
 use forklog_client::machine_name;
 use forklog_cluster::LocalCluster;
@@ -43,6 +43,7 @@ impl DoctorArgs {
         );
         let checks = [
             ("mounting", Some(check_mounting())),
+            ("sandbox", Some(check_sandbox().await)),
             ("open files", Some(check_open_files())),
             ("store", store),
             ("servers", servers),
@@ -83,6 +84,15 @@ fn check_mounting() -> Result<String> {
         false => ", but syncfs would not save them, so a host needs --allow-unheard-syncfs",
     };
     Ok(format!("this user can make FUSE mounts{caveat}"))
+}
+
+async fn check_sandbox() -> Result<String> {
+    Ok(match forklog_sandbox::try_out().await? {
+        None => "this user can make sandboxes, with a way out to the network".to_owned(),
+        Some(cause) => format!(
+            "this user can make sandboxes, but {cause}, so commands need --share-net for a network"
+        ),
+    })
 }
 
 fn check_open_files() -> Result<String> {

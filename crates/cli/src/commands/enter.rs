@@ -1,17 +1,20 @@
 //! `enter`: a command in a mount that is already there.
 
 use std::ffi::OsString;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use forklog_client::{Found, find_mount};
 use forklog_core::{Error, LeaseId, Result};
-use forklog_mount::{Located, MOUNT_POINT};
-use serde_json::json;
+use forklog_sandbox::LeaseMount;
 
 use crate::context::Context;
-use crate::launch::{Launcher, Purpose, ViewFlags};
+use crate::launch::{LaunchFlags, Launcher, Purpose, Reporter, refuse_in_sandbox};
 use crate::report::Report;
 use crate::signals::Signals;
+
+/// Where the package's host keeps its mounts.
+const PACKAGE_MOUNT_DIR: &str = "/run/forklog";
 
 #[derive(clap::Args)]
 pub struct EnterArgs {
@@ -21,7 +24,7 @@ pub struct EnterArgs {
     #[arg(long, conflicts_with = "command")]
     spec: bool,
     #[command(flatten)]
-    view: ViewFlags,
+    flags: LaunchFlags,
     /// The command and its arguments
     #[arg(last = true, required_unless_present = "spec", value_name = "CMD")]
     command: Vec<OsString>,
@@ -29,38 +32,54 @@ pub struct EnterArgs {
 
 impl EnterArgs {
     pub async fn run(self, cx: &Context) -> Result<Report> {
-        let (lease, mount) = locate(&self.mount, cx).await?;
-        let launcher = Launcher::new(lease, mount, self.view, cx).await?;
+        let launcher =
+            async { Launcher::new(locate(&self.mount, cx).await?, &self.flags, cx).await };
         if self.spec {
-            let spec = launcher.spec()?;
+            let spec = launcher.await?.spec()?;
             return Ok(Report::new(&spec, format!("{spec:#}")));
         }
-        let exit = launcher.run(&self.command, Purpose::Enter, cx, &mut Signals::catch()?).await?;
-        Ok(Report::new(&json!({ "exit": exit }), "").with_exit(exit))
+        let mut reporter = Reporter::new(self.flags.outcome_fd, cx.json)?;
+        let run = async {
+            let launcher = launcher.await?;
+            launcher.run(&self.command, Purpose::Enter, &mut Signals::catch()?, &mut reporter).await
+        };
+        let outcome = run.await;
+        Ok(reporter.finish(outcome))
     }
 }
 
 /// It asks only the kernel and the mount, and so needs no token and no server.
-async fn locate(given: &Path, cx: &Context) -> Result<(LeaseId, Located)> {
+async fn locate(given: &Path, cx: &Context) -> Result<LeaseMount> {
+    refuse_in_sandbox("enter")?;
+    if let Some(mount) = LeaseMount::at(given) {
+        return Ok(mount);
+    }
     let Found { lease, mount_dir } = find_mount(given, cx.timeout).await?;
-    let own_path = Path::new(&lease.to_string()).join(MOUNT_POINT);
     let found = if let Some(dir) = mount_dir {
-        let path = dir.canonicalize().unwrap_or(dir).join(own_path);
-        Located::find(|mount| mount == path)
+        dir.canonicalize().ok().map(|mount_dir| LeaseMount { lease, mount_dir })
     } else if given.as_os_str() == lease.to_string().as_str() {
-        // Every cluster counts its leases from 1, so another on this machine may have the same id.
-        let own = cx.local_cluster().ok().filter(|_| cx.endpoint.urls().is_none());
-        let is_foreign = |dir: &Path| own.as_ref().is_some_and(|own| own.is_foreign_mount_dir(dir));
-        Located::find(|mount| {
-            mount.ends_with(&own_path) && !mount.ancestors().nth(2).is_some_and(is_foreign)
-        })
+        locate_by_id(lease, cx)?
     } else {
-        let bound = given.canonicalize().unwrap_or_default();
-        Located::find(|mount| bound.starts_with(mount))
+        // It is a path in a bind of the mount.
+        let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
+        LeaseMount::search(lease, |mount| device(&mount.path()) == device(given))?
     };
-    let absent = || {
+    found.ok_or_else(|| {
         Error::not_found(format!("lease {lease} has no mount on this machine"))
             .with_hint(format!("`forklog show {}` says who holds the session", lease.session))
-    };
-    Ok((lease, found?.ok_or_else(absent)?))
+    })
+}
+
+/// Every cluster counts its leases from 1, so another on this machine may have the same id.
+fn locate_by_id(lease: LeaseId, cx: &Context) -> Result<Option<LeaseMount>> {
+    let own = cx.local_cluster().ok().filter(|_| cx.endpoint.urls().is_none());
+    let likely =
+        own.as_ref().map_or_else(|| vec![PACKAGE_MOUNT_DIR.into()], |own| own.mount_dirs());
+    let likely = likely.into_iter().filter_map(|dir| dir.canonicalize().ok());
+    match likely.map(|mount_dir| LeaseMount { lease, mount_dir }).find(LeaseMount::is_registered) {
+        Some(mount) => Ok(Some(mount)),
+        None => LeaseMount::search(lease, |mount| {
+            !own.as_ref().is_some_and(|own| own.is_foreign_mount_dir(&mount.mount_dir))
+        }),
+    }
 }

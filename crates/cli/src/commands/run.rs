@@ -5,13 +5,12 @@ use std::path::Path;
 
 use forklog_client::fresh_key;
 use forklog_core::{Error, ErrorKind, Result};
-use forklog_mount::Located;
 use forklog_protocol::api::Resumed;
-use serde_json::json;
+use forklog_sandbox::LeaseMount;
 
 use super::sessions::ResumeArgs;
 use crate::context::Context;
-use crate::launch::{Launcher, Purpose, ViewFlags};
+use crate::launch::{LaunchFlags, Launcher, Outcome, Purpose, Reporter, refuse_in_sandbox};
 use crate::report::Report;
 use crate::signals::Signals;
 
@@ -20,7 +19,7 @@ pub struct RunArgs {
     #[command(flatten)]
     resume: ResumeArgs,
     #[command(flatten)]
-    view: ViewFlags,
+    flags: LaunchFlags,
     /// The command and its arguments
     #[arg(last = true, required = true, value_name = "CMD")]
     command: Vec<OsString>,
@@ -28,28 +27,45 @@ pub struct RunArgs {
 
 impl RunArgs {
     pub async fn run(self, cx: &Context) -> Result<Report> {
+        let mut reporter = Reporter::new(self.flags.outcome_fd, cx.json)?;
+        let outcome = self.resume_and_run(cx, &mut reporter).await;
+        Ok(reporter.finish(outcome))
+    }
+
+    async fn resume_and_run(&self, cx: &Context, reporter: &mut Reporter) -> Result<Outcome> {
+        refuse_in_sandbox("run")?;
         let client = cx.client()?;
         // From here on a signal must not end this process, which would leave the session held.
         let mut signals = Signals::catch()?;
         let mount = self.resume.resume(&client, fresh_key(), || signals.caught().is_some()).await?;
-        let exit = self.run_in(&mount, cx, &mut signals).await;
+        let run = async {
+            let launcher = Launcher::new(locate(&mount)?, &self.flags, cx).await?;
+            launcher.run(&self.command, Purpose::Run, &mut signals, reporter).await
+        };
+        let outcome = run.await;
         // Losing the command's writes is worse news than any exit status of its own.
         let saved = match client.pause(mount.lease).await {
             // The command may have outlived the token, and the token's file may have a new one.
             Err(error) if error.kind == ErrorKind::Denied => cx.client()?.pause(mount.lease).await,
             outcome => outcome,
-        }?;
-        let exit = exit?;
-        let json = json!({ "session": saved.session, "position": saved.position, "exit": exit });
-        Ok(Report::new(&json, "").with_exit(exit))
+        };
+        let saved = match (saved, &outcome) {
+            (Err(unsaved), Err(ended))
+                if unsaved.is_retryable() && ended.kind == ErrorKind::Fenced =>
+            {
+                return outcome;
+            }
+            (saved, _) => saved?,
+        };
+        reporter.add("session", saved.session);
+        reporter.add("position", saved.position);
+        outcome
     }
+}
 
-    async fn run_in(&self, mount: &Resumed, cx: &Context, signals: &mut Signals) -> Result<u8> {
-        let located = Located::find(|path| path == Path::new(&mount.path))?.ok_or_else(|| {
-            Error::invalid(format!("cannot enter {}: it is not mounted here", mount.path))
-                .with_hint(format!("run this on the machine of {}", mount.host))
-        })?;
-        let launcher = Launcher::new(mount.lease, located, self.view, cx).await?;
-        launcher.run(&self.command, Purpose::Run, cx, signals).await
-    }
+fn locate(mount: &Resumed) -> Result<LeaseMount> {
+    LeaseMount::at(Path::new(&mount.path)).ok_or_else(|| {
+        Error::invalid(format!("cannot enter {}: it is not mounted here", mount.path))
+            .with_hint(format!("run this on the machine of {}", mount.host))
+    })
 }

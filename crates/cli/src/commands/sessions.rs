@@ -2,13 +2,16 @@
 
 use std::path::PathBuf;
 
-use forklog_client::{Client, find_mount};
+use forklog_client::{Client, WORKSPACE_VARIABLE, find_mount};
 use forklog_core::{Error, LeaseId, Position, Result, SessionId};
-use forklog_protocol::api::{At, Commit, Create, Fork, Fsync, Owner, Resume, Resumed, Spawn, Trim};
+use forklog_protocol::api::{
+    At, Commit, Create, Fork, Fsync, Owner, Resume, Resumed, Saved, Spawn, Trim,
+};
 
 use super::delete::DeleteArgs;
 use super::flags::{Key, Labels, Ttl, fsync, owner};
 use crate::context::Context;
+use crate::launch::refuse_in_sandbox;
 use crate::report::Report;
 
 #[derive(clap::Subcommand)]
@@ -126,6 +129,13 @@ pub struct ForkArgs {
 
 impl Command {
     pub async fn run(self, cx: &Context) -> Result<Report> {
+        match &self {
+            Self::Sync(mount) if forklog_sandbox::is_inside() => {
+                return mount.save_inside(cx).await;
+            }
+            Self::Pause(_) => refuse_in_sandbox("pause")?,
+            _ => {}
+        }
         let client = cx.client()?;
         Ok(match self {
             Self::Create { base, labels, key } => {
@@ -169,6 +179,20 @@ impl Command {
 }
 
 impl MountArg {
+    /// A sandbox has no token, so it asks the one mount that it can see.
+    async fn save_inside(&self, cx: &Context) -> Result<Report> {
+        let lease = find_mount(&self.mount, cx.timeout).await?.lease;
+        let root =
+            std::env::var_os(WORKSPACE_VARIABLE).map_or_else(|| self.mount.clone(), Into::into);
+        if find_mount(&root, cx.timeout).await?.lease != lease {
+            return Err(Error::denied(format!("{lease} is not this sandbox's lease")));
+        }
+        // As with `fsync`, the wait lasts until the writes are saved or the lease ends.
+        let position = forklog_sandbox::save(lease, &root)?;
+        let saved = Saved { session: lease.session, position };
+        Ok(Report::new(&saved, format!("{}@{}", saved.session, saved.position)))
+    }
+
     async fn lease(&self, cx: &Context) -> Result<LeaseId> {
         let found = find_mount(&self.mount, cx.timeout).await?;
         // Every cluster counts its leases from 1, so this one may have another of the same id.

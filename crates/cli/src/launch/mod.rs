@@ -1,204 +1,246 @@
-//! Starts a command in a workspace, for `enter` and `run`, and waits for it.
+//! Starts a command in a workspace, for `enter` and `run`, and decides what its outcome was.
 
+mod flags;
+mod outcome;
 mod secrets;
 
 use std::ffi::OsString;
-use std::io::{self, Read, Write};
-use std::os::unix::process::ExitStatusExt;
+use std::io;
 use std::path::{Path, PathBuf};
-use std::process::{ExitStatus, Stdio};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use forklog_client::{LEASE_VARIABLE, WORKSPACE_VARIABLE};
-use forklog_core::{Error, LeaseId, Result};
-use forklog_mount::Located;
+use forklog_core::retry::FOREVER;
+use forklog_core::{Error, ErrorKind, Result};
+use forklog_sandbox::{Invocation, LeaseMount, Running, Sandbox, exit_of_signal};
 use futures::future::OptionFuture;
-use rustix::process::{Pid, Signal, getpgrp, kill_process, set_parent_process_death_signal};
+use rustix::process::{Signal, getpgrp};
 use rustix::termios::tcgetpgrp;
 use serde_json::{Value, json};
-use tokio::process::{Child, Command};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
+pub use self::flags::LaunchFlags;
+pub use self::outcome::{Outcome, Reporter};
+pub use self::secrets::named_secrets;
 use crate::context::Context;
-use crate::report::note;
 use crate::signals::Signals;
 
 /// How long the command may take to stop. Schedulers commonly kill 10 s or more after SIGTERM,
 /// and the pause has to fit in as well.
 const GRACE: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Copy, clap::Args)]
-pub struct ViewFlags {
-    /// Run at the lease's own path, with no mount namespace. Other leases stay in sight, and
-    /// absolute paths that programs record will not hold in a fork or after a resume
-    #[arg(long)]
-    in_place: bool,
-    /// Leave git's settings alone, so that it looks at every file
-    #[arg(long)]
-    no_git_hook: bool,
-}
+/// Past a time limit, how long to wait for the killed processes, and then for the mount's answer.
+const OVERTIME_MAX: Duration = Duration::from_secs(2);
+/// Each would lead a program round the sandbox's own directories, to one that siblings share.
+const SHARED_DIRECTORY_VARIABLES: [&str; 4] =
+    ["TMPDIR", "TMUX_TMPDIR", "XDG_RUNTIME_DIR", "XDG_CACHE_HOME"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
-    /// This process stands for the command, which dies with it and stops in its own time.
+    /// This process stands for the command, and passes signals on.
     Enter,
-    /// A pause follows, so a command that is slow to stop is killed.
+    /// A pause follows, and SIGTERM or SIGHUP brings it forward.
     Run,
 }
 
-pub struct Launcher {
-    lease: LeaseId,
-    mount: Located,
-    /// `None` if the command runs in place.
-    fixed_path: Option<PathBuf>,
+pub struct Launcher<'a> {
+    mount: LeaseMount,
+    flags: &'a LaunchFlags,
+    /// Where the command sees the workspace.
+    root: PathBuf,
+    /// When the time limit passes.
+    deadline: Instant,
+    cx: &'a Context,
 }
 
-impl Launcher {
-    pub async fn new(
-        lease: LeaseId,
-        mount: Located,
-        ViewFlags { in_place, .. }: ViewFlags,
-        cx: &Context,
-    ) -> Result<Self> {
-        if in_place && !mount.is_visible() {
-            return Err(Error::invalid("another lease's own path is hidden inside a workspace")
-                .with_hint("leave out --in-place, or give it to the outer command too"));
+impl<'a> Launcher<'a> {
+    pub async fn new(mount: LeaseMount, flags: &'a LaunchFlags, cx: &'a Context) -> Result<Self> {
+        let deadline = Instant::now() + flags.time_limit.unwrap_or(FOREVER);
+        let mut launcher = Self { root: mount.path(), mount, flags, deadline, cx };
+        launcher.ask(LeaseMount::check_live).await?;
+        if !flags.in_place {
+            launcher.root = launcher.ask(LeaseMount::fixed_path).await?.to_string().into();
         }
-        if in_place {
-            return Ok(Self { lease, mount, fixed_path: None });
-        }
-        let ask = tokio::task::spawn_blocking(move || (mount.fixed_path(), mount));
-        let Ok(Ok((fixed_path, mount))) = tokio::time::timeout(cx.timeout, ask).await else {
-            return Err(Error::unavailable(format!("the mount of {lease} does not answer")));
-        };
-        Ok(Self { lease, mount, fixed_path: Some(fixed_path?.to_string().into()) })
+        Ok(launcher)
     }
 
     /// `cwd`, `env` and `mounts`, as in an OCI runtime's `config.json`.
     pub fn spec(&self) -> Result<Value> {
-        let text = |path: &'_ Path| {
+        let text = |path: &Path| {
             let text = path.to_str().map(str::to_owned);
             text.ok_or_else(|| Error::invalid(format!("{path:?} is not UTF-8")))
         };
-        let (source, cwd) = (text(&self.mount.path)?, text(self.cwd())?);
-        let pair = |(name, value): (String, OsString)| format!("{name}={}", value.display());
+        let (source, root) = (text(&self.mount.path())?, text(&self.root)?);
+        let pair =
+            |(name, value): (OsString, OsString)| format!("{}={}", name.display(), value.display());
         let env: Vec<_> = self.variables().into_iter().map(pair).collect();
         let options = ["bind", "private", "nosuid", "nodev"];
         let mount =
-            json!({ "destination": cwd, "type": "bind", "source": source, "options": options });
-        Ok(json!({ "cwd": cwd, "env": env, "mounts": [mount] }))
+            json!({ "destination": root, "type": "bind", "source": source, "options": options });
+        Ok(json!({ "cwd": text(&self.cwd())?, "env": env, "mounts": [mount] }))
     }
 
-    /// Returns the command's exit status, as a shell would give it.
     pub async fn run(
-        self,
+        &self,
         words: &[OsString],
         purpose: Purpose,
-        cx: &Context,
         signals: &mut Signals,
-    ) -> Result<u8> {
-        if let Some(signal) = signals.caught() {
-            return Ok(exit_of_signal(signal.as_raw()));
+        reporter: &mut Reporter,
+    ) -> Result<Outcome> {
+        let outcome = self.run_unchecked(words, purpose, signals, reporter).await;
+        // The end of a lease can make a command, or its start, fail in any way at all.
+        match (self.ask(LeaseMount::check_live).await, outcome) {
+            (Err(ended), _) if ended.kind == ErrorKind::Fenced => Err(ended),
+            (Err(silent), Ok(Outcome::Exit(_))) => {
+                Err(silent.with_hint("the command has ended, but its lease may have ended first"))
+            }
+            (_, outcome) => outcome,
         }
+    }
+
+    async fn run_unchecked(
+        &self,
+        words: &[OsString],
+        purpose: Purpose,
+        signals: &mut Signals,
+        reporter: &mut Reporter,
+    ) -> Result<Outcome> {
+        let sandbox = OptionFuture::from((!self.flags.in_place).then(|| self.open_sandbox()));
+        let sandbox = sandbox.await.transpose()?;
+        if let Some(warning) = sandbox.as_ref().and_then(Sandbox::warning) {
+            reporter.warn(warning);
+        }
+        match signals.caught() {
+            Some(signal) if is_preemption(signal, purpose) => return Err(self.preempted()),
+            Some(signal) => return Ok(Outcome::Exit(exit_of_signal(signal.as_raw()))),
+            None => {}
+        }
+        reporter.note_start();
+        let (command, user) = (self.command(words), self.flags.user.clone());
+        let running = Invocation { command, cwd: self.cwd(), user }.start(sandbox.as_ref())?;
+        if let Some(outcome) = self.wait(running, purpose, signals).await? {
+            return Ok(outcome);
+        }
+        // A command may kill its own supervisor, as `kill -9 -1` does, and then dies with it.
+        match self.ask(move |_| Ok(sandbox.is_none_or(|it| it.is_alive()))).await? {
+            true => Ok(Outcome::Exit(exit_of_signal(Signal::KILL.as_raw()))),
+            false => Err(Error::unavailable("the sandbox was killed under the command")
+                .with_hint("the lease's next command makes a new one")),
+        }
+    }
+
+    async fn open_sandbox(&self) -> Result<Sandbox> {
+        let (root, sharing) = (self.root.clone(), self.flags.sharing());
+        let secrets = secrets::paths(self.cx);
+        self.ask(move |mount| Sandbox::open(mount, &root, &sharing, &secrets)).await
+    }
+
+    /// `None` if the command was killed together with its supervisor.
+    async fn wait(
+        &self,
+        mut running: Running,
+        purpose: Purpose,
+        signals: &mut Signals,
+    ) -> Result<Option<Outcome>> {
+        let (mut deadline, mut is_preempted) = (self.deadline, false);
+        let ended = loop {
+            tokio::select! {
+                status = running.wait() => break status.map(|it| it.map(Outcome::Exit)),
+                signal = signals.next() => {
+                    // A terminal sends Ctrl-C to the command too, and a second often means "hurry".
+                    if signal != Signal::INT || !is_in_foreground() {
+                        running.signal(signal).await;
+                    }
+                    if is_preemption(signal, purpose) {
+                        (deadline, is_preempted) = (deadline.min(Instant::now() + GRACE), true);
+                    }
+                }
+                () = sleep_until(deadline) => {
+                    running.kill().await;
+                    // It may have exited by itself at the last moment.
+                    let status = timeout(OVERTIME_MAX, running.wait()).await.unwrap_or(Ok(None));
+                    break status.map(|it| Some(it.map_or(Outcome::TimedOut, Outcome::Exit)));
+                }
+            }
+        };
+        if is_preempted { Err(self.preempted()) } else { ended }
+    }
+
+    fn command(&self, words: &[OsString]) -> Command {
         let mut command = Command::new(&words[0]);
-        command.args(&words[1..]).envs(self.variables());
-        if cx.json {
+        command.args(&words[1..]);
+        if self.cx.json {
             command.stdout(Stdio::from(io::stderr()));
         }
-        let secrets = secrets::withhold(&mut command, cx);
-        match self.spawn(command, secrets, purpose)? {
-            Ok(child) => wait(child, purpose, signals).await,
-            Err(cause) => {
-                note(format_args!("error: cannot run {}: {cause}", words[0].display()));
-                Ok(if cause.kind() == io::ErrorKind::NotFound { 127 } else { 126 })
+        secrets::withhold(&mut command, self.cx);
+        if self.flags.in_place {
+            secrets::pass_local_cluster(&mut command, self.cx);
+        } else {
+            for name in SHARED_DIRECTORY_VARIABLES {
+                command.env_remove(name);
             }
+        }
+        command.envs(self.variables());
+        command
+    }
+
+    fn cwd(&self) -> PathBuf {
+        self.root.join(self.flags.cwd.as_deref().unwrap_or(Path::new(""))).components().collect()
+    }
+
+    /// Where a name comes twice, the later value counts.
+    fn variables(&self) -> Vec<(OsString, OsString)> {
+        let lease = self.mount.lease;
+        let mut variables = vec![
+            ("PWD", self.cwd().into()),
+            (WORKSPACE_VARIABLE, self.root.clone().into()),
+            (LEASE_VARIABLE, lease.to_string().into()),
+            ("FORKLOG_SESSION", lease.session.to_string().into()),
+        ];
+        variables.extend(self.flags.no_git_hook.then(|| ("FORKLOG_NO_GIT_HOOK", "1".into())));
+        variables.extend(self.flags.user.iter().flat_map(|user| user.variables()));
+        let own = variables.into_iter().map(|(name, value)| (name.into(), value));
+        own.chain(self.flags.variables()).collect()
+    }
+
+    /// Runs a call that blocks for as long as the lease's host is frozen.
+    async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&LeaseMount) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (mount, now) = (self.mount.clone(), Instant::now());
+        let deadline = (now + self.cx.timeout).min(self.deadline.max(now) + OVERTIME_MAX);
+        match timeout_at(deadline, spawn_blocking(move || question(&mount))).await {
+            Ok(answer) => answer.map_err(|panic| Error::internal(panic.to_string()))?,
+            Err(_) => Err(Error::unavailable(format!(
+                "the mount of {} does not answer",
+                self.mount.lease
+            ))),
         }
     }
 
-    fn cwd(&self) -> &Path {
-        self.fixed_path.as_ref().unwrap_or(&self.mount.path)
-    }
-
-    fn variables(&self) -> Vec<(String, OsString)> {
-        let variables = [
-            ("PWD", self.cwd().into()),
-            (WORKSPACE_VARIABLE, self.cwd().into()),
-            (LEASE_VARIABLE, self.lease.to_string().into()),
-            ("FORKLOG_SESSION", self.lease.session.to_string().into()),
-        ];
-        Vec::from(variables.map(|(name, value)| (name.to_owned(), value)))
-    }
-
-    /// The outer error is forklog's own, and the inner one the program's failure to start.
-    ///
-    /// The child makes the namespace, since a process with several threads cannot make one for a
-    /// user. Only an error number comes back from there, so it explains a failure through a pipe.
-    fn spawn(
-        self,
-        mut command: Command,
-        secrets: Vec<PathBuf>,
-        purpose: Purpose,
-    ) -> Result<io::Result<Child>> {
-        let internal = |cause: io::Error| Error::internal(cause.to_string());
-        let (mut explanation, mut explain) = io::pipe().map_err(internal)?;
-        let prepare = move || {
-            let entered = match &self.fixed_path {
-                Some(at) => forklog_mount::enter(&self.mount, at, &secrets),
-                None => std::env::set_current_dir(&self.mount.path).map_err(|cause| {
-                    Error::invalid(format!("cannot enter {}: {cause}", self.mount.path.display()))
-                }),
-            };
-            if let Err(error) = entered {
-                explain.write_all(json!(error).to_string().as_bytes())?;
-                return Err(io::ErrorKind::Other.into());
-            }
-            let dies_with_parent = (purpose == Purpose::Enter).then_some(Signal::KILL);
-            Ok(set_parent_process_death_signal(dies_with_parent)?)
-        };
-        // SAFETY: it allocates, which the allocator allows after a `fork`, and takes no other lock
-        // but a shared one on the environment, which nothing in this program changes.
-        let spawned = unsafe { command.pre_exec(prepare) }.spawn();
-        drop(command);
-        let mut explained = Vec::new();
-        explanation.read_to_end(&mut explained).map_err(internal)?;
-        serde_json::from_slice(&explained).map_or(Ok(spawned), Err)
+    fn preempted(&self) -> Error {
+        let lease = self.mount.lease;
+        Error::fenced(format!("a signal ended lease {lease} under the command"))
+            .with_hint(format!("resume {} again for what it had written", lease.session))
     }
 }
 
-async fn wait(mut child: Child, purpose: Purpose, signals: &mut Signals) -> Result<u8> {
-    let mut deadline = None;
-    loop {
-        tokio::select! {
-            status = child.wait() => {
-                return status.map(exit_of).map_err(|cause| Error::internal(cause.to_string()));
-            }
-            signal = signals.next() => {
-                let pid = child.id().and_then(|pid| Pid::from_raw(pid as i32));
-                // A terminal sends Ctrl-C to the command too, and a second often means "hurry".
-                if let Some(pid) = pid.filter(|_| signal != Signal::INT || !is_in_foreground()) {
-                    let _ = kill_process(pid, signal);
-                }
-                // An interactive program may take Ctrl-C and carry on. Preemption is not a request.
-                if signal != Signal::INT && purpose == Purpose::Run {
-                    deadline.get_or_insert_with(|| Box::pin(tokio::time::sleep(GRACE)));
-                }
-            }
-            Some(()) = OptionFuture::from(deadline.as_mut()) => {
-                deadline = None;
-                let _ = child.start_kill();
-            }
-        }
+pub fn refuse_in_sandbox(command: &str) -> Result<()> {
+    if forklog_sandbox::is_inside() {
+        return Err(Error::denied(format!("`forklog {command}` cannot be used inside a sandbox"))
+            .with_hint("call it from outside, or start the outer command with --in-place"));
     }
+    Ok(())
+}
+
+/// An interactive program may take Ctrl-C and carry on. Preemption is not a request.
+fn is_preemption(signal: Signal, purpose: Purpose) -> bool {
+    purpose == Purpose::Run && signal != Signal::INT
 }
 
 fn is_in_foreground() -> bool {
     let terminal = std::fs::File::open("/dev/tty");
     terminal.is_ok_and(|terminal| tcgetpgrp(terminal) == Ok(getpgrp()))
-}
-
-fn exit_of(status: ExitStatus) -> u8 {
-    status.signal().map_or(status.code().unwrap_or(1) as u8, exit_of_signal)
-}
-
-fn exit_of_signal(signal: i32) -> u8 {
-    128 + signal as u8
 }

@@ -1,40 +1,67 @@
 //! Keeps tokens and the bucket's keys from a workspace's code.
 
+use std::ffi::OsString;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
+use forklog_client::Endpoint;
+use forklog_cluster::LocalCluster;
 use rustix::io::{FdFlags, fcntl_setfd};
-use tokio::process::Command;
 
 use crate::context::Context;
 
 /// A variable whose name starts with one of these holds a secret, or says where to get one.
 const SECRET_PREFIXES: [&str; 4] = ["FORKLOG_TOKEN", "FORKLOG_AUTHORITY", "FORKLOG_STORE", "AWS_"];
+const PATH_SUFFIXES: [&str; 3] = ["_FILE", "_CREDENTIALS", "_AUTHORITY"];
 const CLUSTER_VARIABLE: &str = "FORKLOG_CLUSTER";
+/// The package keeps its nodes' credentials here.
+const PACKAGE_SETTINGS: &str = "/etc/forklog";
 
-/// Returns the directories that the command should not see into.
-pub fn withhold(command: &mut Command, cx: &Context) -> Vec<PathBuf> {
-    let is_secret = |name: &[u8]| SECRET_PREFIXES.iter().any(|it| name.starts_with(it.as_bytes()));
+/// The secrets that this process's variables lead to. Others of those name public files, such as
+/// the machine's certificates.
+pub fn named_secrets() -> impl Iterator<Item = PathBuf> {
+    let is_path = |name: &[u8]| PATH_SUFFIXES.iter().any(|it| name.ends_with(it.as_bytes()));
+    variables().filter(move |(name, _)| is_path(name.as_encoded_bytes())).map(|it| it.1.into())
+}
+
+/// The real names of the files and directories that a sandbox should not show. The host adds its own.
+pub fn paths(cx: &Context) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = named_secrets().chain(cx.endpoint.token_file.clone()).collect();
+    paths.push(PACKAGE_SETTINGS.into());
+    // The user's default cluster is as private as the one in use.
+    for endpoint in [&cx.endpoint, &Endpoint::default()] {
+        let cluster = endpoint.cluster_dir().and_then(|dir| LocalCluster::open(dir.path()));
+        paths.extend(cluster.iter().flat_map(LocalCluster::private_paths));
+    }
+    paths.into_iter().filter_map(|path| path.canonicalize().ok()).collect()
+}
+
+pub fn withhold(command: &mut Command, cx: &Context) {
     let mut files = Vec::from_iter(cx.endpoint.token_file.clone());
-    for (name, value) in std::env::vars_os().filter(|it| is_secret(it.0.as_encoded_bytes())) {
+    for (name, value) in variables() {
         command.env_remove(name);
         files.push(value.into());
     }
     close_descriptors_of(&files, command);
     // The user's settings may name a token's file.
-    command.env("FORKLOG_CONFIG", "/dev/null");
+    command.env("FORKLOG_CONFIG", "/dev/null").env_remove(CLUSTER_VARIABLE);
+}
 
-    // A cluster on this machine trusts whoever can read its directory, as its owner's commands
-    // can. Naming it lets them call `forklog`. A caller who shows a token is not that owner.
-    let cluster = cx.local_cluster().ok();
+/// A cluster on this machine trusts whoever can read its directory, as its owner's commands can
+/// where there is no sandbox. Naming it lets them call `forklog`. A caller who shows a token is not
+/// that owner.
+pub fn pass_local_cluster(command: &mut Command, cx: &Context) {
     let has_token = cx.endpoint.token_file.is_some() || std::env::var_os("FORKLOG_TOKEN").is_some();
-    match cluster.as_ref().filter(|_| !has_token && cx.endpoint.urls().is_none()) {
-        Some(cluster) => command.env(CLUSTER_VARIABLE, cluster.dir()).env_remove("FORKLOG_URL"),
-        None => command.env_remove(CLUSTER_VARIABLE),
-    };
-    Vec::from_iter(cluster.map(|cluster| cluster.secrets_dir()))
+    if let (Ok(cluster), false, None) = (cx.local_cluster(), has_token, cx.endpoint.urls()) {
+        command.env(CLUSTER_VARIABLE, cluster.dir()).env_remove("FORKLOG_URL");
+    }
+}
+
+fn variables() -> impl Iterator<Item = (OsString, OsString)> {
+    let is_secret = |name: &[u8]| SECRET_PREFIXES.iter().any(|it| name.starts_with(it.as_bytes()));
+    std::env::vars_os().filter(move |(name, _)| is_secret(name.as_encoded_bytes()))
 }
 
 /// A secret may have come through a descriptor, as with `--token-file /dev/fd/3`. The command keeps

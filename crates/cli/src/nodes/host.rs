@@ -14,6 +14,7 @@ use forklog_mount::{Fuse, MountArgs};
 use forklog_net::{ListenArgs, Listener, Throttle};
 use forklog_protocol::api::Owner;
 use forklog_protocol::{Router, Servers};
+use forklog_sandbox::Registry;
 use forklog_store::StoreArgs;
 use forklog_tree::Chunks;
 
@@ -22,6 +23,7 @@ use super::metrics::{Gauges, Metrics};
 use super::monitor::{Vitals, monitored};
 use super::succession::Succession;
 use crate::commands::flags::{own_user, owner};
+use crate::launch::named_secrets;
 use crate::signals::Signals;
 
 /// A program that the last host was just starting may share its lock for a moment.
@@ -50,6 +52,10 @@ pub struct HostArgs {
     /// Where sessions are mounted
     #[arg(long, value_name = "DIR")]
     mount_dir: PathBuf,
+    /// A file or directory that no sandbox shows, beside the host's own credentials, keys, cache and
+    /// mounts; may be repeated
+    #[arg(long, value_name = "PATH")]
+    hide: Vec<PathBuf>,
     /// Who owns the files of a mount whose resume names nobody [default: this user]
     #[arg(long, value_name = "UID:GID", value_parser = owner)]
     owner: Option<Owner>,
@@ -106,6 +112,15 @@ impl HostArgs {
         )
     }
 
+    fn private_paths(&self) -> Vec<PathBuf> {
+        let own = [&self.store.store_credentials, &self.cache.cache_dir].into_iter().flatten();
+        own.chain([&self.listen.credentials])
+            .chain(&self.hide)
+            .cloned()
+            .chain(named_secrets())
+            .collect()
+    }
+
     pub async fn run(self, signals: &mut Signals, patience: Duration) -> Result<()> {
         let (succession, legacy) = (Succession::listen(self.identity())?, Succession::legacy()?);
         let inherited = legacy.as_ref().map(Legacy::leases).unwrap_or_default();
@@ -117,6 +132,7 @@ impl HostArgs {
         let (address, credentials) = (listener.address().clone(), listener.credentials().clone());
         let net = forklog_net::connect(&credentials, &throttle);
         let cache = HostCache::new(store, net.clone(), address.clone(), self.cache.open());
+        let registry = Registry::open(&self.mount_dir, &inherited, &self.private_paths())?;
         let fuse = Arc::new(Fuse::inherit(self.mount_dir, self.mounts, &inherited)?);
         // Refusing after an upgrade would break every program in the inherited mounts.
         check_syncfs(&fuse, self.allow_unheard_syncfs || legacy.is_some())?;
@@ -125,6 +141,7 @@ impl HostArgs {
             servers: Servers::new(net, seeds),
             chunks: Chunks::new(Arc::new(cache.clone()), mebibytes(self.chunk_memory_mib)),
             mounter: fuse,
+            sandboxes: vec![Arc::new(registry)],
             peers: Some(Arc::new(cache.clone())),
         };
         let config = Config {

@@ -151,6 +151,7 @@ impl Rig {
             servers: Servers::new(Net(cluster.clone()), vec![Address("seed".into())]),
             chunks: session.packs.chunks(),
             mounter: Arc::new(kernel.clone()),
+            sandboxes: Vec::new(),
             peers: None,
         };
         let host = match legacy {

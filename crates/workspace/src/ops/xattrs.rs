@@ -18,6 +18,10 @@ const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
 const LEASE_XATTR: &[u8] = b"user.forklog.lease";
 /// The same holds for this one, which gives the path at which programs should see the workspace.
 const FIXED_PATH_XATTR: &[u8] = b"user.forklog.at";
+/// Reading this fails once the lease is known to be lost.
+const LIVE_XATTR: &[u8] = b"system.forklog.live";
+/// Reading this saves, and gives the position. It serves `forklog sync` where there is no token.
+const SYNC_XATTR: &[u8] = b"system.forklog.sync";
 
 impl Workspace {
     pub async fn get_xattr(&self, ino: u64, name: &[u8]) -> FsResult<Bytes> {
@@ -27,6 +31,12 @@ impl Workspace {
         if name == FIXED_PATH_XATTR {
             let path = self.query(|view| async move { Ok(view.live.tree.fixed_path().await?) });
             return Ok(path.await?.to_string().into());
+        }
+        if name == LIVE_XATTR {
+            return self.query(|_| async { Ok(Bytes::new()) }).await;
+        }
+        if name == SYNC_XATTR {
+            return Ok(Box::pin(self.save()).await.or(Err(Errno::IO))?.to_string().into());
         }
         check_name(name)?;
         let ino = Ino(ino);

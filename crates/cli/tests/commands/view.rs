@@ -1,30 +1,13 @@
-//! What a command sees under `enter` and `run`, as root and as an ordinary user.
-
-mod common;
+//! What a command sees of the machine, of other leases and of the cluster's secrets.
 
 use std::path::{Path, PathBuf};
 
-use common::{Cluster, eventually};
 use serde_json::json;
 
-const SMALL: &str = "--servers 1 --hosts 2";
+use crate::common::{Cluster, eventually};
+use crate::{SMALL, both_users, is_root, ordinary_user};
+
 const WORKSPACES: &str = "grep -E 'fuse(blk)?.forklog' /proc/self/mountinfo | cut -d' ' -f5";
-
-fn is_root() -> bool {
-    rustix::process::geteuid().is_root()
-}
-
-/// Starts a line that runs with no privilege, and the owner to give its mounts.
-fn ordinary_user(cluster: &Cluster) -> (&'static str, &'static str) {
-    // The build directory may be closed to others.
-    cluster.sh("cp $(command -v forklog) .");
-    match is_root() {
-        true => {
-            ("setpriv --reuid 65534 --regid 65534 --clear-groups ./forklog", "--owner 65534:65534")
-        }
-        false => ("./forklog", ""),
-    }
-}
 
 #[test]
 fn an_absolute_path_recorded_in_a_parent_leads_into_its_fork() {
@@ -43,12 +26,12 @@ fn an_absolute_path_recorded_in_a_parent_leads_into_its_fork() {
 }
 
 #[test]
-fn the_fixed_path_of_a_base_lasts_and_leaves_no_trace_on_the_machine() {
+fn the_fixed_path_of_a_base_lasts_and_leaves_no_file_on_the_machine() {
     let cluster = Cluster::with(SMALL);
     cluster.sh("mkdir project; echo original > project/file");
     let name = forklog_client::fresh_key();
     let own = cluster.home().join("project").display().to_string();
-    for at in [format!("/{name}/a b"), format!("/usr/{name}"), own] {
+    for at in [format!("/{name}/a b"), format!("/usr/{name}"), format!("/tmp/{name}"), own] {
         let parent = cluster.ok(&format!("create $(forklog import project --at '{at}/')"));
         let child = &cluster.fork(&parent, 1)[0];
         cluster.ok(&format!("run {child} -- sh -c 'echo edited > \"{at}/file\"'"));
@@ -58,7 +41,10 @@ fn the_fixed_path_of_a_base_lasts_and_leaves_no_trace_on_the_machine() {
         assert_eq!(seen, format!("{at}\n{at}\nedited"));
     }
     assert_eq!(cluster.sh("cat project/file"), "original");
-    assert!(!Path::new("/").join(&name).exists() && !Path::new("/usr").join(&name).exists());
+    if is_root() {
+        cluster.sh(&format!("rmdir '/{name}/a b' /{name} /usr/{name}"));
+    }
+    assert!(["/", "/usr", "/tmp"].iter().all(|dir| !Path::new(dir).join(&name).exists()));
     cluster.refused("import project --at relative", "invalid");
     cluster.ok("import project --key once");
     cluster.refused("import project --key once --at /elsewhere", "key_reused");
@@ -71,7 +57,17 @@ fn a_write_outside_the_workspace_reaches_the_machine_or_fails() {
     let session = cluster.ok(&format!("create $(mkdir tree; forklog import tree --at /{name})"));
     cluster.ok(&format!("run {session} -- sh -c 'echo kept > ~/outside'"));
     assert_eq!(cluster.sh("cat outside"), "kept");
-    let refused = cluster.forklog(&format!("run {session} -- mkdir /{name}-beside"));
+    if is_root() {
+        let found =
+            cluster.ok(&format!("run {session} -- find / -xdev -maxdepth 2 -path /etc/passwd"));
+        cluster.ok(&format!("run {session} -- mkdir /{name}-beside"));
+        cluster.sh(&format!("rmdir /{name} /{name}-beside"));
+        assert_eq!(found, "/etc/passwd");
+    }
+    let (user, owner) = ordinary_user(&cluster);
+    let path = cluster.resume(&session, owner).path;
+    let refused =
+        cluster.try_sh(&format!("{user} enter {} -- mkdir /{name}-beside", path.display()));
     assert!(refused.stderr.contains("Read-only file system"), "{refused}");
 }
 
@@ -119,6 +115,8 @@ fn other_leases_are_out_of_sight_whenever_they_are_mounted() {
 fn a_lease_that_could_only_be_covered_is_not_kept_alive() {
     let cluster = Cluster::with(SMALL);
     let (user, owner) = ordinary_user(&cluster);
+    // A directory that the user can write to stays the real one, with all that is mounted below.
+    cluster.sh("chmod 777 .");
     let [own, other] = [(); 2].map(|()| cluster.resume(&cluster.session(""), owner));
     let device = cluster.within(&other, "findmnt -nro MAJ:MIN .");
     let is_mounted = format!("grep -q \" {device} \" /proc/self/mountinfo");
@@ -132,28 +130,19 @@ fn a_lease_that_could_only_be_covered_is_not_kept_alive() {
 }
 
 #[test]
-fn root_can_nest_and_use_set_id_programs_and_others_are_told_how() {
+fn commands_nest_in_place_and_set_id_programs_work_for_root() {
     let cluster = Cluster::with(SMALL);
-    let (user, owner) = ordinary_user(&cluster);
     let (outer, inner) =
         (cluster.session("echo outer > file"), cluster.session("echo inner > file"));
     let nested = format!("forklog run {inner} -- sh -c \"cat /workspace/file; ls\"; cat file");
-    let flag = if is_root() { "" } else { "--in-place" };
     assert_eq!(
-        cluster.ok(&format!("run {outer} {flag} -- sh -c '{nested}'")),
+        cluster.ok(&format!("run {outer} --in-place -- sh -c '{nested}'")),
         "inner\nfile\nouter"
     );
 
-    let mount = |session: String| cluster.resume(&session, owner).path.display().to_string();
-    let (outer, inner) = (mount(outer), mount(inner));
-    let again = format!("enter {outer} -- ~/forklog enter {inner} -- cat file");
-    let refused = cluster.try_sh(&format!("{user} {again}"));
-    assert!(refused.code == 2 && refused.stderr.contains("--in-place"), "{refused}");
     if is_root() {
-        assert_eq!(cluster.ok(&again), "inner");
         cluster.sh("cp /usr/bin/id .; chmod u+s id");
-        let as_nobody = "setpriv --reuid 65534 ~/id -u";
-        assert_eq!(cluster.ok(&format!("enter {outer} -- {as_nobody}")), cluster.sh(as_nobody));
+        assert_eq!(cluster.ok(&format!("run {outer} --user nobody -- ~/id -u")), "0");
     }
 }
 
@@ -167,7 +156,7 @@ fn enter_needs_no_token_and_leaves_the_mount() {
     assert_eq!(cluster.sh(&format!("{alone} {path} --in-place -- pwd")), path.to_string());
     assert_eq!(cluster.forklog(&format!("enter {path} -- sh -c 'exit 7'")).code, 7);
     assert_eq!(cluster.forklog(&format!("enter {path} -- no-such-program")).code, 127);
-    assert_eq!(cluster.ok(&format!("enter {path} -- forklog enter . -- ls")), "dir");
+    assert_eq!(cluster.ok(&format!("enter {path} --in-place -- forklog enter . -- ls")), "dir");
 
     let spec = cluster.json(&format!("enter {} --spec", mount.lease));
     assert_eq!(spec["cwd"], "/workspace");
@@ -180,24 +169,8 @@ fn enter_needs_no_token_and_leaves_the_mount() {
     }
 
     cluster.refused(&format!("enter {} -- true", mount.session), "invalid");
-    // Once the mount is gone, the fixed path still stands for its lease.
-    let saved =
-        cluster.ok(&format!("enter {path} -- sh -c 'touch a; forklog pause; forklog pause'"));
-    assert_eq!(saved, format!("{0}@1\n{0}@1", mount.session));
+    cluster.pause(&mount);
     cluster.refused(&format!("enter {} -- true", mount.lease), "not_found");
-}
-
-#[test]
-fn a_command_dies_with_enter() {
-    let cluster = Cluster::with(SMALL);
-    let mount = cluster.resume(&cluster.session(""), "");
-    let work = "exec 3> lock; flock 3; touch locked; exec sleep 600";
-    let script = format!("exec forklog enter {} -- sh -c '{work}'", mount.lease);
-    let mut enter = cluster.command(&script).spawn().unwrap();
-    eventually("it has the lock", || mount.path.join("locked").metadata().ok());
-    enter.kill().unwrap();
-    enter.wait().unwrap();
-    cluster.within(&mount, "flock --timeout 120 lock true");
 }
 
 #[test]
@@ -240,6 +213,21 @@ fn a_command_is_handed_no_token_and_no_key() {
             assert!(!seen.contains(secret), "{before}{after} hands on {secret}:\n{seen}");
         }
     }
-    cluster.sh("rm -r .config");
-    assert_eq!(cluster.ok(&format!("run {session} -- ls -A ~/cluster/secrets")), "");
+}
+
+#[test]
+fn no_token_or_key_can_be_read_from_a_file_or_a_process() {
+    let cluster = Cluster::with(SMALL);
+    cluster.sh("forklog token > given");
+    for (forklog, owner) in both_users(&cluster) {
+        let path = cluster.resume(&cluster.session(""), owner).path;
+        // The host names the cluster's directory, whether or not the caller knows of it.
+        let caller =
+            "FORKLOG_CLUSTER=/nowhere FORKLOG_TOKEN=$(cat given) FORKLOG_TOKEN_FILE=~/given";
+        let look = "umount ~/cluster; cat ~/given; ls -A ~/cluster; pgrep -fc \"forklog [h]ost\"
+            cat /proc/[0-9]*/environ | grep -ac FORKLOG_[T]OKEN; ls /proc/1/root/ /proc/$PPID/root/";
+        let seen = cluster
+            .try_sh(&format!("{caller} {forklog} enter {} -- sh -c '{look}'", path.display()));
+        assert_eq!(seen.stdout, "0\n0\n", "{seen}");
+    }
 }

@@ -1,0 +1,62 @@
+//! A sandbox's way out. The "machine" is a network namespace of the test's own, with no other link.
+
+use crate::SMALL;
+use crate::common::{Cluster, Output};
+
+/// It has a web server on every address, and a name server on its loopback as systemd has.
+const MACHINE: &str = r#"
+    ip link set lo up; ip address add 198.51.100.1/32 dev lo
+    echo nameserver 127.0.0.53 > resolv.conf; mount --bind resolv.conf /etc/resolv.conf
+    echo reached > page; busybox httpd -f -p 8000 & web=$!
+    python3 name_server.py & dns=$!
+    trap "kill $web $dns" EXIT
+    until [ $(ss -Hltun | wc -l) = 2 ]; do kill -0 $web; kill -0 $dns; sleep 0.05; done
+    get() { forklog enter "${@:2}" -- $(command -v busybox) wget -qO- $1:8000/page || echo refused; }"#;
+
+/// It gives the machine's address for every name.
+const NAME_SERVER: &str = r#"
+import socket
+server = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+server.bind(("127.0.0.53", 53))
+while True:
+    query, caller = server.recvfrom(512)
+    question = query[12 : query.index(0, 12) + 5]
+    answer = bytes.fromhex("c00c 0001 0001 00000000 0004") + socket.inet_aton("198.51.100.1")
+    server.sendto(query[:2] + bytes.fromhex("8180 0001 0001 0000 0000") + question + answer, caller)
+"#;
+
+fn on_machine(cluster: &Cluster, script: &str) -> Output {
+    std::fs::write(cluster.home().join("name_server.py"), NAME_SERVER).unwrap();
+    let unshare = "unshare --user --map-root-user --net --mount";
+    let output = cluster.try_sh(&format!("{unshare} bash -ec '{MACHINE}\n{script}'"));
+    assert_eq!(output.code, 0, "{output}");
+    output
+}
+
+#[test]
+fn the_network_leads_out_but_not_to_the_machines_loopback_unless_shared() {
+    let cluster = Cluster::with(SMALL);
+    let [own, shared] = [(); 2].map(|()| cluster.resume(&cluster.session(""), "").lease);
+    let script = format!(
+        "get 198.51.100.1 {own}; get 127.0.0.1 {own}; get 203.0.113.2 {own}
+        forklog enter {own} -- getent ahostsv4 service.test | grep -om1 198.51.100.1
+        get 127.0.0.1 {shared} --share-net"
+    );
+    let output = on_machine(&cluster, &script);
+    assert_eq!(output.stdout, "reached\nrefused\nrefused\n198.51.100.1\nreached\n", "{output}");
+}
+
+#[test]
+fn with_no_helper_there_is_a_loopback_and_a_warning_and_nothing_is_shared() {
+    let cluster = Cluster::with(SMALL);
+    let lease = cluster.resume(&cluster.session("echo own > page"), "").lease;
+    let script = format!(
+        "program=$(command -v forklog); PATH=/absent $program enter {lease} -- /bin/true
+        get 198.51.100.1 {lease}; forklog enter {lease} -- busybox httpd -p 8000; get 127.0.0.1 {lease}"
+    );
+    let output = on_machine(&cluster, &script);
+    assert_eq!(output.stdout, "refused\nown\n", "{output}");
+    for said in ["slirp4netns is not installed", "--share-net"] {
+        assert_eq!(output.stderr.matches(said).count(), 1, "{output}");
+    }
+}

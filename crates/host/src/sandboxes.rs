@@ -1,0 +1,16 @@
+//! What a host needs of whatever runs commands in its mounts.
+
+use async_trait::async_trait;
+use forklog_core::{LeaseId, Result};
+
+#[async_trait]
+pub trait Sandboxes: Send + Sync + 'static {
+    /// Lets commands run under the lease. It is called again for a lease that an upgrade inherits.
+    fn admit(&self, lease: LeaseId) -> Result<()>;
+
+    /// From now on no command starts, and none that returns reports an exit code of its own.
+    fn mark_ending(&self, lease: LeaseId);
+
+    /// Kills the processes of a lease that is marked, and waits for them. It may be dropped.
+    async fn kill(&self, lease: LeaseId);
+}

@@ -1,0 +1,32 @@
+//! A sandbox for each lease, in which `enter` and `run` start their commands.
+//!
+//! Every fork has its workspace at the same path, so a daemon or a cache that siblings shared would
+//! take one for another. A sandbox gives a lease its own temporary directories, loopback and
+//! processes, and leaves everything else as the machine has it.
+//!
+//! A lease's first command makes the namespaces, with its caller's rights, and leaves an *init*
+//! in them. Later commands find that through the host's [`Registry`] and join it. Each command
+//! runs under a *supervisor*, which adopts its orphans and so can kill all that it started.
+//!
+//! The host keeps no state about sandboxes but the registry, which is a directory, so an upgrade
+//! has nothing to hand over. A sandbox ends when its lease leaves the registry or its host dies.
+
+mod command;
+mod file_systems;
+mod greeting;
+mod init;
+mod mount;
+mod network;
+mod process;
+mod registry;
+mod sandbox;
+mod supervisor;
+mod user;
+mod view;
+
+pub use command::{Invocation, Running, exit_of_signal};
+pub use init::{is_inside, serve_if_init};
+pub use mount::{LeaseMount, save};
+pub use registry::Registry;
+pub use sandbox::{Sandbox, Sharing, try_out};
+pub use user::User;

@@ -1,0 +1,105 @@
+//! What the sandbox's helper processes have in common.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use nix::sys::signal::{SigHandler, SigSet, SigmaskHow, Signal, signal};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use nix::unistd::{ForkResult, dup2_stderr, dup2_stdin, dup2_stdout};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{Pid, WaitOptions, waitpid};
+use rustix::thread::UnshareFlags;
+
+/// Runs `work` in a child that has one thread, as joining a user namespace requires. The child
+/// blocks every signal, since the handlers that it inherits would report to this process.
+pub fn fork(work: impl FnOnce()) -> io::Result<Pid> {
+    let mask = SigSet::all().thread_swap_mask(SigmaskHow::SIG_SETMASK)?;
+    // SAFETY: the child allocates, which the allocator allows after a `fork`, and takes no other
+    // lock but a shared one on the environment, which nothing in this program changes.
+    let forked = unsafe { nix::unistd::fork() };
+    if let Ok(ForkResult::Child) = forked {
+        // SAFETY: no handler is installed. A caller that ignored this could not wait for children.
+        let _ = unsafe { signal(Signal::SIGCHLD, SigHandler::SigDfl) };
+        finish(work);
+    }
+    mask.thread_set_mask()?;
+    let ForkResult::Parent { child } = forked? else { unreachable!("the child has exited") };
+    Ok(Pid::from_raw(child.as_raw()).expect("a child's id is positive"))
+}
+
+/// As [`fork`], with the child in new `namespaces`. Only a child of [`fork`] may call it.
+pub fn fork_into(namespaces: UnshareFlags, work: impl FnOnce()) -> io::Result<Pid> {
+    let flags = libc::c_ulong::from(namespaces.bits() | libc::SIGCHLD as u32);
+    // SAFETY: with no stack given it acts as `fork`, and the caller's one thread holds no lock.
+    match unsafe { libc::syscall(libc::SYS_clone, flags, 0usize, 0usize, 0usize, 0usize) } {
+        -1 => Err(io::Error::last_os_error()),
+        0 => finish(work),
+        child => Ok(Pid::from_raw(child as i32).expect("a child's id is positive")),
+    }
+}
+
+/// A child must not return into its parent's code, nor run its destructors.
+fn finish(work: impl FnOnce()) -> ! {
+    let panicked = catch_unwind(AssertUnwindSafe(work)).is_err();
+    // SAFETY: it only ends the process.
+    unsafe { libc::_exit(panicked.into()) }
+}
+
+pub fn reap(child: Pid) {
+    let _ = rustix::io::retry_on_intr(|| waitpid(Some(child), WaitOptions::empty()));
+}
+
+/// Lets go of every descriptor but the `kept`, so that no caller waits for a pipe that a helper
+/// holds. Only a child of [`fork`] may call it, and it must not use the others again.
+pub fn close_all_but(kept: &[BorrowedFd]) -> io::Result<()> {
+    let null = File::options().read(true).write(true).open("/dev/null")?;
+    dup2_stdin(&null).and(dup2_stdout(&null)).and(dup2_stderr(&null))?;
+    drop(null);
+    let mut kept: Vec<_> = kept.iter().map(|fd| fd.as_raw_fd() as u32).collect();
+    kept.sort_unstable();
+    let mut first = 3;
+    for end in kept.into_iter().chain([u32::MAX]) {
+        // SAFETY: their owners are in the parent's code, to which this process never returns.
+        if first < end && unsafe { libc::syscall(libc::SYS_close_range, first, end - 1, 0) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        first = end.saturating_add(1);
+    }
+    Ok(())
+}
+
+/// Becomes readable when a child has exited.
+pub struct ChildExits(SignalFd);
+
+impl ChildExits {
+    pub fn new() -> io::Result<Self> {
+        SigSet::from(Signal::SIGCHLD).thread_block()?;
+        let flags = SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK;
+        Ok(Self(SignalFd::with_flags(&Signal::SIGCHLD.into(), flags)?))
+    }
+
+    /// Reaps the children that have exited, and gives each one's status as a shell would.
+    pub fn reap(&self) -> impl Iterator<Item = (Pid, u8)> {
+        let _ = self.0.read_signal();
+        std::iter::from_fn(|| {
+            let (child, status) = rustix::process::wait(WaitOptions::NOHANG).ok()??;
+            let own = status.exit_status().unwrap_or_default() as u8;
+            Some((child, status.terminating_signal().map_or(own, crate::exit_of_signal)))
+        })
+    }
+}
+
+impl AsFd for ChildExits {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+/// Waits until one of `fds` can be read or has closed, and says which.
+pub fn readable<const N: usize>(fds: [BorrowedFd; N]) -> io::Result<[bool; N]> {
+    let mut polled = fds.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+    rustix::io::retry_on_intr(|| poll(&mut polled, None))?;
+    Ok(polled.map(|it| !it.revents().is_empty()))
+}

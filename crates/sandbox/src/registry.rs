@@ -1,0 +1,151 @@
+//! The directory in which a host lists its live leases, and their sandboxes register.
+//!
+//! ```text
+//! <mounts>/.sandboxes/host           the host's socket
+//! <mounts>/.sandboxes/<lease>/<uid>  the socket of that user's init
+//! ```
+//!
+//! Renaming a lease's directory marks the lease as ending. That one step tells every command that
+//! its exit code no longer counts, keeps new sandboxes out, and fixes the list of those to end.
+
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use forklog_core::{Error, LeaseId, Result};
+use futures::future::join_all;
+use serde::de::IgnoredAny;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::net::{UnixListener, UnixStream};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::greeting;
+
+const DIRECTORY: &str = ".sandboxes";
+pub const HOST_SOCKET: &str = "host";
+/// Any user who may enter a mount may register, and none can remove another's socket.
+const LEASE_MODE: u32 = 0o1777;
+/// Keeps a host that is out of descriptors from spinning.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+pub fn registry_of(mount_dir: &Path) -> PathBuf {
+    mount_dir.join(DIRECTORY)
+}
+
+/// A short name for an entry of `dir`, since a socket's address holds only 107 bytes.
+pub fn address(dir: &File, name: impl AsRef<Path>) -> PathBuf {
+    Path::new("/proc/self/fd").join(dir.as_raw_fd().to_string()).join(name)
+}
+
+/// Listens at `address`, in place of any socket that was left there, for every user.
+pub fn listen(address: &Path) -> io::Result<std::os::unix::net::UnixListener> {
+    let _ = fs::remove_file(address);
+    let listener = std::os::unix::net::UnixListener::bind(address)?;
+    fs::set_permissions(address, Permissions::from_mode(0o666))?;
+    Ok(listener)
+}
+
+/// A host's side of its leases' sandboxes.
+pub struct Registry {
+    dir: PathBuf,
+    _greeter: AbortOnDropHandle<()>,
+}
+
+impl Registry {
+    /// Forgets every lease but the `inherited`. No sandbox will show the `private` paths.
+    pub fn open(mount_dir: &Path, inherited: &[LeaseId], private: &[PathBuf]) -> Result<Self> {
+        let dir = registry_of(mount_dir);
+        let real = private.iter().filter_map(|path| path.canonicalize().ok());
+        let private = real.map(|path| path.into_os_string().into_encoded_bytes()).collect();
+        let start = || {
+            make_dir(&dir, 0o755)?;
+            for entry in fs::read_dir(&dir)?.flatten() {
+                let lease = entry.file_name().to_str().and_then(|name| name.parse().ok());
+                if !lease.is_some_and(|lease| inherited.contains(&lease)) {
+                    let _ = fs::remove_dir_all(entry.path());
+                }
+            }
+            let listener = listen(&address(&File::open(&dir)?, HOST_SOCKET))?;
+            listener.set_nonblocking(true)?;
+            let greeter = greet(UnixListener::from_std(listener)?, greeting::own_pidfd()?, private);
+            Ok(AbortOnDropHandle::new(tokio::spawn(greeter)))
+        };
+        Ok(Self { _greeter: start().map_err(|cause| unusable(&dir, &cause))?, dir })
+    }
+
+    fn ending(&self, lease: LeaseId) -> PathBuf {
+        self.dir.join(format!("{lease}.ending"))
+    }
+}
+
+#[async_trait]
+impl forklog_host::Sandboxes for Registry {
+    fn admit(&self, lease: LeaseId) -> Result<()> {
+        make_dir(&self.dir.join(lease.to_string()), LEASE_MODE)
+            .map_err(|cause| unusable(&self.dir, &cause))
+    }
+
+    fn mark_ending(&self, lease: LeaseId) {
+        let live = self.dir.join(lease.to_string());
+        // Most leases that ran no command are done with here. A full disk may refuse a new name.
+        if fs::remove_dir(&live).is_err() && fs::rename(&live, self.ending(lease)).is_err() {
+            let _ = fs::remove_dir_all(live);
+        }
+    }
+
+    async fn kill(&self, lease: LeaseId) {
+        let path = self.ending(lease);
+        let (Ok(dir), Ok(entries)) = (File::open(&path), fs::read_dir(&path)) else { return };
+        let _removal = RemoveOnDrop(path);
+        let sockets = entries.flatten().filter(|it| it.file_type().is_ok_and(|it| it.is_socket()));
+        join_all(sockets.map(|socket| end_init(address(&dir, socket.file_name())))).await;
+    }
+}
+
+impl Drop for Registry {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.dir);
+    }
+}
+
+struct RemoveOnDrop(PathBuf);
+
+impl Drop for RemoveOnDrop {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.0);
+    }
+}
+
+/// An init looks for its lease after each greeting, so a connection is all that it takes. The
+/// kernel lets it finish dying only once every process of its namespace is gone.
+async fn end_init(address: PathBuf) -> io::Result<()> {
+    let socket = UnixStream::connect(address).await?;
+    let receive = || greeting::receive::<IgnoredAny, 1>(&socket);
+    let (_, [init]) = socket.async_io(Interest::READABLE, receive).await?;
+    // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
+    let init = unsafe { AsyncFd::register_with_interest(init, Interest::READABLE) }?;
+    init.readable().await.map(drop)
+}
+
+async fn greet(listener: UnixListener, host: OwnedFd, private: Vec<Vec<u8>>) {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => _ = greeting::send(&socket, &private, &[host.as_fd()]),
+            Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+        }
+    }
+}
+
+fn make_dir(path: &Path, mode: u32) -> io::Result<()> {
+    fs::create_dir_all(path)?;
+    fs::set_permissions(path, Permissions::from_mode(mode))
+}
+
+fn unusable(dir: &Path, cause: &io::Error) -> Error {
+    Error::unavailable(format!("cannot list sandboxes in {}: {cause}", dir.display()))
+}

@@ -1,0 +1,290 @@
+//! Finds a lease's sandbox, or makes it.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, PipeWriter, Read, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use forklog_core::{Error, LeaseId, Result};
+use forklog_host::Sandboxes;
+use forklog_mount::may_mount;
+use rustix::net::sockopt::socket_peercred;
+use rustix::process::{Gid, Uid, getegid, geteuid, setsid};
+use rustix::thread::UnshareFlags;
+use serde::{Deserialize, Serialize};
+
+use crate::mount::LeaseMount;
+use crate::process::{close_all_but, fork, fork_into, reap};
+use crate::registry::{HOST_SOCKET, Registry, address, listen, registry_of};
+use crate::view::{View, is_within, leave_mount_namespace};
+use crate::{greeting, init, network};
+
+/// A host's socket is closed for a moment in an upgrade, and an init may die as it is called.
+const ATTEMPTS_MAX: u32 = 50;
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// What a sandbox takes from the machine that it would otherwise have its own of.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sharing {
+    /// Each is a real name.
+    pub paths: BTreeSet<PathBuf>,
+    pub net: bool,
+}
+
+/// What an init says of its sandbox. One outlives an upgrade, so new fields need defaults.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Description {
+    pub lease: LeaseId,
+    pub fixed_path: PathBuf,
+    pub sharing: Sharing,
+    pub namespaces: u32,
+    /// Why its network has a loopback and nothing more.
+    pub offline: Option<String>,
+}
+
+pub struct Sandbox {
+    pub(crate) init: OwnedFd,
+    pub(crate) description: Description,
+    pub(crate) mount: LeaseMount,
+    is_new: bool,
+}
+
+impl Sandbox {
+    /// The sandbox that this user has for the lease. A new one shows none of the `secrets`, which
+    /// must be real names. Blocks.
+    pub fn open(
+        mount: &LeaseMount,
+        fixed_path: &Path,
+        sharing: &Sharing,
+        secrets: &[PathBuf],
+    ) -> Result<Self> {
+        let mut namespaces = UnshareFlags::NEWNS | UnshareFlags::NEWPID | UnshareFlags::NEWIPC;
+        namespaces.set(UnshareFlags::NEWNET, !sharing.net);
+        namespaces.set(UnshareFlags::NEWUSER, !may_mount());
+        let wanted = Description {
+            lease: mount.lease,
+            fixed_path: fixed_path.to_owned(),
+            sharing: sharing.clone(),
+            namespaces: namespaces.bits(),
+            offline: None,
+        };
+        let mut attempts = 1;
+        let sandbox = loop {
+            match Self::find_or_start(mount, &wanted, secrets) {
+                Err(error) if error.is_retryable() && attempts < ATTEMPTS_MAX => attempts += 1,
+                outcome => break outcome?,
+            }
+            // This also waits for an upgrade to finish.
+            mount.check_live()?;
+            std::thread::sleep(RETRY_PAUSE);
+        };
+        sandbox.check_shares(sharing).map(|()| sandbox)
+    }
+
+    /// What the caller who made the sandbox should be told about it.
+    pub fn warning(&self) -> Option<String> {
+        let cause = self.description.offline.as_ref().filter(|_| self.is_new)?;
+        Some(format!(
+            "the sandbox has a loopback and no other network, since {cause}; \
+             --share-net uses the machine's"
+        ))
+    }
+
+    /// Blocks while the init is being killed.
+    pub fn is_alive(&self) -> bool {
+        let dir = File::open(self.mount.registration());
+        let identity = |init: &OwnedFd| rustix::fs::fstat(init).map(|it| it.st_ino);
+        let greeted = dir.and_then(|dir| greet(UnixStream::connect(own_address(&dir))?));
+        greeted.is_ok_and(|(_, init)| identity(&init) == identity(&self.init))
+    }
+
+    fn find_or_start(
+        mount: &LeaseMount,
+        wanted: &Description,
+        secrets: &[PathBuf],
+    ) -> Result<Self> {
+        let dir = File::open(mount.registration()).map_err(unreachable)?;
+        let (socket, listener) = connect_or_listen(&dir).map_err(unreachable)?;
+        let is_new = listener.is_some();
+        if let Some(listener) = listener {
+            start(mount, wanted, secrets, listener)?;
+        }
+        let (description, init) = greet(socket).map_err(unreachable)?;
+        // The host ends the sandboxes that were registered before its mark, and maybe no others.
+        if !mount.is_registered() {
+            mount.check_live()?;
+        }
+        Ok(Self { init, description, mount: mount.clone(), is_new })
+    }
+
+    fn check_shares(&self, wanted: &Sharing) -> Result<()> {
+        let Sharing { paths, net } = &self.description.sharing;
+        let lacking = match wanted.paths.iter().find(|path| !is_within(path, paths)) {
+            Some(path) => path.display().to_string(),
+            None if wanted.net && !net => "the network".to_owned(),
+            None => return Ok(()),
+        };
+        Err(Error::invalid(format!("the sandbox of {} does not share {lacking}", self.mount.lease))
+            .with_hint(
+                "a lease's first command fixes what is shared; pause and resume to change it",
+            ))
+    }
+}
+
+/// Makes a sandbox around an empty directory and ends it, to learn whether this user can. Returns
+/// why it had no way out to the network, if it had none.
+pub async fn try_out() -> Result<Option<String>> {
+    let dir = tempfile::tempdir().map_err(unreachable)?;
+    let mount_dir = dir.path().canonicalize().map_err(unreachable)?;
+    let mount = LeaseMount { lease: "l-0-0-1-1".parse()?, mount_dir };
+    fs::create_dir_all(mount.path()).map_err(unreachable)?;
+    let (lease, registry) = (mount.lease, Registry::open(&mount.mount_dir, &[], &[])?);
+    registry.admit(lease)?;
+    let open = move || Sandbox::open(&mount, Path::new("/tmp/trial"), &Sharing::default(), &[]);
+    let opened = tokio::task::spawn_blocking(open).await;
+    registry.mark_ending(lease);
+    registry.kill(lease).await;
+    Ok(opened.map_err(|cause| Error::internal(cause.to_string()))??.description.offline)
+}
+
+fn own_address(registration: &File) -> PathBuf {
+    address(registration, geteuid().as_raw().to_string())
+}
+
+/// Of several first commands, one gets the listener and starts the init. The connections of all
+/// wait in its queue until that is ready.
+fn connect_or_listen(registration: &File) -> io::Result<(UnixStream, Option<UnixListener>)> {
+    let address = own_address(registration);
+    if let Ok(socket) = UnixStream::connect(&address) {
+        return Ok((socket, None));
+    }
+    registration.lock()?;
+    let connected = match UnixStream::connect(&address) {
+        Ok(socket) => Ok((socket, None)),
+        Err(_) => listen(&address).and_then(|it| Ok((UnixStream::connect(&address)?, Some(it)))),
+    };
+    registration.unlock().and(connected)
+}
+
+fn greet(socket: UnixStream) -> io::Result<(Description, OwnedFd)> {
+    if socket_peercred(&socket)?.uid != geteuid() {
+        return Err(io::Error::other("another user has taken its socket"));
+    }
+    greeting::receive(socket).map(|(description, [init])| (description, init))
+}
+
+fn start(
+    mount: &LeaseMount,
+    wanted: &Description,
+    secrets: &[PathBuf],
+    listener: UnixListener,
+) -> Result<()> {
+    let registry = File::open(registry_of(&mount.mount_dir)).map_err(unreachable)?;
+    let host = UnixStream::connect(address(&registry, HOST_SOCKET));
+    let (private, [host]) =
+        host.and_then(greeting::receive::<Vec<Vec<u8>>, 1>).map_err(unreachable)?;
+    let private = private.into_iter().map(|path| OsString::from_vec(path).into());
+    let secrets: Vec<PathBuf> = private.chain(secrets.iter().cloned()).collect();
+
+    let (mut failure, report) = io::pipe().map_err(unreachable)?;
+    let starter = Starter { mount, wanted, secrets, listener, host, registry, report };
+    let child = fork(move || starter.run()).map_err(unreachable)?;
+    let mut why = String::new();
+    let _ = failure.read_to_string(&mut why);
+    reap(child);
+    match why.lines().next() {
+        None => Ok(()),
+        Some(why) => Err(Error::invalid(format!("cannot make a sandbox: {why}")).with_hint(hint())),
+    }
+}
+
+/// A child that stays in the machine's namespaces, to start the init and the network's helper side
+/// by side. It leaves both as orphans.
+struct Starter<'a> {
+    mount: &'a LeaseMount,
+    wanted: &'a Description,
+    secrets: Vec<PathBuf>,
+    listener: UnixListener,
+    host: OwnedFd,
+    registry: File,
+    /// Takes a line for each failure. The first is the cause of the others.
+    report: PipeWriter,
+}
+
+impl Starter<'_> {
+    fn run(self) {
+        if let Err(cause) = self.start_init() {
+            self.fail("start its namespaces", &cause);
+        }
+    }
+
+    fn start_init(&self) -> io::Result<()> {
+        let Self { listener, host, registry, report, wanted, .. } = self;
+        // Signals to the first command's process group or terminal must not end the sandbox.
+        setsid()?;
+        close_all_but(&[listener.as_fd(), host.as_fd(), registry.as_fd(), report.as_fd()])?;
+        let (to_init, from_starter) = UnixStream::pair()?;
+        let (uid, gid) = (geteuid(), getegid());
+        let namespaces = UnshareFlags::from_bits_retain(wanted.namespaces) - UnshareFlags::NEWNS;
+        let init = fork_into(namespaces, move || {
+            let Err((action, cause)) = self.become_init(namespaces, (uid, gid), from_starter);
+            self.fail(action, &cause);
+        })?;
+        let (lifeline, held) = io::pipe()?;
+        let offline =
+            if wanted.sharing.net { None } else { network::connect(init, lifeline).err() };
+        let fds = [listener.as_fd(), host.as_fd(), registry.as_fd(), held.as_fd()];
+        greeting::send(to_init, &Description { offline, ..(*wanted).clone() }, &fds)
+    }
+
+    fn become_init(
+        &self,
+        namespaces: UnshareFlags,
+        (uid, gid): (Uid, Gid),
+        starter: UnixStream,
+    ) -> Result<std::convert::Infallible, (&'static str, io::Error)> {
+        let failed = |action| move |cause| (action, cause);
+        // An ordinary user can copy mounts only in a mount namespace of their own.
+        let is_ordinary = namespaces.contains(UnshareFlags::NEWUSER);
+        if is_ordinary {
+            let (uid, gid) = (uid.as_raw(), gid.as_raw());
+            fs::write("/proc/self/setgroups", "deny")
+                .and_then(|()| fs::write("/proc/self/uid_map", format!("{uid} {uid} 1")))
+                .and_then(|()| fs::write("/proc/self/gid_map", format!("{gid} {gid} 1")))
+                .map_err(failed("set up a user namespace"))?;
+            leave_mount_namespace().map_err(failed("make a mount namespace"))?;
+        }
+        if namespaces.contains(UnshareFlags::NEWNET) {
+            network::raise_loopback().map_err(failed("set up a loopback"))?;
+        }
+        View::plan(self.mount, self.wanted, &self.secrets)
+            .and_then(|view| view.enter(is_ordinary))
+            .map_err(failed("set up its mount namespace"))?;
+        Err(("start its init", init::exec(starter)))
+    }
+
+    fn fail(&self, action: &str, cause: &io::Error) {
+        let _ = (&self.report).write_all(format!("could not {action}: {cause}\n").as_bytes());
+    }
+}
+
+fn hint() -> String {
+    const IN_PLACE: &str = "--in-place runs the command at the lease's own path, with no sandbox";
+    let restriction = fs::read("/proc/sys/kernel/apparmor_restrict_unprivileged_userns");
+    match !may_mount() && restriction.is_ok_and(|it| it.starts_with(b"1")) {
+        true => format!(
+            "AppArmor restricts user namespaces here, and the package's profile allows them only \
+             to /usr/bin/forklog\n{IN_PLACE}"
+        ),
+        false => IN_PLACE.to_owned(),
+    }
+}
+
+fn unreachable(cause: io::Error) -> Error {
+    Error::unavailable(format!("cannot reach the lease's sandbox: {cause}"))
+}
