@@ -70,3 +70,18 @@ On a release build, with a load of 25 to 70 and this repository as the base, 15 
 | aiohttp | 181 / 187 | 458 / 475 | -4% |
 
 The goal is met, and the gap until mounted is gone with either library. Eight calls cannot tell the two apart. The 10,000 calls of a full storm would: about 7 s of one process's CPU with httpx, and 2 s with aiohttp, by the figures above.
+
+## Running a command
+
+`run` at first used asyncio's subprocesses and `communicate`. That has three faults. It takes `enter`'s exit code for the command's, so a drain under `pytest` was scored as a failure. It waits for the end of the output, which a background process holds off. And after a time limit it waited for a full pipe that nobody read, so `yes` hung it for ever.
+
+| question | chosen | rejected |
+|---|---|---|
+| how the outcome is told | one line of JSON on a pipe of its own | exit code 125, which a command can give; a `sync` afterwards, which costs a call and cannot tell whether a pause came before or after the command's end |
+| when the output is complete | at the outcome, taking only what the pipes then hold | the end of the pipes |
+| a background process that goes on printing | its pipe is handed to a `cat` | closing the pipe kills it with SIGPIPE, and reading on in the event loop does so once the loop ends |
+| a time limit | an exception with the output | a result with a flag, which a caller would score by mistake |
+| long output | its start and its end | the start alone, since a test runner's summary comes last |
+| which variables of `env` pass the filter for secrets | those whose value is not the caller's own, and those in `pass_env` | all of them: `env={**os.environ, ...}` is the usual way to add one, and would hand the token to the agent |
+
+The pipes are read with the loop's `add_reader`, and the process is reaped through a pidfd. Python 3.11's asyncio starts a thread for each child.

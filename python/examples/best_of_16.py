@@ -1,7 +1,8 @@
 """A best-of-16 search. Run it after `forklog cluster up --hosts 4`.
 
 A small project has a failing test. Sixteen candidate fixes are tried at once, each in its own fork,
-across the hosts. One is preempted and carries on elsewhere. The best is merged into the parent.
+across the hosts. One is preempted, and carries on elsewhere from its last checkpoint. The best is
+merged into the parent.
 
 The hosts must be on this machine. A trainer would start a sandbox on each fork's host instead, set
 up as `forklog enter --spec` says.
@@ -51,22 +52,28 @@ PREEMPTED = 10
 
 async def failures(workspace: forklog.AsyncWorkspace) -> int:
     """Runs the project's tests, which see their own workspace at /workspace, and no other."""
-    report = (await workspace.run(sys.executable, "-m", "unittest")).stderr.decode()
+    report = (await workspace.run("python3", "-m", "unittest", time_limit=600)).stderr.decode()
     if "Ran 5 tests" not in report:
         raise RuntimeError(f"the tests did not run:\n{report}")
     return len(re.findall("^(FAIL|ERROR): ", report, re.MULTILINE))
 
 
-async def attempt(forks: forklog.AsyncWorkspaces, index: int, hosts: list[str]) -> int:
+async def attempt(
+    client: forklog.AsyncClient, forks: forklog.AsyncWorkspaces, index: int, hosts: list[str]
+) -> int:
     fork = forks[index]
-    await asyncio.to_thread((fork.path / "stats.py").write_text, CANDIDATES[index])
-    await fork.sync()
+    await fork.run("tee", "stats.py", stdin=CANDIDATES[index].encode())
+    checkpoint = await fork.sync()
     if index == PREEMPTED:
-        # The scheduler takes the sandbox away, and nobody tells its host.
+        await client.pause(fork.lease)  # As a drain of its host would.
+    try:
+        return await failures(fork)
+    except forklog.Fenced:
+        # The tests have no result, and part of what they wrote may have been saved.
         lost, elsewhere = fork, hosts[hosts.index(fork.host) - 1]
-        fork = await forks.take_over(index, host=elsewhere)
+        fork = await forks.roll_back(index, checkpoint, host=elsewhere)
         print(f"candidate {index} was preempted on {lost.host}, and carries on at {fork.host}")
-    return await failures(fork)
+        return await failures(fork)
 
 
 async def search(client: forklog.AsyncClient, project: Path) -> None:
@@ -84,7 +91,9 @@ async def search(client: forklog.AsyncClient, project: Path) -> None:
 
     forks = await client.spawn(checkpoint, len(CANDIDATES), hosts=hosts)
     async with forks, asyncio.TaskGroup() as group:
-        attempts = [group.create_task(attempt(forks, it, hosts)) for it in range(len(forks))]
+        attempts = [
+            group.create_task(attempt(client, forks, it, hosts)) for it in range(len(forks))
+        ]
     scores = [it.result() for it in attempts]
     for index, (fork, score) in enumerate(zip(forks, scores, strict=True)):
         print(f"candidate {index:2} in {fork.session} on {fork.host}: {score} failing")
@@ -98,7 +107,8 @@ async def search(client: forklog.AsyncClient, project: Path) -> None:
         print(change.patch)
     async with await client.resume(parent) as workspace:
         print(f"{parent} ends with {await failures(workspace)} failing tests")
-    await asyncio.gather(*(client.delete(fork.session) for fork in forks))
+    family = (await client.graph(parent)).sessions
+    await asyncio.gather(*(client.delete(it.session) for it in family if it.session != parent))
 
 
 async def main(project: Path) -> None:

@@ -149,3 +149,21 @@ def test_a_damaged_archive_is_refused_or_makes_a_sound_base(own_cluster, tree):
         kinds.add(kind_of(reply))
     assert kinds == {"ok", "invalid"}
     assert own_cluster.post("check", json={}).json()["problems"] == []
+
+
+def test_a_patch_keeps_bytes_that_are_not_utf_8(client, session):
+    with client.resume(session) as workspace:
+        (workspace.path / "latin").write_bytes(b"caf\xe9\n")
+        (workspace.path / "utf").write_bytes("café\n".encode())
+    changes = {change.path: change for change in client.diff(session, patch=True)}
+    assert changes["latin"].patch_bytes.endswith(b"\n+caf\xe9\n")
+    assert changes["latin"].patch.endswith("\n+caf\udce9\n")
+    assert changes["utf"].patch_bytes.endswith("\n+café\n".encode())
+
+
+def test_an_import_can_refresh_gits_index(client, tree):
+    sh("touch -d 2020-01-01 file; git init -q; git add file", tree)
+    for refresh, stale in (False, b"file\n"), (True, b""):
+        session = client.create(client.import_dir(tree, refresh_git_index=refresh))
+        with client.resume(session) as workspace:
+            assert workspace.run("git", "diff-files", "--name-only").stdout == stale

@@ -28,5 +28,5 @@ def test_an_installed_wheel_runs_the_example_and_the_guide(cluster, tmp_path, tr
     tree.rename(tmp_path / "project")
     guide = (REPOSITORY / "docs/python.md").read_text()
     blocks = re.findall("```python\n(.*?)```", guide, re.DOTALL)
-    printed = ["add/add", "answer.txt", "b'3'", "16", repr(b"/workspace\n")]
+    printed = ["add/add", "answer.txt", "b'3'", "16", repr(b"/workspace\n"), "0"]
     assert run("-c", "\n".join(blocks)).split() == printed

@@ -4,6 +4,7 @@
 """
 
 from . import models
+from ._commands import CompletedCommand
 from .blocking import Client, Workspace, Workspaces
 from .client import AsyncClient
 from .errors import (
@@ -16,6 +17,7 @@ from .errors import (
     Invalid,
     KeyReused,
     NotFound,
+    TimedOut,
     Trimmed,
     Unavailable,
 )
@@ -26,6 +28,7 @@ __all__ = [
     "AsyncWorkspace",
     "AsyncWorkspaces",
     "Client",
+    "CompletedCommand",
     "Corrupt",
     "Denied",
     "Fenced",
@@ -35,6 +38,7 @@ __all__ = [
     "Invalid",
     "KeyReused",
     "NotFound",
+    "TimedOut",
     "Trimmed",
     "Unavailable",
     "Workspace",

@@ -8,11 +8,13 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 from urllib.parse import urlsplit
 
 from .errors import Denied, ForklogError, Invalid, Unavailable
 
 StrPath = str | os.PathLike[str]
+T = TypeVar("T")
 
 REREAD_AFTER = 1.0
 
@@ -112,3 +114,10 @@ def _read(path: Path) -> str:
         return path.read_text("utf-8-sig", errors="replace")
     except OSError as cause:
         raise Invalid(f"cannot read {path}: {cause.strerror}") from None
+
+
+def as_list(items: Sequence[T]) -> list[T]:
+    # As a list of characters, "*.o" would hold the glob "*".
+    if isinstance(items, str):
+        raise Invalid(f"expected a list, and got the string {items!r}")
+    return list(items)

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import aiohttp
 
 from ._config import Endpoint
-from .errors import BY_KIND, Fenced, ForklogError, Internal, Unavailable
+from .errors import ForklogError, Internal, Unavailable, from_json
 
 T = TypeVar("T")
 
@@ -176,12 +176,8 @@ class Servers:
 
 def _error_of(url: str, status: int, body: bytes) -> Exception:
     try:
-        error = json.loads(body)["error"]
-        refusal = BY_KIND.get(error["kind"], Internal)(error["message"], error["hint"])
+        return from_json(json.loads(body)["error"])
     except (ValueError, LookupError, TypeError):
         # Not a server's own words, so probably a load balancer's.
         kind = Unavailable if status in (429, 502, 503, 504) else Internal
         return kind(f"{url} answered with status {status}")
-    if isinstance(refusal, Fenced):
-        refusal.position = error.get("position")
-    return refusal

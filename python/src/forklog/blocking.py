@@ -101,6 +101,7 @@ class Workspaces(_Facade[AsyncWorkspaces]):
         self.parent = inner.parent
 
     take_over = _making(Workspace, AsyncWorkspaces.take_over)
+    roll_back = _making(Workspace, AsyncWorkspaces.roll_back)
     pause = _blocking(AsyncWorkspaces.pause)
     __exit__ = _blocking(AsyncWorkspaces.__aexit__)
 

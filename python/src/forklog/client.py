@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, Literal, Self
 
 from . import _archives, models
-from ._config import StrPath, find_endpoint
+from ._config import StrPath, as_list, find_endpoint
 from ._servers import Series, Servers, new_series
 from .errors import ForklogError, Held, Invalid, Unavailable
 from .models import Point
@@ -70,15 +70,23 @@ class AsyncClient:
         name: str | None = None,
         from_base: str | None = None,
         at: str | None = None,
+        refresh_git_index: bool | tuple[int, int] = False,
         key: str | None = None,
     ) -> str:
         """Snapshots a directory as a base, which shares unchanged data with `from_base`.
 
         Commands will see its workspaces at the path `at`, or else at `/workspace`.
+        `refresh_git_index` fits git's index to the stored files and turns on forklog's git hook,
+        so that git need not read or look at every file in each new mount. The index records the
+        files' owner: give the `owner` that mounts will have, or `True` for this process's user.
         """
         top, key = Path.cwd() / directory, _or_fresh(key)
         query = {"key": key, "source": ascii(str(top)), "name": name, "from": from_base, "at": at}
         given = {field: value for field, value in query.items() if value is not None}
+        if refresh_git_index:
+            own = (os.geteuid(), os.getegid())
+            uid, gid = own if refresh_git_index is True else refresh_git_index
+            given["refresh_git_index"] = f"{uid}:{gid}"
 
         async def archive() -> AsyncIterator[bytes]:
             parts = _archives.pack(top)
@@ -190,12 +198,12 @@ class AsyncClient:
     ) -> AsyncWorkspaces:
         """Forks and mounts in one call: on `hosts` in turn, or else where the cluster chooses."""
         body = {**_forking(at, count, labels, key), **_mounting(owner, fsync)}
-        body["hosts"] = _list(hosts)
+        body["hosts"] = as_list(hosts)
         reply = await self._call_saving("spawn", body, at)
         mounts = [models.Resumed(**child) for child in reply["children"]]
         children = [AsyncWorkspace(self, mount, owner, fsync) for mount in mounts]
         parent = Point(session=reply["parent"], position=reply["position"])
-        return AsyncWorkspaces(self, parent, children)
+        return AsyncWorkspaces(self, parent, children, labels)
 
     async def merge(
         self,
@@ -212,9 +220,9 @@ class AsyncClient:
     ) -> models.Merged:
         """A three-way merge. Conflicts are in the answer, and then nothing was changed."""
         policy = {
-            "exclude": _list(exclude),
-            "keep_target": _list(keep_target),
-            "take_source": _list(take_source),
+            "exclude": as_list(exclude),
+            "keep_target": as_list(keep_target),
+            "take_source": as_list(take_source),
             "lines": lines,
             "preset": preset,
         }
@@ -290,7 +298,7 @@ class AsyncClient:
         body = {
             "from": None if since is None else str(since),
             "to": str(at),
-            "paths": [_file(path) for path in _list(paths)],
+            "paths": [_file(path) for path in as_list(paths)],
             "patch": patch,
         }
         async for page in self._pages("diff", body, page_size, "from", "to"):
@@ -422,13 +430,6 @@ def _forking(at: At, count: int, labels: Labels | None, key: str | None) -> dict
 
 def _mounting(owner: tuple[int, int] | None, fsync: Fsync) -> dict[str, Any]:
     return {"owner": None if owner is None else {"uid": owner[0], "gid": owner[1]}, "fsync": fsync}
-
-
-def _list(texts: Sequence[str]) -> list[str]:
-    # As a list of characters, "*.o" would hold the glob "*".
-    if isinstance(texts, str):
-        raise Invalid(f"expected a list, and got the string {texts!r}")
-    return list(texts)
 
 
 def _file(path: StrPath) -> dict[str, str]:

@@ -1,6 +1,7 @@
 """One exception for each kind of error, sorted by what the caller should do next."""
 
-from typing import ClassVar
+from collections.abc import Mapping
+from typing import Any, ClassVar
 
 
 class ForklogError(Exception):
@@ -42,7 +43,7 @@ class Held(ForklogError):
 
 
 class Fenced(ForklogError):
-    """The lease was lost, with the writes after its last save. Resume again."""
+    """The lease was lost, with the writes after its last save. Fork a checkpoint, or resume."""
 
     kind = "fenced"
     position: int | None = None
@@ -80,4 +81,24 @@ class Unavailable(ForklogError):
     key: str | None = None
 
 
+class TimedOut(TimeoutError):
+    """A command reached its time limit and was killed. This holds its output so far."""
+
+    def __init__(
+        self, message: str, stdout: bytes = b"", stderr: bytes = b"", truncated: bool = False
+    ) -> None:
+        super().__init__(message)
+        self.stdout = stdout
+        self.stderr = stderr
+        self.truncated = truncated
+
+
 BY_KIND = {error.kind: error for error in ForklogError.__subclasses__()}
+
+
+def from_json(error: Mapping[str, Any]) -> ForklogError:
+    """Makes an exception of the `error` object that servers and the command line give."""
+    failure = BY_KIND.get(error["kind"], Internal)(error["message"], error.get("hint"))
+    if isinstance(failure, Fenced):
+        failure.position = error.get("position")
+    return failure

@@ -14,6 +14,13 @@ class Model(BaseModel):
     model_config = ConfigDict(frozen=True, alias_generator=lambda name: name.rstrip("_"))
 
 
+def _with_exact(fields: Any, name: str) -> Any:
+    """JSON text cannot hold bytes that are not UTF-8, so the API sends those in a second field."""
+    if isinstance(fields, dict) and (exact := fields.get(f"{name}_base64")):
+        return {**fields, name: base64.b64decode(exact).decode(errors="surrogateescape")}
+    return fields
+
+
 class FilePath(Model):
     path: str
     """From the workspace's root. Bytes that are not UTF-8 are escaped as `os` escapes them."""
@@ -21,9 +28,7 @@ class FilePath(Model):
     @model_validator(mode="before")
     @classmethod
     def _with_exact_path(cls, fields: Any) -> Any:
-        if isinstance(fields, dict) and (exact := fields.get("path_base64")):
-            return {**fields, "path": base64.b64decode(exact).decode(errors="surrogateescape")}
-        return fields
+        return _with_exact(fields, "path")
 
 
 class Point(Model):
@@ -145,7 +150,17 @@ class FileChange(FilePath):
     change: str
     kind: str
     patch: str | None = None
+    """Bytes that are not UTF-8 are escaped as in `path`. `patch_bytes` is the patch to apply."""
     patch_base64: str | None = None
+
+    @model_validator(mode="before")
+    @classmethod
+    def _with_exact_patch(cls, fields: Any) -> Any:
+        return _with_exact(fields, "patch")
+
+    @property
+    def patch_bytes(self) -> bytes | None:
+        return None if self.patch is None else self.patch.encode(errors="surrogateescape")
 
 
 class Problem(Model):

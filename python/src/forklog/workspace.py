@@ -3,16 +3,14 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import os
 import shutil
-import signal
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from subprocess import CompletedProcess
-from typing import TYPE_CHECKING, Literal, Self
+from typing import TYPE_CHECKING, Literal, Self, TypedDict, Unpack
 
-from ._config import StrPath
+from . import _commands
+from ._config import StrPath, as_list
 from .errors import ForklogError, Invalid
 from .models import Point, Resumed
 
@@ -20,6 +18,37 @@ if TYPE_CHECKING:
     from .client import AsyncClient
 
 Fsync = Literal["wait", "background"]
+
+
+class EnterOptions(TypedDict, total=False):
+    """Where and how a command runs. Each is a flag of `forklog enter`."""
+
+    cwd: StrPath | None
+    """Relative to the top of the workspace."""
+    user: str | int | None
+    """`USER` or `USER:GROUP`, by name or number. Only root may give it."""
+    pass_env: Sequence[str]
+    """Variables to pass on even though they are secrets or lead out of the sandbox."""
+    share: Sequence[StrPath]
+    """Paths of the machine's that the sandbox would hide. A lease's first command fixes these."""
+    share_net: bool
+    """Whether to use the machine's network. A lease's first command fixes this too."""
+    in_place: bool
+    """Whether to run at the lease's own path, with no sandbox."""
+    no_git_hook: bool
+
+
+def _flags(options: EnterOptions) -> list[str]:
+    if unknown := options.keys() - EnterOptions.__annotations__.keys():
+        raise TypeError(f"unexpected keyword argument {min(unknown)!r}")
+    flags = [f"--env={name}" for name in as_list(options.get("pass_env", ()))]
+    flags += [f"--share={Path(path).absolute()}" for path in as_list(options.get("share", ()))]
+    if (cwd := options.get("cwd")) is not None:
+        flags.append(f"--cwd={os.fspath(cwd)}")
+    if (user := options.get("user")) is not None:
+        flags.append(f"--user={user}")
+    switches = ("share_net", "in_place", "no_git_hook")
+    return flags + [f"--{name.replace('_', '-')}" for name in switches if options.get(name)]
 
 
 class Mount:
@@ -35,17 +64,20 @@ class Mount:
         self.position = resumed.position
         """The position at which it was mounted."""
 
-    def command(self, *words: StrPath, in_place: bool = False) -> list[str]:
-        """The arguments for `subprocess` that run `words` here, as `forklog enter` does.
+    def command(self, *words: StrPath, **options: Unpack[EnterOptions]) -> list[str]:
+        """The arguments for `subprocess` that run `words` in this lease's sandbox.
 
-        The command sees the workspace at its fixed path, and gets no token. The mount must be on
-        this machine, and the `forklog` program in `FORKLOG_BIN` or on the `PATH`.
+        The mount must be on this machine, and the `forklog` program in `FORKLOG_BIN` or on the
+        `PATH`. The exit code 125 may be the command's own or mean that the lease ended, so use
+        `run` for whatever is scored.
         """
+        return [*self._enter(options), "--", *(os.fspath(word) for word in words)]
+
+    def _enter(self, options: EnterOptions) -> list[str]:
         program = shutil.which(os.environ.get("FORKLOG_BIN") or "forklog")
         if program is None:
             raise Invalid("there is no `forklog` program", "put it on the PATH, or set FORKLOG_BIN")
-        flags = ["--in-place"] if in_place else []
-        return [program, "enter", str(self.path), *flags, "--", *(os.fspath(it) for it in words)]
+        return [program, "enter", str(self.path), *_flags(options)]
 
     def __repr__(self) -> str:
         return f"<workspace {self.session} on {self.host} at {self.path}>"
@@ -83,25 +115,25 @@ class AsyncWorkspace(Mount, _Pausing):
         stdin: bytes = b"",
         env: Mapping[str, str] | None = None,
         time_limit: float | None = None,
-        in_place: bool = False,
-    ) -> CompletedProcess[bytes]:
-        """Runs a `command` to its end, and returns its exit status and output.
+        output_limit: int = _commands.OUTPUT_BYTES_MAX,
+        **options: Unpack[EnterOptions],
+    ) -> _commands.CompletedCommand:
+        """Runs a command in this lease's sandbox, and returns its exit code and output.
 
-        The command is killed if the call is cancelled, or with `TimeoutError` after `time_limit`.
+        It raises `Fenced` if the lease ended before or under the command, and `TimedOut` after
+        `time_limit` seconds. That, or cancelling the call, kills every process of the command.
+        Of each stream it keeps `output_limit` bytes, from the start and the end.
+
+        `env` replaces this process's variables. A secret that it only copies from `os.environ` is
+        left out unless `pass_env` names it. `EnterOptions` has the other arguments.
         """
-        arguments, pipe = self.command(*words, in_place=in_place), asyncio.subprocess.PIPE
-        process = await asyncio.create_subprocess_exec(
-            *arguments, stdin=pipe, stdout=pipe, stderr=pipe, env=env, start_new_session=True
-        )
-        try:
-            stdout, stderr = await asyncio.wait_for(process.communicate(stdin), time_limit)
-        except BaseException:
-            # Whatever the command started would hold its pipes open, so the whole group goes.
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, signal.SIGKILL)
-            await process.wait()
-            raise
-        return CompletedProcess(words, await process.wait(), stdout, stderr)
+        named = [name for name, value in (env or {}).items() if os.environ.get(name) != value]
+        passed = as_list(options.get("pass_env", ()))
+        if env is not None:
+            env = {**{name: os.environ[name] for name in passed if name in os.environ}, **env}
+        options["pass_env"] = passed + named
+        enter = self._enter(options)
+        return await _commands.run(enter, words, stdin, env, time_limit, output_limit)
 
     async def sync(self) -> Point:
         """Saves every finished write. Raises `Fenced` if the lease was lost."""
@@ -115,10 +147,18 @@ class AsyncWorkspace(Mount, _Pausing):
 class AsyncWorkspaces(_Pausing):
     """The children of one `spawn`, in order."""
 
-    def __init__(self, client: AsyncClient, parent: Point, children: list[AsyncWorkspace]) -> None:
+    def __init__(
+        self,
+        client: AsyncClient,
+        parent: Point,
+        children: list[AsyncWorkspace],
+        labels: Mapping[str, str] | None = None,
+    ) -> None:
         self.parent = parent
         self._client = client
         self._children = children
+        self._labels = dict(labels or {})
+        self._abandoned: list[AsyncWorkspace] = []
 
     def __len__(self) -> int:
         return len(self._children)
@@ -129,8 +169,31 @@ class AsyncWorkspaces(_Pausing):
     def __iter__(self) -> Iterator[AsyncWorkspace]:
         return iter(self._children)
 
+    async def roll_back(
+        self, index: int, checkpoint: Point, *, host: str | None = None
+    ) -> AsyncWorkspace:
+        """Replaces a preempted child with a new fork of `checkpoint`, as its `sync` returned it.
+
+        The child's old session is left for the caller to delete.
+        """
+        lost = self._children[index]
+        (fork,) = await self._client.spawn(
+            checkpoint,
+            1,
+            hosts=[host] if host else [],
+            owner=lost.owner,
+            fsync=lost.fsync,
+            labels=self._labels,
+        )
+        self._children[index] = fork
+        self._abandoned.append(lost)
+        return fork
+
     async def take_over(self, index: int, *, host: str | None = None) -> AsyncWorkspace:
-        """Replaces a preempted child with a new mount of what it last saved."""
+        """Replaces a preempted child with a new mount of what it last saved.
+
+        A save can fall in the middle of a command, so `roll_back` is usually what a trainer wants.
+        """
         lost = self._children[index]
         moved = await self._client.resume(
             lost.session, host=host, takeover=True, owner=lost.owner, fsync=lost.fsync
@@ -141,5 +204,7 @@ class AsyncWorkspaces(_Pausing):
     async def pause(self) -> list[Point]:
         """Pauses every child that it can, and only then raises the first failure."""
         pauses = [asyncio.ensure_future(child.pause()) for child in self._children]
-        await asyncio.gather(*pauses, return_exceptions=True)
+        # Nothing depends on what an abandoned child saves, but its lease may still be held.
+        releases = [child.pause() for child in self._abandoned]
+        await asyncio.gather(*pauses, *releases, return_exceptions=True)
         return [pause.result() for pause in pauses]
