@@ -24,6 +24,7 @@ from .racing import Racing
 from .record import Broken, Recorder, load
 from .report import report
 from .sessions import Sessions
+from .siblings import Siblings
 from .workload import Worker, audit, repeat, spread
 
 Options = argparse.Namespace
@@ -68,11 +69,12 @@ def _start_workers(options: Options, hosts: list[str]) -> list[Process]:
     parts: dict[str, Part] = {str(number): work for number in range(options.workers)}
     parts["racing"] = _repeating(options, Racing, options.rest * len(hosts))
     parts["commands"] = _repeating(options, Commands, options.rest * len(hosts))
+    parts["siblings"] = _repeating(options, Siblings, 2 * options.rest * len(hosts))
     return [_start(options, host, name, part) for host in hosts for name, part in parts.items()]
 
 
 def _start_local_workers(options: Options, faults: Callable[[Client], Faults]) -> list[Process]:
-    """These need every host to be on this machine, and one of them breaks a host of its own."""
+    """These need every host to be on this machine. Two of them break a host of their own."""
 
     def crowd(sessions: Sessions, random: Random) -> Scene:
         return Crowd(sessions, random, options.family)
@@ -80,9 +82,14 @@ def _start_local_workers(options: Options, faults: Callable[[Client], Faults]) -
     def lapsing(sessions: Sessions, random: Random) -> Scene:
         return Lapsing(sessions, random, faults(sessions.client))
 
+    def siblings(sessions: Sessions, random: Random) -> Scene:
+        return Siblings(sessions, random, faults(sessions.client))
+
+    own = [f"host-{options.hosts + number}" for number in range(2)]
     return [
         _start(options, "any", "crowd", _repeating(options, crowd, 0)),
-        _start(options, f"host-{options.hosts}", "lapsing", _repeating(options, lapsing, 15)),
+        _start(options, own[0], "lapsing", _repeating(options, lapsing, 15)),
+        _start(options, own[1], "siblings", _repeating(options, siblings, options.rest)),
     ]
 
 
@@ -99,7 +106,8 @@ def _run(options: Options) -> bool:
         del os.environ[name]
     cluster = options.out.resolve() / "cluster"
     os.environ["FORKLOG_CLUSTER"] = str(cluster)
-    *hosts, lapsing = [f"host-{number}" for number in range(options.hosts + 1)]
+    every_host = [f"host-{number}" for number in range(options.hosts + 2)]
+    hosts = every_host[: options.hosts]
     servers = [f"server-{number}" for number in range(options.servers)]
     client = _client(options, "faults")
     lasting = [hosts[-1], servers[-1]] if options.soak else []
@@ -109,7 +117,7 @@ def _run(options: Options) -> bool:
 
     faults = faults_of(client)
     try:
-        sizes = ["--hosts", str(len(hosts) + 1), "--servers", str(len(servers))]
+        sizes = ["--hosts", str(len(every_host)), "--servers", str(len(servers))]
         flags = ["--server-arg=--gc-delay=1s", *(soak.NODE_FLAGS if options.soak else ())]
         up = client.attempt("cluster", "up", *sizes, *flags, *options.up_arg, timeout=120)
         if up.exit != 0:
@@ -119,8 +127,8 @@ def _run(options: Options) -> bool:
             faults.inject(options.seconds, options.overload)
         finished = _all_finish(workers)
         # What is read from here on can only have come from the store.
-        faults.running(["store", *servers, *hosts, lapsing])
-        for node in (*servers, *hosts, lapsing):
+        faults.running(["store", *servers, *every_host])
+        for node in (*servers, *every_host):
             faults.restart(node, "--wipe")
         audit(Sessions(client, options.run, hosts[0]))
         spread(Sessions(client, options.run, hosts[0]))

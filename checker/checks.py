@@ -10,16 +10,18 @@ from itertools import pairwise, zip_longest
 
 from . import model
 from .client import CONFLICTS, UNAVAILABLE
-from .commands import GIT_STATUS, OWN_WORKSPACE
+from .commands import GIT_HOOKED, GIT_STATUS, OWN_WORKSPACE
 from .contents import GARBAGE
 from .history import History, Tenure
 from .holder import SAVES
 from .lease_checks import (
+    CUT_SHORT,
     HEALTHY,
     LAPSED,
     PLACED,
     SILENT,
     bare_calls,
+    cut_commands,
     endings,
     placement,
     plain_resumes,
@@ -39,6 +41,7 @@ from .record import (
     Leased,
     MountFailed,
     Raced,
+    Ran,
     ReadBack,
     Reread,
     Revived,
@@ -46,6 +49,7 @@ from .record import (
     Seen,
     Signalled,
 )
+from .siblings import APART, OWN_EXIT
 from .verdict import Verdict, Verdicts
 
 RACING = "no racing write is lost"
@@ -73,9 +77,12 @@ PROMISES = (
     "a live mount gives no error",
     "no false refusal",
     OWN_WORKSPACE,
+    OWN_EXIT,
+    APART,
     GIT_STATUS,
+    GIT_HOOKED,
 )
-UNDER_OWN_FAULTS = (HEALTHY, SILENT, LAPSED, PLACED)
+UNDER_OWN_FAULTS = (HEALTHY, SILENT, LAPSED, CUT_SHORT, PLACED)
 """These too must be exercised by a run that injects its own faults."""
 RECOVERS = "the cluster recovers"
 HEARS = "a host hears every signal"
@@ -323,6 +330,14 @@ def comparisons(history: History) -> Verdicts:
         yield Verdict(compared.promise, not differences, evidence)
 
 
+def exit_codes(history: History) -> Verdicts:
+    """A command gives what it would have given undisturbed, or nothing. After a pause, nothing."""
+    for ran in (ran for ran in history.all(Ran) if "exit" in ran.outcome):
+        pauses = (save for save in history.leases[ran.lease].saves if save.how == "pause")
+        is_late = any(pause.ended_before(ran.clock, ran.began) for pause in pauses)
+        yield Verdict(ran.promise, ran.outcome == ran.expected and not is_late, str(ran))
+
+
 def signals(history: History) -> Verdicts:
     for sent in history.all(Signalled):
         yield Verdict(HEARS, sent.heard, str(sent))
@@ -369,6 +384,8 @@ CHECKS: tuple[Callable[[History], Verdicts], ...] = (
     errors,
     races,
     comparisons,
+    exit_codes,
+    cut_commands,
     endings,
     plain_resumes,
     bare_calls,

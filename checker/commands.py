@@ -17,6 +17,7 @@ from .sessions import Sessions, split
 
 OWN_WORKSPACE = "a command is in its workspace"
 GIT_STATUS = "git status misses nothing"
+GIT_HOOKED = "git is hooked"
 
 _DIRECTORIES = ("src", "src/deep", "docs", "a b")
 _NAMES = ("one", "two", "three", "x.o")
@@ -45,6 +46,8 @@ _EDITS = (
 _STATUS = "status --porcelain=v2 --untracked-files=normal"
 _UNAIDED = "--no-optional-locks -c core.fsmonitor=false -c core.untrackedCache=false"
 _WHERE = """pwd -P; getfattr --only-values -n user.forklog.lease .; echo; echo $FORKLOG_LEASE"""
+# A small letter marks a file that the hook vouches for. No edit touches this one.
+_VOUCHED = "git ls-files -f .fixed"
 _GIT = {
     "GIT_CONFIG_GLOBAL": os.devnull,
     **{f"GIT_{who}_NAME": "checker" for who in ("AUTHOR", "COMMITTER")},
@@ -65,6 +68,8 @@ class Commands:
                 for name in _NAMES[:2]:
                     Path(path, directory, name).write_text(f"{name} of {directory}\n")
             Path(path, ".gitignore").write_text("*.o\n")
+            Path(path, ".fixed").touch()
+            os.utime(Path(path, ".fixed"), (0, 10**9))
             script = "git init -q --template= && git add -A && git commit -qm first"
             subprocess.run(script, shell=True, cwd=path, env=os.environ | _GIT, check=True)
             return str(self._sessions.twice("import", path, "--refresh-git-index")["base"])
@@ -92,6 +97,8 @@ class Commands:
         seen = {"where": self._enter(holder, _WHERE)}
         expected = {"where": ["0", "/workspace", lease, lease]}
         comparisons = [Compared(OWN_WORKSPACE, lease, expected, seen), self._status(holder, [])]
+        vouched = {"vouched": self._enter(holder, _VOUCHED)}
+        comparisons.append(Compared(GIT_HOOKED, lease, {"vouched": ["0", "h .fixed"]}, vouched))
         for _ in range(2):
             comparisons.append(self._status(holder, self._edit(holder)))
         # A command may have failed only because the mount had, which this rules out.

@@ -3,6 +3,7 @@
 Each host, the servers and the store have a lane of their own, so their faults overlap.
 """
 
+import math
 import os
 import signal
 import time
@@ -46,13 +47,13 @@ class Faults:
         self._hosts = hosts
         self._servers = servers
         self._lasting = lasting
-        self._deadline = 0.0
+        self._deadline = math.inf
 
     def inject(self, seconds: float, overload: bool) -> None:
         """Returns after `seconds`, with every node running and the store behaving."""
         self._deadline = time.monotonic() + seconds
         with ThreadPoolExecutor(len(self._hosts) + 2) as pool:
-            lanes = [pool.submit(self._lane, host, 14, self._break_host) for host in self._hosts]
+            lanes = [pool.submit(self._lane, host, 14, self.break_host) for host in self._hosts]
             lanes.append(pool.submit(self._lane, "servers", 6, self._break_servers))
             if overload:
                 lanes.append(pool.submit(self._overload, seconds))
@@ -73,7 +74,7 @@ class Faults:
                 return
             strike(random, name)
 
-    def _break_host(self, random: Random, host: str) -> None:
+    def break_host(self, random: Random, host: str) -> None:
         kind = random.choice(["kill", "wipe", "term", "freeze", "freeze", "upgrade", "drain"])
         if kind == "drain":
             self._drain(host)

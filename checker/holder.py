@@ -36,7 +36,7 @@ class Holder:
     def __init__(self, client: Client, mount: Answer, began: float) -> None:
         self._client = client
         self._record = client.recorder.add
-        self._mount = mount
+        self.mount = mount
         self._directory: Directory | None = None
         self._tree: Tree = {}
         self._finished = 0
@@ -75,7 +75,7 @@ class Holder:
             pass
         with self._files("read") as files:
             self._tree, stamps = files.read()
-        self._record(Seen(self.session, self._mount["position"], self._tree, self.lease, stamps))
+        self._record(Seen(self.session, self.mount["position"], self._tree, self.lease, stamps))
 
     def read_back(self) -> None:
         with self._files("read") as files:

@@ -8,13 +8,14 @@ from collections import Counter, defaultdict
 from .client import UNAVAILABLE
 from .history import History
 from .holder import SURELY_LIVE_SECONDS
-from .record import Called, Drained, Fault, Leased, MountFailed, Silenced, Spread
+from .record import Called, Drained, Fault, Leased, MountFailed, Ran, Silenced, Spread
 from .verdict import Verdict, Verdicts
 
 LASTS = "a mount ends only for a cause"
 HEALTHY = "a healthy host keeps a lease"
 SILENT = "a silent holder is not skipped"
 LAPSED = "a lapsed lease ends as fenced"
+CUT_SHORT = "only an ending cuts a command"
 PLACED = "placement follows its rules"
 
 _ENDS_MOUNTS = {"host: kill", "host: wipe", "host: term", "host: drain"}
@@ -127,6 +128,20 @@ def bare_calls(history: History) -> Verdicts:
             frozen = any(f.began < call.at and call.began < f.at for f in causes.freezes(leased))
             explained = frozen or causes.healthy_until(leased) < call.at
             yield Verdict(HEALTHY, explained, f"{call} gave up on {leased}")
+
+
+def cut_commands(history: History) -> Verdicts:
+    """A command has no exit code only if its lease may have ended, or its host was frozen."""
+    if not history.all(Fault):
+        return
+    causes = _Causes(history)
+    for ran in (ran for ran in history.all(Ran) if "error" in ran.outcome):
+        leased = history.leases[ran.lease].leased
+        if ran.outcome["error"] == "unavailable":
+            explained = any(f.began < ran.at and ran.began < f.at for f in causes.freezes(leased))
+        else:
+            explained = ran.outcome["error"] == "fenced" and causes.healthy_until(leased) < ran.at
+        yield Verdict(CUT_SHORT, explained, str(ran))
 
 
 def silences(history: History) -> Verdicts:

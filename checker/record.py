@@ -192,6 +192,21 @@ class Compared(Event):
 
 
 @dataclass
+class Ran(Event):
+    """A command in a lease's sandbox, which undisturbed gives the exit code and output `expected`.
+
+    If it gave no exit code, `outcome` has the kind of error instead.
+    """
+
+    promise: str
+    lease: str
+    script: str
+    expected: Answer
+    outcome: Answer
+    began: float = 0.0
+
+
+@dataclass
 class Raced(Event):
     """Processes raced in a mount. These are their counts as of a save, and in a later fork."""
 

@@ -26,8 +26,6 @@ def offers(args: tuple[str, ...]) -> bool:
             return at.partition("@")[2].isdigit()
         case ["delete", session]:
             return session.startswith("s-")
-        case ["import" | "merge", *words] if {"--refresh-git-index", "--preset=code"} & set(words):
-            return False
     return args[0] in (*_KEYED, "sync", "pause", "trim", "show", "list", "cat", "gc")
 
 
@@ -38,9 +36,9 @@ def _parser() -> argparse.ArgumentParser:
     parser.add_argument("--offset", type=int, default=0)
     for flag in ("--before", "--length"):
         parser.add_argument(flag, type=int)
-    for flag in ("--host", "--into"):
+    for flag in ("--host", "--into", "--preset"):
         parser.add_argument(flag)
-    for flag in ("--takeover", "--resume", "--dry-run"):
+    for flag in ("--takeover", "--resume", "--dry-run", "--refresh-git-index"):
         parser.add_argument(flag, action="store_true")
     for flag in ("--label", "--exclude", "--keep-target", "--take-source"):
         parser.add_argument(flag, action="append", default=[])
@@ -60,7 +58,8 @@ def _answer(call: Callable[..., Any], args: tuple[str, ...], key: str | None) ->
     labels = dict(label.split("=") for label in flags.label)
     match flags.words:
         case ["import", directory]:
-            return {"base": call("import_dir", directory, key=key)}
+            refresh = flags.refresh_git_index
+            return {"base": call("import_dir", directory, refresh_git_index=refresh, key=key)}
         case ["create", base]:
             return {"session": call("create", base, labels=labels, key=key)}
         case ["resume", session]:
@@ -75,7 +74,7 @@ def _answer(call: Callable[..., Any], args: tuple[str, ...], key: str | None) ->
         case ["fork", at]:
             model = call("fork", at, flags.n, labels=labels, key=key)
         case ["merge", source]:
-            names = ("exclude", "keep_target", "take_source", "dry_run")
+            names = ("exclude", "keep_target", "take_source", "preset", "dry_run")
             policy = {name: getattr(flags, name) for name in names}
             model = call("merge", source, flags.into, key=key, **policy)
         case ["export", at, directory]:
