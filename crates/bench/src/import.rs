@@ -6,8 +6,9 @@ use std::time::Instant;
 use forklog_client::Import;
 use forklog_cluster::Options;
 use forklog_core::Result;
+use forklog_disk::export;
 use forklog_protocol::api::Subject;
-use forklog_tree::{Ino, export};
+use forklog_tree::Ino;
 
 use crate::Common;
 use crate::archive::Archive;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_tree::{OnProgress, Progress};
+use forklog_disk::{OnProgress, Progress};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 /// Erased when dropped. `template` is `indicatif`'s.

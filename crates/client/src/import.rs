@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Result};
+use forklog_disk::{GitOwner, ImportOptions, Progress};
 use forklog_protocol::api::{BeginImport, FinishImport, ImportBegun, TouchImport};
-use forklog_tree::{Chunks, FixedPath, GitOwner, ImportOptions, PackWriter, Progress};
+use forklog_tree::{Chunks, FixedPath, PackWriter};
 
 use crate::packs::ImportPacks;
 use crate::{Client, fresh_key};
@@ -43,7 +44,7 @@ impl Client {
         let fixed_path = at.clone();
         let build = async |writer, from| {
             let options = ImportOptions { from, at: fixed_path, refresh_git_index, progress };
-            forklog_tree::import(&dir, &writer, options).await
+            forklog_disk::import(&dir, &writer, options).await
         };
         self.import_with(begin, at, build).await
     }

@@ -252,7 +252,7 @@ impl Check<'_> {
             Kind::Symlink => 0o120000,
             _ => return false,
         };
-        let actual = inode.git_stat(inode.shown_number(ino));
+        let actual = Stat::new(inode.ctime, inode.mtime, inode.size, inode.shown_number(ino));
         stat == Stat { mode, dev: stat.dev, uid: stat.uid, gid: stat.gid, ..actual }
             && u64::from(stat.size) == inode.size
             && stat.mtime < self.written

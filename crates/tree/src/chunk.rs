@@ -34,7 +34,7 @@ pub(crate) fn hash(plain: &[u8]) -> ChunkHash {
 }
 
 /// A chunk that is ready for a pack.
-pub(crate) struct Encoded {
+pub struct Encoded {
     pub hash: ChunkHash,
     pub len: u32,
     /// A zstd frame if that is shorter than `len`, and otherwise the plain bytes.

@@ -3,32 +3,29 @@
 //! - [`Chunks`] reads, and [`PackWriter`] writes, verified chunks in immutable packs.
 //! - [`Map`] is an ordered copy-on-write Merkle map whose nodes are chunks. [`Layered`] adds edits
 //!   that are not yet folded into it.
-//! - [`Tree`] is a file system kept in such a map, under the keys of [`Key`]. [`import()`] and
-//!   [`export()`] move one from and to a real directory.
+//! - [`Tree`] is a file system kept in such a map, under the keys of [`Key`].
 //!
 //! Every read completes on its first poll when what it needs is cached.
 
 mod budgeted;
+pub mod bulk;
 mod chunk;
 mod chunks;
-mod disk;
 mod files;
 mod fixed_path;
 mod image;
 mod map;
 pub mod pack;
+mod quoted;
 pub mod testing;
 mod verify;
 mod writer;
 
 pub use chunks::Chunks;
-pub use disk::{
-    ArchiveOptions, ArchivePlan, ExportOptions, Exported, GitOwner, ImportOptions, OnProgress,
-    Progress, Quoted, export, import, import_archive,
-};
 pub use files::*;
 pub use fixed_path::{FixedPath, WORKSPACE_INO};
 pub use image::ImageConfig;
 pub use map::{Difference, KEY_BYTES_MAX, KeyRange, Layered, Map, VALUE_BYTES_MAX};
+pub use quoted::Quoted;
 pub use verify::read_verified;
 pub use writer::{PackWriter, batches};

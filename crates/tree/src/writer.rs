@@ -76,7 +76,7 @@ impl PackWriter {
     }
 
     /// A clone that runs further ahead of the store, for work that has a process to itself.
-    pub(crate) fn in_bulk(&self) -> Self {
+    pub fn in_bulk(&self) -> Self {
         Self { is_bulk: true, ..self.clone() }
     }
 

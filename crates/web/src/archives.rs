@@ -13,13 +13,15 @@ use axum::routing::post;
 use bytes::Bytes;
 use forklog_client::Client;
 use forklog_core::{Error, ErrorKind, Result, Snapshot, WorkBudget, offload};
+use forklog_disk::import_archive;
+use forklog_disk::{ArchiveOptions, ArchivePlan, GitOwner, ImportOptions};
 use forklog_net::{Credentials, Refusal, authorize};
 use forklog_protocol::api::{
     BeginImport, FilePath, Imported, OpenFiles, OpenedFiles, Owner, Subject,
 };
 use forklog_protocol::{Access, Address, Caller, Incoming, Net, Router, Servers, Transport, Wire};
-use forklog_tree::{ArchiveOptions, ArchivePlan, Chunks, FixedPath, GitOwner, ImportOptions};
-use forklog_tree::{Kind, Tree, import_archive};
+use forklog_tree::{Chunks, FixedPath};
+use forklog_tree::{Kind, Tree};
 use futures::StreamExt;
 use serde::Deserialize;
 use tokio_util::io::StreamReader;

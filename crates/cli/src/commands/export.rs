@@ -5,8 +5,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
 use forklog_core::{Error, Result};
+use forklog_disk::{ExportOptions, export};
 use forklog_protocol::api::{FilePath, Subject};
-use forklog_tree::{ExportOptions, Kind, export};
+use forklog_tree::Kind;
 use serde_json::json;
 
 use crate::context::Context;

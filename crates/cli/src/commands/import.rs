@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use forklog_client::Import;
 use forklog_core::Result;
+use forklog_disk::GitOwner;
 use forklog_protocol::api::{Imported, Owner};
-use forklog_tree::{FixedPath, GitOwner};
+use forklog_tree::FixedPath;
 
 use super::flags::{Key, own_user, owner};
 use crate::context::Context;

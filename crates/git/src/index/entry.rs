@@ -3,6 +3,7 @@
 use std::ops::BitOr;
 
 use bytes::{Buf, BufMut};
+use forklog_core::Timestamp;
 
 /// A longer path states this length.
 pub(super) const PATH_LEN_MASK: u16 = 0x0fff;
@@ -54,6 +55,19 @@ pub struct Stat {
 
 impl Stat {
     pub(super) const BYTES: usize = 40;
+
+    /// Git keeps the low 32 bits of each. The other fields are zero.
+    pub fn new(ctime: Timestamp, mtime: Timestamp, size: u64, number: u64) -> Self {
+        Self {
+            ctime: ctime.seconds as u32,
+            ctime_nanos: ctime.nanos,
+            mtime: mtime.seconds as u32,
+            mtime_nanos: mtime.nanos,
+            ino: number as u32,
+            size: size as u32,
+            ..Self::default()
+        }
+    }
 
     /// With no stat data, git compares the file's contents.
     #[must_use]

@@ -3,9 +3,10 @@
 use std::process::Command;
 
 use forklog_core::Snapshot;
+use forklog_disk::ImportOptions;
 use forklog_merge::{Status, WorkTrees};
 use forklog_tree::testing::{MemoryPacks, upload};
-use forklog_tree::{ImportOptions, PackWriter, Tree};
+use forklog_tree::{PackWriter, Tree};
 
 /// The tree that a script leaves in an empty directory.
 async fn after(script: &str) -> WorkTrees {
@@ -19,7 +20,7 @@ async fn after(script: &str) -> WorkTrees {
         .unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let writer = PackWriter::new(MemoryPacks::new().chunks(), upload(1));
-    let root = forklog_tree::import(dir.path(), &writer, ImportOptions::default()).await.unwrap();
+    let root = forklog_disk::import(dir.path(), &writer, ImportOptions::default()).await.unwrap();
     writer.flush().await.unwrap();
     WorkTrees::new(
         Tree::open(writer.chunks().clone(), &Snapshot::of_root(root)),

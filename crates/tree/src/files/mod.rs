@@ -1,7 +1,6 @@
 //! A file system kept in one ordered map.
 
 mod acl;
-mod git_stat;
 mod key;
 mod numbers;
 mod reached;

@@ -13,7 +13,6 @@ use forklog_core::{ChunkRef, Error, Reservation, Result, Timestamp, compute};
 use forklog_git::Hash;
 use futures::TryStreamExt;
 
-use super::build::{Cutter, Item, Known, Piece, chunks_of, store_map};
 use super::draft::Draft;
 use super::finish::{self, Contents, Replacements};
 use super::git_index::{GitOwner, Tracked};
@@ -21,7 +20,8 @@ use super::root::{Place, Root};
 use super::scan::{Found, scan, xattrs_of};
 use super::{Attributes, BATCH_BYTES, OnProgress, Progress, Xattrs};
 use super::{batches, can_hold, in_parallel};
-use crate::{FixedPath, Ino, Key, Kind, PackWriter};
+use forklog_tree::bulk::{Cutter, Item, Known, Piece, chunks_of, store_map};
+use forklog_tree::{FixedPath, Ino, Key, Kind, PackWriter};
 
 #[derive(Clone, Default)]
 pub struct ImportOptions {

@@ -14,7 +14,8 @@ use forklog_core::{Error, Result};
 use rustix::fs::{Mode, OFlags, open, openat};
 use rustix::io::Errno;
 
-use super::location::{Location, Quoted};
+use super::Quoted;
+use super::location::Location;
 
 pub(super) struct Root {
     fd: OwnedFd,

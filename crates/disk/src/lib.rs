@@ -1,7 +1,6 @@
 //! Moves trees to and from real directories, and tar archives.
 
 mod archive;
-mod build;
 mod draft;
 mod export;
 mod finish;
@@ -27,9 +26,8 @@ pub use archive::{ArchiveOptions, ArchivePlan, import_archive};
 pub use export::{ExportOptions, Exported, export};
 pub use git_index::GitOwner;
 pub use import::{ImportOptions, import};
-pub use location::Quoted;
 
-use crate::{ACCESS_ACL, DEFAULT_ACL, FixedPath, Inode, Kind};
+use forklog_tree::{ACCESS_ACL, DEFAULT_ACL, FixedPath, Inode, Kind, Quoted};
 
 /// How much file data one thread takes at a time.
 const BATCH_BYTES: u64 = 4 << 20;
@@ -59,7 +57,7 @@ fn threads() -> usize {
 
 /// Groups neighbours so that each group is about one thread's turn of work.
 fn batches<T>(items: impl IntoIterator<Item = T>, bytes: impl Fn(&T) -> u64) -> Vec<Vec<T>> {
-    crate::writer::batches(items, BATCH_BYTES, |item| FILE_COST_BYTES + bytes(item))
+    forklog_tree::batches(items, BATCH_BYTES, |item| FILE_COST_BYTES + bytes(item))
 }
 
 /// Runs blocking work on every core, giving the results in order.

@@ -10,18 +10,18 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::listing::{Body, Extents, Listed, NAME_COST_BYTES, charge};
 use super::refusal;
-use crate::disk::build::store_map;
-use crate::disk::draft::Draft;
-use crate::disk::finish::{self, Contents};
-use crate::disk::git_index::Tracked;
-use crate::disk::{Attributes, ImportOptions, components};
-use crate::{Chunks, Extent, Ino, Inode, Key, Kind, PackWriter};
+use crate::draft::Draft;
+use crate::finish::{self, Contents};
+use crate::git_index::Tracked;
+use crate::{Attributes, ImportOptions, components};
+use forklog_tree::bulk::store_map;
+use forklog_tree::{Chunks, Extent, Ino, Inode, Key, Kind, PackWriter};
 
 /// Each holds one step of its file.
 const FILES_HASHED_AT_ONCE: usize = 64;
 const STEP_BYTES: u64 = 512 << 10;
 
-pub(in crate::disk) struct Unpacked {
+pub(crate) struct Unpacked {
     draft: Draft,
     extents: BTreeMap<Ino, Extents>,
 }

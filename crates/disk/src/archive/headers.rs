@@ -6,9 +6,9 @@ use rustix::fs::{major, minor};
 use tar::{EntryType, GnuExtSparseHeader, GnuSparseHeader, Header};
 
 use super::{BLOCK_BYTES, pax};
-use crate::disk::Attributes;
-use crate::disk::walk::Name;
-use crate::{Acl, Kind};
+use crate::Attributes;
+use crate::walk::Name;
+use forklog_tree::{Acl, Kind};
 
 // The most that a ustar header can say.
 const USTAR_NUMBER_MAX: u64 = (1 << 33) - 1;

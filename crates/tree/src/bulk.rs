@@ -1,4 +1,4 @@
-//! The steps that importing a directory and importing an archive share.
+//! Stores a whole new tree at once, as an import does.
 
 use std::collections::{HashMap, hash_map};
 
@@ -9,10 +9,10 @@ use crate::chunk::{self, Encoded};
 use crate::{EXTENT_BYTES_MAX, Extent, INLINE_BYTES_MAX, Ino, Key, Map, PackWriter, Tree};
 
 /// An encoded key and its value.
-pub(super) type Item = (Bytes, Bytes);
+pub type Item = (Bytes, Bytes);
 
 /// Puts the map in packs of its own, and returns its root once everything is durable.
-pub(super) async fn store_map(mut items: Vec<Item>, writer: &PackWriter) -> Result<ChunkRef> {
+pub async fn store_map(mut items: Vec<Item>, writer: &PackWriter) -> Result<ChunkRef> {
     writer.seal();
     let sorted = compute(move || {
         // This sort only merges the runs that are in order already.
@@ -25,7 +25,7 @@ pub(super) async fn store_map(mut items: Vec<Item>, writer: &PackWriter) -> Resu
 }
 
 /// Stores the contents that a file has in place of its own, and returns their extents.
-pub(super) async fn store_file(ino: Ino, bytes: Bytes, writer: &PackWriter) -> Result<Vec<Item>> {
+pub async fn store_file(ino: Ino, bytes: Bytes, writer: &PackWriter) -> Result<Vec<Item>> {
     let mut end = 0;
     let item = |extent: Extent| {
         let offset = end;
@@ -36,9 +36,9 @@ pub(super) async fn store_file(ino: Ino, bytes: Bytes, writer: &PackWriter) -> R
 }
 
 /// Chunks that need not be stored again.
-pub(super) type Known = HashMap<ChunkHash, ChunkRef>;
+pub type Known = HashMap<ChunkHash, ChunkRef>;
 
-pub(super) async fn chunks_of(
+pub async fn chunks_of(
     root: Option<ChunkRef>,
     writer: &PackWriter,
     job: &Reservation,
@@ -49,14 +49,14 @@ pub(super) async fn chunks_of(
     Ok(reached.data.into_iter().map(|chunk| (chunk.hash, chunk)).collect())
 }
 
-pub(super) enum Piece {
+pub enum Piece {
     Done(Extent),
     New(Encoded),
 }
 
 /// Makes the pieces of one batch. They share a few buffers, since an allocation for each, freed on
 /// another thread, left the allocator holding gigabytes.
-pub(super) struct Cutter<'a> {
+pub struct Cutter<'a> {
     known: &'a Known,
     frame: Vec<u8>,
     stored: BytesMut,

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::draft::Draft;
 use super::finish::Contents;
 use super::{Quoted, components, within};
-use crate::{FixedPath, Ino, Kind};
+use forklog_tree::{FixedPath, Ino, Kind};
 
 /// A larger file in `bin` is a program, and no script that an installer wrote.
 const SCRIPT_BYTES_MAX: u64 = 64 << 10;

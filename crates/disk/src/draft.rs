@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::build::Item;
 use super::{Attributes, can_hold, components};
-use crate::{Entry, Ino, Inode, Key, Kind};
+use forklog_tree::bulk::Item;
+use forklog_tree::{Entry, Ino, Inode, Key, Kind};
 
 /// Bounds the names, symlinks included, that following one path may take.
 pub(super) const STEPS_MAX: usize = 4096;

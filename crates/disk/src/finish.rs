@@ -7,11 +7,11 @@ use bytes::Bytes;
 use forklog_core::{Error, Reservation, Result, Timestamp};
 use forklog_git::Hash;
 
-use super::build::{Item, store_file};
 use super::draft::Draft;
 use super::git_index::{self, Tracked};
 use super::{ImportOptions, git_hook, git_links, venvs};
-use crate::{Ino, PackWriter};
+use forklog_tree::bulk::{Item, store_file};
+use forklog_tree::{Ino, PackWriter};
 
 /// The contents of an import's regular files, wherever they are.
 pub(super) trait Contents: Sync {
@@ -64,7 +64,7 @@ pub(super) async fn replacements(
     let mut replacements = git_links::confine(draft, contents, &at).await?;
     if let Some(owner) = options.refresh_git_index {
         replacements.extend(git_index::refresh(draft, contents, owner, job).await?);
-        git_hook::install(draft, contents, &at, &mut replacements).await?;
+        git_hook::install(draft, contents, at.as_str(), &mut replacements).await?;
     }
     Ok(replacements)
 }

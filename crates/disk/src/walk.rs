@@ -7,7 +7,7 @@ use forklog_core::{Error, Reservation, Result};
 
 use super::location::Location;
 use super::{Attributes, can_hold};
-use crate::{Ino, Kind, Tree, is_acl};
+use forklog_tree::{Ino, Kind, Tree, is_acl};
 
 /// What remembering a name costs besides its own bytes.
 const NAME_COST_BYTES: u64 = 200;

@@ -18,9 +18,9 @@ use tokio::io::AsyncRead;
 pub use self::export::{ArchiveOptions, ArchivePlan};
 use self::listing::Lister;
 use self::unpacked::Unpacked;
-use super::build::chunks_of;
 use super::{ImportOptions, Quoted};
-use crate::PackWriter;
+use forklog_tree::PackWriter;
+use forklog_tree::bulk::chunks_of;
 
 const BLOCK_BYTES: usize = 512;
 /// Each member carries its whole path, so an archive of nested directories grows as the square of

@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use super::root::{Place, Root};
 use super::walk::{Name, Walk};
 use super::{Attributes, OnProgress, Progress, batches, in_parallel};
-use crate::{Extent, Ino, Inode, Kind, Tree, is_acl};
+use forklog_tree::{Extent, Ino, Inode, Kind, Tree, is_acl};
 
 /// With the size of a batch, this bounds the file data in memory.
 const FETCHES_AT_ONCE: usize = 16;

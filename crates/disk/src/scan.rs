@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use super::location::Location;
 use super::root::{Place, Root};
 use super::{Xattrs, in_parallel};
-use crate::{Inode, Kind};
+use forklog_tree::{Inode, Kind};
 
 const NAMES_PER_BATCH: usize = 256;
 /// A batch starts by opening every directory above its first name. Below this depth it makes up

@@ -29,7 +29,7 @@ use forklog_git::{Config, GitDirNames, gitdir_target, without_line_end};
 use super::draft::{Draft, STEPS_MAX};
 use super::finish::{Contents, Replacements};
 use super::{Quoted, components, within};
-use crate::{FixedPath, Ino, Kind};
+use forklog_tree::{FixedPath, Ino, Kind};
 
 const FILE_BYTES_MAX: u64 = 4 << 20;
 /// Git itself only reads these, and people link them to files that they share among repositories.

@@ -11,9 +11,9 @@ use tokio::io::AsyncRead;
 
 use super::read::{Member, Reader};
 use super::{PATH_BYTES_MAX, malformed, pax, refusal};
-use crate::disk::build::{Cutter, Known};
-use crate::disk::{Attributes, BATCH_BYTES, FILE_COST_BYTES, Xattrs, components};
-use crate::{ACCESS_ACL, Acl, Extent, Inode, Kind, PackWriter};
+use crate::{Attributes, BATCH_BYTES, FILE_COST_BYTES, Xattrs, components};
+use forklog_tree::bulk::{Cutter, Known};
+use forklog_tree::{ACCESS_ACL, Acl, Extent, Inode, Kind, PackWriter};
 
 // Names, attributes and extents stay in memory until the end. These are what each costs, besides
 // twice its own bytes.
@@ -28,25 +28,25 @@ const XATTR_BYTES_MAX: usize = 64 << 10;
 const FILE_BYTES_MAX: u64 = (1 << 44) - 4096;
 
 /// A member whose fields are all sound. Its path has no `..`.
-pub(in crate::disk) struct Listed {
+pub(crate) struct Listed {
     pub path: Bytes,
     pub body: Body,
     pub extents: Extents,
 }
 
-pub(in crate::disk) enum Body {
+pub(crate) enum Body {
     Inode(Attributes),
     /// Another name for what this path stands for.
     HardLink(Bytes),
 }
 
 /// Each with its offset, in order.
-pub(in crate::disk) type Extents = Vec<(u64, Extent)>;
+pub(crate) type Extents = Vec<(u64, Extent)>;
 
 /// Bytes of the member with this index, and where they go.
 type Run = (usize, u64, Bytes);
 
-pub(in crate::disk) struct Lister<'a, R> {
+pub(crate) struct Lister<'a, R> {
     reader: Reader<'a, R>,
     job: &'a Reservation,
     listed: Vec<Listed>,

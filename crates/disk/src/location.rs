@@ -1,14 +1,8 @@
 //! Paths that share their directories, so that a deep tree costs no more than a flat one.
 
-use std::ffi::OsStr;
-use std::fmt;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-
-/// A message shows this much of each end of a longer path.
-const SHOWN_END_BYTES: usize = 150;
 
 /// A path from the top directory, which is the default. Cloning and joining take constant time.
 #[derive(Clone, Default)]
@@ -61,20 +55,5 @@ impl Drop for Step {
         while let Some(mut step) = above.and_then(Arc::into_inner) {
             above = step.dir.0.take();
         }
-    }
-}
-
-/// A path for a message: quoted, escaped, and with the middle of a long one left out.
-pub struct Quoted<'a>(pub &'a [u8]);
-
-impl fmt::Display for Quoted<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self(path) = *self;
-        let quoted = OsStr::from_bytes;
-        if path.len() <= 2 * SHOWN_END_BYTES {
-            return write!(f, "{:?}", quoted(path));
-        }
-        let (start, end) = (&path[..SHOWN_END_BYTES], &path[path.len() - SHOWN_END_BYTES..]);
-        write!(f, "{:?}...{:?}", quoted(start), quoted(end))
     }
 }

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use bytes::{BufMut, Bytes};
 use forklog_core::Timestamp;
 
-use crate::{ACCESS_ACL, Acl, DEFAULT_ACL};
+use forklog_tree::{ACCESS_ACL, Acl, DEFAULT_ACL};
 
 const XATTR_PREFIX: &[u8] = b"SCHILY.xattr.";
 /// The keys under which `tar --acls` keeps ACLs as text, each with the xattr that it stands for.

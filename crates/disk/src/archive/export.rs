@@ -16,9 +16,9 @@ use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt, stream};
 
 use super::headers::{self, Layout};
 use super::{BLOCK_BYTES, PATH_BYTES_MAX, padding};
-use crate::disk::Quoted;
-use crate::disk::walk::{Name, Walk};
-use crate::{Extent, Ino, Kind, Tree};
+use crate::Quoted;
+use crate::walk::{Name, Walk};
+use forklog_tree::{Extent, Ino, Kind, Tree};
 
 const PART_BYTES: u64 = 2 << 20;
 const FETCHES_AT_ONCE: usize = 8;

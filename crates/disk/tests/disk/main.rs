@@ -10,6 +10,7 @@ use std::path::Path;
 use std::process::Command;
 
 use forklog_core::{Reservation, Result, Snapshot};
+use forklog_disk::*;
 use forklog_tree::testing::{MemoryPacks, upload};
 use forklog_tree::*;
 use futures::TryStreamExt;

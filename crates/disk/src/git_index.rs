@@ -12,7 +12,7 @@ use forklog_git::index::{Index, Stat};
 
 use super::draft::Draft;
 use super::finish::{Contents, Replacements};
-use crate::{Ino, Inode, Kind};
+use forklog_tree::{Ino, Inode, Kind};
 
 /// In version 4 a small file can stand for paths of any size. This is room for ten million.
 const PATH_BYTES_MAX: usize = 1 << 30;
@@ -127,7 +127,7 @@ async fn time_past(mtimes: impl Iterator<Item = i64>, own: Timestamp) -> Timesta
 /// Git does not compare `dev`.
 fn stat_data(inode: &Inode, ino: u64, owner: GitOwner) -> Stat {
     let (uid, gid) = (inode.uid.unwrap_or(owner.uid), inode.gid.unwrap_or(owner.gid));
-    Stat { uid, gid, ..inode.git_stat(ino) }
+    Stat { uid, gid, ..Stat::new(inode.ctime, inode.mtime, inode.size, ino) }
 }
 
 impl Tracked {

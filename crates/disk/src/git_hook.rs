@@ -10,7 +10,7 @@ use forklog_git::{Config, Hash, with_hook};
 
 use super::draft::Draft;
 use super::finish::{Contents, Replacements};
-use crate::{FixedPath, Ino, Kind};
+use forklog_tree::{Ino, Kind};
 
 /// Settings and ignore files that are larger are not read, and git does without the hook's help.
 const TEXT_BYTES_MAX: u64 = 256 << 10;
@@ -23,7 +23,7 @@ const FEW_DIRECTORIES: usize = 16;
 pub(super) async fn install(
     draft: &Draft,
     contents: &impl Contents,
-    at: &FixedPath,
+    at: &str,
     replacements: &mut Replacements,
 ) -> Result<()> {
     for top in draft.holders_of(b".git") {
@@ -42,7 +42,7 @@ pub(super) async fn install(
         let Some(index) = Index::parse(index, usize::MAX).filter(Index::suits_hook) else {
             continue;
         };
-        let mut location = [at.to_string().as_bytes(), b"/", &draft.path_of(top)].concat();
+        let mut location = [at.as_bytes(), b"/", &draft.path_of(top)].concat();
         location.pop_if(|last| *last == b'/');
         let Some(cache) = repository.untracked_cache(&index, &config, &location).await? else {
             continue;
