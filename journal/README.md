@@ -38,6 +38,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [placement](placement.md): siblings in groups, on hosts that have the base, and what is still unmeasured
 - [warm-kernel-caches](warm-kernel-caches.md): crawls and spare mounts, so that `git status` pays no round trips
 - [host-cache](host-cache.md): fetching each block from the store once for all hosts
+- [sharing-a-full-link](sharing-a-full-link.md): fair reads, a store that throttles, and slow connections
 - [overload](overload.md): the collapse on 240 hosts, flow control, and six rules for its limit
 - [read-ahead](read-ahead.md): guessing the next reads, with a bound on the waste
 

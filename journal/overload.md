@@ -230,3 +230,5 @@ Nothing was measured on Amazon S3.
 With a perfectly constant latency, transfers start and end in lockstep, and the limiter kept a link 92%
 full where its test demands 95%. No real store has such a latency, so the test's latency now varies by
 half either way. The limiter was not changed.
+
+[sharing-a-full-link](sharing-a-full-link.md) takes up the shortfalls of these last two sections.

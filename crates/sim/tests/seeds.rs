@@ -20,3 +20,8 @@ fn a_seed_replays_exactly() {
     }
     assert_ne!(outcomes[0].fingerprint, outcomes[1].fingerprint);
 }
+
+#[test]
+fn a_host_that_meets_its_peers_in_mid_storm_turns_to_them() {
+    assert_eq!(run_many(39510..39511, 1, 1).1, [0u64; 0]);
+}

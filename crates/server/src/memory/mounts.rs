@@ -8,8 +8,9 @@ use std::time::Duration;
 use forklog_core::{Error, Result};
 use forklog_protocol::Net;
 use forklog_protocol::node::{HostRun, Mount};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// A session is on its way for a commit and a call, so this allows some 30,000 resumes a second.
 const SESSIONS_MAX: u32 = 3072;
@@ -19,20 +20,30 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const HEAVY: usize = 1024;
 /// A slow mount is waited for, as long as its host answers a ping this quickly, this often.
 const PING_INTERVAL: Duration = Duration::from_millis(400);
-const PING_PATIENCE: Duration = Duration::from_millis(800);
+const PING_TIMEOUT_MIN: Duration = Duration::from_millis(800);
+/// In a storm every host is slow, so a ping may also take this many times the slowest recent answer.
+const SLOWEST_ANSWER_MARGIN: u32 = 4;
+const SLOWEST_ANSWER_HALVES_IN: Duration = Duration::from_secs(5);
 
-pub struct Mounts(Semaphore);
+pub struct Mounts {
+    room: Semaphore,
+    /// How long a host took to answer a ping or a mount, and when.
+    slowest_answer: Mutex<(Duration, Instant)>,
+}
 
 impl Default for Mounts {
     fn default() -> Self {
-        Self(Semaphore::new(SESSIONS_MAX as usize))
+        Self {
+            room: Semaphore::new(SESSIONS_MAX as usize),
+            slowest_answer: Mutex::new((Duration::ZERO, Instant::now())),
+        }
     }
 }
 
 impl Mounts {
     pub async fn admit(&self, sessions: u32) -> Result<SemaphorePermit<'_>> {
         // Even the largest spawn leaves room for others.
-        let turn = self.0.acquire_many(sessions.min(SESSIONS_MAX / 2));
+        let turn = self.room.acquire_many(sessions.min(SESSIONS_MAX / 2));
         match timeout(PATIENCE, turn).await {
             Ok(admitted) => Ok(admitted.expect("it is never closed")),
             Err(_) => Err(Error::unavailable("too many sessions are being resumed at once")
@@ -42,7 +53,7 @@ impl Mounts {
 
     /// Hints, pings and needless moves would then only lengthen the queues.
     pub fn is_heavy(&self) -> bool {
-        SESSIONS_MAX as usize - self.0.available_permits() > HEAVY
+        SESSIONS_MAX as usize - self.room.available_permits() > HEAVY
     }
 
     /// Returns if the host seems dead, sooner than the connection to it would time out.
@@ -53,10 +64,37 @@ impl Mounts {
                 continue;
             }
             // An error is an answer too, and the mount itself will bring the same if it matters.
-            let answer = timeout(PING_PATIENCE, ping(net, host)).await;
-            if answer.is_err() && !self.is_heavy() {
-                return;
+            tokio::select! {
+                biased;
+                _ = self.time(ping(net, host)) => {}
+                () = self.ping_is_overdue() => if !self.is_heavy() {
+                    return;
+                }
             }
+        }
+    }
+
+    /// Learns how slow healthy hosts are from a `call` to one.
+    pub async fn time<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let started = Instant::now();
+        let answer = call.await?;
+        if started.elapsed() > self.slowest_answer() {
+            *self.slowest_answer.lock() = (started.elapsed(), Instant::now());
+        }
+        Ok(answer)
+    }
+
+    fn slowest_answer(&self) -> Duration {
+        let (took, when) = *self.slowest_answer.lock();
+        took.mul_f64((-when.elapsed().div_duration_f64(SLOWEST_ANSWER_HALVES_IN)).exp2())
+    }
+
+    /// The limit is read again at each step, since other hosts' slow answers arrive meanwhile.
+    async fn ping_is_overdue(&self) {
+        let sent = Instant::now();
+        sleep(PING_TIMEOUT_MIN).await;
+        while sent.elapsed() < SLOWEST_ANSWER_MARGIN * self.slowest_answer() {
+            sleep(PING_INTERVAL).await;
         }
     }
 }
@@ -80,5 +118,22 @@ mod tests {
         assert!(mounts.admit(1).await.unwrap_err().is_retryable());
         drop(first);
         assert!(mounts.admit(1).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_host_gets_longer_to_answer_while_the_others_are_slow_too() {
+        let mounts = Mounts::default();
+        let allowed = async || {
+            let started = Instant::now();
+            mounts.ping_is_overdue().await;
+            started.elapsed()
+        };
+        let slow_answer = mounts.time(async {
+            sleep(PING_TIMEOUT_MIN * 3 / 4).await;
+            Ok(())
+        });
+        assert!(tokio::join!(allowed(), slow_answer).0 > 2 * PING_TIMEOUT_MIN);
+        sleep(4 * SLOWEST_ANSWER_HALVES_IN).await;
+        assert_eq!(allowed().await, PING_TIMEOUT_MIN);
     }
 }

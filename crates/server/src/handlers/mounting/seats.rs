@@ -59,7 +59,7 @@ pub async fn mount(
     let call = Mount { host: host.clone(), grants };
     let answer = tokio::select! {
         biased;
-        answer = node.net.call(&host.address, &call) => answer,
+        answer = node.mounts.time(node.net.call(&host.address, &call)) => answer,
         () = node.mounts.falls_silent(&node.net, host), if !is_fixed => {
             Err(Error::unavailable("it does not answer"))
         }
