@@ -10,8 +10,10 @@ use bytes::Bytes;
 use forklog_cluster::Options;
 use forklog_core::{Condition, Result, Store, compute};
 use forklog_protocol::api::Resumed;
+use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
+use tokio::time::sleep;
 
 use crate::archive::Archive;
 use crate::data::{Generated, file_size};
@@ -21,6 +23,7 @@ use crate::system::{Context, check};
 use crate::{Common, Report};
 
 const PAGE_BYTES: usize = 4096;
+const BUSY_SESSIONS: u64 = 16;
 const FILES_PER_DIRECTORY: usize = 32;
 
 /// Paths and their contents.
@@ -36,6 +39,46 @@ struct Bench<'a> {
 }
 
 pub async fn run(common: &Common) -> Result<Report> {
+    let mut report = alone(common).await?;
+    on_busy_shard(common, false, &mut report).await?;
+    on_busy_shard(common, true, &mut report).await?;
+    Ok(report)
+}
+
+/// Sessions of one shard save without a pause, so that it always has a write in flight.
+async fn on_busy_shard(common: &Common, express_log: bool, report: &mut Report) -> Result<()> {
+    let options = Options { shards: Some(1), express_log, ..Options::default() };
+    let times = Rig::run(common, options, async |rig| {
+        let empty = tempfile::tempdir_in(&rig.scratch).doing("making a base")?;
+        let base = rig.client.import(empty.path(), Default::default()).await?;
+        let save = async |seed| {
+            let mount = rig.client.resume(rig.client.create(base).await?, None).await?;
+            let file = File::create(Path::new(&mount.path).join("log")).doing("log")?;
+            let (file, mut rng) = (Arc::new(file), SmallRng::seed_from_u64(common.seed + seed));
+            let (mut data, mut times) =
+                (vec![0; common.scale.pick(20, 300) * PAGE_BYTES], Vec::new());
+            rng.fill_bytes(&mut data);
+            for page in data.chunks(PAGE_BYTES).map(Bytes::copy_from_slice) {
+                // Otherwise the sessions would fall into step with the shard's commits.
+                sleep(Duration::from_millis(rng.random_range(0..30))).await;
+                times.push(append_and_sync(file.clone(), page).await?);
+            }
+            let mount = rig.client.take_over(mount.session, None).await?;
+            check(fs::read(Path::new(&mount.path).join("log")).doing("log")? == data, "log")?;
+            Result::Ok(times)
+        };
+        Ok(Latencies::from_iter(try_join_all((0..BUSY_SESSIONS).map(save)).await?.concat()))
+    })
+    .await?;
+    let log = if express_log { "express log" } else { "one bucket" };
+    report.latencies(&format!("4 KiB and fsync, busy shard, {log}"), times);
+    if express_log {
+        report.at_most("busy shard, express log: p50 in seconds", times.p50, 0.012);
+    }
+    Ok(())
+}
+
+async fn alone(common: &Common) -> Result<Report> {
     Rig::run(common, Options { hosts: Some(2), ..Options::default() }, async |rig| {
         let base = rig::repository(common, &rig.scratch).await?;
         let session = rig.client.create(rig.client.import(&base.dir, Default::default()).await?);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use forklog_core::{Error, Result};
 use forklog_protocol::api::ClusterStatus;
+use forklog_standin::EXPRESS_PREFIX;
 use http_body_util::Empty;
 use hyper::body::Bytes;
 use hyper_util::client::legacy;
@@ -90,6 +91,9 @@ impl LocalCluster {
             }
             Node::Server(_) => {
                 command.args(["server", "--shards", &layout.shards.to_string()]);
+                if layout.has_express_log {
+                    command.arg(format!("--log-store={}/{EXPRESS_PREFIX}", store.store));
+                }
                 command.args(&layout.server_args);
             }
             Node::Host(_) => {

@@ -86,6 +86,8 @@ pub struct Options {
     pub profile: Option<Profile>,
     /// A bucket to use instead of the stand-in. Its keys are taken from the environment.
     pub store: Option<String>,
+    /// Keeps a new cluster's log in the stand-in's low-latency bucket.
+    pub express_log: bool,
     /// Caps each host's traffic, to the store and to peers together, in Gbit/s.
     pub host_gbit: Option<f64>,
     /// Starts hosts even where `syncfs` would save nothing. The directory remembers it.
@@ -107,6 +109,8 @@ pub struct Layout {
     pub shards: u16,
     pub profile: Profile,
     pub store: Option<String>,
+    #[serde(default)]
+    pub has_express_log: bool,
     pub host_gbit: Option<f64>,
     #[serde(default)]
     pub allows_unheard_syncfs: bool,
@@ -125,6 +129,7 @@ impl Layout {
             shards: options.shards.unwrap_or(4),
             profile: Profile::None,
             store: options.store.clone(),
+            has_express_log: options.express_log,
             host_gbit: None,
             allows_unheard_syncfs: false,
             host_args: Vec::new(),
@@ -175,6 +180,9 @@ impl Layout {
         }
         if self.store.is_some() && options.profile.is_some_and(|it| it != Profile::None) {
             return Err(Error::invalid("--profile is for the stand-in, which --store replaces"));
+        }
+        if options.express_log && (!self.has_express_log || self.store.is_some()) {
+            return Err(Error::invalid("--express-log is for a new cluster on the stand-in"));
         }
 
         let mut next = Self {

@@ -14,6 +14,7 @@ mod node;
 mod routes;
 mod server;
 
+pub use cluster::log_bucket::LogBucket;
 pub use cluster::store_check::require_sound_store;
 pub use collector::{Collection, Limits};
 pub use led::Led;

@@ -10,7 +10,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{self, Cluster};
 use crate::memory::Hosts;
-use crate::{Collection, Node, Routes, collector, handlers, inspect};
+use crate::{Collection, LogBucket, Node, Routes, collector, handlers, inspect};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -27,6 +27,7 @@ pub struct Config {
     /// Memory for work on trees. See [`WorkBudget`].
     pub work_bytes: u64,
     pub collection: Collection,
+    pub log_bucket: Option<LogBucket>,
 }
 
 impl Config {
@@ -44,6 +45,7 @@ impl Config {
             cache_bytes: Self::DEFAULT_CACHE_BYTES,
             work_bytes: WorkBudget::DEFAULT_BYTES,
             collection: Collection::default(),
+            log_bucket: None,
         }
     }
 }
@@ -59,6 +61,7 @@ impl Server {
     /// Checks the store and opens the cluster in it. Serve [`Self::router`] next: the server joins
     /// only once its peers can reach it.
     pub async fn start(config: Config, env: Env, store: Arc<dyn Store>, net: Net) -> Result<Self> {
+        let store = config.log_bucket.as_ref().map_or(store.clone(), |log| log.beside(store));
         let cluster = Cluster::open(&config, &env, store.clone()).await?;
         let packs = Arc::new(StorePacks::new(store.clone()));
         let node = Arc::new(Node {

@@ -10,7 +10,7 @@ use forklog_core::{Condition, Env, Error, ErrorKind, Listed, Result, ShardId, St
 use forklog_log::envelope::Envelope;
 use forklog_log::{Backend, Shard};
 use forklog_protocol::{Address, Net, Transport};
-use forklog_server::{Collection, Config, Server};
+use forklog_server::{Collection, Config, LogBucket, Server};
 use tokio::time::sleep;
 
 const PACK: &str = "packs/0/1/p-0-1-1-0";
@@ -26,7 +26,12 @@ impl Transport for Alone {
 
 /// Runs a server of two shards for long enough to survey its packs, and gives those that it led.
 async fn run(store: &Arc<MemoryStore>) -> Result<Vec<u16>> {
+    run_with(store, None).await
+}
+
+async fn run_with(store: &Arc<MemoryStore>, log_bucket: Option<LogBucket>) -> Result<Vec<u16>> {
     let config = Config {
+        log_bucket,
         shards: 2,
         collection: Collection { delay: Duration::from_secs(1), ..Collection::default() },
         ..Config::new("server".into(), Address("server".into()))
@@ -117,5 +122,30 @@ async fn a_shard_that_has_lost_objects_stays_closed_and_the_other_serves() {
         let left = owned().await;
         assert_eq!(run(&store).await, Ok(vec![1 - shard]), "{lost}");
         assert_eq!(owned().await, left, "{lost}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_in_its_own_bucket_opens_only_from_there() {
+    let [main, log, other] = [(); 3].map(|()| Arc::<MemoryStore>::default());
+    let bucket = |name: &str, store: &Arc<MemoryStore>| {
+        Some(LogBucket { name: name.into(), store: store.clone() })
+    };
+    for _ in 0..2 {
+        assert_eq!(run_with(&main, bucket("fast", &log)).await, Ok(vec![0, 1]));
+    }
+    assert!(!main.has_any("log/").await.unwrap());
+    assert_eq!(log.list("").await.unwrap(), log.list("log/").await.unwrap());
+
+    for (store, log_bucket, kind) in [
+        (&main, None, ErrorKind::Invalid),
+        (&main, bucket("slow", &other), ErrorKind::Invalid),
+        // A bucket of the same name has lost the log, and a new cluster finds another's.
+        (&main, bucket("fast", &other), ErrorKind::Corrupt),
+        (&other, bucket("fast", &log), ErrorKind::Corrupt),
+        (&used_store(2).await, bucket("slow", &other), ErrorKind::Invalid),
+    ] {
+        assert_eq!(run_with(store, log_bucket).await.unwrap_err().kind, kind);
+        assert_eq!(other.list("").await.unwrap(), []);
     }
 }

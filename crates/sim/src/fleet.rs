@@ -164,6 +164,7 @@ impl Fleet {
         });
         let collection = Collection { delay, limits, ..Collection::default() };
         let config = forklog_server::Config {
+            log_bucket: None,
             name: name.clone(),
             address,
             shards,

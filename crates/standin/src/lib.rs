@@ -12,7 +12,7 @@ mod weather;
 
 pub use control::Control;
 pub use faults::{Fault, Faults};
-pub use profile::Profile;
+pub use profile::{EXPRESS_PREFIX, Profile};
 pub use serve::{Args, StandIn, run};
 pub use stats::{Reads, Stats};
 

@@ -6,6 +6,9 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
+/// The keys under it stand in for a second, low-latency bucket.
+pub const EXPRESS_PREFIX: &str = "express/";
+
 const CONNECTION_BYTES_PER_SECOND: f64 = (90 << 20) as f64;
 /// The 99th percentile of the standard normal distribution.
 const NORMAL_P99: f64 = 2.326;
@@ -37,6 +40,11 @@ impl std::fmt::Display for Profile {
 }
 
 impl Profile {
+    /// The profile that applies to one key.
+    pub(crate) fn at(self, key: &str) -> Self {
+        if self != Self::None && key.starts_with(EXPRESS_PREFIX) { Self::Express } else { self }
+    }
+
     /// Draws a time to first byte from a log-normal distribution.
     pub(crate) fn first_byte(self, direction: Direction, rng: &mut impl Rng) -> Duration {
         let (median_ms, p99_ms): (f64, f64) = match (self, direction) {

@@ -133,7 +133,8 @@ impl Weather {
         } else {
             self.draw_fault(operation)
         };
-        let Faults { profile, latency_ms, corrupt_rate, .. } = self.faults;
+        let Faults { latency_ms, corrupt_rate, .. } = self.faults;
+        let profile = self.faults.profile.at(key);
         let is_late = fault == Some(Fault::Late);
         let wait = self.rng.random_range(if is_late { LATE_SECONDS } else { AFTER_ERROR_SECONDS });
         let lands = now + Duration::from_secs_f64(wait);
@@ -175,7 +176,7 @@ impl Weather {
     }
 
     fn is_over_limit(&mut self, direction: Direction, key: &str, now: Instant) -> bool {
-        let Some(limit) = self.faults.profile.rate_limit(direction) else { return false };
+        let Some(limit) = self.faults.profile.at(key).rate_limit(direction) else { return false };
         if now - self.second_began >= Duration::from_secs(1) {
             self.second_began = now;
             self.requests_this_second.clear();

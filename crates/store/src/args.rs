@@ -93,8 +93,20 @@ impl Location {
         Ok(Self { endpoint: endpoint.as_ref().map(secure_origin).transpose()?, bucket, prefix })
     }
 
+    /// The zone of an S3 Express bucket, which AWS requires in its name.
+    pub(crate) fn express_zone(&self) -> Option<&str> {
+        let name = self.bucket.strip_suffix("--x-s3").filter(|_| self.endpoint.is_none())?;
+        Some(name.rsplit_once("--")?.1)
+    }
+
     /// Where requests go: the bucket's URL, to which an object's name is added.
     pub(crate) fn bucket_url(&self, region: &str, is_virtual_hosted: bool) -> Result<Url> {
+        if let Some(zone) = self.express_zone() {
+            return parse_url(&format!(
+                "https://{}.s3express-{zone}.{region}.amazonaws.com",
+                self.bucket
+            ));
+        }
         let aws = format!("https://s3.{region}.amazonaws.com");
         let mut url = parse_url(self.endpoint.as_ref().unwrap_or(&aws))?;
         if !is_virtual_hosted {
@@ -188,6 +200,8 @@ mod tests {
         assert_eq!(url("s3://lab/a", true).unwrap(), "https://lab.s3.eu-west-1.amazonaws.com/");
         assert_eq!(url("https://s.example:9/lab/a", true).unwrap(), "https://lab.s.example:9/");
         assert!(url("https://127.0.0.1/lab", true).is_err());
+        let zonal = "https://lab--euw1-az1--x-s3.s3express-euw1-az1.eu-west-1.amazonaws.com/";
+        assert_eq!(url("s3://lab--euw1-az1--x-s3/a", false).unwrap(), zonal);
     }
 
     #[test]

@@ -56,6 +56,7 @@ impl S3Store {
             // With this setting the library takes the endpoint for the bucket's whole URL.
             .with_virtual_hosted_style_request(true)
             .with_endpoint(bucket.as_str().trim_end_matches('/'))
+            .with_s3_express(location.express_zone().is_some())
             .with_http_connector(Http::new(&bucket, args)?)
             // A retried create would find its own first copy, and report that it had lost.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
@@ -228,7 +229,11 @@ impl Store for S3Store {
     }
 
     async fn list_after(&self, prefix: &str, after: &str) -> Result<Vec<Listed>> {
-        self.list_until(prefix, Some(after), |_| false).await
+        // S3 Express cannot start a listing at a key, but it has no markers to skip either.
+        let start = Some(after).filter(|_| self.location.express_zone().is_none());
+        let mut listed = self.list_until(prefix, start, |_| false).await?;
+        listed.retain(|object| object.key.as_str() > after);
+        Ok(listed)
     }
 
     async fn list_page(

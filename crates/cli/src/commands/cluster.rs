@@ -73,6 +73,9 @@ pub struct UpArgs {
     /// The latency of the stand-in store [default: none]
     #[arg(long, value_name = "P")]
     profile: Option<Profile>,
+    /// Keep a new cluster's log in a part of the stand-in that has the express profile
+    #[arg(long)]
+    express_log: bool,
     /// A real bucket to use instead of the stand-in, with keys from the AWS_* variables
     #[arg(long, value_name = "URL")]
     store: Option<String>,
@@ -130,6 +133,7 @@ impl UpArgs {
             shards: self.shards,
             profile: self.profile,
             store: self.store,
+            express_log: self.express_log,
             allow_unheard_syncfs: self.allow_unheard_syncfs,
             host_args: self.host_arg,
             server_args: self.server_arg,

@@ -10,7 +10,7 @@ use forklog_core::{Env, Result, WorkBudget};
 use forklog_net::{ListenArgs, Listener, Throttle};
 use forklog_protocol::api::{ClusterStatus, ListHosts};
 use forklog_protocol::{Call, Caller, Incoming, Router};
-use forklog_server::{Collection, Config, Server};
+use forklog_server::{Collection, Config, LogBucket, Server};
 use forklog_store::StoreArgs;
 
 use super::mebibytes;
@@ -27,6 +27,10 @@ pub struct ServerArgs {
     listen: ListenArgs,
     #[command(flatten)]
     store: StoreArgs,
+    /// Keep a new cluster's log in this bucket, for quicker saves. It takes the keys and settings
+    /// of --store, and every server must name it
+    #[arg(long, value_name = "URL")]
+    log_store: Option<String>,
     /// How many shards a new cluster gets. An existing one keeps its own number
     #[arg(long, value_name = "N", default_value_t = Config::DEFAULT_SHARDS)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(SHARDS_MAX)))]
@@ -60,6 +64,15 @@ impl ServerArgs {
     pub async fn run(self, signals: &mut Signals) -> Result<()> {
         let (metrics, throttle) = (Metrics::default(), Throttle::default());
         let store = metrics.measure(self.store.open()?);
+        let open_log_bucket = |url| {
+            let args = StoreArgs { store: url, ..self.store.clone() };
+            let (location, store) = (args.location()?, metrics.measure(args.open()?));
+            Result::Ok(LogBucket {
+                name: format!("{}/{}", location.bucket, location.prefix),
+                store,
+            })
+        };
+        let log_bucket = self.log_store.map(open_log_bucket).transpose()?;
         let listener = Listener::bind(&self.listen)?;
         let credentials = listener.credentials().clone();
         let config = Config {
@@ -69,6 +82,7 @@ impl ServerArgs {
             siblings_per_host: self.siblings_per_host,
             cache_bytes: mebibytes(self.cache_memory_mib),
             work_bytes: mebibytes(self.work_memory_mib),
+            log_bucket,
             collection: Collection {
                 delay: self.gc_delay.unwrap_or(Collection::default().delay),
                 retention: self.retention,

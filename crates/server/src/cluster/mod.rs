@@ -5,6 +5,7 @@
 
 mod departures;
 mod leadership;
+pub(crate) mod log_bucket;
 mod membership;
 mod opening;
 mod roster;
@@ -61,12 +62,14 @@ impl Cluster {
     /// Reads the roster, or makes one in an empty store, and takes the place of an earlier run.
     pub async fn open(config: &Config, env: &Env, store: Arc<dyn Store>) -> Result<Self> {
         let me = Member { address: config.address.clone(), run: env.random() };
+        let mut first_roster = Roster::new(config.shards)?;
+        first_roster.log_bucket = config.log_bucket.as_ref().map(|bucket| bucket.name.clone());
         let cluster = Self {
             name: config.name.clone(),
             watchman: Mutex::new(Watchman::new(config.name.clone(), me.clone())),
             me,
             store,
-            roster: watch::Sender::new(Arc::new(Roster::new(config.shards)?)),
+            roster: watch::Sender::new(Arc::new(first_roster)),
             catching_up: Default::default(),
             started: Default::default(),
             listing_started: Default::default(),
@@ -76,6 +79,9 @@ impl Cluster {
         // Reading first means that a damaged store, or one in a newer format, is not written to.
         retry(START_PATIENCE, || cluster.inspect_store()).await?;
         store_check::require_sound_store(&*cluster.store, env).await?;
+        if let Some(bucket) = &config.log_bucket {
+            store_check::require_sound_store(&*bucket.store, env).await?;
+        }
         let arrive = |roster: &mut Roster| {
             let is_earlier_run = |name: &String, member: &mut Member| {
                 *name == cluster.name || member.address == cluster.me.address
@@ -172,6 +178,7 @@ impl Cluster {
     async fn read(&self) -> Result<Option<(Roster, Version)>> {
         let found = read_object(&*self.store, roster::KEY, STORE_PATIENCE, Roster::decode).await?;
         if let Some((roster, _)) = &found {
+            roster.require_log_bucket(self.roster().log_bucket.as_deref())?;
             self.adopt(roster);
         }
         Ok(found)

@@ -8,6 +8,7 @@ use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Cluster;
+use super::log_bucket::LOG_PREFIX;
 use super::roster::{self, Roster};
 
 const HEADS_AT_ONCE: usize = 32;
@@ -26,7 +27,7 @@ impl Cluster {
             Some((roster, _)) => require_any_head(&self.store, &roster).await,
             None => {
                 let (has_log, has_packs) =
-                    try_join(self.store.has_any("log/"), self.store.has_any("packs/")).await?;
+                    try_join(self.store.has_any(LOG_PREFIX), self.store.has_any("packs/")).await?;
                 // Another server may have made the cluster since the first read.
                 match (has_log || has_packs) && self.read().await?.is_none() {
                     true => Err(lost(format_args!("it has data but no {}", roster::KEY))),

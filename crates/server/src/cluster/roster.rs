@@ -22,9 +22,8 @@ pub struct Roster {
     /// The name of the member that should lead each shard.
     leaders: Vec<Option<String>>,
     pub doubt: Option<Doubt>,
-    /// The bucket that holds the log, if it is not the roster's own. This release makes no such
-    /// cluster, and must not take one for a cluster with no log.
-    log_bucket: Option<String>,
+    /// The bucket that holds the log, if it is not the roster's own.
+    pub log_bucket: Option<String>,
     /// The shards that have stored a head. A shard answers no call before it is listed here.
     pub started: BTreeSet<ShardId>,
     /// It was read in version 1, and is yet to be stored in version 2.
@@ -72,12 +71,6 @@ impl Roster {
             Some(1) => Self::decode_version_1(bytes)?,
             _ => ENVELOPE.open(bytes)?,
         };
-        if let Some(bucket) = &roster.log_bucket {
-            return Err(Error::corrupt(format!(
-                "this cluster's log is in another bucket, {bucket}"
-            ))
-            .with_hint("upgrade forklog"));
-        }
         let (initial, total) = (usize::from(roster.initial_shards), roster.leaders.len());
         if initial == 0 || initial > total || total > SHARDS_MAX.into() {
             return Err(Error::corrupt(format!("the cluster has {initial}, then {total} shards")));
@@ -98,6 +91,16 @@ impl Roster {
         ) = ENVELOPE.open(bytes)?;
         let leaders = vec![None; leaders.len()];
         Ok(Self { revision, initial_shards, leaders, is_version_1: true, ..Self::new(1)? })
+    }
+
+    /// A server that looked for the log elsewhere would find none, or another cluster's.
+    pub fn require_log_bucket(&self, given: Option<&str>) -> Result<()> {
+        let (place, hint) = match self.log_bucket.as_deref() {
+            recorded if recorded == given => return Ok(()),
+            Some(name) => (name, "give every server that bucket with --log-store"),
+            None => ("its main bucket", "leave out --log-store, which only a new cluster can take"),
+        };
+        Err(Error::invalid(format!("this cluster's log is in {place}")).with_hint(hint))
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
@@ -179,8 +182,6 @@ mod tests {
             error.message,
             "the stored cluster has format version 3, but this forklog reads up to 2"
         );
-        roster.log_bucket = Some("fast".into());
-        assert_eq!(Roster::decode(&roster.encode()).unwrap_err().hint.unwrap(), "upgrade forklog");
     }
 
     #[test]

@@ -110,6 +110,7 @@ impl Rig {
         self.wires.server.lock().take();
         self.wires.crashed.notify_waiters();
         let config = Config {
+            log_bucket: None,
             name: "server".into(),
             address: Address("server".into()),
             shards: SHARDS,
