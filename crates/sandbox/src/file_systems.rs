@@ -13,6 +13,9 @@ use rustix::mount::{
     open_tree,
 };
 
+/// Of the machine's memory. With the kernel's default of a half, two full directories would take all.
+const PRIVATE_SIZE_MAX: &str = "12%";
+
 /// A new file system that is not yet attached anywhere.
 pub struct FileSystem {
     settings: OwnedFd,
@@ -39,8 +42,9 @@ impl FileSystem {
     pub fn empty_like(dir: &Path) -> io::Result<Self> {
         let dir = dir.metadata()?;
         let mode = ("mode", format!("{:o}", dir.mode() & 0o7777));
-        let owned = [mode.clone(), ("uid", dir.uid().to_string()), ("gid", dir.gid().to_string())];
-        Self::new("tmpfs", &owned).or_else(|_| Self::new("tmpfs", &[mode]))
+        let (uid, gid) = (("uid", dir.uid().to_string()), ("gid", dir.gid().to_string()));
+        let options = [mode, ("size", PRIVATE_SIZE_MAX.into()), uid, gid];
+        Self::new("tmpfs", &options).or_else(|_| Self::new("tmpfs", &options[..2]))
     }
 
     /// What a program wrote here would vanish with the sandbox, so it gets an error instead.

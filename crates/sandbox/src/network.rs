@@ -15,11 +15,11 @@ use rustix::net::{AddressFamily, SocketType};
 use rustix::process::Pid;
 
 const HELPER: &str = "slirp4netns";
-/// It is reserved for documentation. The helper's own default, 10.0.2.0/24, is a common subnet in
-/// clouds, and the sandbox could not reach the real one.
-const SUBNET: &str = "203.0.113.0/24";
+/// The sandbox cannot reach a real network with the same addresses, and the helper's default,
+/// 10.0.2.0/24, is common in clouds. These are link-local, and away from those that clouds serve.
+const SUBNET: &str = "169.254.77.0/25";
 /// The helper passes what is sent to this address on to the machine's resolver.
-const RESOLVER: &str = "203.0.113.3";
+const RESOLVER: &str = "169.254.77.3";
 pub const RESOLVER_SETTINGS: &str = "/etc/resolv.conf";
 const LOG_BYTES_MAX: usize = 4096;
 
@@ -97,7 +97,7 @@ mod tests {
         assert_eq!(resolver_settings("nameserver 192.0.2.1\n# nameserver 127.0.0.1\n"), None);
         assert_eq!(
             resolver_settings("nameserver\t127.0.0.53\r\nnameserver ::1\nsearch lab\n").unwrap(),
-            "nameserver 203.0.113.3\nsearch lab\n"
+            "nameserver 169.254.77.3\nsearch lab\n"
         );
     }
 }

@@ -262,7 +262,7 @@ impl Starter<'_> {
         if namespaces.contains(UnshareFlags::NEWNET) {
             network::raise_loopback().map_err(failed("set up a loopback"))?;
         }
-        View::plan(self.mount, self.wanted, &self.secrets)
+        View::plan(self.mount, &self.wanted.fixed_path, &self.wanted.sharing, &self.secrets)
             .and_then(|view| view.enter(is_ordinary))
             .map_err(failed("set up its mount namespace"))?;
         Err(("start its init", init::exec(starter)))

@@ -27,9 +27,10 @@ use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space,
 use crate::file_systems::{FileSystem, attach, cache_of, clone_mount};
 use crate::mount::LeaseMount;
 use crate::network::{RESOLVER_SETTINGS, resolver_settings};
-use crate::sandbox::Description;
+use crate::sandbox::Sharing;
 
 const TEMPORARY: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
+const SYS: &str = "/sys";
 const DIRECTORY_MODE: u32 = 0o755;
 /// Nothing that is mounted later, such as a new lease, arrives in the namespace or leaves it.
 const ISOLATED: MountPropagationFlags =
@@ -58,7 +59,12 @@ pub struct View {
 
 impl View {
     /// The process must have one thread, and be in the sandbox's PID namespace.
-    pub fn plan(mount: &LeaseMount, wanted: &Description, secrets: &[PathBuf]) -> io::Result<Self> {
+    pub fn plan(
+        mount: &LeaseMount,
+        at: &Path,
+        sharing: &Sharing,
+        secrets: &[PathBuf],
+    ) -> io::Result<Self> {
         umask(Mode::from(0o777 & !DIRECTORY_MODE));
         let mut other_mounts = BTreeSet::new();
         let mut hidden = BTreeSet::from([mount.mount_dir.clone()]);
@@ -79,13 +85,13 @@ impl View {
         let is_needed = |dir: &Path| private.iter().chain(&home).any(|it| it.starts_with(dir));
         let secrets = secrets.iter().chain(&hidden).filter(|it| !is_needed(it)).cloned().collect();
         // The home is the machine's, even where it lies in a temporary directory.
-        let mut shared = wanted.sharing.paths.clone();
+        let mut shared = sharing.paths.clone();
         shared.extend(home.clone().filter(|home| !private.contains(home)));
         private.extend(home.as_deref().and_then(cache_of));
         shared.retain(|path| is_within(path, &private));
 
-        let (existing, missing) = split_at_missing(&wanted.fixed_path, &hidden)?;
-        let resolver = fs::read_to_string(RESOLVER_SETTINGS).ok().filter(|_| !wanted.sharing.net);
+        let (existing, missing) = split_at_missing(at, &hidden)?;
+        let resolver = fs::read_to_string(RESOLVER_SETTINGS).ok().filter(|_| !sharing.net);
         let mut view = Self {
             layers: Vec::new(),
             read_only: Vec::new(),
@@ -95,7 +101,7 @@ impl View {
             other_mounts,
             hidden,
         };
-        if let Some(path) = wanted.sharing.paths.iter().find(|it| is_within(it, &view.secrets)) {
+        if let Some(path) = sharing.paths.iter().find(|it| is_within(it, &view.secrets)) {
             let why = format!("{} is the cluster's, and cannot be shared", path.display());
             return Err(io::Error::other(why));
         }
@@ -103,13 +109,22 @@ impl View {
             && !is_writable(&existing)
             && !is_within(&existing, &private)
             && !is_within(&existing, &view.secrets);
+        // The machine's lists the machine's network devices. Not every container allows a new one.
+        let sysfs = (!sharing.net).then(|| FileSystem::new("sysfs", &[]).ok()).flatten();
+        let mut replaced = private.clone();
+        replaced.insert("/proc".into());
+        replaced.extend(sysfs.as_ref().map(|_| SYS.into()));
         if !(needs_stand_in && existing.parent().is_none()) {
-            view.copy(Path::new("/"), &private)?;
+            view.copy(Path::new("/"), &replaced)?;
         }
         if needs_stand_in {
-            view.stand_in(&existing, &private)?;
+            view.stand_in(&existing, &replaced)?;
         }
         view.layers.push((FileSystem::new("proc", &[])?.mount, "/proc".into()));
+        if let Some(sysfs) = sysfs {
+            view.layers.push((sysfs.mount, SYS.into()));
+            view.copy_mounts_below(Path::new(SYS), &replaced)?;
+        }
         for path in private.union(&shared) {
             match shared.contains(path) {
                 true => view.copy(path, &BTreeSet::new())?,
@@ -168,7 +183,7 @@ impl View {
     /// Shows `path` and all that is mounted below it, apart from workspaces. What is `replaced`
     /// later need not be copied.
     fn copy(&mut self, path: &Path, replaced: &BTreeSet<PathBuf>) -> io::Result<()> {
-        if replaced.contains(path) || self.hidden.contains(path) || path == Path::new("/proc") {
+        if replaced.contains(path) || self.hidden.contains(path) {
             return Ok(());
         }
         if outermost(&self.hidden, path).is_empty() {
@@ -178,9 +193,7 @@ impl View {
         match clone_mount(path, false) {
             Ok(alone) => {
                 self.layers.push((alone, path.to_owned()));
-                for mount in outermost(&self.other_mounts, path) {
-                    unless_out_of_reach(self.copy(&mount, replaced))?;
-                }
+                self.copy_mounts_below(path, replaced)?;
             }
             // The kernel will not part it from the mounts below.
             Err(Errno::INVAL) if !is_writable(path) && path.read_dir().is_ok() => {
@@ -190,6 +203,11 @@ impl View {
             Err(errno) => return Err(errno.into()),
         }
         Ok(())
+    }
+
+    fn copy_mounts_below(&mut self, dir: &Path, replaced: &BTreeSet<PathBuf>) -> io::Result<()> {
+        let mut mounts = outermost(&self.other_mounts, dir).into_iter();
+        mounts.try_for_each(|mount| unless_out_of_reach(self.copy(&mount, replaced)))
     }
 
     fn stand_in(&mut self, dir: &Path, replaced: &BTreeSet<PathBuf>) -> io::Result<()> {

@@ -38,12 +38,16 @@ fn the_network_leads_out_but_not_to_the_machines_loopback_unless_shared() {
     let cluster = Cluster::with(SMALL);
     let [own, shared] = [(); 2].map(|()| cluster.resume(&cluster.session(""), "").lease);
     let script = format!(
-        "get 198.51.100.1 {own}; get 127.0.0.1 {own}; get 203.0.113.2 {own}
+        "get 198.51.100.1 {own}; get 127.0.0.1 {own}; get 169.254.77.2 {own}
         forklog enter {own} -- getent ahostsv4 service.test | grep -om1 198.51.100.1
+        forklog enter {own} -- ls /sys/class/net | grep -x tap0
         get 127.0.0.1 {shared} --share-net"
     );
     let output = on_machine(&cluster, &script);
-    assert_eq!(output.stdout, "reached\nrefused\nrefused\n198.51.100.1\nreached\n", "{output}");
+    assert_eq!(
+        output.stdout, "reached\nrefused\nrefused\n198.51.100.1\ntap0\nreached\n",
+        "{output}"
+    );
 }
 
 #[test]
