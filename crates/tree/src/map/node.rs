@@ -17,6 +17,11 @@ pub(crate) struct Node {
     pub children: Vec<ChunkRef>,
     bytes: Bytes,
     places: Vec<Place>,
+    /// How many bytes all the keys start with.
+    prefix_len: usize,
+    /// The next eight bytes of each key. Searching these misses the processor's cache a few times,
+    /// where searching the keys would at every step.
+    heads: Vec<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -68,11 +73,18 @@ impl Node {
         }
         places.shrink_to_fit();
         let is_valid = level == 0 || (level <= LEVEL_MAX && !children.is_empty());
-        is_valid.then_some(Self { level, children, bytes, places })
+        let mut node = Self { level, children, bytes, places, prefix_len: 0, heads: Vec::new() };
+        if let Some(last) = node.len().checked_sub(1) {
+            let pairs = node.key(0).iter().zip(node.key(last));
+            node.prefix_len = pairs.take_while(|(first, last)| first == last).count();
+            node.heads = (0..=last).map(|at| head_of(&node.key(at)[node.prefix_len..])).collect();
+        }
+        is_valid.then_some(node)
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.bytes.len() + size_of_val(&*self.places) + size_of_val(&*self.children)
+        let index_bytes = size_of_val(&*self.places) + size_of_val(&*self.heads);
+        self.bytes.len() + index_bytes + size_of_val(&*self.children)
     }
 
     pub fn len(&self) -> usize {
@@ -103,7 +115,16 @@ impl Node {
 
     /// Where `key` is, or where it would go.
     pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        self.places.binary_search_by(|&place| self.key_at(place).cmp(key))
+        let Some(&first) = self.places.first() else { return Err(0) };
+        let prefix = &self.key_at(first)[..self.prefix_len];
+        let Some(rest) = key.strip_prefix(prefix) else {
+            return Err(if key < prefix { 0 } else { self.len() });
+        };
+        let head = head_of(rest);
+        let start = self.heads.partition_point(|other| *other < head);
+        let count = self.heads[start..].partition_point(|other| *other == head);
+        let found = self.places[start..][..count].binary_search_by(|&it| self.key_at(it).cmp(key));
+        found.map(|index| start + index).map_err(|index| start + index)
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
@@ -122,5 +143,37 @@ impl Node {
 
     fn key_at(&self, place: Place) -> &[u8] {
         &self.bytes[place.key as usize..place.value as usize]
+    }
+}
+
+/// The first eight bytes, padded with zeros. Larger bytes never have a smaller head.
+fn head_of(bytes: &[u8]) -> u64 {
+    let (mut head, len) = ([0; 8], bytes.len().min(8));
+    head[..len].copy_from_slice(&bytes[..len]);
+    u64::from_be_bytes(head)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::{btree_set, vec};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Two letters, of which one is the padding, make shared prefixes and equal heads likely.
+        #[test]
+        fn a_search_finds_what_a_plain_one_does(
+            prefix in vec(0..2u8, 0..4),
+            ends in btree_set(vec(0..2u8, 0..14), 0..300),
+            sought in vec(vec(0..2u8, 0..18), 50),
+        ) {
+            let keys = Vec::from_iter(ends.iter().map(|end| [&prefix[..], end].concat()));
+            let items = Vec::from_iter(keys.iter().map(|key| (key.clone().into(), Bytes::new())));
+            let node = Node::decode(Node::encode(0, &items)).unwrap();
+            for key in keys.iter().chain(&sought) {
+                prop_assert_eq!(node.search(key), keys.binary_search(key));
+            }
+        }
     }
 }
