@@ -8,7 +8,7 @@ use forklog_tree::is_acl;
 use forklog_workspace::{
     Attr, DirEntry, ListFrom, NewFile, RenameMode, Seek, Workspace, XattrMode,
 };
-use rustix::fs::{RenameFlags, XattrFlags};
+use rustix::fs::{FileType, RenameFlags, XattrFlags};
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
@@ -16,6 +16,7 @@ use crate::abi::{self, Args, InHeader, opcode};
 use crate::attributes::{FOREVER_SECONDS, attributes, change, entry_out, extended_attributes};
 use crate::connection::Connection;
 use crate::device::{Answer, answer_with};
+use crate::git_caller::Caller;
 use crate::git_hook::needs_lookup;
 use crate::nodes::{ino_of, node_of};
 use crate::notices::Notices;
@@ -199,22 +200,26 @@ impl Operation<'_> {
     async fn list(mut self) -> Answer {
         self.connection.note_name_request(self.files);
         let abi::TransferIn { offset, size, .. } = self.args.take()?;
-        let (mut listing, mut listed) = (Vec::new(), Vec::new());
+        // Other walkers go on to open or `stat` what they list. Git wants only the names, and making
+        // the kernel's inodes for the files would be most of the cost of its `status`.
+        let wants_only_names = Caller(self.header.thread).is_git() == Some(true);
+        let (mut listing, mut listed) = (Vec::with_capacity(4 << 10), Vec::new());
         let take = |DirEntry { name, cookie, attr }: DirEntry<'_>| {
             let end = listing.len() + size_of::<abi::DirentPlus>() + name.len().next_multiple_of(8);
             if end > size as usize {
                 return false;
             }
             let (name_len, kind) = (name.len() as u32, attr.mode >> 12);
-            let mut entry = entry_out(attr);
+            let is_bare = wants_only_names && !FileType::from_raw_mode(attr.mode).is_dir();
+            let mut entry = if is_bare { abi::EntryOut::default() } else { entry_out(attr) };
             entry.entry_valid *= u64::from(!needs_lookup(name));
             let cookie = cookie.unwrap_or_else(|| self.connection.cookies.lock().issue(name));
             let dirent = abi::DirentPlus { entry, ino: attr.number, cookie, name_len, kind };
             listing.extend_from_slice(dirent.as_bytes());
             listing.extend_from_slice(name);
             listing.resize(end, 0);
-            // The kernel takes no reference for these two.
-            if !matches!(name, b"." | b"..") {
+            // The kernel takes no reference for the dots either.
+            if !is_bare && !matches!(name, b"." | b"..") {
                 listed.push(attr.ino);
             }
             true

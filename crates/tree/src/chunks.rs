@@ -49,7 +49,11 @@ struct Writers {
 impl Chunks {
     /// Half of `cache_bytes` is for the nodes of maps, and half for file data.
     pub fn new(packs: Arc<dyn Packs>, cache_bytes: u64) -> Self {
-        let (nodes, data) = (cache(cache_bytes / 2), cache(cache_bytes / 2));
+        Self::with_sizes(packs, cache_bytes / 2, cache_bytes / 2)
+    }
+
+    pub fn with_sizes(packs: Arc<dyn Packs>, node_bytes: u64, data_bytes: u64) -> Self {
+        let (nodes, data) = (cache(node_bytes), cache(data_bytes));
         let (forgotten, writers) = Default::default();
         Self(Arc::new(Shared { packs, nodes, data, forgotten, writers }), None)
     }

@@ -67,9 +67,10 @@ pub struct HostArgs {
     mounts: MountArgs,
     #[command(flatten)]
     cache: CacheArgs,
-    /// Memory for decompressed chunks, which all mounts share
-    #[arg(long, value_name = "MIB", default_value_t = 512)]
-    chunk_memory_mib: u32,
+    /// Memory for decompressed chunks, which all mounts share [default: a sixteenth of the memory
+    /// that the host may use, from 512 to 2048]
+    #[arg(long, value_name = "MIB")]
+    chunk_memory_mib: Option<u32>,
     /// Memory for unsaved changes. Past it, writers wait
     #[arg(long, value_name = "MIB", default_value_t = (Limits::default().memory_bytes >> 20) as u32)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -139,7 +140,7 @@ impl HostArgs {
         let parts = Parts {
             env: Env::real(),
             servers: Servers::new(net, seeds),
-            chunks: Chunks::new(Arc::new(cache.clone()), mebibytes(self.chunk_memory_mib)),
+            chunks: chunk_cache(&cache, self.chunk_memory_mib),
             mounter: fuse,
             sandboxes: vec![Arc::new(registry)],
             peers: Some(Arc::new(cache.clone())),
@@ -204,9 +205,37 @@ async fn claim(dir: &Path) -> Result<File> {
     Ok(file)
 }
 
-fn default_capacity() -> u32 {
+/// By default it holds a large repository's text, so that siblings who search one decode it once.
+fn chunk_cache(packs: &HostCache, mib: Option<u32>) -> Chunks {
+    let by_default = || (machine_memory().min(cgroup_memory()) / 16).clamp(512 << 20, 2 << 30);
+    let bytes = mib.map_or_else(by_default, mebibytes);
+    // The metadata of a tree is a small part of it.
+    let node_bytes = (bytes / 2).min((bytes / 5).max(256 << 20));
+    Chunks::with_sizes(Arc::new(packs.clone()), node_bytes, bytes - node_bytes)
+}
+
+fn machine_memory() -> u64 {
     let machine = rustix::system::sysinfo();
-    ((machine.totalram * u64::from(machine.mem_unit)) >> 23).clamp(1, u32::MAX.into()) as u32
+    machine.totalram * u64::from(machine.mem_unit)
+}
+
+/// The lowest limit of this process's control group and those above it, in either version.
+fn cgroup_memory() -> u64 {
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let paths = groups
+        .lines()
+        .filter_map(|line| line.strip_prefix("0::").or(line.split(":memory:").nth(1)));
+    let files = paths.flat_map(|path| Path::new(path).ancestors()).flat_map(|group| {
+        let group = group.display();
+        [format!("{group}/memory.max"), format!("/memory{group}/memory.limit_in_bytes")]
+    });
+    let limit =
+        |file| std::fs::read_to_string(format!("/sys/fs/cgroup{file}")).ok()?.trim().parse().ok();
+    files.filter_map(limit).min().unwrap_or(u64::MAX)
+}
+
+fn default_capacity() -> u32 {
+    (machine_memory() >> 23).clamp(1, u32::MAX.into()) as u32
 }
 
 fn gigabits(text: &str) -> Result<f64, &'static str> {

@@ -1,7 +1,7 @@
 //! Each kind of request reaches the workspace with its arguments intact.
 
 use std::fs::{self, File, FileTimes, Permissions};
-use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, PermissionsExt, symlink};
+use std::os::unix::fs::{DirEntryExt, FileExt, FileTypeExt, MetadataExt, PermissionsExt, symlink};
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{
@@ -10,7 +10,29 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
-use crate::rig::{Rig, wait_until};
+use crate::rig::{Rig, Session, wait_until};
+
+/// A listing for git gives the kernel no reference to a file, and must not count one.
+#[test]
+fn git_lists_what_others_do_and_keeps_no_removed_file_alive() {
+    let rig = Rig::new(&[("dir/file", b"data"), ("dir/below/other", b"")]);
+    let list = |thread: &str, session: &Session<'_>| {
+        let dir = session.path.join("dir");
+        let entry = |it: fs::DirEntry| (it.file_name(), it.file_type().unwrap(), it.ino());
+        let list = move || Vec::from_iter(fs::read_dir(dir).unwrap().flatten().map(entry));
+        std::thread::Builder::new().name(thread.into()).spawn(list).unwrap().join().unwrap()
+    };
+    let (session, twin) = (rig.mount_base(), rig.mount_base());
+    assert_eq!(list("git", &session), list("ls", &twin));
+
+    let files_left = || session.workspace.space().1.inodes;
+    fs::write(session.path.join("dir/new"), "").unwrap();
+    let before = files_left();
+    assert_eq!(list("git", &session).len(), 3);
+    assert_eq!(fs::read(session.path.join("dir/file")).unwrap(), b"data");
+    fs::remove_file(session.path.join("dir/new")).unwrap();
+    wait_until("the removed file is forgotten", || files_left() == before + 1);
+}
 
 #[test]
 fn names_can_be_made_moved_and_removed() {

@@ -291,34 +291,44 @@ impl From<Layered> for Tree {
 }
 
 impl Chunks {
-    /// The bytes in `range` of a file with these extents, with zeros where it has none.
+    /// The bytes in `range` of a file with these extents, which are in order. Holes are zeros.
     pub async fn read_extents(
         &self,
         extents: &[(u64, Extent)],
         range: Range<u64>,
     ) -> Result<Bytes> {
-        let (mut starts, mut parts) = (Vec::new(), Vec::new());
+        Ok(match self.read_pieces(extents, range).await?.as_slice() {
+            [whole] => whole.clone(),
+            pieces => pieces.concat().into(),
+        })
+    }
+
+    /// As [`read_extents`](Self::read_extents), in pieces that are not copied out of the cache.
+    pub async fn read_pieces(
+        &self,
+        extents: &[(u64, Extent)],
+        range: Range<u64>,
+    ) -> Result<Vec<Bytes>> {
+        let (mut parts, mut done) = (Vec::new(), range.start);
+        let hole = |range: Range<u64>| {
+            let len = range.end.checked_sub(range.start).filter(|len| *len > 0)?;
+            Some(Extent::Inline(vec![0; len as usize].into()))
+        };
         for (offset, extent) in extents {
-            let start = range.start.max(*offset);
+            let start = done.max(*offset);
             let end = range.end.min(offset.saturating_add(extent.len()));
             if start < end {
-                starts.push((start - range.start) as usize);
+                parts.extend(hole(done..start));
                 parts.push(extent.slice(start - offset..end - offset));
+                done = end;
             }
         }
-        let len = range.end.saturating_sub(range.start);
-        if let [only] = &parts[..]
-            && only.len() == len
-        {
-            return only.read(self).await;
+        parts.extend(hole(done..range.end));
+        if let [only] = &parts[..] {
+            return Ok(vec![only.read(self).await?]);
         }
         self.prefetch(parts.iter().filter_map(Extent::chunk));
-        let parts = try_join_all(parts.iter().map(|part| part.read(self))).await?;
-        let mut bytes = vec![0; len as usize];
-        for (start, part) in starts.into_iter().zip(parts) {
-            bytes[start..][..part.len()].copy_from_slice(&part);
-        }
-        Ok(bytes.into())
+        try_join_all(parts.iter().map(|part| part.read(self))).await
     }
 }
 

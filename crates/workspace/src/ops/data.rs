@@ -32,7 +32,7 @@ impl Workspace {
                 self.read_ahead(files, ino, range.clone());
             }
             let extents = files.extents(ino, range.clone()).await?;
-            Ok(vec![files.saved.chunks().read_extents(&extents, range).await?])
+            Ok(files.saved.chunks().read_pieces(&extents, range).await?)
         })
         .await
     }
