@@ -1,7 +1,7 @@
 //! The lines of `.git/config` that let a forklog mount give git its settings.
 
-use crate::Config;
 use crate::index::{Flags, Index};
+use crate::{Config, Setting};
 
 /// The file in `.git` that the lines include. Only a mount has it, and git passes over a missing one.
 pub const HOOK_FILE: &str = ".forklog-git-hook";
@@ -27,29 +27,29 @@ pub fn with_hook(text: &[u8]) -> Vec<u8> {
     [mark, LINES.as_bytes(), rest].concat()
 }
 
-/// Whether a setting could replace the hook, or have git use another work tree. `key` is in lower
-/// case. An included file could set anything.
-pub fn could_override_hook(key: &[u8]) -> bool {
-    let starts: [&[u8]; 6] = [
-        b"core.fsmonitor",
-        b"core.usebuiltinfsmonitor",
-        b"core.worktree",
-        b"extensions.worktreeconfig",
-        b"include.",
-        b"includeif.",
+/// Whether a setting replaces the hook, or may have git use another work tree. `key` is in lower
+/// case.
+pub fn overrides_hook(key: &[u8]) -> bool {
+    let keys = [
+        "core.fsmonitor",
+        "core.usebuiltinfsmonitor",
+        "core.worktree",
+        "extensions.worktreeconfig",
     ];
-    starts.iter().any(|start| key.starts_with(start))
+    keys.iter().any(|start| key.starts_with(start.as_bytes()))
 }
 
 impl Config {
     pub fn includes_hook(&self) -> bool {
-        self.settings().iter().any(is_hook_include)
+        let is_include = |it: &Setting| {
+            it.key == INCLUDE_KEY && it.value.as_deref() == Some(HOOK_FILE.as_bytes())
+        };
+        self.settings().iter().any(is_include)
     }
 
-    /// Whether the included file has the last word on the hook.
+    /// Whether it includes the hook, and does not itself override it.
     pub fn suits_hook(&self) -> bool {
-        let mut others = self.settings().iter().filter(|it| !is_hook_include(it));
-        self.includes_hook() && !others.any(|it| could_override_hook(&it.key))
+        self.includes_hook() && !self.settings().iter().any(|it| overrides_hook(&it.key))
     }
 }
 
@@ -60,10 +60,6 @@ impl Index {
         !self.flags().intersects(Flags::ASSUME_VALID | Flags::STAGE | Flags::SKIP_WORKTREE)
             && self.extensions().all(|it| it.is_optional())
     }
-}
-
-fn is_hook_include(setting: &crate::Setting) -> bool {
-    setting.key == INCLUDE_KEY && setting.value.as_deref() == Some(HOOK_FILE.as_bytes())
 }
 
 #[cfg(test)]
@@ -82,9 +78,9 @@ mod tests {
     }
 
     #[test]
-    fn a_setting_that_could_override_the_hook_rules_it_out() {
+    fn a_setting_that_overrides_the_hook_rules_it_out() {
         assert!(suits("[branch \"include.fsmonitor\"]\n\tremote = origin\n"));
-        for own in ["[CORE]\nFsMonitor\n", "[include]\npath = x\n", "[core]\nworktree = /x\n"] {
+        for own in ["[CORE]\nFsMonitor\n", "[core]\nworktree = /x\n"] {
             assert!(!suits(own), "{own}");
         }
     }

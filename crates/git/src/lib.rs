@@ -13,6 +13,7 @@ mod layout;
 pub use config::{Config, Setting};
 pub use conversion::Conversion;
 pub use hash::{Hash, Hasher, from_hex, to_hex};
-pub use hook::{HOOK_FILE, could_override_hook, with_hook};
 pub use index::GITLINK_MODE;
+pub use hash::{Hash, Hasher};
+pub use hook::{HOOK_FILE, overrides_hook, with_hook};
 pub use layout::{GitDirNames, gitdir_target, without_line_end};

@@ -1,6 +1,6 @@
 //! Decides from a git's arguments and environment how far it can rely on the hook.
 
-use forklog_git::could_override_hook;
+use forklog_git::overrides_hook;
 
 /// With this set to anything but the empty string, git gets no hook.
 pub const NO_GIT_HOOK_VARIABLE: &str = "FORKLOG_NO_GIT_HOOK";
@@ -85,7 +85,7 @@ fn names_no_commit<'a>(words: impl Iterator<Item = &'a str>) -> bool {
 }
 
 fn is_override(setting: &str) -> bool {
-    could_override_hook(setting.to_lowercase().as_bytes())
+    overrides_hook(setting.to_lowercase().as_bytes())
 }
 
 fn is_usual_variable(variable: &str) -> bool {
@@ -131,7 +131,6 @@ mod tests {
             "git --work-tree=/w status",
             "git --git-dir .git status",
             "git -c Core.FsMonitor=false status",
-            "git -c include.path=/x status",
             "GIT_INDEX_FILE=/tmp/index; git status",
             "GIT_CONFIG_KEY_7=core.fsmonitor; git status",
             "GIT_CONFIG_PARAMETERS='a.b'='c' 'core.fsmonitor'=''; git status",

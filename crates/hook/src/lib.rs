@@ -32,6 +32,7 @@ use parking_lot::Mutex;
 
 use crate::check::{Check, User};
 pub use crate::command::{Command, NO_GIT_HOOK_VARIABLE};
+use crate::mend::Repairs;
 use crate::summary::{IndexFile, Summary};
 
 /// A `config` that is larger gets plain git.
@@ -70,6 +71,13 @@ pub struct Question<'a> {
     pub version: &'a str,
 }
 
+/// The program that has written an index.
+#[derive(Clone, Copy)]
+pub enum Writer {
+    Git { pid: u32 },
+    Other,
+}
+
 /// The hook of one mount. Its caller makes one call at a time, which bounds what a mount can cost.
 #[derive(Default)]
 pub struct Hook {
@@ -88,6 +96,12 @@ struct Started {
     index: Option<IndexFile>,
 }
 
+impl Started {
+    fn is(&self, pid: u32, git_dir: Ino) -> bool {
+        (self.pid, self.git_dir) == (pid, git_dir)
+    }
+}
+
 impl Hook {
     /// The settings for a git that is reading those of `git_dir`. Also returns the index if it had
     /// to be mended, so that the kernel's copy can be dropped.
@@ -97,7 +111,7 @@ impl Hook {
         git_dir: Ino,
         git: &Git,
     ) -> FsResult<(Settings, Option<Ino>)> {
-        self.gits.lock().retain(|it| (it.pid, it.git_dir) != (git.pid, git_dir));
+        self.gits.lock().retain(|it| !it.is(git.pid, git_dir));
         let look = |files| async move {
             let config = read_config(&files, git_dir).await?;
             if !config.is_some_and(|it| it.suits_hook()) {
@@ -173,19 +187,25 @@ impl Hook {
         Ok(workspace.inspect(check).await?.unwrap_or(everything))
     }
 
-    /// Whether the index that this git writes may have the times of directories in its cache.
-    pub fn saves_listings(&self, pid: u32) -> bool {
-        self.gits.lock().iter().any(|it| it.pid == pid && it.command == Command::Status)
-    }
-
-    /// Mends the file `name` of `git_dir`, which is about to become its index, and returns it if
-    /// that changed it. No other program is reading it yet, and no crash can come in between.
+    /// Mends the file `name` of `git_dir`, which `writer` is about to make the index, and returns it
+    /// if that changed it. No other program is reading it yet, and no crash can come in between.
     pub async fn mend_new_index(
+        &self,
         workspace: &Workspace,
-        git_dir: Ino,
-        name: &[u8],
+        (git_dir, name): (Ino, &[u8]),
+        writer: Writer,
     ) -> FsResult<Option<Ino>> {
-        mend_if(workspace, (git_dir, name), true, mend::repairs).await
+        let repairs: Repairs = match writer {
+            Writer::Other => mend::repairs,
+            Writer::Git { pid } => match self.gits.lock().iter().find(|it| it.is(pid, git_dir)) {
+                // An included file gave it another hook, which must not rely on our cache.
+                Some(git) if git.index.is_some() => mend::removals,
+                Some(git) if git.command == Command::Status => mend::repairs,
+                // No other git adds to the cache, and to find that out from the file takes a while.
+                _ => return Ok(None),
+            },
+        };
+        mend_if(workspace, (git_dir, name), true, repairs).await
     }
 
     /// An earlier release gave git a hook with no lines in `config`, and left caches of untracked
@@ -196,7 +216,7 @@ impl Hook {
 
     fn take_index(&self, pid: Option<u32>, git_dir: Ino) -> Option<(Command, IndexFile)> {
         let gits = &mut *self.gits.lock();
-        let git = gits.iter_mut().find(|it| (Some(it.pid), it.git_dir) == (pid, git_dir))?;
+        let git = gits.iter_mut().find(|it| pid.is_some_and(|pid| it.is(pid, git_dir)))?;
         Some((git.command, git.index.take()?))
     }
 
@@ -222,7 +242,7 @@ async fn mend_if(
     workspace: &Workspace,
     (git_dir, name): (Ino, &[u8]),
     includes_hook: bool,
-    repairs: mend::Repairs,
+    repairs: Repairs,
 ) -> FsResult<Option<Ino>> {
     let find = |files| async move {
         let config = read_config(&files, git_dir).await?;

@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use forklog_git::HOOK_FILE;
-use forklog_hook::{Hook, Question, Settings, had_old_hook, work_tree};
+use forklog_hook::{Hook, Question, Settings, Writer, had_old_hook, work_tree};
 use forklog_tree::Ino;
 use forklog_workspace::{Charge, LiveFiles, Workspace};
 use parking_lot::Mutex;
@@ -216,11 +216,10 @@ impl Call {
     }
 
     async fn mend_new_index(&self) -> Outcome {
-        // No other git writes anything that needs mending, and to find that out takes a while.
-        if self.hook().saves_listings(self.header.thread) || self.is_git().await != Some(true) {
-            let mended = Hook::mend_new_index(&self.files, self.dir, &self.name).await;
-            self.drop_pages(mended.ok().flatten()).await;
-        }
+        let is_git = self.is_git().await == Some(true);
+        let writer = if is_git { Writer::Git { pid: self.header.thread } } else { Writer::Other };
+        let mended = self.hook().mend_new_index(&self.files, (self.dir, &self.name), writer).await;
+        self.drop_pages(mended.ok().flatten()).await;
         Outcome::AsUsual
     }
 

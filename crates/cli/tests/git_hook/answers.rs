@@ -1,0 +1,193 @@
+//! Git says with the hook what it says without.
+
+use crate::{FILES, Repository};
+
+const STAGED: &str = "git add -A; git diff --cached --name-only";
+
+/// Drops the first entry of the index, and keeps the extensions as they are, as dulwich does.
+const DROP_FIRST_ENTRY: &str = r#"python3 - <<'END'
+import hashlib, os
+old = open(".git/index", "rb").read()
+count = int.from_bytes(old[8:12], "big") - 1
+end = 12 + (old.index(b"\0", 74) - 12) // 8 * 8 + 8
+new = old[:8] + count.to_bytes(4, "big") + old[end:-20]
+open(".git/index.lock", "wb").write(new + hashlib.sha1(new).digest())
+os.rename(".git/index.lock", ".git/index")
+END
+"#;
+
+#[test]
+fn every_kind_of_change_is_found() {
+    let repository = Repository::new();
+    for (change, expected) in [
+        ("echo x >f; touch -d 2021-01-01 f", " M f"),
+        ("ln d/f link; git status >/dev/null; echo more >>link; rm link", " M d/f"),
+        ("mv d y; ln -s y d", " D d/e/f| D d/f|?? d|?? y/"),
+        ("rm f; mkdir f; touch f/new", " D f"),
+        ("mv d/e y; mv x d/e; mv y x", " M d/e/f| M x/f"),
+        ("mkdir d/e/new; git status >/dev/null; touch d/e/new/f", "?? d/e/new/"),
+        (
+            "touch d/e/a.o; git status >/dev/null; echo '!a.o' >d/.gitignore",
+            "?? d/.gitignore|?? d/e/a.o",
+        ),
+        ("touch d/e/new; git add -N d/e/new; git status >/dev/null", " A d/e/new"),
+        ("git rm -q --cached d/e/f", "D  d/e/f|?? d/e/"),
+        (
+            "mkdir x/git~1; git status >/dev/null; touch g; git status -s; touch x/git~1/f",
+            "?? x/git~1/",
+        ),
+        (
+            "git update-index --assume-unchanged f; echo x >>f; git status -s
+            git update-index --no-assume-unchanged f",
+            " M f",
+        ),
+    ] {
+        repository.check(&format!("{change}; git status -s"), expected);
+    }
+}
+
+#[test]
+fn a_write_to_a_mapped_page_is_found() {
+    let script = r#"python3 -c 'import mmap, os
+page = mmap.mmap(os.open("f", os.O_RDWR), 0); page[0] = 120; os.system("git status -s")'"#;
+    Repository::new().check(script, " M f");
+}
+
+#[test]
+fn what_one_command_took_for_clean_is_looked_at_by_the_next() {
+    let repository = Repository::new();
+    repository.check(&format!("chmod +x f; git -c core.fileMode=false status -s; {STAGED}"), "f");
+    let hidden = "touch d/new; git -c core.excludesFile=<(echo) status -uno >/dev/null";
+    repository.check(&format!("{hidden}; {STAGED}"), "d/new");
+}
+
+#[test]
+fn a_library_may_shift_the_entries_under_the_bitmap() {
+    let repository = Repository::new();
+    let edit = "git rm -q --cached .gitignore; rm .gitignore; git commit -qm less; echo x >>x/f
+        touch g; git status >/dev/null";
+    // The last entry is dirty, so the bitmap is now longer than the index.
+    let script = format!("{edit}; {DROP_FIRST_ENTRY}");
+    repository.check(&format!("{script} git status -s"), "D  d/e/f| M x/f|?? d/e/");
+
+    let session = repository.fork();
+    repository.run(&session, &script);
+    repository.cluster.ok(&format!("export {session} out"));
+    assert_eq!(repository.output("cd out;", "git status -s"), "D  d/e/f| M x/f|?? d/e/");
+}
+
+#[test]
+fn the_cache_of_untracked_files_counts_only_when_the_hook_has_checked_it() {
+    let repository = Repository::new();
+    // A directory changes again in the second in which git listed it and saved the listing.
+    let trap = "next_second; touch d/one g; git status >/dev/null; touch d/two
+        next_second; echo x >>f; git add f";
+    for git in [
+        "git",
+        "env -i git",
+        "FORKLOG_NO_GIT_HOOK=1 git",
+        "git -c core.untrackedCache=keep -c core.fsmonitor=",
+        r#"unshare -Urm sh -c 'mkdir in; mount -t tmpfs in in; exec git "$@"' sh"#,
+    ] {
+        repository.check(&format!("{trap}; {git} status -s"), "M  f|?? d/one|?? d/two");
+    }
+}
+
+#[test]
+fn a_mount_inside_the_work_tree_is_looked_at() {
+    let script = "unshare -Urm sh -c 'mount -t tmpfs x x; touch x/new; git status -s'";
+    Repository::new().check(script, " D x/f|?? x/new");
+}
+
+#[test]
+fn another_index_or_work_tree_is_not_taken_for_the_usual_one() {
+    let repository = Repository::new();
+    let copy = "cp -p .git/index .git/copy; echo x >>f; touch -d 2022-01-01 f; git add f";
+    repository.check(&format!("{copy}; GIT_INDEX_FILE=.git/copy git status -s"), " M f");
+    let gone = " D .gitignore| D d/e/f| D d/f| M f| D g| D h| D x/f";
+    repository.check("git --work-tree=x status -s", gone);
+    repository.check("ln -s ../.git x/.git; cd x; git status -s", gone);
+    repository.check("git worktree add -q linked; cd linked; echo x >>g; git status -s", " M g");
+    repository.check("cp -a .git x; cd x; git status -s", gone);
+}
+
+#[test]
+fn an_index_that_is_replaced_while_git_runs_gets_no_short_answer() {
+    // Git opens its trace when it has the index in hand, and waits there for a reader. The later
+    // index keeps the token, as one that a library writes does.
+    let script = r#"mkfifo .git/trace; echo x >>f; touch -d 2022-01-01 f; cp -p .git/index .git/first
+        GIT_TRACE_FSMONITOR=$PWD/.git/trace git status -s &
+        until grep -q .git/index /proc/$!/maps; do sleep 0.01; done
+        FORKLOG_NO_GIT_HOOK=1 git add f
+        python3 - <<'END'
+import hashlib, os
+first, later = open(".git/first", "rb").read(), open(".git/index", "rb").read()
+new = later[:-20] + first[first.rindex(b"FSMN"):-20]
+open(".git/new", "wb").write(new + hashlib.sha1(new).digest())
+os.rename(".git/new", ".git/index")
+END
+        cat .git/trace >/dev/null; wait"#;
+    assert_eq!(Repository::new().in_fork(script), " M f");
+}
+
+#[test]
+fn a_git_hook_may_edit_files_in_the_midst_of_a_command() {
+    let repository = Repository::new();
+    let hook = |name: &str| {
+        let body = r"#!/bin/sh\necho x >>g; touch d/new";
+        format!("mkdir -p .git/hooks; printf '{body}' >.git/hooks/{name}; chmod +x .git/hooks/*")
+    };
+    let commit = "echo x >>f; GIT_EDITOR='grep -E new$\\|g$' git commit -qaem more";
+    repository.check(&format!("{}; {commit}", hook("pre-commit")), "#\tmodified:   g|#\td/new");
+    let patch =
+        "echo y >g; git commit -qam g; git format-patch -q -1 -o .git; git reset -q --hard HEAD~";
+    let am = "git am -q .git/*.patch >/dev/null 2>&1 || cat g";
+    repository.check(&format!("{patch}; {}; {am}", hook("applypatch-msg")), "g|x");
+}
+
+#[test]
+fn a_setting_in_a_nested_include_may_replace_the_hook() {
+    let repository = Repository::new();
+    for value in ["", "false", r#"printf 't\\0/\\0' #"#] {
+        let script = format!(
+            r#"git config include.path one; git config -f .git/one include.path two
+            git config -f .git/two core.fsmonitor "{value}"
+            next_second; touch d/one g; git status >/dev/null; touch d/two
+            next_second; echo x >>f; git add f; git status -s"#
+        );
+        repository.check(&script, "M  f|?? d/one|?? d/two");
+    }
+}
+
+/// The fault of gits from 2.32 to 2.42 shows in one run of sixteen. Debian 12 has such a git.
+#[test]
+fn a_diff_with_a_commit_shows_no_clean_file_as_deleted() {
+    let script =
+        "echo x >>g; for _ in $(seq 150); do /usr/bin/git diff HEAD --name-only; done | uniq";
+    Repository::new().check(script, "g");
+}
+
+#[test]
+fn git_needs_no_variable_and_no_program_from_the_path() {
+    let script =
+        "echo x >>f; env | grep -c ^GIT_CONFIG || env -i PATH=/none $(type -P git) status -s";
+    Repository::new().check(script, "0| M f");
+}
+
+#[test]
+fn a_closed_directory_is_closed_to_the_hook_too() {
+    // The namespace takes away root's privileges, and leaves its files its own.
+    let script = "chmod 0 d/e; unshare -U --map-user=1 git status -s 2>&1 | sort; chmod 755 d/e";
+    let expected =
+        "d/e/f: Permission denied|warning: could not open directory 'd/e/': Permission denied";
+    Repository::new().check(script, expected);
+}
+
+#[test]
+fn a_repository_that_leaves_works_with_plain_git() {
+    let mut repository = Repository::new();
+    repository.import(&format!("git init -q; {FILES}; touch d/new"), "");
+    repository.cluster.ok(&format!("export {} out", repository.session));
+    let script = "git fsck; touch d/e/new; git status -s; grep -c 'FSMN\\|UNTR' .git/index || true";
+    assert_eq!(repository.output("cd out;", script), "?? d/e/new|?? d/new|0");
+}

@@ -1,0 +1,65 @@
+//! What the hook spares git, by git's own trace.
+
+use crate::{FILES, Repository};
+
+const NOTHING: &str = "0 files, 0 directories";
+
+#[test]
+fn the_first_status_after_an_import_looks_at_nothing() {
+    let mut repository = Repository::new();
+    let many =
+        "mkdir -p wide/{1..20}; for d in wide/*; do echo >$d/f; done; echo x >wide/.gitignore";
+    for (start, flags) in [
+        ("git init -q", ""),
+        ("git init -q --template=", "--at '/srv/my repo'"),
+        ("git init -q --object-format=sha256", ""),
+        ("git init -q; git config index.version 4; git config index.threads 4", ""),
+        ("git init -q; git config include.path more", ""),
+        ("git init -q; echo '* text=auto' >.gitattributes", ""),
+    ] {
+        repository.import(&format!("{start}; {many}; {FILES}"), flags);
+        assert_eq!(repository.in_fork("looks; cd d/e; looks"), [NOTHING; 2].join("|"), "{start}");
+    }
+    repository.import(&format!("git init -q; {FILES}; mkdir in; cd in; git init -q; {FILES}"), "");
+    assert_eq!(repository.in_fork("cd in; looks"), NOTHING);
+}
+
+#[test]
+fn a_fork_looks_at_what_its_parent_changed_and_saves_nothing() {
+    let repository = Repository::new();
+    repository.run(&repository.session, "git status; echo x >>d/f; touch x/new");
+    let cluster = &repository.cluster;
+    let mount = cluster.resume(&repository.fork(), "");
+    let before = cluster.sync(&mount);
+    let enter = format!("forklog enter {} --", mount.lease);
+    let seen = repository.output(&enter, "git diff --stat HEAD >/dev/null; looks");
+    assert_eq!(seen, "1 files, 3 directories");
+    assert_eq!(cluster.sync(&mount), before);
+}
+
+#[test]
+fn the_hook_lasts_through_a_commit_and_comes_back_after_plain_git() {
+    let repository = Repository::new();
+    let edit = "echo x >>f; touch -d 2022-01-01 f";
+    let seen = repository.in_fork(&format!("{edit}; git commit -qam more; looks"));
+    assert!(seen.starts_with("0 files") && !seen.contains("all"), "{seen}");
+    let script = format!("{edit}; FORKLOG_NO_GIT_HOOK=1 git add f; git status >/dev/null; looks");
+    assert_eq!(repository.in_fork(&script), NOTHING);
+}
+
+#[test]
+fn the_hook_answers_in_a_container_and_in_place_unless_it_is_turned_off() {
+    let repository = Repository::new();
+    let mount = repository.cluster.resume(&repository.fork(), "");
+    let container = format!(
+        "bwrap --unshare-all --ro-bind /usr /usr --ro-bind /etc /etc --symlink usr/bin /bin \
+        --symlink usr/lib /lib --symlink usr/lib64 /lib64 --dev /dev --proc /proc \
+        --bind {} /workspace --chdir /workspace",
+        mount.path.display()
+    );
+    assert_eq!(repository.output(&container, "looks"), NOTHING);
+    let in_place = format!("{} --in-place", repository.fork());
+    assert_eq!(repository.run(&in_place, "git status >/dev/null; looks"), NOTHING);
+    let off = format!("{} --no-git-hook", repository.fork());
+    assert_eq!(repository.run(&off, "looks"), "7 files, all directories");
+}
