@@ -56,6 +56,16 @@ struct Findings {
     /// Each of the index's subdirectories, if it is there and the user may list it.
     subdirectories: Box<[Option<Ino>]>,
     has_untracked: bool,
+    /// Whether git might find a file there to be unchanged, and give its entry new stat data.
+    may_refresh: bool,
+}
+
+pub struct Doubts {
+    /// The paths that git must look at for itself, each ended by a NUL. All of them come from the
+    /// index, so they tell its reader no new name.
+    pub paths: Vec<u8>,
+    /// Whether git might find one of them to be unchanged, and give its entry new stat data.
+    pub may_refresh: bool,
 }
 
 impl User {
@@ -75,9 +85,8 @@ impl User {
 }
 
 impl Check<'_> {
-    /// The paths that git must look at for itself, each ended by a NUL. All of them come from the
-    /// index, so they tell its reader no new name. It is `None` if git would pass over one of them.
-    pub async fn paths(&self) -> Result<Option<Vec<u8>>> {
+    /// It is `None` if git would pass over one of the paths.
+    pub async fn doubts(&self) -> Result<Option<Doubts>> {
         let found = self.walk().await?;
         let mut paths = Vec::new();
         for (directory, found) in self.tracked.directories.iter().zip(&found) {
@@ -99,7 +108,8 @@ impl Check<'_> {
                 paths.extend([directory, ANY_NAME, b"\0"].concat());
             }
         }
-        Ok(Some(paths))
+        let may_refresh = found[0].is_none() || found.iter().flatten().any(|it| it.may_refresh);
+        Ok(Some(Doubts { paths, may_refresh }))
     }
 
     /// Git may skip a directory only if every name at or below it is tracked, and its cache says so
@@ -211,7 +221,7 @@ impl Check<'_> {
     async fn compare(&self, directory: &Directory<TrackedFile>, dir: Ino) -> Result<Findings> {
         let mut is_clean = vec![false; directory.files.len()];
         let mut subdirectories = vec![None; directory.subdirectories.len()];
-        let (mut has_untracked, mut after) = (false, None);
+        let (mut has_untracked, mut may_refresh, mut after) = (false, false, None);
         loop {
             let page = self.tree.entries_plus(dir, after.as_deref(), LISTING_PAGE).await?;
             for (named, inode) in &page {
@@ -221,14 +231,20 @@ impl Check<'_> {
                         Some(at) if self.user.may_list(self.tree, ino, inode).await? => {
                             subdirectories[at] = Some(ino);
                         }
-                        _ => has_untracked |= name != b".git",
+                        // Privileges may let git in after all.
+                        Some(_) => (has_untracked, may_refresh) = (true, true),
+                        None => has_untracked |= name != b".git",
                     }
                     continue;
                 }
                 match directory.files.binary_search_by_key(&name, |it| self.tracked.name_of(it)) {
                     Ok(at) => {
                         let stat = directory.files[at].stat;
-                        is_clean[at] = stat.is_some_and(|it| self.is_clean(it, ino, inode));
+                        let matched = stat.filter(|stat| matches(*stat, ino, inode));
+                        is_clean[at] = matched.is_some_and(|stat| stat.mtime < self.written);
+                        // Git takes another size for a change, unless it has recorded none.
+                        let is_resized = |stat: Stat| ![0, inode.size as u32].contains(&stat.size);
+                        may_refresh |= matched.is_none() && !stat.is_some_and(is_resized);
                     }
                     Err(_) => has_untracked = true,
                 }
@@ -240,23 +256,22 @@ impl Check<'_> {
         }
         let is_all_clean = is_clean.iter().all(|it| *it);
         let (is_clean, subdirectories) = (is_clean.into(), subdirectories.into());
-        Ok(Findings { dir, is_clean, is_all_clean, subdirectories, has_untracked })
+        Ok(Findings { dir, is_clean, is_all_clean, subdirectories, has_untracked, may_refresh })
     }
+}
 
-    /// This is stricter than git is under any settings. The owner needs no comparing, since a change
-    /// of owner changes the ctime.
-    fn is_clean(&self, stat: Stat, ino: Ino, inode: &Inode) -> bool {
-        let mode = match inode.kind {
-            Kind::File if inode.mode & 0o100 == 0 => 0o100644,
-            Kind::File => 0o100755,
-            Kind::Symlink => 0o120000,
-            _ => return false,
-        };
-        let actual = Stat::new(inode.ctime, inode.mtime, inode.size, inode.shown_number(ino));
-        stat == Stat { mode, dev: stat.dev, uid: stat.uid, gid: stat.gid, ..actual }
-            && u64::from(stat.size) == inode.size
-            && stat.mtime < self.written
-    }
+/// This is stricter than git is under any settings. The owner needs no comparing, since a change
+/// of owner changes the ctime.
+fn matches(stat: Stat, ino: Ino, inode: &Inode) -> bool {
+    let mode = match inode.kind {
+        Kind::File if inode.mode & 0o100 == 0 => 0o100644,
+        Kind::File => 0o100755,
+        Kind::Symlink => 0o120000,
+        _ => return false,
+    };
+    let actual = inode.git_stat(inode.shown_number(ino));
+    stat == Stat { mode, dev: stat.dev, uid: stat.uid, gid: stat.gid, ..actual }
+        && u64::from(stat.size) == inode.size
 }
 
 /// Git passes over a path with a name that Windows or macOS would take for `.git`.

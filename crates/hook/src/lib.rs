@@ -21,10 +21,10 @@ mod summary;
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use forklog_core::Result;
+use forklog_core::{Position, Result};
 use forklog_git::Config;
 use forklog_tree::{Ino, Inode, Key, Kind, Tree, WORKSPACE_INO};
 use forklog_workspace::{FsResult, LiveFiles, Workspace};
@@ -46,8 +46,8 @@ pub enum Settings {
     Plain,
     /// Git uses the cache of untracked files that it has, and writes no index for its sake.
     Hook,
-    /// Git starts such a cache.
-    HookWithNewCache,
+    /// Git starts such a cache if need be, and saves what it adds.
+    HookSavingCache,
     /// As [`Self::Hook`], and the question carries git's version.
     HookWithVersion,
 }
@@ -85,6 +85,8 @@ pub struct Hook {
     gits: Mutex<VecDeque<Started>>,
     /// The key of the latest index, which takes milliseconds to work out for an unsaved one.
     last_key: Mutex<Option<(IndexFile, shared::Key)>>,
+    /// The position at which git first ran here.
+    first_position: OnceLock<Position>,
 }
 
 struct Started {
@@ -94,6 +96,17 @@ struct Started {
     /// The index from before git read one. If that is still there, git has read no later one. It is
     /// taken by the first question, since a second can be about an index that git itself wrote.
     index: Option<IndexFile>,
+    saving: Saving,
+}
+
+/// Whether a git has reason to write the index.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Saving {
+    Maybe,
+    /// It is a `status` in a mount that has changed nothing, and the index has a cache.
+    OnlyToRefresh,
+    /// Besides, there turned out to be nothing to refresh.
+    No,
 }
 
 impl Started {
@@ -117,11 +130,16 @@ impl Hook {
             if !config.is_some_and(|it| it.suits_hook()) {
                 return Ok(None);
             }
-            self.index(&files, git_dir, b"index").await
+            let Some((index, summary)) = self.index(&files, git_dir).await? else {
+                return Ok(None);
+            };
+            Ok(Some((index, summary, has_newer_rules(files.tree(), git_dir, &index.inode).await?)))
         };
         // A mount with no lease can save nothing, so it could not keep an index safe.
         let found = if workspace.lease().is_some() { workspace.inspect(look).await? } else { None };
-        let Some((index, summary)) = found else { return Ok((Settings::Plain, None)) };
+        let Some((index, summary, has_newer_rules)) = found else {
+            return Ok((Settings::Plain, None));
+        };
         if summary.needs_mending {
             let is_mended = mend::mend(workspace, index, mend::repairs).await?;
             return Ok((Settings::Plain, is_mended.then_some(index.ino)));
@@ -129,19 +147,25 @@ impl Hook {
         if summary.tracked.is_none() {
             return Ok((Settings::Plain, None));
         }
-        let Git { pid, command, .. } = *git;
-        let gits = &mut *self.gits.lock();
-        gits.truncate(GITS_KEPT - 1);
-        gits.push_front(Started { pid, git_dir, command, index: Some(index) });
-
         let has_cache = summary.cache.as_ref().is_some_and(|cache| {
             cache.location == git.working_directory && !cache.directories.is_empty()
         });
-        let settings = match command {
-            Command::Status | Command::Commit if !has_cache => Settings::HookWithNewCache,
-            Command::ReadsCommit => Settings::HookWithVersion,
-            _ => Settings::Hook,
+        let position = workspace.position();
+        let is_untouched = *self.first_position.get_or_init(|| position) == position
+            && workspace.unsaved_bytes() == 0;
+        let (settings, saving) = match git.command {
+            Command::Status if has_cache && is_untouched => (Settings::Hook, Saving::OnlyToRefresh),
+            Command::Status if has_newer_rules => (Settings::HookSavingCache, Saving::Maybe),
+            Command::Status | Command::Commit if !has_cache => {
+                (Settings::HookSavingCache, Saving::Maybe)
+            }
+            Command::ReadsCommit => (Settings::HookWithVersion, Saving::Maybe),
+            _ => (Settings::Hook, Saving::Maybe),
         };
+        let gits = &mut *self.gits.lock();
+        gits.truncate(GITS_KEPT - 1);
+        let Git { pid, command, .. } = *git;
+        gits.push_front(Started { pid, git_dir, command, index: Some(index), saving });
         Ok((settings, None))
     }
 
@@ -153,7 +177,8 @@ impl Hook {
         question: &Question<'_>,
     ) -> FsResult<Bytes> {
         let everything = Bytes::from_static(b"unchecked\0/\0");
-        let Some((command, seen)) = self.take_index(question.pid, git_dir) else {
+        let started = self.with_git(question.pid, git_dir, |git| (git.command, git.index.take()));
+        let Some((command, Some(seen))) = started else {
             return Ok(everything);
         };
         if command == Command::ReadsCommit && !command::reads_commits_rightly(question.version) {
@@ -162,7 +187,7 @@ impl Hook {
         workspace.take_in_stores().await?;
         let user = User { uid: question.uid, workspace_uid: workspace.owner().uid };
         let check = |files: LiveFiles| async move {
-            let (tree, found) = (files.tree(), self.index(&files, git_dir, b"index").await?);
+            let (tree, found) = (files.tree(), self.index(&files, git_dir).await?);
             let Some((index, summary)) = found.filter(|(index, _)| *index == seen) else {
                 return Ok(None);
             };
@@ -179,12 +204,25 @@ impl Hook {
                 return Ok(None);
             }
             let written = index.inode.mtime.seconds as u32;
-            let paths =
-                Check { tree, top, user, summary: &summary, tracked, written }.paths().await?;
-            let token = format!("checked-{:.16}\0", blake3::Hash::from(summary.key).to_hex());
-            Ok(paths.map(|paths| [token.into_bytes(), paths].concat().into()))
+            let check = Check { tree, top, user, summary: &summary, tracked, written };
+            Ok(check.doubts().await?.map(|doubts| (summary.key, doubts)))
         };
-        Ok(workspace.inspect(check).await?.unwrap_or(everything))
+        let Some((key, doubts)) = workspace.inspect(check).await? else { return Ok(everything) };
+        self.with_git(question.pid, git_dir, |git| {
+            if git.saving == Saving::OnlyToRefresh && !doubts.may_refresh {
+                git.saving = Saving::No;
+            }
+        });
+        let token = format!("checked-{:.16}\0", blake3::Hash::from(key).to_hex());
+        Ok([token.into_bytes(), doubts.paths].concat().into())
+    }
+
+    /// Whether this git should be told that the index is locked. `git status` then does without
+    /// writing it, so a session that only looks saves nothing.
+    pub fn has_nothing_to_save(&self, pid: u32, git_dir: Ino) -> bool {
+        let gits = &mut *self.gits.lock();
+        let at = gits.iter().position(|it| it.is(pid, git_dir) && it.saving == Saving::No);
+        at.and_then(|at| gits.remove(at)).is_some()
     }
 
     /// Mends the file `name` of `git_dir`, which `writer` is about to make the index, and returns it
@@ -214,19 +252,22 @@ impl Hook {
         mend_if(workspace, (git_dir, b"index"), false, mend::removals).await
     }
 
-    fn take_index(&self, pid: Option<u32>, git_dir: Ino) -> Option<(Command, IndexFile)> {
-        let gits = &mut *self.gits.lock();
-        let git = gits.iter_mut().find(|it| pid.is_some_and(|pid| it.is(pid, git_dir)))?;
-        Some((git.command, git.index.take()?))
+    fn with_git<T>(
+        &self,
+        pid: Option<u32>,
+        git_dir: Ino,
+        then: impl FnOnce(&mut Started) -> T,
+    ) -> Option<T> {
+        let pid = pid?;
+        self.gits.lock().iter_mut().find(|it| it.is(pid, git_dir)).map(then)
     }
 
     async fn index(
         &self,
         files: &LiveFiles,
         git_dir: Ino,
-        name: &[u8],
     ) -> Result<Option<(IndexFile, Arc<Summary>)>> {
-        let Some(index) = IndexFile::find(files, git_dir, name).await? else { return Ok(None) };
+        let Some(index) = IndexFile::find(files, git_dir, b"index").await? else { return Ok(None) };
         let known = self.last_key.lock().filter(|(last, _)| *last == index);
         let key = match known {
             Some((_, key)) => key,
@@ -266,6 +307,21 @@ pub async fn had_old_hook(tree: &Tree) -> Result<bool> {
     let journal = Key::Xattr { ino: WORKSPACE_INO, name: Bytes::from_static(b"j") }.encode();
     let keys = forklog_tree::KeyRange { start: journal, ..Key::xattrs_of(WORKSPACE_INO) };
     Ok(!tree.raw().scan(&keys, 1).await?.is_empty())
+}
+
+/// Whether the ignore rules for the whole work tree have changed since the index was written. Git
+/// then lists every directory each time, until it has saved its cache again.
+async fn has_newer_rules(tree: &Tree, git_dir: Ino, index: &Inode) -> Result<bool> {
+    let info = tree.lookup(git_dir, b"info").await?.map(|it| it.ino);
+    for (dir, name) in [(work_tree(tree, git_dir).await?, &b".gitignore"[..]), (info, b"exclude")] {
+        if let Some(dir) = dir
+            && let Some((_, rules)) = file_in(tree, dir, name, u64::MAX).await?
+            && rules.mtime > index.mtime
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 async fn read_config(files: &LiveFiles, git_dir: Ino) -> Result<Option<Config>> {

@@ -83,7 +83,7 @@ impl Connection {
     pub async fn answer_for_git(
         self: &Arc<Self>,
         header: InHeader,
-        mut args: Args<'_>,
+        args: Args<'_>,
         files: &Workspace,
     ) -> Option<Answer> {
         let dir = Ino(ino_of(header.node));
@@ -100,12 +100,18 @@ impl Connection {
             opcode::RENAME2 => size_of::<abi::Rename2In>(),
             _ => return None,
         };
-        args.bytes(fixed_bytes as u32).ok()?;
+        let mut args = Args(args.0.get(fixed_bytes..)?);
         let name = args.name().ok()?;
         let is_rename = matches!(header.opcode, opcode::RENAME | opcode::RENAME2);
         let new_name = if is_rename { args.name().ok()? } else { name };
         if header.opcode != opcode::LOOKUP && (is_reserved(name) || is_reserved(new_name)) {
             return Some(Err(Errno::PERM));
+        }
+        if header.opcode == opcode::CREATE
+            && name == b"index.lock"
+            && self.git_hook.hook.has_nothing_to_save(header.thread, dir)
+        {
+            return Some(Err(Errno::EXIST));
         }
         (header.opcode == opcode::LOOKUP && needs_lookup(name)
             || is_rename && new_name == b"index")

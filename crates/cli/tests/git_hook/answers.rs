@@ -20,7 +20,7 @@ END
 fn every_kind_of_change_is_found() {
     let repository = Repository::new();
     for (change, expected) in [
-        ("echo x >f; touch -d 2021-01-01 f", " M f"),
+        ("next_second; echo x >f; touch -d 2021-01-01 f", " M f"),
         ("ln d/f link; git status >/dev/null; echo more >>link; rm link", " M d/f"),
         ("mv d y; ln -s y d", " D d/e/f| D d/f|?? d|?? y/"),
         ("rm f; mkdir f; touch f/new", " D f"),
@@ -64,16 +64,15 @@ fn what_one_command_took_for_clean_is_looked_at_by_the_next() {
 #[test]
 fn a_library_may_shift_the_entries_under_the_bitmap() {
     let repository = Repository::new();
-    let edit = "git rm -q --cached .gitignore; rm .gitignore; git commit -qm less; echo x >>x/f
-        touch g; git status >/dev/null";
+    let edit = "echo x >>x/f; touch g; git status >/dev/null";
     // The last entry is dirty, so the bitmap is now longer than the index.
     let script = format!("{edit}; {DROP_FIRST_ENTRY}");
-    repository.check(&format!("{script} git status -s"), "D  d/e/f| M x/f|?? d/e/");
+    repository.check(&format!("{script} git status -s"), "D  .gitignore| M x/f|?? .gitignore");
 
     let session = repository.fork();
     repository.run(&session, &script);
     repository.cluster.ok(&format!("export {session} out"));
-    assert_eq!(repository.output("cd out;", "git status -s"), "D  d/e/f| M x/f|?? d/e/");
+    assert_eq!(repository.output("cd out;", "git status -s"), "D  .gitignore| M x/f|?? .gitignore");
 }
 
 #[test]
@@ -137,8 +136,8 @@ fn a_git_hook_may_edit_files_in_the_midst_of_a_command() {
         let body = r"#!/bin/sh\necho x >>g; touch d/new";
         format!("mkdir -p .git/hooks; printf '{body}' >.git/hooks/{name}; chmod +x .git/hooks/*")
     };
-    let commit = "echo x >>f; GIT_EDITOR='grep -E new$\\|g$' git commit -qaem more";
-    repository.check(&format!("{}; {commit}", hook("pre-commit")), "#\tmodified:   g|#\td/new");
+    let commit = "echo x >>f; GIT_EDITOR='grep d/new' git commit -qaem more; git status -s";
+    repository.check(&format!("{}; {commit}", hook("pre-commit")), "#\td/new| M g|?? d/new");
     let patch =
         "echo y >g; git commit -qam g; git format-patch -q -1 -o .git; git reset -q --hard HEAD~";
     let am = "git am -q .git/*.patch >/dev/null 2>&1 || cat g";

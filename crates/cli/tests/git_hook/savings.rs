@@ -27,14 +27,37 @@ fn the_first_status_after_an_import_looks_at_nothing() {
 #[test]
 fn a_fork_looks_at_what_its_parent_changed_and_saves_nothing() {
     let repository = Repository::new();
-    repository.run(&repository.session, "git status; echo x >>d/f; touch x/new");
     let cluster = &repository.cluster;
-    let mount = cluster.resume(&repository.fork(), "");
-    let before = cluster.sync(&mount);
-    let enter = format!("forklog enter {} --", mount.lease);
-    let seen = repository.output(&enter, "git diff --stat HEAD >/dev/null; looks");
-    assert_eq!(seen, "1 files, 3 directories");
-    assert_eq!(cluster.sync(&mount), before);
+    for change in [
+        "git status; echo x >>d/f; touch x/new",
+        // Git would write its index again to note that these are clean, and after so many paths.
+        "echo x | tee {1..150}; git add .; git commit -qm more",
+        "echo x | tee -a {1..150}",
+    ] {
+        repository.run(&repository.session, change);
+        let mount = cluster.resume(&repository.fork(), "");
+        let before = cluster.sync(&mount);
+        let enter = format!("forklog enter {} --", mount.lease);
+        let seen = repository.output(&enter, "git diff --stat HEAD >/dev/null; looks");
+        assert!(seen.ends_with(" 3 directories"), "{seen} after {change}");
+        assert_eq!(cluster.sync(&mount), before, "after {change}");
+    }
+}
+
+#[test]
+fn a_fork_still_refreshes_what_its_parent_only_touched() {
+    let repository = Repository::new();
+    repository.run(&repository.session, "touch -d 2022-01-01 f");
+    assert_eq!(
+        repository.in_fork("git diff-files --name-only; git status -s; git diff-files"),
+        "f"
+    );
+}
+
+#[test]
+fn new_ignore_rules_cost_one_listing_of_every_directory() {
+    let script = "echo '*.a' >>.gitignore; looks; looks";
+    assert_eq!(Repository::new().in_fork(script), "1 files, 4 directories|1 files, 1 directories");
 }
 
 #[test]
@@ -42,7 +65,7 @@ fn the_hook_lasts_through_a_commit_and_comes_back_after_plain_git() {
     let repository = Repository::new();
     let edit = "echo x >>f; touch -d 2022-01-01 f";
     let seen = repository.in_fork(&format!("{edit}; git commit -qam more; looks"));
-    assert!(seen.starts_with("0 files") && !seen.contains("all"), "{seen}");
+    assert_eq!(seen, "1 files, 1 directories");
     let script = format!("{edit}; FORKLOG_NO_GIT_HOOK=1 git add f; git status >/dev/null; looks");
     assert_eq!(repository.in_fork(&script), NOTHING);
 }
