@@ -13,7 +13,6 @@ mod layout;
 pub use config::{Config, Setting};
 pub use conversion::Conversion;
 pub use hash::{Hash, Hasher, from_hex, to_hex};
-pub use index::GITLINK_MODE;
-pub use hash::{Hash, Hasher};
 pub use hook::{HOOK_FILE, overrides_hook, with_hook};
+pub use index::GITLINK_MODE;
 pub use layout::{GitDirNames, gitdir_target, without_line_end};

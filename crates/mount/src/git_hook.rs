@@ -40,6 +40,8 @@ static SETTINGS: LazyLock<[Bytes; 4]> = LazyLock::new(|| {
         let question = format!(r#"\".git/{HOOK_FILE},$$,$1,$2,{version}\""#);
         let command = format!("exec 2>/dev/null; PATH=/bin:/usr/bin:$PATH; exec cat {question} #");
         let rest = format!("\tfsmonitorHookVersion = 2\n\tuntrackedCache = {cache}\n");
+        // Newer gits take any FUSE mount for a remote one.
+        let rest = format!("{rest}[fsmonitor]\n\tallowRemote = true\n");
         format!("[core]\n\tfsmonitor = \"{command}\"\n{rest}").into()
     };
     [Bytes::new(), hook("keep", ""), hook("true", ""), hook("keep", "$(/proc/$PPID/exe version)")]
