@@ -47,9 +47,11 @@ impl Config {
         self.settings().iter().any(is_include)
     }
 
-    /// Whether it includes the hook, and does not itself override it.
+    /// Whether it still has both of the hook's settings, and does not itself override them.
     pub fn suits_hook(&self) -> bool {
-        self.includes_hook() && !self.settings().iter().any(|it| overrides_hook(&it.key))
+        self.includes_hook()
+            && self.get("core.untrackedcache").is_some()
+            && !self.settings().iter().any(|it| overrides_hook(&it.key))
     }
 }
 

@@ -10,12 +10,13 @@ use std::sync::{Arc, LazyLock};
 
 use forklog_core::Result;
 use forklog_git::index::{Directory, Stat, UntrackedCache};
-use forklog_tree::{ACCESS_ACL, Ino, Inode, Key, Kind, Tree};
+use forklog_tree::{Ino, Inode, Key, Kind, Tree};
 use tokio::sync::Mutex;
 use tokio::task::coop::consume_budget;
 
 use crate::shared::{SharedCache, shared_cache};
 use crate::summary::{Summary, Tracked, TrackedFile};
+use crate::user::Viewer;
 
 /// This holds the findings for about sixty trees of the Linux source.
 const FINDINGS_BYTES: u64 = 64 << 20;
@@ -29,18 +30,10 @@ type Slots = Vec<Option<Arc<Findings>>>;
 static FINDINGS: LazyLock<SharedCache<Arc<Mutex<Slots>>>> =
     LazyLock::new(|| shared_cache(FINDINGS_BYTES));
 
-/// The user that git runs as.
-#[derive(Clone, Copy)]
-pub struct User {
-    pub uid: u32,
-    /// Whom the mount shows as the owner of a file that has none stored.
-    pub workspace_uid: u32,
-}
-
 pub struct Check<'a> {
     pub tree: &'a Tree,
     pub top: Ino,
-    pub user: User,
+    pub viewer: Viewer<'a>,
     pub summary: &'a Summary,
     pub tracked: &'a Tracked,
     /// The seconds of the index's mtime. Git does not trust the stat data of a file as new as that.
@@ -66,22 +59,6 @@ pub struct Doubts {
     pub paths: Vec<u8>,
     /// Whether git might find one of them to be unchanged, and give its entry new stat data.
     pub may_refresh: bool,
-}
-
-impl User {
-    /// Whether the user surely has these permissions, given as the bits for others. Groups and
-    /// privileges are not looked into, so anyone but the owner needs them to be given to all.
-    pub async fn may(self, tree: &Tree, ino: Ino, inode: &Inode, wanted: u16) -> Result<bool> {
-        let has = |bits| inode.mode & bits == bits;
-        if self.uid == inode.uid.unwrap_or(self.workspace_uid) {
-            return Ok(has(wanted << 6));
-        }
-        Ok(has(wanted << 3 | wanted) && tree.xattr(ino, ACCESS_ACL).await?.is_none())
-    }
-
-    pub async fn may_list(self, tree: &Tree, ino: Ino, inode: &Inode) -> Result<bool> {
-        Ok(inode.kind == Kind::Directory && self.may(tree, ino, inode, 0o5).await?)
-    }
 }
 
 impl Check<'_> {
@@ -159,7 +136,7 @@ impl Check<'_> {
         }
         let mut inos = vec![None; directories.len()];
         let top = self.tree.named_inode(self.top).await?;
-        inos[0] = self.user.may_list(self.tree, self.top, &top).await?.then_some(self.top);
+        inos[0] = self.viewer.may_list(self.tree, self.top, &top).await?.then_some(self.top);
         let mut found = vec![None; directories.len()];
         for (at, directory) in directories.iter().enumerate() {
             let Some(dir) = inos[at] else { continue };
@@ -183,9 +160,7 @@ impl Check<'_> {
         let directories = &self.tracked.directories;
         let mut hasher = blake3::Hasher::new();
         hasher.update(&self.summary.key);
-        for number in [self.written, self.user.uid, self.user.workspace_uid] {
-            hasher.update(&number.to_le_bytes());
-        }
+        self.viewer.hash_into(hasher.update(&self.written.to_le_bytes()));
         if let Some(root) = self.tree.raw().map().root() {
             hasher.update(&root.hash.0);
         }
@@ -228,7 +203,7 @@ impl Check<'_> {
                 let (name, ino) = (&named.name[..], named.entry.ino);
                 if inode.kind == Kind::Directory {
                     match directory.find_subdirectory(name) {
-                        Some(at) if self.user.may_list(self.tree, ino, inode).await? => {
+                        Some(at) if self.viewer.may_list(self.tree, ino, inode).await? => {
                             subdirectories[at] = Some(ino);
                         }
                         // Privileges may let git in after all.
@@ -240,7 +215,7 @@ impl Check<'_> {
                 match directory.files.binary_search_by_key(&name, |it| self.tracked.name_of(it)) {
                     Ok(at) => {
                         let stat = directory.files[at].stat;
-                        let matched = stat.filter(|stat| matches(*stat, ino, inode));
+                        let matched = stat.filter(|stat| matches(*stat, ino, inode, self.viewer));
                         is_clean[at] = matched.is_some_and(|stat| stat.mtime < self.written);
                         // Git takes another size for a change, unless it has recorded none.
                         let is_resized = |stat: Stat| ![0, inode.size as u32].contains(&stat.size);
@@ -260,18 +235,16 @@ impl Check<'_> {
     }
 }
 
-/// This is stricter than git is under any settings. The owner needs no comparing, since a change
-/// of owner changes the ctime.
-fn matches(stat: Stat, ino: Ino, inode: &Inode) -> bool {
+/// This is stricter than git is under any settings.
+fn matches(stat: Stat, ino: Ino, inode: &Inode, viewer: Viewer) -> bool {
     let mode = match inode.kind {
         Kind::File if inode.mode & 0o100 == 0 => 0o100644,
         Kind::File => 0o100755,
         Kind::Symlink => 0o120000,
         _ => return false,
     };
-    let actual = inode.git_stat(inode.shown_number(ino));
-    stat == Stat { mode, dev: stat.dev, uid: stat.uid, gid: stat.gid, ..actual }
-        && u64::from(stat.size) == inode.size
+    let (actual, (uid, gid)) = (inode.git_stat(inode.shown_number(ino)), viewer.ids_of(inode));
+    stat == Stat { mode, dev: stat.dev, uid, gid, ..actual } && u64::from(stat.size) == inode.size
 }
 
 /// Git passes over a path with a name that Windows or macOS would take for `.git`.

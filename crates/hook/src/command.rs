@@ -38,7 +38,7 @@ const HARMLESS_OPTIONS: [&str; 11] = [
 pub enum Command {
     /// It lists untracked files, and saves what it found.
     Status,
-    /// It may list untracked files, but saves nothing of that.
+    /// It may list untracked files, but saves nothing of that. It runs `pre-commit` first.
     Commit,
     /// It compares the index with the work tree.
     ReadsIndex,

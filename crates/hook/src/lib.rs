@@ -1,8 +1,8 @@
 //! Is git's `core.fsmonitor` for a workspace, so that git need not look at every file.
 //!
 //! Git meets the hook twice. First it reads its settings, from a file that `.git/config` includes
-//! and that the mount makes up for each caller. Whatever is not known to be safe gets an empty
-//! one, and with it plain git. Then it runs the command in those settings, which prints the answer.
+//! and that the mount makes up for each caller. Whatever is not known to be safe gets one for
+//! plain git. Then it runs the command in those settings, which prints the answer.
 //!
 //! The answer does not depend on what git or the hook has seen before. It comes from comparing the
 //! index that git has read with the tree as it is now, and names every entry that is not clean by
@@ -18,6 +18,7 @@ mod command;
 mod mend;
 mod shared;
 mod summary;
+mod user;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -30,15 +31,19 @@ use forklog_tree::{Ino, Inode, Key, Kind, Tree, WORKSPACE_INO};
 use forklog_workspace::{FsResult, LiveFiles, Workspace};
 use parking_lot::Mutex;
 
-use crate::check::{Check, User};
+use crate::check::Check;
 pub use crate::command::{Command, NO_GIT_HOOK_VARIABLE};
 use crate::mend::Repairs;
 use crate::summary::{IndexFile, Summary};
+use crate::user::Viewer;
+pub use crate::user::{IdMap, User};
 
 /// A `config` that is larger gets plain git.
 const CONFIG_BYTES_MAX: u64 = 256 << 10;
 /// A git whose record is pushed out by this many others looks at everything.
 const GITS_KEPT: usize = 64;
+
+pub const NO_PROGRAMS: &str = "no-programs";
 
 /// What git is told to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,12 +55,16 @@ pub enum Settings {
     HookSavingCache,
     /// As [`Self::Hook`], and the question carries git's version.
     HookWithVersion,
+    /// As [`Self::Hook`], and the question carries [`NO_PROGRAMS`] if git will run none of the
+    /// user's before it looks at the files again.
+    HookUnlessPrograms,
 }
 
 /// A git that is reading its settings.
 pub struct Git {
     pub pid: u32,
-    pub command: Command,
+    /// It is `None` if it may not use the hook.
+    pub command: Option<Command>,
     pub working_directory: Vec<u8>,
 }
 
@@ -64,11 +73,11 @@ pub struct Question<'a> {
     /// The git's process, if the hook's command runs at the top of the work tree and sees only this
     /// workspace below that.
     pub pid: Option<u32>,
-    pub uid: u32,
+    pub user: User,
     /// The token in the index that git has read.
     pub token: &'a str,
-    /// The output of `git version`, if the settings asked for it.
-    pub version: &'a str,
+    /// What the command was told to find out besides.
+    pub detail: &'a str,
 }
 
 /// The program that has written an index.
@@ -127,45 +136,51 @@ impl Hook {
         self.gits.lock().retain(|it| !it.is(git.pid, git_dir));
         let look = |files| async move {
             let config = read_config(&files, git_dir).await?;
-            if !config.is_some_and(|it| it.suits_hook()) {
-                return Ok(None);
-            }
+            let command = git.command.filter(|_| config.is_some_and(|it| it.suits_hook()));
             let Some((index, summary)) = self.index(&files, git_dir).await? else {
                 return Ok(None);
             };
-            Ok(Some((index, summary, has_newer_rules(files.tree(), git_dir, &index.inode).await?)))
+            Ok(Some((
+                command,
+                index,
+                summary,
+                has_newer_rules(files.tree(), git_dir, &index.inode).await?,
+            )))
         };
         // A mount with no lease can save nothing, so it could not keep an index safe.
         let found = if workspace.lease().is_some() { workspace.inspect(look).await? } else { None };
-        let Some((index, summary, has_newer_rules)) = found else {
+        let Some((command, index, summary, has_newer_rules)) = found else {
             return Ok((Settings::Plain, None));
         };
         if summary.needs_mending {
             let is_mended = mend::mend(workspace, index, mend::repairs).await?;
             return Ok((Settings::Plain, is_mended.then_some(index.ino)));
         }
-        if summary.tracked.is_none() {
+        let Some(command) = command.filter(|_| summary.tracked.is_some()) else {
             return Ok((Settings::Plain, None));
-        }
+        };
         let has_cache = summary.cache.as_ref().is_some_and(|cache| {
             cache.location == git.working_directory && !cache.directories.is_empty()
         });
         let position = workspace.position();
         let is_untouched = *self.first_position.get_or_init(|| position) == position
             && workspace.unsaved_bytes() == 0;
-        let (settings, saving) = match git.command {
+        let (settings, saving) = match command {
             Command::Status if has_cache && is_untouched => (Settings::Hook, Saving::OnlyToRefresh),
-            Command::Status if has_newer_rules => (Settings::HookSavingCache, Saving::Maybe),
-            Command::Status | Command::Commit if !has_cache => {
+            Command::Status if !has_cache || has_newer_rules => {
                 (Settings::HookSavingCache, Saving::Maybe)
             }
+            // It would warn of a cache that was made at another path.
+            Command::Commit if !has_cache && summary.cache.is_some() => {
+                return Ok((Settings::Plain, None));
+            }
+            Command::Commit => (Settings::HookUnlessPrograms, Saving::Maybe),
             Command::ReadsCommit => (Settings::HookWithVersion, Saving::Maybe),
             _ => (Settings::Hook, Saving::Maybe),
         };
         let gits = &mut *self.gits.lock();
         gits.truncate(GITS_KEPT - 1);
-        let Git { pid, command, .. } = *git;
-        gits.push_front(Started { pid, git_dir, command, index: Some(index), saving });
+        gits.push_front(Started { pid: git.pid, git_dir, command, index: Some(index), saving });
         Ok((settings, None))
     }
 
@@ -181,11 +196,16 @@ impl Hook {
         let Some((command, Some(seen))) = started else {
             return Ok(everything);
         };
-        if command == Command::ReadsCommit && !command::reads_commits_rightly(question.version) {
+        let is_safe = match command {
+            Command::Status | Command::ReadsIndex => true,
+            Command::Commit => question.detail == NO_PROGRAMS,
+            Command::ReadsCommit => command::reads_commits_rightly(question.detail),
+        };
+        if !is_safe {
             return Ok(everything);
         }
         workspace.take_in_stores().await?;
-        let user = User { uid: question.uid, workspace_uid: workspace.owner().uid };
+        let viewer = Viewer { user: &question.user, owner: workspace.owner() };
         let check = |files: LiveFiles| async move {
             let (tree, found) = (files.tree(), self.index(&files, git_dir).await?);
             let Some((index, summary)) = found.filter(|(index, _)| *index == seen) else {
@@ -200,11 +220,11 @@ impl Hook {
                 Some(token) => token == question.token.as_bytes(),
                 None => question.token.parse::<u64>().is_ok(),
             };
-            if !is_read || !user.may(tree, index.ino, &index.inode, 0o4).await? {
+            if !is_read || !viewer.may(tree, index.ino, &index.inode, 0o4).await? {
                 return Ok(None);
             }
             let written = index.inode.mtime.seconds as u32;
-            let check = Check { tree, top, user, summary: &summary, tracked, written };
+            let check = Check { tree, top, viewer, summary: &summary, tracked, written };
             Ok(check.doubts().await?.map(|doubts| (summary.key, doubts)))
         };
         let Some((key, doubts)) = workspace.inspect(check).await? else { return Ok(everything) };

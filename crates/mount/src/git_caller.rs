@@ -6,7 +6,7 @@ use std::io::Read;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
-use forklog_hook::{Command, Git};
+use forklog_hook::{Command, Git, IdMap, User};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::mount_table::mount_table;
@@ -24,11 +24,19 @@ impl Caller {
         Some(name == b"git\n" || name.starts_with(b"git-"))
     }
 
-    /// It is also `None` for a git that may not use the hook.
     pub fn as_git(self) -> Option<Git> {
-        let command = Command::of(&self.read("cmdline")?, &self.read("environ")?)?;
+        let command = Command::of(&self.read("cmdline")?, &self.read("environ")?);
         let working_directory = self.working_directory()?.into_os_string().into_vec();
         Some(Git { pid: self.0, command, working_directory })
+    }
+
+    /// `uid` is its user, as the host knows it.
+    pub fn as_user(self, uid: u32) -> Option<User> {
+        if fs::read_link(self.path("ns/user")).ok()? == fs::read_link("/proc/self/ns/user").ok()? {
+            return Some(User { uid, ..User::default() });
+        }
+        let map = |name| IdMap::parse(&self.read(name)?);
+        Some(User { uid, uids: map("uid_map")?, gids: map("gid_map")? })
     }
 
     /// Its parent, if it works in the directory with this inode number and sees only a workspace

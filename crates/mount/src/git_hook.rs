@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use forklog_git::HOOK_FILE;
-use forklog_hook::{Hook, Question, Settings, Writer, had_old_hook, work_tree};
+use forklog_hook::{Hook, NO_PROGRAMS, Question, Settings, Writer, had_old_hook, work_tree};
 use forklog_tree::Ino;
 use forklog_workspace::{Charge, LiveFiles, Workspace};
 use parking_lot::Mutex;
@@ -34,18 +34,32 @@ const INOS: u64 = 1 << 24;
 const ANSWERS_KEPT: usize = 16;
 
 /// The text of each [`Settings`], in their order.
-static SETTINGS: LazyLock<[Bytes; 4]> = LazyLock::new(|| {
-    // The process id makes each name new. Git adds its arguments again, after the comment sign.
-    let hook = |cache: &str, version: &str| {
-        let question = format!(r#"\".git/{HOOK_FILE},$$,$1,$2,{version}\""#);
-        let command = format!("exec 2>/dev/null; PATH=/bin:/usr/bin:$PATH; exec cat {question} #");
-        let rest = format!("\tfsmonitorHookVersion = 2\n\tuntrackedCache = {cache}\n");
-        // Newer gits take any FUSE mount for a remote one.
-        let rest = format!("{rest}[fsmonitor]\n\tallowRemote = true\n");
-        format!("[core]\n\tfsmonitor = \"{command}\"\n{rest}").into()
-    };
-    [Bytes::new(), hook("keep", ""), hook("true", ""), hook("keep", "$(/proc/$PPID/exe version)")]
+static SETTINGS: LazyLock<[Bytes; 5]> = LazyLock::new(|| {
+    let plain = "[core]\n\tuntrackedCache = false\n".into();
+    let version = "$(/proc/$PPID/exe version)";
+    let no_programs = format!(
+        "$(/proc/$PPID/exe config --get-regexp '^core.hookspath|^hook[.]' >/dev/null; test $? = 1 \
+        -a ! -e .git/hooks/pre-commit -a ! -e .git/hooks/post-index-change && echo {NO_PROGRAMS})"
+    );
+    let hooks = [("keep", ""), ("true", ""), ("keep", version), ("keep", &no_programs)];
+    let [usual, saving_cache, with_version, unless_programs] = hooks.map(hook_settings);
+    [plain, usual, saving_cache, with_version, unless_programs]
 });
+
+/// The shell's process id makes each question a new name. Git adds its two arguments again at the
+/// end, where the comment takes them. Newer gits take any FUSE mount for a remote one.
+fn hook_settings((cache, detail): (&str, &str)) -> Bytes {
+    let question = format!(r#"\".git/{HOOK_FILE},$$,$1,$2,{detail}\""#);
+    Bytes::from(format!(
+        r#"[core]
+	fsmonitor = "exec 2>/dev/null; PATH=/bin:/usr/bin:$PATH; exec cat {question} #"
+	fsmonitorHookVersion = 2
+	untrackedCache = {cache}
+[fsmonitor]
+	allowRemote = true
+"#
+    ))
+}
 
 #[derive(Default)]
 pub struct GitHook {
@@ -183,11 +197,11 @@ impl Call {
 
     async fn settings(&self) -> Outcome {
         let caller = Caller(self.header.thread);
-        let look = move || caller.as_git().ok_or_else(|| caller.is_git());
+        let look = move || (caller.is_git() != Some(false)).then(|| caller.as_git());
         let found = match blocking(look).await {
-            Ok(git) => self.hook().settings(&self.files, self.dir, &git).await.ok(),
-            Err(Some(false)) => return Outcome::Stored,
-            Err(_) => None,
+            Some(Some(git)) => self.hook().settings(&self.files, self.dir, &git).await.ok(),
+            Some(None) => None,
+            None => return Outcome::Stored,
         };
         // Git would stop if it could not read the file, and plain git is always right.
         let (settings, mended) = found.unwrap_or((Settings::Plain, None));
@@ -197,10 +211,12 @@ impl Call {
 
     async fn ask(&self, top_number: u64, question: &[u8]) -> Answer {
         let fields = Vec::from_iter(str::from_utf8(question).unwrap_or_default().split(','));
-        let [_, "2", token, version] = fields[..] else { return Err(Errno::NOENT) };
+        let [_, "2", token, detail] = fields[..] else { return Err(Errno::NOENT) };
         let InHeader { thread, uid, unique, .. } = self.header;
-        let pid = blocking(move || Caller(thread).parent_if_alone_in(top_number)).await;
-        let question = Question { pid, uid, token, version };
+        let caller = Caller(thread);
+        let look = move || caller.parent_if_alone_in(top_number).zip(caller.as_user(uid));
+        let (pid, user) = blocking(look).await.unzip();
+        let question = Question { pid, user: user.unwrap_or_default(), token, detail };
         let contents = self.hook().answer(&self.files, self.dir, &question).await?;
 
         // Should an id come round again, the generation has the kernel drop its old pages.

@@ -68,6 +68,8 @@ fn a_library_may_shift_the_entries_under_the_bitmap() {
     // The last entry is dirty, so the bitmap is now longer than the index.
     let script = format!("{edit}; {DROP_FIRST_ENTRY}");
     repository.check(&format!("{script} git status -s"), "D  .gitignore| M x/f|?? .gitignore");
+    let in_place = script.replace("index.lock", "index");
+    repository.check(&format!("{in_place} git show :f"), "f");
 
     let session = repository.fork();
     repository.run(&session, &script);
@@ -138,6 +140,14 @@ fn a_git_hook_may_edit_files_in_the_midst_of_a_command() {
     };
     let commit = "echo x >>f; GIT_EDITOR='grep d/new' git commit -qaem more; git status -s";
     repository.check(&format!("{}; {commit}", hook("pre-commit")), "#\td/new| M g|?? d/new");
+    for (folder, git) in [("hooks", "git"), ("own", "git -c core.hooksPath=.git/own")] {
+        let moved = format!(
+            "{}; mv .git/hooks .git/moved; mv .git/moved .git/{folder}",
+            hook("pre-commit")
+        );
+        repository
+            .check(&format!("{moved}; {git} commit -am none | grep d/new || true"), "\td/new");
+    }
     let patch =
         "echo y >g; git commit -qam g; git format-patch -q -1 -o .git; git reset -q --hard HEAD~";
     let am = "git am -q .git/*.patch >/dev/null 2>&1 || cat g";
@@ -171,6 +181,18 @@ fn git_needs_no_variable_and_no_program_from_the_path() {
     let script =
         "echo x >>f; env | grep -c ^GIT_CONFIG || env -i PATH=/none $(type -P git) status -s";
     Repository::new().check(script, "0| M f");
+}
+
+#[test]
+fn an_entry_with_another_owner_is_refreshed_and_then_vouched_for() {
+    let mut repository = Repository::new();
+    let script = "git diff-files --name-only f; git status -s; git diff-files; looks";
+    let expected = "f|0 files, 0 directories";
+    let in_namespace =
+        format!("export -f looks; unshare -U --map-user=7 --map-group=8 bash -c '{script}'");
+    assert_eq!(repository.in_fork(&in_namespace), expected);
+    repository.import(&format!("git init -q; {FILES}"), "--owner 7:8");
+    assert_eq!(repository.in_fork(script), expected);
 }
 
 #[test]
