@@ -258,9 +258,9 @@ impl Hook {
             Writer::Git { pid } => match self.gits.lock().iter().find(|it| it.is(pid, git_dir)) {
                 // An included file gave it another hook, which must not rely on our cache.
                 Some(git) if git.index.is_some() => mend::removals,
-                Some(git) if git.command == Command::Status => mend::repairs,
-                // No other git adds to the cache, and to find that out from the file takes a while.
-                _ => return Ok(None),
+                Some(_) => mend::reset,
+                // Plain git drops both extensions, and to see that in the file would take a while.
+                None => return Ok(None),
             },
         };
         mend_if(workspace, (git_dir, name), true, repairs).await

@@ -17,11 +17,19 @@ pub fn repairs(index: &Index, cache: Option<&UntrackedCache>) -> Vec<Patch> {
     patches
 }
 
+/// As [`repairs`], and git forgets which entries it doubted. The hook names all that need a look,
+/// and git would otherwise look at the rest too, and write its index again to note them clean.
+pub fn reset(index: &Index, cache: Option<&UntrackedCache>) -> Vec<Patch> {
+    emptying(index).chain(cache.and_then(|cache| cache.forgetting_times(index))).collect()
+}
+
 /// What makes an index as safe as if no hook had ever been on.
 pub fn removals(index: &Index, _: Option<&UntrackedCache>) -> Vec<Patch> {
-    let mut patches = Fsmonitor::of(index).map_or_else(Vec::new, |it| it.emptying());
-    patches.extend(UntrackedCache::voiding(index));
-    patches
+    emptying(index).chain(UntrackedCache::voiding(index)).collect()
+}
+
+fn emptying(index: &Index) -> impl Iterator<Item = Patch> {
+    Fsmonitor::of(index).into_iter().flat_map(|it| it.emptying())
 }
 
 /// Returns whether it changed the file. The mtime stays, since it tells git which entries are racy.

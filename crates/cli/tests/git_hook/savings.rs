@@ -65,7 +65,7 @@ fn the_hook_lasts_through_a_commit_and_comes_back_after_plain_git() {
     let repository = Repository::new();
     let edit = "echo x >>f; touch -d 2022-01-01 f";
     let seen = repository.in_fork(&format!("{edit}; git commit -qam more; looks"));
-    assert_eq!(seen, "1 files, 1 directories");
+    assert_eq!(seen, "0 files, 1 directories");
     let script = format!("{edit}; FORKLOG_NO_GIT_HOOK=1 git add f; git status >/dev/null; looks");
     assert_eq!(repository.in_fork(&script), NOTHING);
 }
