@@ -243,7 +243,8 @@ fn matches(stat: Stat, ino: Ino, inode: &Inode, viewer: Viewer) -> bool {
         Kind::Symlink => 0o120000,
         _ => return false,
     };
-    let (actual, (uid, gid)) = (inode.git_stat(inode.shown_number(ino)), viewer.ids_of(inode));
+    let actual = Stat::new(inode.ctime, inode.mtime, inode.size, inode.shown_number(ino));
+    let (uid, gid) = viewer.ids_of(inode);
     stat == Stat { mode, dev: stat.dev, uid, gid, ..actual } && u64::from(stat.size) == inode.size
 }
 
