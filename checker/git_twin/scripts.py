@@ -52,7 +52,8 @@ EDITS = (
     f'{PARENT}; ln -fT "$F" "$P"',
     'ln "$F" .git/link && seq $N >.git/link; rm -f .git/link',
     f'{PARENT}; ln -sfT "$B" "$P"',
-    'ln -sfT "$B" "$F"',
+    # Git warns of a linked .gitattributes only when it reads a file, which depends on timing.
+    'case "$F" in *.gitattributes) exit; esac; ln -sfT "$B" "$F"',
     'seq $N >"$D/$B"; touch -d @$T "$D"',
     'touch -r "$D" "$HOME/time"; seq $N >"$D/$B"; touch -r "$HOME/time" "$D"',
     'git init -q --template= "$D/nested"; seq $N >"$D/nested/$B"',
@@ -76,7 +77,10 @@ IGNORES = (
 )
 
 STATUS = "git status --porcelain=v2"
+# Scripts count on `git status` to refresh the index for the plumbing that follows.
+PLUMBING = "git status -s; git diff-files --name-status; git diff-index --name-status HEAD"
 LOOKS = (
+    PLUMBING,
     "git status",
     "git status -s",
     "git status -s -uall",
@@ -171,6 +175,11 @@ COMMANDS = (
     "git update-index --index-version 4",
     "git update-index --index-version 2",
     'touch -d @$T "$F"; git diff-files --name-only -- "$F"',
+    # A formatter names each file as it changes it, and git has started long before.
+    *(
+        f'(sleep 0.1; {WRITE}; echo "$F") | git {command} --pathspec-from-file=-'
+        for command in ("add", "commit -m $N", "checkout", "stash push")
+    ),
     # What pre-commit does around its hooks.
     'git diff-index --ignore-submodules --binary $(git write-tree) -- >"$HOME/patch"\n'
     'git checkout -q -- .; git diff; git apply --whitespace=nowarn "$HOME/patch"',
@@ -262,6 +271,12 @@ HOOKED = (
     ("pre-commit", "git commit -am $N"),
     ("pre-commit", "git commit --allow-empty -m $N"),
     ("post-commit", "git commit --allow-empty -am $N"),
+    ("prepare-commit-msg", "git commit --allow-empty -am $N"),
+    (
+        "pre-commit",
+        "mv .git/hooks .git/moved; git -c core.hooksPath=.git/moved commit -am $N\n"
+        "mv .git/moved .git/hooks",
+    ),
     ("post-checkout", "git checkout -f $R"),
     ("post-index-change", "seq $N >added-$N; git add -f added-$N"),
     ("pre-rebase", "git rebase -q --autostash -f HEAD~ || git rebase --quit"),

@@ -56,6 +56,8 @@ def play(seed: Seed, directory: Path, episodes: int) -> None:
             pair.run("rm -f .git/index.lock")
             seed.counts[move.__name__.strip("_").replace("_", " ")] += 1
             move(pair)
+            if seed.random.random() < 0.3:
+                pair.run(scripts.PLUMBING)
         steps.take(pair, 8)
         pair.status()
         pair.compare()
