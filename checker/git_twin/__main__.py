@@ -3,6 +3,7 @@
 import argparse
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -115,6 +116,8 @@ def main() -> None:
     options.out = options.out or Path(tempfile.mkdtemp(prefix="git-twin-logs-"))
     options.out.mkdir(parents=True, exist_ok=True)
     os.umask(0o022)
+    # Each worker then takes its cluster down, as it does after Ctrl-C.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     sys.stdout.reconfigure(errors="backslashreplace")  # type: ignore[union-attr]
     jobs = min(options.jobs, options.seeds)
     with ProcessPoolExecutor(jobs) as workers:
