@@ -7,14 +7,11 @@
 //! may be inputs or outputs, so they come in between, in the order in which they were written.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use forklog_core::{Result, Timestamp};
-use forklog_tree::{Ino, Inode};
+use forklog_tree::{Ino, Inode, Kind};
 use futures::FutureExt;
 
-use crate::file::File;
-use crate::files::Files;
 use crate::git::{Git, Status};
 use crate::path::Path;
 use crate::row::{Outcome, Row, Side};
@@ -44,10 +41,13 @@ pub struct Dates {
     pub seconds_to_avoid: BTreeSet<i64>,
 }
 
-/// A path at which a side wrote or touched the file that it has.
+/// A file of the target, at a path that a side has written or touched.
 struct Touched {
     path: Path,
-    file: Arc<File>,
+    ino: Ino,
+    inode: Inode,
+    /// The modification time on that side.
+    time: Timestamp,
 }
 
 impl Dates {
@@ -65,9 +65,7 @@ impl Dates {
         let mut touched = touched_in_target(table, git, brings_untracked).await?;
         dates.date_indexes(table, indexes, &touched);
         if brings_untracked {
-            let unchanged = table.rows.iter().filter(|(_, row)| !row.changes_target());
-            let paths = Vec::from_iter(unchanged.map(|it| it.0.clone()));
-            touched.extend(touched_among(table, Side::Source, &paths).await?);
+            touched.extend(touched_in_source(table).await?);
             dates.renew(table, git, &touched).await?;
         }
         Ok(dates)
@@ -121,7 +119,7 @@ impl Dates {
             let is_untracked = matches!(status, Status::Ignored | Status::Untracked);
             brings_untracked |= is_untracked && row.changes_target();
             if let Outcome::Make(_) = row.outcome {
-                self.avoid_second_of(row.source.as_deref(), file);
+                self.avoid_second_of(row.source.as_ref().map(|it| it.inode), &file.inode);
                 let newest = row.source.iter().chain(&row.target).map(|it| it.inode.mtime).max();
                 let date = newest.filter(|_| is_untracked).map(Date::BeforeStamp);
                 self.changed.extend(date.map(|date| (path.clone(), date)));
@@ -147,7 +145,7 @@ impl Dates {
             let (source, target) = (row.source.as_ref()?.inode, row.target.as_ref()?.inode);
             (source.mtime.seconds == target.mtime.seconds).then_some(target.mtime)
         });
-        let oldest_edit = edits.iter().map(|edit| edit.file.inode.mtime).chain(kept).min();
+        let oldest_edit = edits.iter().map(|edit| edit.time).chain(kept).min();
         for path in indexes {
             let row = &table.rows[&path];
             let own = row.target.iter().filter(|_| matches!(row.outcome, Outcome::Make(_)));
@@ -167,31 +165,30 @@ impl Dates {
         touched: &[Touched],
     ) -> Result<()> {
         let stays = |path| table.rows.get(path).is_none_or(|row: &Row| !row.changes_target());
-        let touched =
-            Vec::from_iter(touched.iter().filter(|it| !it.file.is_dir() && stays(&it.path)));
+        let is_file = |it: &Touched| it.inode.kind != Kind::Directory;
+        let touched = Vec::from_iter(touched.iter().filter(|it| is_file(it) && stays(&it.path)));
         let looks = in_batches(&touched, |Touched { path, .. }| async move {
-            Ok((git.status(path, false).await?, table.sides.versions(path).await?))
+            Ok((git.status(path, false).await?, table.sides.source.inode_at(path).await?))
         });
-        for (touched, (status, (source, target))) in touched.iter().zip(looks.await?) {
-            let Some(file) = target.filter(|it| !it.is_dir()) else { continue };
+        for (touched, (status, source)) in touched.iter().zip(looks.await?) {
             let date = match status {
                 Status::Internal | Status::Ignored => continue,
                 Status::Tracked => Date::Stamp,
-                Status::Untracked | Status::Outside => Date::BeforeStamp(touched.file.inode.mtime),
+                Status::Untracked | Status::Outside => Date::BeforeStamp(touched.time),
             };
-            let (_, latest) = self.unchanged.entry(file.ino).or_insert((file.inode, date));
+            let (_, latest) = self.unchanged.entry(touched.ino).or_insert((touched.inode, date));
             *latest = date.max(*latest);
             if table.rows.get(&touched.path).is_none_or(|row| row.differs) {
-                self.avoid_second_of(source.as_deref(), &file);
+                self.avoid_second_of(source.map(|(_, inode)| inode), &touched.inode);
             }
         }
         Ok(())
     }
 
     /// The source's index and its Python bytecode know a file by its size and whole second.
-    fn avoid_second_of(&mut self, seen: Option<&File>, result: &File) {
-        let look_alike = seen.filter(|it| it.inode.size == result.inode.size);
-        self.seconds_to_avoid.extend(look_alike.map(|it| it.inode.mtime.seconds));
+    fn avoid_second_of(&mut self, seen: Option<Inode>, result: &Inode) {
+        let look_alike = seen.filter(|it| it.size == result.size);
+        self.seconds_to_avoid.extend(look_alike.map(|it| it.mtime.seconds));
     }
 }
 
@@ -214,26 +211,30 @@ async fn touched_in_target(
         answer.boxed()
     };
     let paths = table.target_changes_where(&table.usual_ancestors(), is_wanted).await?;
-    touched_among(table, Side::Target, &Vec::from_iter(paths.into_keys())).await
+    let (paths, target) = (Vec::from_iter(paths.into_keys()), &table.sides.target);
+    target.job().charge(paths.len() as u64 * TOUCHED_BYTES).await?;
+    let inodes = in_batches(&paths, |path| target.inode_at(path)).await?;
+    let touched = |(path, found): (Path, Option<(Ino, Inode)>)| {
+        found.map(|(ino, inode)| Touched { path, ino, inode, time: inode.mtime })
+    };
+    Ok(paths.into_iter().zip(inodes).filter_map(touched).collect())
 }
 
-async fn touched_among(
-    table: &Table<'_, impl Ancestry>,
-    side: Side,
-    paths: &[Path],
-) -> Result<Vec<Touched>> {
-    let (files, ancestors) = (table.sides.of(side), table.usual_ancestors());
-    files.job().charge(paths.len() as u64 * TOUCHED_BYTES).await?;
-    let found = in_batches(paths, |path| touched_at(path, files, &ancestors)).await?;
-    Ok(found.into_iter().flatten().collect())
-}
-
-async fn touched_at(path: &[u8], files: &Files, ancestors: &[Files]) -> Result<Option<Touched>> {
-    let Some(file) = files.at(path).await? else { return Ok(None) };
-    for ancestor in ancestors {
-        if ancestor.at(path).await?.is_none_or(|old| old != file) {
-            return Ok(Some(Touched { path: path.to_vec(), file }));
+/// Each path that the source touched has a row, but so do some others.
+async fn touched_in_source(table: &Table<'_, impl Ancestry>) -> Result<Vec<Touched>> {
+    let kept =
+        table.rows.iter().filter(|(_, row)| !row.changes_target()).filter_map(|(path, row)| {
+            Some((path, row.source.as_ref().filter(|it| !it.is_dir())?, row.target.as_ref()?))
+        });
+    let (kept, mut touched) = (Vec::from_iter(kept), Vec::new());
+    for ancestor in table.usual_ancestors().iter() {
+        let inodes = in_batches(&kept, |(path, ..)| ancestor.inode_at(path)).await?;
+        for ((path, source, target), old) in kept.iter().zip(inodes) {
+            if old != Some((source.ino, source.inode)) {
+                let (ino, inode, time) = (target.ino, target.inode, source.inode.mtime);
+                touched.push(Touched { path: (*path).clone(), ino, inode, time });
+            }
         }
     }
-    Ok(None)
+    Ok(touched)
 }

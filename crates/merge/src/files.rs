@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Error, Reservation, Result};
-use forklog_tree::{Chunks, Entry, Extent, Ino, Kind, Link, Tree};
+use forklog_tree::{Chunks, Entry, Extent, Ino, Inode, Kind, Link, Tree};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -112,6 +112,13 @@ impl Files {
             Some(entry) => self.load(entry.ino).await.map(Some),
             None => Ok(None),
         }
+    }
+
+    /// As [`at`](Self::at), for a small part of the cost.
+    pub async fn inode_at(&self, path: &[u8]) -> Result<Option<(Ino, Inode)>> {
+        let Some(Entry { ino, .. }) = self.resolve(path).await? else { return Ok(None) };
+        self.0.reads.lock().add_inode(ino);
+        Ok(Some((ino, self.0.tree.named_inode(ino).await?)))
     }
 
     pub async fn load(&self, ino: Ino) -> Result<Arc<File>> {

@@ -108,12 +108,16 @@ impl<'a, A: Ancestry> Table<'a, A> {
             while !paths.is_empty() {
                 check_count(found.len() + paths.len())?;
                 let looks = in_batches(&paths, |path| async move {
-                    let entry = target.resolve(path).await?.or(old.resolve(path).await?);
+                    let entry = match target.resolve(path).await? {
+                        None => old.resolve(path).await?,
+                        entry => entry,
+                    };
                     let is_dir = entry.is_some_and(|it| it.kind == Kind::Directory);
-                    match is_wanted(path.clone(), is_dir).await? {
-                        true => Ok(Some((is_dir, directly_below(old, target, path).await?))),
-                        false => Ok(None),
-                    }
+                    Ok(match is_wanted(path.clone(), is_dir).await? {
+                        true if is_dir => Some((true, directly_below(old, target, path).await?)),
+                        true => Some((false, Vec::new())),
+                        false => None,
+                    })
                 });
                 let (looks, mut below) = (looks.await?, BTreeSet::new());
                 for (path, look) in paths.into_iter().zip(looks) {

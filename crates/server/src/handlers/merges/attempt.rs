@@ -14,6 +14,8 @@ use forklog_log::Staged;
 use forklog_merge::{Policy, State};
 use forklog_protocol::api::{Merge, Merged, Point};
 use forklog_tree::PackWriter;
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 
 use super::answer;
@@ -39,6 +41,9 @@ pub struct Shared {
     pub ancestors: Mutex<BTreeMap<Point, State>>,
     /// Names the packs of every try.
     pub writer: PackWriter,
+    /// Ends once the opening of `work` is durable. It does not wait for what was staged later, such
+    /// as the merges whose turns came first.
+    pub opened: future::Shared<BoxFuture<'static, Result<()>>>,
 }
 
 impl Attempt {
@@ -48,15 +53,14 @@ impl Attempt {
         led.check_unheld(&session).await?;
         let work = led.open_work(&mut txn, call.into.family).await?;
         let target = pins::hold(&mut txn, work.id, session.at_head()).await?;
-        let source = if call.from.session.family == call.into.family {
+        let (source, opened) = if call.from.session.family == call.into.family {
             let point = sessions::get(&txn, call.from.session).await?.resolve(call.from.when)?;
             let source = pins::hold(&mut txn, work.id, point).await?;
             // Nothing is answered or stored before this is durable, so it can go with the record.
-            drop(txn.stage_unsent()?);
-            source
+            (source, txn.stage_unsent()?.durable().boxed().shared())
         } else {
             txn.commit().await?;
-            led.hold_at(&work, call.from).await?
+            (led.hold_at(&work, call.from).await?, future::ok(()).boxed().shared())
         };
         if source.base != target.base {
             let (from, into) = (call.from.session, call.into);
@@ -67,7 +71,7 @@ impl Attempt {
         }
         let writer = PackWriter::new(led.node.chunks.clone(), work.id);
         let shared =
-            Shared { led, call, policy, work, source, ancestors: Mutex::default(), writer };
+            Shared { led, call, policy, work, source, ancestors: Mutex::default(), writer, opened };
         Ok(Self { shared: Arc::new(shared), target, epoch: session.epoch })
     }
 

@@ -179,11 +179,11 @@ impl Draft {
     }
 
     async fn store(&self, start: &Snapshot, edits: &Edits, job: &Reservation) -> Result<ChunkRef> {
-        let Shared { led, writer, .. } = &*self.shared;
+        let Shared { writer, opened, .. } = &*self.shared;
         let mut tree = self.tree(start);
         job.charge(store_bytes(tree.raw().edit_count() + edits.0.len())).await?;
         // Until the upload is durable, another leader could give out the names of its packs.
-        led.shard.settled().await?;
+        opened.clone().await?;
         let mut steps = edits.0.chunks(EDITS_AT_ONCE);
         loop {
             tree.raw_mut().extend(steps.next().unwrap_or_default().iter().cloned());
