@@ -28,6 +28,27 @@ give the merged program under `make`, `cargo`, `tsc -b` and pytest.
 Its price is that a cache which git does not ignore now conflicts, and that a merge which brings any
 untracked file reads and dates all of the target's changes.
 
+## What it costs
+
+In `forklog bench merge --base LINUX --profile s3`, one changed file in five is new and untracked, so
+every winner dates again all that the earlier ones brought. These are single runs on 32 cores at a
+load of 90 to 310, with a bare PUT of 30 to 32 ms:
+
+| p50, and worst, in ms | before | now |
+|---|---|---|
+| servers just started | 72, 295 | 198, 334 |
+| one after another | 58, 265 | 228, 377 |
+| 16 at once | 68, 468 | 615, 2,389 |
+
+The guess was that planning had grown, since it loaded each touched file four times. Reading only
+their inodes gained about a tenth. The log showed the real cost: from the ninth winner on, the new
+dates of some 900 files outgrow a record's 64 KiB, and each merge stores a root with a new leaf for
+most of them. Merges then follow each other at 350 ms, of which planning is 100. Racing plans cannot
+follow their target either, since they have read all its changes.
+
+Winners that `git add` their new files bring nothing untracked, and date nothing again. A record that
+gave one time to a list of inodes would fit ten times as many, but needs a new stored format.
+
 ## Recording what stays behind
 
 It must keep its earlier ancestor, or merging back would silently undo the source's build. Links

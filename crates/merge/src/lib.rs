@@ -190,11 +190,13 @@ async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
 
 fn report(rows: &Rows) -> (Vec<Conflict>, Vec<Decision>) {
     let (mut conflicts, mut decided) = (Vec::new(), Vec::new());
-    for (path, row) in rows {
-        let path = || FilePath::new(if path.is_empty() { b"." } else { path });
+    for (name, row) in rows {
+        let path = || FilePath::new(if name.is_empty() { b"." } else { name });
         if let Outcome::Conflict(clash) = &row.outcome {
-            let names =
-                |side| clash.new_names(side).iter().map(|name| FilePath::new(name)).collect();
+            let names = |side| {
+                let listed = clash.renames.iter().flat_map(|it| it.listed(side, name));
+                listed.map(|name| FilePath::new(name)).collect()
+            };
             conflicts.push(Conflict {
                 path: path(),
                 kind: clash.kind,

@@ -8,7 +8,7 @@ use forklog_tree::Ino;
 
 use crate::file::{File, Version, is_dir};
 use crate::files::Files;
-use crate::path::Path;
+use crate::path::{Path, split};
 
 /// With each row come the rows of the directories above it, of the other names of its files, and
 /// of all that the target has below it where the source has no directory.
@@ -53,6 +53,9 @@ pub struct Clash {
     pub renames: Option<Arc<Renames>>,
 }
 
+/// Each old name of a file is a conflict, so listing all its new names would take their square.
+const LISTED_MAX: usize = 16;
+
 /// The new names that each side gave a file.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Renames {
@@ -62,16 +65,37 @@ pub struct Renames {
 
 impl Renames {
     pub fn new(source: Vec<Path>, target: Vec<Path>) -> Self {
-        Self { agree: source == target, names: [source, target] }
+        let mut names = [source, target];
+        for list in names.iter_mut().filter(|it| it.len() > LISTED_MAX) {
+            list.sort_by(|a, b| (last_name(a), a).cmp(&(last_name(b), b)));
+        }
+        Self { agree: names[0] == names[1], names }
     }
 
     pub fn of(&self, side: Side) -> &[Path] {
         &self.names[side as usize]
     }
 
+    /// What the answer lists beside one old name. Of many, it gives those with the same last name,
+    /// as after the rename of a directory, or else the first few.
+    pub fn listed(&self, side: Side, old: &[u8]) -> &[Path] {
+        let all = self.of(side);
+        if all.len() <= LISTED_MAX {
+            return all;
+        }
+        let start = all.partition_point(|it| last_name(it) < last_name(old));
+        let end = all.partition_point(|it| last_name(it) <= last_name(old));
+        let chosen = if start < end { &all[start..end] } else { all };
+        &chosen[..chosen.len().min(LISTED_MAX)]
+    }
+
     pub fn agree(&self) -> bool {
         self.agree
     }
+}
+
+fn last_name(path: &[u8]) -> &[u8] {
+    split(path).map_or(path, |(_, name)| name)
 }
 
 impl Side {

@@ -203,13 +203,17 @@ impl<'a, A: Ancestry> Table<'a, A> {
 
     async fn related_paths(&mut self, paths: &[Path], rows: &[Row]) -> Result<Vec<Path>> {
         let (mut related, mut inodes, mut dirs) = (Vec::new(), Vec::new(), Vec::new());
+        // The old names of one file share its new ones.
+        let mut renamed = HashSet::new();
         for (path, row) in paths.iter().zip(rows) {
             inodes.extend(names_to_find(row).filter(|it| self.named.insert(*it)));
             if let Some(dir) = row.target.as_ref().filter(|it| it.is_dir() && !is_dir(&row.source))
             {
                 dirs.push((path.clone(), dir.ino));
             }
-            if let Outcome::Conflict(clash) = &row.outcome {
+            if let Outcome::Conflict(clash) = &row.outcome
+                && clash.renames.as_ref().is_some_and(|it| renamed.insert(Arc::as_ptr(it).addr()))
+            {
                 related.extend(Side::BOTH.iter().flat_map(|side| clash.new_names(*side)).cloned());
             }
         }

@@ -59,7 +59,7 @@ impl Sides {
         for ancestor in ancestors.iter() {
             let base = ancestor.at(path).await?;
             row.ancestor_inos.extend(base.as_ref().map(|file| file.ino));
-            outcomes.push(self.decide_against(ancestor, base, &row).await?);
+            outcomes.push(self.decide_against(path, ancestor, base, &row).await?);
         }
         outcomes.dedup();
         let conflict = outcomes.iter().position(|it| matches!(it, Outcome::Conflict(_)));
@@ -71,7 +71,13 @@ impl Sides {
         Ok(row)
     }
 
-    async fn decide_against(&self, ancestor: &Files, base: Version, row: &Row) -> Result<Outcome> {
+    async fn decide_against(
+        &self,
+        path: &[u8],
+        ancestor: &Files,
+        base: Version,
+        row: &Row,
+    ) -> Result<Outcome> {
         let (source, target) = (&row.source, &row.target);
         if row.differs {
             if self.same(&base, source).await? {
@@ -99,8 +105,7 @@ impl Sides {
             ([], _) => rename_against(source),
             _ => ConflictKind::RenameRename,
         };
-        // The answer lists the new names once for each of the old ones.
-        let names = Side::BOTH.iter().flat_map(|side| renames.of(*side));
+        let names = Side::BOTH.iter().flat_map(|side| renames.listed(*side, path));
         ancestor.job().charge(names.map(|name| 4 * (ITEM_BYTES + name.len() as u64)).sum()).await?;
         Ok(Outcome::Conflict(Clash { kind, renames: Some(renames) }))
     }

@@ -104,3 +104,15 @@ async fn large_files_are_compared_by_their_bytes() {
     let differing = conflicts(|fs| fs.write("a", large(1)), |fs| fs.write("a", large(0))).await;
     assert_eq!(differing, ["a edit/edit"]);
 }
+
+#[tokio::test]
+async fn each_of_a_files_many_names_is_listed_with_its_own_new_name() {
+    let linked = |fs: &mut crate::fs::Fs| {
+        fs.write("d/10", "0");
+        (11..50).for_each(|it| fs.link("d/10", &format!("d/{it}")));
+    };
+    let mut world =
+        World::diverged_from(linked, |fs| fs.rename("d", "e"), |fs| fs.write("d/10", "1")).await;
+    let expected = Vec::from_iter((10..50).map(|it| format!("d/{it} rename/edit source:e/{it}")));
+    assert_eq!(world.merge(SOURCE, TARGET).await.conflicts, expected);
+}

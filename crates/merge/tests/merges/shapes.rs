@@ -113,14 +113,15 @@ async fn the_cost_is_linear_in_links_and_extents() {
     check_linear("edited", [linked, first, touch], false).await;
     check_linear("merged by line", [linked, first, last], false).await;
     check_linear("removed on both sides", [linked, remove, remove], false).await;
+    check_linear("renamed and edited", [linked, |fs, _| fs.rename("d", "e"), first], true).await;
 }
 
 #[tokio::test]
 async fn a_merge_that_outgrows_the_budget_is_refused() {
-    // The answer would list every new name under every old one.
+    // Each name has three rows, and the answer lists some new names beside it.
     let shape: Shape = [linked, |fs, _| fs.rename("d", "s"), |fs, _| fs.rename("d", "t")];
     let job = || async { WorkBudget::new(32 << 20).reserve(1 << 20).await.unwrap() };
     assert!(cost(shape, 20, job().await).await.unwrap().is_refused);
-    let error = cost(shape, 400, job().await).await.err().unwrap();
+    let error = cost(shape, 4000, job().await).await.err().unwrap();
     assert_eq!(error.kind, ErrorKind::Invalid);
 }
