@@ -204,7 +204,7 @@ impl Hook {
         if !is_safe {
             return Ok(everything);
         }
-        workspace.take_in_stores().await?;
+        workspace.take_in_mmap_writes().await?;
         let viewer = Viewer { user: &question.user, owner: workspace.owner() };
         let check = |files: LiveFiles| async move {
             let (tree, found) = (files.tree(), self.index(&files, git_dir).await?);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_protocol::node::Grant;
-use forklog_workspace::Remains;
+use forklog_workspace::WorkspaceState;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedRwLockWriteGuard;
@@ -56,7 +56,7 @@ pub struct Legacy {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Frozen {
-    pub workspace: Remains,
+    pub workspace: WorkspaceState,
     pub mount: Bytes,
 }
 
@@ -119,7 +119,7 @@ pub async fn prepare(host: &Shared, patience: Duration) -> Result<(Legacy, Stand
         let slow = leases.iter().zip(took).filter(|(_, took)| *took > SLOW_SAVE);
         let slow: BTreeSet<_> = slow.map(|(lease, _)| lease.id).collect();
 
-        host.mounter.make_way().await;
+        host.mounter.prepare_exec().await;
         let _calls = host.calls.clone().write_owned().await;
         let standstill = Standstill { leases: host.table.leases(), _calls };
         let mut held = Vec::new();
@@ -127,7 +127,7 @@ pub async fn prepare(host: &Shared, patience: Duration) -> Result<(Legacy, Stand
             let due = standstill.leases.iter().filter(|lease| slow.contains(&lease.id) == is_slow);
             held.extend(try_join_all(due.map(|lease| lease.freeze())).await?);
         }
-        host.mounter.finish_visits().await;
+        host.mounter.finish_self_calls().await;
         let mut hand_overs = host.hand_overs.lock().clone();
         hand_overs.successors += 1;
         let legacy = Legacy {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use forklog_hook::{Command, Git, IdMap, User};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-use crate::mount_table::mount_table;
+use crate::attach::mount_table;
 use crate::procfs::proc_number;
 
 /// A git with longer arguments or a longer environment than this gets no hook.

@@ -16,13 +16,11 @@ use forklog_workspace::{Charge, LiveFiles, Workspace};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
-use crate::abi::{self, Args, InHeader, opcode};
-use crate::attributes::{FOREVER_SECONDS, entry_out};
 use crate::connection::Connection;
-use crate::device::{Answer, answer_with};
+use crate::fuse::abi::{self, Args, InHeader, opcode};
+use crate::fuse::{Answer, FOREVER_SECONDS, answer_with, entry_out, ino_of, node_of};
 use crate::git_caller::Caller;
 use crate::mount::blocking;
-use crate::nodes::{ino_of, node_of};
 
 /// Every git looks for this in its git directory before it reads the index.
 const FIRST_PROBE: &[u8] = b"commondir";

@@ -9,7 +9,6 @@
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result};
@@ -17,24 +16,16 @@ use forklog_workspace::Workspace;
 use futures::future::OptionFuture;
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
-use crate::connection::Connection;
-use crate::cookies::Cookies;
-use crate::device::Device;
-use crate::doorbell::{Doorbell, FrozenDoorbell};
-use crate::lookups::Lookups;
+use crate::attach::{Doorbell, FrozenDoorbell, LeaseDir};
+use crate::connection::{Connection, Cookies, Lookups, Request};
+use crate::context::MountContext;
+use crate::fuse::Device;
 use crate::mount::{Mount, blocking, failed};
-use crate::open_files::OpenFiles;
-use crate::place::Place;
-use crate::site::Site;
-use crate::stale_pages::FrozenStalePages;
-use crate::waiting::Request;
+use crate::pages::{FrozenStalePages, OpenFiles};
 
 /// It also stands for what the kernel was told: the features agreed, and how inodes get their ids.
 pub const FROZEN_FORMAT: u8 = 3;
-/// A visit can be waiting for a program that waits for a new visit, so those are let in this often.
-const QUIESCE_RETRY: Duration = Duration::from_millis(100);
 /// The device numbers of `/dev/fuse`.
 const FUSE_DEVICE: (u32, u32) = (10, 229);
 const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
@@ -69,21 +60,16 @@ impl Mount {
     pub async fn quiesce(self: &Arc<Self>, path: PathBuf) -> Result<()> {
         let this = self.clone();
         blocking(move || this.check_is_mounted(path)).await?;
-        loop {
-            if let Ok(no_visits) =
-                timeout(QUIESCE_RETRY, self.connection.visits.clone().write_owned()).await
-            {
-                *self.quiesced.lock() = Some(no_visits);
-                return Ok(());
-            }
-        }
+        self.connection.quiesce().await;
+        Ok(())
     }
 
     pub async fn freeze(&self) -> Result<Bytes> {
         let connection = &self.connection;
         let doorbell = OptionFuture::from(self.doorbell.get().map(Doorbell::freeze)).await;
         self.reader.pause().await;
-        let requests = connection.freeze().await;
+        let requests =
+            connection.freeze().await.ok_or_else(|| Error::fenced("the mount is gone"))?;
         let device = connection.device.as_fd();
         fcntl_setfd(device, FdFlags::empty()).map_err(|errno| failed(errno.into()))?;
         let frozen = Frozen {
@@ -102,7 +88,6 @@ impl Mount {
         let _ = fcntl_setfd(&self.connection.device, FdFlags::CLOEXEC);
         self.connection.thaw();
         self.reader.resume();
-        self.quiesced.lock().take();
         if let Some(doorbell) = self.doorbell.get() {
             doorbell.thaw();
         }
@@ -110,8 +95,8 @@ impl Mount {
 
     /// Flushing the bare directory would succeed, and bring no mapped page. Blocks.
     fn check_is_mounted(&self, path: PathBuf) -> Result<()> {
-        let visited = path.clone();
-        match self.root.visit(move |_| Ok(rustix::fs::statfs(visited)?.f_type)) {
+        let called = path.clone();
+        match self.root.call(move |_| Ok(rustix::fs::statfs(called)?.f_type)) {
             Ok(FUSE_MAGIC) => Ok(()),
             _ => Err(Error::invalid(format!("someone else has unmounted {}", path.display()))
                 .with_hint("pause its lease, and upgrade again")),
@@ -120,28 +105,26 @@ impl Mount {
 
     /// Blocks.
     pub fn adopt(
-        site: &Arc<Site>,
+        context: &Arc<MountContext>,
         lease: LeaseId,
         workspace: Workspace,
         frozen: &[u8],
     ) -> Result<Arc<Self>> {
         let Frozen { device, lookups, requests, cookies, stale, open_files, doorbell } =
             Frozen::decode(frozen)?;
-        let connection = Connection::new(Device(inherit(device)?), site.visitors.clone());
+        let connection = Connection::new(Device(inherit(device)?), context.self_calls.clone());
         *connection.open_files.lock() = open_files;
         *connection.lookups.lock() = lookups;
         *connection.cookies.lock() = cookies;
         connection.stale.inherit(stale);
-        connection.inherit(requests);
-        connection.show(workspace);
-        let place = Place::published(&site.dir, site.next_number(), lease);
+        let dir = LeaseDir::published(&context.dir, context.next_number(), lease);
         // These go first, since the kernel would repeat an interrupt for one until it was served.
-        connection.thaw();
-        let path = place.path();
-        let mount = Self::serve(site, place, Ok(connection))?;
+        connection.inherit(workspace, &requests);
+        let path = dir.path();
+        let mount = Self::serve(context, dir, Ok(connection))?;
         if let Some(it) = doorbell {
             let adopted =
-                Doorbell::adopt(inherit(it.device)?, it, &mount.connection, &site.visitors)?;
+                Doorbell::adopt(inherit(it.device)?, it, &mount.connection, &context.self_calls)?;
             mount.doorbell.get_or_init(|| adopted);
         }
         mount.check_is_mounted(path)?;
@@ -149,12 +132,14 @@ impl Mount {
         Ok(mount)
     }
 
-    /// Root's unmount aborts the mount, and anyone's closing of its device does. Blocks.
-    pub fn disown(site: &Site, lease: LeaseId, frozen: &[u8]) {
+    /// PrivateFd's unmount aborts the mount, and anyone's closing of its device does. Blocks.
+    pub fn disown(context: &MountContext, lease: LeaseId, frozen: &[u8]) {
         if let Ok(Frozen { device, doorbell, .. }) = Frozen::decode(frozen) {
             drop((inherit(device), doorbell.map(|it| inherit(it.device))));
         }
-        if let Err(error) = Place::published(&site.dir, site.next_number(), lease).unmount() {
+        if let Err(error) =
+            LeaseDir::published(&context.dir, context.next_number(), lease).unmount()
+        {
             tracing::warn!(%error, "a mount was left behind");
         }
     }

@@ -1,45 +1,28 @@
 //! Shows workspaces to programs: one write-through FUSE mount for each lease.
+//!
+//! | module | its job |
+//! |---|---|
+//! | `mounter`, `mount`, `handover` | making a mount, carrying it through an upgrade, and removing it |
+//! | `attach` | a mount's place in the machine: its directory, its loop device and the mount table |
+//! | `fuse` | the kernel's messages, and the device that carries them |
+//! | `connection` | serving one mount's requests |
+//! | `pages` | keeping the kernel's cached pages and the workspace alike |
+//! | `self_calls` | the host's own calls into its mounts |
 
-mod abi;
 mod attach;
-mod attributes;
-mod background;
-mod clearing;
 mod connection;
-mod cookies;
-mod device;
-mod doorbell;
-mod eviction;
-mod flush;
+mod context;
+mod fuse;
 mod git_caller;
 mod git_hook;
 mod handover;
-mod invalidator;
-mod lookups;
-mod loop_device;
 mod mount;
-mod mount_table;
 mod mounter;
-mod nodes;
-mod notices;
-mod open_files;
-mod operations;
-mod place;
-mod polling;
+mod pages;
 mod procfs;
-mod reader;
-mod reaper;
-mod site;
-mod stale_pages;
-mod visitors;
-mod waiting;
-mod write_order;
-mod writes;
+mod self_calls;
 
-pub use attach::{check, may_mount};
-pub use clearing::clear_dead_mounts;
+pub use attach::{MOUNT_POINT, check, clear_dead_mounts, may_mount, mount_dir_of, mount_table};
+pub use context::would_save_on_syncfs;
 pub use handover::FROZEN_FORMAT;
-pub use mount_table::mount_table;
 pub use mounter::{Fuse, MountArgs};
-pub use place::{MOUNT_POINT, mount_dir_of};
-pub use site::would_save_on_syncfs;

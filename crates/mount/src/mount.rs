@@ -10,18 +10,14 @@ use forklog_core::{Error, LeaseId, Result};
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::OwnedRwLockWriteGuard;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::connection::Connection;
-use crate::device::Device;
-use crate::doorbell::Doorbell;
-use crate::eviction::evict_stale_files;
-use crate::loop_device::LoopDevice;
-use crate::place::Place;
-use crate::reader::Reader;
-use crate::site::{Kind, Site};
-use crate::visitors::Root;
+use crate::attach::{Doorbell, LeaseDir, LoopDevice};
+use crate::connection::{Connection, Reader};
+use crate::context::{Kind, MountContext};
+use crate::fuse::Device;
+use crate::pages::evict_stale_files;
+use crate::self_calls::PrivateFd;
 
 /// New mounts leave a quarter of the host's descriptors free, or this many if that is less.
 const RESERVED_DESCRIPTORS_MAX: u64 = 4096;
@@ -29,33 +25,31 @@ const RESERVED_DESCRIPTORS_MAX: u64 = 4096;
 pub struct Mount {
     pub connection: Arc<Connection>,
     pub reader: Reader,
-    pub site: Arc<Site>,
-    pub root: Root,
-    /// The directory through which visitors reach stale files.
-    pub aliases: OnceLock<Root>,
+    pub context: Arc<MountContext>,
+    pub root: PrivateFd,
+    /// The directory through which self-calls reach stale files.
+    pub aliases: OnceLock<PrivateFd>,
     pub doorbell: OnceLock<Doorbell>,
-    /// Keeps visits out during a hand-over.
-    pub quiesced: Mutex<Option<OwnedRwLockWriteGuard<()>>>,
     evicting: OnceLock<AbortOnDropHandle<()>>,
     /// `None` once unmounted.
-    place: Mutex<Option<Place>>,
+    dir: Mutex<Option<LeaseDir>>,
 }
 
 impl Mount {
     /// Makes a mount that is hidden and shows nothing. Blocks.
-    pub fn new(site: &Arc<Site>) -> Result<Arc<Self>> {
+    pub fn new(context: &Arc<MountContext>) -> Result<Arc<Self>> {
         check_descriptors()?;
-        Self::of_kind(site, site.kind())
+        Self::of_kind(context, context.kind())
     }
 
-    pub fn of_kind(site: &Arc<Site>, kind: Kind) -> Result<Arc<Self>> {
+    pub fn of_kind(context: &Arc<MountContext>, kind: Kind) -> Result<Arc<Self>> {
         let empty = (kind == Kind::Block).then(LoopDevice::empty).transpose().map_err(failed)?;
         let doorbell =
-            (kind == Kind::Doorbell).then(|| Doorbell::new(&site.visitors)).transpose()?;
+            (kind == Kind::Doorbell).then(|| Doorbell::new(&context.self_calls)).transpose()?;
         let disk = empty.as_ref().map(|it| &it.path[..]).or(doorbell.as_ref().map(Doorbell::disk));
-        let (place, fd) = Place::mount(&site.dir, site.next_number(), disk)?;
-        let connect = |device| Connection::new(device, site.visitors.clone());
-        let mount = Self::serve(site, place, Device::greet(fd, site.queue_limit).map(connect))?;
+        let (dir, fd) = LeaseDir::mount(&context.dir, context.next_number(), disk)?;
+        let connect = |device| Connection::new(device, context.self_calls.clone());
+        let mount = Self::serve(context, dir, Device::greet(fd, context.queue_limit).map(connect))?;
         if let Some(doorbell) = doorbell {
             *mount.connection.open_files.lock() = Some(Default::default());
             mount.doorbell.get_or_init(|| doorbell).connect(&mount.connection)?;
@@ -66,28 +60,27 @@ impl Mount {
 
     /// Unmounts `place` if it cannot be served. Blocks.
     pub fn serve(
-        site: &Arc<Site>,
-        place: Place,
+        context: &Arc<MountContext>,
+        dir: LeaseDir,
         connection: Result<Arc<Connection>>,
     ) -> Result<Arc<Self>> {
         let served = connection.and_then(|connection| {
             let reader = Reader::start(connection.clone()).map_err(failed)?;
-            Ok((site.visitors.open(place.path()).map_err(failed)?, reader, connection))
+            Ok((context.self_calls.open(dir.path()).map_err(failed)?, reader, connection))
         });
         let (root, reader, connection) = match served {
             Ok(served) => served,
-            Err(error) => return place.unmount().and(Err(error)),
+            Err(error) => return dir.unmount().and(Err(error)),
         };
         let mount = Arc::new(Self {
             connection,
             reader,
-            site: site.clone(),
+            context: context.clone(),
             root,
             aliases: OnceLock::new(),
             doorbell: OnceLock::new(),
-            quiesced: Mutex::default(),
             evicting: OnceLock::new(),
-            place: Mutex::new(Some(place)),
+            dir: Mutex::new(Some(dir)),
         });
         let evict = evict_stale_files(mount.connection.stale.clone(), Arc::downgrade(&mount));
         mount.evicting.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(evict)));
@@ -96,23 +89,23 @@ impl Mount {
 
     /// Moves the mount to its lease's path, unless it is there, and returns that.
     pub fn publish(&self, lease: LeaseId) -> Result<PathBuf> {
-        let mut place = self.place.lock();
-        let place = place.as_mut().ok_or_else(|| Error::internal("the mount is gone"))?;
-        place.publish(lease).map(|()| place.path())
+        let mut dir = self.dir.lock();
+        let dir = dir.as_mut().ok_or_else(|| Error::internal("the mount is gone"))?;
+        dir.publish(lease).map(|()| dir.path())
     }
 
     /// Removes the mount from the file system, and fails whatever still uses it. Blocks.
     pub fn unmount(&self) {
-        let Some(mut place) = self.place.lock().take() else { return };
-        place.hide();
-        let loses_writes = self.connection.has_unsaved_changes();
+        let Some(mut dir) = self.dir.lock().take() else { return };
+        dir.hide();
+        let loses_writes = self.connection.workspace().is_some_and(|it| it.unsaved_bytes() > 0);
         self.connection.close();
         self.connection.device.invalidate_all_entries();
         self.thaw();
         if let Some(doorbell) = self.doorbell.get().filter(|_| !loses_writes) {
             doorbell.silence();
         }
-        if let Err(error) = place.unmount() {
+        if let Err(error) = dir.unmount() {
             tracing::warn!(%error, "a mount was left behind");
         }
     }
@@ -148,7 +141,7 @@ pub async fn blocking<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'stat
     }
 }
 
-/// For what visitors bring about, since they cannot wake a task.
+/// For what self-calls bring about, since they cannot wake a task.
 pub async fn poll_until(is_so: impl Fn() -> bool) {
     while !is_so() {
         tokio::time::sleep(Duration::from_millis(2)).await;

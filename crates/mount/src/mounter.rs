@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::attach::check;
-use crate::background::queue_limit;
+use crate::context::{Kind, MountContext};
 use crate::mount::{Mount, blocking, poll_until};
-use crate::site::{Kind, Site};
+use crate::pages::queue_limit;
 
 /// The kernel makes and removes mounts under a few locks, so more at once would only take the
 /// threads for blocking calls, which every save needs too.
@@ -32,7 +32,7 @@ pub struct MountArgs {
 
 /// Mounts workspaces through FUSE.
 pub struct Fuse {
-    site: Arc<Site>,
+    context: Arc<MountContext>,
     mounting: Semaphore,
     unmounting: Arc<Semaphore>,
 }
@@ -48,27 +48,31 @@ impl Fuse {
     pub fn inherit(dir: impl Into<PathBuf>, args: MountArgs, leases: &[LeaseId]) -> Result<Self> {
         check()?;
         let kinds = if args.hear_syncfs_by_doorbell { &[Kind::Doorbell] } else { &Kind::ALL[..] };
-        let site =
-            Site::start(&dir.into(), leases, kinds, args.queue_limit.unwrap_or_else(queue_limit))?;
+        let context = MountContext::start(
+            &dir.into(),
+            leases,
+            kinds,
+            args.queue_limit.unwrap_or_else(queue_limit),
+        )?;
         let (mounting, unmounting) =
             (Semaphore::new(MOUNTS_AT_ONCE), Semaphore::new(UNMOUNTS_AT_ONCE));
-        Ok(Self { site, mounting, unmounting: unmounting.into() })
+        Ok(Self { context, mounting, unmounting: unmounting.into() })
     }
 
     /// Whether `syncfs` reaches the mounts. That takes root, and loop devices.
     pub fn saves_on_syncfs(&self) -> bool {
-        self.site.saves_on_syncfs()
+        self.context.saves_on_syncfs()
     }
 
     /// Gives `lease` the mount that `make` returns, which may block.
     async fn publish(
         &self,
         lease: LeaseId,
-        make: impl FnOnce(&Arc<Site>) -> Result<Arc<Mount>> + Send + 'static,
+        make: impl FnOnce(&Arc<MountContext>) -> Result<Arc<Mount>> + Send + 'static,
     ) -> Result<Arc<dyn Mounted>> {
-        let (site, unmounting) = (self.site.clone(), self.unmounting.clone());
+        let (context, unmounting) = (self.context.clone(), self.unmounting.clone());
         blocking(move || {
-            let mount = make(&site)?;
+            let mount = make(&context)?;
             let path = mount.publish(lease)?;
             Ok(Arc::new(Leased { path, mount: Mutex::new(Some(mount)), unmounting }) as _)
         })
@@ -80,16 +84,18 @@ impl Fuse {
 impl Mounter for Fuse {
     async fn mount(&self, lease: LeaseId, workspace: Workspace) -> Result<Arc<dyn Mounted>> {
         let _permit = self.mounting.acquire().await;
-        self.publish(lease, |site| Mount::new(site).inspect(|it| it.connection.show(workspace)))
-            .await
+        self.publish(lease, |context| {
+            Mount::new(context).inspect(|it| it.connection.show(workspace))
+        })
+        .await
     }
 
-    async fn make_way(&self) {
-        self.site.visitors.reaper.finish().await;
+    async fn prepare_exec(&self) {
+        self.context.self_calls.reaper.finish().await;
     }
 
-    async fn finish_visits(&self) {
-        poll_until(|| self.site.visitors.are_idle()).await;
+    async fn finish_self_calls(&self) {
+        poll_until(|| self.context.self_calls.are_idle()).await;
     }
 
     async fn adopt(
@@ -98,12 +104,12 @@ impl Mounter for Fuse {
         workspace: Workspace,
         frozen: Bytes,
     ) -> Result<Arc<dyn Mounted>> {
-        self.publish(lease, move |site| Mount::adopt(site, lease, workspace, &frozen)).await
+        self.publish(lease, move |context| Mount::adopt(context, lease, workspace, &frozen)).await
     }
 
     async fn disown(&self, lease: LeaseId, frozen: Bytes) {
-        let site = self.site.clone();
-        blocking(move || Mount::disown(&site, lease, &frozen)).await;
+        let context = self.context.clone();
+        blocking(move || Mount::disown(&context, lease, &frozen)).await;
     }
 }
 

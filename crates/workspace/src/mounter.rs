@@ -14,11 +14,11 @@ pub trait Mounter: Send + Sync + 'static {
     async fn mount(&self, lease: LeaseId, workspace: Workspace) -> Result<Arc<dyn Mounted>>;
 
     /// Does now, while mounts are still served, whatever would hold up an `exec`.
-    async fn make_way(&self) {}
+    async fn prepare_exec(&self) {}
 
     /// Returns once none of its threads is in a call to a mount. An `exec` waits for every thread,
     /// and such a one for an answer that would never come.
-    async fn finish_visits(&self) {}
+    async fn finish_self_calls(&self) {}
 
     /// Carries on with a mount that this process froze before its `exec`.
     async fn adopt(

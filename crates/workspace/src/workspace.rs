@@ -18,7 +18,7 @@ use crate::read_ahead::Streams;
 use crate::save::{Purpose, Saver, Touches};
 use crate::txn::{Plan, Txn};
 use crate::view::{Step, View};
-use crate::{Charge, Errno, FsResult, LastSave, Limits, Mounted, Remains, Resources, Space};
+use crate::{Charge, Errno, FsResult, LastSave, Limits, Mounted, Resources, Space, WorkspaceState};
 
 /// The files of one lease. Clones share them.
 ///
@@ -35,7 +35,7 @@ pub struct Workspace {
 pub(crate) struct Shared {
     view: RwLock<Arc<View>>,
     /// Held by whoever changes the live files. Readers never wait for it.
-    pub turn: tokio::sync::Mutex<()>,
+    pub write_lock: tokio::sync::Mutex<()>,
     /// Once set, every operation and every save fails.
     pub failure: SetOnce<Error>,
     pub streams: Mutex<Streams>,
@@ -45,8 +45,8 @@ pub(crate) struct Shared {
 impl Shared {
     fn new(view: View, owner: Owner) -> Arc<Self> {
         let view = RwLock::new(Arc::new(view));
-        let (turn, failure, streams) = Default::default();
-        Arc::new(Self { view, turn, failure, streams, owner })
+        let (write_lock, failure, streams) = Default::default();
+        Arc::new(Self { view, write_lock, failure, streams, owner })
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -77,8 +77,8 @@ impl Shared {
 impl Workspace {
     /// It starts no task and sets no timer until something is written.
     pub fn open(resources: &Arc<Resources>, grant: &Grant, owner: Owner) -> Self {
-        let remains = Remains::at(grant.position, grant.files.snapshot.clone());
-        Self::inherit(resources, grant, owner, remains).expect("only orphans can be damaged")
+        let state = WorkspaceState::at(grant.position, grant.files.snapshot.clone());
+        Self::inherit(resources, grant, owner, state).expect("only orphans can be damaged")
     }
 
     /// Carries on with what another workspace of the same grant handed over.
@@ -86,11 +86,10 @@ impl Workspace {
         resources: &Arc<Resources>,
         grant: &Grant,
         owner: Owner,
-        remains: Remains,
+        state: WorkspaceState,
     ) -> Result<Self> {
-        let shared =
-            Shared::new(remains.view(&resources.chunks().for_tenant(grant.upload))?, owner);
-        let saver = Saver::new(shared.clone(), resources.clone(), grant, remains);
+        let shared = Shared::new(state.view(&resources.chunks().for_tenant(grant.upload))?, owner);
+        let saver = Saver::new(shared.clone(), resources.clone(), grant, state);
         Ok(Self { shared, saver: Some(saver) })
     }
 
@@ -194,9 +193,9 @@ impl Workspace {
         }
     }
 
-    /// Stores the data of open but unlinked files. The remains are good only as long as nothing
+    /// Stores the data of open but unlinked files. The state is good only as long as nothing
     /// more is asked of this workspace.
-    pub async fn hand_over(&self, last: LastSave) -> Result<Remains> {
+    pub async fn hand_over(&self, last: LastSave) -> Result<WorkspaceState> {
         self.leased()?.hand_over(last).await
     }
 
@@ -258,7 +257,7 @@ impl Workspace {
     /// Plans a change and applies it whole.
     ///
     /// The first plan holds no lock, so its fetches delay nobody. If the view has moved on by the
-    /// time it is this change's turn, it is planned again, from what is by now in the cache.
+    /// time that it has the write lock, it is planned again, from what is by now in the cache.
     pub(crate) async fn change<'a, T, F>(
         &'a self,
         touches: Touches,
@@ -276,7 +275,7 @@ impl Workspace {
             let view = self.shared.view();
             let mut planned = plan(view.clone()).await;
             if planned.is_ok() {
-                let turn = self.shared.turn.lock().await;
+                let writing = self.shared.write_lock.lock().await;
                 if saver.is_frozen() {
                     self.check_alive()?;
                     continue;
@@ -288,7 +287,7 @@ impl Workspace {
                 if let Ok(Plan { steps, answer }) = planned {
                     self.check_alive()?;
                     if !saver.has_room_for_orphans(touches) && self.grows_orphans(&steps) {
-                        drop(turn);
+                        drop(writing);
                         Box::pin(saver.await_room_for_orphans(touches)).await?;
                         continue;
                     }
@@ -302,7 +301,7 @@ impl Workspace {
     }
 
     /// Makes what programs have stored to mapped pages visible to a query.
-    pub async fn take_in_stores(&self) -> FsResult<()> {
+    pub async fn take_in_mmap_writes(&self) -> FsResult<()> {
         let Some(saver) = &self.saver else { return Ok(()) };
         Box::pin(saver.flush_for_query()).await.or(Err(Errno::IO))
     }

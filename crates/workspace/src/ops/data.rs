@@ -52,7 +52,7 @@ impl Workspace {
     pub async fn write_back(&self, ino: u64, offset: u64, data: &[u8]) -> FsResult<()> {
         let written = self.write_as(Touches::MappedPages, ino, offset, data, false).await;
         match (written, self.leased()) {
-            (Err(Errno::ROFS), Ok(saver)) => saver.note_lost_stores(),
+            (Err(Errno::ROFS), Ok(saver)) => saver.note_lost_mmap_writes(),
             (Err(errno @ (Errno::DQUOT | Errno::NOSPC | Errno::IO)), _) => {
                 self.fail(Error::invalid(format!(
                     "stores to a mapped file cannot be kept: {errno}"
@@ -125,7 +125,7 @@ impl Workspace {
         let inode = self.query(|view| async move { view.files_of(ino).inode(ino).await }).await?;
         // The kernel asks without writing back, and `cp` would skip what was stored into a hole.
         if inode.allocated < inode.size {
-            self.take_in_stores().await?;
+            self.take_in_mmap_writes().await?;
         }
         self.query(|view| async move {
             let files = view.files_of(ino);

@@ -29,7 +29,7 @@ const REST_PER_FOLD: u32 = 10;
 /// Bounds what resting adds to the loss in a crash.
 const REST_MAX: Duration = Duration::from_secs(8);
 /// How long a call goes unanswered before that is logged. It is then sent again.
-pub const CALL_PATIENCE: Duration = Duration::from_secs(10);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Log {
     lease: LeaseId,
@@ -179,7 +179,7 @@ impl Log {
 
     async fn append(&mut self, change: Change) -> Result<()> {
         let append = Append { lease: self.lease, after: self.position, change };
-        self.position = persist(|| self.servers.call(&append, CALL_PATIENCE)).await?;
+        self.position = persist(|| self.servers.call(&append, CALL_TIMEOUT)).await?;
         if let Change::Root(_) = append.change {
             self.folding = None;
         }
@@ -196,7 +196,7 @@ impl Log {
         let task = tokio::spawn(async move {
             let fold = Fold { lease, position, root: persist(|| tree.fold(&writer)).await? };
             persist(|| writer.flush()).await?;
-            persist(|| servers.call(&fold, CALL_PATIENCE)).await?;
+            persist(|| servers.call(&fold, CALL_TIMEOUT)).await?;
             Ok(fold.root)
         });
         let records = self.snapshot.tail.len();
@@ -209,7 +209,7 @@ impl Log {
 
     /// Puts the unsaved changes over `saved`. Writers wait meanwhile, and readers do not.
     async fn rebase(&self, saved: Tree, earlier: Tree, cut: Option<Cut>) {
-        let turn = self.shared.turn.lock().await;
+        let writing = self.shared.write_lock.lock().await;
         let shared = self.shared.clone();
         let replace = move || {
             let rebased = shared.view().rebased(saved, &earlier, cut);
@@ -219,7 +219,7 @@ impl Log {
             return drop(replace());
         }
         let replaced = compute(replace).await;
-        drop(turn);
+        drop(writing);
         tokio::spawn(compute(move || drop(replaced)));
     }
 }

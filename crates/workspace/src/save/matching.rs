@@ -27,12 +27,12 @@ impl<'a> Matcher<'a> {
         Self { old, blocks: blocks.map(|(index, block)| (block, index * BLOCK_BYTES)).collect() }
     }
 
-    /// All of `new` in order, or `None` once over `patience` of its bytes have matched nothing.
-    pub fn stretches(&self, new: &[u8], mut patience: usize) -> Option<Vec<Stretch>> {
+    /// All of `new` in order, or `None` once over `misses_left` of its bytes have matched nothing.
+    pub fn stretches(&self, new: &[u8], mut misses_left: usize) -> Option<Vec<Stretch>> {
         let (mut stretches, mut done, mut at) = (Vec::new(), 0, 0);
         while let Some(block) = new.get(at..at + BLOCK_BYTES) {
             let Some(&from) = self.blocks.get(block) else {
-                (at, patience) = (at + 1, patience.checked_sub(1)?);
+                (at, misses_left) = (at + 1, misses_left.checked_sub(1)?);
                 continue;
             };
             let before = agreeing(self.old[..from].iter().rev(), new[done..at].iter().rev());

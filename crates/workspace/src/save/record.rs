@@ -11,7 +11,7 @@ use crate::pieces::Piece;
 /// Leaves a record room for the metadata that goes with its data.
 pub const INLINE_DATA_BYTES_MAX: u64 = RECORD_BYTES_MAX as u64 * 3 / 4;
 /// How many pieces are turned into extents before other tasks get the thread.
-const PIECES_PER_TURN: usize = 512;
+const PIECES_PER_YIELD: usize = 512;
 
 /// Whether the data that is not yet in chunks is little enough to ride inside a record.
 pub fn data_fits_inline(cut: &Files) -> bool {
@@ -54,7 +54,7 @@ pub async fn flatten(cut: &Files, rewritten: &Rewritten) -> Result<Tree> {
         for (offset, extent) in extents.unwrap_or_else(|| piece.extents()) {
             set_extent(&mut tree, ino, offset, Some(extent));
         }
-        if (index + 1) % PIECES_PER_TURN == 0 {
+        if (index + 1) % PIECES_PER_YIELD == 0 {
             tokio::task::yield_now().await;
         }
     }

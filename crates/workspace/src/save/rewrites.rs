@@ -24,7 +24,7 @@ use crate::pieces::Piece;
 /// Bounds the old files that one save reads. More new data than this has gone ahead anyway.
 const COMPARED_BYTES_MAX: u64 = AHEAD_BYTES as u64;
 /// Enough to read from the host's caches. Waiting for the store would cost what it could save.
-const READ_PATIENCE: Duration = Duration::from_millis(10);
+const READ_TIMEOUT: Duration = Duration::from_millis(10);
 /// About what an extent takes in a record, besides inline data.
 const EXTENT_OVERHEAD_BYTES: u64 = 80;
 
@@ -51,7 +51,7 @@ pub async fn describe(cut: &Files) -> Option<Rewritten> {
         return None;
     }
     // Whatever goes wrong here, uploading the data is still right.
-    let (rewrites, mut room) = timeout(READ_PATIENCE, gather(cut)).await.ok()?.ok()??;
+    let (rewrites, mut room) = timeout(READ_TIMEOUT, gather(cut)).await.ok()?.ok()??;
     compute(move || {
         let mut rewritten = Rewritten::new();
         for rewrite in &rewrites {

@@ -16,7 +16,7 @@ use tokio::sync::{Notify, SetOnce, oneshot, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::gate::{Gate, Touches};
-use super::log::{CALL_PATIENCE, Log};
+use super::log::{CALL_TIMEOUT, Log};
 use super::record::data_fits_inline;
 use super::rewrites::may_fit;
 use super::uploader::{AHEAD_BYTES, Uploader};
@@ -24,7 +24,7 @@ use crate::budget::{Account, Charge};
 use crate::fault::{ensure, persist};
 use crate::view::{Step, View};
 use crate::workspace::Shared;
-use crate::{Errno, FsResult, LastSave, Mounted, Remains, Resources};
+use crate::{Errno, FsResult, LastSave, Mounted, Resources, WorkspaceState};
 
 /// Bounds what a crash loses, together with the time that one save takes.
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -76,9 +76,9 @@ pub struct Saver {
     expects_mount: AtomicBool,
     gate: Gate,
     /// Whether mapped pages have been written back since the last cut.
-    saw_stores: AtomicBool,
+    saw_mmap_writes: AtomicBool,
     /// Whether mapped pages have come too late for the last cut of all.
-    lost_stores: AtomicBool,
+    lost_mmap_writes: AtomicBool,
     phase: watch::Sender<Phase>,
     /// Held by each flush that is not for a cut. None of those could end while frozen.
     query_flushing: Arc<tokio::sync::Mutex<()>>,
@@ -116,10 +116,10 @@ impl Saver {
         shared: Arc<Shared>,
         resources: Arc<Resources>,
         grant: &Grant,
-        remains: Remains,
+        state: WorkspaceState,
     ) -> Arc<Self> {
         let account = resources.budget.account();
-        let Remains { position, snapshot, next_pack, .. } = remains;
+        let WorkspaceState { position, snapshot, next_pack, .. } = state;
         let first_pack = PackId { upload: grant.upload, index: next_pack };
         let writer =
             PackWriter::starting_at(resources.chunks().for_tenant(grant.upload), first_pack);
@@ -143,8 +143,8 @@ impl Saver {
             mount: SetOnce::new(),
             expects_mount: AtomicBool::default(),
             gate: Gate::default(),
-            saw_stores: AtomicBool::default(),
-            lost_stores: AtomicBool::default(),
+            saw_mmap_writes: AtomicBool::default(),
+            lost_mmap_writes: AtomicBool::default(),
             phase: watch::Sender::new(Phase::Running),
             query_flushing: Arc::default(),
             query_flushes_begun: AtomicU64::default(),
@@ -222,22 +222,25 @@ impl Saver {
         }
     }
 
-    pub async fn hand_over(&self, LastSave { position, snapshot }: LastSave) -> Result<Remains> {
+    pub async fn hand_over(
+        &self,
+        LastSave { position, snapshot }: LastSave,
+    ) -> Result<WorkspaceState> {
         let (view, writer) = (self.shared.view(), &self.uploader.writer);
         // Dropping this half way would leave blobs that nobody goes on to chunk.
         let (uploader, cut) = (self.uploader.clone(), view.cut);
         let chunked = tokio::spawn(async move { uploader.chunk_through(cut).await }).await;
         chunked.map_err(|cause| Error::internal(format!("uploading: {cause}")))??;
         persist(|| writer.flush()).await?;
-        Remains::of(&view, position, snapshot, writer.next_pack().index).await
+        WorkspaceState::of(&view, position, snapshot, writer.next_pack().index).await
     }
 
     pub async fn confirm_lease(&self) -> Result<()> {
         let confirm = ConfirmLease { lease: self.lease };
-        persist(|| self.resources.servers().call(&confirm, CALL_PATIENCE)).await
+        persist(|| self.resources.servers().call(&confirm, CALL_TIMEOUT)).await
     }
 
-    /// Applies the steps of one change. The caller has the turn.
+    /// Applies the steps of one change. The caller holds the write lock.
     pub fn apply(self: &Arc<Self>, steps: Vec<Step<'_>>) -> FsResult<()> {
         let mut written = 0;
         let (became_dirty, metadata_bytes) = self.shared.edit(|view| {
@@ -295,7 +298,7 @@ impl Saver {
     /// Returns once a change may go ahead, or the workspace has failed.
     pub async fn admit(self: &Arc<Self>, touches: Touches) {
         if touches == Touches::MappedPages {
-            self.saw_stores.store(true, SeqCst);
+            self.saw_mmap_writes.store(true, SeqCst);
         }
         self.pass_gate(touches).await;
         if self.is_frozen() {
@@ -312,8 +315,8 @@ impl Saver {
         }
     }
 
-    pub fn note_lost_stores(&self) {
-        self.lost_stores.store(true, SeqCst);
+    pub fn note_lost_mmap_writes(&self) {
+        self.lost_mmap_writes.store(true, SeqCst);
     }
 
     async fn make_room(self: &Arc<Self>, touches: Touches) {
@@ -393,7 +396,7 @@ impl Saver {
         }
         let cut = self.cut(is_for(Purpose::Close), is_for(Purpose::HandOver)).await?;
         // Nothing tells of further stores, and a program that has made some is likely to make more.
-        if self.saw_stores.swap(false, SeqCst) {
+        if self.saw_mmap_writes.swap(false, SeqCst) {
             self.cut_within(SAVE_INTERVAL);
         }
         if let Some(cut) = cut {
@@ -422,7 +425,7 @@ impl Saver {
             let vouch = async {
                 if matches!(purpose, Purpose::Sync | Purpose::Fork) {
                     self.flush_mapped_pages().await?;
-                    if self.lost_stores.load(SeqCst) {
+                    if self.lost_mmap_writes.load(SeqCst) {
                         return Err(Error::fenced("a mapped file changed after the last save"));
                     }
                 }
@@ -471,11 +474,11 @@ impl Saver {
     async fn cut(&self, is_last: bool, freezes: bool) -> Result<Option<Arc<View>>> {
         let shut = self.gate.shut();
         self.resources.budget.changed.notify_waiters();
-        let _turn = loop {
+        let _writing = loop {
             self.flush_mapped_pages().await?;
-            let turn = self.shared.turn.lock().await;
+            let writing = self.shared.write_lock.lock().await;
             if !shut.needs_another_flush() {
-                break turn;
+                break writing;
             }
         };
         // A page that was refused has failed the workspace, perhaps only just now.

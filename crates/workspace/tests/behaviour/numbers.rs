@@ -17,8 +17,8 @@ async fn a_file_made_with_no_name_keeps_its_number_to_itself() {
     let workspace = Workspace::open(&host, &grant, OWNER);
     let mut made = vec![workspace.make_unnamed(ROOT, FILE).await.unwrap()];
 
-    let remains = workspace.hand_over(workspace.freeze().await.unwrap()).await.unwrap();
-    let workspace = Workspace::inherit(&host, &grant, OWNER, remains).unwrap();
+    let state = workspace.hand_over(workspace.freeze().await.unwrap()).await.unwrap();
+    let workspace = Workspace::inherit(&host, &grant, OWNER, state).unwrap();
     made.push(workspace.make_unnamed(ROOT, FILE).await.unwrap());
     workspace.link(made[1].ino, ROOT, b"named").await.unwrap();
     workspace.close().await.unwrap();

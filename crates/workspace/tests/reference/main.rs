@@ -160,10 +160,10 @@ impl Harness {
             Op::HandOver => {
                 self.session.stall(false);
                 let last_save = self.real.freeze().await.unwrap();
-                let (remains, space) =
+                let (state, space) =
                     (self.real.hand_over(last_save).await.unwrap(), self.real.space());
                 let host = self.session.host(Limits::default());
-                self.real = Workspace::inherit(&host, &self.grant, OWNER, remains).unwrap();
+                self.real = Workspace::inherit(&host, &self.grant, OWNER, state).unwrap();
                 assert_eq!(self.real.space(), space);
             }
             Op::Crash => {

@@ -18,10 +18,10 @@ use forklog_core::{Error, Result};
 use rustix::fs::FileType;
 use rustix::io::Errno;
 
-use crate::abi::opcode;
+use super::open_files::{OpenFiles, write_back};
+use crate::fuse::abi::opcode;
+use crate::fuse::node_of;
 use crate::mount::{Mount, blocking, failed};
-use crate::nodes::node_of;
-use crate::open_files::{OpenFiles, write_back};
 
 /// A `syncfs` that brings no page for this long is taken to be locked out. A mistake costs only time.
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
@@ -49,7 +49,7 @@ impl Mount {
                 stayed_short = self.write_back(syncfs) => stayed_short?,
                 () = self.stall_beside_syncfs() => false,
             };
-            if is_whole || self.site.saves_on_syncfs() {
+            if is_whole || self.context.saves_on_syncfs() {
                 return Ok(is_whole);
             }
         }
@@ -61,7 +61,7 @@ impl Mount {
         self: &Arc<Self>,
         start: impl FnOnce(BorrowedFd<'_>) -> io::Result<()> + Send + 'static,
     ) -> Result<bool> {
-        let limit = u64::from(self.site.queue_limit);
+        let limit = u64::from(self.context.queue_limit);
         let mut requests = self.take_queued_writes(start).await?;
         let stayed_short = requests < limit;
         // An answer can release a later write of the same page, or one that the queue had no room
@@ -82,14 +82,14 @@ impl Mount {
         start: impl FnOnce(BorrowedFd<'_>) -> io::Result<()> + Send + 'static,
     ) -> Result<u64> {
         let (this, answered) = (self.clone(), self.connection.background.answered());
-        let visit = move || {
-            this.root.visit(|root| {
+        let call = move || {
+            this.root.call(|root| {
                 start(root)?;
                 // Requests are served in order, so the writes have been once this one is.
                 Ok(rustix::fs::fstatfs(root).map(drop)?)
             })
         };
-        blocking(visit).await.map_err(|error| match error.raw_os_error() {
+        blocking(call).await.map_err(|error| match error.raw_os_error() {
             Some(_) => Error::fenced(format!("the mount was aborted: {error}")),
             None => failed(error),
         })?;

@@ -13,9 +13,8 @@ use forklog_workspace::Attr;
 use parking_lot::Mutex;
 use rustix::fs::FileType;
 
-use crate::abi::{Args, InHeader, opcode, writes_mapped_pages};
-use crate::device::Device;
-use crate::nodes::ino_of;
+use crate::fuse::abi::{Args, InHeader, opcode, writes_mapped_pages};
+use crate::fuse::{Device, ino_of};
 
 #[derive(Default)]
 pub struct Notices {

@@ -1,4 +1,19 @@
 //! Serves the requests of one mount.
+//!
+//! The [`Reader`] takes each request from the kernel and passes it to [`Connection::serve`], which
+//! answers at once if all that it needs is in memory. Otherwise the request becomes a task, and is
+//! `waiting` until it is answered, abandoned, or recalled for an upgrade. `operations` turns requests
+//! into calls on the workspace. `lookups`, `cookies` and `notices` keep the kernel's caches of names
+//! and attributes true, which matters because they never expire.
+
+mod cookies;
+mod life;
+mod lookups;
+mod notices;
+mod operations;
+mod polling;
+mod reader;
+mod waiting;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -8,20 +23,20 @@ use forklog_workspace::Workspace;
 use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
-use crate::abi::{self, Args, InHeader, WriteKind, opcode};
-use crate::background::BackgroundRequests;
-use crate::cookies::Cookies;
-use crate::device::{Answer, Device, answer_with};
+use self::life::State;
+use self::notices::Notices;
+use self::operations::Operation;
+use self::waiting::Waiting;
+use crate::fuse::abi::{self, Args, InHeader, WriteKind, opcode};
+use crate::fuse::{Answer, Device, answer_with, ino_of};
 use crate::git_hook::GitHook;
-use crate::lookups::Lookups;
-use crate::nodes::ino_of;
-use crate::notices::Notices;
-use crate::open_files::OpenFiles;
-use crate::operations::Operation;
-use crate::stale_pages::StalePages;
-use crate::visitors::Visitors;
-use crate::waiting::{Request, Waiting};
-use crate::write_order::WriteOrder;
+use crate::pages::{BackgroundRequests, OpenFiles, StalePages, WriteOrder};
+use crate::self_calls::SelfCalls;
+
+pub use self::cookies::Cookies;
+pub use self::lookups::Lookups;
+pub use self::reader::Reader;
+pub use self::waiting::Request;
 
 /// A request up to this size takes less memory than the kernel's stack for its caller.
 const SMALL_REQUEST_BYTES: usize = 8 << 10;
@@ -31,74 +46,49 @@ const REQUESTS_BEFORE_PREFETCH: u64 = 256;
 
 pub struct Connection {
     pub device: Device,
-    visitors: Visitors,
-    /// Without one, the mount is blank and the kernel learns nothing that it would remember.
-    workspace: RwLock<Option<Workspace>>,
+    self_calls: SelfCalls,
+    state: RwLock<State>,
     pub lookups: Mutex<Lookups>,
     pub cookies: Mutex<Cookies>,
     name_requests: AtomicU64,
     /// Counted only in a mount that has a doorbell.
     pub open_files: Mutex<Option<OpenFiles>>,
-    pub notices: Notices,
+    notices: Notices,
     pub git_hook: GitHook,
     pub write_order: WriteOrder,
     pub stale: Arc<StalePages>,
     /// Shared by the evictions, which need the mount to be served.
-    pub visits: Arc<tokio::sync::RwLock<()>>,
+    pub evictions: Arc<tokio::sync::RwLock<()>>,
     /// Held while the kernel is dropping a file's pages, which takes one of the host's threads.
     pub evicting: Arc<tokio::sync::Mutex<()>>,
-    /// Whether visitors can reach any file without the lock of a real directory.
+    /// Whether self-calls can reach any file without the lock of a real directory.
     pub has_aliases: AtomicBool,
     pub waiting: Waiting,
-    is_frozen: AtomicBool,
-    /// The requests that were waiting when it froze.
-    recalled: Mutex<Vec<Request>>,
     pub background: BackgroundRequests,
     hears_syncfs: AtomicBool,
 }
 
 impl Connection {
-    pub fn new(device: Device, visitors: Visitors) -> Arc<Self> {
+    pub fn new(device: Device, self_calls: SelfCalls) -> Arc<Self> {
         Arc::new(Self {
             device,
-            visitors,
-            workspace: RwLock::default(),
+            self_calls,
+            state: RwLock::new(State::Blank),
             lookups: Mutex::default(),
             cookies: Mutex::default(),
             name_requests: AtomicU64::default(),
             open_files: Mutex::default(),
             write_order: WriteOrder::default(),
             stale: Arc::default(),
-            visits: Arc::default(),
+            evictions: Arc::default(),
             evicting: Arc::default(),
             has_aliases: AtomicBool::default(),
-            recalled: Mutex::default(),
             hears_syncfs: AtomicBool::default(),
             notices: Notices::default(),
             git_hook: GitHook::default(),
             waiting: Waiting::default(),
-            is_frozen: AtomicBool::default(),
             background: BackgroundRequests::default(),
         })
-    }
-
-    pub fn show(&self, workspace: Workspace) {
-        let mut current = self.workspace.write();
-        *current = Some(workspace).filter(|_| !self.waiting.is_closed());
-    }
-
-    pub fn workspace(&self) -> Option<Workspace> {
-        self.workspace.read().clone()
-    }
-
-    pub fn has_unsaved_changes(&self) -> bool {
-        self.workspace().is_some_and(|files| files.unsaved_bytes() > 0)
-    }
-
-    /// Fails every request from now on, those that wait included.
-    pub fn close(&self) {
-        self.waiting.close();
-        *self.workspace.write() = None;
     }
 
     /// Whether the kernel has passed on a flush's `syncfs`.
@@ -106,37 +96,13 @@ impl Connection {
         self.hears_syncfs.load(Ordering::Relaxed)
     }
 
-    /// Returns the requests that wait, none of which has changed anything. The reader must be paused.
-    pub async fn freeze(&self) -> Vec<Request> {
-        self.is_frozen.store(true, Ordering::SeqCst);
-        self.waiting.recall_all();
-        self.waiting.answered(|_| true).await;
-        self.recalled.lock().clone()
-    }
-
-    /// Takes over what a predecessor's [`Self::freeze`] returned, to serve at the next thaw.
-    pub fn inherit(&self, requests: Vec<Request>) {
-        requests.iter().for_each(|request| self.note_arrival(request.header(), request.args()));
-        *self.recalled.lock() = requests;
-    }
-
-    /// Serves the recalled requests.
-    pub fn thaw(self: &Arc<Self>) {
-        let recalled = {
-            let recalled = &mut *self.recalled.lock();
-            self.is_frozen.store(false, Ordering::SeqCst);
-            std::mem::take(recalled)
-        };
-        recalled.iter().for_each(|request| self.serve_again(request));
-    }
-
-    pub fn is_visitor(&self, header: InHeader) -> bool {
-        self.visitors.include(header.thread)
+    pub fn is_self_call(&self, header: InHeader) -> bool {
+        self.self_calls.include(header.thread)
     }
 
     /// Counts a lookup or a listing. Enough of them fetch all of the tree's metadata, which on a cold
     /// host would otherwise cost a round trip to the store for each part.
-    pub fn note_name_request(&self, files: &Workspace) {
+    fn note_name_request(&self, files: &Workspace) {
         if self.name_requests.fetch_add(1, Ordering::Relaxed) == REQUESTS_BEFORE_PREFETCH {
             let tree = files.tree();
             tokio::spawn(async move { tree.prefetch().await });
@@ -177,7 +143,7 @@ impl Connection {
             opcode::OPENDIR | opcode::FLUSH => Err(Errno::NOSYS),
             opcode::SYNCFS if self.open_files.lock().is_some() => Err(Errno::NOSYS),
             // A save is flushing mapped pages, and must not wait for another save.
-            opcode::SYNCFS if self.is_visitor(header) => {
+            opcode::SYNCFS if self.is_self_call(header) => {
                 self.hears_syncfs.store(true, Ordering::Relaxed);
                 Ok(Vec::new())
             }
@@ -196,7 +162,7 @@ impl Connection {
             Some(files) => {
                 Operation { header, args: Args(&[]), connection: self, files: &files }.run().await
             }
-            None if self.waiting.is_closed() => Err(Errno::IO),
+            None if self.is_closed() => Err(Errno::IO),
             // The kernel would keep an error from now for the mount's first program.
             None => Ok(Vec::new()),
         }
@@ -277,18 +243,6 @@ impl Connection {
             this.answer(header, request.args(), answer);
             this.waiting.remove(header.unique);
         });
-    }
-
-    fn put_aside(self: &Arc<Self>, request: Request) {
-        let mut recalled = self.recalled.lock();
-        self.waiting.remove(request.header().unique);
-        if self.is_frozen.load(Ordering::SeqCst) {
-            recalled.push(request);
-        } else {
-            // The hand-over was given up meanwhile.
-            drop(recalled);
-            self.serve_again(&request);
-        }
     }
 }
 

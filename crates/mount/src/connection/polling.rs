@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
-use crate::device::Device;
+use crate::fuse::Device;
 use crate::procfs::proc_number;
 
 /// A few times what it costs to sleep and be woken.

@@ -8,9 +8,9 @@ use std::{fs, io};
 use forklog_core::{LeaseId, Result};
 use rustix::fs::{AtFlags, Mode, OFlags, StatxAttributes, StatxFlags, statx};
 
-use crate::mount_table::mount_table;
-use crate::place::{MOUNT_POINT, Place, failed, is_place, remove_bare};
-use crate::reaper::Reaper;
+use super::lease_dir::{LeaseDir, MOUNT_POINT, failed, is_lease_dir, remove_bare};
+use super::mount_table::mount_table;
+use crate::self_calls::Reaper;
 
 /// Unmounts every workspace under `dir`, at any depth, and removes the directories they sat on.
 /// It never calls into a mount, so a dead or frozen host cannot hold it up.
@@ -34,12 +34,12 @@ pub fn clear_mounts(dir: &Path, keep: &[LeaseId]) -> Result<()> {
         }
         let reference = rustix::fs::open(&path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
         reference.iter().for_each(abort);
-        Place::abandoned(current).unmount()?;
+        LeaseDir::abandoned(current).unmount()?;
         reference.into_iter().for_each(|reference| reaper.close(reference.into()));
     }
     // Others were unmounted by hand, or by a restart of the machine.
     for entry in fs::read_dir(&dir).map_err(|error| failed("list", &dir, error))?.flatten() {
-        if is_place(&entry.path()) && !kept.contains(&entry.path()) {
+        if is_lease_dir(&entry.path()) && !kept.contains(&entry.path()) {
             remove_bare(&entry.path()).map_err(|error| failed("remove", &entry.path(), error))?;
         }
     }

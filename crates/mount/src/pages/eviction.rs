@@ -3,8 +3,8 @@
 //! That is safe only while the file's inode is locked. A write that is on its way could otherwise
 //! lose its page, and a reader would cache the bytes from before it for good. So pages are dropped
 //! while a request that holds the lock waits for our answer: a program's `fsync`, or else a `chown`
-//! that a visitor makes for the purpose, and that changes nothing. The visitor reaches the file by
-//! an *alias* in a directory that only visitors can find, and that they hold open. A real directory
+//! that a self-call makes for the purpose, and that changes nothing. The self-call reaches the file by
+//! an *alias* in a directory that only self-calls can find, and that they hold open. A real directory
 //! would not do, since its lock may be held by the `fsync` that waits, or by a call behind that one.
 
 use std::io;
@@ -18,49 +18,47 @@ use futures::future::join_all;
 use rustix::fs::{AtFlags, Mode, OFlags, chownat, openat, statat};
 use rustix::io::Errno;
 
-use crate::abi::{self, Args, InHeader, opcode};
-use crate::attributes::entry_out;
+use super::invalidator::invalidate_pages;
+use super::stale::StalePages;
 use crate::connection::{Connection, blank_directory};
-use crate::device::{Answer, answer_with};
-use crate::invalidator::invalidate_pages;
+use crate::fuse::abi::{self, Args, InHeader, opcode};
+use crate::fuse::{Answer, answer_with, entry_out, ino_of};
 use crate::mount::{Mount, blocking, check_descriptors, failed};
-use crate::nodes::ino_of;
-use crate::stale_pages::StalePages;
-use crate::visitors::Root;
+use crate::self_calls::PrivateFd;
 
 /// The name of the directory of aliases, in the root. It is too long for a real file.
 const ALIASES_NAME: &[u8] = &[b'-'; 256];
 /// No real inode's number leads to this id.
 const ALIASES_NODE: u64 = u64::MAX;
-/// How many files are visited at a time.
-const VISITS: usize = 4;
-/// Visits that get no file's lock for this long are taken to be waiting behind an `fsync`.
+/// How many files are evicted at a time.
+const EVICTIONS_AT_ONCE: usize = 4;
+/// Evictions that get no file's lock for this long are taken to be waiting behind an `fsync`.
 const STALL: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// Runs until it is dropped. It takes files in the order of their marking, so a visit that waits
+/// Runs until it is dropped. It takes files in the order of their marking, so an eviction that waits
 /// for the lock of an `fsync` never holds up a file which that `fsync` is waiting for.
 pub async fn evict_stale_files(stale: Arc<StalePages>, mount: Weak<Mount>) {
-    let visit_each = async |()| {
+    let evict_each = async |()| {
         loop {
             let (ino, evicted) = stale.next().await;
             let Some(mount) = mount.upgrade() else { return };
-            if let Some(visited) = evicted.run_until_cancelled(visit(mount, ino)).await
+            if let Some(called) = evicted.run_until_cancelled(lock_by_alias(mount, ino)).await
                 && !evicted.is_cancelled()
             {
-                tracing::debug!(ino, ?visited, "could not reach a file to drop its pages");
+                tracing::debug!(ino, ?called, "could not reach a file to drop its pages");
                 stale.unmark(ino);
             }
         }
     };
-    join_all([(); VISITS].map(visit_each)).await;
+    join_all([(); EVICTIONS_AT_ONCE].map(evict_each)).await;
 }
 
-async fn visit(mount: Arc<Mount>, ino: u64) -> io::Result<()> {
-    let visiting = mount.connection.visits.clone().read_owned().await;
+async fn lock_by_alias(mount: Arc<Mount>, ino: u64) -> io::Result<()> {
+    let running = mount.connection.evictions.clone().read_owned().await;
     blocking(move || {
-        let _visiting = visiting;
-        mount.aliases()?.visit(move |aliases| {
+        let _running = running;
+        mount.aliases()?.call(move |aliases| {
             let alias = ino.to_string();
             let locked = chownat(aliases, &alias, None, None, AtFlags::SYMLINK_NOFOLLOW);
             // This finds nothing, so the kernel drops the alias, which would keep the file alive.
@@ -74,19 +72,19 @@ async fn visit(mount: Arc<Mount>, ino: u64) -> io::Result<()> {
 impl Mount {
     /// Opens the directory of aliases in a new mount. Blocks.
     pub fn open_aliases(&self) -> Result<()> {
-        self.aliases().and_then(|it| it.visit(|_| Ok(check_descriptors()))).map_err(failed)?
+        self.aliases().and_then(|it| it.call(|_| Ok(check_descriptors()))).map_err(failed)?
     }
 
     /// Opens it in an adopted mount, where a program may hold the lock of the root for a long time.
     pub async fn reopen_aliases(self: Arc<Self>) {
-        let visiting = self.connection.visits.clone().read_owned().await;
-        if let Err(error) = blocking(move || (self.aliases().map(drop), visiting).0).await {
+        let running = self.connection.evictions.clone().read_owned().await;
+        if let Err(error) = blocking(move || (self.aliases().map(drop), running).0).await {
             tracing::warn!(%error, "could not open the directory of aliases");
         }
     }
 
     /// Blocks.
-    fn aliases(&self) -> io::Result<&Root> {
+    fn aliases(&self) -> io::Result<&PrivateFd> {
         if let Some(aliases) = self.aliases.get() {
             return Ok(aliases);
         }
@@ -104,7 +102,7 @@ impl Connection {
         let attr = blank_directory();
         match (header.opcode, header.node) {
             (opcode::LOOKUP, abi::ROOT)
-                if args.name().ok()? == ALIASES_NAME && self.is_visitor(header) =>
+                if args.name().ok()? == ALIASES_NAME && self.is_self_call(header) =>
             {
                 let attr_valid = u32::MAX.into();
                 Some(answer_with(abi::EntryOut {
@@ -121,8 +119,8 @@ impl Connection {
         }
     }
 
-    /// Answers what the kernel asks for a visit, unless the request is an ordinary one.
-    pub async fn answer_visit(
+    /// Answers what the kernel asks for an eviction, unless the request is an ordinary one.
+    pub async fn answer_eviction(
         self: &Arc<Self>,
         header: InHeader,
         mut args: Args<'_>,
@@ -134,10 +132,10 @@ impl Connection {
                 Some(self.look_up_alias(ino, files).await)
             }
             // The kernel would remove a file's capabilities for the `chown`.
-            _ if abi::asks_for_capabilities(header, args) && self.is_visitor(header) => {
+            _ if abi::asks_for_capabilities(header, args) && self.is_self_call(header) => {
                 Some(Err(Errno::NODATA))
             }
-            opcode::SETATTR if self.is_visitor(header) => {
+            opcode::SETATTR if self.is_self_call(header) => {
                 let ino = ino_of(header.node);
                 Box::pin(self.evict_locked(ino)).await;
                 Some(files.getattr(ino).await.and_then(|attr| {
@@ -164,7 +162,7 @@ impl Connection {
         if request.opcode == opcode::FSYNC {
             self.evict_locked(ino_of(request.node)).await;
         }
-        // Just after an upgrade, a visitor may be waiting for the lock of the root behind this call.
+        // Just after an upgrade, a self-call may be waiting for the lock of the root behind this call.
         if self.has_aliases.load(SeqCst) {
             tokio::select! {
                 biased;
@@ -190,9 +188,9 @@ impl Connection {
     /// The request that holds the lock must not be answered until [`Self::evicting`] is free.
     async fn evict_locked(self: &Arc<Self>, ino: u64) {
         while self.stale.contains(ino) {
-            let visiting = self.visits.clone().read_owned().await;
+            let running = self.evictions.clone().read_owned().await;
             let (this, evicting) = (self.clone(), self.evicting.clone().lock_owned().await);
-            let evict = move || (invalidate_pages(&this.device, ino), visiting, evicting).0;
+            let evict = move || (invalidate_pages(&this.device, ino), running, evicting).0;
             match blocking(evict).await {
                 Ok(()) => self.stale.unmark(ino),
                 Err(error) => {

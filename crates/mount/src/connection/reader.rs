@@ -16,10 +16,10 @@ use rustix::io::Errno;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use crate::abi::opcode;
-use crate::connection::Connection;
-use crate::device::RequestBuffer;
-use crate::polling::Poller;
+use super::Connection;
+use super::polling::Poller;
+use crate::fuse::RequestBuffer;
+use crate::fuse::abi::opcode;
 
 /// Processes ignore it by default, so one that outlasts an `exec` does no harm.
 const WAKE_UP: libc::c_int = libc::SIGURG;

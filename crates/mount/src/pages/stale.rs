@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use crate::abi::{InHeader, opcode};
+use crate::fuse::abi::{InHeader, opcode};
 
 /// The kernel numbers its requests in steps of this.
 const UNIQUE_STEP: u64 = 2;

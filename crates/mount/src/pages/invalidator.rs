@@ -18,11 +18,10 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::OFlags;
 use zerocopy::IntoBytes;
 
-use crate::abi::{self, Args, InHeader, OutHeader, notice};
 use crate::attach::open_device;
-use crate::device::{Device, REQUEST_BYTES_MAX};
-use crate::nodes::node_of;
-use crate::visitors::block_signals;
+use crate::fuse::abi::{self, Args, InHeader, OutHeader, notice};
+use crate::fuse::{Device, REQUEST_BYTES_MAX, node_of};
+use crate::self_calls::block_signals;
 
 const FUSE_DEV_IOC_CLONE: u32 = 0x8004_e500;
 const STACK_BYTES: usize = 64 << 10;

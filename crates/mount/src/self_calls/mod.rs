@@ -1,12 +1,14 @@
-//! Threads that call into the daemon's own mounts.
+//! Makes the daemon's calls into its own mounts, each on a thread of its own.
 //!
 //! A call that a daemon has read waits for its answer whatever signal comes, until the last
 //! descriptor of the FUSE device closes. Had such a thread the daemon's descriptors, a killed
-//! daemon could never finish dying, and every program in its mounts would hang. So visitors share
+//! daemon could never finish dying, and every program in its mounts would hang. So these threads share
 //! a descriptor table of their own.
 //!
-//! The daemon's descriptors mean nothing there. A visit must not use or drop one, nor wake a Tokio
+//! The daemon's descriptors mean nothing there. A call must not use or drop one, nor wake a Tokio
 //! task or handle a signal, both of which write to one.
+
+mod reaper;
 
 use std::collections::HashSet;
 use std::io;
@@ -19,33 +21,33 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use rustix::thread::gettid;
 
-use crate::reaper::Reaper;
+pub use self::reaper::Reaper;
 
-type Visit = Box<dyn FnOnce() + Send>;
+type Call = Box<dyn FnOnce() + Send>;
 
 #[derive(Clone)]
-pub struct Visitors {
-    visits: Sender<Visit>,
+pub struct SelfCalls {
+    calls: Sender<Call>,
     threads: Arc<Mutex<HashSet<u32>>>,
     pub reaper: Reaper,
 }
 
-impl Visitors {
+impl SelfCalls {
     pub fn start() -> io::Result<Self> {
-        let (visits, queue) = mpsc::channel::<Visit>();
+        let (calls, queue) = mpsc::channel::<Call>();
         let (report, started) = mpsc::channel();
-        std::thread::Builder::new().name("fuse-visitors".into()).spawn(move || {
+        std::thread::Builder::new().name("fuse-self-calls".into()).spawn(move || {
             block_signals();
             let reaper = leave_descriptors_behind().and_then(|()| Reaper::start());
-            let may_visit = reaper.is_ok();
+            let may_call = reaper.is_ok();
             let _ = report.send(reaper);
-            for visit in queue.iter().take_while(|_| may_visit) {
-                // A new thread shares this one's table. If there is none, the visit's caller hears.
-                let _ = std::thread::Builder::new().name("fuse-visitor".into()).spawn(visit);
+            for call in queue.iter().take_while(|_| may_call) {
+                // A new thread shares this one's table. If there is none, `run` fails.
+                let _ = std::thread::Builder::new().name("fuse-self-call".into()).spawn(call);
             }
         })?;
         let reaper = started.recv().map_err(io::Error::other)??;
-        Ok(Self { visits, threads: Arc::default(), reaper })
+        Ok(Self { calls, threads: Arc::default(), reaper })
     }
 
     pub fn include(&self, thread: u32) -> bool {
@@ -56,36 +58,36 @@ impl Visitors {
         self.threads.lock().is_empty()
     }
 
-    /// Blocks until the visit is over.
-    pub fn open(&self, path: PathBuf) -> io::Result<Root> {
+    /// Blocks until the call is over.
+    pub fn open(&self, path: PathBuf) -> io::Result<PrivateFd> {
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
         Ok(self.hold(move || Ok(((), rustix::fs::open(path, flags, Mode::empty())?)))?.1)
     }
 
-    /// Keeps the descriptor that `open` makes among the visitors. Blocks.
+    /// Keeps the descriptor that `open` makes in their table. Blocks.
     pub fn hold<T: Send + 'static>(
         &self,
         open: impl FnOnce() -> io::Result<(T, OwnedFd)> + Send + 'static,
-    ) -> io::Result<(T, Root)> {
+    ) -> io::Result<(T, PrivateFd)> {
         let (found, fd) = self.run(open)?;
-        Ok((found, Root { fd: Some(Arc::new(fd)), visitors: self.clone() }))
+        Ok((found, PrivateFd { fd: Some(Arc::new(fd)), self_calls: self.clone() }))
     }
 
     fn run<T: Send + 'static>(
         &self,
-        visit: impl FnOnce() -> io::Result<T> + Send + 'static,
+        call: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let (report, outcome) = mpsc::channel();
-        self.spawn(move || drop(report.send(visit())));
+        self.spawn(move || drop(report.send(call())));
         outcome.recv().map_err(|_| io::Error::other("could not start a thread"))?
     }
 
-    fn spawn(&self, visit: impl FnOnce() + Send + 'static) {
+    fn spawn(&self, call: impl FnOnce() + Send + 'static) {
         let threads = self.threads.clone();
-        let _ = self.visits.send(Box::new(move || {
+        let _ = self.calls.send(Box::new(move || {
             let thread = gettid().as_raw_pid() as u32;
             threads.lock().insert(thread);
-            visit();
+            call();
             threads.lock().remove(&thread);
         }));
     }
@@ -109,24 +111,24 @@ fn leave_descriptors_behind() -> io::Result<()> {
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// A directory of a mount, or its loop device, held open by the visitors.
+/// A directory of a mount, or its loop device, held open in the table of the self-calls.
 ///
 /// It is the mount's last reference, so the work of emptying the kernel's caches falls to the
 /// reaper, and not to whoever unmounts.
-pub struct Root {
-    /// Valid only in a visitor, so only a visitor may drop it.
+pub struct PrivateFd {
+    /// Valid only in a self-call, so only a self-call may drop it.
     fd: Option<Arc<OwnedFd>>,
-    visitors: Visitors,
+    self_calls: SelfCalls,
 }
 
-impl Root {
-    /// Blocks until the visit is over.
-    pub fn visit<T: Send + 'static>(
+impl PrivateFd {
+    /// Blocks until the call is over.
+    pub fn call<T: Send + 'static>(
         &self,
-        visit: impl FnOnce(BorrowedFd<'_>) -> io::Result<T> + Send + 'static,
+        call: impl FnOnce(BorrowedFd<'_>) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let fd = self.fd.clone().expect("open until dropped");
-        self.visitors.run(move || visit(fd.as_fd()))
+        self.self_calls.run(move || call(fd.as_fd()))
     }
 
     /// Keeps the descriptor that `open` makes from this one. Blocks.
@@ -135,17 +137,17 @@ impl Root {
         open: impl FnOnce(BorrowedFd<'_>) -> io::Result<OwnedFd> + Send + 'static,
     ) -> io::Result<Self> {
         let fd = self.fd.clone().expect("open until dropped");
-        Ok(self.visitors.hold(move || Ok(((), open(fd.as_fd())?)))?.1)
+        Ok(self.self_calls.hold(move || Ok(((), open(fd.as_fd())?)))?.1)
     }
 
-    pub fn start_visit(&self, visit: impl FnOnce(BorrowedFd<'_>) + Send + 'static) {
+    pub fn start_call(&self, call: impl FnOnce(BorrowedFd<'_>) + Send + 'static) {
         let fd = self.fd.clone().expect("open until dropped");
-        self.visitors.spawn(move || visit(fd.as_fd()));
+        self.self_calls.spawn(move || call(fd.as_fd()));
     }
 }
 
-impl Drop for Root {
+impl Drop for PrivateFd {
     fn drop(&mut self) {
-        self.visitors.reaper.close(self.fd.take().expect("open until dropped"));
+        self.self_calls.reaper.close(self.fd.take().expect("open until dropped"));
     }
 }

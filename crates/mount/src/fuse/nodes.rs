@@ -5,7 +5,7 @@
 //! inode number's lowest bits there puts neighbours, which are listed together, in one chain, so
 //! only the first of them misses.
 
-use crate::abi::ROOT;
+use super::abi::ROOT;
 
 /// Sixteen neighbours are about one directory. More would make the chains long.
 const NEIGHBOUR_BITS: u32 = 4;

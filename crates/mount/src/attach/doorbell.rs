@@ -33,13 +33,13 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::OwnedMutexGuard;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::abi::{self, Args, InHeader, opcode};
-use crate::attach::open_device;
+use super::loop_device::LoopDevice;
+use super::syscalls::open_device;
 use crate::connection::Connection;
-use crate::device::{Answer, Device, REQUEST_BYTES_MAX, answer_with};
-use crate::loop_device::LoopDevice;
+use crate::fuse::abi::{self, Args, InHeader, opcode};
+use crate::fuse::{Answer, Device, REQUEST_BYTES_MAX, answer_with};
 use crate::mount::{blocking, failed};
-use crate::visitors::{Root, Visitors};
+use crate::self_calls::{PrivateFd, SelfCalls};
 
 /// The size of the loop device, which is one block of the mount.
 const DISK_BYTES: u32 = 4096;
@@ -56,8 +56,8 @@ pub struct Doorbell {
 
 struct Bell {
     device: Device,
-    /// The path of the loop device, and the visitors' descriptor of it.
-    disk: OnceLock<(String, Root)>,
+    /// The path of the loop device, and the self-calls' descriptor of it.
+    disk: OnceLock<(String, PrivateFd)>,
     connection: OnceLock<Weak<Connection>>,
     /// The request of a ring that has dirtied the page again, and awaits its answer.
     ring: Arc<tokio::sync::Mutex<Option<u64>>>,
@@ -74,17 +74,17 @@ pub struct FrozenDoorbell {
 
 impl Doorbell {
     /// Makes the loop device. Blocks.
-    pub fn new(visitors: &Visitors) -> Result<Self> {
+    pub fn new(self_calls: &SelfCalls) -> Result<Self> {
         let device = open_device()?;
         let file = mount_file(&device).map_err(failed)?;
         let doorbell = Self::serve(Device::greet(device, 0)?, None, None)?;
-        // Binding the file calls into it, which only a visitor may.
+        // Binding the file calls into it, which only a self-call may.
         let file_path = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
         let claim = move || {
             let file = File::options().read(true).write(true).open(file_path)?;
             LoopDevice::claim(file.as_fd()).map(|disk| (disk.path, disk.open.into()))
         };
-        let disk = visitors.hold(claim).map_err(failed)?;
+        let disk = self_calls.hold(claim).map_err(failed)?;
         doorbell.bell.disk.get_or_init(|| disk);
         Ok(doorbell)
     }
@@ -94,17 +94,17 @@ impl Doorbell {
         device: OwnedFd,
         FrozenDoorbell { disk, ring, .. }: FrozenDoorbell,
         connection: &Arc<Connection>,
-        visitors: &Visitors,
+        self_calls: &SelfCalls,
     ) -> Result<Self> {
         let open = move || File::options().write(true).open(&disk).map(|file| (disk, file.into()));
-        let mount = (visitors.hold(open).map_err(failed)?, connection);
+        let mount = (self_calls.hold(open).map_err(failed)?, connection);
         Self::serve(Device(device), ring, Some(mount))
     }
 
     fn serve(
         device: Device,
         ring: Option<u64>,
-        mount: Option<((String, Root), &Arc<Connection>)>,
+        mount: Option<((String, PrivateFd), &Arc<Connection>)>,
     ) -> Result<Self> {
         let (disk, connection) = mount.map(|(disk, it)| (disk, Arc::downgrade(it))).unzip();
         let bell = Arc::new(Bell {
@@ -145,7 +145,7 @@ impl Doorbell {
         if self.frozen.lock().insert(ring).is_some() {
             return;
         }
-        self.bell.disk().1.start_visit(|disk| {
+        self.bell.disk().1.start_call(|disk| {
             // SAFETY: the call takes no pointer.
             unsafe { libc::sync_file_range(disk.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
         });
@@ -229,14 +229,14 @@ async fn answer_requests(served: AsyncFd<Served>) {
 }
 
 impl Bell {
-    fn disk(&self) -> &(String, Root) {
+    fn disk(&self) -> &(String, PrivateFd) {
         self.disk.get().expect("it has a loop device once it is made")
     }
 
     /// Blocks.
     fn dirty_page(&self) -> io::Result<()> {
         let page = [0; DISK_BYTES as usize];
-        self.disk().1.visit(move |disk| Ok(rustix::io::pwrite(disk, &page, 0).map(drop)?))
+        self.disk().1.call(move |disk| Ok(rustix::io::pwrite(disk, &page, 0).map(drop)?))
     }
 
     /// With the page clean the next call would go unheard, so this one waits until it is not.

@@ -9,12 +9,11 @@ use std::sync::{Arc, OnceLock};
 use forklog_core::{Error, LeaseId, Result};
 use rustix::io::Errno;
 
-use crate::abi::ROOT;
-use crate::background::queue_limit;
-use crate::clearing::clear_mounts;
+use crate::attach::clear_mounts;
+use crate::fuse::abi::ROOT;
 use crate::mount::{Mount, failed};
-use crate::open_files::write_back;
-use crate::visitors::Visitors;
+use crate::pages::{queue_limit, write_back};
+use crate::self_calls::SelfCalls;
 
 /// The ways to mount, of which each kernel lets at most some hear `syncfs`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,17 +30,17 @@ impl Kind {
     pub const ALL: [Self; 3] = [Self::Plain, Self::Block, Self::Doorbell];
 }
 
-pub struct Site {
+pub struct MountContext {
     pub dir: PathBuf,
     /// Empty if no kind of mount that this user can make hears `syncfs`.
     hears_syncfs: OnceLock<Kind>,
-    pub visitors: Visitors,
+    pub self_calls: SelfCalls,
     /// How many background requests the kernel may queue for each mount.
     pub queue_limit: u16,
     mounts_made: AtomicU64,
 }
 
-impl Site {
+impl MountContext {
     /// Clears every mount in `dir` but those of the leases to `keep`, and takes the first of
     /// `kinds` that hears `syncfs`. Blocks.
     pub fn start(
@@ -55,17 +54,17 @@ impl Site {
                 Error::invalid(format!("cannot keep mounts in {}: {error}", dir.display()))
             })?;
         clear_mounts(&dir, keep)?;
-        let site = Arc::new(Self {
+        let context = Arc::new(Self {
             dir,
             hears_syncfs: OnceLock::new(),
-            visitors: Visitors::start().map_err(failed)?,
+            self_calls: SelfCalls::start().map_err(failed)?,
             queue_limit,
             mounts_made: AtomicU64::default(),
         });
         for &kind in kinds {
-            match site.try_syncfs(kind) {
+            match context.try_syncfs(kind) {
                 Ok(true) => {
-                    site.hears_syncfs.get_or_init(|| kind);
+                    context.hears_syncfs.get_or_init(|| kind);
                     break;
                 }
                 Ok(false) => {}
@@ -73,7 +72,7 @@ impl Site {
                 Err(error) => tracing::debug!(%error, "cannot mount on a loop device"),
             }
         }
-        Ok(site)
+        Ok(context)
     }
 
     pub fn kind(&self) -> Kind {
@@ -92,8 +91,8 @@ impl Site {
     /// a guess, since distributions carry features back.
     fn try_syncfs(self: &Arc<Self>, kind: Kind) -> Result<bool> {
         let mount = Mount::of_kind(self, kind)?;
-        let outcome = mount.root.visit(|root| {
-            // A visitor's own call would be taken for a flush, and succeed.
+        let outcome = mount.root.call(|root| {
+            // A self-call's own call would be taken for a flush, and succeed.
             let called =
                 std::thread::scope(|scope| scope.spawn(|| rustix::fs::syncfs(root)).join());
             called.map_err(|_| io::Error::other("a thread panicked"))
@@ -103,12 +102,12 @@ impl Site {
             None => outcome.map_err(failed)? == Err(Errno::IO),
         };
         // Flushes then have to open files by their handles, which a container may forbid even to root.
-        Ok(is_heard && mount.root.visit(|root| write_back(root, ROOT)).is_ok())
+        Ok(is_heard && mount.root.call(|root| write_back(root, ROOT)).is_ok())
     }
 }
 
 /// Whether `syncfs` would save the mounts of a host that this user ran. It tries, in the empty
 /// directory `scratch`, and must be called in a Tokio runtime.
 pub fn would_save_on_syncfs(scratch: &Path) -> Result<bool> {
-    Ok(Site::start(scratch, &[], &Kind::ALL, queue_limit())?.saves_on_syncfs())
+    Ok(MountContext::start(scratch, &[], &Kind::ALL, queue_limit())?.saves_on_syncfs())
 }

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use crate::attach::{BLOCK_TYPE, PLAIN_TYPE};
+use super::syscalls::{BLOCK_TYPE, PLAIN_TYPE};
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct MountEntry {

@@ -4,9 +4,9 @@ use forklog_core::Timestamp;
 use forklog_workspace::{Attr, SetAttr, SetTime};
 use rustix::fs::{StatxFlags, major, minor};
 
-use crate::abi::{self, set};
-use crate::device::{Answer, answer_with};
-use crate::nodes::node_of;
+use super::abi::{self, set};
+use super::device::{Answer, answer_with};
+use super::nodes::node_of;
 
 /// Only this mount changes its workspace, so what the kernel caches never expires.
 pub const FOREVER_SECONDS: u64 = 1 << 31;

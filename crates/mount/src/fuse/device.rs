@@ -13,8 +13,8 @@ use rustix::io::Errno;
 use rustix::mm::{Advice, madvise};
 use zerocopy::{Immutable, IntoBytes};
 
-use crate::abi::{self, Args, InHeader, feature, notice, opcode};
-use crate::nodes::node_of;
+use super::abi::{self, Args, InHeader, feature, notice, opcode};
+use super::nodes::node_of;
 
 /// Caps one read or write. The kernel allows no more by default.
 const TRANSFER_BYTES_MAX: usize = 1 << 20;

@@ -11,9 +11,9 @@ use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use crate::abi::{self, Args, InHeader};
 use crate::connection::Connection;
-use crate::device::{Answer, answer_with};
+use crate::fuse::abi::{self, Args, InHeader};
+use crate::fuse::{Answer, answer_with};
 
 /// The type of the file handles that FUSE makes.
 const FILEID_INO64_GEN: i32 = 0x81;

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use crate::abi::{Args, InHeader, opcode, writes_mapped_pages};
+use crate::fuse::abi::{Args, InHeader, opcode, writes_mapped_pages};
 
 /// The most that the protocol can ask for.
 const QUEUE_LIMIT_MAX: u16 = u16::MAX;

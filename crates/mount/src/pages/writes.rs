@@ -5,16 +5,15 @@
 //! page, and we only have to keep that order (`write_order`). Two calls would change a file behind
 //! its pages' back, and a write-back could then bring old bytes over them. A direct write is
 //! therefore sent round through the cache, and a hole is refused. Where a page has bytes that never
-//! reached us, it is dropped (`stale_pages`).
+//! reached us, it is dropped (`stale`).
 
 use forklog_workspace::{Touches, Workspace};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
-use crate::abi::{self, Args, InHeader, WriteKind};
 use crate::connection::Connection;
-use crate::device::{Answer, answer_with};
-use crate::nodes::ino_of;
+use crate::fuse::abi::{self, Args, InHeader, WriteKind};
+use crate::fuse::{Answer, answer_with, ino_of};
 
 impl Connection {
     pub async fn write(&self, header: InHeader, mut args: Args<'_>, files: &Workspace) -> Answer {

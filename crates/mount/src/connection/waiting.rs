@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use zerocopy::IntoBytes;
 
-use crate::abi::{Args, InHeader};
+use crate::fuse::abi::{Args, InHeader};
 use crate::procfs::is_dying;
 
 /// The kernel tells of a caller's first signal only, so a later `SIGKILL` has to be looked for.
@@ -88,10 +88,6 @@ impl Waiting {
     /// Gives up every request that waits, now or later.
     pub fn close(&self) {
         self.closed.cancel();
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.closed.is_cancelled()
     }
 
     pub fn any(&self, is_chosen: fn(&Waiter) -> bool) -> bool {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
-use crate::abi::InHeader;
+use crate::fuse::abi::InHeader;
 
 /// The unanswered write of each file. The kernel sends one at a time.
 #[derive(Default)]

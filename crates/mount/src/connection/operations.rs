@@ -12,14 +12,15 @@ use rustix::fs::{FileType, RenameFlags, XattrFlags};
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
-use crate::abi::{self, Args, InHeader, opcode};
-use crate::attributes::{FOREVER_SECONDS, attributes, change, entry_out, extended_attributes};
-use crate::connection::Connection;
-use crate::device::{Answer, answer_with};
+use super::Connection;
+use super::notices::Notices;
+use crate::fuse::abi::{self, Args, InHeader, opcode};
+use crate::fuse::{
+    Answer, FOREVER_SECONDS, answer_with, attributes, change, entry_out, extended_attributes,
+    ino_of, node_of,
+};
 use crate::git_caller::Caller;
 use crate::git_hook::needs_lookup;
-use crate::nodes::{ino_of, node_of};
-use crate::notices::Notices;
 
 const BLOCK_BYTES: u32 = 4096;
 const NAME_BYTES_MAX: u32 = 255;
@@ -38,7 +39,7 @@ impl Operation<'_> {
         let Self { connection, header, args, files } = self;
         let Connection { device, notices, .. } = &**connection;
         notices.note_request(header);
-        if let Some(answer) = connection.answer_visit(header, args, files).await {
+        if let Some(answer) = connection.answer_eviction(header, args, files).await {
             return answer;
         }
         if let Some(answer) = connection.answer_for_git(header, args, files).await {

@@ -18,7 +18,7 @@ pub struct LastSave {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Remains {
+pub struct WorkspaceState {
     pub(crate) position: Position,
     pub(crate) snapshot: Snapshot,
     /// The names of packs and the numbers of inodes are never used twice.
@@ -37,7 +37,7 @@ struct StoredOrphan {
     linkable: bool,
 }
 
-impl Remains {
+impl WorkspaceState {
     /// The live files of `view` are `snapshot`, and its orphans' data is in stored packs.
     pub(crate) async fn of(
         view: &View,

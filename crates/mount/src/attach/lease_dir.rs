@@ -13,16 +13,16 @@ use forklog_core::{Error, LeaseId, Result};
 use forklog_protocol::UNLEASED_PREFIX;
 use rustix::fs::{CWD, IFlags, RenameFlags, ioctl_getflags, ioctl_setflags, renameat_with};
 
-use crate::attach::{attach, detach};
+use super::syscalls::{attach, detach};
 
 pub const MOUNT_POINT: &str = "files";
 
-pub struct Place {
+pub struct LeaseDir {
     hidden: PathBuf,
     current: PathBuf,
 }
 
-impl Place {
+impl LeaseDir {
     /// Mounts in a directory that only this user may enter, and returns the mount's device.
     pub fn mount(mounts: &Path, number: u64, disk: Option<&str>) -> Result<(Self, OwnedFd)> {
         let hidden = hidden(mounts, number);
@@ -84,10 +84,10 @@ impl Place {
 /// The host's directory of mounts, if `mount` is at a place in one.
 pub fn mount_dir_of(mount: &Path) -> Option<&Path> {
     let place = mount.parent().filter(|_| mount.ends_with(MOUNT_POINT))?;
-    place.parent().filter(|_| is_place(place))
+    place.parent().filter(|_| is_lease_dir(place))
 }
 
-pub fn is_place(dir: &Path) -> bool {
+pub fn is_lease_dir(dir: &Path) -> bool {
     let name = dir.file_name().unwrap_or_default().to_string_lossy();
     name.starts_with(UNLEASED_PREFIX) || name.parse::<LeaseId>().is_ok()
 }

@@ -1,0 +1,16 @@
+//! A mount's place in the machine: its directory, the calls that mount and unmount it, and the loop
+//! device through which it hears `syncfs`.
+
+mod clearing;
+mod doorbell;
+mod lease_dir;
+mod loop_device;
+mod mount_table;
+mod syscalls;
+
+pub use clearing::{clear_dead_mounts, clear_mounts};
+pub use doorbell::{Doorbell, FrozenDoorbell};
+pub use lease_dir::{LeaseDir, MOUNT_POINT, mount_dir_of};
+pub use loop_device::LoopDevice;
+pub use mount_table::mount_table;
+pub use syscalls::{check, may_mount, open_device};

@@ -1,0 +1,10 @@
+//! The kernel's FUSE protocol: its messages, and the device that carries them.
+
+pub mod abi;
+mod attributes;
+mod device;
+mod nodes;
+
+pub use attributes::{FOREVER_SECONDS, attributes, change, entry_out, extended_attributes};
+pub use device::{Answer, Device, REQUEST_BYTES_MAX, RequestBuffer, answer_with};
+pub use nodes::{ino_of, node_of};

@@ -1,0 +1,21 @@
+//! Keeps the kernel's cached pages of a mount and its workspace alike.
+//!
+//! Programs read the pages and forks read the workspace, so after a save the two must not differ.
+//! `writes` and `write_order` take bytes in the kernel's order. `flush` fetches what was written through
+//! `mmap` before each save. `stale` finds the pages whose bytes never reached us, and `eviction` has the
+//! kernel drop them.
+
+mod background;
+mod eviction;
+mod flush;
+mod invalidator;
+mod open_files;
+mod stale;
+mod write_order;
+mod writes;
+
+pub use background::{BackgroundRequests, queue_limit};
+pub use eviction::evict_stale_files;
+pub use open_files::{OpenFiles, write_back};
+pub use stale::{FrozenStalePages, StalePages};
+pub use write_order::WriteOrder;
