@@ -42,15 +42,14 @@ impl Caller {
     /// Its parent, if it works in the directory with this inode number and sees only a workspace
     /// below that. The tree says nothing of a mount inside the work tree, or of an overlay above it.
     pub fn parent_if_alone_in(self, number: u64) -> Option<u32> {
-        // This flag keeps the kernel from asking the directory's file system.
-        let cwd = statx(CWD, self.path("cwd"), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        let wanted = StatxFlags::INO | StatxFlags::MNT_ID;
+        // The kernel then does not ask the directory's file system, which could be slow to answer.
+        let cwd = statx(CWD, self.path("cwd"), AtFlags::STATX_DONT_SYNC, wanted).ok()?;
         let top = self.working_directory()?;
         let mounts = mount_table(self.path("")).ok()?;
-        let (above, others): (Vec<_>, Vec<_>) =
-            mounts.into_iter().partition(|mount| top.starts_with(&mount.path));
         let is_alone = cwd.stx_ino == number
-            && above.iter().max_by_key(|mount| mount.path.as_os_str().len())?.is_workspace
-            && !others.iter().any(|mount| mount.path.starts_with(&top));
+            && mounts.iter().any(|it| it.id == cwd.stx_mnt_id && it.is_workspace)
+            && !mounts.iter().any(|it| it.parent == cwd.stx_mnt_id && it.path.starts_with(&top));
         let parent = proc_number(&File::open(self.path("stat")).ok()?, 1)?;
         is_alone.then_some(parent as u32)
     }
