@@ -34,6 +34,12 @@ A control run of 700 seeds with the hook off then showed three sources of noise 
 foreseen: the threads of `git grep` (15 seeds), a warning that depends on the order of `readdir` (1),
 and a lock that git left when it crashed (1).
 
+Longer runs showed rarer ones. One looked like a lost edit: a same-second edit that `git status`
+showed once and never again. Plain git on ext4 does the same when the index is written in between under
+another owner or work tree, since it marks a racily clean entry only if the `stat` matches. Git now
+writes the index before such a step. `core.ignoreStat` with `git add -A` flags whichever entries happen
+to be racy, so it is used on one file.
+
 ## Showing that it can fail
 
 Against the hook of 06c1d01, 49 of 60 seeds differ. Leaving out its false conflicts and its warning
@@ -47,6 +53,18 @@ because of one name that is not UTF-8.
 
 ## What it found
 
+In the first version of the checked hook:
+
 - Git 2.56 takes FUSE for a remote file system, warns, and ignores the hook.
+- After a library removed an entry, every command outside the hook's short list aborted.
+- `git commit` asks the hook before it runs `pre-commit`, and then reported a clean tree.
+- The hook vouched for entries with another owner, so `git status` never refreshed them and a later
+  `git switch` refused to run.
+- `git config --unset core.untrackedCache` left the cache on in an export.
+- The hook never answered in the sandbox of an ordinary user's cluster.
+- `git mv` and `git rm` of a submodule edit `.gitmodules` after asking the hook, and left it unstaged.
+
+In the mount:
+
 - A store through a mapping that is still open does not move the mtime until it is written back. ext4
   moves it at the first store. POSIX allows either, so the step calls `msync`.

@@ -45,6 +45,7 @@ class Seed:
     log: list[str] = field(default_factory=list)
     counts: Counter[str] = field(default_factory=Counter)
     number: int = 10
+    has_kept_a_size: bool = False
     names: tuple[str, ...] = NAMES
 
     def shell(self, top: Path, *enter: str) -> Shell:
@@ -121,6 +122,7 @@ class Pair:
         script = self.fill(script, **given)
         self.seed.log.append(script)
         self.seed.counts["commands"] += 1
+        self.seed.has_kept_a_size |= scripts.OVERWRITE in script
         for shell in self.shells:
             shell.send(script)
         self.agree(*(shell.receive() for shell in self.shells))

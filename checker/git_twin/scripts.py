@@ -124,6 +124,7 @@ COMMANDS = (
     'git add "$D"',
     'git add -f "$F"',
     'git add -N "$F"',
+    f'{WRITE}; git -c core.ignoreStat=true add "$F"',
     'git add --chmod=+x "$F"',
     "git add --renormalize .",
     "yes | git add -p 2>&1 | grep -c '^diff'",
@@ -158,6 +159,12 @@ COMMANDS = (
     "git stash --keep-index",
     "git stash pop",
     "git stash; git status -s; git stash pop --index",
+    "git checkout -m $R",
+    # The second conflict is resolved and staged from git's record of the first.
+    f"""export GIT_CONFIG_PARAMETERS="'rerere.enabled=true' 'rerere.autoUpdate=true'"
+    git add -f "$F"; git commit -qam $N; {WRITE}; git stash -q; seq $N | tac >"$F"
+    git commit -qam $N; git stash apply -q; echo resolved >"$F"; git rerere; git reset -q --hard
+    git status -s; git stash pop -q; git status -s; rm -rf .git/rr-cache""",
     "git merge --no-edit $R",
     "git cherry-pick $R || git cherry-pick --quit",
     "git revert --no-edit HEAD || git revert --quit",
@@ -190,7 +197,6 @@ SETTINGS = (
     "core.symlinks=false",
     "core.trustctime=false",
     "core.checkStat=minimal",
-    "core.ignoreStat=true",
     "core.preloadIndex=false",
     "core.fsmonitor=",
     "core.untrackedCache=false",
@@ -320,4 +326,7 @@ IN_SUBMODULE = (
     "git -C sub commit -qam $N",
     "git -C sub clean -fdq; git -C sub checkout -q .",
     "git submodule -q update",
+    # These change .gitmodules and stage it in one process.
+    "git status -s; git mv sub moved-sub; git status -s; git mv moved-sub sub",
+    "git status -s; git rm -qf sub; git status -s; git reset -q --hard; git submodule -q update",
 )

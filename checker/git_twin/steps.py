@@ -99,8 +99,24 @@ def library(pair: Pair) -> None:
     pair.seed.counts[f"writes by {write.__name__.partition('_')[0]}"] += outcomes[0] == "done"
 
 
+def _mark_racy_edits(pair: Pair) -> None:
+    """Plain git can lose a same-second edit if it writes the index while it sees other files.
+
+    It marks such an entry only if the `stat` matches, and under another owner or mount none does.
+    """
+    if pair.seed.has_kept_a_size:
+        pair.run("git update-index --force-write-index")
+        pair.seed.has_kept_a_size = False
+
+
+def detour(pair: Pair) -> None:
+    _mark_racy_edits(pair)
+    one_of(scripts.DETOURS)(pair)
+
+
 def wrapped(pair: Pair) -> None:
     random = pair.seed.random
+    _mark_racy_edits(pair)
     pair.run(f"{random.choice(scripts.WRAPPERS)} {random.choice(scripts.WRAPPED)}")
 
 
@@ -163,7 +179,7 @@ WEIGHTS: dict[Step, float] = {
     command: 18,
     look: 30,
     one_of(scripts.IGNORES): 4,
-    one_of(scripts.DETOURS): 4,
+    detour: 4,
     one_of((scripts.UNMERGED,)): 0.7,
     same_second_edit: 2,
     edit_that_keeps_mtime: 1,
