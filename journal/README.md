@@ -51,6 +51,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [git-index-refresh](git-index-refresh.md): keeping git's index valid across an import
 - [git-files](git-files.md): one reader of git's index and settings, and why it is not `gix-index`
 - [imports-and-archives](imports-and-archives.md): owners, repositories that lead outside, sparse members, and deep directories
+- [images-and-sharing](images-and-sharing.md): layers as lists in the tree, and finding a stored tree by a sample
 - [diffs-and-patches](diffs-and-patches.md): a diff that is linear across its pages, and a patch that git applies
 - [looking-without-a-mount](looking-without-a-mount.md): who reads the tree for `ls`, `cat`, `diff`, `export` and `check`
 

@@ -14,7 +14,8 @@ import forklog
 READS = """list show log graph list-bases show-base ls cat diff check export hosts unsaved
     cluster/status files/open files/chunks pack/read"""
 WRITES = """create resume sync pause fork spawn merge delete delete-base trim gc
-    import import/begin import/write import/touch import/finish"""
+    import import/begin import/write import/touch import/finish
+    import/share import/index"""
 BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
 
 

@@ -7,7 +7,7 @@ use forklog_client::Import;
 use forklog_cluster::Options;
 use forklog_core::Result;
 use forklog_disk::export;
-use forklog_protocol::api::Subject;
+use forklog_protocol::api::{DeleteBase, Gc, Subject};
 use forklog_tree::Ino;
 
 use crate::Common;
@@ -29,6 +29,11 @@ pub async fn run(common: &Common) -> Result<Report> {
         let (mut ours, mut theirs) = (Vec::new(), Vec::new());
         let mut imported = String::new();
         for round in 0..ROUNDS {
+            // A tree that is still stored would be found, and not stored again.
+            if round > 0 {
+                rig.client.call(&DeleteBase { base: imported }).await?;
+                rig.client.call_long(&Gc {}).await?;
+            }
             let started = Instant::now();
             imported = rig.client.import(&base, Import::default()).await?.to_string();
             ours.push(started.elapsed());

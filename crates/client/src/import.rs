@@ -1,18 +1,20 @@
-//! Snapshots a directory as a base.
+//! Stores a directory or a container image as a base.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Result};
-use forklog_disk::{GitOwner, ImportOptions, Progress};
+use forklog_disk::{Catalog, Digest, GitOwner, ImportOptions, Progress};
 use forklog_protocol::api::{BeginImport, FinishImport, ImportBegun, TouchImport};
+use forklog_protocol::api::{DIGESTS_MAX, IndexImport, ShareImport};
 use forklog_tree::{Chunks, FixedPath, PackWriter};
 
 use crate::packs::ImportPacks;
 use crate::{Client, fresh_key};
 
-/// Holds the tree of the base that an import shares data with.
+/// Holds the trees of the bases that an import shares data with.
 const CACHE_BYTES: u64 = 256 << 20;
 /// Well within the silence after which a server gives an import up.
 const TOUCH_INTERVAL: Duration = Duration::from_secs(10);
@@ -31,30 +33,59 @@ pub struct Import {
     pub key: Option<String>,
 }
 
+/// What the caller imports.
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Directory,
+    Image { tag: Option<&'a str> },
+}
+
 impl Client {
     pub async fn import(&self, dir: &Path, import: Import) -> Result<BaseId> {
+        self.import_path(dir, Source::Directory, import).await
+    }
+
+    /// `path` is an OCI layout, as a directory or a tar archive, or what `docker save` wrote.
+    pub async fn import_image(
+        &self,
+        path: &Path,
+        tag: Option<&str>,
+        import: Import,
+    ) -> Result<BaseId> {
+        self.import_path(path, Source::Image { tag }, import).await
+    }
+
+    async fn import_path(&self, path: &Path, kind: Source<'_>, import: Import) -> Result<BaseId> {
         let Import { name, from, at, refresh_git_index, progress, key } = import;
         // The same relative path in another directory is another request.
-        let dir = std::path::absolute(dir)
-            .map_err(|cause| Error::invalid(format!("cannot import {dir:?}: {cause}")))?;
-        let dir: PathBuf = dir.components().collect();
+        let path = std::path::absolute(path)
+            .map_err(|cause| Error::invalid(format!("cannot import {path:?}: {cause}")))?;
+        let path: PathBuf = path.components().collect();
         let owner = refresh_git_index.as_ref().map(|owner| (owner.uid, owner.gid));
-        let source = format!("{dir:?} {owner:?}");
+        let source = match kind {
+            Source::Directory => format!("{path:?} {owner:?}"),
+            Source::Image { tag } => format!("image {path:?} {tag:?} {}", owner.is_some()),
+        };
         let begin = BeginImport { source, name, from, key: key.unwrap_or_else(fresh_key) };
-        let fixed_path = at.clone();
-        let build = async |writer, from| {
-            let options = ImportOptions { from, at: fixed_path, refresh_git_index, progress };
-            forklog_disk::import(&dir, &writer, options).await
+        let build = async |writer, options| {
+            let options = ImportOptions { refresh_git_index, progress, ..options };
+            match kind {
+                Source::Directory => forklog_disk::import(&path, &writer, options).await,
+                Source::Image { tag } => {
+                    forklog_disk::import_image(&path, tag, &writer, options).await
+                }
+            }
         };
         self.import_with(begin, at, build).await
     }
 
-    /// `build` stores a tree, given the root of `begin.from`. It is not run for a key's repeat.
+    /// `build` stores a tree, given the options that say what it may share and where it is shown. It
+    /// is not run for a key's repeat.
     pub async fn import_with<F: Future<Output = Result<ChunkRef>>>(
         &self,
         mut begin: BeginImport,
         at: Option<FixedPath>,
-        build: impl FnOnce(PackWriter, Option<ChunkRef>) -> F,
+        build: impl FnOnce(PackWriter, ImportOptions) -> F,
     ) -> Result<BaseId> {
         if let Some(at) = &at {
             // The same key with another path is another request.
@@ -68,13 +99,15 @@ impl Client {
         let packs = ImportPacks::new(self.clone(), key.clone());
         let writer = PackWriter::new(Chunks::new(Arc::new(packs), CACHE_BYTES), upload);
         let touch = TouchImport { upload, key: key.clone() };
-        let build = async {
-            let root = build(writer.clone(), from).await?;
-            match at {
-                Some(at) => at.store_in(root, &writer).await,
-                None => Ok(root),
-            }
-        };
+        let hints = Arc::new(Hints {
+            client: self.clone(),
+            import: touch.clone(),
+            offered: OnceLock::new(),
+        });
+        let build = build(
+            writer,
+            ImportOptions { from, catalog: Some(hints.clone()), at, ..ImportOptions::default() },
+        );
         let built = tokio::select! {
             biased;
             built = build => built,
@@ -86,7 +119,13 @@ impl Client {
         }
         let root = built?;
         // The server walks the whole tree.
-        Ok(self.call_long(&FinishImport { upload, root, key }).await?.base)
+        let base = self.call_long(&FinishImport { upload, root, key: key.clone() }).await?.base;
+        // Another copy of this import may have finished first, with other files under the same key.
+        if let Some(digests) = hints.offered.get().filter(|_| base.0 == upload.family) {
+            // The base is whole without its hints.
+            _ = self.call(&IndexImport { base, key, digests: digests.clone() }).await;
+        }
+        Ok(base)
     }
 
     /// An import can go a long time without a pack to write. Ends only if it was given up.
@@ -98,5 +137,26 @@ impl Client {
                 _ => {}
             }
         }
+    }
+}
+
+/// The cluster's index of what its bases hold, for one import.
+struct Hints {
+    client: Client,
+    import: TouchImport,
+    offered: OnceLock<Vec<Digest>>,
+}
+
+#[async_trait]
+impl Catalog for Hints {
+    /// If the search or a pin fails, as on a server of an earlier release, the import uploads.
+    async fn pin(&self, digests: Vec<Digest>, bases_max: u32) -> Vec<ChunkRef> {
+        let TouchImport { upload, key } = self.import.clone();
+        self.client.call(&ShareImport { upload, key, digests, bases_max }).await.unwrap_or_default()
+    }
+
+    fn offer(&self, mut digests: Vec<Digest>) {
+        digests.truncate(DIGESTS_MAX);
+        _ = self.offered.set(digests);
     }
 }

@@ -16,6 +16,8 @@ pub(super) const STEPS_MAX: usize = 4096;
 pub(super) struct Draft {
     inodes: Vec<Drafted>,
     entries: BTreeMap<(Ino, Bytes), Ino>,
+    /// Whether it is a container's whole file system, in which every id stays as it is.
+    pub is_image: bool,
 }
 
 struct Drafted {
@@ -28,7 +30,7 @@ struct Drafted {
 impl Draft {
     pub fn new(root: Attributes) -> Self {
         let root = Drafted { attributes: root, nlink: 2, first_name: (Ino::ROOT, Bytes::new()) };
-        Self { inodes: vec![root], entries: BTreeMap::new() }
+        Self { inodes: vec![root], entries: BTreeMap::new(), is_image: false }
     }
 
     /// The numbers that inodes get, in order.
@@ -103,8 +105,8 @@ impl Draft {
         let (top, drafted) = (&self.attributes(Ino::ROOT).inode, &self.inodes[Self::index_of(ino)]);
         let inode = drafted.attributes.inode;
         Inode {
-            uid: inode.uid.filter(|_| inode.uid != top.uid),
-            gid: inode.gid.filter(|_| inode.gid != top.gid),
+            uid: inode.uid.filter(|_| self.is_image || inode.uid != top.uid),
+            gid: inode.gid.filter(|_| self.is_image || inode.gid != top.gid),
             nlink: drafted.nlink,
             ..inode
         }

@@ -58,13 +58,18 @@ pub(super) async fn replacements(
     job: &Reservation,
 ) -> Result<Replacements> {
     let at = options.at.clone().unwrap_or_default();
-    if options.at.is_none() {
-        venvs::check(draft, contents, &at).await?;
+    let mut replacements = Replacements::new();
+    // An image is the root of its container, so none of its paths leads out.
+    if !draft.is_image {
+        if options.at.is_none() {
+            venvs::check(draft, contents, &at).await?;
+        }
+        replacements = git_links::confine(draft, contents, &at).await?;
     }
-    let mut replacements = git_links::confine(draft, contents, &at).await?;
     if let Some(owner) = options.refresh_git_index {
         replacements.extend(git_index::refresh(draft, contents, owner, job).await?);
-        git_hook::install(draft, contents, at.as_str(), &mut replacements).await?;
+        let top = if draft.is_image { "" } else { at.as_str() };
+        git_hook::install(draft, contents, top, &mut replacements).await?;
     }
     Ok(replacements)
 }

@@ -18,15 +18,20 @@ use super::finish::{self, Contents, Replacements};
 use super::git_index::{GitOwner, Tracked};
 use super::root::{Place, Root};
 use super::scan::{Found, scan, xattrs_of};
+use super::sharing::{Catalog, Digest, SAMPLES, Shared, samples};
 use super::{Attributes, BATCH_BYTES, OnProgress, Progress, Xattrs};
 use super::{batches, can_hold, in_parallel};
-use forklog_tree::bulk::{Cutter, Item, Known, Piece, chunks_of, store_map};
-use forklog_tree::{FixedPath, Ino, Key, Kind, PackWriter};
+use forklog_tree::bulk::{Cutter, Item, Known, Piece, hashes_of, store_map};
+use forklog_tree::{
+    EXTENT_BYTES_MAX, FixedPath, INLINE_BYTES_MAX, Ino, Key, Kind, PackWriter, name_hash,
+};
 
 #[derive(Clone, Default)]
 pub struct ImportOptions {
     /// The root of an earlier tree, whose chunks are used again wherever the bytes are the same.
     pub from: Option<ChunkRef>,
+    /// Finds other trees to use in the same way.
+    pub catalog: Option<Arc<dyn Catalog>>,
     /// Where programs will see the workspace, if the caller has said.
     pub at: Option<FixedPath>,
     /// Rewrites the imported copy of `.git/index`, so that git need not read every file again in
@@ -47,17 +52,26 @@ struct Source {
 pub async fn import(dir: &Path, writer: &PackWriter, options: ImportOptions) -> Result<ChunkRef> {
     let (root, writer) = (Root::open(dir, "import")?, &writer.in_bulk());
     let job = Reservation::unlimited();
-    let (found, known) = futures::try_join!(scan(&root), chunks_of(options.from, writer, &job))?;
+    let (found, mut shared) =
+        futures::try_join!(scan(&root), Shared::new(&options, writer.chunks(), &job))?;
     let (mut draft, inodes) = compute(move || draft_of(found)).await;
     let source = Arc::new(Source { root, inodes });
-    let replacements = finish::replacements(&mut draft, &source, &options, &job).await?;
+    let samples = source.samples().await?;
+    let (replacements, ()) = futures::try_join!(
+        finish::replacements(&mut draft, &source, &options, &job),
+        shared.find(&samples, 1)
+    )?;
+    shared.offer(samples);
     let replaced = finish::store_replacements(&replacements, &mut draft, writer).await?;
 
     let describe = compute(move || Ok(draft.into_items()));
-    let store = store_data(&source, replacements, known, writer, options.progress);
+    let store =
+        store_data(&source, replacements, shared.known.clone(), writer, options.progress.clone());
     let (extents, mut items) = futures::try_join!(store, describe)?;
-    items.extend(extents.into_iter().chain(replaced));
-    store_map(items, writer).await
+    items.extend(
+        extents.into_iter().chain(replaced).chain(options.at.as_ref().map(FixedPath::item)),
+    );
+    store_map(items, shared.likeliest(), writer).await
 }
 
 /// Also returns the first name that was found for each inode.
@@ -91,6 +105,33 @@ fn draft_of(all: Vec<Found>) -> (Draft, Vec<Found>) {
 impl Source {
     fn found(&self, ino: Ino) -> &Found {
         &self.inodes[Draft::index_of(ino)]
+    }
+
+    /// The hashes of the first chunks of a few files. It chooses those by their names, so that a copy
+    /// or a later version of the tree is likely to give some of the same.
+    async fn samples(self: &Arc<Self>) -> Result<Vec<Digest>> {
+        let source = self.clone();
+        compute(move || {
+            let files = source
+                .inodes
+                .iter()
+                .filter(|it| !it.data.is_empty() && it.inode.size > INLINE_BYTES_MAX as u64);
+            let mut files =
+                Vec::from_iter(files.map(|it| (it.name().map(|name| name_hash(name)), it)));
+            files.sort_by_key(|(hash, _)| *hash);
+            files.dedup_by_key(|(hash, _)| *hash);
+            let (mut cursor, mut hashes) = (source.root.cursor(), Vec::new());
+            for (_, found) in files.into_iter().take(SAMPLES) {
+                let Range { start, end } = found.data[0];
+                let range = start..end.min(start + EXTENT_BYTES_MAX as u64);
+                hashes.extend(
+                    hashes_of(&cursor.at(&found.location, |place| found.read(place, range))?)
+                        .next(),
+                );
+            }
+            Ok(samples(hashes))
+        })
+        .await
     }
 
     fn is_clean(&self, file: &Tracked, hash: Hash, place: Place) -> io::Result<bool> {
@@ -155,7 +196,7 @@ impl Part {
 async fn store_data(
     source: &Arc<Source>,
     replacements: Replacements,
-    known: Known,
+    known: Arc<Known>,
     writer: &PackWriter,
     on_progress: Option<OnProgress>,
 ) -> Result<Vec<Item>> {

@@ -1,4 +1,4 @@
-//! Moves trees to and from real directories, and tar archives.
+//! Moves trees to and from real directories and tar archives, and makes them of container images.
 
 mod archive;
 mod draft;
@@ -7,10 +7,12 @@ mod finish;
 mod git_hook;
 mod git_index;
 mod git_links;
+mod image;
 mod import;
 mod location;
 mod root;
 mod scan;
+mod sharing;
 mod venvs;
 mod walk;
 
@@ -25,7 +27,9 @@ use tokio::sync::Semaphore;
 pub use archive::{ArchiveOptions, ArchivePlan, import_archive};
 pub use export::{ExportOptions, Exported, export};
 pub use git_index::GitOwner;
+pub use image::{import_image, import_image_archive};
 pub use import::{ImportOptions, import};
+pub use sharing::{Catalog, Digest};
 
 use forklog_tree::{ACCESS_ACL, DEFAULT_ACL, FixedPath, Inode, Kind, Quoted};
 

@@ -1,7 +1,7 @@
 //! Letting go of the part of an earlier base that a later one does not share.
 //!
-//! `import --from` pins all of the earlier base, which pins the one before it. Left so, a nightly
-//! import would keep every night's files for as long as the newest base lasts.
+//! An import pins all of each base that it shares with, which pins the one before it. Left
+//! so, a nightly import would keep every night's files for as long as the newest base lasts.
 
 use std::collections::BTreeMap;
 
@@ -18,14 +18,18 @@ const RUNS_MAX: usize = 1 << 15;
 
 impl Collector {
     /// If the family is a new base, pins just the bytes that it uses, each where it is stored.
-    /// The wide pin covers all of those, and goes last, so no pass ever sees them unprotected.
+    /// The wide pins cover all of those, and go last, so no pass ever sees them unprotected.
     pub(crate) async fn narrow_pins(&self, claims: &Claims<'_>, job: &Reservation) -> Result<()> {
         let Some(base) = &claims.base else { return Ok(()) };
-        let (Some(from), Some((_, user))) = (base.import.from, claims.uses.keys().next()) else {
-            return Ok(());
-        };
-        let wide = self.shard.row::<Pin>((from.0, *user)).await?;
-        if wide.is_none_or(|pin| pin.holds.is_empty()) {
+        let Some((_, user)) = claims.uses.keys().next() else { return Ok(()) };
+        let mut wide = Vec::new();
+        for (owner, _) in claims.uses.keys().filter(|(owner, _)| owner.shard == self.shard.id()) {
+            // The pin of a base that `commit` made holds a session's point, and stays as it is.
+            let pin = self.shard.row::<Pin>((*owner, *user)).await?;
+            let is_wide = pin.is_some_and(|pin| pin.holds.iter().any(|hold| hold.point.is_none()));
+            wide.extend(is_wide.then_some(*owner));
+        }
+        if wide.is_empty() {
             return Ok(());
         }
         let family = |shard, number| FamilyId { shard: ShardId(shard), number };
@@ -38,12 +42,13 @@ impl Collector {
         if shared.keys().any(|owner| owner.shard != self.shard.id()) {
             return Ok(());
         }
-        let last = (from.0, shared.remove(&from.0).unwrap_or_default());
+        let last =
+            Vec::from_iter(wide.into_iter().map(|it| (it, shared.remove(&it).unwrap_or_default())));
 
         let mut txn = begin(&self.shard, base.id.0).await?;
         shared.keys().for_each(|owner| txn.set((*owner, *user), &Use::WhileFamilyLasts));
         txn.commit().await?;
-        for (owner, runs) in shared.into_iter().chain([last]) {
+        for (owner, runs) in shared.into_iter().chain(last) {
             let mut txn = begin(&self.shard, owner).await?;
             pins::narrow(&mut txn, owner, *user, runs).await?;
             txn.commit().await?;

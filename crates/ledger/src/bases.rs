@@ -139,9 +139,6 @@ pub async fn finish_import(
         // Left open for the collector, so that a repeat of this call finds the key too.
         return Ok(Imported { base: first });
     }
-    if root.pack.upload != upload && import.from.is_none() {
-        return Err(Error::invalid(format!("the root is not in a pack of upload {upload}")));
-    }
     if let Some(from) = import.from {
         txn.set((from.0, upload), &Use::WhileFamilyLasts);
     }
@@ -217,6 +214,7 @@ pub async fn name_of(from: &impl Reader, base: &Base) -> Result<Option<String>> 
 /// Its data stays for as long as it is pinned.
 pub async fn delete(txn: &mut Txn, base: &Base) -> Result<()> {
     txn.unset::<Base>(base.id);
+    crate::contents::remove(txn, base.id).await?;
     keys::forget(txn, Scope::Shard, base.import.keyed.key);
     families::mark_dirty(txn, base.id.0).await
 }

@@ -13,6 +13,7 @@ use forklog_protocol::api::Point;
 
 use crate::Row;
 use crate::bases::{Base, BaseName};
+use crate::contents::{self, Digests, Hint};
 use crate::families::{Dirty, Family, ShardCount};
 use crate::history::{Links, NamedChunks, Record};
 use crate::hosts::{Heard, Name};
@@ -38,6 +39,8 @@ const COUNTERS: u8 = b'c';
 pub const DIRTY: u8 = b'd';
 const FAMILIES: u8 = b'f';
 const HOSTS: u8 = b'h';
+const HINTS: u8 = b'i';
+const DIGESTS: u8 = b'j';
 const SHARD_KEYS: u8 = b'k';
 const MACHINES: u8 = b'm';
 const NAMES: u8 = b'n';
@@ -85,6 +88,10 @@ impl Key {
 
     pub(crate) fn of_label(label: Digest) -> Self {
         Self::new(LABELS).bytes(&label.0)
+    }
+
+    pub(crate) fn of_digest(namespace: Namespace, digest: &contents::Digest) -> Self {
+        Self::new(HINTS).number(namespace.0).bytes(digest)
     }
 
     pub(crate) fn of_dirty(family: FamilyId) -> Self {
@@ -191,6 +198,9 @@ macro_rules! rows {
 rows! {
     Base: |base: BaseId| Key::new(BASES).number(base.0.number);
     BaseName: |name: String| Key::new(NAMES).bytes(name.as_bytes());
+    Hint: |(digest, base): (contents::Digest, BaseId)|
+        Key::of_digest(base.0.namespace(), &digest).number(!base.0.number);
+    Digests: |base: BaseId| Key::new(DIGESTS).number(base.0.number);
     Dirty: |dirty: Dirty| Key::of_dirty(dirty.family).number(dirty.change);
     Pending: |pending: Pending| match pending.event {
         Event::Deleted => Key::of_pending(pending.session),

@@ -4,6 +4,7 @@
 //! of hosts' health, networks or clocks: the server decides *when*, and the ledger says *what*.
 
 pub mod bases;
+pub mod contents;
 pub mod families;
 pub mod history;
 pub mod hosts;

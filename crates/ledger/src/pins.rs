@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::bases::Base;
 use crate::families::Family;
 use crate::history::Recipe;
-use crate::layout::{Key, PIN};
+use crate::layout::{Key, PIN, Parts, USE};
 use crate::mirrors::Proxy;
 use crate::uploads::{self, Hold, Upload};
 use crate::{Reader, Row, Writer, families, history, private};
@@ -36,7 +36,7 @@ pub struct Run {
 /// How long a pin outlasts its upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Use {
-    /// A family's base or its proxy, or the base that another was imported from.
+    /// A family's base or its proxy, or a base that another shares data with.
     WhileFamilyLasts,
     /// A merge's source, for as long as a link names the pin.
     WhileLinked,
@@ -162,6 +162,13 @@ pub(crate) async fn find_family(
         let Some(last) = page.last() else { return Ok(None) };
         after = Some(last.user);
     }
+}
+
+/// The families whose pins a base that is being imported has a [`Use`] for.
+pub async fn owners(from: &impl Reader, user: FamilyId) -> Result<Vec<FamilyId>> {
+    let prefix = Key::of_family(user).tag(USE);
+    let (len, uses) = (prefix.len(), from.scan_bytes(prefix.range(), usize::MAX).await?);
+    uses.iter().map(|(key, _)| Parts(&key[len..]).family()).collect()
 }
 
 /// A page of the pins on a family.

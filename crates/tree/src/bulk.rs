@@ -3,25 +3,63 @@
 use std::collections::{HashMap, hash_map};
 
 use bytes::{Bytes, BytesMut};
-use forklog_core::{ChunkHash, ChunkRef, Reservation, Result, Snapshot, compute};
+use forklog_core::{ChunkHash, ChunkRef, Result, compute};
 
 use crate::chunk::{self, Encoded};
-use crate::{EXTENT_BYTES_MAX, Extent, INLINE_BYTES_MAX, Ino, Key, Map, PackWriter, Tree};
+use crate::{
+    EXTENT_BYTES_MAX, Extent, INLINE_BYTES_MAX, Ino, Key, KeyRange, Map, PackWriter, Tree,
+};
 
 /// An encoded key and its value.
 pub type Item = (Bytes, Bytes);
 
-/// Puts the map in packs of its own, and returns its root once everything is durable.
-pub async fn store_map(mut items: Vec<Item>, writer: &PackWriter) -> Result<ChunkRef> {
+const PAGE_ITEMS: usize = 4096;
+
+/// Puts the map in packs of its own, and returns its root once everything is durable. It shares the
+/// nodes of the tree `like` where that has the same items.
+pub async fn store_map(
+    mut items: Vec<Item>,
+    like: Option<&Tree>,
+    writer: &PackWriter,
+) -> Result<ChunkRef> {
     writer.seal();
     let sorted = compute(move || {
         // This sort only merges the runs that are in order already.
         items.sort_by(|a, b| a.0.cmp(&b.0));
         items
     });
-    let root = Map::build(sorted.await, writer).await?;
+    let (items, old) = (sorted.await, like.map(|tree| tree.raw().map()));
+    let root = match old {
+        Some(old) if let Some(edits) = few_edits(old, &items).await? => {
+            old.apply(edits, writer).await?
+        }
+        _ => Map::build(items, writer).await?,
+    };
     writer.flush().await?;
     Ok(root)
+}
+
+/// What turns `old` into `items`, unless it takes more edits than there are items.
+async fn few_edits(old: &Map, items: &[Item]) -> Result<Option<Vec<(Bytes, Option<Bytes>)>>> {
+    let put = |(key, value): &Item| (key.clone(), Some(value.clone()));
+    let (mut edits, mut new, mut range) = (Vec::new(), items.iter().peekable(), KeyRange::all());
+    while let page = old.scan(&range, PAGE_ITEMS).await?
+        && let Some((last, _)) = page.last()
+    {
+        range = range.after(last);
+        for (key, value) in page {
+            edits.extend(std::iter::from_fn(|| new.next_if(|it| it.0 < key)).map(put));
+            match new.next_if(|it| it.0 == key) {
+                Some(item) if item.1 == value => {}
+                Some(item) => edits.push(put(item)),
+                None => edits.push((Bytes::copy_from_slice(&key), None)),
+            }
+        }
+        if edits.len() > items.len() {
+            return Ok(None);
+        }
+    }
+    Ok(Some(edits.into_iter().chain(new.map(put)).collect()))
 }
 
 /// Stores the contents that a file has in place of its own, and returns their extents.
@@ -38,15 +76,9 @@ pub async fn store_file(ino: Ino, bytes: Bytes, writer: &PackWriter) -> Result<V
 /// Chunks that need not be stored again.
 pub type Known = HashMap<ChunkHash, ChunkRef>;
 
-pub async fn chunks_of(
-    root: Option<ChunkRef>,
-    writer: &PackWriter,
-    job: &Reservation,
-) -> Result<Known> {
-    let Some(root) = root else { return Ok(Known::new()) };
-    let tree = Tree::open(writer.chunks().clone(), &Snapshot::of_root(root));
-    let reached = tree.reach_within(job, |_| true).await?;
-    Ok(reached.data.into_iter().map(|chunk| (chunk.hash, chunk)).collect())
+/// The hashes of the chunks that `data` makes.
+pub fn hashes_of(data: &[u8]) -> impl Iterator<Item = ChunkHash> {
+    chunk::cut(data).filter(|plain| plain.len() > INLINE_BYTES_MAX).map(chunk::hash)
 }
 
 pub enum Piece {

@@ -5,9 +5,9 @@ use std::fmt;
 use std::str::FromStr;
 
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, Result};
+use forklog_core::{Error, Result};
 
-use crate::{Ino, Key, Map, PackWriter, Tree};
+use crate::{Ino, Key, Tree};
 
 /// No file has this number. Its attributes describe the workspace as a whole.
 pub const WORKSPACE_INO: Ino = Ino(0);
@@ -27,12 +27,9 @@ impl FixedPath {
         &self.0
     }
 
-    /// The root of a durable tree that has this path and the files of `root`.
-    pub async fn store_in(&self, root: ChunkRef, writer: &PackWriter) -> Result<ChunkRef> {
-        let edit = (key(), Some(Bytes::from(self.0.clone())));
-        let root = Map::open(writer.chunks().clone(), root).apply([edit], writer).await?;
-        writer.flush().await?;
-        Ok(root)
+    /// The key and the value that hold it in a tree.
+    pub fn item(&self) -> (Bytes, Bytes) {
+        (key(), Bytes::from(self.0.clone()))
     }
 }
 

@@ -13,8 +13,9 @@ use axum::routing::post;
 use bytes::Bytes;
 use forklog_client::Client;
 use forklog_core::{Error, ErrorKind, Result, Snapshot, WorkBudget, offload};
-use forklog_disk::import_archive;
+
 use forklog_disk::{ArchiveOptions, ArchivePlan, GitOwner, ImportOptions};
+use forklog_disk::{import_archive, import_image_archive};
 use forklog_net::{Credentials, Refusal, authorize};
 use forklog_protocol::api::{
     BeginImport, FilePath, Imported, OpenFiles, OpenedFiles, Owner, Subject,
@@ -49,8 +50,13 @@ pub struct ImportQuery {
     /// Where programs will see the workspace. The default is `/workspace`.
     at: Option<String>,
     /// Updates the base's `.git/index` for mounts with this owner, given as `UID:GID`, so that git
-    /// need not reread every file.
+    /// need not reread every file. An image keeps its own owners, and any ids will do.
     refresh_git_index: Option<String>,
+    /// Says that the archive is a container image: an OCI layout, or what `docker save` wrote.
+    #[serde(default)]
+    oci: bool,
+    /// Chooses among several images in the archive.
+    tag: Option<String>,
     /// What is being imported, in any words. The same key with another source is `key_reused`.
     source: Option<String>,
 }
@@ -111,23 +117,33 @@ async fn export(State(archives): State<Archives>, request: Request) -> Result<Re
 
 impl Archives {
     async fn import(&self, client: Client, query: ImportQuery, body: Body) -> Result<Imported> {
-        let ImportQuery { key, name, from, at, refresh_git_index, source } = query;
+        let ImportQuery { key, name, from, at, refresh_git_index, oci, tag, source } = query;
+        if tag.is_some() && !oci {
+            return Err(Error::invalid("`tag` is for an image, and needs `oci=true`"));
+        }
         let at: Option<FixedPath> = at.as_deref().map(str::parse).transpose()?;
         let mut begin = BeginImport { source: source.unwrap_or_default(), name, from, key };
         let refresh_git_index = refresh_git_index.as_deref().map(git_owner).transpose()?;
         if let Some(GitOwner { uid, gid }) = refresh_git_index {
             begin.source += &format!(" for {uid}:{gid}");
         }
-        let (Self { work, turns, .. }, fixed_path) = (self.clone(), at.clone());
+        if oci {
+            begin.source += &format!(" image {tag:?}");
+        }
+        let Self { work, turns, .. } = self.clone();
         // The reservation ends with the archive, before the server reserves to check the tree.
-        let build = |writer, from| {
+        let build = |writer, options| {
             offload(async move {
                 let input = StreamReader::new(turns.wait().await?.receive(body));
                 let job = work.reserve(IMPORT_BUFFER_BYTES).await?;
                 job.charge(IMPORT_BUFFER_BYTES).await?;
-                let options =
-                    ImportOptions { from, at: fixed_path, refresh_git_index, progress: None };
-                import_archive(input, &writer, options, &job).await
+                let options = ImportOptions { refresh_git_index, ..options };
+                match oci {
+                    true => {
+                        import_image_archive(input, tag.as_deref(), &writer, options, &job).await
+                    }
+                    false => import_archive(input, &writer, options, &job).await,
+                }
             })
         };
         Ok(Imported { base: client.import_with(begin, at, build).await? })

@@ -77,7 +77,8 @@ impl Api {
 
     fn archives(&mut self) {
         let (tar, imported) = (json!({ "application/x-tar": {} }), self.json::<Imported>());
-        let description = "Makes a base of an uncompressed tar archive.".into();
+        let description =
+            "Makes a base of an uncompressed tar archive, or of a container image in one.".into();
         let import = self.operation("import", Access::Write, description, tar.clone(), imported);
         import["parameters"] = json!(ImportQuery::into_params(|| None));
 

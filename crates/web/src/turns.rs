@@ -95,8 +95,8 @@ impl Turn {
     /// The request's body, which keeps the turn until its end.
     pub fn receive(self, body: Body) -> BoxStream<'static, io::Result<Bytes>> {
         let next = |(mut body, mut turn): (BodyDataStream, Self)| async move {
-            let part = turn.wait_for_caller(body.try_next()).await.map_err(io::Error::other)?;
-            let Some(part) = part.map_err(io::Error::other)? else { return Ok(None) };
+            let part = turn.wait_for_caller(body.try_next()).await.map_err(aborted)?;
+            let Some(part) = part.map_err(aborted)? else { return Ok(None) };
             turn.count(part.len());
             Ok(Some((part, (body, turn))))
         };
@@ -144,6 +144,11 @@ impl Turn {
             }
         }
     }
+}
+
+/// The kind tells a body that broke off from one that does not decompress.
+fn aborted(cause: impl std::error::Error + Send + Sync + 'static) -> io::Error {
+    io::Error::new(io::ErrorKind::ConnectionAborted, cause)
 }
 
 #[cfg(test)]

@@ -1,6 +1,8 @@
 //! `import`.
 
-use std::path::PathBuf;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
 use forklog_client::Import;
 use forklog_core::Result;
@@ -19,11 +21,15 @@ const LARGE_INDEX_BYTES: u64 = 200_000;
 #[derive(clap::Args)]
 pub struct ImportArgs {
     /// The directory, which is only read
-    dir: PathBuf,
+    #[arg(required_unless_present = "oci", conflicts_with = "oci")]
+    dir: Option<PathBuf>,
+    /// Import a container image: an OCI layout, as a directory or a tar, or `docker save` output
+    #[arg(long, value_name = "PATH[:TAG]", conflicts_with = "owner")]
+    oci: Option<PathBuf>,
     /// A name to use in place of the base's id
     #[arg(long, value_name = "N")]
     name: Option<String>,
-    /// Share unchanged data with an earlier base
+    /// Share unchanged data with this base, besides those that are found by their contents
     #[arg(long, value_name = "BASE")]
     from: Option<String>,
     /// Where `enter` and `run` show the workspace. A virtual environment needs the path that it
@@ -43,7 +49,10 @@ pub struct ImportArgs {
 impl ImportArgs {
     pub async fn run(self, cx: &Context) -> Result<Report> {
         let client = cx.client()?;
-        let bar = progress_bar("importing {wide_bar} {bytes}/{total_bytes} {msg}");
+        let bar = progress_bar(match self.oci {
+            Some(_) => "importing the layers {spinner} {msg}",
+            None => "importing {wide_bar} {bytes}/{total_bytes} {msg}",
+        });
         let Owner { uid, gid } = self.owner.unwrap_or_else(own_user);
         let import = Import {
             name: self.name,
@@ -53,18 +62,39 @@ impl ImportArgs {
             progress: show_progress(&bar),
             key: None,
         };
-        let import =
-            async |key| client.import(&self.dir, Import { key: Some(key), ..import }).await;
+        let dir = self.dir.unwrap_or_default();
+        let import = async |key| {
+            let import = Import { key: Some(key), ..import };
+            match self.oci.as_deref().map(path_and_tag) {
+                Some((path, tag)) => client.import_image(path, tag, import).await,
+                None => client.import(&dir, import).await,
+            }
+        };
         let base = self.key.with(import).await;
         bar.finish_and_clear();
         let base = base?;
 
-        let index = self.dir.join(".git/index").symlink_metadata();
-        if !self.refresh_git_index && index.is_ok_and(|index| index.len() > LARGE_INDEX_BYTES) {
+        let index = dir.join(".git/index").symlink_metadata();
+        if self.oci.is_none()
+            && !self.refresh_git_index
+            && index.is_ok_and(|index| index.len() > LARGE_INDEX_BYTES)
+        {
             note(
                 "hint: git will reread every file in each new session; --refresh-git-index avoids that",
             );
         }
         Ok(Report::new(&Imported { base }, base))
     }
+}
+
+/// Both a path and a tag may have colons, so the path is the longest start that exists.
+fn path_and_tag(text: &Path) -> (&Path, Option<&str>) {
+    let bytes = text.as_os_str().as_bytes();
+    let split = |at: usize| {
+        let (path, tag) =
+            (Path::new(OsStr::from_bytes(&bytes[..at])), str::from_utf8(&bytes[at + 1..]));
+        Some((path, Some(tag.ok()?))).filter(|_| path.exists())
+    };
+    let colons = (0..bytes.len()).rev().filter(|&at| bytes[at] == b':');
+    colons.filter(|_| !text.exists()).find_map(split).unwrap_or((text, None))
 }

@@ -5,14 +5,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::{Error, Reservation, Result, offload};
+use forklog_core::{Error, Reservation, Result, compute, offload};
 use tar::EntryType;
 use tokio::io::AsyncRead;
 
 use super::read::{Member, Reader};
 use super::{PATH_BYTES_MAX, malformed, pax, refusal};
+use crate::sharing::{Digest, Shared, samples};
 use crate::{Attributes, BATCH_BYTES, FILE_COST_BYTES, Xattrs, components};
-use forklog_tree::bulk::{Cutter, Known};
+use forklog_tree::bulk::{Cutter, Known, hashes_of};
 use forklog_tree::{ACCESS_ACL, Acl, Extent, Inode, Kind, PackWriter};
 
 // Names, attributes and extents stay in memory until the end. These are what each costs, besides
@@ -22,18 +23,20 @@ const XATTR_COST_BYTES: usize = 200;
 const EXTENT_COST_BYTES: usize = 200;
 const BATCHES_AT_ONCE: usize = 4;
 // What a mount allows.
-const NAME_BYTES_MAX: usize = 255;
+pub(super) const NAME_BYTES_MAX: usize = 255;
 const TARGET_BYTES_MAX: usize = 4095;
 const XATTR_BYTES_MAX: usize = 64 << 10;
 const FILE_BYTES_MAX: u64 = (1 << 44) - 4096;
 
 /// A member whose fields are all sound. Its path has no `..`.
+#[derive(Clone)]
 pub(crate) struct Listed {
     pub path: Bytes,
     pub body: Body,
     pub extents: Extents,
 }
 
+#[derive(Clone)]
 pub(crate) enum Body {
     Inode(Attributes),
     /// Another name for what this path stands for.
@@ -56,24 +59,43 @@ pub(crate) struct Lister<'a, R> {
 }
 
 impl<'a, R: AsyncRead + Unpin + Send> Lister<'a, R> {
-    pub fn new(input: R, job: &'a Reservation) -> Self {
-        let reader = Reader::new(input, job);
+    pub fn new(reader: Reader<'a, R>, job: &'a Reservation) -> Self {
         Self { reader, job, listed: Vec::new(), unread: VecDeque::new(), has_ended: false }
     }
 
-    /// Every member in the archive's order.
-    pub async fn list(mut self, known: Arc<Known>, writer: &PackWriter) -> Result<Vec<Listed>> {
+    /// Every member in the archive's order, and a sample of its data. That is taken from its start,
+    /// since what to share must be known before anything is stored.
+    pub async fn list(
+        mut self,
+        shared: &mut Shared<'_>,
+        writer: &PackWriter,
+    ) -> Result<(Vec<Listed>, Vec<Digest>)> {
+        let mut first = VecDeque::new();
+        while !self.has_ended && first.len() < BATCHES_AT_ONCE {
+            first.push_back(self.next_batch().await?);
+        }
+        let runs = Vec::from_iter(first.iter().flatten().map(|(.., data)| data.clone()));
+        let samples = compute(move || samples(runs.iter().flat_map(|it| hashes_of(it)))).await;
+        shared.find(&samples, 1).await?;
+
         let (mut written, mut cutting) = (Known::new(), VecDeque::new());
         loop {
-            while !self.has_ended && cutting.len() < BATCHES_AT_ONCE {
-                let (batch, known) = (self.next_batch().await?, known.clone());
+            while !(self.has_ended && first.is_empty()) && cutting.len() < BATCHES_AT_ONCE {
+                let batch = match first.pop_front() {
+                    Some(batch) => batch,
+                    None => self.next_batch().await?,
+                };
+                let known = shared.known.clone();
                 cutting.push_back(tokio::spawn(offload(async move {
                     let mut cutter = Cutter::new(&known);
                     let cut = |(index, at, data): Run| (index, at, cutter.cut(&data));
                     Vec::from_iter(batch.into_iter().map(cut))
                 })));
             }
-            let Some(batch) = cutting.pop_front() else { return Ok(self.listed) };
+            let Some(batch) = cutting.pop_front() else {
+                Arc::make_mut(&mut shared.known).extend(written);
+                return Ok((self.listed, samples));
+            };
             let batch = batch.await.map_err(|cause| Error::internal(cause.to_string()))?;
             for (index, mut offset, pieces) in batch {
                 self.listed[index].extents.reserve_exact(pieces.len());

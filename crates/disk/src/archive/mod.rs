@@ -5,22 +5,23 @@
 
 mod export;
 mod headers;
+mod layers;
 mod listing;
 mod pax;
 mod read;
 mod unpacked;
 
-use std::sync::Arc;
-
 use forklog_core::{ChunkRef, Error, Reservation, Result};
 use tokio::io::AsyncRead;
 
 pub use self::export::{ArchiveOptions, ArchivePlan};
-use self::listing::Lister;
-use self::unpacked::Unpacked;
+pub(crate) use self::listing::{Body, Listed, Lister};
+pub(crate) use self::read::{Reader, unreadable};
+pub(crate) use self::unpacked::Unpacked;
+use super::sharing::Shared;
 use super::{ImportOptions, Quoted};
 use forklog_tree::PackWriter;
-use forklog_tree::bulk::chunks_of;
+use forklog_tree::bulk::store_map;
 
 const BLOCK_BYTES: usize = 512;
 /// Each member carries its whole path, so an archive of nested directories grows as the square of
@@ -35,12 +36,15 @@ pub async fn import_archive(
     options: ImportOptions,
     job: &Reservation,
 ) -> Result<ChunkRef> {
-    let known = Arc::new(chunks_of(options.from, writer, job).await?);
+    let mut shared = Shared::new(&options, writer.chunks(), job).await?;
+    let (members, samples) =
+        Lister::new(Reader::new(input, job), job).list(&mut shared, writer).await?;
+    shared.offer(samples);
     let mut unpacked = Unpacked::new();
-    for member in Lister::new(input, job).list(known, writer).await? {
+    for member in members {
         unpacked.add(member, job).await?;
     }
-    unpacked.store(writer, &options, job).await
+    store_map(unpacked.into_items(writer, &options, job).await?, shared.likeliest(), writer).await
 }
 
 /// The zeros that follow `len` bytes.

@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use forklog_core::{Error, Reservation, Result, Timestamp};
 use tar::{EntryType, GnuExtSparseHeader, GnuHeader, GnuSparseHeader, Header};
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::{AsyncRead, AsyncReadExt, Take};
 
 use super::pax::{self, parse};
 use super::{BLOCK_BYTES, malformed, padding};
@@ -24,7 +24,7 @@ const GNU_LABEL: u8 = b'V';
 const GNU_DUMPED_DIRECTORY: u8 = b'D';
 
 /// What an archive says of one name.
-pub(super) struct Member {
+pub(crate) struct Member {
     pub path: Bytes,
     pub kind: EntryType,
     pub mode: u16,
@@ -43,10 +43,12 @@ pub(super) struct Member {
     pub records: BTreeMap<Bytes, Bytes>,
 }
 
-pub(super) struct Reader<'a, R> {
+pub(crate) struct Reader<'a, R> {
     input: R,
     position: u64,
     job: &'a Reservation,
+    /// Whether it may stop after any member, with no padding and no end-of-archive block.
+    may_end_bare: bool,
 }
 
 /// The runs of a sparse file, as offsets and lengths in turn.
@@ -54,7 +56,18 @@ type SparseMap = Vec<u64>;
 
 impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
     pub fn new(input: R, job: &'a Reservation) -> Self {
-        Self { input, position: 0, job }
+        Self { input, position: 0, job, may_end_bare: false }
+    }
+
+    /// Some tools leave the end off a layer, whose digest shows that it is whole.
+    pub fn of_layer(input: R, job: &'a Reservation) -> Self {
+        Self { may_end_bare: true, ..Self::new(input, job) }
+    }
+
+    /// The next `len` bytes, all of which the caller must read.
+    pub fn data(&mut self, len: u64) -> Take<&mut R> {
+        self.position = self.position.saturating_add(len);
+        (&mut self.input).take(len)
     }
 
     pub async fn bytes(&mut self, len: usize) -> Result<Bytes> {
@@ -66,11 +79,19 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
 
     /// The caller reads each member's data before it asks for the next.
     pub async fn next(&mut self) -> Result<Option<Member>> {
-        self.bytes(padding(self.position)).await?;
         let (mut records, start) = (Vec::new(), self.position);
         loop {
-            self.bytes(padding(self.position)).await?;
-            let block = self.bytes(BLOCK_BYTES).await?;
+            let padding = padding(self.position);
+            let mut block = Vec::with_capacity(padding + BLOCK_BYTES);
+            self.data((padding + BLOCK_BYTES) as u64)
+                .read_to_end(&mut block)
+                .await
+                .map_err(unreadable)?;
+            if block.len() < padding + BLOCK_BYTES {
+                let has_ended = self.may_end_bare && records.is_empty() && is_zeros(&block);
+                return if has_ended { Ok(None) } else { Err(unreadable(UnexpectedEof.into())) };
+            }
+            let block = block.split_off(padding);
             if is_zeros(&block) && records.is_empty() {
                 return self.read_trailer().await.map(|()| None);
             }
@@ -281,9 +302,13 @@ fn bad<E>(what: &str) -> impl Fn(E) -> Error {
     move |_| malformed(format!("bad {what}"))
 }
 
-fn unreadable(cause: io::Error) -> Error {
+pub(crate) fn unreadable(cause: io::Error) -> Error {
     match cause.kind() {
         UnexpectedEof => malformed("it is cut short"),
+        // A decompressor gives these.
+        io::ErrorKind::InvalidData | io::ErrorKind::InvalidInput | io::ErrorKind::Other => {
+            malformed("it is damaged")
+        }
         _ => Error::unavailable(format!("the archive stopped arriving: {cause}")),
     }
 }

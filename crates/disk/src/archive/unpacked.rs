@@ -1,67 +1,76 @@
 //! The tree that the members of an archive make when they are unpacked one after another.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, Reservation, Result, Timestamp, compute};
+use forklog_core::{Error, Reservation, Result, Timestamp, compute};
 use forklog_git::Hash;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::listing::{Body, Extents, Listed, NAME_COST_BYTES, charge};
+use super::listing::{Body, Extents, Listed, NAME_BYTES_MAX, NAME_COST_BYTES, charge};
 use super::refusal;
 use crate::draft::Draft;
 use crate::finish::{self, Contents};
 use crate::git_index::Tracked;
 use crate::{Attributes, ImportOptions, components};
-use forklog_tree::bulk::store_map;
-use forklog_tree::{Chunks, Extent, Ino, Inode, Key, Kind, PackWriter};
+use forklog_tree::bulk::Item;
+use forklog_tree::{Chunks, Extent, FixedPath, Ino, Inode, Key, Kind, PackWriter, is_name};
 
 /// Each holds one step of its file.
 const FILES_HASHED_AT_ONCE: usize = 64;
 const STEP_BYTES: u64 = 512 << 10;
+/// As in Linux.
+const LINKS_MAX: usize = 40;
 
 pub(crate) struct Unpacked {
-    draft: Draft,
+    pub(super) draft: Draft,
     extents: BTreeMap<Ino, Extents>,
 }
 
 impl Unpacked {
     pub fn new() -> Self {
-        Self { draft: Draft::new(implied_directory()), extents: BTreeMap::new() }
+        Self { draft: Draft::new(implied_directory(None)), extents: BTreeMap::new() }
+    }
+
+    pub fn for_image() -> Self {
+        let mut unpacked = Self::new();
+        unpacked.draft.is_image = true;
+        *unpacked.draft.attributes_mut(Ino::ROOT) = implied_directory(Some(0));
+        unpacked
     }
 
     /// As in tar, it takes the place of an earlier member of the same name.
     pub async fn add(&mut self, member: Listed, job: &Reservation) -> Result<()> {
         let (path, inodes) = (member.path.clone(), self.draft.inode_count());
         self.place(member).map_err(|cause| refusal(&path, cause))?;
+        tokio::task::coop::consume_budget().await;
         let implied = (self.draft.inode_count() - inodes).saturating_sub(1);
         charge(job, implied * NAME_COST_BYTES).await
     }
 
     fn place(&mut self, Listed { path, body, extents }: Listed) -> Result<(), &'static str> {
-        if let Body::Inode(Attributes { inode, .. }) = &body {
+        if let (Body::Inode(Attributes { inode, .. }), false) = (&body, self.draft.is_image) {
             if matches!(inode.kind, Kind::CharDevice | Kind::BlockDevice) {
                 return Err("devices are not supported");
             }
             let top = &mut self.draft.attributes_mut(Ino::ROOT).inode;
             (top.uid, top.gid) = (top.uid.or(inode.uid), top.gid.or(inode.gid));
         }
-        let (mut names, mut dir) = (components(&path).map(|it| path.slice_ref(it)), Ino::ROOT);
-        let name = names.next_back();
-        for name in names {
-            dir = match self.draft.lookup(dir, &name) {
-                Some(found) if self.draft.kind(found) == Kind::Directory => found,
-                Some(_) => return Err("it is under something that is not a directory"),
-                None => self.draft.add(dir, name, implied_directory()),
-            };
-        }
+        let (way, name) = split(&path);
+        let dir =
+            self.directory(way, true).ok_or("it is under something that is not a directory")?;
+        let name = name.map(|name| path.slice_ref(name));
         let earlier = name.as_ref().map_or(Some(Ino::ROOT), |name| self.draft.lookup(dir, name));
         match (earlier.filter(|&it| self.draft.kind(it) == Kind::Directory), body) {
             (Some(ino), Body::Inode(attributes)) if attributes.inode.kind == Kind::Directory => {
                 *self.draft.attributes_mut(ino) = attributes;
             }
-            (Some(ino), _) if name.is_none() || self.draft.entries(ino).next().is_some() => {
+            (Some(ino), _)
+                if name.is_none()
+                    || !self.draft.is_image && self.draft.entries(ino).next().is_some() =>
+            {
                 return Err("it would replace a directory that is not empty");
             }
             (_, Body::Inode(attributes)) => {
@@ -70,7 +79,11 @@ impl Unpacked {
                 self.extents.insert(self.draft.add(dir, name, attributes), extents);
             }
             (_, Body::HardLink(first)) => {
-                let first = self.draft.find(Ino::ROOT, &first);
+                let (way, own) = split(&first);
+                let first = self
+                    .directory(way, false)
+                    .zip(own)
+                    .and_then(|(dir, own)| self.draft.lookup(dir, own));
                 let first = first.filter(|&it| self.draft.kind(it) != Kind::Directory);
                 let (first, name) = first.zip(name).ok_or("it links to no earlier file")?;
                 self.draft.unlink(dir, &name);
@@ -80,17 +93,44 @@ impl Unpacked {
         Ok(())
     }
 
-    /// Returns the tree's root once all of it is durable.
-    pub async fn store(
+    /// The directory that these names lead to, with those that are missing made if `makes_missing`.
+    /// In an image a symlink is followed as it would be in the container, and so never leads out.
+    fn directory(&mut self, way: Vec<&[u8]>, makes_missing: bool) -> Option<Ino> {
+        let (draft, mut dir) = (&mut self.draft, Ino::ROOT);
+        let (mut names, mut links) = (Vec::from_iter(way.into_iter().rev().map(Cow::from)), 0);
+        while let Some(name) = names.pop() {
+            match draft.lookup(dir, &name).map(|ino| (ino, draft.attributes(ino))) {
+                _ if *name == *b".." && links > 0 => dir = draft.parent(dir).unwrap_or(Ino::ROOT),
+                Some((ino, found)) if found.inode.kind == Kind::Directory => dir = ino,
+                Some((_, Attributes { target: Some(target), .. }))
+                    if draft.is_image && links < LINKS_MAX =>
+                {
+                    links += 1;
+                    dir = if target.starts_with(b"/") { Ino::ROOT } else { dir };
+                    names.extend(components(target).rev().map(|name| Cow::from(name.to_vec())));
+                }
+                None if makes_missing && is_name(&name) && name.len() <= NAME_BYTES_MAX => {
+                    let implied = implied_directory(draft.is_image.then_some(0));
+                    dir = draft.add(dir, Bytes::copy_from_slice(&name), implied);
+                }
+                _ => return None,
+            }
+        }
+        Some(dir)
+    }
+
+    /// Stores the files that get other contents, and returns all items of the tree, in any order.
+    pub async fn into_items(
         self,
         writer: &PackWriter,
         options: &ImportOptions,
         job: &Reservation,
-    ) -> Result<ChunkRef> {
+    ) -> Result<Vec<Item>> {
         let Self { mut draft, extents } = self;
         let contents = Stored { chunks: writer.chunks(), extents: &extents };
         let replacements = finish::replacements(&mut draft, &contents, options, job).await?;
         let mut items = finish::store_replacements(&replacements, &mut draft, writer).await?;
+        items.extend(options.at.as_ref().map(FixedPath::item));
         let items = compute(move || {
             for (ino, extents) in extents {
                 if draft.has(ino) && !replacements.contains_key(&ino) {
@@ -103,13 +143,25 @@ impl Unpacked {
             items.append(&mut draft.into_items());
             items
         });
-        store_map(items.await, writer).await
+        Ok(items.await)
     }
 }
 
-/// It belongs to the workspace's owner.
-fn implied_directory() -> Attributes {
-    let inode = Inode { btime: None, ..Inode::new(Kind::Directory, 0o755, Timestamp::default()) };
+/// The names of the directories in a path, and the last name.
+fn split(path: &[u8]) -> (Vec<&[u8]>, Option<&[u8]>) {
+    let mut names = Vec::from_iter(components(path));
+    let name = names.pop();
+    (names, name)
+}
+
+/// With no `id`, it belongs to the workspace's owner.
+fn implied_directory(id: Option<u32>) -> Attributes {
+    let inode = Inode {
+        btime: None,
+        uid: id,
+        gid: id,
+        ..Inode::new(Kind::Directory, 0o755, Timestamp::default())
+    };
     Attributes { inode, xattrs: Vec::new(), target: None }
 }
 

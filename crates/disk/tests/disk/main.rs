@@ -4,6 +4,7 @@ mod archives;
 mod directories;
 mod git_index;
 mod git_links;
+mod images;
 mod venvs;
 
 use std::path::Path;

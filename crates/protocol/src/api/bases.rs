@@ -48,6 +48,29 @@ pub struct TouchImport {
 }
 call!(TouchImport => (), "import/touch", Binary, Write, |c| [c.upload.family]);
 
+/// Bounds the hints of one base, and the reads of one search.
+pub const DIGESTS_MAX: usize = 1024;
+
+/// Pins bases that were indexed by these digests for an import, and answers with their roots.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShareImport {
+    pub upload: UploadId,
+    pub key: String,
+    pub digests: Vec<[u8; 32]>,
+    pub bases_max: u32,
+}
+call!(ShareImport => Vec<ChunkRef>, "import/share", Binary, Write, |c| [c.upload.family]);
+
+/// Lets later imports find a base by digests of its layers and its data.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexImport {
+    pub base: BaseId,
+    /// The one that it was imported with.
+    pub key: String,
+    pub digests: Vec<[u8; 32]>,
+}
+call!(IndexImport => (), "import/index", Binary, Write, |c| [c.base.0]);
+
 /// Reads stored bytes, for a client that has no keys to the store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadPack {
@@ -56,7 +79,7 @@ pub struct ReadPack {
 }
 call!(ReadPack => Vec<Bytes>, "pack/read", Binary, Read);
 
-/// The tree may name only the upload's own packs, and chunks of the base that it began from.
+/// The tree may name only the upload's own packs, and chunks of the bases that it has pinned.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FinishImport {
     pub upload: UploadId,

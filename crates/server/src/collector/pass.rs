@@ -53,7 +53,7 @@ pub async fn sweep_family(led: &Arc<Led>, family: FamilyId, effort: Effort) -> R
         let is_undecided = |pin: &Pin| standings.get(&pin.user) != Some(&Standing::Used);
         let is_pending =
             open.values().any(is_work) || claims.pins_in_doubt().iter().any(is_undecided);
-        let has_narrowed = base.as_ref().is_some_and(|base| base.import.from.is_some());
+        let has_narrowed = base.is_some() && !claims.uses.is_empty();
         let may_free_more = !ended.is_empty() || has_narrowed || pass.progress == Progress::Part;
         if is_pending {
             pass.progress = pass.progress.max(Progress::Most);

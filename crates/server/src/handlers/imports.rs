@@ -1,5 +1,6 @@
 //! Importing a base: the client builds the tree, and a server stores its packs and checks it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -49,7 +50,7 @@ async fn begin_import(led: Arc<Led>, call: BeginImport) -> Result<ImportBegun> {
 }
 
 /// The open import `upload`, if `key` is the one that it began with.
-async fn own_import(led: &Led, upload: UploadId, key: &str) -> Result<Import> {
+pub(super) async fn own_import(led: &Led, upload: UploadId, key: &str) -> Result<Import> {
     let import = bases::importing(&led.shard, upload).await?;
     if !import.keyed.has_key(upload.family.namespace(), key) {
         return Err(Error::denied(format!("import {upload} began with another key")));
@@ -109,11 +110,12 @@ async fn finish_import(led: Arc<Led>, call: FinishImport) -> Result<Imported> {
 /// The client built the tree. Nothing would keep a chunk of any other family alive for it, and
 /// whoever is given a session of the base could read that chunk.
 async fn check_tree(led: &Led, upload: UploadId, import: &Import, root: ChunkRef) -> Result<()> {
-    let pin = match import.from {
-        Some(from) => led.shard.row::<pins::Pin>((from.0, upload)).await?,
-        None => None,
-    };
-    let pinned = pin.into_iter().flat_map(|pin| pin.holds).map(|hold| hold.recipe.root).collect();
+    let owners = pins::owners(&led.shard, upload.family).await?;
+    let mut pinned = Vec::new();
+    for owner in BTreeSet::from_iter(owners.into_iter().chain(import.from.map(|from| from.0))) {
+        let holds = led.shard.row::<pins::Pin>((owner, upload)).await?.map(|pin| pin.holds);
+        pinned.extend(holds.into_iter().flatten().map(|hold| hold.recipe.root));
+    }
     while_wanted(offload(check_chunks(led.node.clone(), upload, pinned, root))).await
 }
 

@@ -23,6 +23,7 @@ mod resumes;
 mod saves;
 mod sessions;
 mod settling;
+mod sharing;
 mod usage;
 
 use crate::Routes;
@@ -37,6 +38,7 @@ pub fn register(routes: &mut Routes) {
     creates::register(routes);
     heartbeats::register(routes);
     imports::register(routes);
+    sharing::register(routes);
     lifetimes::register(routes);
     listings::register(routes);
     merges::register(routes);

@@ -161,9 +161,9 @@ async fn a_dry_run_holds_a_source_that_is_deleted_meanwhile() {
 async fn an_import_that_was_given_up_does_not_call_its_collected_base_damaged() {
     let rig = Rig::start().await;
     let base = rig.import(None, &[("file", LARGE)]).await;
-    let build = async |writer: PackWriter, from: Option<_>| {
+    let build = async |writer: PackWriter, options: forklog_disk::ImportOptions| {
         sleep(Duration::from_secs(2)).await;
-        let root = from.unwrap();
+        let root = options.from.unwrap();
         read(&Tree::open(writer.chunks().clone(), &Snapshot::of_root(root)), "file").await?;
         Ok(root)
     };

@@ -1,0 +1,108 @@
+//! Makes a tree of a container image: an OCI layout, or what `docker save` writes.
+//!
+//! Each layer is a tar archive, which becomes a [`Layer`]: a list of its members, with their data
+//! stored as chunks. The layers are then unpacked over one another in memory. The tree also keeps
+//! each layer's list, so a later image with the same layer reads that list and not the layer.
+
+mod layer;
+mod layout;
+mod manifest;
+mod stored;
+mod stream;
+
+use std::path::Path;
+
+use bytes::Bytes;
+use forklog_core::{ChunkRef, Error, Reservation, Result};
+use forklog_tree::PackWriter;
+use forklog_tree::bulk::store_map;
+use tokio::io::AsyncRead;
+
+use self::layer::{Layer, Layers};
+use self::layout::Layout;
+use self::manifest::{Image, Named};
+use self::stream::Received;
+use crate::archive::Unpacked;
+use crate::{ImportOptions, Progress};
+
+/// Bounds an index, a manifest or a configuration. Registries have the same limit.
+const DOCUMENT_BYTES_MAX: u64 = 4 << 20;
+
+/// The files of a saved image, by their paths in it.
+trait Source {
+    /// It is `None` if there is no such file.
+    async fn document(&self, name: &str) -> Result<Option<Bytes>>;
+
+    async fn layer(&mut self, name: &str, layers: &mut Layers<'_>) -> Result<Layer>;
+}
+
+/// `path` is a directory, or a tar archive, which may be compressed or be a pipe. `tag` chooses among
+/// several images in it. Returns the tree's root once all of it is durable.
+pub async fn import_image(
+    path: &Path,
+    tag: Option<&str>,
+    writer: &PackWriter,
+    options: ImportOptions,
+) -> Result<ChunkRef> {
+    let (writer, job) = (&writer.in_bulk(), &Reservation::unlimited());
+    match Layout::open(path).await? {
+        Ok(layout) => build(layout, tag, Layers::new(&options, writer, job).await?, &options).await,
+        Err(stream) => import_image_archive(stream, tag, writer, options, job).await,
+    }
+}
+
+/// As [`import_image`], from a tar stream. It charges `job` for what grows with the image.
+pub async fn import_image_archive(
+    input: impl AsyncRead + Unpin + Send,
+    tag: Option<&str>,
+    writer: &PackWriter,
+    options: ImportOptions,
+    job: &Reservation,
+) -> Result<ChunkRef> {
+    let mut layers = Layers::new(&options, writer, job).await?;
+    let received = Received::from(input, &mut layers).await?;
+    build(received, tag, layers, &options).await
+}
+
+async fn build(
+    mut source: impl Source,
+    tag: Option<&str>,
+    mut layers: Layers<'_>,
+    options: &ImportOptions,
+) -> Result<ChunkRef> {
+    let Image { config, layers: named } = manifest::read(&source, tag).await?;
+    layers.find(&Vec::from_iter(named.iter().map(|it| it.diff_id))).await?;
+    let (mut unpacked, mut all) = (Unpacked::for_image(), Vec::<Layer>::new());
+    for Named { name, digest, diff_id } in &named {
+        let layer = match all.iter().find(|it| it.diff_id == *diff_id) {
+            Some(repeated) => repeated.clone(),
+            None if let Some(stored) = layers.stored(diff_id).await? => stored,
+            None => {
+                let layer = source.layer(name, &mut layers).await?;
+                if layer.diff_id != *diff_id || digest.is_some_and(|it| it != layer.digest) {
+                    return Err(damaged(format!("the layer {name:?} does not match its digest")));
+                }
+                layer
+            }
+        };
+        unpacked.add_layer(&layer.members, layers.job).await?;
+        all.push(layer);
+        if let Some(report) = &options.progress {
+            let (files, files_total) = (all.len() as u64, named.len() as u64);
+            report(Progress { files, files_total, ..Progress::default() });
+        }
+    }
+    let (like, writer, job) = (layers.nearest(&all), layers.writer, layers.job);
+    let mut items = unpacked.into_items(writer, options, job).await?;
+    items.extend(layers.keep(&all, &items).await?);
+    items.push(config.item());
+    store_map(items, like.as_ref(), writer).await
+}
+
+fn damaged(cause: impl std::fmt::Display) -> Error {
+    Error::invalid(format!("cannot import the image: {cause}"))
+}
+
+fn missing(name: &str) -> Error {
+    damaged(format!("it has no file {name:?}"))
+}

@@ -1,0 +1,93 @@
+//! Finds the stored bases that an import has something in common with, so that it stores less.
+//!
+//! An import names its contents by a few digests: those of its layers, and of a sample of its data.
+//! The [`Catalog`] answers with bases that gave the same digests. That is only a hint. What is used
+//! again is found by its own hash in the tree of such a base, which the catalog has pinned.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use forklog_core::{ChunkHash, ChunkRef, Reservation, Result, Snapshot};
+use forklog_tree::bulk::Known;
+use forklog_tree::{Chunks, Tree};
+
+use crate::ImportOptions;
+
+/// With this many, a tree that has a fifth of another's files finds it 97 times in 100.
+pub(crate) const SAMPLES: usize = 16;
+
+pub type Digest = [u8; 32];
+
+#[async_trait]
+pub trait Catalog: Send + Sync {
+    /// The roots of at most `bases_max` bases that have as many of the digests as can be. Each is
+    /// kept for as long as the import, and then its base, needs it.
+    async fn pin(&self, digests: Vec<Digest>, bases_max: u32) -> Vec<ChunkRef>;
+
+    /// Gives digests by which to find the new base, the most useful first. They were computed from
+    /// bytes that it holds.
+    fn offer(&self, digests: Vec<Digest>);
+}
+
+/// What one import may use again.
+pub(crate) struct Shared<'a> {
+    catalog: Option<&'a dyn Catalog>,
+    chunks: &'a Chunks,
+    job: &'a Reservation,
+    /// The trees that are pinned, in the order in which they were found.
+    pub trees: Vec<Tree>,
+    pub known: Arc<Known>,
+}
+
+impl<'a> Shared<'a> {
+    pub async fn new(
+        options: &'a ImportOptions,
+        chunks: &'a Chunks,
+        job: &'a Reservation,
+    ) -> Result<Self> {
+        let (catalog, known) = (options.catalog.as_deref(), Arc::default());
+        let mut shared = Self { catalog, chunks, job, trees: Vec::new(), known };
+        shared.add(Vec::from_iter(options.from)).await?;
+        Ok(shared)
+    }
+
+    pub async fn find(&mut self, digests: &[Digest], bases_max: u32) -> Result<()> {
+        match self.catalog.filter(|_| !digests.is_empty()) {
+            Some(catalog) => self.add(catalog.pin(digests.to_vec(), bases_max).await).await,
+            None => Ok(()),
+        }
+    }
+
+    pub fn offer(&self, digests: Vec<Digest>) {
+        if let Some(catalog) = self.catalog.filter(|_| !digests.is_empty()) {
+            catalog.offer(digests);
+        }
+    }
+
+    /// The tree whose nodes the new one is most likely to share.
+    pub fn likeliest(&self) -> Option<&Tree> {
+        self.trees.first()
+    }
+
+    async fn add(&mut self, roots: Vec<ChunkRef>) -> Result<()> {
+        for root in roots {
+            if self.trees.iter().all(|tree| tree.raw().map().root() != Some(root)) {
+                let tree = Tree::open(self.chunks.clone(), &Snapshot::of_root(root));
+                let reached = tree.reach_within(self.job, |_| true).await?;
+                let known = Arc::make_mut(&mut self.known);
+                for chunk in reached.data {
+                    known.entry(chunk.hash).or_insert(chunk);
+                }
+                self.trees.push(tree);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The least of some hashes. Two sets that overlap are likely to have some of those in common.
+pub(crate) fn samples(hashes: impl IntoIterator<Item = ChunkHash>) -> Vec<Digest> {
+    let all = BTreeSet::from_iter(hashes.into_iter().map(|hash| hash.0));
+    all.into_iter().take(SAMPLES).collect()
+}

@@ -1,0 +1,72 @@
+//! Lets an import use the data of the bases that hints lead to.
+
+use std::sync::Arc;
+
+use forklog_core::{BaseId, ChunkRef, Error, Result, UploadId};
+use forklog_ledger::bases::{self, Base};
+use forklog_ledger::pins::{self, Use};
+use forklog_ledger::{Reader, Writer, contents, finish};
+use forklog_protocol::api::{DIGESTS_MAX, IndexImport, ShareImport};
+use futures::future::try_join_all;
+
+use super::imports::own_import;
+use crate::{Led, Routes};
+
+/// The import, and then the server that checks it, reads the whole tree of each.
+const SHARED_BASES_MAX: usize = 16;
+
+pub fn register(routes: &mut Routes) {
+    routes.on_leader(share_import).on_leader(index_import);
+}
+
+/// Finding nothing needs no commit, since the import then only stores more.
+async fn share_import(led: Arc<Led>, call: ShareImport) -> Result<Vec<ChunkRef>> {
+    let ShareImport { upload, key, digests, bases_max } = call;
+    check_count(&digests)?;
+    if let Err(refusal) = own_import(&led, upload, &key).await {
+        return led.confirmed(Err(refusal)).await;
+    }
+    let room =
+        SHARED_BASES_MAX.saturating_sub(pins::owners(&led.shard, upload.family).await?.len());
+    let (namespace, bases_max) = (upload.family.namespace(), room.min(bases_max as usize));
+    let found = contents::find(&led.shard, namespace, &digests, bases_max).await?;
+    let roots = try_join_all(found.into_iter().map(|base| pin(&led, base, upload))).await?;
+    Ok(roots.into_iter().flatten().collect())
+}
+
+/// It is `None` if the base has been deleted. The pin and its use are one commit, so the pin lasts
+/// until the new base is gone, or until the import has come to nothing.
+async fn pin(led: &Led, id: BaseId, upload: UploadId) -> Result<Option<ChunkRef>> {
+    let mut txn = led.begin(id.0).await?;
+    let pin = async {
+        bases::importing(&txn, upload).await?;
+        let Some(base) = txn.row::<Base>(id).await? else { return Ok(None) };
+        bases::pin(&mut txn, &base, upload).await?;
+        txn.set((id.0, upload), &Use::WhileFamilyLasts);
+        Ok(Some(base.root))
+    };
+    let outcome = pin.await;
+    finish(txn, outcome).await
+}
+
+async fn index_import(
+    led: Arc<Led>,
+    IndexImport { base, key, digests }: IndexImport,
+) -> Result<()> {
+    check_count(&digests)?;
+    let mut txn = led.begin(base.0).await?;
+    let outcome = match txn.row::<Base>(base).await? {
+        Some(found) if found.import.keyed.has_key(base.0.namespace(), &key) => {
+            contents::add(&mut txn, base, digests).await
+        }
+        _ => Err(Error::not_found(format!("no base {base} was imported with that key"))),
+    };
+    finish(txn, outcome).await
+}
+
+fn check_count(digests: &[contents::Digest]) -> Result<()> {
+    match digests.len() <= DIGESTS_MAX {
+        true => Ok(()),
+        false => Err(Error::invalid(format!("a call has at most {DIGESTS_MAX} digests"))),
+    }
+}
