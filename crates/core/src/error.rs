@@ -124,6 +124,12 @@ impl Error {
         Self::unavailable(message).with_hint(UPGRADE)
     }
 
+    /// What a server makes of [`Self::unknown_version`], since a newer server could read the bytes.
+    #[must_use]
+    pub fn on_a_server(self) -> Self {
+        if self.hint.as_deref() == Some(UPGRADE) { Self::too_old(self.message) } else { self }
+    }
+
     pub fn is_too_old(&self) -> bool {
         self.is_retryable() && self.hint.as_deref() == Some(UPGRADE)
     }

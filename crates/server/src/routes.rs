@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::{Error, Namespace, NamespaceName, Result, ShardId};
 use forklog_protocol::{Call, Router, call, in_namespace, namespace, while_wanted};
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -56,7 +56,7 @@ impl Routes {
         F: Future<Output = Result<C::Reply>> + Send + 'static,
     {
         let node = self.node.clone();
-        self.router.on(move |call| handler(node.clone(), call));
+        self.router.on(move |call| handler(node.clone(), call).map_err(Error::on_a_server));
         self
     }
 
@@ -70,7 +70,7 @@ impl Routes {
         F: Future<Output = Result<C::Reply>> + Send + 'static,
     {
         let node = self.node.clone();
-        self.router.on_work(move |call| handler(node.clone(), call));
+        self.router.on_work(move |call| handler(node.clone(), call).map_err(Error::on_a_server));
         self
     }
 

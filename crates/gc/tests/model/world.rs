@@ -23,6 +23,8 @@ use forklog_tree::{Chunks, Extent, Ino, Key, Map, PackWriter, Reached, Tree};
 use tokio::task::yield_now;
 
 const NOW: Timestamp = Timestamp { seconds: 0, nanos: 0 };
+/// The last shard, whose number begins with the byte that marks a reference in a checkpoint.
+const SHARD: ShardId = ShardId(1023);
 const CACHE_BYTES: u64 = 1 << 20;
 
 /// Each is done to the newest session, and those that name a file use one and the same.
@@ -226,7 +228,7 @@ fn refusable(outcome: Result<()>, kind: ErrorKind) -> Result<()> {
 }
 
 async fn lead(store: &Arc<MemoryStore>) -> Result<Shard> {
-    Shard::take_over(&Backend::new(Env::real(), store.clone(), CACHE_BYTES), ShardId(0)).await
+    Shard::take_over(&Backend::new(Env::real(), store.clone(), CACHE_BYTES), SHARD).await
 }
 
 fn chunks(store: Arc<dyn Store>) -> Chunks {

@@ -62,7 +62,11 @@ async fn pause(led: Arc<Led>, lease: LeaseId) {
         led.shard.confirm().await?;
         saves::flush(led.clone(), lease, AfterFlush::Pause).await
     };
-    if let Ok(saved) = retry(FOREVER, attempt).await {
-        tracing::info!(%lease, position = %saved.position, "paused a mount that nobody renewed");
+    match retry(FOREVER, attempt).await {
+        Ok(saved) => {
+            tracing::info!(%lease, position = %saved.position, "paused a mount that nobody renewed");
+        }
+        Err(error) if error.kind == ErrorKind::Fenced => {}
+        Err(error) => tracing::warn!(%lease, %error, "could not pause a mount that nobody renewed"),
     }
 }

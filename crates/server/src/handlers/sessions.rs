@@ -23,7 +23,7 @@ pub fn register(routes: &mut Routes) {
 
 /// A fork's outcome, in a few bytes however many children it made.
 #[derive(Serialize, Deserialize)]
-struct Litter {
+struct ForkResult {
     position: Position,
     first: u64,
 }
@@ -42,12 +42,12 @@ async fn fork(led: Arc<Led>, call: Fork) -> Result<Forked> {
             return Ok(first);
         }
         let (from, children) = led.fork(&mut txn, call.from, call.count, &call.labels).await?;
-        let litter = Litter { position: from.position, first: children[0].id.number };
-        keyed.remember(&mut txn, &litter);
-        Ok(litter)
+        let result = ForkResult { position: from.position, first: children[0].id.number };
+        keyed.remember(&mut txn, &result);
+        Ok(result)
     }
     .await;
-    let Litter { position, first } = finish(txn, outcome).await?;
+    let ForkResult { position, first } = finish(txn, outcome).await?;
     let children = (first..).map(|number| SessionId { family: parent.family, number });
     Ok(Forked { parent, position, children: children.take(call.count as usize).collect() })
 }

@@ -16,3 +16,4 @@ mod mirrors;
 mod reading;
 mod rig;
 mod store;
+mod versions;
