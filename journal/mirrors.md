@@ -44,6 +44,10 @@ after revoking, and keeps the first question only so that a refusal costs no mir
 read its key again, so an import with the same key could be overwritten. And a fork did not take turns
 with a merge of the same key.
 
+Names in the simulation then found an older fault, in one seed of 4,200. A `create` was told that its
+name had no base, and a late copy succeeded once an import had taken the name. Its copies are now
+numbered, like those of every other call whose refusal can pass.
+
 ## Repairing old stores
 
 Looking for mirrors with closed uploads was the first idea, and is wrong: a new `create` replaces such

@@ -13,7 +13,7 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
 
-use crate::api::{Commit, Delete, DeleteBase, Fork, Merge, Resume, Spawn, Trim};
+use crate::api::{Commit, Create, Delete, DeleteBase, Fork, Merge, Resume, Spawn, Trim};
 use crate::{Access, Call, Wire};
 
 /// Numbers the copies of a call that is sent more than once.
@@ -30,7 +30,8 @@ pub struct Attempt {
 
 impl Attempt {
     /// The calls that take one: those that a leader may refuse now and allow later.
-    pub const CALLS: [&str; 8] = [
+    pub const CALLS: [&str; 9] = [
+        Create::NAME,
         Resume::NAME,
         Spawn::NAME,
         Fork::NAME,

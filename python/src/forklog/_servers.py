@@ -27,7 +27,7 @@ CALLS_AT_ONCE = 512
 # Well short of the 90 s after which a server closes an idle connection.
 IDLE_MAX = 60.0
 # The calls that a server may refuse now and allow later.
-NUMBERED = {"resume", "spawn", "fork", "merge", "trim", "delete", "delete-base"}
+NUMBERED = {"create", "resume", "spawn", "fork", "merge", "commit", "trim", "delete", "delete-base"}
 
 # Trainers seed the shared generator, and expect nothing else to draw from it.
 _chance = random.SystemRandom()

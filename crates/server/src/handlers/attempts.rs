@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::{Error, Result};
+use forklog_core::{Error, Result, ShardId};
 use forklog_ledger::Reader;
 use forklog_ledger::keys::{Keyed, Scope};
 use forklog_ledger::sessions::Session;
@@ -27,10 +27,25 @@ impl Routes {
         C: Call,
         F: Future<Output = Result<C::Reply>> + Send + 'static,
     {
-        let shard_of = move |_: &_, it: &Attempted<C>| match scope_of(&it.call) {
-            Scope::Session(session) => Ok(session.shard()),
-            Scope::Shard => Ok(BASES_SHARD),
+        let shard_of = move |_: &_, call: &C| match scope_of(call) {
+            Scope::Session(session) => session.shard(),
+            Scope::Shard => BASES_SHARD,
         };
+        self.on_attempt_in(shard_of, scope_of, handler)
+    }
+
+    /// As [`Self::on_attempt`], on the leader of the shard that `shard_of` gives.
+    pub(super) fn on_attempt_in<C, F>(
+        &mut self,
+        shard_of: impl Fn(&Node, &C) -> ShardId + Send + Sync + 'static,
+        scope_of: fn(&C) -> Scope,
+        handler: impl Fn(Arc<Led>, C, Attempt) -> F + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        C: Call,
+        F: Future<Output = Result<C::Reply>> + Send + 'static,
+    {
+        let shard_of = move |node: &_, it: &Attempted<C>| Ok(shard_of(node, &it.call));
         self.on_leader_marking(shard_of, mark, move |led, Attempted { call, attempt }| {
             let (scope, attempt) = (scope_of(&call), attempt.unwrap_or_else(|| first(&led.node)));
             // Boxed, or each copy would carry the handler's state twice.
@@ -52,7 +67,7 @@ fn mark<C>(node: &Node, call: &mut Attempted<C>, is_resent: bool) {
 }
 
 /// Copies take turns, so each one runs wholly before the refusal or finds it.
-async fn unless_refused<T>(
+pub(super) async fn unless_refused<T>(
     led: &Led,
     scope: Scope,
     attempt: Attempt,

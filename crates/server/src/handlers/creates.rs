@@ -11,23 +11,31 @@ use forklog_ledger::families::ShardCount;
 use forklog_ledger::keys::{Digest, Keyed, Scope};
 use forklog_ledger::{Reader, Writer, finish, mirrors, sessions};
 use forklog_protocol::api::{Create, Created};
-use forklog_protocol::{call, namespace};
+use forklog_protocol::{Attempt, call, namespace};
 use serde::{Deserialize, Serialize};
 
+use super::attempts::unless_refused;
 use super::namespaces::spelling;
 use super::{NO_FAMILY_LOCK, limits};
-use crate::{Led, Routes};
+use crate::{Led, Node, Routes};
 
 #[derive(Serialize, Deserialize)]
-struct CreateIn(ShardId, Create);
+struct CreateIn(ShardId, Create, Attempt);
 call!(CreateIn => Created, "server/create-in", Binary, Admin);
 
 pub fn register(routes: &mut Routes) {
-    routes.on_leader_of(|node, call: &Create| Ok(node.home_shard(call.key.as_bytes())), create);
-    routes.on_leader_of(|_, call: &CreateIn| Ok(call.0), |led, call| create(led, call.1));
+    let home = |node: &Node, call: &Create| node.home_shard(call.key.as_bytes());
+    routes.on_attempt_in(home, |_| Scope::Shard, create);
+    routes.on_leader_of(|_, call: &CreateIn| Ok(call.0), create_passed_on);
 }
 
-async fn create(led: Arc<Led>, call: Create) -> Result<Created> {
+/// The shard before may have sent it twice, so a refusal must stop other copies here too.
+async fn create_passed_on(led: Arc<Led>, CreateIn(_, call, attempt): CreateIn) -> Result<Created> {
+    let attempt = Attempt { number: attempt.number.max(1), ..attempt };
+    unless_refused(&led, Scope::Shard, attempt, create(led.clone(), call, attempt)).await
+}
+
+async fn create(led: Arc<Led>, call: Create, attempt: Attempt) -> Result<Created> {
     limits::check_labels(&call.labels)?;
     let keyed = Keyed::new(Scope::Shard, &call.key, &call)?.within(namespace()?);
     let _flight = led.flights.enter(&keyed).await?;
@@ -37,7 +45,7 @@ async fn create(led: Arc<Led>, call: Create) -> Result<Created> {
     match next_shard(&led, keyed.key).await? {
         Some(shard) => {
             led.shard.confirm().await?;
-            led.node.call(shard, &CreateIn(shard, call)).await
+            led.node.call(shard, &CreateIn(shard, call, attempt)).await
         }
         None => create_here(&led, call, keyed).await,
     }

@@ -9,7 +9,7 @@ use forklog_core::offload;
 use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Freshness, Result, Snapshot, UploadId};
 use forklog_ledger::bases::{self, Base, Import};
 use forklog_ledger::keys::{Keyed, Scope};
-use forklog_ledger::{Reader, finish, pins};
+use forklog_ledger::{Reader, finish, pins, uploads};
 use forklog_protocol::api::{BASES_SHARD, BeginImport, FinishImport};
 use forklog_protocol::api::{ImportBegun, Imported, ReadPack, TouchImport, WritePack};
 use forklog_protocol::{namespace, while_wanted};
@@ -104,6 +104,12 @@ async fn finish_import(led: Arc<Led>, call: FinishImport) -> Result<Imported> {
     let mut txn = led.begin_to_finish_import(upload).await?;
     let outcome = bases::finish_import(&mut txn, upload, root, led.node.env.now()).await;
     led.workers.forget(upload);
+    if outcome.as_ref().is_err_and(|error| !error.is_retryable()) {
+        // The name that it found taken may become free before a late copy of the call arrives.
+        txn.discard();
+        uploads::close(&mut txn, upload).await?;
+        return txn.commit().await.and(outcome);
+    }
     finish(txn, outcome).await
 }
 

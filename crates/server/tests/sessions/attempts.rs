@@ -147,3 +147,32 @@ async fn a_spawn_outlives_its_leader_and_a_host() {
     let children = spawned.unwrap().children;
     assert_eq!(Vec::from_iter(children.iter().map(|child| &child.host[..])), ["b"; 4]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_create_that_found_no_base_is_not_applied_once_the_name_has_one() {
+    let rig = Rig::start().await;
+    rig.ok(AddShards { total: 6 }).await;
+    let copy = |series, number| Attempted {
+        call: Create { base: "repo".into(), labels: Labels::new(), key: format!("k{series}") },
+        attempt: Some(Attempt { series, number, oldest_awaited: number }),
+    };
+    for series in 0..12 {
+        assert_eq!(rig.refused(copy(series, 1)).await, NotFound);
+    }
+    rig.import(Some("repo"), &[]).await;
+    rig.restart_server().await;
+    for series in 0..12 {
+        assert_eq!(rig.refused(copy(series, 0)).await, NotFound);
+        rig.ok(copy(series, 0).call).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_that_found_its_name_taken_is_not_applied_once_that_is_free() {
+    let rig = Rig::start().await;
+    let finish = rig.upload_base(rig.begin_import(Some("repo"), None), &[]).await;
+    rig.import(Some("repo"), &[]).await;
+    assert_eq!(rig.refused(finish.clone()).await, Invalid);
+    rig.ok(DeleteBase { base: "repo".into() }).await;
+    assert_eq!(rig.refused(finish).await, Fenced);
+}

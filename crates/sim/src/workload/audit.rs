@@ -41,6 +41,8 @@ pub async fn audit(lab: &Arc<Lab>) {
         lab.must(&Gc {}).await;
         // Each collection frees the bases that those deleted before it were sharing.
         for base in lab.must(&ListBases::default()).await.bases.iter().rev() {
+            let is_made = lab.history.lock().bases.get(&base.base).is_some_and(|it| it.is_made);
+            assert!(is_made, "applied although refused: nobody was given {}", base.base);
             bases::delete(lab, base.base).await;
             lab.must(&Gc {}).await;
         }
