@@ -45,9 +45,26 @@ pub fn check_answers(kept: &Path, objects: impl IntoIterator<Item = (String, Byt
 /// It has 256 shards, and repositories with the tokens and journals of that release's git hook.
 #[test]
 fn a_store_of_format_2_gives_the_answers_that_its_writer_did() {
-    let (kept, scratch) = (Path::new(KEPT).join("format-2"), tempfile::tempdir().unwrap());
+    let kept = Path::new(KEPT).join("format-2");
+    check_answers(&kept, packed_objects(&kept));
+}
+
+/// Plain git would trust such a cache by the times of directories, in whole seconds.
+#[test]
+fn git_does_not_use_a_cache_of_untracked_files_that_the_hook_of_format_2_left() {
+    let (kept, rig) = (Path::new(KEPT).join("format-2"), Rig::new());
+    rig.upload(packed_objects(&kept));
+    rig.up();
+    let look = "ls -lR .git >/dev/null; grep -c UNTR .git/index
+        for top in . inner; do GIT_TRACE2_PERF=1 git -C $top status 2>&1 | grep -c opendir; done";
+    let run = format!(". {}/ids.sh; forklog run $primed -- sh -c '{look}; true'", kept.display());
+    assert_eq!(rig.shell.sh(&run), "1\n0\n0");
+}
+
+fn packed_objects(kept: &Path) -> Vec<(String, Bytes)> {
+    let scratch = tempfile::tempdir().unwrap();
     let mut tar = Command::new("tar");
     tar.arg("-xzf").arg(kept.join("objects.tar.gz")).current_dir(&scratch);
     assert!(tar.status().unwrap().success());
-    check_answers(&kept, objects_in(scratch.path()));
+    objects_in(scratch.path())
 }
