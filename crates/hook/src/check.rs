@@ -1,34 +1,25 @@
 //! Does git's `lstat` of every tracked file, and its search for untracked ones, from the tree's own
 //! metadata.
 //!
-//! The unit of work is one directory. What was found in a directory that no edit touches depends
-//! only on the index and on the stored map, so every mount that has both shares it. A query then
-//! costs a step for each directory, and a listing of those that were edited.
+//! The unit of work is one directory, and what was found in one is shared through a [`Reference`].
+//! A question costs a step for each directory, and a listing of those that differ from that.
 
-use std::collections::HashSet;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use forklog_core::Result;
 use forklog_git::index::{Directory, Stat, UntrackedCache};
-use forklog_tree::{Ino, Inode, Key, Kind, Tree};
-use tokio::sync::Mutex;
+use forklog_tree::{Ino, Inode, Kind, Tree};
 use tokio::task::coop::consume_budget;
 
-use crate::shared::{SharedCache, shared_cache};
+use crate::edited;
+use crate::reference::{Reference, Slots};
+use crate::shared::Key;
 use crate::summary::{Summary, Tracked, TrackedFile};
 use crate::user::Viewer;
 
-/// This holds the findings for about sixty trees of the Linux source.
-const FINDINGS_BYTES: u64 = 64 << 20;
 const LISTING_PAGE: usize = 1024;
 /// Git lists a directory again when it hears of a name in it. Any name will do.
 const ANY_NAME: &[u8] = b"-";
-
-/// One slot for each directory of an index.
-type Slots = Vec<Option<Arc<Findings>>>;
-
-static FINDINGS: LazyLock<SharedCache<Arc<Mutex<Slots>>>> =
-    LazyLock::new(|| shared_cache(FINDINGS_BYTES));
 
 pub struct Check<'a> {
     pub tree: &'a Tree,
@@ -41,7 +32,7 @@ pub struct Check<'a> {
 }
 
 /// How one directory of the tree compares with one of the index.
-struct Findings {
+pub struct Findings {
     dir: Ino,
     /// Whether each of the index's files is clean by its stat data alone.
     is_clean: Box<[bool]>,
@@ -127,12 +118,13 @@ impl Check<'_> {
     /// A slot is empty if the user cannot list such a directory.
     async fn walk(&self) -> Result<Slots> {
         let directories = &self.tracked.directories;
-        let shared = self.shared_slots();
-        let edited = self.edited_directories().await?;
+        let edited = edited::by_edits(self.tree).await?;
+        let (reference, different) = Reference::choose(self.key(), self.tracked, self.tree).await;
         // Siblings ask at once, and all but the first wait here for its findings.
-        let mut shared = shared.lock().await;
-        if shared[0].is_none() {
+        let mut shared = reference.slots.lock().await;
+        if shared.is_empty() {
             self.tree.prefetch().await?;
+            shared.resize(directories.len(), None);
         }
         let mut inos = vec![None; directories.len()];
         let top = self.tree.named_inode(self.top).await?;
@@ -140,14 +132,17 @@ impl Check<'_> {
         let mut found = vec![None; directories.len()];
         for (at, directory) in directories.iter().enumerate() {
             let Some(dir) = inos[at] else { continue };
-            let is_stored = !edited.contains(&dir);
-            let findings = match shared[at].as_ref().filter(|it| is_stored && it.dir == dir) {
-                Some(findings) => findings.clone(),
-                None => Arc::new(self.compare(directory, dir).await?),
+            let findings = if edited.contains(&dir) || different.contains(&dir) {
+                // A directory can be huge, and other mounts gain nothing from waiting for this one.
+                drop(shared);
+                let findings = Arc::new(self.compare(directory, dir).await?);
+                shared = reference.slots.lock().await;
+                findings
+            } else if let Some(findings) = shared[at].clone().filter(|it| it.dir == dir) {
+                findings
+            } else {
+                shared[at].insert(Arc::new(self.compare(directory, dir).await?)).clone()
             };
-            if is_stored {
-                shared[at] = Some(findings.clone());
-            }
             for ((_, below), ino) in directory.subdirectories.iter().zip(&findings.subdirectories) {
                 inos[*below] = *ino;
             }
@@ -156,41 +151,11 @@ impl Check<'_> {
         Ok(found)
     }
 
-    fn shared_slots(&self) -> Arc<Mutex<Slots>> {
-        let directories = &self.tracked.directories;
+    /// All that findings depend on, apart from the tree.
+    fn key(&self) -> Key {
         let mut hasher = blake3::Hasher::new();
-        hasher.update(&self.summary.key);
-        self.viewer.hash_into(hasher.update(&self.written.to_le_bytes()));
-        if let Some(root) = self.tree.raw().map().root() {
-            hasher.update(&root.hash.0);
-        }
-        let new = || {
-            let bytes = |it: &Directory<_>| 2 * size_of::<Findings>() + it.files.len();
-            let slots = Arc::new(Mutex::new(vec![None; directories.len()]));
-            Ok::<_, std::convert::Infallible>((
-                slots,
-                directories.iter().map(bytes).sum::<usize>() as u64,
-            ))
-        };
-        let Ok((slots, _)) = FINDINGS.get_or_insert_with(hasher.finalize().as_bytes(), new);
-        slots
-    }
-
-    /// The directories in which an edit over the stored map changes a name or what it stands for.
-    async fn edited_directories(&self) -> Result<HashSet<Ino>> {
-        let (mut directories, mut previous) = (HashSet::new(), None);
-        for (key, _) in self.tree.raw().edits() {
-            match Key::decode(key)? {
-                Key::Entry { dir, .. } => _ = directories.insert(dir),
-                Key::Inode(ino) | Key::Xattr { ino, .. } if previous != Some(ino) => {
-                    previous = Some(ino);
-                    directories.extend(self.tree.links(ino).await?.iter().map(|it| it.parent));
-                }
-                _ => {}
-            }
-            consume_budget().await;
-        }
-        Ok(directories)
+        self.viewer.hash_into(hasher.update(&self.summary.key).update(&self.written.to_le_bytes()));
+        hasher.finalize().into()
     }
 
     async fn compare(&self, directory: &Directory<TrackedFile>, dir: Ino) -> Result<Findings> {

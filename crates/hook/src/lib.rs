@@ -15,7 +15,9 @@
 
 mod check;
 mod command;
+mod edited;
 mod mend;
+mod reference;
 mod shared;
 mod summary;
 mod user;

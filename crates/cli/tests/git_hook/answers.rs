@@ -47,6 +47,26 @@ fn every_kind_of_change_is_found() {
 }
 
 #[test]
+fn sessions_that_share_an_index_do_not_share_their_changes() {
+    let repository = Repository::new();
+    // So many new files make each session store a map of its own.
+    let changes = [
+        ("echo x >>d/e/f", " M d/e/f"),
+        ("chmod +x x/f; touch d/new", " M x/f|?? d/new"),
+        ("rm -r d/e", " D d/e/f"),
+        ("true", ""),
+    ];
+    let forks = changes.map(|(change, _)| {
+        let parent = repository.fork();
+        repository.run(&parent, &format!("{change}; mkdir out; touch out/{{1..3000}}.o"));
+        repository.cluster.fork(&parent, 1).remove(0)
+    });
+    for (fork, (_, expected)) in forks.iter().zip(changes).cycle().take(2 * changes.len()) {
+        assert_eq!(repository.run(fork, "git status -s"), expected);
+    }
+}
+
+#[test]
 fn a_write_to_a_mapped_page_is_found() {
     let script = r#"python3 -c 'import mmap, os
 page = mmap.mmap(os.open("f", os.O_RDWR), 0); page[0] = 120; os.system("git status -s")'"#;
