@@ -63,6 +63,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [tool-speed](tool-speed.md): coding tools beside ext4, many mounts, and fairness
 - [syncfs](syncfs.md): making `syncfs` reach the host
 - [fixed-path](fixed-path.md): one path for every lease, and a namespace that is quick to make
+- [remote-commands](remote-commands.md): `exec` as calls with offsets, and a shim for each lease
 - [git-hook](git-hook.md): telling git what changed, and the habits of git's that made that wrong
 - [cuts-and-records](cuts-and-records.md): turning a live mount into records
 - [stores-and-cuts](stores-and-cuts.md): keeping stores to mapped pages in order with other changes

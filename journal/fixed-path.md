@@ -30,10 +30,8 @@ In a user namespace the kernel locks inherited mounts to their parents, so that 
 
 That cannot be done to a directory that the user writes to. A file made in a stand-in for `/tmp` or the home would vanish, and a read-only stand-in would break most programs. There the leases are covered. We expected covered mounts to stay alive, and they do not: when the host removes a mount point, the kernel detaches it in every namespace. A test holds us to that.
 
-Stand-ins are read-only for root too. A writable one for `/` is what a container has, but `run -- mkdir /out` used to leave a directory, and would now have lost it silently.
+Stand-ins were at first read-only for root too, so that a missing fixed path left no trace on the machine. Tasks then could not `mkdir /out`, and `find / -xdev` found nothing. Root now makes the empty directory on the machine.
 
 ## Nesting
 
-Inside a private namespace, a nested `run` cannot see the mount that it has just asked for. It finds the nearest ancestor process that can, and a thread joins that namespace to copy the mount. The kernel allows that only to root. For other users the outer command could have served such requests, but would then hand any lease to the workspace's code, which is what the namespace is there to prevent.
-
-A nested `run` also needs a token. A token that the caller gave is never passed on. The directory of a local cluster is, when its owner gave none, since nothing would nest otherwise.
+A nested `run` used to find its mount through the nearest ancestor process that could see it. That handed any lease to root's command, and needed the cluster's directory. It went when [each lease got a sandbox](lease-sandbox.md), and `--in-place` is now the way to nest.

@@ -45,6 +45,7 @@ Maintainer: forklog developers
 Installed-Size: $(du -sk "$root" | cut -f1)
 Depends: $libraries, passwd, procps
 Recommends: ca-certificates, fuse3, git, slirp4netns
+Suggests: catatonit, runc
 Section: admin
 Priority: optional
 Description: workspace filesystem that forks and merges

@@ -1,5 +1,6 @@
 //! The `forklog` command. The libraries decide; this crate parses, wires and prints.
 
+mod allocator;
 mod commands;
 mod config;
 mod context;
@@ -22,10 +23,6 @@ use commands::Command;
 use context::Context;
 use report::{Report, escape, print_error};
 
-/// It gives back what bursts leave behind, so that a node's memory levels off.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
 /// Workspaces that pause, resume, fork and merge across machines
 #[derive(Parser)]
 #[command(name = "forklog", version, after_help = "Try it with `forklog demo`.")]
@@ -38,6 +35,7 @@ struct Cli {
 
 fn main() -> ExitCode {
     forklog_sandbox::serve_if_init();
+    forklog_sandbox::serve_if_shim();
     let words: Vec<OsString> = std::env::args_os().collect();
     // What follows `--` is another program's.
     let own_words = words.split(|word| word == "--").next().unwrap_or_default();
@@ -81,6 +79,7 @@ fn run(Cli { command, context }: Cli) -> Result<Report> {
     let mut runtime = if command.is_light() {
         Builder::new_current_thread()
     } else {
+        allocator::start_background_threads();
         Builder::new_multi_thread()
     };
     let runtime = runtime.enable_all().build();

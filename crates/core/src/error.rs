@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use crate::Position;
+use crate::{LeaseId, Position};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -132,6 +132,12 @@ impl Error {
 
     pub fn is_too_old(&self) -> bool {
         self.is_retryable() && self.hint.as_deref() == Some(UPGRADE)
+    }
+
+    /// For a command, or a call about its files, that met the end of its lease.
+    pub fn lease_ended(lease: LeaseId) -> Self {
+        Self::fenced(format!("lease {lease} has ended"))
+            .with_hint(format!("resume {} again for its last saved state", lease.session))
     }
 
     #[must_use]

@@ -11,8 +11,8 @@ use forklog_protocol::node::{
 };
 use forklog_protocol::{Address, Router, Servers};
 use forklog_tree::Chunks;
-use forklog_workspace::{Limits, Mounter, Resources};
-use futures::future::join_all;
+use forklog_workspace::{Limits, Mounter, Resources, Workspace};
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, watch};
 use tokio::time::timeout;
@@ -174,6 +174,13 @@ impl Host {
             unsaved_bytes: shared.resources.unsaved_bytes(),
             mounts: shared.table.leases().iter().filter_map(|lease| lease.report()).collect(),
         }
+    }
+
+    /// Succeeds only if the lease has not begun to end.
+    pub async fn live_workspace(&self, id: LeaseId) -> Result<Workspace> {
+        let lease = self.0.table.get(id);
+        let workspace = OptionFuture::from(lease.as_deref().map(Lease::live_workspace)).await;
+        workspace.flatten().ok_or_else(|| Error::lease_ended(id))
     }
 
     /// A draining host is given no new sessions, and keeps those that it has.

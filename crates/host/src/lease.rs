@@ -11,6 +11,7 @@ use forklog_core::retry::FOREVER;
 use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
 use forklog_protocol::node::{AfterFlush, Grant, MountReport, Release};
 use forklog_workspace::{Mounted, Workspace};
+use futures::FutureExt;
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -86,6 +87,12 @@ impl Lease {
             Err(Ok(_)) => Err(paused(self.id)),
             Err(Err(cause)) => Err(cause),
         }
+    }
+
+    pub async fn live_workspace(&self) -> Option<Workspace> {
+        let workspace = self.opened().await.ok()?.workspace;
+        let is_open = matches!(*self.life.borrow(), Life::Open(_));
+        (is_open && workspace.failed().now_or_never().is_none()).then_some(workspace)
     }
 
     pub async fn flush(&self, then: AfterFlush) -> Result<Position> {
@@ -251,6 +258,10 @@ impl Lease {
             host.sandboxes.iter().try_for_each(|sandboxes| sandboxes.admit(self.id))?;
             host.hints.mounting(files);
             let workspace = Workspace::open(&host.resources, grant, owner);
+            if files.owner.is_some() && workspace.tree().image().await?.is_some() {
+                return Err(Error::invalid("an image's files keep their own owners")
+                    .with_hint("leave out --owner, and give `exec` a --user"));
+            }
             (workspace.clone(), host.mounter.mount(self.id, workspace).await?)
         };
         workspace.attach(&mount);

@@ -46,6 +46,10 @@ impl Table {
         self.entries.lock().held.values().cloned().collect()
     }
 
+    pub fn get(&self, id: LeaseId) -> Option<Arc<Lease>> {
+        self.entries.lock().held.get(&id).cloned()
+    }
+
     pub fn get_or_start(
         &self,
         grant: Grant,

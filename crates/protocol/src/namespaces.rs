@@ -8,7 +8,7 @@ use forklog_core::{Error, Namespace, Result};
 use crate::api::*;
 use crate::{Call, not_allowed};
 
-const SELF_CONFINING: [&str; 17] = [
+const SELF_CONFINING: [&str; 18] = [
     BeginImport::NAME,
     Check::NAME,
     ClusterStatus::NAME,
@@ -17,6 +17,7 @@ const SELF_CONFINING: [&str; 17] = [
     DeleteBase::NAME,
     DiffFiles::NAME,
     DiskUsage::NAME,
+    Exec::NAME,
     ListBases::NAME,
     ListFiles::NAME,
     ListHosts::NAME,

@@ -7,11 +7,11 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use rustix::fs::{AtFlags, statat};
 use rustix::process::{DumpableBehavior, getpid, set_dumpable_behavior};
 
 use crate::greeting;
 use crate::process::{ChildExits, readable};
+use crate::registry::is_listed;
 use crate::sandbox::Description;
 
 const NAME: &std::ffi::CStr = c"forklog-init";
@@ -43,9 +43,9 @@ fn serve() -> io::Result<()> {
     // The network's helper exits when `_network` closes.
     let (description, [listener, host, registry, _network]) =
         greeting::receive::<Description, 4>(io::stdin())?;
-    let (listener, lease) = (UnixListener::from(listener), description.lease.to_string());
+    let listener = UnixListener::from(listener);
     let (own, exits) = (greeting::own_pidfd()?, ChildExits::new()?);
-    while statat(&registry, &lease, AtFlags::empty()).is_ok() {
+    while is_listed(&registry, description.lease) {
         let [host_is_dead, has_caller, _] =
             readable([host.as_fd(), listener.as_fd(), exits.as_fd()])?;
         if host_is_dead {

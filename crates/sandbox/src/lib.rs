@@ -8,6 +8,8 @@
 //! in them. Later commands find that through the host's [`Registry`] and join it. Each command
 //! runs under a *supervisor*, which adopts its orphans and so can kill all that it started.
 //!
+//! Callers on other machines get a container in place of a sandbox, which `remote` describes.
+//!
 //! The host keeps no state about sandboxes but the registry, which is a directory, so an upgrade
 //! has nothing to hand over. A sandbox ends when its lease leaves the registry or its host dies.
 
@@ -18,7 +20,9 @@ mod init;
 mod mount;
 mod network;
 mod process;
+mod process_table;
 mod registry;
+mod remote;
 mod sandbox;
 mod supervisor;
 mod user;
@@ -28,5 +32,6 @@ pub use command::{Invocation, Running, exit_of_signal};
 pub use init::{is_inside, serve_if_init};
 pub use mount::{LeaseMount, save};
 pub use registry::Registry;
+pub use remote::{Relay, Runtime, RuntimeArgs, serve_if_shim};
 pub use sandbox::{Sandbox, Sharing, try_out};
 pub use user::User;

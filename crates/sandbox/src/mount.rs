@@ -74,7 +74,7 @@ impl LeaseMount {
     /// pause, under which the mount goes on working until the last save.
     pub fn check_live(&self) -> Result<()> {
         attribute(&self.path(), LIVE_XATTR).map_err(|errno| self.refusal(errno))?;
-        if self.is_registered() { Ok(()) } else { Err(ended(self.lease)) }
+        if self.is_registered() { Ok(()) } else { Err(Error::lease_ended(self.lease)) }
     }
 
     pub(crate) fn registration(&self) -> PathBuf {
@@ -90,7 +90,7 @@ impl LeaseMount {
                 Error::invalid(format!("the host of {} has no sandboxes", self.lease))
                     .with_hint("upgrade it to this release of forklog")
             }
-            _ => ended(self.lease),
+            _ => Error::lease_ended(self.lease),
         }
     }
 }
@@ -98,12 +98,7 @@ impl LeaseMount {
 /// Has the mount that `path` is in save every finished write.
 pub fn save(lease: LeaseId, path: &Path) -> Result<Position> {
     let position = attribute(path, SYNC_XATTR).ok().and_then(|text| text.parse().ok());
-    position.map(Position).ok_or_else(|| ended(lease))
-}
-
-fn ended(lease: LeaseId) -> Error {
-    Error::fenced(format!("lease {lease} has ended"))
-        .with_hint(format!("resume {} again for its last saved state", lease.session))
+    position.map(Position).ok_or_else(|| Error::lease_ended(lease))
 }
 
 fn attribute(path: &Path, name: &str) -> rustix::io::Result<String> {

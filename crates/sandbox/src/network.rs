@@ -1,27 +1,25 @@
 //! A sandbox's own loopback, and its way out through slirp4netns.
 
-use std::fs::File;
 use std::io::{self, PipeReader, Read};
 use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use nix::sys::signal::SigSet;
-use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::net::{AddressFamily, SocketType};
 use rustix::process::Pid;
 
-const HELPER: &str = "slirp4netns";
+use crate::process::ErrorLog;
+
+pub const HELPER: &str = "slirp4netns";
 /// The sandbox cannot reach a real network with the same addresses, and the helper's default,
 /// 10.0.2.0/24, is common in clouds. These are link-local, and away from those that clouds serve.
 const SUBNET: &str = "169.254.77.0/25";
 /// The helper passes what is sent to this address on to the machine's resolver.
 const RESOLVER: &str = "169.254.77.3";
 pub const RESOLVER_SETTINGS: &str = "/etc/resolv.conf";
-const LOG_BYTES_MAX: usize = 4096;
 
 pub fn raise_loopback() -> io::Result<()> {
     let socket = rustix::net::socket(AddressFamily::INET, SocketType::DGRAM, None)?;
@@ -40,10 +38,7 @@ pub fn raise_loopback() -> io::Result<()> {
 pub fn connect(init: Pid, lifeline: PipeReader) -> Result<(), String> {
     let start = || {
         let (mut ready, tell_ready) = io::pipe()?;
-        let log =
-            File::from(memfd_create(HELPER, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
-        log.set_len(LOG_BYTES_MAX as u64)?;
-        fcntl_add_seals(&log, SealFlags::GROW)?;
+        let log = ErrorLog::new()?;
         for inherited in [tell_ready.as_fd(), lifeline.as_fd()] {
             fcntl_setfd(inherited, FdFlags::empty())?;
         }
@@ -56,17 +51,13 @@ pub fn connect(init: Pid, lifeline: PipeReader) -> Result<(), String> {
         helper.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         // SAFETY: it makes one system call.
         unsafe { helper.pre_exec(|| Ok(SigSet::empty().thread_set_mask()?)) };
-        let mut helper = helper.current_dir("/").stderr(log.try_clone()?).spawn()?;
+        let mut helper = helper.current_dir("/").stderr(log.stream()?).spawn()?;
         drop(tell_ready);
         if ready.read(&mut [0])? == 1 {
             return Ok(());
         }
         helper.wait()?;
-        let mut said = [0; LOG_BYTES_MAX];
-        log.read_at(&mut said, 0)?;
-        let said = String::from_utf8_lossy(&said);
-        let mut lines = said.trim_end_matches('\0').lines();
-        Err(io::Error::other(lines.find(|it| !it.starts_with("WARNING")).unwrap_or("it stopped")))
+        Err(log.error())
     };
     start().map_err(|cause| match cause.kind() {
         io::ErrorKind::NotFound => format!("{HELPER} is not installed"),

@@ -2,15 +2,19 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use nix::sys::signal::{SigHandler, SigSet, SigmaskHow, Signal, signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::unistd::{ForkResult, dup2_stderr, dup2_stdin, dup2_stdout};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::process::{Pid, WaitOptions, waitpid};
 use rustix::thread::UnshareFlags;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
 /// Runs `work` in a child that has one thread, as joining a user namespace requires. The child
 /// blocks every signal, since the handlers that it inherits would report to this process.
@@ -80,15 +84,25 @@ impl ChildExits {
         Ok(Self(SignalFd::with_flags(&Signal::SIGCHLD.into(), flags)?))
     }
 
-    /// Reaps the children that have exited, and gives each one's status as a shell would.
     pub fn reap(&self) -> impl Iterator<Item = (Pid, u8)> {
         let _ = self.0.read_signal();
-        std::iter::from_fn(|| {
-            let (child, status) = rustix::process::wait(WaitOptions::NOHANG).ok()??;
-            let own = status.exit_status().unwrap_or_default() as u8;
-            Some((child, status.terminating_signal().map_or(own, crate::exit_of_signal)))
-        })
+        reap_exited()
     }
+}
+
+/// Reaps the children that have exited, and gives each one's status as a shell would.
+pub fn reap_exited() -> impl Iterator<Item = (Pid, u8)> {
+    std::iter::from_fn(|| {
+        let (child, status) = rustix::process::wait(WaitOptions::NOHANG).ok()??;
+        let own = status.exit_status().unwrap_or_default() as u8;
+        Some((child, status.terminating_signal().map_or(own, crate::exit_of_signal)))
+    })
+}
+
+pub async fn exited(pidfd: OwnedFd) -> io::Result<()> {
+    // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
+    let process = unsafe { AsyncFd::register_with_interest(pidfd, Interest::READABLE) }?;
+    process.readable().await.map(drop)
 }
 
 impl AsFd for ChildExits {
@@ -102,4 +116,33 @@ pub fn readable<const N: usize>(fds: [BorrowedFd; N]) -> io::Result<[bool; N]> {
     let mut polled = fds.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
     rustix::io::retry_on_intr(|| poll(&mut polled, None))?;
     Ok(polled.map(|it| !it.revents().is_empty()))
+}
+
+/// Keeps the start of what a long-lived helper writes to its standard error, for when it fails.
+pub struct ErrorLog(File);
+
+impl ErrorLog {
+    const BYTES_MAX: usize = 4096;
+
+    pub fn new() -> io::Result<Self> {
+        let file =
+            File::from(memfd_create("log", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+        file.set_len(Self::BYTES_MAX as u64)?;
+        fcntl_add_seals(&file, SealFlags::GROW)?;
+        Ok(Self(file))
+    }
+
+    pub fn stream(&self) -> io::Result<File> {
+        self.0.try_clone()
+    }
+
+    /// Its first line that is not a warning.
+    pub fn error(&self) -> io::Error {
+        let mut said = [0; Self::BYTES_MAX];
+        let _ = self.0.read_at(&mut said, 0);
+        let said = String::from_utf8_lossy(&said);
+        let mut lines = said.trim_end_matches('\0').lines();
+        let is_warning = |line: &str| line.to_lowercase().contains("warning");
+        io::Error::other(lines.find(|line| !is_warning(line)).unwrap_or("it stopped"))
+    }
 }

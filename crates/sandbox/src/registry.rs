@@ -3,14 +3,17 @@
 //! ```text
 //! <mounts>/.sandboxes/host           the host's socket
 //! <mounts>/.sandboxes/<lease>/<uid>  the socket of that user's init
+//! <mounts>/.sandboxes/<lease>/shim   the socket of its shim
 //! ```
 //!
 //! Renaming a lease's directory marks the lease as ending. That one step tells every command that
 //! its exit code no longer counts, keeps new sandboxes out, and fixes the list of those to end.
 
+use std::ffi::OsString;
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -20,18 +23,18 @@ use forklog_core::{Error, LeaseId, Result};
 use futures::future::join_all;
 use serde::de::IgnoredAny;
 use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 use tokio::net::{UnixListener, UnixStream};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::greeting;
+use crate::process::exited;
 
 const DIRECTORY: &str = ".sandboxes";
-pub const HOST_SOCKET: &str = "host";
+const HOST_SOCKET: &str = "host";
 /// Any user who may enter a mount may register, and none can remove another's socket.
 const LEASE_MODE: u32 = 0o1777;
 /// Keeps a host that is out of descriptors from spinning.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+pub const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 pub fn registry_of(mount_dir: &Path) -> PathBuf {
     mount_dir.join(DIRECTORY)
@@ -48,6 +51,17 @@ pub fn listen(address: &Path) -> io::Result<std::os::unix::net::UnixListener> {
     let listener = std::os::unix::net::UnixListener::bind(address)?;
     fs::set_permissions(address, Permissions::from_mode(0o666))?;
     Ok(listener)
+}
+
+pub fn is_listed(registry: impl AsFd, lease: LeaseId) -> bool {
+    rustix::fs::statat(registry, lease.to_string(), rustix::fs::AtFlags::empty()).is_ok()
+}
+
+/// The paths that the host wants hidden, and its pidfd. Blocks.
+pub fn ask_host(registry: &File) -> io::Result<(Vec<PathBuf>, OwnedFd)> {
+    let socket = std::os::unix::net::UnixStream::connect(address(registry, HOST_SOCKET))?;
+    let (private, [host]) = greeting::receive::<Vec<Vec<u8>>, 1>(socket)?;
+    Ok((private.into_iter().map(|path| OsString::from_vec(path).into()).collect(), host))
 }
 
 /// A host's side of its leases' sandboxes.
@@ -125,11 +139,13 @@ impl Drop for RemoveOnDrop {
 /// kernel lets it finish dying only once every process of its namespace is gone.
 async fn end_init(address: PathBuf) -> io::Result<()> {
     let socket = UnixStream::connect(address).await?;
-    let receive = || greeting::receive::<IgnoredAny, 1>(&socket);
-    let (_, [init]) = socket.async_io(Interest::READABLE, receive).await?;
-    // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
-    let init = unsafe { AsyncFd::register_with_interest(init, Interest::READABLE) }?;
-    init.readable().await.map(drop)
+    exited(greeted(&socket).await?).await
+}
+
+/// The pidfd of whoever listens at the other end.
+pub async fn greeted(socket: &UnixStream) -> io::Result<OwnedFd> {
+    let receive = || greeting::receive::<IgnoredAny, 1>(socket);
+    socket.async_io(Interest::READABLE, receive).await.map(|(_, [process])| process)
 }
 
 async fn greet(listener: UnixListener, host: OwnedFd, private: Vec<Vec<u8>>) {

@@ -1,11 +1,9 @@
 //! Finds a lease's sandbox, or makes it.
 
 use std::collections::BTreeSet;
-use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, PipeWriter, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::ffi::OsStringExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -20,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::mount::LeaseMount;
 use crate::process::{close_all_but, fork, fork_into, reap};
-use crate::registry::{HOST_SOCKET, Registry, address, listen, registry_of};
+use crate::registry::{Registry, address, ask_host, listen, registry_of};
 use crate::view::{View, is_within, leave_mount_namespace};
 use crate::{greeting, init, network};
 
@@ -185,14 +183,11 @@ fn start(
     listener: UnixListener,
 ) -> Result<()> {
     let registry = File::open(registry_of(&mount.mount_dir)).map_err(unreachable)?;
-    let host = UnixStream::connect(address(&registry, HOST_SOCKET));
-    let (private, [host]) =
-        host.and_then(greeting::receive::<Vec<Vec<u8>>, 1>).map_err(unreachable)?;
-    let private = private.into_iter().map(|path| OsString::from_vec(path).into());
-    let secrets: Vec<PathBuf> = private.chain(secrets.iter().cloned()).collect();
+    let (mut private, host) = ask_host(&registry).map_err(unreachable)?;
+    private.extend_from_slice(secrets);
 
     let (mut failure, report) = io::pipe().map_err(unreachable)?;
-    let starter = Starter { mount, wanted, secrets, listener, host, registry, report };
+    let starter = Starter { mount, wanted, secrets: private, listener, host, registry, report };
     let child = fork(move || starter.run()).map_err(unreachable)?;
     let mut why = String::new();
     let _ = failure.read_to_string(&mut why);

@@ -5,8 +5,6 @@
 //! too, and leaves background processes to the init. When the caller hangs up first it kills them
 //! all. Each byte that the caller sends is a signal for the command.
 
-use std::collections::HashMap;
-use std::fs;
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -14,15 +12,13 @@ use std::path::Path;
 use std::time::Duration;
 
 use forklog_core::Result;
-use rustix::process::{Pid, Signal, getpid, kill_process, set_child_subreaper};
+use rustix::process::{Signal, getpid, kill_process, set_child_subreaper};
 
 use crate::process::{ChildExits, close_all_but, fork, readable};
+use crate::process_table::{ARGUMENTS_START_FIELD, kill_trees, stat_fields};
 
 /// A killed process may wait in the kernel for as long as its host is frozen.
 const KILL_PAUSE_MAX: Duration = Duration::from_secs(1);
-/// Fields of `/proc/PID/stat`, counted from the one after the name.
-const PARENT_FIELD: usize = 1;
-const ARGUMENTS_START_FIELD: usize = 45;
 
 /// Tells the caller how the command ended, or why it did not start. The first report counts.
 pub fn report(mut caller: &UnixStream, outcome: &Result<u8>) {
@@ -53,31 +49,12 @@ pub fn supervise(mut caller: &UnixStream, exec: impl FnOnce()) -> io::Result<()>
         }
     }
     let mut pause = Duration::from_micros(500);
-    while kill_descendants()? {
+    while kill_trees(|it| it.parent == Some(getpid()))? {
         std::thread::sleep(pause);
         pause = KILL_PAUSE_MAX.min(pause * 2);
         exits.reap().for_each(drop);
     }
     Ok(())
-}
-
-/// Returns whether there were any. One that is forked meanwhile is found by the next call.
-fn kill_descendants() -> io::Result<bool> {
-    let mut children: HashMap<usize, Vec<usize>> = HashMap::new();
-    for entry in fs::read_dir("/proc")?.flatten() {
-        if let Some(id) = entry.file_name().to_str().and_then(|name| name.parse().ok())
-            && let Some([parent]) = stat_fields(&entry.path(), PARENT_FIELD)
-        {
-            children.entry(parent).or_default().push(id);
-        }
-    }
-    let mut doomed = children.remove(&(getpid().as_raw_pid() as usize)).unwrap_or_default();
-    let has_any = !doomed.is_empty();
-    while let Some(id) = doomed.pop() {
-        let _ = Pid::from_raw(id as i32).map(|it| kill_process(it, Signal::KILL));
-        doomed.extend(children.remove(&id).unwrap_or_default());
-    }
-    Ok(has_any)
 }
 
 /// They hold the command's own words, so `pgrep -f` in the sandbox would find this process too.
@@ -88,11 +65,4 @@ fn hide_arguments() {
         arguments.fill(0);
         let _ = (&mut arguments[..]).write(b"forklog");
     }
-}
-
-fn stat_fields<const N: usize>(process: &Path, first: usize) -> Option<[usize; N]> {
-    let line = fs::read(process.join("stat")).ok()?;
-    let fields = str::from_utf8(line.rsplit(|byte| *byte == b')').next()?).ok()?.split_whitespace();
-    let numbers = fields.skip(first).take(N).map(|field| field.parse().ok());
-    numbers.collect::<Option<Vec<_>>>()?.try_into().ok()
 }

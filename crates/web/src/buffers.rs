@@ -14,7 +14,9 @@ use forklog_core::limits::MESSAGE_BYTES_MAX;
 use forklog_core::{Error, Result};
 use forklog_net::Refusal;
 use forklog_protocol::Call;
-use forklog_protocol::api::{DiffFiles, ListFiles, ReadChunks, ReadFile, ReadPack, WritePack};
+use forklog_protocol::api::{
+    DiffFiles, Exec, Get, ListFiles, ReadChunks, ReadFile, ReadOutput, ReadPack, WritePack,
+};
 use futures::stream;
 
 use crate::turns::Turns;
@@ -27,8 +29,16 @@ const BYTES_PER_SECOND_MIN: u32 = 32 << 10;
 /// A reply is copied out in parts of this size, and one that is no larger is not counted.
 const PART_BYTES: usize = 64 << 10;
 
-const READS: [&str; 5] =
-    [ListFiles::NAME, ReadFile::NAME, DiffFiles::NAME, ReadChunks::NAME, ReadPack::NAME];
+const READS: [&str; 8] = [
+    ListFiles::NAME,
+    ReadFile::NAME,
+    DiffFiles::NAME,
+    ReadChunks::NAME,
+    ReadPack::NAME,
+    Exec::NAME,
+    ReadOutput::NAME,
+    Get::NAME,
+];
 
 /// There is one turn for each byte.
 #[derive(Clone)]

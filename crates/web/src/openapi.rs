@@ -32,6 +32,8 @@ fn document() -> Value {
     api.call::<ListBases>().call::<ShowBase>().call::<DiskUsage>();
     api.call::<ListFiles>().call::<ReadFile>().call::<DiffFiles>().call::<Check>();
     api.call::<ClusterStatus>().call::<ListHosts>().call::<AddShards>().call::<DrainHost>();
+    api.call::<Exec>().call::<ReadOutput>().call::<WriteInput>().call::<KillCommand>();
+    api.call::<Put>().call::<Get>();
     api.archives();
     let failure = json!({
         "type": "object", "required": ["error"], "properties": { "error": api.schema::<Error>() },

@@ -70,6 +70,12 @@ pub struct UpArgs {
     /// How many shards [default: 4]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
+    /// Let `forklog exec` run commands through this OCI runtime. It counts as a --host-arg
+    #[arg(long, value_name = "PROGRAM")]
+    runtime: Option<String>,
+    /// Give its containers a way out to the network
+    #[arg(long, requires = "runtime")]
+    container_network: bool,
     /// The latency of the stand-in store [default: none]
     #[arg(long, value_name = "P")]
     profile: Option<Profile>,
@@ -126,7 +132,12 @@ impl Command {
 }
 
 impl UpArgs {
-    async fn up(self, cx: &Context) -> Result<Report> {
+    async fn up(mut self, cx: &Context) -> Result<Report> {
+        if let Some(program) = self.runtime {
+            let host_args = self.host_arg.get_or_insert_default();
+            host_args.push(format!("--runtime={program}"));
+            host_args.extend(self.container_network.then(|| "--container-network".to_owned()));
+        }
         let options = Options {
             hosts: self.hosts,
             servers: self.servers,

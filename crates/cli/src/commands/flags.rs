@@ -30,7 +30,7 @@ impl Key {
 #[derive(clap::Args)]
 pub struct Labels {
     /// A label; may be repeated
-    #[arg(long = "label", value_name = "K=V", value_parser = label)]
+    #[arg(long = "label", value_name = "K=V", value_parser = pair)]
     labels: Vec<(String, String)>,
 }
 
@@ -59,7 +59,7 @@ impl Ttl {
     }
 }
 
-fn label(text: &str) -> Result<(String, String), &'static str> {
+pub fn pair(text: &str) -> Result<(String, String), &'static str> {
     match text.split_once('=') {
         Some((name, value)) if !name.is_empty() => Ok((name.to_owned(), value.to_owned())),
         _ => Err("write it as NAME=VALUE"),

@@ -7,6 +7,7 @@ mod demo;
 mod doctor;
 mod drain;
 mod enter;
+mod exec;
 mod export;
 mod files;
 pub mod flags;
@@ -17,6 +18,7 @@ mod merge;
 mod run;
 mod sessions;
 mod status;
+mod transfer;
 mod upkeep;
 
 use clap::CommandFactory;
@@ -41,6 +43,10 @@ pub enum Command {
     Enter(enter::EnterArgs),
     /// Resume a session, enter it to run a command, and pause
     Run(run::RunArgs),
+    /// Run a command in a container on a lease's host, from any machine
+    Exec(exec::ExecArgs),
+    #[command(flatten)]
+    Transfer(transfer::Command),
     #[command(flatten)]
     Inspect(inspect::Command),
     #[command(flatten)]
@@ -95,6 +101,8 @@ impl Command {
             Self::Session(command) => command.run(cx).await,
             Self::Merge(args) => args.run(cx).await,
             Self::Enter(args) => args.run(cx).await,
+            Self::Exec(args) => args.run(cx).await,
+            Self::Transfer(command) => command.run(cx).await,
             Self::Run(args) => args.run(cx).await,
             Self::Import(args) => args.run(cx).await,
             Self::Inspect(command) => command.run(cx).await,

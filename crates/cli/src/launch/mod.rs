@@ -35,6 +35,8 @@ const OVERTIME_MAX: Duration = Duration::from_secs(2);
 /// Each would lead a program round the sandbox's own directories, to one that siblings share.
 const SHARED_DIRECTORY_VARIABLES: [&str; 4] =
     ["TMPDIR", "TMUX_TMPDIR", "XDG_RUNTIME_DIR", "XDG_CACHE_HOME"];
+/// The mount reads this in the environment of the git that asks it.
+pub const NO_GIT_HOOK: &str = "FORKLOG_NO_GIT_HOOK";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
@@ -198,7 +200,7 @@ impl<'a> Launcher<'a> {
             (LEASE_VARIABLE, lease.to_string().into()),
             ("FORKLOG_SESSION", lease.session.to_string().into()),
         ];
-        variables.extend(self.flags.no_git_hook.then(|| ("FORKLOG_NO_GIT_HOOK", "1".into())));
+        variables.extend(self.flags.no_git_hook.then(|| (NO_GIT_HOOK, "1".into())));
         variables.extend(self.flags.user.iter().flat_map(|user| user.variables()));
         let own = variables.into_iter().map(|(name, value)| (name.into(), value));
         own.chain(self.flags.variables()).collect()

@@ -23,11 +23,20 @@ pub enum Outcome {
     TimedOut,
 }
 
+/// It decides which failures keep their usual exit codes.
+#[derive(Clone, Copy)]
+enum Stage {
+    Preparing,
+    Started,
+    /// The command is on another machine, and may have started at any time.
+    Remote,
+}
+
 pub struct Reporter {
     /// With one, standard error is left to the command.
     outcome_file: Option<File>,
     as_json: bool,
-    has_started: bool,
+    stage: Stage,
     /// The fields of the outcome so far.
     fields: Value,
 }
@@ -35,7 +44,11 @@ pub struct Reporter {
 impl Reporter {
     pub fn new(outcome_fd: Option<RawFd>, as_json: bool) -> Result<Self> {
         let outcome_file = outcome_fd.map(inherited).transpose()?;
-        Ok(Self { outcome_file, as_json, has_started: false, fields: json!({}) })
+        Ok(Self { outcome_file, as_json, stage: Stage::Preparing, fields: json!({}) })
+    }
+
+    pub fn remote(as_json: bool) -> Self {
+        Self { outcome_file: None, as_json, stage: Stage::Remote, fields: json!({}) }
     }
 
     pub fn warn(&mut self, warning: String) {
@@ -51,7 +64,7 @@ impl Reporter {
 
     /// From here on, a failure means that the command may have run.
     pub fn note_start(&mut self) {
-        self.has_started = true;
+        self.stage = Stage::Started;
     }
 
     pub fn finish(mut self, outcome: Result<Outcome>) -> Report {
@@ -73,9 +86,11 @@ impl Reporter {
                     note_error(&error);
                 }
                 self.add("error", &error);
-                match error.kind {
-                    ErrorKind::Fenced => EXIT_NO_OUTCOME,
-                    kind if kind == ErrorKind::Invalid || !self.has_started => exit_code(kind),
+                match (self.stage, error.kind) {
+                    (_, ErrorKind::Fenced) => EXIT_NO_OUTCOME,
+                    (Stage::Preparing, _) | (Stage::Started, ErrorKind::Invalid) => {
+                        exit_code(error.kind)
+                    }
                     _ => EXIT_NO_OUTCOME,
                 }
             }

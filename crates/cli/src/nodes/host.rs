@@ -14,7 +14,7 @@ use forklog_mount::{Fuse, MountArgs};
 use forklog_net::{ListenArgs, Listener, Throttle};
 use forklog_protocol::api::Owner;
 use forklog_protocol::{Router, Servers};
-use forklog_sandbox::Registry;
+use forklog_sandbox::{Registry, Relay, RuntimeArgs};
 use forklog_store::StoreArgs;
 use forklog_tree::Chunks;
 
@@ -66,6 +66,8 @@ pub struct HostArgs {
     #[command(flatten)]
     mounts: MountArgs,
     #[command(flatten)]
+    containers: RuntimeArgs,
+    #[command(flatten)]
     cache: CacheArgs,
     /// Memory for decompressed chunks, which all mounts share [default: a sixteenth of the memory
     /// that the host may use, from 512 to 2048]
@@ -92,6 +94,7 @@ impl HostArgs {
         self.store.open()?;
         addresses(&self.servers.join(","))?;
         self.listen.check()?;
+        self.containers.open(None)?.map(|runtime| runtime.check()).transpose()?;
         if Succession::accept_offer(&self.identity())? {
             // A successor that could not make a mount would stop, and end those it has inherited.
             let scratch = self.mount_dir.join(".trial");
@@ -133,6 +136,10 @@ impl HostArgs {
         let (address, credentials) = (listener.address().clone(), listener.credentials().clone());
         let net = forklog_net::connect(&credentials, &throttle);
         let cache = HostCache::new(store, net.clone(), address.clone(), self.cache.open());
+        let runtime = self.containers.open(self.cache.cache_dir.as_deref())?;
+        // An upgrade has had its trial, before the old program let go.
+        runtime.as_ref().filter(|_| legacy.is_none()).map(|it| it.check()).transpose()?;
+        let mount_dir = self.mount_dir.canonicalize().unwrap_or_else(|_| self.mount_dir.clone());
         let registry = Registry::open(&self.mount_dir, &inherited, &self.private_paths())?;
         let fuse = Arc::new(Fuse::inherit(self.mount_dir, self.mounts, &inherited)?);
         // Refusing after an upgrade would break every program in the inherited mounts.
@@ -158,6 +165,7 @@ impl HostArgs {
                 quota_inodes: self.quota_inodes,
             },
         };
+        let chunks = parts.chunks.clone();
         tracing::info!(name = config.name, address = %config.address, "starting a host");
         let host = match legacy {
             Some(legacy) => Host::inherit(config, parts, legacy),
@@ -166,6 +174,7 @@ impl HostArgs {
 
         let mut router = Router::default();
         host.register(&mut router);
+        Relay::new(host.clone(), mount_dir, runtime, chunks).register(&mut router);
         cache.serve(&mut router);
         let routes = forklog_net::routes(router.into(), &credentials, &throttle);
         let vitals = Arc::new(HostVitals { host: host.clone(), cache });

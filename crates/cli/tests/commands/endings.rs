@@ -4,19 +4,8 @@ use std::time::Duration;
 
 use serde_json::json;
 
-use crate::common::{Cluster, Mount, eventually};
-use crate::{Entered, SMALL, both_users, unique_sleep};
-
-/// Each ends the lease of a mount on host-0, and leaves that host fit for the next.
-fn endings(mount: &Mount) -> [String; 4] {
-    let Mount { lease, session, .. } = mount;
-    [
-        format!("forklog pause {lease}"),
-        "forklog cluster drain host-0 --pause; forklog cluster drain host-0 --undo".to_owned(),
-        format!("forklog resume {session} --takeover --host host-1"),
-        "forklog cluster kill host-0; forklog cluster restart host-0".to_owned(),
-    ]
-}
+use crate::common::{Cluster, eventually, lease_endings, unique_sleep};
+use crate::{Entered, SMALL, both_users};
 
 #[test]
 fn every_end_of_a_lease_is_fenced_and_leaves_no_process() {
@@ -29,7 +18,7 @@ fn every_end_of_a_lease_is_fenced_and_leaves_no_process() {
             let (sleep, count) = unique_sleep();
             let script = format!("(setsid {sleep} &); touch started; {sleep}");
             let entered = Entered::start(&cluster, forklog, &mount, "", &script);
-            cluster.sh(&endings(&mount)[way]);
+            cluster.sh(&lease_endings(&mount)[way]);
             entered.expect_error("fenced");
             eventually("its processes are gone", || (cluster.sh(&count) == "0").then_some(()));
             Entered::spawn(&cluster, forklog, &mount, "", "true").expect_error("fenced");
@@ -66,7 +55,7 @@ fn commands_that_race_the_end_of_their_lease_give_their_true_exit_code_or_none()
         };
         let commands: Vec<_> = (0..AT_ONCE).map(start).collect();
         std::thread::sleep(Duration::from_millis(rand::random_range(0..100)));
-        cluster.sh(&endings(&mount)[round as usize % 4]);
+        cluster.sh(&lease_endings(&mount)[round as usize % 4]);
         for (code, outcome) in commands.into_iter().map(Entered::outcome) {
             let is_fenced = code == 125 && outcome["error"]["kind"] == "fenced";
             assert!(is_fenced || (code, &outcome["exit"]) == (7, &json!(7)), "{code} {outcome}");

@@ -68,10 +68,3 @@ impl Entered {
         assert_eq!(outcome.get("exit"), None);
     }
 }
-
-/// A `sleep` that no other test runs, and a script that prints how many there are on the machine.
-fn unique_sleep() -> (String, String) {
-    let sleep = format!("sleep 600.{}", rand::random::<u32>());
-    let count = format!("pgrep -cxf \"{sleep}\" || true");
-    (sleep, count)
-}

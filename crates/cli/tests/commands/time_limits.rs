@@ -2,8 +2,8 @@
 
 use serde_json::json;
 
-use crate::common::{Cluster, eventually};
-use crate::{Entered, SMALL, both_users, unique_sleep};
+use crate::common::{Cluster, eventually, unique_sleep};
+use crate::{Entered, SMALL, both_users};
 
 /// Starts `sleep` in every way that escapes a signal to a process group, and then prints for ever.
 fn escaping(sleep: &str) -> String {

@@ -142,3 +142,21 @@ pub fn eventually<T>(what: &str, mut ask: impl FnMut() -> Option<T>) -> T {
         std::thread::sleep(Duration::from_millis(50));
     }
 }
+
+/// A `sleep` that no other test runs, and a script that prints how many there are on the machine.
+pub fn unique_sleep() -> (String, String) {
+    let sleep = format!("sleep 600.{}", rand::random::<u32>());
+    let count = format!("pgrep -cxf \"{sleep}\" || true");
+    (sleep, count)
+}
+
+/// Each ends the lease of a mount on host-0, and leaves that host fit for the next.
+pub fn lease_endings(mount: &Mount) -> [String; 4] {
+    let Mount { lease, session, .. } = mount;
+    [
+        format!("forklog pause {lease}"),
+        "forklog cluster drain host-0 --pause; forklog cluster drain host-0 --undo".to_owned(),
+        format!("forklog resume {session} --takeover --host host-1"),
+        "forklog cluster kill host-0; forklog cluster restart host-0".to_owned(),
+    ]
+}

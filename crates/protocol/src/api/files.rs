@@ -14,7 +14,7 @@ use crate::call;
 pub const READ_BYTES_MAX: u64 = 8 << 20;
 
 /// Any bytes, in standard base64.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Base64(String);
 
 impl Base64 {

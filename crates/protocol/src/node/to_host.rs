@@ -1,5 +1,6 @@
 //! What a server asks of hosts.
 
+use bytes::Bytes;
 use forklog_core::{ChunkRef, LeaseId, Position, Snapshot, UploadId};
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,18 @@ pub enum AfterFlush {
     /// Release the lease and unmount.
     Pause,
 }
+
+/// A client's `exec`, `put` or `get`, whose rights have been checked, for the lease's shim. It stays
+/// in JSON, since a shim outlives its host's upgrade.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ToShim {
+    pub lease: LeaseId,
+    pub name: String,
+    pub body: Bytes,
+    /// The files of the image that it names.
+    pub image: Option<Snapshot>,
+}
+call!(ToShim => Bytes, "mount/shim", Binary, Host);
 
 /// Asks a silent host for its heartbeat, which may only have been lost on its way.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ pub(crate) mod namespaces;
 pub(crate) mod pins;
 pub(crate) mod relay;
 mod relayed;
+mod remote;
 mod repairs;
 mod resumes;
 mod saves;
@@ -46,6 +47,7 @@ pub fn register(routes: &mut Routes) {
     namespaces::register(routes);
     pins::register(routes);
     relayed::register(routes);
+    remote::register(routes);
     repairs::register(routes);
     resumes::register(routes);
     saves::register(routes);

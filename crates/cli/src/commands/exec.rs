@@ -1,0 +1,191 @@
+//! `exec`: a command in a container on a lease's host, from any machine.
+
+use std::io::{self, Read, Write};
+use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
+
+use forklog_client::Client;
+use forklog_core::{Error, LeaseId, Result};
+use forklog_protocol::api::{
+    Base64, Exec, ExecOutcome, KillCommand, PIECE_BYTES_MAX, Piece, ReadOutput, WriteInput,
+};
+use rustix::process::Signal;
+use tokio::sync::mpsc;
+
+use super::flags::{Key, pair};
+use crate::context::{Context, seconds};
+use crate::launch::{NO_GIT_HOOK, Outcome, Reporter};
+use crate::report::Report;
+use crate::signals::Signals;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "It exits as the command did, with 124 at the time limit, and otherwise with 125."
+)]
+pub struct ExecArgs {
+    /// The lease
+    lease: LeaseId,
+    /// The working directory [default: the image's, or the fixed path under --image]
+    #[arg(long, value_name = "D")]
+    cwd: Option<String>,
+    /// A variable to add to the image's; may be repeated
+    #[arg(long, value_name = "K=V", value_parser = pair)]
+    env: Vec<(String, String)>,
+    /// USER or USER:GROUP, by name or number [default: the image's]
+    #[arg(long, value_name = "U")]
+    user: Option<String>,
+    /// Kill the command's processes after this long
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    time_limit: Option<Duration>,
+    /// The root, if the workspace is not an image. A lease's first command fixes it
+    #[arg(long, value_name = "BASE")]
+    image: Option<String>,
+    /// Have git look at every file, as it does outside forklog
+    #[arg(long)]
+    no_git_hook: bool,
+    #[command(flatten)]
+    key: Key,
+    /// The command and its arguments
+    #[arg(last = true, required = true, value_name = "CMD")]
+    command: Vec<String>,
+}
+
+impl ExecArgs {
+    pub async fn run(self, cx: &Context) -> Result<Report> {
+        let Self { lease, cwd, mut env, user, time_limit, image, no_git_hook, key, command } = self;
+        env.extend(no_git_hook.then(|| (NO_GIT_HOOK.into(), "1".into())));
+        let exec = async |key| {
+            let call = Exec {
+                lease,
+                key,
+                command,
+                cwd,
+                env: env.into_iter().collect(),
+                user,
+                time_limit: time_limit.map(|limit| limit.as_secs_f64()),
+                image,
+                stdin_base64: Base64::default(),
+                stdin_open: has_input(),
+            };
+            Remote { client: cx.client()?, call, as_json: cx.json }.run().await
+        };
+        Ok(Reporter::remote(cx.json).finish(key.with(exec).await))
+    }
+}
+
+struct Remote {
+    client: Client,
+    call: Exec,
+    as_json: bool,
+}
+
+impl Remote {
+    async fn run(&self) -> Result<Outcome> {
+        let mut signals = Signals::catch()?;
+        let outcome = tokio::select! {
+            outcome = self.follow() => outcome,
+            signal = signals.next() => Err(interrupted(signal)),
+        };
+        // After `unavailable` the caller may repeat the key, to carry on with the command.
+        if outcome.as_ref().is_err_and(|error| error.kind == forklog_core::ErrorKind::Internal) {
+            let kill = KillCommand { lease: self.call.lease, key: self.call.key.clone() };
+            signals.unless_stopped(self.client.call(&kill)).await;
+        }
+        outcome
+    }
+
+    async fn follow(&self) -> Result<Outcome> {
+        let mut progress = self.client.call_long(&self.call).await?;
+        while !progress.started {
+            progress = self.client.call_long(&self.call).await?;
+        }
+        let receive = async {
+            let (lease, key) = (self.call.lease, self.call.key.clone());
+            let mut read = ReadOutput { lease, key, stdout_offset: 0, stderr_offset: 0 };
+            loop {
+                print(&progress.stdout, &mut read.stdout_offset, self.as_json).await?;
+                print(&progress.stderr, &mut read.stderr_offset, true).await?;
+                if let Some(ExecOutcome { exit, .. }) = progress.outcome {
+                    return Ok(exit.map_or(Outcome::TimedOut, Outcome::Exit));
+                }
+                progress = self.client.call_long(&read).await?;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = receive => outcome,
+            Err(error) = self.send_input(), if self.call.stdin_open => Err(error),
+        }
+    }
+
+    async fn send_input(&self) -> Result<()> {
+        let (mut pieces, mut offset) = (read_input(), 0);
+        loop {
+            let piece = pieces.recv().await.transpose().map_err(|cause| broken("read", &cause))?;
+            let (start, close, data) = (offset, piece.is_none(), piece.unwrap_or_default());
+            let end = start + data.len() as u64;
+            loop {
+                let data_base64 = Base64::new(&data[(offset - start) as usize..]);
+                let (lease, key) = (self.call.lease, self.call.key.clone());
+                let write = WriteInput { lease, key, offset, data_base64, close };
+                offset = self.client.call_long(&write).await?.offset.clamp(offset, end);
+                if offset == end {
+                    break;
+                }
+            }
+            if close {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Knowing that there is none saves two calls.
+fn has_input() -> bool {
+    let null = std::fs::metadata("/dev/null").map(|it| it.rdev()).ok();
+    rustix::fs::fstat(io::stdin()).is_ok_and(|input| Some(input.st_rdev) != null)
+}
+
+fn read_input() -> mpsc::Receiver<io::Result<Vec<u8>>> {
+    let (send, pieces) = mpsc::channel(1);
+    std::thread::spawn(move || {
+        let mut buffer = vec![0; PIECE_BYTES_MAX];
+        loop {
+            let piece = match io::stdin().read(&mut buffer) {
+                Ok(0) => break,
+                read => read.map(|len| buffer[..len].to_vec()),
+            };
+            if send.blocking_send(piece).is_err() {
+                break;
+            }
+        }
+    });
+    pieces
+}
+
+/// Writes a piece out, off the runtime's thread since its reader may be slow, and moves `offset` on.
+async fn print(piece: &Piece, offset: &mut u64, to_stderr: bool) -> Result<()> {
+    if piece.offset != *offset {
+        return Err(Error::invalid("the command ran before, and its output is no longer kept")
+            .with_hint("give a new --key to run it again"));
+    }
+    let data = piece.data_base64.bytes()?;
+    *offset += data.len() as u64;
+    if data.is_empty() {
+        return Ok(());
+    }
+    let write = move || match to_stderr {
+        true => io::stderr().write_all(&data),
+        false => io::stdout().write_all(&data).and_then(|()| io::stdout().flush()),
+    };
+    let written = tokio::task::spawn_blocking(write).await.unwrap_or_else(|it| Err(it.into()));
+    written.map_err(|cause| broken("write", &cause))
+}
+
+fn broken(verb: &str, cause: &io::Error) -> Error {
+    Error::internal(format!("cannot {verb} a stream, so the command was killed: {cause}"))
+}
+
+fn interrupted(signal: Signal) -> Error {
+    Error::internal(format!("the command was killed on signal {}", signal.as_raw()))
+}

@@ -1,0 +1,182 @@
+//! `put` and `get`: files in and out of a mounted workspace, from any machine.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use forklog_client::Client;
+use forklog_core::{Error, LeaseId, Result};
+use forklog_protocol::api::{Base64, FilePath, Get, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind};
+use serde_json::json;
+
+use super::flags::{Key, owner};
+use crate::context::Context;
+use crate::report::Report;
+
+/// Of JSON. A full piece of a file fits, and so does the whole in a request.
+const BATCH_BYTES_MAX: usize = 900 << 10;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write a file or a directory into a mounted workspace, from any machine
+    Put {
+        /// The lease
+        lease: LeaseId,
+        /// What to copy. Its modes are kept, and so are links inside a directory
+        file: PathBuf,
+        /// Its name in the workspace. Links resolve inside the workspace
+        path: PathBuf,
+        /// The owner of what is new [default: that of the workspace's root]
+        #[arg(long, value_name = "UID:GID", value_parser = owner)]
+        owner: Option<Owner>,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Copy a file out of a mounted workspace, from any machine
+    Get {
+        /// The lease
+        lease: LeaseId,
+        /// Its name in the workspace. Links resolve inside the workspace
+        path: PathBuf,
+        /// Where to write it
+        file: PathBuf,
+    },
+}
+
+impl Command {
+    pub async fn run(self, cx: &Context) -> Result<Report> {
+        let client = cx.client()?;
+        let bytes = match self {
+            Self::Put { lease, file, path, owner, key } => {
+                let put = async |key| {
+                    let call = Put { lease, key, owner, files: Vec::new() };
+                    Upload { client, call, batches: 0, batch_bytes: 0, bytes: 0 }
+                        .run(file, path)
+                        .await
+                };
+                key.with(put).await?
+            }
+            Self::Get { lease, path, file } => download(&client, lease, &path, &file).await?,
+        };
+        Ok(Report::new(&json!({ "bytes": bytes }), ""))
+    }
+}
+
+/// Gathers small files into few calls.
+struct Upload {
+    client: Client,
+    /// With the caller's key, from which each batch gets its own.
+    call: Put,
+    batches: u64,
+    batch_bytes: usize,
+    bytes: u64,
+}
+
+impl Upload {
+    async fn run(mut self, source: PathBuf, destination: PathBuf) -> Result<u64> {
+        let top = source.metadata().map_err(unusable(&source))?;
+        // The order is fixed, so that the same key sends the same batches.
+        let (mut pending, mut dirs) = (vec![(source, destination, top)], Vec::new());
+        while let Some((source, destination, status)) = pending.pop() {
+            let mode = Some(status.mode() & 0o777);
+            if status.is_symlink() {
+                let target = fs::read_link(&source).map_err(unusable(&source))?;
+                self.add(entry(&destination, PutKind::Symlink, target.as_os_str().as_bytes()))
+                    .await?;
+            } else if status.is_dir() {
+                for name in names_in(&source).map_err(unusable(&source))? {
+                    let child = source.join(&name);
+                    let status = child.symlink_metadata().map_err(unusable(&child))?;
+                    pending.push((child, destination.join(name), status));
+                }
+                // The top may be the workspace's root or its `/tmp`, whose mode should stay.
+                let mode = mode.filter(|_| !dirs.is_empty());
+                dirs.push(PutFile { mode, ..entry(&destination, PutKind::Directory, &[]) });
+            } else if status.is_file() || dirs.is_empty() {
+                self.add_file(&source, &destination, mode.filter(|_| status.is_file())).await?;
+            } else {
+                return Err(Error::invalid(format!("{} is a special file", source.display())));
+            }
+        }
+        // Modes come last, since one may forbid the writes.
+        for dir in dirs.into_iter().rev() {
+            self.add(dir).await?;
+        }
+        self.send().await.map(|()| self.bytes)
+    }
+
+    async fn add_file(
+        &mut self,
+        source: &Path,
+        destination: &Path,
+        mode: Option<u32>,
+    ) -> Result<()> {
+        let (file, mut offset) = (File::open(source).map_err(unusable(source))?, 0);
+        loop {
+            let mut data = Vec::new();
+            (&file)
+                .take(PIECE_BYTES_MAX as u64)
+                .read_to_end(&mut data)
+                .map_err(unusable(source))?;
+            let is_last = data.len() < PIECE_BYTES_MAX;
+            let mode = mode.filter(|_| is_last);
+            self.add(PutFile { offset, mode, ..entry(destination, PutKind::File, &data) }).await?;
+            offset += data.len() as u64;
+            if is_last {
+                self.bytes += offset;
+                return Ok(());
+            }
+        }
+    }
+
+    async fn add(&mut self, file: PutFile) -> Result<()> {
+        let bytes = json!(file).to_string().len() + 1;
+        if self.batch_bytes + bytes > BATCH_BYTES_MAX {
+            self.send().await?;
+        }
+        self.batch_bytes += bytes;
+        self.call.files.push(file);
+        Ok(())
+    }
+
+    async fn send(&mut self) -> Result<()> {
+        let (key, files) =
+            (format!("{}/{}", self.call.key, self.batches), std::mem::take(&mut self.call.files));
+        (self.batches, self.batch_bytes) = (self.batches + 1, 0);
+        self.client.call_long(&Put { key, files, ..self.call }).await.map(drop)
+    }
+}
+
+async fn download(client: &Client, lease: LeaseId, path: &Path, file: &Path) -> Result<u64> {
+    let mut call = Get { lease, path: FilePath::new(path.as_os_str().as_bytes()), offset: 0 };
+    let mut got = client.call_long(&call).await?;
+    // What is appended meanwhile is left out, or a busy log would never end.
+    let (size, mut output) = (got.size, File::create(file).map_err(unusable(file))?);
+    loop {
+        let data = got.data_base64.bytes()?;
+        output.write_all(&data).map_err(unusable(file))?;
+        call.offset += data.len() as u64;
+        if data.is_empty() || call.offset >= size {
+            return Ok(call.offset);
+        }
+        got = client.call_long(&call).await?;
+    }
+}
+
+fn entry(path: &Path, kind: PutKind, data: &[u8]) -> PutFile {
+    let path = FilePath::new(path.as_os_str().as_bytes());
+    PutFile { path, kind, mode: None, offset: 0, data_base64: Base64::new(data) }
+}
+
+fn names_in(dir: &Path) -> io::Result<Vec<std::ffi::OsString>> {
+    let mut names =
+        fs::read_dir(dir)?.map(|it| Ok(it?.file_name())).collect::<io::Result<Vec<_>>>()?;
+    names.sort();
+    Ok(names)
+}
+
+fn unusable(path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |cause| Error::invalid(format!("cannot use {}: {cause}", path.display()))
+}

@@ -1,0 +1,60 @@
+//! `exec`, `put` and `get`, on a real OCI runtime. They need root.
+//!
+//! `FORKLOG_TEST_RUNTIME` names another runtime than runc.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod confinement;
+mod endings;
+mod files;
+mod running;
+
+use std::process::{Child, Stdio};
+
+use common::{Cluster, Mount, eventually};
+use serde_json::Value;
+
+/// Fills the current directory with busybox, two users, and a few of the machine's programs.
+const ROOT_FILES: &str = r#"
+    chmod 755 .; mkdir -p bin etc home/ann root; mkdir -m 1777 tmp; chown 1000:100 home/ann
+    for program in /usr/bin/{id,git}; do
+        cp --parents -pL $program $(ldd $program | grep -o '/[^ ]*') .
+    done
+    cp $(command -v busybox) bin; for name in $(busybox --list); do ln -s busybox bin/$name || true; done 2>/dev/null
+    chmod -R a+rX .; cp -p usr/bin/id bin/set-id; chmod u+s bin/set-id
+    printf 'root:x:0:0::/root:/bin/sh\nann:x:1000:100::/home/ann:/bin/sh\n' > etc/passwd
+    printf 'users:x:100:\nstaff:x:50:ann\n' > etc/group"#;
+
+/// A cluster whose hosts run commands, and a base named `image` for their root.
+fn cluster(flags: &str) -> Cluster {
+    let runtime = std::env::var("FORKLOG_TEST_RUNTIME").unwrap_or("runc".into());
+    let cluster = Cluster::with(&format!("--servers 2 --hosts 2 --runtime {runtime} {flags}"));
+    cluster.sh(&format!("mkdir image; cd image; {ROOT_FILES}; forklog import . --name image"));
+    cluster
+}
+
+/// What follows `forklog` to run `script` under the lease.
+fn exec(mount: &Mount, flags: &str, script: &str) -> String {
+    format!("exec {} --image image {flags} -- sh -c '{script}'", mount.lease)
+}
+
+/// Returns once `script` has made the file `started`.
+fn start(cluster: &Cluster, mount: &Mount, flags: &str, script: &str) -> Child {
+    let line = format!("exec forklog --json {}", exec(mount, flags, script));
+    let child = cluster.command(&line).stdout(Stdio::piped()).spawn().unwrap();
+    eventually("it has started", || std::fs::remove_file(mount.path.join("started")).ok());
+    child
+}
+
+fn outcome(child: Child) -> (i32, Value) {
+    let output = child.wait_with_output().unwrap();
+    (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
+}
+
+/// The kind of the error with which `line` exits 125.
+#[track_caller]
+fn failure(cluster: &Cluster, line: &str) -> String {
+    let output = cluster.forklog(&format!("--json {line}"));
+    assert_eq!(output.code, 125, "`{line}`\n{output}");
+    output.json()["error"]["kind"].as_str().unwrap().to_owned()
+}

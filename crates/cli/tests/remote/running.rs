@@ -1,0 +1,152 @@
+//! What a remote command gets, and what its caller gets back.
+
+use serde_json::json;
+
+use crate::common::{Cluster, eventually, unique_sleep};
+use crate::{cluster, exec, failure, outcome, start};
+
+#[test]
+fn a_command_has_its_streams_directory_user_and_variables_and_exits_as_it_did() {
+    let cluster = cluster("");
+    let mount = cluster.resume(&cluster.session("mkdir dir; echo text > file"), "");
+    let output = cluster.forklog(&exec(&mount, "", "pwd; cat file - ; echo said >&2; exit 125"));
+    assert_eq!(
+        (output.code, &*output.stdout, &*output.stderr),
+        (125, "/workspace\ntext\n", "said\n")
+    );
+    let look = "echo $PWD $HOME $A $(id -u) $(id -G) $(set-id -u) > /dev/stdout";
+    let seen = cluster.ok(&exec(&mount, "--cwd dir --user ann --env A=b=c", look));
+    assert_eq!(seen, "/workspace/dir /home/ann b=c 1000 100 50 0");
+
+    let plain = format!("exec {}", mount.lease);
+    for (program, code) in [("no-such-program", 127), ("./file", 126), ("false", 1)] {
+        assert_eq!(
+            cluster.forklog(&format!("--json {plain} -- {program}")).json(),
+            json!({ "exit": code })
+        );
+    }
+    for bad in ["--cwd absent", "--user bob", &format!("--image {}", cluster.base(""))] {
+        assert_eq!(failure(&cluster, &format!("{plain} {bad} -- true")), "invalid", "{bad}");
+    }
+    let other = cluster.resume(&cluster.session(""), "");
+    assert_eq!(failure(&cluster, &format!("exec {} -- true", other.lease)), "invalid");
+}
+
+#[test]
+fn streams_far_larger_than_the_buffers_pass_unchanged() {
+    let cluster = cluster("");
+    let mount = cluster.resume(&cluster.session(""), "");
+    let copy = exec(&mount, "", "tee /dev/stderr");
+    cluster.sh(&format!(
+        "head -c 20M /dev/urandom > in; forklog {copy} < in 2> err | (sleep 1; cat > out); cmp in out; cmp in err"
+    ));
+    // Input that the command does not want holds nothing up.
+    assert_eq!(
+        cluster.sh(&format!("forklog {} < /dev/zero", exec(&mount, "", "head -c 3 | wc -c"))),
+        "3"
+    );
+}
+
+#[test]
+fn the_container_lasts_between_commands_and_only_the_workspace_is_saved() {
+    let cluster = cluster("");
+    let mount = cluster.resume(&cluster.session(""), "");
+    // The loop keeps the first command's output open, and goes on writing to it.
+    let serve = "echo own > page; echo a > /tmp/a; httpd -p 8000; while echo more; do touch /tmp/b; sleep 0.01; done &";
+    cluster.ok(&exec(&mount, "", serve));
+    let look = "rm -f /tmp/b; until [ -e /tmp/b ]; do sleep 0.01; done; cat /tmp/a; wget -qO- localhost:8000/page";
+    assert_eq!(cluster.ok(&exec(&mount, "--time-limit 120", look)), "a\nown");
+    cluster.pause(&mount);
+    let mount = cluster.resume(&mount.session, "");
+    assert_eq!(cluster.ok(&exec(&mount, "", "ls /tmp; ls")), "page");
+}
+
+#[test]
+fn a_key_runs_once_however_often_it_is_sent() {
+    let cluster = cluster("");
+    let mount = cluster.resume(&cluster.session(""), "");
+    let once = exec(&mount, "--key once", "echo ran >> log; cat log; sleep 0.2");
+    let all = cluster.sh(&format!("seq 8 | xargs -P8 -I% forklog {once}; forklog {once}"));
+    assert_eq!(all, ["ran"; 9].join("\n"));
+    assert_eq!(failure(&cluster, &exec(&mount, "--key once", "true")), "key_reused");
+}
+
+#[test]
+fn a_limit_or_a_signal_kills_what_the_command_started_and_nothing_else() {
+    let cluster = cluster("");
+    let mount = cluster.resume(&cluster.session(""), "");
+    let [(spared, count_spared), (sleep, count)] = [(); 2].map(|()| unique_sleep());
+    cluster.ok(&exec(&mount, "", &format!("{spared} &")));
+    let script =
+        format!("trap \"\" TERM; ({sleep} &); setsid {sleep} & touch started; yes >/dev/null");
+    let is_gone = || (cluster.sh(&count) == "0").then_some(());
+
+    let limited = cluster.forklog(&exec(&mount, "--time-limit 3", &format!("{script} | yes")));
+    assert!(limited.code == 124 && is_gone().is_some(), "{}", limited.stderr);
+    cluster.within(&mount, "rm -f started");
+    let interrupted = start(&cluster, &mount, "", &script);
+    eventually("both sleep", || (cluster.sh(&count) == "2").then_some(()));
+    cluster.sh(&format!("kill -TERM {}", interrupted.id()));
+    assert_eq!(outcome(interrupted).0, 125);
+    eventually("both are gone", is_gone);
+    assert_eq!(cluster.sh(&count_spared), "1");
+}
+
+#[test]
+fn a_workspace_that_is_an_image_is_the_root_and_all_of_it_is_saved() {
+    let cluster = cluster("");
+    cluster.sh(
+        "tar -C image -cf layer.tar .; umoci init --layout oci; umoci new --image oci:v
+        umoci raw add-layer --image oci:v layer.tar
+        umoci config --image oci:v --config.user ann --config.workingdir /home/ann --config.env A=b",
+    );
+    let parent = cluster.resume(&cluster.ok("create $(forklog import --oci oci:v)"), "");
+    let run = |lease: &str, flags: &str, script: &str| {
+        cluster.forklog(&format!("exec {lease} {flags} -- sh -c '{script}'"))
+    };
+    cluster.sh(&format!("echo test > test; forklog put {} test /tests/one", parent.lease));
+    let seen = run(
+        &parent.lease,
+        "",
+        "echo $PWD $A $(id -u) $(set-id -u) | tee /tmp/seen; rm -f /tests/one",
+    );
+    assert_eq!((seen.code, &*seen.stdout), (1, "/home/ann b 1000 0\n"), "{seen}");
+    assert_eq!(failure(&cluster, &exec(&parent, "", "true")), "invalid");
+    assert_eq!(
+        cluster.sh(&format!("setpriv --reuid 1000 {}/bin/set-id -u", parent.path.display())),
+        "1000"
+    );
+
+    let child = &cluster.fork(&parent.session, 1)[0];
+    cluster.refused(&format!("resume {child} --owner 7:7"), "invalid");
+    let seen = run(&cluster.resume(child, "").lease, "--user root", "cat /tests/one /tmp/seen");
+    assert_eq!(seen.stdout, "test\n/home/ann b 1000 0\n", "{seen}");
+}
+
+#[test]
+fn git_in_a_container_has_the_hook_and_misses_nothing() {
+    let cluster = cluster("");
+    cluster.sh("mkdir repo; cd repo; git init -q; touch a b; git add .; git commit -qm start");
+    let session = cluster.ok("create $(forklog import repo --refresh-git-index)");
+    let mount = cluster.resume(&session, "");
+    let status = "echo edit > a; touch c; GIT_TRACE_FSMONITOR=/tmp/trace git status -s; grep -c \"returned success\" /tmp/trace";
+    assert_eq!(cluster.ok(&exec(&mount, "", status)), " M a\n?? c\n1");
+    assert_eq!(
+        cluster.forklog(&exec(&mount, "--no-git-hook", "git config core.fsmonitor")).code,
+        1
+    );
+}
+
+#[test]
+fn a_host_runs_nothing_without_a_runtime_and_refuses_one_that_loses_writes() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let mount = cluster.resume(&cluster.session(""), "");
+    assert_eq!(failure(&cluster, &format!("exec {} -- true", mount.lease)), "invalid");
+    cluster.ok("cluster down");
+    for (runtime, said) in
+        [("true", "would not reach"), ("false", "cannot run"), ("absent", "not installed")]
+    {
+        let refusal = cluster.refused(&format!("cluster up --runtime {runtime}"), "invalid");
+        assert!(refusal.contains(said), "{refusal}");
+    }
+}

@@ -1,0 +1,179 @@
+//! Commands and files in a mounted workspace, from any machine.
+//!
+//! Streams travel as pieces with offsets, and not over one long connection. So every call is safe to
+//! repeat through any server, and a host buffers only what its caller has yet to take.
+
+use std::collections::BTreeMap;
+
+use forklog_core::LeaseId;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Base64, FilePath, Owner};
+use crate::call;
+
+/// The most bytes that one call carries of a stream or a file. In base64 they fit a JSON request.
+pub const PIECE_BYTES_MAX: usize = 512 << 10;
+
+/// Starts a command in the lease's container, once for each key, and waits up to 10 s for its
+/// first output or its end.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Exec {
+    pub lease: LeaseId,
+    /// It lasts as long as the lease.
+    pub key: String,
+    /// The program and its arguments.
+    pub command: Vec<String>,
+    /// By default the image's, or the fixed path if the workspace is not an image.
+    pub cwd: Option<String>,
+    /// Variables to add to the image's.
+    #[serde(default)]
+    pub env: BTreeMap<String, String>,
+    /// `USER[:GROUP]`, by name or number. By default the image's.
+    pub user: Option<String>,
+    /// In seconds.
+    pub time_limit: Option<f64>,
+    /// The base to use as the root, if the workspace is not an image. A lease's first command
+    /// fixes it.
+    pub image: Option<String>,
+    /// The start of its input.
+    #[serde(default)]
+    pub stdin_base64: Base64,
+    /// Whether `exec/write` brings more input. The call then answers without waiting.
+    #[serde(default)]
+    pub stdin_open: bool,
+}
+// An image is outside the family, so no token for one family can name it.
+call!(Exec => ExecProgress, "exec", Json, Write, |c| c.image.is_none().then_some(c.lease.session.family));
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ExecProgress {
+    /// If not, the host is still fetching the image: send `exec` again.
+    pub started: bool,
+    pub stdout: Piece,
+    pub stderr: Piece,
+    /// It comes with the last of the output.
+    pub outcome: Option<ExecOutcome>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Piece {
+    /// It is past the offset that was asked for only if those bytes are no longer kept.
+    pub offset: u64,
+    pub data_base64: Base64,
+}
+
+/// It has one of its two fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ExecOutcome {
+    /// The command's own status, as a shell would give it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exit: Option<u8>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub timed_out: bool,
+}
+
+/// Lets the host free a command's output before these offsets, and waits up to 10 s for more of it
+/// or for its end.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReadOutput {
+    pub lease: LeaseId,
+    pub key: String,
+    pub stdout_offset: u64,
+    pub stderr_offset: u64,
+}
+call!(ReadOutput => ExecProgress, "exec/read", Json, Write, |c| [c.lease.session.family]);
+
+/// Gives a command as much of this input as it takes in 10 s. What it can no longer read is dropped.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WriteInput {
+    pub lease: LeaseId,
+    pub key: String,
+    pub offset: u64,
+    #[serde(default)]
+    pub data_base64: Base64,
+    /// Ends the input after these bytes.
+    #[serde(default)]
+    pub close: bool,
+}
+call!(WriteInput => InputWritten, "exec/write", Json, Write, |c| [c.lease.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct InputWritten {
+    /// How much of the input has been taken. Send the rest from here.
+    pub offset: u64,
+}
+
+/// Kills a command's processes. If its `exec` has not arrived, it will never start.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct KillCommand {
+    pub lease: LeaseId,
+    pub key: String,
+}
+call!(KillCommand => Done, "exec/kill", Json, Write, |c| [c.lease.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Done {}
+
+/// Writes files into a mounted workspace in order, as a program there would. It makes missing
+/// parents, and links resolve inside the workspace.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Put {
+    pub lease: LeaseId,
+    pub key: String,
+    /// Of what it makes. By default, the owner of the workspace's root.
+    pub owner: Option<Owner>,
+    pub files: Vec<PutFile>,
+}
+call!(Put => Done, "put", Json, Write, |c| [c.lease.session.family]);
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PutFile {
+    /// An absolute path is taken as a command sees it.
+    #[serde(flatten)]
+    pub path: FilePath,
+    #[serde(default)]
+    pub kind: PutKind,
+    /// Permission bits. By default a new file gets 644 and a new directory 755, in octal.
+    pub mode: Option<u32>,
+    /// At 0 the file is emptied first. Any other offset carries on with it.
+    #[serde(default)]
+    pub offset: u64,
+    /// A file's bytes, or a symlink's target.
+    #[serde(default)]
+    pub data_base64: Base64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PutKind {
+    #[default]
+    File,
+    Directory,
+    Symlink,
+}
+
+/// Up to 512 KiB of a regular file of a mounted workspace, as it is now. Its path is taken as in `put`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Get {
+    pub lease: LeaseId,
+    #[serde(flatten)]
+    pub path: FilePath,
+    #[serde(default)]
+    pub offset: u64,
+}
+call!(Get => Got, "get", Json, Read, |c| [c.lease.session.family]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Got {
+    /// Of the whole file.
+    pub size: u64,
+    pub data_base64: Base64,
+}

@@ -1,0 +1,84 @@
+//! Finds a user in an image's own `/etc/passwd` and `/etc/group`.
+
+use std::io::Read;
+use std::path::Path;
+
+use forklog_core::{Error, Result};
+use rustix::fs::{Mode, OFlags};
+
+use super::rooted::Root;
+
+/// The files are the workspace's to change.
+const TABLE_BYTES_MAX: u64 = 1 << 20;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Account {
+    pub uid: u32,
+    pub gid: u32,
+    pub groups: Vec<u32>,
+    pub home: String,
+}
+
+impl Account {
+    /// `who` is `USER[:GROUP]`, each a name or a number, or is empty for root. Blocks.
+    pub fn find(root: &Root, who: &str) -> Result<Self> {
+        let table = |path: &str| {
+            let mut bytes = Vec::new();
+            let file = root.open_file(Path::new(path), OFlags::RDONLY, Mode::empty());
+            let _ = file.and_then(|file| file.take(TABLE_BYTES_MAX).read_to_end(&mut bytes));
+            String::from_utf8_lossy(&bytes).into_owned()
+        };
+        Self::parse(&table("etc/passwd"), &table("etc/group"), who)
+    }
+
+    fn parse(passwd: &str, group: &str, who: &str) -> Result<Self> {
+        let (user, wanted_group) = who.split_once(':').unwrap_or((who, ""));
+        let user = if matches!(user, "" | "root") { "0" } else { user };
+        let unknown = |what, name| Error::invalid(format!("the image has no {what} {name:?}"));
+        let number = |text: &str| text.parse().ok().filter(|id| *id != u32::MAX);
+
+        let entry = rows::<6>(passwd).find(|[name, _, uid, ..]| *name == user || *uid == user);
+        // As in Docker, a number with no account is in root's group and has `/` for a home.
+        let [name, _, uid, gid, _, home] = entry.unwrap_or(["", "", user, "0", "", "/"]);
+        let (uid, mut gid) = number(uid).zip(number(gid)).ok_or_else(|| unknown("user", user))?;
+        let mut groups = Vec::new();
+        if wanted_group.is_empty() {
+            let has_user =
+                |members: &str| !name.is_empty() && members.split(',').any(|it| it == name);
+            groups.extend(
+                rows::<4>(group).filter(|it| has_user(it[3])).filter_map(|it| number(it[2])),
+            );
+        } else {
+            let named = rows::<3>(group).find(|[name, ..]| *name == wanted_group);
+            let id = number(named.map_or(wanted_group, |[_, _, id]| id));
+            gid = id.ok_or_else(|| unknown("group", wanted_group))?;
+        }
+        groups.insert(0, gid);
+        Ok(Self { uid, gid, groups, home: home.to_owned() })
+    }
+}
+
+/// The first `N` fields of each line that has that many.
+fn rows<const N: usize>(table: &str) -> impl Iterator<Item = [&str; N]> {
+    table.lines().filter_map(|line| Vec::from_iter(line.split(':').take(N)).try_into().ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn users_and_groups_are_found_by_name_or_number() {
+        let passwd = "root:x:0:0::/root:/bin/sh\r\n\nbroken\nann:x:1000:100:Ann:/home/ann:/bin/sh";
+        let find = |who| {
+            let found = Account::parse(passwd, "users:x:100:\nsudo:x:27:bob,ann\r\n", who).ok()?;
+            Some(format!("{} {} {:?} {}", found.uid, found.gid, found.groups, found.home))
+        };
+        assert_eq!(find("").unwrap(), "0 0 [0] /root");
+        assert_eq!(find("ann").unwrap(), "1000 100 [100, 27] /home/ann");
+        assert_eq!(find("1000:sudo").unwrap(), "1000 27 [27] /home/ann");
+        assert_eq!(find("7").unwrap(), "7 0 [0] /");
+        assert_eq!(find("7:8").unwrap(), "7 8 [8] /");
+        assert_eq!([find("bob"), find("ann:wheel"), find("4294967295")], [None, None, None]);
+    }
+}

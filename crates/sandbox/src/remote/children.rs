@@ -1,0 +1,75 @@
+//! Hears the exits of a shim's children.
+//!
+//! The runtime leaves each command as an orphan, which the shim adopts as process 1. It may exit
+//! before its id is known, so exits are logged first and claimed afterwards.
+
+use std::collections::VecDeque;
+use std::io;
+
+use rustix::process::Pid;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+use crate::process::reap_exited;
+
+/// Far more than can exit between a command's end and the runtime's report of its start.
+const LOGGED_MAX: usize = 4096;
+
+#[derive(Default)]
+struct Log {
+    /// How many have exited in all.
+    count: usize,
+    /// Newest first.
+    exits: VecDeque<(Pid, u8)>,
+}
+
+#[derive(Clone)]
+pub struct Children(watch::Receiver<Log>);
+
+impl Children {
+    /// Nothing else in the process may wait for a child while the runtime runs other tasks.
+    pub fn watch() -> io::Result<Self> {
+        let (mut signals, (log, watched)) =
+            (signal(SignalKind::child())?, watch::channel(Log::default()));
+        tokio::spawn(async move {
+            while signals.recv().await.is_some() {
+                for exit in reap_exited() {
+                    log.send_modify(|log| {
+                        log.count += 1;
+                        log.exits.push_front(exit);
+                        log.exits.truncate(LOGGED_MAX);
+                    });
+                }
+            }
+        });
+        Ok(Self(watched))
+    }
+
+    /// Call it before starting a process. Ids are reused, so earlier exits must not count.
+    pub fn later_exits(&self) -> Exits {
+        Exits { log: self.0.clone(), earlier: self.0.borrow().count }
+    }
+}
+
+#[derive(Clone)]
+pub struct Exits {
+    log: watch::Receiver<Log>,
+    earlier: usize,
+}
+
+impl Exits {
+    /// The child's status, as a shell would give it.
+    pub async fn of(mut self, child: Pid) -> u8 {
+        loop {
+            {
+                let log = self.log.borrow_and_update();
+                let new = log.exits.iter().take(log.count - self.earlier).rev();
+                if let Some((_, status)) = new.into_iter().find(|(exited, _)| *exited == child) {
+                    return *status;
+                }
+                self.earlier = log.count;
+            }
+            self.log.changed().await.expect("the log is kept for as long as the process lives");
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The host's side: it starts shims, and passes calls to them.
+
+use std::fs::File;
+use std::io;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_core::{Error, LeaseId, Result, Snapshot};
+use forklog_host::Host;
+use forklog_protocol::api::ExecProgress;
+use forklog_protocol::node::ToShim;
+use forklog_protocol::{Call, Router, Wire, while_wanted};
+use forklog_tree::{Chunks, Tree};
+use rustix::process::geteuid;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use tokio::process::Command;
+use tokio::time::timeout;
+
+use super::container::UseImage;
+use super::images::Images;
+use super::runtime::{Runtime, no_runtime};
+use super::{WAIT_MAX, shim};
+use crate::LeaseMount;
+use crate::registry::{address, greeted};
+
+pub struct Relay {
+    host: Host,
+    mount_dir: PathBuf,
+    runtime: Option<Runtime>,
+    images: Option<Arc<Images>>,
+    chunks: Chunks,
+}
+
+impl Relay {
+    /// With no `runtime` it runs no command, and still reads and writes files.
+    pub fn new(host: Host, mount_dir: PathBuf, runtime: Option<Runtime>, chunks: Chunks) -> Self {
+        let images = runtime.as_ref().and_then(|it| it.image_dir.clone()).map(Images::new);
+        Self { host, mount_dir, runtime, images, chunks }
+    }
+
+    pub fn register(self, router: &mut Router) {
+        let relay = Arc::new(self);
+        router.on(move |call| relay.clone().answer(call));
+    }
+
+    async fn answer(self: Arc<Self>, ToShim { lease, name, body, image }: ToShim) -> Result<Bytes> {
+        let tree = self.host.live_workspace(lease).await?.tree();
+        let answer = while_wanted(async {
+            if let Some(image) = image
+                && !self.bring_image(lease, &tree, &image).await?
+            {
+                return Ok(Wire::Json.encode(&ExecProgress::default()));
+            }
+            self.send(lease, &tree, &name, &body).await
+        });
+        let answer = answer.await;
+        // The end of a lease can make a command, or the shim, fail in any way at all.
+        self.host.live_workspace(lease).await.and(answer)
+    }
+
+    /// Returns false if the image has not yet arrived.
+    async fn bring_image(
+        &self,
+        lease: LeaseId,
+        workspace: &Tree,
+        image: &Snapshot,
+    ) -> Result<bool> {
+        let images = self.images.as_ref().ok_or_else(|| match self.runtime {
+            Some(_) => Error::invalid("this host has no --cache-dir to keep images in"),
+            None => no_runtime(),
+        })?;
+        if workspace.image().await?.is_some() {
+            return Err(Error::invalid("the workspace is an image, and so is its own root")
+                .with_hint("leave out --image"));
+        }
+        let tree = Tree::open(self.chunks.clone(), image);
+        let config = tree.image().await?.unwrap_or_default();
+        let Ok(unpacked) = timeout(WAIT_MAX, images.get(tree, image.root)).await else {
+            return Ok(false);
+        };
+        let (dir, _in_use) = unpacked?;
+        let call = UseImage::WIRE.encode(&UseImage { dir, config });
+        self.send(lease, workspace, UseImage::NAME, &call).await.map(|_| true)
+    }
+
+    async fn send(&self, lease: LeaseId, tree: &Tree, name: &str, body: &[u8]) -> Result<Bytes> {
+        let mount = LeaseMount { lease, mount_dir: self.mount_dir.clone() };
+        let socket = match connect(&mount).await {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+                self.start_shim(&mount, tree).await?;
+                connect(&mount).await
+            }
+            connected => connected,
+        };
+        let exchange = async {
+            let (mut socket, mut reply) = (socket?, Vec::new());
+            socket.write_all(&[name.as_bytes(), b"\n", body].concat()).await?;
+            socket.shutdown().await?;
+            socket.read_to_end(&mut reply).await?;
+            postcard::from_bytes::<Result<Bytes>>(&reply).map_err(io::Error::other)
+        };
+        exchange.await.map_err(|cause: io::Error| match cause.kind() {
+            // A new shim would not know which keys have run.
+            io::ErrorKind::ConnectionRefused => {
+                Error::internal(format!("the shim of {lease} was killed, and its commands with it"))
+                    .with_hint("their outcomes are unknown; pause and resume to run more")
+            }
+            _ => Error::unavailable(format!("cannot reach the shim of {lease}: {cause}")),
+        })?
+    }
+
+    async fn start_shim(&self, mount: &LeaseMount, tree: &Tree) -> Result<()> {
+        let settings = shim::Settings {
+            lease: mount.lease,
+            mount_dir: mount.mount_dir.clone(),
+            fixed_path: tree.fixed_path().await?.to_string().into(),
+            image: tree.image().await?,
+            runtime: self.runtime.clone(),
+        };
+        let start = async {
+            let mut command = Command::new("/proc/self/exe");
+            command.arg0(shim::NAME).current_dir("/").stdin(Stdio::piped()).stdout(Stdio::piped());
+            command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+            let mut child = command.spawn()?;
+            let mut input = child.stdin.take().expect("it is piped");
+            input.write_all(&serde_json::to_vec(&settings)?).await?;
+            drop(input);
+            child.wait_with_output().await
+        };
+        let why = match start.await {
+            Ok(output) if output.stdout.is_empty() => return Ok(()),
+            Ok(output) => String::from_utf8_lossy(&output.stdout).into_owned(),
+            Err(cause) => cause.to_string(),
+        };
+        Err(Error::unavailable(format!("cannot start a shim for {}: {why}", mount.lease)))
+    }
+}
+
+async fn connect(mount: &LeaseMount) -> io::Result<UnixStream> {
+    let registration = File::open(mount.registration())?;
+    let socket = UnixStream::connect(address(&registration, shim::SOCKET)).await?;
+    if socket.peer_cred()?.uid() != geteuid().as_raw() {
+        return Err(io::Error::other("another user has taken its socket"));
+    }
+    greeted(&socket).await.map(|_| socket)
+}

@@ -1,0 +1,34 @@
+//! Opens paths in a tree that untrusted code controls, as if that tree were the root.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+
+use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
+use rustix::io::Errno;
+
+/// The kernel gives up on a `..` that races with any rename on the machine.
+const ATTEMPTS_MAX: usize = 64;
+
+pub struct Root(pub File);
+
+impl Root {
+    pub fn open(&self, path: &Path, flags: OFlags, mode: Mode) -> io::Result<OwnedFd> {
+        let resolve = ResolveFlags::IN_ROOT | ResolveFlags::NO_MAGICLINKS;
+        let open =
+            || openat2(&self.0, Path::new(".").join(path), flags | OFlags::CLOEXEC, mode, resolve);
+        let mut attempts = std::iter::repeat_with(open).take(ATTEMPTS_MAX);
+        Ok(attempts.find(|it| !matches!(it, Err(Errno::AGAIN))).unwrap_or(Err(Errno::AGAIN))?)
+    }
+
+    /// Refuses a FIFO, whose other end could keep the caller waiting for ever. The mount refuses
+    /// devices.
+    pub fn open_file(&self, path: &Path, flags: OFlags, mode: Mode) -> io::Result<File> {
+        let file = File::from(self.open(path, flags | OFlags::NONBLOCK | OFlags::NOCTTY, mode)?);
+        match file.metadata()?.is_file() {
+            true => Ok(file),
+            false => Err(io::Error::new(io::ErrorKind::InvalidInput, "it is not a regular file")),
+        }
+    }
+}

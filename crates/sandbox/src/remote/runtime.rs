@@ -1,0 +1,143 @@
+//! The OCI runtime that a host's operator names, and the limits of its containers.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use forklog_core::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use super::accounts::Account;
+use super::spec;
+
+const INIT: &str = "catatonit";
+/// Where a trial finds the machine's shell and its libraries.
+const SYSTEM_DIRECTORIES: [&str; 4] = ["/bin", "/lib", "/lib64", "/usr"];
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct RuntimeArgs {
+    /// Let callers run commands here with `forklog exec`, through this OCI runtime: runc, crun or
+    /// runsc. It needs root, and catatonit
+    #[arg(long, value_name = "PROGRAM")]
+    runtime: Option<PathBuf>,
+    /// An argument for the runtime, before its command; may be repeated
+    #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
+    runtime_arg: Vec<String>,
+    /// Let containers connect to whatever this machine can, apart from its loopback. It needs
+    /// slirp4netns
+    #[arg(long)]
+    container_network: bool,
+    /// The most memory that one lease's container may use
+    #[arg(long, value_name = "MIB", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(16..))]
+    container_memory_mib: u32,
+    /// The most processes and threads that one lease's container may have
+    #[arg(long, value_name = "N", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(16..))]
+    container_processes: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Runtime {
+    program: PathBuf,
+    arguments: Vec<String>,
+    pub(crate) init: PathBuf,
+    pub(crate) has_network: bool,
+    pub(crate) memory_bytes: u64,
+    pub(crate) processes: u32,
+    pub(crate) image_dir: Option<PathBuf>,
+}
+
+impl RuntimeArgs {
+    /// `None` if no runtime is named. Images are kept below `cache_dir`.
+    pub fn open(&self, cache_dir: Option<&Path>) -> Result<Option<Runtime>> {
+        let Some(program) = &self.runtime else { return Ok(None) };
+        if !forklog_mount::may_mount() {
+            return Err(Error::invalid("only a host that runs as root can have a --runtime"));
+        }
+        if self.container_network {
+            find(Path::new(crate::network::HELPER))?;
+        }
+        // Images hold set-id programs, which no user of this machine may reach.
+        let image_dir = cache_dir.map(|dir| dir.join("images")).and_then(|dir| {
+            DirBuilder::new().recursive(true).mode(0o700).create(&dir).ok()?;
+            dir.canonicalize().ok()
+        });
+        Ok(Some(Runtime {
+            program: find(program)?,
+            arguments: self.runtime_arg.clone(),
+            init: find(Path::new(INIT))?,
+            has_network: self.container_network,
+            memory_bytes: u64::from(self.container_memory_mib) << 20,
+            processes: self.container_processes,
+            image_dir,
+        }))
+    }
+}
+
+impl Runtime {
+    /// Refuses a runtime that cannot start a container, or that keeps a container's writes to
+    /// itself, as gVisor does by default. Blocks.
+    pub fn check(&self) -> Result<()> {
+        let trial = || {
+            let (bundle, id) =
+                (tempfile::tempdir()?, format!("forklog-trial-{}", rand::random::<u64>()));
+            let root = bundle.path().join("root");
+            fs::create_dir(&root)?;
+            let system = SYSTEM_DIRECTORIES.into_iter().filter(|dir| Path::new(dir).exists());
+            let binds = system.map(|dir| spec::bind(dir, dir, "ro")).collect();
+            let write = ["/bin/sh", "-c", "echo > /trial"].map(String::from);
+            let env = BTreeMap::from([("PATH".into(), spec::DEFAULT_PATH.into())]);
+            let write = spec::process(&write, Path::new("/"), &env, &Account::default());
+            let config = spec::container(self, &id, &root, write, binds);
+            fs::write(bundle.path().join("config.json"), config.to_string())?;
+            let output =
+                self.command(bundle.path()).args(["run", &id]).stdin(Stdio::null()).output()?;
+            match output.status.success() {
+                true => Ok(root.join("trial").exists()),
+                false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim())),
+            }
+        };
+        let program = self.program.display();
+        match trial() {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Error::invalid(format!(
+                "a container's writes under {program} would not reach the workspace"
+            ))
+            .with_hint("for gVisor, pass --runtime-arg=--overlay2=none")),
+            Err(cause) => Err(Error::invalid(format!("{program} cannot run a container: {cause}"))),
+        }
+    }
+
+    /// The runtime, working in `bundle` and keeping its state there.
+    pub(crate) fn command(&self, bundle: &Path) -> Command {
+        let mut command = Command::new(&self.program);
+        command.env_clear().env("PATH", spec::DEFAULT_PATH).current_dir(bundle);
+        command.arg("--root").arg(bundle.join("state")).args(&self.arguments);
+        command
+    }
+
+    /// What it needs of the machine, wherever that lies.
+    pub(crate) fn paths(&self) -> impl Iterator<Item = PathBuf> {
+        [&self.program, &self.init].into_iter().chain(&self.image_dir).cloned()
+    }
+}
+
+pub fn no_runtime() -> Error {
+    Error::invalid("the lease's host runs no remote commands")
+        .with_hint("start it, or `forklog cluster up`, with --runtime runc")
+}
+
+fn find(program: &Path) -> Result<PathBuf> {
+    let own = std::env::var_os("PATH").unwrap_or_default();
+    let dirs = std::env::split_paths(&own).chain(std::env::split_paths(spec::DEFAULT_PATH));
+    let found = match program.iter().count() {
+        1 => dirs.map(|dir| dir.join(program)).find(|path| path.is_file()),
+        _ => Some(program.to_owned()),
+    };
+    found.and_then(|path| path.canonicalize().ok()).ok_or_else(|| {
+        Error::invalid(format!("{} is not installed", program.display()))
+            .with_hint("Debian and Ubuntu have packages of runc, crun, catatonit and slirp4netns")
+    })
+}

@@ -1,0 +1,158 @@
+//! The process that answers one lease's remote calls.
+//!
+//! With a runtime it is process 1 of a PID namespace that holds the container's, so nothing that it
+//! started can outlive it. It also has a [`View`] of its own, whose `/tmp` takes the runtime's files
+//! and goes with it, and in which the runtime need not copy or read thousands of other mounts.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixListener;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use forklog_core::{LeaseId, Result};
+use forklog_protocol::{Caller, Incoming, Router};
+use forklog_tree::ImageConfig;
+use nix::sys::signal::SigSet;
+use rustix::fs::{RenameFlags, renameat_with};
+use rustix::io::Errno;
+use rustix::process::setsid;
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+
+use super::commands::Commands;
+use super::container::{Containers, WORKSPACE};
+use super::files::Files;
+use super::runtime::Runtime;
+use crate::process::{close_all_but, exited, fork};
+use crate::registry::{ACCEPT_PAUSE, address, ask_host, is_listed, listen, registry_of};
+use crate::sandbox::Sharing;
+use crate::view::View;
+use crate::{LeaseMount, greeting};
+
+pub const NAME: &str = "forklog-shim";
+pub const SOCKET: &str = "shim";
+
+#[derive(Serialize, Deserialize)]
+pub struct Settings {
+    pub lease: LeaseId,
+    pub mount_dir: PathBuf,
+    pub fixed_path: PathBuf,
+    /// The workspace's own, if it is an image.
+    pub image: Option<ImageConfig>,
+    pub runtime: Option<Runtime>,
+}
+
+/// A program that hosts workspaces calls this first of all. In a shim it does not return.
+///
+/// The [`Settings`] come on standard input. Standard output takes the cause of a failure, and closes
+/// once the shim is listening.
+pub fn serve_if_shim() {
+    if std::env::args_os().next().is_none_or(|name| name != NAME) {
+        return;
+    }
+    let start = || {
+        let settings: Settings = serde_json::from_reader(io::stdin())?;
+        let mut report = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        if settings.runtime.is_some() {
+            // SAFETY: the flag does not take the process's descriptors away.
+            unsafe { unshare_unsafe(UnshareFlags::NEWPID) }?;
+        }
+        fork(move || match Shim::prepare(settings, &report) {
+            Ok(shim) => {
+                drop(report);
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+                // Dropping the runtime would wait for calls that a frozen mount holds up.
+                let runtime = runtime.map(|runtime| Box::leak(Box::new(runtime)));
+                let _ =
+                    shim.zip(runtime.ok()).map(|(shim, runtime)| runtime.block_on(shim.serve()));
+            }
+            Err(cause) => _ = write!(report, "{cause}"),
+        })
+    };
+    if let Err(cause) = start() {
+        println!("{cause}");
+    }
+    std::process::exit(0);
+}
+
+struct Shim {
+    settings: Settings,
+    /// Where this process sees the workspace.
+    workspace: PathBuf,
+    listener: UnixListener,
+    registry: File,
+    host: OwnedFd,
+}
+
+impl Shim {
+    /// `None` if another shim got there first.
+    fn prepare(settings: Settings, report: &File) -> io::Result<Option<Self>> {
+        setsid()?;
+        close_all_but(&[report.as_fd()])?;
+        SigSet::empty().thread_set_mask()?;
+        let _ = std::fs::write("/proc/self/comm", NAME);
+        let mount = LeaseMount { lease: settings.lease, mount_dir: settings.mount_dir.clone() };
+        let registry = File::open(registry_of(&mount.mount_dir))?;
+        let (registration, (_, host)) = (File::open(mount.registration())?, ask_host(&registry)?);
+        let mut workspace = mount.path();
+        if let Some(runtime) = &settings.runtime {
+            workspace = WORKSPACE.into();
+            let sharing = Sharing { paths: runtime.paths().collect(), net: true };
+            View::plan(&mount, &workspace, &sharing, &[])?.enter(false)?;
+        }
+        // The socket gets its name once it listens, so one that refuses a call is a dead shim's.
+        let unnamed = format!("{SOCKET}-{}", rand::random::<u64>());
+        let listener = listen(&address(&registration, &unnamed))?;
+        match renameat_with(&registration, unnamed, &registration, SOCKET, RenameFlags::NOREPLACE) {
+            Err(Errno::EXIST) => return Ok(None),
+            renamed => renamed?,
+        }
+        listener.set_nonblocking(true)?;
+        Ok(Some(Self { settings, workspace, listener, registry, host }))
+    }
+
+    async fn serve(self) -> io::Result<()> {
+        let Self { settings, workspace, listener, registry, host } = self;
+        let (listener, lease) = (tokio::net::UnixListener::from_std(listener)?, settings.lease);
+        let mut router = Router::default();
+        let root = if settings.image.is_some() { Path::new("/") } else { &settings.fixed_path };
+        Files::new(workspace, root.to_owned()).register(&mut router);
+        let containers = Containers::new(settings)?;
+        Commands::new(containers.clone()).register(&mut router);
+
+        let (router, own) = (Arc::new(router), greeting::own_pidfd()?);
+        let answer_calls = async {
+            while is_listed(&registry, lease) {
+                let Ok((caller, _)) = listener.accept().await else {
+                    tokio::time::sleep(ACCEPT_PAUSE).await;
+                    continue;
+                };
+                let _ = greeting::send(&caller, &(), &[own.as_fd()]);
+                tokio::spawn(answer(router.clone(), caller));
+            }
+        };
+        tokio::select! {
+            () = answer_calls => {}
+            _ = exited(host) => {}
+        }
+        containers.stop().await;
+        Ok(())
+    }
+}
+
+/// A call is its name, a line break and its JSON. The host has checked the caller's rights.
+async fn answer(router: Arc<Router>, mut host: UnixStream) -> io::Result<()> {
+    if host.peer_cred()?.uid() != rustix::process::geteuid().as_raw() {
+        return Ok(());
+    }
+    let mut call = String::new();
+    host.read_to_string(&mut call).await?;
+    let Some((name, body)) = call.split_once('\n') else { return Ok(()) };
+    let incoming = Incoming { caller: Caller::Admin, name, body: body.as_bytes() };
+    let reply: Result<_> = router.answer(incoming).await;
+    host.write_all(&postcard::to_stdvec(&reply).map_err(io::Error::other)?).await
+}
