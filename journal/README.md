@@ -65,6 +65,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [fixed-path](fixed-path.md): one path for every lease, and a namespace that is quick to make
 - [remote-commands](remote-commands.md): `exec` as calls with offsets, and a shim for each lease
 - [git-hook](git-hook.md): telling git what changed, and the habits of git's that made that wrong
+- [git-hook](git-hook.md): why the hook checks git's index against the tree, after a journal of changes gave wrong answers
 - [cuts-and-records](cuts-and-records.md): turning a live mount into records
 - [stores-and-cuts](stores-and-cuts.md): keeping stores to mapped pages in order with other changes
 - [edges-of-holes](edges-of-holes.md): a hole punched while its page is written back, and the watch that we later removed

@@ -45,6 +45,9 @@ pub enum Command {
     /// It may compare a commit with the work tree. From 2.32 to 2.42, git then reads an
     /// uninitialised `stat` for each file that the hook vouches for, and may show it as deleted.
     ReadsCommit,
+    /// It may edit `.gitmodules` and then stage it, so nothing can be vouched for. It looks at few
+    /// files anyway, and has the hook only so that the index keeps the hook's extensions.
+    EditsFiles,
 }
 
 impl Command {
@@ -70,7 +73,8 @@ impl Command {
                 "ls-files" if words.any(|it| it == "-f") => Self::ReadsIndex,
                 "diff" if names_no_commit(words.clone()) => Self::ReadsIndex,
                 "diff" | "diff-index" | "describe" | "checkout" | "switch" | "restore"
-                | "reset" | "stash" | "rm" | "mv" => Self::ReadsCommit,
+                | "reset" | "stash" => Self::ReadsCommit,
+                "rm" | "mv" => Self::EditsFiles,
                 _ => return None,
             });
         }

@@ -200,6 +200,7 @@ impl Hook {
         };
         let is_safe = match command {
             Command::Status | Command::ReadsIndex => true,
+            Command::EditsFiles => false,
             Command::Commit => question.detail == NO_PROGRAMS,
             Command::ReadsCommit => command::reads_commits_rightly(question.detail),
         };

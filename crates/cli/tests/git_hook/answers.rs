@@ -175,6 +175,17 @@ fn a_git_hook_may_edit_files_in_the_midst_of_a_command() {
 }
 
 #[test]
+fn git_stages_its_own_edit_of_gitmodules() {
+    let mut repository = Repository::new();
+    let submodule = "git init -q sub; git -C sub commit -qm empty --allow-empty
+        git submodule -q add ./sub sub; git submodule -q absorbgitdirs 2>/dev/null";
+    repository.import(&format!("git init -q; {submodule}; {FILES}"), "");
+    for command in ["mv sub other", "rm -q sub"] {
+        repository.check(&format!("git {command}; git status -s .gitmodules"), "M  .gitmodules");
+    }
+}
+
+#[test]
 fn a_setting_in_a_nested_include_may_replace_the_hook() {
     let repository = Repository::new();
     for value in ["", "false", r#"printf 't\\0/\\0' #"#] {
