@@ -2,6 +2,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from images import busybox_layer, write_image
 from rig import BINARY, Cluster, running
 
 import forklog
@@ -18,6 +19,19 @@ def cluster() -> Iterator[Cluster]:
 def own_cluster() -> Iterator[Cluster]:
     with running() as started:
         yield started
+
+
+@pytest.fixture
+def own_cluster_with_runtime() -> Iterator[Cluster]:
+    with running("--runtime", "runc") as started:
+        yield started
+
+
+@pytest.fixture(scope="session")
+def busybox(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("busybox")
+    config = {"Env": ["PATH=/bin", "FROM=image"], "WorkingDir": "/work"}
+    return write_image(directory / "layout", [busybox_layer(directory)], config)
 
 
 @pytest.fixture

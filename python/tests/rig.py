@@ -4,7 +4,8 @@ import json
 import os
 import subprocess
 import tempfile
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -21,6 +22,13 @@ PATIENCE = 120
 
 def sh(script: str, directory: Path) -> bytes:
     return subprocess.check_output(["bash", "-eo", "pipefail", "-c", script], cwd=directory)
+
+
+def eventually(is_so: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE
+    while not is_so():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
 
 
 class Cluster:

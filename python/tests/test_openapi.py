@@ -27,8 +27,8 @@ def test_the_server_has_exactly_the_calls_that_it_describes(cluster):
     assert described == {**served, "/v1/import": "write", "/v1/export": "read"}
 
 
-def test_every_call_answers_as_described(own_cluster, tree):
-    made = set()
+def test_every_call_answers_as_described(own_cluster_with_runtime, tree, busybox):
+    own_cluster, made = own_cluster_with_runtime, set()
 
     def call(name, body):
         operation = DOCUMENT["paths"][f"/v1/{name}"]["post"]
@@ -51,6 +51,20 @@ def test_every_call_answers_as_described(own_cluster, tree):
     parent = call("create", {"base": base, "labels": {"a": "b"}, "key": "c"})["session"]
     mounts = call("spawn", {"from": parent, "count": 1, "key": "s"})["children"]
     mounts.append(call("resume", {"session": parent, "key": "r"}))
+    with own_cluster.client() as client:
+        image = client.import_image(busybox)
+    lease = {"lease": mounts[1]["lease"]}
+    command = {**lease, "key": "x"}
+    start = {**command, "command": ["cat"], "image": image, "stdin_open": True}
+    while not call("exec", start)["started"]:
+        pass
+    call("exec/write", {**command, "offset": 0, "data_base64": "YQ=="})
+    call("exec/read", {**command, "stdout_offset": 0, "stderr_offset": 0})
+    call("exec/kill", command)
+    call("put", {**lease, "key": "p", "files": [{"path": "new", "data_base64": "YQ=="}]})
+    call("get", {**lease, "path": "new"})
+    call("renew", lease)
+    call("du", {"by": "base"})
     call("hosts", {})
     call("list", {"limit": 1})
     for mount in mounts:
@@ -66,6 +80,8 @@ def test_every_call_answers_as_described(own_cluster, tree):
     for name, path in ("ls", ""), ("cat", "file"), ("export", ""):
         call(name, {"at": parent, "path": path})
     call("diff", {"to": parent, "patch": True})
+    committed = call("commit", {"from": parent, "name": "prepared", "key": "b"})
+    call("delete-base", committed)
     call("list-bases", {})
     call("show-base", {"base": base})
     call("trim", {"session": parent, "before": 1})
@@ -104,7 +120,7 @@ def test_the_sdk_knows_every_field_kind_and_call():
             ours = {field.alias for field in model.model_fields.values()}
             assert ours == fields_of(SCHEMAS[name]) - {"path_base64"}, name
     assert set(errors.BY_KIND) == set(SCHEMAS["ErrorKind"]["enum"])
-    source = (REPOSITORY / "python/src/forklog/client.py").read_text()
+    source = "".join(file.read_text() for file in REPOSITORY.glob("python/src/forklog/*.py"))
     for path in DOCUMENT["paths"]:
         assert f'("{path.removeprefix("/v1/")}"' in source or f'{path}"' in source, path
 

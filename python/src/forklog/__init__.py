@@ -4,7 +4,7 @@
 """
 
 from . import models
-from ._commands import CompletedCommand
+from ._output import CompletedCommand
 from .blocking import Client, Workspace, Workspaces
 from .client import AsyncClient
 from .errors import (

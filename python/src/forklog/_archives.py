@@ -1,5 +1,6 @@
 """Directories as tar archives, which is how the API imports and exports them."""
 
+import contextlib
 import errno
 import io
 import os
@@ -17,17 +18,35 @@ XATTR_PREFIX = "SCHILY.xattr."
 def pack(top: Path) -> Iterator[bytes]:
     """The archive, in parts of about a megabyte. It follows no symlink under `top`."""
     pending = bytearray()
+    with _importing(top), tarfile.TarFile(fileobj=io.BytesIO(), mode="w") as describer:
+        for part in _members(describer, top.resolve(strict=True)):
+            pending += part
+            if len(pending) >= PART_BYTES:
+                yield bytes(pending)
+                pending.clear()
+    yield bytes(pending) + bytes(2 * tarfile.BLOCKSIZE)
+
+
+def pack_image(image: Path) -> Iterator[bytes]:
+    """An image is a directory, or an archive already."""
+    if image.is_dir():
+        yield from pack(image)
+        return
+    with _importing(image):
+        if not image.is_file() and image.exists():
+            raise Invalid(f"cannot import {image}: a retry could not read it again", "give a file")
+        with image.open("rb") as file:
+            while part := file.read(PART_BYTES):
+                yield part
+
+
+@contextlib.contextmanager
+def _importing(top: Path) -> Iterator[None]:
     try:
-        with tarfile.TarFile(fileobj=io.BytesIO(), mode="w") as describer:
-            for part in _members(describer, top.resolve(strict=True)):
-                pending += part
-                if len(pending) >= PART_BYTES:
-                    yield bytes(pending)
-                    pending.clear()
+        yield
     except OSError as cause:
         kind = NotFound if cause.errno == errno.ENOENT else Invalid
         raise kind(f"cannot import {top}: {cause}") from None
-    yield bytes(pending) + bytes(2 * tarfile.BLOCKSIZE)
 
 
 def _members(describer: tarfile.TarFile, top: Path) -> Iterator[bytes]:

@@ -16,12 +16,11 @@ import subprocess
 import termios
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Any
 
 from ._config import StrPath
-from .errors import Invalid, TimedOut, Unavailable, from_json
+from ._output import CompletedCommand, Output, check_limits, conclude
+from .errors import Invalid, Unavailable
 
-OUTPUT_BYTES_MAX = 16 << 20
 READ_BYTES = 1 << 16
 # `enter` keeps the time limit itself. This is for one that is stopped or stuck.
 TIME_LIMIT_GRACE = 10.0
@@ -29,20 +28,9 @@ TIME_LIMIT_GRACE = 10.0
 EXIT_TIMEOUT = 2.0
 
 
-class CompletedCommand(subprocess.CompletedProcess[bytes]):
-    """A command that ran to its own end, under a lease that was not known to be lost."""
-
-    truncated: bool = False
-    """Whether the middle of `stdout` or `stderr` was left out."""
-
-
-class _Output:
-    """A pipe, of which the first and the last bytes are kept."""
-
+class _Pipe(Output):
     def __init__(self, limit: int, cleanup: contextlib.ExitStack) -> None:
-        self._head, self._tail = bytearray(), bytearray()
-        self._head_max, self._tail_max = limit // 2, limit - limit // 2
-        self.dropped = 0
+        super().__init__(limit)
         self.reader, self.writer = os.pipe()
         cleanup.callback(os.close, self.reader)
         # A command that runs as another user could otherwise not open /dev/stdout.
@@ -50,21 +38,14 @@ class _Output:
 
     def read(self, size: int = READ_BYTES) -> bytes:
         part = os.read(self.reader, size)
-        room = self._head_max - len(self._head)
-        self._head += part[:room]
-        self._tail += part[room:]
-        excess = max(len(self._tail) - self._tail_max, 0)
-        del self._tail[:excess]
-        self.dropped += excess
+        self.add(part)
         return part
 
-    def finish(self) -> bytes:
+    def finish(self) -> None:
         """Takes what the pipe holds now, and no more, since a writer may never stop."""
         waiting = array.array("i", [0])
         fcntl.ioctl(self.reader, termios.FIONREAD, waiting)
         self.read(waiting[0])
-        gap = b"\n[forklog left out %d bytes]\n" % self.dropped if self.dropped else b""
-        return b"".join((self._head, gap, self._tail))
 
     def discard_the_rest(self) -> None:
         """Keeps SIGPIPE from a background process, which may outlive this one."""
@@ -131,15 +112,12 @@ async def run(
     output_limit: int,
 ) -> CompletedCommand:
     """`enter` is the program and its flags, which this adds to."""
-    if output_limit < 0:
-        raise Invalid(f"an output limit cannot be {output_limit}")
-    if time_limit is not None and time_limit <= 0:
-        raise TimedOut("no time was left to start the command")
+    check_limits(time_limit, output_limit)
     with contextlib.ExitStack() as cleanup:
         with contextlib.ExitStack() as given:
             pipes = []
             for limit in (output_limit, output_limit, READ_BYTES):
-                pipes.append(_Output(limit, cleanup))
+                pipes.append(_Pipe(limit, cleanup))
                 given.callback(os.close, pipes[-1].writer)
             stdout, stderr, outcome = pipes
             flags = [] if time_limit is None else [f"--time-limit={time_limit}"]
@@ -163,27 +141,15 @@ async def run(
             if not told.is_set():
                 process.kill()  # This ends every process of the command.
             await _reap(process)
-        done = CompletedCommand(words, process.returncode, stdout.finish(), stderr.finish())
-        done.truncated = bool(stdout.dropped or stderr.dropped)
+        for pipe in pipes:
+            pipe.finish()
         stdout.discard_the_rest()
         stderr.discard_the_rest()
-        said = json.loads(outcome.finish() or "{}") if told.is_set() else {"timed_out": True}
-    return _interpret(said, done, time_limit)
-
-
-def _interpret(
-    outcome: dict[str, Any], done: CompletedCommand, time_limit: float | None
-) -> CompletedCommand:
-    if warning := outcome.get("warning"):
-        warnings.warn(warning, RuntimeWarning, stacklevel=1)
-    if "error" in outcome:
-        raise from_json(outcome["error"])
-    if outcome.get("timed_out"):
-        message = f"the command was killed after {time_limit} s"
-        raise TimedOut(message, done.stdout, done.stderr, done.truncated)
-    if "exit" not in outcome:
-        kind = Invalid if done.returncode == 2 else Unavailable
-        said = done.stderr[-1000:].decode(errors="replace").strip()
-        raise kind(f"`forklog enter` ended with {done.returncode} and gave no outcome: {said}")
-    done.returncode = outcome["exit"]
-    return done
+    said = json.loads(bytes(outcome) or "{}") if told.is_set() else {"timed_out": True}
+    if not said:
+        kind = Invalid if process.returncode == 2 else Unavailable
+        text = bytes(stderr)[-1000:].decode(errors="replace").strip()
+        raise kind(f"`forklog enter` ended with {process.returncode} and gave no outcome: {text}")
+    if warning := said.get("warning"):
+        warnings.warn(str(warning), RuntimeWarning, stacklevel=1)
+    return conclude(words, said, stdout, stderr, time_limit)

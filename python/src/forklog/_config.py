@@ -5,7 +5,8 @@ import ipaddress
 import os
 import ssl
 import time
-from collections.abc import Sequence
+import uuid
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -121,3 +122,12 @@ def as_list(items: Sequence[T]) -> list[T]:
     if isinstance(items, str):
         raise Invalid(f"expected a list, and got the string {items!r}")
     return list(items)
+
+
+def key_or_fresh(key: str | None) -> str:
+    return uuid.uuid4().hex if key is None else key
+
+
+def check_keywords(given: Mapping[str, object], known: type) -> None:
+    if unknown := given.keys() - known.__annotations__.keys():
+        raise TypeError(f"unexpected keyword argument {min(unknown)!r}")

@@ -1,11 +1,12 @@
 """Reaches whichever server can answer. Every retry and failover is here."""
 
 import asyncio
+import base64
 import itertools
 import json
 import random
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Mapping
 from contextlib import asynccontextmanager
 from typing import Any, TypeVar
 
@@ -24,6 +25,11 @@ SUSPECT_AFTER = 1.0
 SILENCE_MAX = 3.0
 # Leaves room under the usual limit of 1,024 open files.
 CALLS_AT_ONCE = 512
+# These do not queue behind the others, which may all be waiting for commands' output.
+URGENT = ("/v1/renew", "/v1/exec/kill")
+URGENT_CALLS_AT_ONCE = 64
+# The most bytes that one call carries of a stream or a file.
+PIECE_BYTES_MAX = 512 << 10
 # Well short of the 90 s after which a server closes an idle connection.
 IDLE_MAX = 60.0
 # The calls that a server may refuse now and allow later.
@@ -41,6 +47,10 @@ def new_series() -> Series:
     return ({"series": series, "number": n, "oldest_awaited": n} for n in itertools.count())
 
 
+def encoded(data: bytes) -> str:
+    return base64.b64encode(data).decode()
+
+
 class _Pool(aiohttp.TCPConnector):
     def __del__(self, *_: object) -> None:
         """The default closes sockets, which after `os.fork` takes them off the parent's loop."""
@@ -54,9 +64,19 @@ class Servers:
         self._urls = _chance.sample(endpoint.urls, len(endpoint.urls))
         self._pool: _Pool | None = None
         self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
+        self._urgent_turns = asyncio.Semaphore(URGENT_CALLS_AT_ONCE)
         self._probes: dict[str, asyncio.Task[bool]] = {}
+        self._finishing: set[asyncio.Task[None]] = set()
+
+    async def finish(self, work: Coroutine[Any, Any, None]) -> None:
+        """Carries `work` through even if the caller is cancelled again. `close` waits for it."""
+        task = asyncio.create_task(work)
+        self._finishing.add(task)
+        task.add_done_callback(self._finishing.discard)
+        await asyncio.shield(task)
 
     async def close(self) -> None:
+        await asyncio.gather(*self._finishing, return_exceptions=True)
         for probe in self._probes.values():
             probe.cancel()
         await asyncio.gather(*self._probes.values(), return_exceptions=True)
@@ -88,7 +108,7 @@ class Servers:
         headers = {"authorization": f"Bearer {self._endpoint.token.current()}"}
         try:
             async with (
-                self._turns,
+                self._urgent_turns if url.endswith(URGENT) else self._turns,
                 self._session() as session,
                 session.post(url, headers=headers, allow_redirects=False, **request) as response,
             ):

@@ -3,18 +3,21 @@
 import asyncio
 import base64
 import contextlib
+import io
 import json
 import os
 import socket
 import tempfile
 import time
-import uuid
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, Unpack
 
-from . import _archives, models
-from ._config import StrPath, as_list, find_endpoint
+from . import _archives, _exec, _files, models
+from ._config import StrPath, as_list, find_endpoint, key_or_fresh
+from ._files import Owner, owner_field, path_fields
+from ._output import CompletedCommand
+from ._renewals import Renewals
 from ._servers import Series, Servers, new_series
 from .errors import ForklogError, Held, Invalid, Unavailable
 from .models import Point
@@ -25,12 +28,15 @@ At = str | Point
 Labels = Mapping[str, str]
 
 HELD_POLL = 0.1
+# Enough for many deletions to share each commit.
+DELETES_AT_ONCE = 64
 # Long enough for a slow link to finish a pack.
 PROGRESS_LOOK = 5.0
 LOOKS_PER_TIMEOUT = 5
 READ_BYTES_MAX = 8 << 20
 # A workspace can make a sparse file of any size.
 READ_WHOLE_BYTES_MAX = 256 << 20
+GET_BYTES_MAX = 4 << 30
 
 
 class AsyncClient:
@@ -52,9 +58,11 @@ class AsyncClient:
     ) -> None:
         self._servers = Servers(find_endpoint(url, token, ca, cluster), timeout)
         self._call = self._servers.call
+        self._renewals = Renewals(self._servers)
 
     async def close(self) -> None:
-        """Closes the connections. Workspaces stay mounted."""
+        """Closes the connections. Workspaces stay mounted, until their `ttl` if they have one."""
+        await self._renewals.close()
         await self._servers.close()
 
     async def __aenter__(self) -> Self:
@@ -80,25 +88,36 @@ class AsyncClient:
         so that git need not read or look at every file in each new mount. The index records the
         files' owner: give the `owner` that mounts will have, or `True` for this process's user.
         """
-        top, key = Path.cwd() / directory, _or_fresh(key)
-        query = {"key": key, "source": ascii(str(top)), "name": name, "from": from_base, "at": at}
-        given = {field: value for field, value in query.items() if value is not None}
+        query = {"name": name, "from": from_base, "at": at}
         if refresh_git_index:
             own = (os.geteuid(), os.getegid())
             uid, gid = own if refresh_git_index is True else refresh_git_index
-            given["refresh_git_index"] = f"{uid}:{gid}"
+            query["refresh_git_index"] = f"{uid}:{gid}"
+        return await self._import(Path.cwd() / directory, _archives.pack, query, key)
 
-        async def archive() -> AsyncIterator[bytes]:
-            parts = _archives.pack(top)
-            while part := await asyncio.to_thread(next, parts, b""):
-                yield part
+    async def import_image(
+        self,
+        image: StrPath,
+        *,
+        tag: str | None = None,
+        name: str | None = None,
+        from_base: str | None = None,
+        refresh_git_index: bool = False,
+        key: str | None = None,
+    ) -> str:
+        """Makes a base of an OCI layout, as a directory or a tar, or of `docker save` output.
 
-        async def attempt(url: str) -> str:
-            request = self._servers.post(f"{url}/v1/import", params=given, data=archive())
-            async with request as response:
-                return str(json.loads(await response.read())["base"])
+        `tag` chooses among several images. The base keeps the image's owners, and its environment,
+        working directory and user for `exec`. To move a `name`, give its base as `from_base`.
+        """
+        query = {"oci": "true", "tag": tag, "name": name, "from": from_base}
+        query["refresh_git_index"] = "0:0" if refresh_git_index else None
+        return await self._import(Path.cwd() / image, _archives.pack_image, query, key)
 
-        return await self._servers.persist(attempt, key=key, long=True)
+    async def commit(self, at: At, *, name: str, key: str | None = None) -> str:
+        """Makes a base of a position, copying no data. With no position, the holder saves first."""
+        body = {"from": str(at), "name": name, "key": key_or_fresh(key)}
+        return str((await self._call_saving("commit", body, at))["base"])
 
     async def export(
         self, at: At, directory: StrPath, *, path: StrPath = "", privileged: bool = False
@@ -110,7 +129,7 @@ class AsyncClient:
         """
         await asyncio.to_thread(_archives.check_empty, Path(directory))
         owner = {"uid": os.geteuid(), "gid": os.getegid()}
-        body = {"at": str(at), **_file(path), "owner": owner, "privileged": privileged}
+        body = {"at": str(at), **path_fields(path), "owner": owner, "privileged": privileged}
         with tempfile.TemporaryFile() as archive:
 
             async def attempt(url: str) -> int:
@@ -128,7 +147,7 @@ class AsyncClient:
         self, base: str, *, labels: Labels | None = None, key: str | None = None
     ) -> str:
         """Makes a session that nobody holds."""
-        body = {"base": base, "labels": dict(labels or {}), "key": _or_fresh(key)}
+        body = {"base": base, "labels": dict(labels or {}), "key": key_or_fresh(key)}
         return str((await self._call("create", body))["session"])
 
     async def resume(
@@ -138,8 +157,9 @@ class AsyncClient:
         host: str | None = None,
         takeover: bool = False,
         wait: bool = False,
-        owner: tuple[int, int] | None = None,
+        owner: Owner | None = None,
         fsync: Fsync = "wait",
+        ttl: float | None = None,
         key: str | None = None,
     ) -> AsyncWorkspace:
         """Takes the lease and mounts on `host`, which may be `"any"`, or else on this machine.
@@ -147,20 +167,22 @@ class AsyncClient:
         Raises `Held` while a live holder exists, unless told to `wait` for it or to fence it with
         `takeover`. `owner` is the user and group that the files appear to belong to. With
         `fsync="background"`, a program's `fsync` starts a save and does not wait for it.
+
+        With a `ttl`, this client renews the lease until it is paused. If the client closes or dies,
+        the cluster pauses the mount that many seconds after the last renewal.
         """
         body = {
             "session": session,
             "host": host,
             "machine": None if host else socket.gethostname(),
             "takeover": takeover,
-            **_mounting(owner, fsync),
-            "key": _or_fresh(key),
+            **_mounting(owner, fsync, ttl),
+            "key": key_or_fresh(key),
         }
         deadline = time.monotonic() + self._servers.timeout
         while True:
             try:
-                resumed = models.Resumed(**await self._call("resume", body))
-                return AsyncWorkspace(self, resumed, owner, fsync)
+                return self._workspace(await self._call("resume", body), owner, fsync, ttl)
             except Held:
                 if not wait or time.monotonic() >= deadline:
                     raise
@@ -172,7 +194,61 @@ class AsyncClient:
 
     async def pause(self, lease: str) -> Point:
         """Saves, releases the lease and unmounts. Safe to repeat."""
-        return Point(**await self._call_saving("pause", {"lease": lease}, _session_of(lease)))
+        try:
+            return Point(**await self._call_saving("pause", {"lease": lease}, _session_of(lease)))
+        finally:
+            # If the pause failed, the end of the term finishes it.
+            self._renewals.stop(lease)
+
+    async def renew(self, lease: str) -> None:
+        """Starts a lease's `ttl` again. The client that mounted it does this by itself."""
+        await self._call("renew", {"lease": lease})
+
+    async def exec(
+        self, lease: str, *words: StrPath, **options: Unpack[_exec.ExecOptions]
+    ) -> CompletedCommand:
+        """As `AsyncWorkspace.exec`, for a caller that has only the lease's id."""
+        return await _exec.execute(self._servers, lease, words, options)
+
+    async def write_file(
+        self,
+        lease: str,
+        path: StrPath,
+        data: bytes | str,
+        *,
+        mode: int | None = None,
+        owner: Owner | None = None,
+        key: str | None = None,
+    ) -> None:
+        """As `AsyncWorkspace.write_file`."""
+        file = io.BytesIO(data.encode() if isinstance(data, str) else data)
+        await _files.put(self._servers, lease, _files.entries_of_file(file, path, mode), owner, key)
+
+    async def put(
+        self,
+        lease: str,
+        source: StrPath,
+        path: StrPath,
+        *,
+        owner: Owner | None = None,
+        key: str | None = None,
+    ) -> None:
+        """As `AsyncWorkspace.put`."""
+        await _files.put(self._servers, lease, _files.entries_of(source, path), owner, key)
+
+    async def read_file(self, lease: str, path: StrPath, *, limit: int | None = None) -> bytes:
+        """As `AsyncWorkspace.read_file`."""
+        limit = READ_WHOLE_BYTES_MAX if limit is None else limit
+        return b"".join([it async for it in _files.pieces(self._servers, lease, path, limit)])
+
+    async def get(
+        self, lease: str, path: StrPath, destination: StrPath, *, limit: int | None = None
+    ) -> None:
+        """As `AsyncWorkspace.get`."""
+        limit = GET_BYTES_MAX if limit is None else limit
+        with _files.replacing(Path(destination)) as file:
+            async for piece in _files.pieces(self._servers, lease, path, limit):
+                await asyncio.to_thread(file.write, piece)
 
     async def unsaved(self, session: str) -> models.Unsaved:
         """How much the holder has yet to save."""
@@ -191,17 +267,17 @@ class AsyncClient:
         count: int,
         *,
         hosts: Sequence[str] = (),
-        owner: tuple[int, int] | None = None,
+        owner: Owner | None = None,
         fsync: Fsync = "wait",
+        ttl: float | None = None,
         labels: Labels | None = None,
         key: str | None = None,
     ) -> AsyncWorkspaces:
         """Forks and mounts in one call: on `hosts` in turn, or else where the cluster chooses."""
-        body = {**_forking(at, count, labels, key), **_mounting(owner, fsync)}
+        body = {**_forking(at, count, labels, key), **_mounting(owner, fsync, ttl)}
         body["hosts"] = as_list(hosts)
         reply = await self._call_saving("spawn", body, at)
-        mounts = [models.Resumed(**child) for child in reply["children"]]
-        children = [AsyncWorkspace(self, mount, owner, fsync) for mount in mounts]
+        children = [self._workspace(child, owner, fsync, ttl) for child in reply["children"]]
         parent = Point(session=reply["parent"], position=reply["position"])
         return AsyncWorkspaces(self, parent, children, labels)
 
@@ -227,12 +303,32 @@ class AsyncClient:
             "preset": preset,
         }
         body = {"from": str(source), "into": into, "policy": policy, "dry_run": dry_run}
-        reply = await self._call_merging({**body, "key": _or_fresh(key)}, source, into)
+        reply = await self._call_merging({**body, "key": key_or_fresh(key)}, source, into)
         return models.Merged(**reply)
 
-    async def delete(self, session: str) -> None:
-        """Deletes a session that nobody holds. Its forks live on."""
-        await self._call("delete", {"session": session})
+    async def delete(self, session: str, *, force: bool = False) -> None:
+        """Deletes a session that nobody holds, or ends its lease by `force`. Its forks live on."""
+        await self._call("delete", {"session": session} | ({"force": True} if force else {}))
+
+    async def delete_labelled(self, labels: Labels, *, force: bool = False) -> list[str]:
+        """Deletes every session that has all of `labels`, and returns their ids.
+
+        Without `force` it raises `Held`, and deletes none, if one is mounted when it begins.
+        """
+        if not labels:
+            raise Invalid("every session has all of no labels", "give one at least")
+        deleted: list[str] = []
+        # Forks inherit labels, so more may have been made meanwhile.
+        while found := [info async for info in self.sessions(labels)]:
+            for info in found:
+                if info.holder and info.holder.live and not force:
+                    message = f"session {info.session} is mounted on {info.holder.host}"
+                    raise Held(message, "`force=True` ends the leases first")
+            for start in range(0, len(found), DELETES_AT_ONCE):
+                batch = [info.session for info in found[start : start + DELETES_AT_ONCE]]
+                await asyncio.gather(*(self.delete(session, force=force) for session in batch))
+                deleted += batch
+        return deleted
 
     async def delete_base(self, base: str) -> None:
         """Deletes a base that no session uses."""
@@ -281,7 +377,7 @@ class AsyncClient:
         self, at: At, path: StrPath = "", *, page_size: int | None = None
     ) -> AsyncIterator[models.FileInfo]:
         """A directory's files, in no useful order."""
-        async for page in self._pages("ls", {"at": str(at), **_file(path)}, page_size, "at"):
+        async for page in self._pages("ls", {"at": str(at), **path_fields(path)}, page_size, "at"):
             for file in page["files"]:
                 yield models.FileInfo(**file)
 
@@ -298,7 +394,7 @@ class AsyncClient:
         body = {
             "from": None if since is None else str(since),
             "to": str(at),
-            "paths": [_file(path) for path in as_list(paths)],
+            "paths": [path_fields(path) for path in as_list(paths)],
             "patch": patch,
         }
         async for page in self._pages("diff", body, page_size, "from", "to"):
@@ -312,7 +408,7 @@ class AsyncClient:
         data, wanted = bytearray(), READ_WHOLE_BYTES_MAX if length is None else length
         while True:
             part = {"offset": offset + len(data), "length": min(wanted - len(data), READ_BYTES_MAX)}
-            reply = await self._call("cat", {"at": str(at), **_file(path), **part})
+            reply = await self._call("cat", {"at": str(at), **path_fields(path), **part})
             at, left = reply["at"], reply["size"] - offset
             if length is None and left > wanted:
                 raise Invalid(f"{path} has {left} bytes", "read it with `offset` and `length`")
@@ -328,6 +424,10 @@ class AsyncClient:
         """Compacts and collects now, and returns when the space is free."""
         return models.Collected(**await self._call("gc", {}, long=True))
 
+    async def du(self, by: str = "base") -> models.Usage:
+        """What the stored bytes belong to, by `"base"`, by `"family"` or by a label's values."""
+        return models.Usage(**await self._call("du", {"by": by}, long=True))
+
     async def status(self) -> models.ClusterState:
         return models.ClusterState(**await self._call("cluster/status", {}))
 
@@ -342,6 +442,37 @@ class AsyncClient:
     async def add_shards(self, total: int) -> models.ClusterState:
         """Raises the number of shards. It needs an admin token."""
         return models.ClusterState(**await self._call("cluster/add-shards", {"total": total}))
+
+    def _workspace(
+        self, reply: Any, owner: Owner | None, fsync: Fsync, ttl: float | None
+    ) -> AsyncWorkspace:
+        workspace = AsyncWorkspace(self, models.Resumed(**reply), owner, fsync, ttl)
+        if ttl is not None:
+            self._renewals.start(workspace.lease, ttl)
+        return workspace
+
+    async def _import(
+        self,
+        source: Path,
+        pack: Callable[[Path], Iterator[bytes]],
+        query: Mapping[str, str | None],
+        key: str | None,
+    ) -> str:
+        key = key_or_fresh(key)
+        given = {field: value for field, value in query.items() if value is not None}
+        given |= {"key": key, "source": ascii(str(source))}
+
+        async def archive() -> AsyncIterator[bytes]:
+            parts = pack(source)
+            while part := await asyncio.to_thread(next, parts, b""):
+                yield part
+
+        async def attempt(url: str) -> str:
+            request = self._servers.post(f"{url}/v1/import", params=given, data=archive())
+            async with request as response:
+                return str(json.loads(await response.read())["base"])
+
+        return await self._servers.persist(attempt, key=key, long=True)
 
     async def _call_merging(self, body: dict[str, Any], source: At, into: str) -> Any:
         """Also goes on for as long as the merges ahead of this one keep moving the target."""
@@ -416,22 +547,14 @@ class AsyncClient:
             body = {**body, **{field: page[field] for field in pinned}, cursor: page["next"]}
 
 
-def _or_fresh(key: str | None) -> str:
-    return uuid.uuid4().hex if key is None else key
-
-
 def _session_of(lease: str) -> str:
     return "s" + lease[1:].rpartition("-")[0]
 
 
 def _forking(at: At, count: int, labels: Labels | None, key: str | None) -> dict[str, Any]:
-    return {"from": str(at), "count": count, "labels": dict(labels or {}), "key": _or_fresh(key)}
+    return {"from": str(at), "count": count, "labels": dict(labels or {}), "key": key_or_fresh(key)}
 
 
-def _mounting(owner: tuple[int, int] | None, fsync: Fsync) -> dict[str, Any]:
-    return {"owner": None if owner is None else {"uid": owner[0], "gid": owner[1]}, "fsync": fsync}
-
-
-def _file(path: StrPath) -> dict[str, str]:
-    exact = os.fspath(path).encode(errors="surrogateescape")
-    return {"path": exact.decode(errors="replace"), "path_base64": base64.b64encode(exact).decode()}
+def _mounting(owner: Owner | None, fsync: Fsync, ttl: float | None) -> dict[str, Any]:
+    term = {} if ttl is None else {"ttl_ms": round(ttl * 1000)}
+    return {"owner": owner_field(owner), "fsync": fsync, **term}

@@ -182,6 +182,17 @@ class Collected(Model):
     bytes_live: int
 
 
+class UsageGroup(Model):
+    name: str | None
+    bytes: int
+    sessions: int
+
+
+class Usage(Model):
+    groups: list[UsageGroup]
+    bytes: int
+
+
 class ServerState(Model):
     name: str
     address: str

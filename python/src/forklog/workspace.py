@@ -10,7 +10,10 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Literal, Self, TypedDict, Unpack
 
 from . import _commands
-from ._config import StrPath, as_list
+from ._config import StrPath, as_list, check_keywords
+from ._exec import ExecOptions
+from ._files import Owner
+from ._output import OUTPUT_BYTES_MAX, CompletedCommand
 from .errors import ForklogError, Invalid
 from .models import Point, Resumed
 
@@ -39,8 +42,7 @@ class EnterOptions(TypedDict, total=False):
 
 
 def _flags(options: EnterOptions) -> list[str]:
-    if unknown := options.keys() - EnterOptions.__annotations__.keys():
-        raise TypeError(f"unexpected keyword argument {min(unknown)!r}")
+    check_keywords(options, EnterOptions)
     flags = [f"--env={name}" for name in as_list(options.get("pass_env", ()))]
     flags += [f"--share={Path(path).absolute()}" for path in as_list(options.get("share", ()))]
     if (cwd := options.get("cwd")) is not None:
@@ -58,7 +60,8 @@ class Mount:
         self.session = resumed.session
         self.host = resumed.host
         self.path = Path(resumed.path)
-        """On `host`, which may be another machine."""
+        """On `host`, which may be another machine. A link under it can lead anywhere there, so
+        use `write_file` and `read_file` for a workspace that an agent has touched."""
         self.lease = resumed.lease
         self.epoch = resumed.epoch
         self.position = resumed.position
@@ -101,12 +104,18 @@ class _Pausing:
 
 class AsyncWorkspace(Mount, _Pausing):
     def __init__(
-        self, client: AsyncClient, resumed: Resumed, owner: tuple[int, int] | None, fsync: Fsync
+        self,
+        client: AsyncClient,
+        resumed: Resumed,
+        owner: Owner | None,
+        fsync: Fsync,
+        ttl: float | None = None,
     ) -> None:
         super().__init__(resumed)
         self.resumed = resumed
         self.owner = owner
         self.fsync = fsync
+        self.ttl = ttl
         self._client = client
 
     async def run(
@@ -115,9 +124,9 @@ class AsyncWorkspace(Mount, _Pausing):
         stdin: bytes = b"",
         env: Mapping[str, str] | None = None,
         time_limit: float | None = None,
-        output_limit: int = _commands.OUTPUT_BYTES_MAX,
+        output_limit: int = OUTPUT_BYTES_MAX,
         **options: Unpack[EnterOptions],
-    ) -> _commands.CompletedCommand:
+    ) -> CompletedCommand:
         """Runs a command in this lease's sandbox, and returns its exit code and output.
 
         It raises `Fenced` if the lease ended before or under the command, and `TimedOut` after
@@ -134,6 +143,44 @@ class AsyncWorkspace(Mount, _Pausing):
         options["pass_env"] = passed + named
         enter = self._enter(options)
         return await _commands.run(enter, words, stdin, env, time_limit, output_limit)
+
+    async def exec(self, *words: StrPath, **options: Unpack[ExecOptions]) -> CompletedCommand:
+        """Runs a command in this lease's container, from any machine. It ends as `run` does.
+
+        After `Unavailable` the command may be running. The same call with `key=error.key` carries
+        on with it, and never starts it again. `ExecOptions` has the arguments.
+        """
+        return await self._client.exec(self.lease, *words, **options)
+
+    async def write_file(
+        self,
+        path: StrPath,
+        data: bytes | str,
+        *,
+        mode: int | None = None,
+        owner: Owner | None = None,
+        key: str | None = None,
+    ) -> None:
+        """Writes a file and its parents from any machine. No link leads out of the workspace.
+
+        `path` is from the workspace's root, or absolute as a command sees it. What is new belongs
+        to `owner`, or else to the owner of the root.
+        """
+        await self._client.write_file(self.lease, path, data, mode=mode, owner=owner, key=key)
+
+    async def put(
+        self, source: StrPath, path: StrPath, *, owner: Owner | None = None, key: str | None = None
+    ) -> None:
+        """As `write_file`, for a file or a directory of this machine, with its modes and links."""
+        await self._client.put(self.lease, source, path, owner=owner, key=key)
+
+    async def read_file(self, path: StrPath, *, limit: int | None = None) -> bytes:
+        """A regular file as it is now, unless it has over `limit` bytes, 256 MiB by default."""
+        return await self._client.read_file(self.lease, path, limit=limit)
+
+    async def get(self, path: StrPath, destination: StrPath, *, limit: int | None = None) -> None:
+        """As `read_file`, into a file of this machine. The default `limit` is 4 GiB."""
+        await self._client.get(self.lease, path, destination, limit=limit)
 
     async def sync(self) -> Point:
         """Saves every finished write. Raises `Fenced` if the lease was lost."""
@@ -183,6 +230,7 @@ class AsyncWorkspaces(_Pausing):
             hosts=[host] if host else [],
             owner=lost.owner,
             fsync=lost.fsync,
+            ttl=lost.ttl,
             labels=self._labels,
         )
         self._children[index] = fork
@@ -196,7 +244,7 @@ class AsyncWorkspaces(_Pausing):
         """
         lost = self._children[index]
         moved = await self._client.resume(
-            lost.session, host=host, takeover=True, owner=lost.owner, fsync=lost.fsync
+            lost.session, host=host, takeover=True, owner=lost.owner, fsync=lost.fsync, ttl=lost.ttl
         )
         self._children[index] = moved
         return moved

@@ -1,0 +1,135 @@
+"""Files in and out of a mounted workspace. The host resolves each link inside the workspace."""
+
+import asyncio
+import base64
+import contextlib
+import itertools
+import os
+import stat
+import uuid
+from collections.abc import AsyncIterator, Iterable, Iterator
+from pathlib import Path
+from typing import IO, Any
+
+from ._config import StrPath, key_or_fresh
+from ._servers import PIECE_BYTES_MAX, Servers, encoded
+from .errors import Invalid, NotFound, Unavailable
+
+Entry = dict[str, Any]
+Owner = tuple[int, int]
+
+# In base64 a whole piece is 683 KiB, and a request may have 1 MiB.
+BATCH_BYTES_MAX = 900 << 10
+# JSON may spell one byte of a path in six, and the path is sent twice.
+JSON_BYTES_PER_PATH_BYTE = 8
+JSON_BYTES_PER_ENTRY = 128
+
+
+def path_fields(path: StrPath) -> dict[str, str]:
+    exact = os.fspath(path).encode(errors="surrogateescape")
+    return {"path": exact.decode(errors="replace"), "path_base64": encoded(exact)}
+
+
+def owner_field(owner: Owner | None) -> dict[str, int] | None:
+    return None if owner is None else {"uid": owner[0], "gid": owner[1]}
+
+
+def entries_of_file(file: IO[bytes], path: StrPath, mode: int | None) -> Iterator[Entry]:
+    """The file stays writable until its last piece, since a host need not be root."""
+    offset, piece = 0, file.read(PIECE_BYTES_MAX)
+    while True:
+        following = file.read(PIECE_BYTES_MAX)
+        bits = mode | stat.S_IWUSR if following and mode is not None else mode
+        yield {**path_fields(path), "mode": bits, "offset": offset, "data_base64": encoded(piece)}
+        if not following:
+            return
+        offset, piece = offset + len(piece), following
+
+
+def entries_of(source: StrPath, path: StrPath) -> Iterator[Entry]:
+    """It follows `source` if that is a symlink, and none below it."""
+    try:
+        yield from _walk(Path(source).resolve(strict=True), os.fspath(path))
+    except OSError as cause:
+        kind = NotFound if isinstance(cause, FileNotFoundError) else Invalid
+        raise kind(f"cannot put {source}: {cause}") from None
+
+
+def _walk(top: Path, top_path: str) -> Iterator[Entry]:
+    waiting, read_only = [(top, top_path)], []
+    while waiting:
+        source, path = waiting.pop()
+        kind = source.lstat().st_mode
+        mode = stat.S_IMODE(kind)
+        if stat.S_ISLNK(kind):
+            target = encoded(os.readlink(bytes(source)))  # noqa: PTH115 (a Path drops a last slash)
+            yield {**path_fields(path), "kind": "symlink", "data_base64": target}
+        elif stat.S_ISREG(kind):
+            with os.fdopen(os.open(source, os.O_RDONLY | os.O_NOFOLLOW), "rb") as file:
+                yield from entries_of_file(file, path, mode)
+        elif stat.S_ISDIR(kind):
+            entry = {**path_fields(path), "kind": "directory"}
+            yield {**entry, "mode": mode | stat.S_IRWXU}
+            if mode | stat.S_IRWXU != mode:
+                read_only.append({**entry, "mode": mode})
+            children = sorted(source.iterdir(), reverse=True)
+            waiting += [(child, str(Path(path, child.name))) for child in children]
+        else:
+            raise Invalid(f"cannot put {source}: it is not a file, a directory or a symlink")
+    yield from reversed(read_only)
+
+
+def _batches(entries: Iterable[Entry]) -> Iterator[list[Entry]]:
+    batch: list[Entry] = []
+    total = 0
+    for entry in entries:
+        size = JSON_BYTES_PER_ENTRY + len(entry.get("data_base64", ""))
+        size += JSON_BYTES_PER_PATH_BYTE * len(entry["path_base64"])
+        if batch and total + size > BATCH_BYTES_MAX:
+            yield batch
+            batch, total = [], 0
+        batch.append(entry)
+        total += size
+    yield batch
+
+
+async def put(
+    servers: Servers, lease: str, entries: Iterable[Entry], owner: Owner | None, key: str | None
+) -> None:
+    batches, key = _batches(entries), key_or_fresh(key)
+    for number in itertools.count():
+        if not (files := await asyncio.to_thread(next, batches, None)):
+            return
+        body = {"lease": lease, "owner": owner_field(owner), "files": files}
+        try:
+            await servers.call("put", {**body, "key": f"{key}/{number}"})
+        except Unavailable as error:
+            error.key = key
+            raise
+
+
+async def pieces(servers: Servers, lease: str, path: StrPath, limit: int) -> AsyncIterator[bytes]:
+    """It stops at the size that the file had at first, since a writer may never stop."""
+    offset, size = 0, None
+    while size is None or offset < size:
+        reply = await servers.call("get", {"lease": lease, **path_fields(path), "offset": offset})
+        piece = base64.b64decode(reply["data_base64"])
+        size = reply["size"] if size is None else size
+        if size > limit:
+            raise Invalid(f"{path} has {size} bytes", f"pass a `limit` above {limit}")
+        if not piece and offset < size:
+            raise Invalid(f"{path} shrank while it was read")
+        yield piece[: size - offset]
+        offset += len(piece)
+
+
+@contextlib.contextmanager
+def replacing(destination: Path) -> Iterator[IO[bytes]]:
+    """A file that takes the place of `destination` only once it is whole."""
+    partial = destination.with_name(f".forklog-{uuid.uuid4().hex}")
+    try:
+        with partial.open("xb") as file:
+            yield file
+        partial.replace(destination)
+    finally:
+        partial.unlink(missing_ok=True)

@@ -1,0 +1,75 @@
+"""What a command printed and how it ended, whether it ran on this machine or another."""
+
+import subprocess
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from ._config import StrPath
+from .errors import Invalid, TimedOut, from_json
+
+OUTPUT_BYTES_MAX = 16 << 20
+
+
+class CompletedCommand(subprocess.CompletedProcess[bytes]):
+    """A command that ran to its own end, under a lease that was not known to be lost."""
+
+    truncated: bool = False
+    """Whether a part of `stdout` or `stderr` was left out."""
+
+
+class Output:
+    """A stream, of which the first and the last bytes are kept."""
+
+    def __init__(self, limit: int) -> None:
+        self._head, self._tail = bytearray(), bytearray()
+        self._head_max, self._tail_max = limit // 2, limit - limit // 2
+        self.dropped = 0
+
+    def __len__(self) -> int:
+        return len(self._head) + self.dropped + len(self._tail)
+
+    def __bytes__(self) -> bytes:
+        gap = b"\n[forklog left out %d bytes]\n" % self.dropped if self.dropped else b""
+        return b"".join((self._head, gap, self._tail))
+
+    def add(self, part: bytes) -> None:
+        room = self._head_max - len(self._head)
+        self._head += part[:room]
+        self._tail += part[room:]
+        excess = max(len(self._tail) - self._tail_max, 0)
+        del self._tail[:excess]
+        self.dropped += excess
+
+    def skip_to(self, offset: int) -> None:
+        """Counts the bytes before `offset` that never came. There is only ever one gap."""
+        if offset > len(self):
+            self._tail_max += self._head_max - len(self._head)
+            self._head_max = len(self._head)
+            self._tail.clear()
+            self.dropped = offset - len(self._head)
+
+
+def check_limits(time_limit: float | None, output_limit: int) -> None:
+    if output_limit < 0:
+        raise Invalid(f"an output limit cannot be {output_limit}")
+    if time_limit is not None and time_limit <= 0:
+        raise TimedOut("no time was left to start the command")
+
+
+def conclude(
+    words: Sequence[StrPath],
+    outcome: Mapping[str, Any],
+    stdout: Output,
+    stderr: Output,
+    time_limit: float | None,
+) -> CompletedCommand:
+    """Raises unless the command has an exit code of its own."""
+    truncated = bool(stdout.dropped or stderr.dropped)
+    if "error" in outcome:
+        raise from_json(outcome["error"])
+    if outcome.get("timed_out"):
+        message = f"the command was killed after {time_limit} s"
+        raise TimedOut(message, bytes(stdout), bytes(stderr), truncated)
+    done = CompletedCommand(words, outcome["exit"], bytes(stdout), bytes(stderr))
+    done.truncated = truncated
+    return done
