@@ -1,6 +1,7 @@
 """A shell that lasts for many commands, at the top of one work tree."""
 
 import os
+import re
 import select
 import shlex
 import signal
@@ -58,7 +59,8 @@ class Shell:
         text = os.fsdecode(output.removesuffix(_END))
         for path, name in self._names.items():
             text = text.replace(path, name)
-        return text
+        # Git 2.34 can crash in a sparse checkout, and then prints an address as a size.
+        return re.sub(r"allocate \d+ bytes", "allocate N bytes", text)
 
     def run(self, script: str) -> str:
         self.send(script)
