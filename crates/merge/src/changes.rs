@@ -8,8 +8,9 @@ use futures::TryStreamExt;
 use futures::future::try_join3;
 
 use crate::files::Files;
+use crate::globs::Matcher;
 use crate::in_batches;
-use crate::path::{Path, check_count};
+use crate::path::{Path, check_count, is_near_limit};
 
 /// What one batch of differences says.
 #[derive(Default)]
@@ -23,48 +24,49 @@ struct Batch {
 /// Reads differences in key order, in which an inode's own key comes before its others.
 #[derive(Default)]
 struct Reader {
-    skips_new_directories: bool,
     one_sided: Option<Ino>,
     last_edited: Option<Ino>,
 }
 
 /// Every path at which the trees may differ. It reads only what differs, the ways to it, and
 /// what lies below a renamed directory.
-pub async fn changed_paths(old: &Files, new: &Files) -> Result<BTreeSet<Path>> {
-    find(old, new, false).await
+pub async fn changed_paths(old: &Files, new: &Files, excluded: &Matcher) -> Result<BTreeSet<Path>> {
+    let (mut paths, one_sided) = find(old, new).await?;
+    for (files, dirs) in [old, new].into_iter().zip(one_sided) {
+        paths.extend(all_below(files, dirs, &mut HashSet::new(), excluded).await?);
+    }
+    Ok(paths)
 }
 
 /// As [`changed_paths`], but a directory that only one tree has at a path stands for all below it.
 pub async fn outermost_changes(old: &Files, new: &Files) -> Result<BTreeSet<Path>> {
-    find(old, new, true).await
+    Ok(find(old, new).await?.0)
 }
 
-async fn find(old: &Files, new: &Files, is_outermost: bool) -> Result<BTreeSet<Path>> {
-    let mut reader = Reader { skips_new_directories: is_outermost, ..Reader::default() };
-    let (mut paths, mut moved) = (BTreeSet::new(), [Vec::new(), Vec::new()]);
+/// The outermost changes, and the directories among them that only each tree has there.
+async fn find(old: &Files, new: &Files) -> Result<(BTreeSet<Path>, [Vec<(Path, Ino)>; 2])> {
+    let mut reader = Reader::default();
+    let (mut paths, mut one_sided) = (BTreeSet::new(), [Vec::new(), Vec::new()]);
     let mut differences = old.tree().raw().differences(new.tree().raw());
     while let Some(differences) = differences.try_next().await? {
         let Batch { edited, removed, added } = reader.read(differences)?;
         let (edited, removed, added) = try_join3(
             in_batches(&edited, |ino| new.paths_of(*ino)),
-            in_batches(&removed, |(link, entry)| locate(link, *entry, old, new)),
-            in_batches(&added, |(link, entry)| locate(link, *entry, new, old)),
+            in_batches(&removed, |(link, entry)| locate(link, *entry, old)),
+            in_batches(&added, |(link, entry)| locate(link, *entry, new)),
         )
         .await?;
         paths.extend(edited.into_iter().flatten());
-        for (entries, moved) in [removed, added].into_iter().zip(&mut moved) {
+        for (entries, dirs) in [removed, added].into_iter().zip(&mut one_sided) {
             for (path, dir) in entries {
-                moved.extend(dir.filter(|_| !is_outermost).map(|dir| (path.clone(), dir)));
+                dirs.extend(dir.map(|dir| (path.clone(), dir)));
                 paths.insert(path);
             }
         }
         check_count(paths.len())?;
         tokio::task::yield_now().await;
     }
-    for (files, dirs) in [old, new].into_iter().zip(moved) {
-        paths.extend(all_below(files, dirs, &mut HashSet::new()).await?);
-    }
-    Ok(paths)
+    Ok((paths, one_sided))
 }
 
 /// The entries at `path` that [`outermost_changes`] leaves out, because only one tree has that
@@ -81,14 +83,17 @@ pub async fn directly_below(old: &Files, new: &Files, path: &[u8]) -> Result<Vec
 }
 
 /// Everything below these directories, but for what is in those that are `listed` already.
+/// An excluded directory whose entries could be past the limit on paths stands for all of them.
 pub async fn all_below(
     files: &Files,
     mut dirs: Vec<(Path, Ino)>,
     listed: &mut HashSet<Ino>,
+    excluded: &Matcher,
 ) -> Result<Vec<Path>> {
     let mut found = Vec::new();
     while !dirs.is_empty() {
-        dirs.retain(|(_, ino)| listed.insert(*ino));
+        let is_left_whole = |path: &[u8]| is_near_limit(path) && excluded.matches(path, true);
+        dirs.retain(|(path, ino)| !is_left_whole(path) && listed.insert(*ino));
         let listings = in_batches(&dirs, |(path, ino)| files.children(path, *ino)).await?;
         dirs.clear();
         for (path, entry) in listings.into_iter().flatten() {
@@ -100,15 +105,9 @@ pub async fn all_below(
     Ok(found)
 }
 
-/// An entry's path, and its inode if that is a directory that the other tree has elsewhere.
-async fn locate(
-    link: &Link,
-    entry: Entry,
-    own: &Files,
-    other: &Files,
-) -> Result<(Path, Option<Ino>)> {
-    let is_moved = entry.kind == Kind::Directory && other.tree().inode(entry.ino).await?.is_some();
-    Ok((own.path_of(link).await?, is_moved.then_some(entry.ino)))
+/// An entry's path, and its inode if that is a directory.
+async fn locate(link: &Link, entry: Entry, files: &Files) -> Result<(Path, Option<Ino>)> {
+    Ok((files.path_of(link).await?, (entry.kind == Kind::Directory).then_some(entry.ino)))
 }
 
 impl Reader {
@@ -119,7 +118,7 @@ impl Reader {
             let is_one_sided = self.one_sided == Some(key.ino());
             match key {
                 Key::Inode(ino) if old.is_none() || new.is_none() => self.one_sided = Some(ino),
-                Key::Entry { dir, name } if !(is_one_sided && self.skips_new_directories) => {
+                Key::Entry { dir, name } if !is_one_sided => {
                     for (value, entries) in [(old, &mut batch.removed), (new, &mut batch.added)] {
                         let entry = value.as_deref().map(Entry::decode).transpose()?;
                         entries

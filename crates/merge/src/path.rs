@@ -18,6 +18,12 @@ pub fn check_count(paths: usize) -> Result<()> {
         .with_hint("remove generated files from the source, or merge an earlier position first"))
 }
 
+/// Whether a name below this directory could make a path that is too long.
+pub fn is_near_limit(dir: &[u8]) -> bool {
+    const NAME_BYTES_MAX: usize = 255;
+    dir.len() + 1 + NAME_BYTES_MAX > PATH_BYTES_MAX
+}
+
 pub fn checked(path: Path) -> Result<Path> {
     if path.len() <= PATH_BYTES_MAX {
         return Ok(path);

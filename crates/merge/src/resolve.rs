@@ -3,12 +3,15 @@
 use forklog_protocol::api::{ConflictKind, Rule};
 
 use crate::Policy;
-use crate::path::Path;
+use crate::file::is_dir;
+use crate::path::{Path, is_near_limit};
 use crate::row::{Outcome, Row, Rows, Side};
 
 pub fn exclude(path: &[u8], row: &mut Row, policy: &Policy) {
     row.is_excluded = policy.exclusion().matches(path, row.is_dir_on_a_side());
-    if row.is_excluded && row.outcome != Outcome::Take(Side::Target) {
+    // Such a directory was not entered, so the source may have changed anything in it.
+    let is_left_whole = is_near_limit(path) && is_dir(&row.source);
+    if row.is_excluded && (is_left_whole || row.outcome != Outcome::Take(Side::Target)) {
         (row.outcome, row.rule) = (Outcome::Take(Side::Target), Some(Rule::Exclude));
     }
 }

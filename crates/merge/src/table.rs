@@ -57,18 +57,18 @@ impl<'a, A: Ancestry> Table<'a, A> {
     /// Adds every path that the source changed since an ancestor of that path.
     pub async fn add_changes(&mut self) -> Result<()> {
         let Sides { source, target, .. } = &self.sides;
-        let mut paths = BTreeSet::new();
+        let (mut paths, excluded) = (BTreeSet::new(), self.policy.exclusion());
         for ancestor in self.lineage.usual().iter() {
-            paths.extend(changed_paths(ancestor, source).await?);
+            paths.extend(changed_paths(ancestor, source, excluded).await?);
         }
         let mut older = Vec::new();
         let is_complete = self.lineage.find_older(&mut older).await?;
         for ancestor in &older {
-            let changed = changed_paths(ancestor, source).await?.into_iter();
+            let changed = changed_paths(ancestor, source, excluded).await?.into_iter();
             paths.extend(changed.filter(|path| self.lineage.may_be_excluded(path)));
         }
         if !is_complete {
-            let differing = changed_paths(target, source).await?.into_iter();
+            let differing = changed_paths(target, source, excluded).await?.into_iter();
             paths.extend(differing.filter(|it| self.lineage.may_be_excluded(it)));
         }
         self.add(paths).await
@@ -220,7 +220,9 @@ impl<'a, A: Ancestry> Table<'a, A> {
         let sides = &self.sides;
         let names = in_batches(&inodes, |(side, ino)| sides.of(*side).paths_of(*ino)).await?;
         related.extend(names.into_iter().flatten());
-        related.extend(all_below(&sides.target, dirs, &mut self.listed).await?);
+        related.extend(
+            all_below(&sides.target, dirs, &mut self.listed, self.policy.exclusion()).await?,
+        );
         Ok(related)
     }
 }

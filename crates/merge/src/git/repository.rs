@@ -122,8 +122,13 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
             Row { source: Some(dir), target: None, .. } if dir.is_dir() => Some((path, dir.ino)),
             _ => None,
         });
-        let below =
-            all_below(&self.table.sides.source, dropped.collect(), &mut HashSet::new()).await?;
+        let below = all_below(
+            &self.table.sides.source,
+            dropped.collect(),
+            &mut HashSet::new(),
+            self.table.policy.exclusion(),
+        )
+        .await?;
         self.table.add(below.into_iter().collect()).await?;
         let stays = |name: &[u8], row: &Row| match Part::of(name) {
             Part::Object => true,

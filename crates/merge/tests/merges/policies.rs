@@ -105,3 +105,18 @@ async fn an_excluded_path_outlives_its_directory_but_displaces_no_file() {
     let answer = world.merge_with(SOURCE, TARGET, &excluding(&["/d/x"])).await;
     assert_eq!(answer.conflicts, ["d file/directory"]);
 }
+
+#[tokio::test]
+async fn paths_past_the_limit_may_be_excluded() {
+    let deep = format!("{}file", format!("{}/", "d".repeat(255)).repeat(40));
+    let source = |fs: &mut Fs| {
+        fs.write(&deep, "deep");
+        fs.write("wanted", "1");
+    };
+    let mut world = World::diverged(source, |fs| fs.write("other", "1")).await;
+    let answer =
+        world.merge_with(SOURCE, TARGET, &excluding(&[&format!("/{}", &deep[..255])])).await;
+    assert_eq!(answer.conflicts, [""; 0]);
+    assert!(world.fs(TARGET).value("wanted").is_some());
+    assert!(!world.fs(TARGET).is_dir(&deep[..255]));
+}
