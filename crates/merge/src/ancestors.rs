@@ -93,6 +93,10 @@ struct Search<'a, G> {
     frontier: BTreeMap<(u64, Point), (Paint, Vec<Link>)>,
     /// How many points of the frontier have each colour and are not stale.
     fresh: [usize; 2],
+    /// How many of those colours are on points that have links, and so can still spread.
+    spreading: usize,
+    /// Once none can: whether both colours have reached the start of one session.
+    meet_at_a_start: Option<bool>,
 }
 
 impl<G: Graph> Search<'_, G> {
@@ -110,16 +114,33 @@ impl<G: Graph> Search<'_, G> {
         paint.any |= added.any;
         paint.plain |= added.plain;
         self.fresh = [0, 1].map(|it| self.fresh[it] + paint.fresh()[it] - before[it]);
+        if key.0 > 0 {
+            self.spreading += paint.fresh().iter().sum::<usize>();
+            self.spreading -= before.iter().sum::<usize>();
+        }
     }
 
     fn pop(&mut self) -> Option<((u64, Point), Paint, Vec<Link>)> {
         let (key, (paint, links)) = self.frontier.pop_last()?;
         self.fresh = [0, 1].map(|it| self.fresh[it] - paint.fresh()[it]);
+        if key.0 > 0 {
+            self.spreading -= paint.fresh().iter().sum::<usize>();
+        }
         Some((key, paint, links))
     }
 
-    fn may_hold_an_answer(&self) -> bool {
+    /// Each fork leaves a fresh point with no links on the frontier, for what came before its start.
+    /// Those sort last, so waiting for them would walk the whole history.
+    fn may_hold_an_answer(&mut self) -> bool {
+        let meet_at_a_start = || {
+            let sessions = |colour: usize| {
+                let fresh = self.frontier.iter().filter(|(_, it)| it.0.fresh()[colour] > 0);
+                BTreeSet::from_iter(fresh.map(|((_, point), _)| point.session))
+            };
+            !sessions(0).is_disjoint(&sessions(1))
+        };
         !self.fresh.contains(&0)
+            && (self.spreading > 0 || *self.meet_at_a_start.get_or_insert_with(meet_at_a_start))
     }
 }
 
@@ -157,7 +178,13 @@ async fn search(
     ignored: &BTreeSet<Exclusion>,
     met: &mut BTreeSet<Exclusion>,
 ) -> Result<Vec<Point>> {
-    let mut search = Search { graph, frontier: BTreeMap::new(), fresh: [0; 2] };
+    let mut search = Search {
+        graph,
+        frontier: BTreeMap::new(),
+        fresh: [0; 2],
+        spreading: 0,
+        meet_at_a_start: None,
+    };
     search.add(left, Paint::all(Coat { left: true, ..Coat::NONE })).await?;
     search.add(right, Paint::all(Coat { right: true, ..Coat::NONE })).await?;
 

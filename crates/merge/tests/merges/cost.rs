@@ -1,13 +1,17 @@
 //! A merge reads in proportion to the change.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use forklog_core::{Edits, Position, Reservation, Result, Snapshot};
-use forklog_merge::{Action, Ancestry, Exclusion, Inputs, Policy, State};
-use forklog_protocol::api::MergePolicy;
+use forklog_merge::{
+    Action, Ancestry, Exclusion, Graph, Inputs, Link, Policy, State, newest_common_ancestors,
+};
+use forklog_protocol::api::{MergePolicy, Point};
 use forklog_tree::testing::{MemoryPacks, store_files, upload};
 use forklog_tree::{Inode, Key, PackWriter, Tree};
+
+use crate::world::{MAIN, World};
 
 pub struct Ancestor(pub State);
 
@@ -61,4 +65,37 @@ async fn chunks_read(files: usize) -> usize {
 async fn neither_the_tree_nor_the_targets_changes_add_to_it() {
     let (small, large) = (chunks_read(5_000).await, chunks_read(50_000).await);
     assert!(large <= small + 4, "{small} reads became {large}");
+}
+
+struct CountedGraph<'a>(&'a World, AtomicUsize);
+
+impl Graph for CountedGraph<'_> {
+    async fn last_links(&self, point: Point) -> Result<Vec<Link>> {
+        self.1.fetch_add(1, Ordering::Relaxed);
+        self.0.last_links(point).await
+    }
+
+    async fn forked_from(&self, point: Point) -> Result<Option<Point>> {
+        self.0.forked_from(point).await
+    }
+}
+
+#[tokio::test]
+async fn finding_the_ancestor_costs_the_same_after_any_number_of_merges() {
+    let (mut world, mut reads) = (World::new(1, |_| ()).await, Vec::new());
+    for step in 0..12 {
+        let siblings = [world.fork(MAIN), world.fork(MAIN)];
+        for sibling in siblings {
+            world.edit(sibling, |fs| fs.write(&format!("{step}-{sibling}"), "1")).await;
+        }
+        world.merge(siblings[0], MAIN).await;
+        let graph = CountedGraph(&world, AtomicUsize::new(0));
+        let tips = [siblings[1], MAIN].map(|session| world.records[world.heads[session]].point);
+        newest_common_ancestors(&graph, tips, &BTreeSet::new(), &mut BTreeSet::new())
+            .await
+            .unwrap();
+        reads.push(graph.1.into_inner());
+        world.merge(siblings[1], MAIN).await;
+    }
+    assert_eq!(reads[2], reads[11], "{reads:?}");
 }
