@@ -18,7 +18,7 @@ An import gives 16 chunk hashes. A directory takes the first chunks of the files
 
 A hint's key ends with its base, so deleting the first of 200 images leaves the other 199 findable. The pin and its use are one commit. With two, an import that died between them would leave a pin that its owner could drop while the collector was narrowing it.
 
-The new map is made by applying its differences to the shared base's, so the same tree again stores no pack at all.
+The new map is made by applying its differences to the shared base's, so the same tree again stores no pack at all. We first missed the refreshed git index, which was stored by another path: a second import of Linux added 3 MB to the first one's 537. It now adds 2 KB.
 
 ## Keeping layers
 
@@ -32,6 +32,8 @@ The new map is made by applying its differences to the shared base's, so the sam
 The price is that files which an upper layer deleted stay stored, as they do in the image.
 
 Layers are unpacked lowest first, so the files of shared lower layers get the same inode numbers in every image, and the map's nodes are shared too.
+
+200 images over the same 79 MB of gzip layers, each with 1 MB of its own, stored 297 MB for 279 MB of distinct layers. With the first 199 deleted, 86 MB were left.
 
 ## Streams
 

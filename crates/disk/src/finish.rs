@@ -2,6 +2,7 @@
 //! workspace, and choose the files that get other contents.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Error, Reservation, Result, Timestamp};
@@ -10,7 +11,7 @@ use forklog_git::Hash;
 use super::draft::Draft;
 use super::git_index::{self, Tracked};
 use super::{ImportOptions, git_hook, git_links, venvs};
-use forklog_tree::bulk::{Item, store_file};
+use forklog_tree::bulk::{Item, Known, store_bytes};
 use forklog_tree::{Ino, PackWriter};
 
 /// The contents of an import's regular files, wherever they are.
@@ -78,12 +79,13 @@ pub(super) async fn replacements(
 pub(super) async fn store_replacements(
     replacements: &Replacements,
     draft: &mut Draft,
+    known: &Arc<Known>,
     writer: &PackWriter,
 ) -> Result<Vec<Item>> {
     let mut items = Vec::new();
     for (&ino, bytes) in replacements {
         draft.set_size(ino, bytes.len());
-        items.extend(store_file(ino, bytes.clone(), writer).await?);
+        items.extend(store_bytes(ino, 0, bytes.clone(), known, writer).await?);
     }
     Ok(items)
 }

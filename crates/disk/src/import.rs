@@ -62,7 +62,8 @@ pub async fn import(dir: &Path, writer: &PackWriter, options: ImportOptions) -> 
         shared.find(&samples, 1)
     )?;
     shared.offer(samples);
-    let replaced = finish::store_replacements(&replacements, &mut draft, writer).await?;
+    let replaced =
+        finish::store_replacements(&replacements, &mut draft, &shared.known, writer).await?;
 
     let describe = compute(move || Ok(draft.into_items()));
     let store =

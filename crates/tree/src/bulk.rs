@@ -1,6 +1,7 @@
 //! Stores a whole new tree at once, as an import does.
 
 use std::collections::{HashMap, hash_map};
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use forklog_core::{ChunkHash, ChunkRef, Result, compute};
@@ -62,15 +63,21 @@ async fn few_edits(old: &Map, items: &[Item]) -> Result<Option<Vec<(Bytes, Optio
     Ok(Some(edits.into_iter().chain(new.map(put)).collect()))
 }
 
-/// Stores the contents that a file has in place of its own, and returns their extents.
-pub async fn store_file(ino: Ino, bytes: Bytes, writer: &PackWriter) -> Result<Vec<Item>> {
-    let mut end = 0;
-    let item = |extent: Extent| {
-        let offset = end;
-        end += extent.len();
-        (Key::Extent { ino, offset }.encode(), extent.encode())
-    };
-    Ok(writer.put_data(vec![bytes]).await?.into_iter().flatten().map(item).collect())
+/// Stores bytes that are in memory as the extents of `ino` from `offset` on, and returns those.
+pub async fn store_bytes(
+    ino: Ino,
+    mut offset: u64,
+    bytes: Bytes,
+    known: &Arc<Known>,
+    writer: &PackWriter,
+) -> Result<Vec<Item>> {
+    let (mut items, mut written, known) = (Vec::new(), Known::new(), known.clone());
+    for piece in compute(move || Cutter::new(&known).cut(&bytes)).await {
+        let extent = piece.store(&mut written, writer).await?;
+        items.push((Key::Extent { ino, offset }.encode(), extent.encode()));
+        offset += extent.len();
+    }
+    Ok(items)
 }
 
 /// Chunks that need not be stored again.

@@ -2,10 +2,10 @@
 //! path is, so every fork and every base that is committed from one carries it along.
 
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, Result};
+use forklog_core::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Map, PackWriter, Tree, WORKSPACE_INO};
+use crate::{Key, Tree, WORKSPACE_INO};
 
 const VERSION: u8 = 1;
 
@@ -23,13 +23,6 @@ impl ImageConfig {
     /// The key and the value that hold it in a tree.
     pub fn item(&self) -> (Bytes, Bytes) {
         (key(), postcard::to_extend(self, vec![VERSION]).expect("its lengths are known").into())
-    }
-
-    /// The root of a durable tree that has this configuration and the files of `root`.
-    pub async fn store_in(&self, root: ChunkRef, writer: &PackWriter) -> Result<ChunkRef> {
-        let ((key, value), map) = (self.item(), Map::open(writer.chunks().clone(), root));
-        let root = map.apply([(key, Some(value))], writer).await?;
-        writer.flush().await.map(|()| root)
     }
 }
 

@@ -20,7 +20,7 @@ use forklog_tree::{ACCESS_ACL, Acl, Extent, Inode, Kind, PackWriter};
 // twice its own bytes.
 pub(super) const NAME_COST_BYTES: usize = 600;
 const XATTR_COST_BYTES: usize = 200;
-const EXTENT_COST_BYTES: usize = 200;
+pub(crate) const EXTENT_COST_BYTES: usize = 200;
 const BATCHES_AT_ONCE: usize = 4;
 // What a mount allows.
 pub(super) const NAME_BYTES_MAX: usize = 255;

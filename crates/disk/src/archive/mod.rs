@@ -15,7 +15,7 @@ use forklog_core::{ChunkRef, Error, Reservation, Result};
 use tokio::io::AsyncRead;
 
 pub use self::export::{ArchiveOptions, ArchivePlan};
-pub(crate) use self::listing::{Body, Listed, Lister};
+pub(crate) use self::listing::{Body, EXTENT_COST_BYTES, Listed, Lister};
 pub(crate) use self::read::{Reader, unreadable};
 pub(crate) use self::unpacked::Unpacked;
 use super::sharing::Shared;
@@ -44,7 +44,12 @@ pub async fn import_archive(
     for member in members {
         unpacked.add(member, job).await?;
     }
-    store_map(unpacked.into_items(writer, &options, job).await?, shared.likeliest(), writer).await
+    store_map(
+        unpacked.into_items(&shared.known, writer, &options, job).await?,
+        shared.likeliest(),
+        writer,
+    )
+    .await
 }
 
 /// The zeros that follow `len` bytes.

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Error, Reservation, Result, Timestamp, compute};
@@ -15,7 +16,7 @@ use crate::draft::Draft;
 use crate::finish::{self, Contents};
 use crate::git_index::Tracked;
 use crate::{Attributes, ImportOptions, components};
-use forklog_tree::bulk::Item;
+use forklog_tree::bulk::{Item, Known};
 use forklog_tree::{Chunks, Extent, FixedPath, Ino, Inode, Key, Kind, PackWriter, is_name};
 
 /// Each holds one step of its file.
@@ -122,6 +123,7 @@ impl Unpacked {
     /// Stores the files that get other contents, and returns all items of the tree, in any order.
     pub async fn into_items(
         self,
+        known: &Arc<Known>,
         writer: &PackWriter,
         options: &ImportOptions,
         job: &Reservation,
@@ -129,7 +131,8 @@ impl Unpacked {
         let Self { mut draft, extents } = self;
         let contents = Stored { chunks: writer.chunks(), extents: &extents };
         let replacements = finish::replacements(&mut draft, &contents, options, job).await?;
-        let mut items = finish::store_replacements(&replacements, &mut draft, writer).await?;
+        let mut items =
+            finish::store_replacements(&replacements, &mut draft, known, writer).await?;
         items.extend(options.at.as_ref().map(FixedPath::item));
         let items = compute(move || {
             for (ino, extents) in extents {

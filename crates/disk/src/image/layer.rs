@@ -33,7 +33,7 @@ pub struct Layer {
 pub struct Layers<'a> {
     pub writer: &'a PackWriter,
     pub job: &'a Reservation,
-    shared: Shared<'a>,
+    pub shared: Shared<'a>,
     /// Which layers each of the shared trees has.
     contents: Vec<Contents>,
 }

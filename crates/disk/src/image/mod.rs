@@ -93,7 +93,7 @@ async fn build(
         }
     }
     let (like, writer, job) = (layers.nearest(&all), layers.writer, layers.job);
-    let mut items = unpacked.into_items(writer, options, job).await?;
+    let mut items = unpacked.into_items(&layers.shared.known, writer, options, job).await?;
     items.extend(layers.keep(&all, &items).await?);
     items.push(config.item());
     store_map(items, like.as_ref(), writer).await

@@ -4,22 +4,25 @@
 //! shared, pinned and collected as any file's data is, and nothing else has to know of them.
 
 use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Error, Reservation, Result};
-use forklog_tree::bulk::{Cutter, Item, Known};
+use forklog_tree::bulk::{Item, Known, store_bytes};
 use forklog_tree::{Extent, Inode, Key, PackWriter, Tree, WORKSPACE_INO};
 use serde::{Deserialize, Serialize};
 
 use super::layer::Layer;
 use crate::Attributes;
-use crate::archive::{Body, Listed};
+use crate::archive::{Body, EXTENT_COST_BYTES, Listed};
 use crate::sharing::Digest;
 
 /// A table of another version is passed over, and its layers are read again.
 const VERSION: u8 = 1;
-/// The list of layer `n` starts at `n` times this. The chunks that no file has come last.
+/// The list of layer `n` starts at `n` times this.
 const STRIDE_BYTES: u64 = 1 << 36;
+/// The chunks that no file has start here, past the lists of as many layers as an image may have.
+const HIDDEN_OFFSET: u64 = 1024 * STRIDE_BYTES;
 /// A list takes no more than this many times its stored size in memory, here and in a draft.
 const MEMORY_PER_BYTE: u64 = 8;
 
@@ -80,30 +83,25 @@ impl Contents {
 pub async fn items(
     layers: &[Layer],
     files: &[Item],
-    known: &Known,
+    known: &Arc<Known>,
     writer: &PackWriter,
     job: &Reservation,
 ) -> Result<Vec<Item>> {
-    let item = |offset, extent: &Extent| {
-        (Key::Extent { ino: WORKSPACE_INO, offset }.encode(), extent.encode())
-    };
-    let (mut items, mut rows, mut written) = (Vec::new(), Vec::new(), Known::new());
+    let (mut items, mut rows) = (Vec::new(), Vec::new());
     for (position, Layer { digest, diff_id, samples, members }) in layers.iter().enumerate() {
-        let bytes =
-            members.iter().map(|it| it.cost() + 200 * it.extents.len()).sum::<usize>() as u64;
+        let bytes = members
+            .iter()
+            .map(|it| it.cost() + EXTENT_COST_BYTES * it.extents.len())
+            .sum::<usize>() as u64;
         job.charge(bytes).await?;
         let list = List {
             samples: samples.clone(),
             members: members.iter().map(Member::encode).collect(),
         };
         let list = postcard::to_stdvec(&list).expect("its lengths are known");
-        let mut offset = position as u64 * STRIDE_BYTES;
-        for piece in Cutter::new(known).cut(&list) {
-            let extent = piece.store(&mut written, writer).await?;
-            items.push(item(offset, &extent));
-            offset += extent.len();
-        }
         rows.push(Row { digest: *digest, diff_id: *diff_id, list_bytes: list.len() as u64 });
+        let start = position as u64 * STRIDE_BYTES;
+        items.extend(store_bytes(WORKSPACE_INO, start, list.into(), known, writer).await?);
         job.refund(bytes);
     }
 
@@ -111,11 +109,12 @@ pub async fn items(
     for (key, value) in files {
         kept.extend(Key::chunk_named(key, Some(value))?);
     }
-    let mut offset = layers.len().max(1 << 10) as u64 * STRIDE_BYTES;
+    let mut offset = HIDDEN_OFFSET;
     for layer in layers {
         let chunks = layer.members.iter().flat_map(|it| &it.extents).filter_map(|it| it.1.chunk());
         for chunk in BTreeSet::from_iter(chunks.filter(|chunk| kept.insert(*chunk))) {
-            items.push(item(offset, &Extent::whole(chunk)));
+            let key = Key::Extent { ino: WORKSPACE_INO, offset };
+            items.push((key.encode(), Extent::whole(chunk).encode()));
             offset += u64::from(chunk.len);
         }
     }

@@ -163,3 +163,38 @@ async fn every_shard_follows_a_name_as_soon_as_it_moves_or_its_base_is_deleted()
     rig.ok(Gc {}).await;
     assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_base_that_a_hint_led_to_is_kept_for_as_long_as_the_import_needs_it() {
+    for is_finished in [true, false] {
+        let (rig, digests) = (Rig::start().await, vec![[7; 32]]);
+        let old = rig.upload_base(rig.begin_import(None, None), &[("file", LARGE)]).await;
+        let base = rig.ok(old.clone()).await.base;
+        let index = IndexImport { base, key: old.key, digests: digests.clone() };
+        assert_eq!(rig.refused(IndexImport { key: rig.key(), ..index.clone() }).await, NotFound);
+        rig.ok(index).await;
+
+        let own = rig.upload_base(rig.begin_import(None, None), &[]).await;
+        let finish = FinishImport { root: old.root, ..own };
+        assert_eq!(rig.refused(finish.clone()).await, Invalid);
+        let share =
+            ShareImport { upload: finish.upload, key: finish.key.clone(), digests, bases_max: 1 };
+        assert_eq!(rig.ok(share.clone()).await, [old.root]);
+        rig.ok(DeleteBase { base: base.to_string() }).await;
+        assert_eq!(rig.ok(share).await, []);
+        rig.ok(Gc {}).await;
+        assert!(rig.store.pack_bytes().await > LARGE as u64);
+
+        if is_finished {
+            let base = rig.ok(finish).await.base;
+            rig.ok(Gc {}).await;
+            let session = rig.create(base).await;
+            assert_eq!(rig.contents(session).await.len(), 1);
+            rig.delete(&[session]).await;
+            rig.ok(DeleteBase { base: base.to_string() }).await;
+        }
+        sleep(Duration::from_secs(61)).await;
+        rig.ok(Gc {}).await;
+        assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
+    }
+}

@@ -232,3 +232,27 @@ async fn reads_wait_for_the_budget_while_saves_go_on_and_stop_with_their_callers
     let ((ls, cat, diff), ()) = tokio::join!(reads(), release);
     assert_eq!((ls.files.len(), cat.size, diff.changes.len()), (1, LARGE as u64, 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_read_does_not_wait_behind_diffs() {
+    let rig = Rig::start().await;
+    let (at, work) = (first(rewritten(&rig).await), rig.node().work.clone());
+    let mut held = Vec::new();
+    while let Ok(job) = timeout(Duration::from_secs(1), work.reserve_shared(1 << 20)).await {
+        held.push(job);
+    }
+    let diff = DiffFiles {
+        from: None,
+        to: at.clone(),
+        paths: vec![],
+        patch: false,
+        after: None,
+        limit: None,
+    };
+    let mut diffs = pin!(futures::future::join_all((0..50).map(|_| rig.ok(diff.clone()))));
+    assert!(timeout(Duration::from_secs(1), &mut diffs).await.is_err());
+    assert_eq!(work.waiting(), 1);
+    rig.ok(ReadFile { at, path: FilePath::new(b"file"), offset: 0, length: Some(10) }).await;
+    drop(held);
+    assert!(diffs.await.iter().all(|page| !page.changes.is_empty()));
+}
