@@ -17,6 +17,7 @@ fn a_command_reaches_no_credential_no_other_lease_and_no_network() {
         "wget -qO- 127.0.0.1:8000/secret".into(),
         "ip route | grep .".into(),
         "mount -t tmpfs none /tmp".into(),
+        "unshare --user true".into(),
         "mknod /tmp/null c 1 3".into(),
         "echo > /dev/init".into(),
         "cat /proc/keys | grep .".into(),

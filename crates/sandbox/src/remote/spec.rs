@@ -97,10 +97,6 @@ pub fn container(
     ];
     mounts.extend(binds);
     let namespaces = ["pid", "mount", "network", "ipc", "uts"].map(|kind| json!({ "type": kind }));
-    let architectures: &[&str] = match std::env::consts::ARCH {
-        "x86_64" => &["SCMP_ARCH_X86_64", "SCMP_ARCH_X86"],
-        _ => &[],
-    };
     json!({
         "ociVersion": "1.0.2",
         "root": { "path": root },
@@ -115,13 +111,30 @@ pub fn container(
                 "pids": { "limit": runtime.processes },
                 "devices": [{ "allow": false, "access": "rwm" }],
             },
-            "seccomp": {
-                "defaultAction": "SCMP_ACT_ALLOW",
-                "architectures": architectures,
-                "syscalls": [{ "names": REFUSED_CALLS, "action": "SCMP_ACT_ERRNO" }],
-            },
+            "seccomp": seccomp(),
             "maskedPaths": MASKED,
             "readonlyPaths": READ_ONLY,
         },
+    })
+}
+
+/// A user namespace would give its maker every capability in it, and much of the kernel to try them
+/// on. A filter cannot read the flags of `clone3`, but programs fall back on `clone` without it.
+fn seccomp() -> Value {
+    let architectures: &[&str] = match std::env::consts::ARCH {
+        "x86_64" => &["SCMP_ARCH_X86_64", "SCMP_ARCH_X86"],
+        _ => &[],
+    };
+    let (flag, refuse) = (libc::CLONE_NEWUSER, "SCMP_ACT_ERRNO");
+    let has_flag =
+        json!({ "index": 0, "op": "SCMP_CMP_MASKED_EQ", "value": flag, "valueTwo": flag });
+    json!({
+        "defaultAction": "SCMP_ACT_ALLOW",
+        "architectures": architectures,
+        "syscalls": [
+            { "names": REFUSED_CALLS, "action": refuse },
+            { "names": ["clone", "unshare"], "action": refuse, "args": [has_flag] },
+            { "names": ["clone3"], "action": refuse, "errnoRet": libc::ENOSYS },
+        ],
     })
 }
