@@ -2,71 +2,68 @@
 
 ## Problem
 
-`git status` looks at every file, and in a new mount the kernel must make an inode for each. On the Linux tree that is over a CPU-second for every child. Spare mounts only do the work earlier. The mount sees every change, so it can be git's `core.fsmonitor`, and git need not look.
+`git status` looks at every file, and in a new mount the kernel must make an inode for each. On the Linux tree that is over a CPU-second for every child. The mount has every file's metadata, so it can be git's `core.fsmonitor`. [git.md](../docs/git.md) says what exists.
 
-## Where the journal lives
+## The first design, and why it went
 
-| Option | Outcome |
+Our first hook did what the protocol suggests. It kept a journal of touched paths in the tree's own map, and answered a token with the paths since. The journal lost no path, and its own comparison with plain git passed. But a hook of that kind only says what changed, and git remembers the rest in its index. That memory went wrong in many ways:
+
+- One `git -c core.fileMode=false status` marked a file clean, and no later command saw its `chmod`.
+- dulwich and GitPython add or remove entries and keep the bitmap of dirty ones, which is by position. `git add -A` then left out an edit. After a removal every git aborted.
+- From 2.32 to 2.42, `git diff HEAD` reads an uninitialised `stat` for each vouched file. One run in 16 showed files as deleted, and pre-commit deleted them.
+- Where the hook refused, git still trusted its cache of untracked files by whole seconds.
+- The settings came in `GIT_CONFIG_*` variables, which harnesses drop in part, and named a file that a tracked one could replace.
+
+Its test missed these because only git wrote the index in it, with one set of settings.
+
+## Options
+
+A throwaway prototype measured these against a wider comparison, with 32 children on 8 cores.
+
+| design | seeds that differ from plain git | p99 over the floor: cold; warm |
+|---|---|---|
+| no hook | | 6 to 9 when warm |
+| the journal | 9 of 12 on git 2.39, 1 of 6 on 2.56 | 1.3–1.5; 1.05–1.4 |
+| a journal that keeps naming every path | 5 of 9; 0 of 6 | |
+| the index checked against the tree, with no untracked cache | 1 of 168, from a random name | 2.3–2.7; 2.5–3.2 |
+| the index and its untracked cache checked against the tree | 0 of 218 | 0.9–1.3; 0.7–1.3 |
+
+We chose the last. An answer that is worked out afresh from the index and the tree cannot depend on anything's history.
+
+## Making "everything" safe
+
+The prototype answered "everything" when in doubt. In `fsmonitor.c` that answer, like a failure, only makes git check its cache by the stat data of directories, in whole seconds. So the fallback was itself unsafe.
+
+| option | outcome |
 |---|---|
-| The difference between two positions | Wrong. After `git mv a b; rm b`, the index names a file that neither tree has. |
-| A list of paths in each record | The hook would read history from a server, and compaction, trims and unsaved changes would each need a rule. |
-| Keys in the tree's own map | Chosen. The same cut saves a change and its entry, so forks, crashes, trims and upgrades needed no code. A merge removes one key. |
+| Name every path and directory in place of `/` | It needs the index that git read, which is just what is unknown after a race. It does nothing for a hook that fails. |
+| Turn the cache off for every command but `status` | Each commit would cost the next `status` a listing of every directory, and `status` can race too. |
+| Wipe the directories' stat data from each index as it is renamed into place | Chosen. Git never finds a match, so the cache counts only when the hook has just checked it. It costs a parse and a checksum for each index written. |
 
-A token names a random mark in that map, and is good exactly while the mark is there. A counter would not do, since siblings count alike.
+The same step empties the bitmap, which cures the libraries' aborts in exports too. Nothing in the file moves, so no reader is harmed.
 
-Writes are listed by inode and turned into paths when git asks, which gives every name of a hard link and keeps a write to two lookups. Names are listed by path at once, since their directory may be gone by then. Until git first asks there is no journal.
+## Which index did git read?
 
-## How git reaches it
+A token is not proof, since libraries and concurrent gits write different indexes with one token. But git reads its settings before its index. The mount notes the index's inode then, and gives a short answer only if that inode is unchanged at the question, and only to a process's first question.
 
-A container has none of our files, so the hook is `cat` of a name that carries the token, and the settings are another unlisted file of the mount. The host checks the caller's mount table, since the journal knows nothing of a mount inside the work tree. Doing that in the shell would have cost a second program.
+## What else we got wrong
 
-## What was wrong at first
+The random comparison found each of these within minutes, after reasoning had passed them.
 
-**Git forgets that it was told "everything".** The first version passed 3 seeds on git 2.47. On 2.31, 2.34 and 2.56 it failed within 5 seeds, each time by missing an untracked file. After the trivial answer, `refresh_fsmonitor` only clears a flag in memory. If the command is `git commit`, which lists no directory, the index is written with the new token and the stale cache of untracked files. So the token of a trivial answer is now provisional, and the answer to it names every directory. That is why priming takes two runs.
+- We did not compare owners, since a `chown` changes the ctime. But a mount can show another owner. `git status` then never refreshed those entries, and `git switch` refused to run.
+- We took git to read its index again after `pre-commit`. It lists untracked files first. A commit that may run such a program now gets "everything".
+- `git mv` and `git rm` edit `.gitmodules` after asking, and did not stage it.
+- Git 2.56 takes FUSE for a remote file system, and needs `fsmonitor.allowRemote`.
+- We took the last line of `mountinfo` with a path to be the mount on top. In an ordinary user's sandbox it was not.
 
-**Old gits trust the hook about submodules.** We first read `.gitmodules`, which misses a repository that was cloned inside and added. Every directory with a `.git` is now in every answer.
+An index is primed with version 1 of the `FSMN` extension. By git's source, one before 2.26 calls an index with version 2 corrupt, even outside forklog.
 
-**A change is applied before the kernel shows it.** We found this by reading, and no test has hit it. The thread that made a change updates the kernel's caches only when it wakes. Git could hear of the path, find the old state, and mark it clean under the new token. The hook now waits up to 40 ms for such threads to sleep, end or run their own code, and otherwise leaves git its old token.
+## Speed
 
-## Does the test see a lossy journal?
-
-We broke the journal in six ways, and ran the comparison on git 2.47.
-
-| Fault | First failing seed |
-|---|---|
-| A removed name is not listed | 0 |
-| Only one name of a hard link is listed | 0 |
-| A merge keeps the tokens | 0 |
-| No token is provisional | 1 |
-| Nothing below a renamed directory is listed | none of 8, since this git takes a directory's name for all below it; 0 on git 2.34 |
-| Mapped pages are not flushed first | none of 10, so a test of its own holds that |
-
-Unbroken, it passed 12 seeds on each of git 2.31, 2.34, 2.39 and 2.56.
-
-## Figures
-
-The first `git status` in each of 8 forks of the Linux 6.1 tree, with three changed files and no spare mounts. It is a release build on a 32-core machine with a load above 120, so the wall times are only good side by side. Each cell has two runs.
-
-| | wall, s | host's CPU, s | git's CPU, s | crawls |
-|---|---|---|---|---|
-| `--no-git-hook` | 1.47, 1.39 | 1.00, 0.87 | 0.37, 0.37 | 8 |
-| with the hook | 0.31, 0.29 | 0.08, 0.09 | 0.11, 0.10 | 0 |
-
-The goal for the hook itself was about a millisecond, and we missed it. On that machine it took 3.9 ms at best and 6.4 ms at the median, where `sh` and `cat` alone took 1.5 and 2.5. We did not profile the rest. The host changes threads several times, to read `/proc` and to flush mapped pages. With the journal on, a small append and a create took the same time as without, within the noise of 10%.
-
-## The crawl
-
-With the hook, git still opens `.gitignore` in every directory, and those lookups started a crawl of every file. Lookups of directories now only load the tree's metadata. Ignore files and `.pyc` files do not count, and listings need 1,024 round trips even where walks are usual, since Python lists each package that it imports.
+- **Priming.** An import writes the cache of untracked files itself. Git opens each `.gitignore` that has an id there in every run, so only directories with more than 16 below them get one: 16 files are opened on the Linux tree.
+- **Saving nothing.** Even with no index to write, `git status` makes and removes `index.lock`, which changes `.git`. On separate machines all 48 children that had only looked saved a record. It also writes the index after more than 100 paths. Its lock is optional, so a mount that has changed nothing refuses it unless an entry may need refreshing.
+- **Sharing.** We first keyed findings by the stored map's root. But each busy parent folds a map of its own, so every group of siblings paid 60 to 80 ms for a whole comparison. Findings now hold for any tree, outside the directories that a Merkle diff names.
 
 ## Not done
 
-`--refresh-git-index` does not prime an index, `git add -A` still lists every directory with its attributes, and a merge voids tokens where it could extend the journal.
-
-## In a storm
-
-The hook alone did not move `bench storm` on one machine: [performance.md](../docs/performance.md#on-one-machine)
-has the figures. On cold hosts the median `git status` fell from 11 s to 3.4 s, and reading the working
-set rose from 0.6 s to 7.1 s. In a profile of a whole run, the threads that crawl mounts and free their
-inodes took 62% of the busy CPU, and git 15%. So the crawl seems only to have moved: our guess is that a
-child's reads of scattered files now start it, after which the base counts as walked and gets spare
-mounts. That is the next thing to remove. Each child also stores 3.1 MB, which matches the rewritten index.
+Git lists the directory of each file that a hook names, and all above it: 82 of the 142 listings after 40 edits and 60 new directories. We found no way to name a file without that. Each child also reads the whole 8 MB index into its own page cache.

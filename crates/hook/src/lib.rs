@@ -16,6 +16,7 @@
 mod check;
 mod command;
 mod edited;
+mod git_dir;
 mod mend;
 mod reference;
 mod shared;
@@ -23,28 +24,28 @@ mod summary;
 mod user;
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use forklog_core::{Position, Result};
-use forklog_git::Config;
-use forklog_tree::{Ino, Inode, Key, Kind, Tree, WORKSPACE_INO};
+use forklog_tree::Ino;
 use forklog_workspace::{FsResult, LiveFiles, Workspace};
 use parking_lot::Mutex;
 
 use crate::check::Check;
 pub use crate::command::{Command, NO_GIT_HOOK_VARIABLE};
+pub use crate::git_dir::{had_old_hook, work_tree};
+use crate::git_dir::{has_newer_rules, read_config};
 use crate::mend::Repairs;
 use crate::summary::{IndexFile, Summary};
 use crate::user::Viewer;
 pub use crate::user::{IdMap, User};
 
-/// A `config` that is larger gets plain git.
-const CONFIG_BYTES_MAX: u64 = 256 << 10;
 /// A git whose record is pushed out by this many others looks at everything.
 const GITS_KEPT: usize = 64;
 
+/// Every token starts with this, as those of earlier releases did.
+const TOKEN_START: &str = "forklog.";
 pub const NO_PROGRAMS: &str = "no-programs";
 
 /// What git is told to do.
@@ -142,12 +143,8 @@ impl Hook {
             let Some((index, summary)) = self.index(&files, git_dir).await? else {
                 return Ok(None);
             };
-            Ok(Some((
-                command,
-                index,
-                summary,
-                has_newer_rules(files.tree(), git_dir, &index.inode).await?,
-            )))
+            let has_newer_rules = has_newer_rules(files.tree(), git_dir, &index.inode).await?;
+            Ok(Some((command, index, summary, has_newer_rules)))
         };
         // A mount with no lease can save nothing, so it could not keep an index safe.
         let found = if workspace.lease().is_some() { workspace.inspect(look).await? } else { None };
@@ -193,7 +190,7 @@ impl Hook {
         git_dir: Ino,
         question: &Question<'_>,
     ) -> FsResult<Bytes> {
-        let everything = Bytes::from_static(b"unchecked\0/\0");
+        let everything = Bytes::from(format!("{TOKEN_START}unchecked\0/\0"));
         let started = self.with_git(question.pid, git_dir, |git| (git.command, git.index.take()));
         let Some((command, Some(seen))) = started else {
             return Ok(everything);
@@ -236,7 +233,7 @@ impl Hook {
                 git.saving = Saving::No;
             }
         });
-        let token = format!("checked-{:.16}\0", blake3::Hash::from(key).to_hex());
+        let token = format!("{TOKEN_START}{:.16}\0", blake3::Hash::from(key).to_hex());
         Ok([token.into_bytes(), doubts.paths].concat().into())
     }
 
@@ -317,55 +314,4 @@ async fn mend_if(
     };
     let Some(index) = workspace.inspect(find).await? else { return Ok(None) };
     Ok(mend::mend(workspace, index, repairs).await?.then_some(index.ino))
-}
-
-/// The directory that has `git_dir` as its `.git`, if there is one.
-pub async fn work_tree(tree: &Tree, git_dir: Ino) -> Result<Option<Ino>> {
-    let links = tree.links(git_dir).await?;
-    Ok(links.first().filter(|link| link.name == b".git"[..]).map(|link| link.parent))
-}
-
-/// Whether git has used the hook of an earlier release in this tree, which kept a journal there.
-pub async fn had_old_hook(tree: &Tree) -> Result<bool> {
-    let journal = Key::Xattr { ino: WORKSPACE_INO, name: Bytes::from_static(b"j") }.encode();
-    let keys = forklog_tree::KeyRange { start: journal, ..Key::xattrs_of(WORKSPACE_INO) };
-    Ok(!tree.raw().scan(&keys, 1).await?.is_empty())
-}
-
-/// Whether the ignore rules for the whole work tree have changed since the index was written. Git
-/// then lists every directory each time, until it has saved its cache again.
-async fn has_newer_rules(tree: &Tree, git_dir: Ino, index: &Inode) -> Result<bool> {
-    let info = tree.lookup(git_dir, b"info").await?.map(|it| it.ino);
-    for (dir, name) in [(work_tree(tree, git_dir).await?, &b".gitignore"[..]), (info, b"exclude")] {
-        if let Some(dir) = dir
-            && let Some((_, rules)) = file_in(tree, dir, name, u64::MAX).await?
-            && rules.mtime > index.mtime
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-async fn read_config(files: &LiveFiles, git_dir: Ino) -> Result<Option<Config>> {
-    let found = file_in(files.tree(), git_dir, b"config", CONFIG_BYTES_MAX).await?;
-    let Some((ino, inode)) = found else { return Ok(None) };
-    Ok(Config::parse(&read(files, ino, 0..inode.size).await?))
-}
-
-/// The regular file `name` of `dir`, if it has at most `bytes_max`.
-async fn file_in(
-    tree: &Tree,
-    dir: Ino,
-    name: &[u8],
-    bytes_max: u64,
-) -> Result<Option<(Ino, Inode)>> {
-    let Some(entry) = tree.lookup(dir, name).await? else { return Ok(None) };
-    let inode = tree.named_inode(entry.ino).await?;
-    Ok((inode.kind == Kind::File && inode.size <= bytes_max).then_some((entry.ino, inode)))
-}
-
-async fn read(files: &LiveFiles, ino: Ino, range: Range<u64>) -> Result<Bytes> {
-    let extents = files.extents(ino, range.clone()).await?;
-    files.tree().chunks().read_extents(&extents, range).await
 }

@@ -4,6 +4,7 @@ use forklog_core::compute;
 use forklog_git::index::{Fsmonitor, Index, Patch, UntrackedCache};
 use forklog_workspace::{FsResult, Workspace};
 
+use crate::TOKEN_START;
 use crate::summary::{IndexFile, parse};
 
 /// Given an index and its cache of untracked files, says what to overwrite.
@@ -11,7 +12,7 @@ pub type Repairs = fn(&Index, Option<&UntrackedCache>) -> Vec<Patch>;
 
 /// What keeps an index safe for every git, with the hook or without.
 pub fn repairs(index: &Index, cache: Option<&UntrackedCache>) -> Vec<Patch> {
-    let too_long = Fsmonitor::of(index).filter(|it| !it.fits(index));
+    let too_long = own_extension(index).filter(|it| !it.fits(index));
     let mut patches = too_long.map_or_else(Vec::new, |it| it.emptying());
     patches.extend(cache.and_then(|cache| cache.forgetting_times(index)));
     patches
@@ -29,7 +30,13 @@ pub fn removals(index: &Index, _: Option<&UntrackedCache>) -> Vec<Patch> {
 }
 
 fn emptying(index: &Index) -> impl Iterator<Item = Patch> {
-    Fsmonitor::of(index).into_iter().flat_map(|it| it.emptying())
+    own_extension(index).into_iter().flat_map(|it| it.emptying())
+}
+
+/// Any other hook relies on the bitmap beside its token. A hook that failed leaves an empty token.
+fn own_extension(index: &Index) -> Option<Fsmonitor> {
+    let is_own = |token: &[u8]| token.is_empty() || token.starts_with(TOKEN_START.as_bytes());
+    Fsmonitor::of(index).filter(|it| is_own(&it.token))
 }
 
 /// Returns whether it changed the file. The mtime stays, since it tells git which entries are racy.

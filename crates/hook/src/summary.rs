@@ -10,6 +10,7 @@ use forklog_workspace::LiveFiles;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::git_dir;
 use crate::shared::{Key, SharedCache, shared_cache};
 
 /// This is room for half a million files. A larger index gets plain git.
@@ -58,7 +59,7 @@ pub struct TrackedFile {
 impl IndexFile {
     /// It is `None` if there is no such file, or if it is too large.
     pub async fn find(files: &LiveFiles, git_dir: Ino, name: &[u8]) -> Result<Option<Self>> {
-        let found = crate::file_in(files.tree(), git_dir, name, INDEX_BYTES_MAX).await?;
+        let found = git_dir::file_in(files.tree(), git_dir, name, INDEX_BYTES_MAX).await?;
         Ok(found.map(|(ino, inode)| Self { ino, inode }))
     }
 
@@ -92,7 +93,7 @@ impl IndexFile {
     pub async fn read(&self, files: &LiveFiles) -> Result<(Bytes, SemaphorePermit<'static>)> {
         let permit =
             READING.acquire_many(self.inode.size as u32).await.expect("it is never closed");
-        let read = |step| crate::read(files, self.ino, step);
+        let read = |step| git_dir::read(files, self.ino, step);
         let mut parts = stream::iter(self.steps()).map(read).buffered(STEPS_AT_ONCE);
         let mut bytes = Vec::with_capacity(self.inode.size as usize);
         while let Some(part) = parts.try_next().await? {

@@ -199,6 +199,15 @@ fn a_setting_in_a_nested_include_may_replace_the_hook() {
     }
 }
 
+#[test]
+fn another_hook_keeps_its_record_of_dirty_entries() {
+    // It tells of everything unless it is given its own token.
+    let script = r#"git config include.path own
+        git config -f .git/own core.fsmonitor 'printf "t\0"; test "$2" = t || printf / #'
+        echo x >>f; git status -s; git status -s"#;
+    Repository::new().check(script, " M f| M f");
+}
+
 /// The fault of gits from 2.32 to 2.42 shows in one run of sixteen. Debian 12 has such a git.
 #[test]
 fn a_diff_with_a_commit_shows_no_clean_file_as_deleted() {

@@ -39,7 +39,7 @@ fn an_answer_has_no_name_that_is_not_in_the_index() {
 #[test]
 fn a_program_that_is_not_the_hooks_command_is_told_nothing() {
     let ask = format!("echo x >>f; cat .git/{NAME},1,2,0, | tr '\\0' ' '");
-    assert_eq!(Repository::new().in_fork(&ask), "unchecked / ");
+    assert_eq!(Repository::new().in_fork(&ask), "forklog.unchecked / ");
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn a_flood_of_questions_leaves_other_mounts_their_hook_and_the_host_its_threads(
     let flood = format!(
         r#"cd {}; exec python3 -c 'import itertools, os, sys, threading
 def ask(thread):
-    for n in itertools.count(): os.stat(f".git/{NAME},{{thread}}.{{n}},2,0,")
+    for n in itertools.count(): os.path.exists(f".git/{NAME},{{thread}}.{{n}},2,0,")
 for thread in range(600): threading.Thread(target=ask, args=[thread], daemon=True).start()
 print(flush=True); sys.stdin.read(); os._exit(0)'"#,
         flooded.path.display()
