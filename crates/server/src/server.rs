@@ -32,7 +32,7 @@ pub struct Config {
 
 impl Config {
     pub const DEFAULT_SHARDS: u16 = 8;
-    pub const DEFAULT_SIBLINGS_PER_HOST: u16 = 4;
+    pub const DEFAULT_SIBLINGS_PER_HOST: u16 = 8;
     pub const DEFAULT_CACHE_BYTES: u64 = 1 << 30;
 
     /// Every other setting has its default.
@@ -54,7 +54,7 @@ impl Config {
 pub struct Server {
     node: Arc<Node>,
     router: Arc<Router>,
-    _duties: [AbortOnDropHandle<()>; 3],
+    _duties: [AbortOnDropHandle<()>; 4],
 }
 
 impl Server {
@@ -88,6 +88,7 @@ impl Server {
             tokio::spawn(cluster::keep_membership(node.clone())),
             tokio::spawn(cluster::lead_assigned_shards(node.clone())),
             tokio::spawn(handlers::relay::run(node.clone())),
+            tokio::spawn(handlers::mounting::grants::announce(node.clone())),
         ];
         Ok(Self { node, router, _duties: duties.map(AbortOnDropHandle::new) })
     }

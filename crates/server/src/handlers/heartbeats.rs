@@ -93,7 +93,7 @@ pub fn hear(node: &Arc<Node>, led: &[Arc<Led>], beat: Heartbeat) -> bool {
     heard.is_news
 }
 
-/// Servers do not see each other's grants until hosts report them. So each starts at its own
+/// Servers that place sessions at the same moment do not see each other's. So each starts at its own
 /// part of the ring of equally good hosts, and together they load it evenly.
 fn tie_break_offset(node: &Node) -> u64 {
     let roster = node.cluster.roster();

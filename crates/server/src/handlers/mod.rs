@@ -13,7 +13,7 @@ pub(crate) mod listings;
 pub(crate) mod liveness;
 mod merges;
 mod mirrors;
-mod mounting;
+pub(crate) mod mounting;
 pub(crate) mod namespaces;
 pub(crate) mod pins;
 pub(crate) mod relay;
@@ -48,6 +48,7 @@ pub fn register(routes: &mut Routes) {
     pins::register(routes);
     relayed::register(routes);
     remote::register(routes);
+    routes.on_any(mounting::grants::receive);
     repairs::register(routes);
     resumes::register(routes);
     saves::register(routes);

@@ -8,6 +8,6 @@ mod workers;
 
 pub use flights::{Flight, Flights};
 pub use holders::Holders;
-pub use hosts::{ANY_HOST, Hosts, Need, Wanted};
+pub use hosts::{ANY_HOST, GRANT_IN_TRANSIT, Hosts, Need, Wanted};
 pub use mounts::Mounts;
 pub use workers::{Work, Workers};

@@ -114,7 +114,7 @@ impl Request<'_> {
         let may_try =
             cause.kind != ErrorKind::Corrupt && group.iter().all(|seat| seat.tries < TRIES_MAX);
         let base = &group[0].grant.files.base;
-        let hosts = may_try.then(|| self.choose(base, &indexes, failed).ok()).flatten();
+        let hosts = may_try.then(|| self.choose(base, None, &indexes, failed).ok()).flatten();
 
         let mut txn = self.led.begin_on(placement.from.session).await?;
         let (mut seats, mut lost) = (Vec::new(), None);

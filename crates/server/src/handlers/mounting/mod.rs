@@ -5,6 +5,7 @@
 //! and `delivery` takes them to their hosts.
 
 mod delivery;
+pub mod grants;
 mod placement;
 mod seats;
 
@@ -68,7 +69,12 @@ impl<'a> Request<'a> {
     pub async fn acquire(&self, txn: &mut Txn, from: Point, all: Vec<Session>) -> Result<Plan> {
         let recipe = history::record(txn, from).await?.recipe;
         let files = self.files(txn, &all[0], &recipe).await?;
-        let hosts = self.choose(&files.base, &Vec::from_iter(0..all.len()), &[])?;
+        let hosts = self.choose(
+            &files.base,
+            files.written_on.as_ref(),
+            &Vec::from_iter(0..all.len()),
+            &[],
+        )?;
         // Recorded with the leases, so that answering takes no second commit.
         let audience = Audience::Nobody.with(self.attempt);
         let placement = Placement { from, first: all[0].id.number, places: Vec::new(), audience };
@@ -107,7 +113,7 @@ impl<'a> Request<'a> {
                 }
                 None if placement.places[index].given_up => {
                     let base = families::base(txn, session.id.family).await?.1;
-                    let host = self.choose(&base, &[index], &[])?.remove(0);
+                    let host = self.choose(&base, None, &[index], &[])?.remove(0);
                     self.reseat(txn, &mut session, host).await?
                 }
                 None => return Err(leases::fenced(lease)),
@@ -129,10 +135,11 @@ impl<'a> Request<'a> {
     fn choose(
         &self,
         base: &ChunkRef,
+        writer: Option<&Address>,
         indexes: &[usize],
         except: &[HostRun],
     ) -> Result<Vec<HostRun>> {
-        let need = Need { wanted: self.wanted, base: BaseHint::of(base), except };
+        let need = Need { wanted: self.wanted, base: BaseHint::of(base), writer, except };
         self.led.node.hosts.choose(need, indexes).map_err(|error| match self.are_away {
             true => Error::unavailable("the host that was asked for is out of reach"),
             false => error,

@@ -21,12 +21,13 @@ use forklog_protocol::node::{BaseHint, Heartbeat, HostRun};
 use parking_lot::Mutex;
 use placement::Rank;
 pub use placement::{ANY_HOST, Need, Wanted};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 /// A heartbeat may not list the sessions that were granted this shortly before it arrived.
-const GRANT_IN_TRANSIT: Duration = Duration::from_millis(300);
+pub const GRANT_IN_TRANSIT: Duration = Duration::from_millis(300);
 /// How long the failure of a probe stands for all the leases of its host.
 const PROBE_LASTS: Duration = Duration::from_secs(1);
 
@@ -34,6 +35,7 @@ pub struct Hosts {
     started: Instant,
     siblings_per_host: usize,
     state: Mutex<State>,
+    has_unannounced: Notify,
     /// One lock for each run of a host that is being probed.
     probing: Locks,
     probed: Mutex<BTreeMap<u64, Instant>>,
@@ -45,6 +47,9 @@ struct State {
     ranked: BTreeSet<(Rank, Arc<str>)>,
     by_machine: Index<String>,
     by_base: Index<BaseHint>,
+    by_address: Index<Address>,
+    /// How many sessions this server has given each host without telling the other servers.
+    unannounced: BTreeMap<Arc<str>, usize>,
     cells: cells::Schedule,
     tidied: Instant,
 }
@@ -57,7 +62,7 @@ struct Host {
     /// The newest, with the bases added that it has been given since.
     beat: Heartbeat,
     heard: Instant,
-    /// When this server gave it sessions that `beat` may not list.
+    /// When servers gave it sessions that `beat` may not list.
     grants: Vec<Instant>,
     /// A call to it has failed since its last heartbeat.
     is_suspect: bool,
@@ -92,6 +97,8 @@ impl Hosts {
             ranked: BTreeSet::new(),
             by_machine: Index(BTreeMap::new()),
             by_base: Index(BTreeMap::new()),
+            by_address: Index(BTreeMap::new()),
+            unannounced: BTreeMap::new(),
             cells: cells::Schedule::new(),
             tidied: Instant::now(),
         };
@@ -99,6 +106,7 @@ impl Hosts {
             started: Instant::now(),
             siblings_per_host: siblings_per_host.into(),
             state: Mutex::new(state),
+            has_unannounced: Notify::new(),
             probing: Locks::default(),
             probed: Mutex::default(),
         }
@@ -198,6 +206,10 @@ impl State {
             self.by_machine.insert(beat.machine.clone(), &host.name);
             host.is_recorded = false;
         }
+        if old.host.address != beat.host.address {
+            self.by_address.remove(&old.host.address, &host.name);
+            self.by_address.insert(beat.host.address.clone(), &host.name);
+        }
         if old.bases != beat.bases {
             old.bases.iter().for_each(|base| self.by_base.remove(base, &host.name));
             beat.bases.iter().for_each(|base| self.by_base.insert(*base, &host.name));
@@ -218,6 +230,7 @@ impl State {
     fn add(&mut self, beat: Heartbeat) {
         let name: Arc<str> = beat.host.name.as_str().into();
         self.by_machine.insert(beat.machine.clone(), &name);
+        self.by_address.insert(beat.host.address.clone(), &name);
         beat.bases.iter().for_each(|base| self.by_base.insert(*base, &name));
         let host = Host {
             name: name.clone(),
@@ -247,6 +260,7 @@ impl State {
                 }
                 if silence > FORGET_AFTER {
                     self.by_machine.remove(&host.beat.machine, name);
+                    self.by_address.remove(&host.beat.host.address, name);
                     host.beat.bases.iter().for_each(|base| self.by_base.remove(base, name));
                 }
                 silence <= FORGET_AFTER

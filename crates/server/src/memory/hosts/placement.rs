@@ -1,8 +1,9 @@
 //! Chooses hosts for sessions.
 //!
 //! Hosts are ranked by how full they are. When the choice is the cluster's, it follows the data in
-//! two ways. Siblings go to hosts in groups, since a group fetches its parent's data once. And a
-//! group goes to a host that has the base cached, if that host is not much fuller than the emptiest.
+//! three ways. Siblings go to hosts in groups, since a group fetches its parent's data once. One
+//! group stays on the host that wrote that data, and fetches nothing. And the others go to hosts
+//! that have the base cached. The last two hold only for a host not much fuller than the emptiest.
 //! No host gets more than half of a call's sessions while another has room, so that one death
 //! does not take a whole fork.
 
@@ -11,6 +12,7 @@ use std::sync::Arc;
 
 use forklog_core::{Error, Result};
 use forklog_ledger::hosts::Name;
+use forklog_protocol::Address;
 use forklog_protocol::node::{BaseHint, HostRun};
 use tokio::time::Instant;
 
@@ -46,6 +48,8 @@ impl<'a> Wanted<'a> {
 pub struct Need<'a> {
     pub wanted: Wanted<'a>,
     pub base: BaseHint,
+    /// The host that wrote the newest data of these sessions.
+    pub writer: Option<&'a Address>,
     /// Hosts that have just failed these sessions.
     pub except: &'a [HostRun],
 }
@@ -72,6 +76,16 @@ impl Host {
         Rank { is_suspect: self.is_suspect, fullness, tie_break: self.tie_break }
     }
 
+    fn grant(&mut self, count: usize) {
+        self.grants.extend(std::iter::repeat_n(Instant::now(), count));
+    }
+
+    /// Whether it would be as good as `other` with `sessions` fewer.
+    fn is_within(&self, sessions: usize, other: &Self) -> bool {
+        let rank = self.rank_at(self.load().saturating_sub(sessions));
+        Some(Rank { tie_break: 0, ..rank }) <= other.rank
+    }
+
     fn takes_sessions(&self) -> bool {
         self.is_live() && !self.beat.draining && self.room() > 0
     }
@@ -93,8 +107,8 @@ impl Hosts {
     pub fn choose(&self, need: Need<'_>, turns: &[usize]) -> Result<Vec<HostRun>> {
         let state = &mut *self.state.lock();
         let half = turns.len().div_ceil(2);
-        // With few hosts each gets a group anyway, and single sessions balance them better.
-        let has_hosts_to_spare = state.ranked.len() * self.siblings_per_host >= turns.len();
+        // With few hosts each gets several anyway, and single sessions balance them better.
+        let has_hosts_to_spare = state.ranked.len() * self.siblings_per_host >= 2 * turns.len();
         let group = match need.wanted {
             Wanted::Anywhere if has_hosts_to_spare => self.siblings_per_host.min(half),
             _ => 1,
@@ -103,7 +117,8 @@ impl Hosts {
         let mut shares = BTreeMap::<Arc<str>, usize>::new();
         while let Some(&turn) = turns.get(chosen.len()) {
             let below_half = |host: &Host| shares.get(&host.name).is_none_or(|had| *had < half);
-            let best = state.best(need, turn, below_half);
+            let writer = state.writer(need, group).filter(|_| chosen.is_empty());
+            let best = writer.or_else(|| state.best(need, turn, below_half));
             let Some(host) = best.or_else(|| state.best(need, turn, |_| true)) else {
                 for (name, share) in shares {
                     state.change(&name, |host| host.grants.truncate(host.grants.len() - share));
@@ -117,7 +132,29 @@ impl Hosts {
             chosen.extend(std::iter::repeat_n(host.beat.host.clone(), count));
             state.grant(&name, count, need.base);
         }
+        if matches!(need.wanted, Wanted::Anywhere) && chosen.len() > 1 {
+            for (name, share) in shares {
+                *state.unannounced.entry(name).or_default() += share;
+            }
+            self.has_unannounced.notify_one();
+        }
         Ok(chosen)
+    }
+
+    /// Waits for this server to place siblings, and gives how many went to each host since the
+    /// last call. Lone sessions are left out: they are too light to upset another server's choice.
+    pub async fn unannounced_grants(&self) -> Vec<(String, usize)> {
+        self.has_unannounced.notified().await;
+        let grants = std::mem::take(&mut self.state.lock().unannounced);
+        grants.into_iter().map(|(name, count)| (name.to_string(), count)).collect()
+    }
+
+    /// Counts sessions that another server has placed, until their hosts report them.
+    pub fn hear_grants(&self, grants: &[(String, usize)]) {
+        let state = &mut *self.state.lock();
+        for (name, count) in grants {
+            state.change(name, |host| host.grant((*count).min(host.room())));
+        }
     }
 
     /// The names in `wanted`, if this server has heard none of them.
@@ -163,10 +200,22 @@ impl Hosts {
 }
 
 impl State {
+    /// The host that wrote the data, unless it has a whole group more than the emptiest. A lone
+    /// session gets no such preference, since it may be leaving a host that has just died.
+    fn writer(&self, need: Need<'_>, group: usize) -> Option<&Host> {
+        let names = self.by_address.0.get(need.writer.filter(|_| group > 1)?)?;
+        let emptiest = self.by_name.get(&self.ranked.first()?.1)?;
+        names.iter().filter_map(|name| self.by_name.get(name)).find(|host| {
+            host.takes_sessions()
+                && !need.except.contains(&host.beat.host)
+                && host.is_within(group - 1, emptiest)
+        })
+    }
+
     /// `is_preferred` matters only when the choice is the cluster's.
     fn best(
         &self,
-        Need { wanted, base, except }: Need<'_>,
+        Need { wanted, base, except, .. }: Need<'_>,
         turn: usize,
         is_preferred: impl Fn(&Host) -> bool,
     ) -> Option<&Host> {
@@ -187,11 +236,7 @@ impl State {
                 let sample = holders.range(from.clone()..).chain(holders.range(..from.clone()));
                 let holder =
                     sample.take(CANDIDATES_MAX).filter_map(preferred).min_by_key(|host| host.rank);
-                let is_worth_it = |host: &&Host| {
-                    let rank = host.rank_at(host.load().saturating_sub(CACHED_BASE_WORTH));
-                    Some(Rank { tie_break: 0, ..rank }) <= emptiest.rank
-                };
-                holder.filter(is_worth_it).or(Some(emptiest))
+                holder.filter(|host| host.is_within(CACHED_BASE_WORTH, emptiest)).or(Some(emptiest))
             }
             Wanted::Machine(machine) => {
                 let names = self.by_machine.0.get(machine)?;
@@ -209,7 +254,7 @@ impl State {
     fn grant(&mut self, name: &Arc<str>, count: usize, base: BaseHint) {
         self.by_base.insert(base, name);
         self.change(name, |host| {
-            host.grants.extend(std::iter::repeat_n(Instant::now(), count));
+            host.grant(count);
             if let Err(index) = host.beat.bases.binary_search(&base) {
                 host.beat.bases.insert(index, base);
             }

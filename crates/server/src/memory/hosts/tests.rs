@@ -34,7 +34,17 @@ fn table(beats: impl IntoIterator<Item = Heartbeat>) -> Hosts {
 
 /// How many of `count` siblings each host gets.
 fn place(hosts: &Hosts, base: BaseHint, count: usize) -> Result<BTreeMap<String, usize>> {
-    let need = Need { wanted: Wanted::Anywhere, base, except: &[] };
+    place_near(hosts, base, None, count)
+}
+
+fn place_near(
+    hosts: &Hosts,
+    base: BaseHint,
+    writer: Option<&str>,
+    count: usize,
+) -> Result<BTreeMap<String, usize>> {
+    let writer = writer.map(|name| Address(name.into()));
+    let need = Need { wanted: Wanted::Anywhere, base, writer: writer.as_ref(), except: &[] };
     let mut shares = BTreeMap::new();
     for host in hosts.choose(need, &Vec::from_iter(0..count))? {
         *shares.entry(host.name).or_default() += 1;
@@ -68,11 +78,33 @@ async fn a_host_that_has_the_base_is_preferred_until_it_is_much_fuller() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_group_stays_with_its_parents_data_unless_that_host_is_a_group_fuller() {
+    let at_home = |writer: Heartbeat, count| {
+        let hosts = table((0..50).map(|number| beat(number, 0)).chain([writer]));
+        place_near(&hosts, base(0), Some("writer"), count).unwrap().get("writer").copied()
+    };
+    assert_eq!(at_home(beat("writer", 3), 16), Some(4));
+    assert_eq!(at_home(beat("writer", 4), 16), None);
+    assert_eq!(at_home(beat("writer", 1), 1), None);
+    assert_eq!(at_home(Heartbeat { draining: true, ..beat("writer", 0) }, 16), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_that_announce_their_grants_load_hosts_as_one_would() {
+    let servers = [(); 2].map(|()| table((0..8).map(|number| beat(number, 0))));
+    let first = place(&servers[0], base(0), 16).unwrap();
+    servers[1].hear_grants(&servers[0].unannounced_grants().await);
+    let second = place(&servers[1], base(0), 16).unwrap();
+    assert!(second.keys().all(|host| !first.contains_key(host)), "{first:?} {second:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_host_is_passed_over_and_a_refusal_takes_no_room() {
     let hosts = table([beat("a", 99), Heartbeat { capacity: 10, ..beat("b", 5) }]);
     assert!(place(&hosts, base(0), 7).unwrap_err().is_retryable());
     assert_eq!(sizes(place(&hosts, base(0), 6)), [1, 5]);
-    let need = Need { wanted: Wanted::Named(&["a".into()]), base: base(0), except: &[] };
+    let need =
+        Need { wanted: Wanted::Named(&["a".into()]), base: base(0), writer: None, except: &[] };
     assert!(hosts.choose(need, &[0]).unwrap_err().message.contains("full"));
 
     sleep(HEARTBEAT_INTERVAL).await;
