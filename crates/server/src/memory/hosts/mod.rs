@@ -220,6 +220,9 @@ impl State {
                 .then(|| (beat.host.name.clone(), beat.machine.clone())),
         };
         host.is_recorded |= may_record;
+        // The leases that it has gained are the oldest grants, which must not count twice.
+        let gained = beat.leases.len().saturating_sub(old.leases.len());
+        host.grants.drain(..gained.min(host.grants.len()));
         host.grants.retain(|granted| granted.elapsed() < GRANT_IN_TRANSIT);
         host.tie_break = host.hash.wrapping_add(offset);
         (host.beat, host.heard, host.is_suspect) = (beat, Instant::now(), false);

@@ -113,6 +113,15 @@ async fn a_full_host_is_passed_over_and_a_refusal_takes_no_room() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_session_that_its_host_reports_at_once_counts_once() {
+    let hosts = table([beat("a", 0)]);
+    place(&hosts, base(0), 60).unwrap();
+    hosts.hear(beat("a", 50), false, 0);
+    assert!(place(&hosts, base(0), 41).is_err());
+    assert_eq!(sizes(place(&hosts, base(0), 40)), [40]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_overtaken_heartbeat_is_ignored() {
     let hosts = table([Heartbeat { sequence: 2, draining: true, ..beat("a", 0) }, beat("a", 0)]);
     assert!(hosts.list()[0].draining);
