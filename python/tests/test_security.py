@@ -1,6 +1,7 @@
 """Every endpoint with every kind of token. `crates/cli/tests/security.rs` has the binary calls."""
 
 import base64
+import re
 import socket
 import time
 from pathlib import Path
@@ -12,15 +13,30 @@ from rig import PATIENCE, kind_of, sh
 import forklog
 
 READS = """list show log graph list-bases show-base ls cat diff check export hosts unsaved
-    cluster/status files/open files/chunks pack/read"""
+    cluster/status files/open files/chunks pack/read du get"""
 WRITES = """create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish
-    import/share import/index"""
+    import/share import/index commit renew exec exec/read exec/write exec/kill put"""
 BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
+STILL_VERSION_2 = """host/append host/confirm-lease host/fold host/heartbeat host/release
+    mount/drain mount/flush mount/probe mount/revoke mount/status server/heartbeats server/ping"""
 
 
 def name_in(path):
-    return path.removeprefix("/v1/").removeprefix("/v2/")
+    return re.sub(r"^/v\d/", "", path)
+
+
+def version_of(name):
+    if not name.startswith(BETWEEN_NODES):
+        return 1
+    return 2 if name in STILL_VERSION_2.split() else 3
+
+
+def must_wait_for_upgrade(path):
+    """A caller of an older version can wait, unless it is a host of version 1."""
+    name = name_in(path)
+    is_older = name != path and int(path[2]) < version_of(name)
+    return is_older and (name.startswith("server/") or path.startswith("/v2/"))
 
 
 def scopes_for(path):
@@ -45,8 +61,8 @@ def endpoints(cluster, node):
     posts, gets = [call["name"] for call in calls], ["/metrics", "/calls"]
     if node.startswith("server"):
         posts, gets = [*posts, "import", "export"], [*gets, "/openapi.json"]
-    found = [("POST", f"/v1/{name}") for name in posts] + [("GET", path) for path in gets]
-    found += [("POST", f"/v2/{name}") for name in posts if name.startswith(BETWEEN_NODES)]
+    found = [("POST", f"/v{n + 1}/{name}") for name in posts for n in range(version_of(name))]
+    found += [("GET", path) for path in gets]
     return [(method, url + path, path) for method, path in found]
 
 
@@ -73,7 +89,7 @@ def test_each_endpoint_admits_only_its_scopes(own_cluster, node, tmp_path):
             # No call can make sense of this, so one that is let in changes nothing.
             reply = cluster.request(method, url, token, content=b"\xff" * 32)
             allowed = ("ok", "invalid") if name in scopes_for(path) else ("denied",)
-            if path.startswith("/v1/server/") and name == "admin":
+            if must_wait_for_upgrade(path) and name in scopes_for(path):
                 allowed = ("unavailable",)
             assert kind_of(reply) in allowed, f"{path} with {name} token: {reply.text}"
 
@@ -84,7 +100,7 @@ def calls_on(session, lease, base):
         **{name: {"session": session} for name in ["show", "log", "graph", "check"]},
         **{name: {"session": session} for name in ["unsaved", "delete"]},
         **{name: {"at": session, "path": "file"} for name in ["ls", "cat", "export"]},
-        **{name: {"lease": lease} for name in ["sync", "pause"]},
+        **{name: {"lease": lease} for name in ["sync", "pause", "renew"]},
         **{name: {"from": session, "count": 1, "key": name} for name in ["fork", "spawn"]},
         **{name: {"base": base} for name in ["show-base", "delete-base"]},
         **{name: {} for name in ["list", "list-bases", "hosts", "gc", "cluster/status"]},
@@ -92,6 +108,14 @@ def calls_on(session, lease, base):
         "resume": {"session": session, "takeover": True, "key": "k"},
         "merge": {"from": session, "into": session, "key": "k"},
         "diff": {"to": session},
+        "commit": {"from": session, "name": "n", "key": "k"},
+        "du": {"by": "base"},
+        "exec": {"lease": lease, "key": "k", "command": ["true"]},
+        "exec/read": {"lease": lease, "key": "k", "stdout_offset": 0, "stderr_offset": 0},
+        "exec/write": {"lease": lease, "key": "k", "offset": 0},
+        "exec/kill": {"lease": lease, "key": "k"},
+        "put": {"lease": lease, "key": "k", "files": [{"path": "file"}]},
+        "get": {"lease": lease, "path": "file"},
         "trim": {"session": session, "before": 1},
     }
 
