@@ -92,6 +92,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [calls-and-tokens](calls-and-tokens.md): one type for each call; tokens and TLS
 - [timeouts](timeouts.md): what `--timeout` bounds
 - [python-sdk](python-sdk.md): blocking and asyncio clients, written once
+- [trainers-elsewhere](trainers-elsewhere.md): `exec` and renewals in Python, and the adapters for Harbor and Inspect
 - [security-review](security-review.md): what a client's token could reach, and the fixes
 - [rate-limits](rate-limits.md): a rate for each token
 - [running-under-systemd](running-under-systemd.md): what running the units found

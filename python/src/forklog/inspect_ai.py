@@ -1,0 +1,174 @@
+"""An Inspect sandbox provider: `Task(..., sandbox=("forklog", BASE))`.
+
+Each sample is a session of that base. Files move through commands, and not through `put` and `get`,
+because Inspect wants them read and written with one user's permissions.
+"""
+
+import errno
+import json
+import os
+import shlex
+from typing import Literal, Unpack, overload
+
+import anyio
+from inspect_ai.util import (
+    ExecResult,
+    OutputLimitExceededError,
+    SandboxEnvironment,
+    SandboxEnvironmentConfigType,
+    SandboxEnvironmentLimits,
+    SandboxUserUnsupportedError,
+    sandboxenv,
+)
+
+from ._disposable import DisposableSession
+from ._exec import ExecOptions
+from ._output import CompletedCommand
+from .errors import Invalid
+
+# An image's PATH may name a directory in which the agent can put programs for root to run.
+SYSTEM_ENV = {"PATH": "/usr/sbin:/usr/bin:/sbin:/bin", "LC_ALL": "C"}
+# A request has at most 1 MiB, and the kernel takes twice that in arguments.
+COMMAND_JSON_BYTES_MAX = 512 << 10
+# Reading a FIFO that the agent left would otherwise never end.
+FILE_TIME_LIMIT = 600
+CANNOT_RUN = 126
+FILE_ERRORS = {
+    errno.ENOENT: ("No such file", "Not a directory", "Directory nonexistent"),
+    errno.EACCES: ("Permission denied",),
+    errno.EISDIR: ("Is a directory",),
+}
+
+
+@sandboxenv(name="forklog")
+class ForklogSandbox(SandboxEnvironment):
+    def __init__(self, session: DisposableSession) -> None:
+        super().__init__()
+        self._session = session
+        self.workspace = session.workspace
+
+    @classmethod
+    async def sample_init(
+        cls, task_name: str, config: SandboxEnvironmentConfigType | None, metadata: dict[str, str]
+    ) -> dict[str, SandboxEnvironment]:
+        if not isinstance(config, str):
+            raise ValueError('name the base to start from: sandbox=("forklog", "NAME")')
+        session = await DisposableSession.start(config, {"framework": "inspect", "task": task_name})
+        sandbox = cls(session)
+        try:
+            # A host that can run nothing fails here, where no model takes it for its own failure.
+            await sandbox._shell("true")
+        except BaseException:
+            await sandbox._end()
+            raise
+        return {"default": sandbox}
+
+    @classmethod
+    async def sample_cleanup(
+        cls,
+        task_name: str,
+        config: SandboxEnvironmentConfigType | None,
+        environments: dict[str, SandboxEnvironment],
+        interrupted: bool,
+    ) -> None:
+        for environment in environments.values():
+            await environment.as_type(cls)._end()
+
+    async def exec(
+        self,
+        cmd: list[str],
+        input: str | bytes | None = None,  # noqa: A002 (Inspect names it)
+        cwd: str | None = None,
+        env: dict[str, str] | None = None,
+        user: str | None = None,
+        timeout: int | None = None,
+        timeout_retry: bool = True,
+        concurrency: bool = True,
+    ) -> ExecResult[str]:
+        """`Fenced` passes through and fails the sample, which must not be scored."""
+        if len(json.dumps(cmd)) > COMMAND_JSON_BYTES_MAX:
+            cmd = await self._as_script(cmd, user)
+        try:
+            done = await self.workspace.exec(
+                *cmd,
+                stdin=_as_bytes(input or b""),
+                cwd=cwd,
+                env=env,
+                user=user,
+                time_limit=timeout,
+                output_limit=SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE,
+            )
+        except Invalid as refusal:
+            # The sandbox ran a command at its start, so the fault is in these arguments.
+            return ExecResult(False, CANNOT_RUN, "", str(refusal))
+        stdout, stderr = (it.decode(errors="replace") for it in (done.stdout, done.stderr))
+        if done.truncated:
+            limit = SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE_STR
+            raise OutputLimitExceededError(limit, stdout + stderr)
+        if done.returncode == CANNOT_RUN and "permission denied" in stderr and cmd[0] in stderr:
+            raise PermissionError(errno.EACCES, stderr.strip(), cmd[0])
+        return ExecResult(done.returncode == 0, done.returncode, stdout, stderr)
+
+    async def write_file(
+        self, file: str, contents: str | bytes, *, user: str | None = None
+    ) -> None:
+        script = 'mkdir -p -- "$(dirname -- "$1")" && cat > "$1"'
+        _check(await self._shell(script, file, stdin=_as_bytes(contents), user=user), file)
+
+    @overload
+    async def read_file(
+        self, file: str, text: Literal[True] = True, *, user: str | None = None
+    ) -> str: ...
+
+    @overload
+    async def read_file(
+        self, file: str, text: Literal[False], *, user: str | None = None
+    ) -> bytes: ...
+
+    async def read_file(
+        self, file: str, text: bool = True, *, user: str | None = None
+    ) -> str | bytes:
+        limit = SandboxEnvironmentLimits.MAX_READ_FILE_SIZE
+        # Messages share the limit on output, so a small one must not cut them.
+        kept = max(limit + 1, 1 << 16)
+        script = f'head -c {limit + 1} < "$1"'
+        done = await self._shell(script, file, user=user, output_limit=kept)
+        _check(done, file)
+        if len(done.stdout) > limit:
+            raise OutputLimitExceededError(SandboxEnvironmentLimits.MAX_READ_FILE_SIZE_STR, None)
+        return done.stdout.decode() if text else done.stdout
+
+    async def _as_script(self, cmd: list[str], user: str | None) -> list[str]:
+        script = f'/bin/rm -f -- "$0"; exec {shlex.join(cmd)}'.encode()
+        save = 'file=$(mktemp) && cat > "$file" && printf %s "$file"'
+        saved = await self._shell(save, stdin=script, user=user)
+        _check(saved, "a temporary file")
+        return ["/bin/sh", os.fsdecode(saved.stdout)]
+
+    async def _shell(
+        self, script: str, *arguments: str, **options: Unpack[ExecOptions]
+    ) -> CompletedCommand:
+        options |= {"env": SYSTEM_ENV, "time_limit": FILE_TIME_LIMIT}
+        try:
+            return await self.workspace.exec("/bin/sh", "-c", script, "sh", *arguments, **options)
+        except Invalid as refusal:
+            if options.get("user") is None:
+                raise
+            raise SandboxUserUnsupportedError(str(refusal)) from refusal
+
+    async def _end(self) -> None:
+        with anyio.CancelScope(shield=True):
+            await self._session.end()
+
+
+def _as_bytes(data: str | bytes) -> bytes:
+    return data.encode() if isinstance(data, str) else data
+
+
+def _check(done: CompletedCommand, file: str) -> None:
+    """Raises the `OSError` that a failed command's message stands for."""
+    if done.returncode != 0:
+        said = done.stderr.decode(errors="replace").strip()
+        reason = said.rpartition(": ")[2]
+        code = next((code for code, texts in FILE_ERRORS.items() if reason.startswith(texts)), None)
+        raise OSError(code, os.strerror(code), file) if code else OSError(f"{file}: {said}")
