@@ -27,7 +27,7 @@ loop had hung would keep its mounts for ever, which is what a term is there to p
 
 A running command holds one of a client's 512 calls for 10 s at a time. Behind a few thousand of those a
 renewal would wait longer than a short term, so renewals and kills have 64 calls of their own. This came
-from reading the code, and was not provoked.
+from reading the code, and not from a failure.
 
 ## The adapters
 

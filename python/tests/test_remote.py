@@ -9,6 +9,7 @@ import pytest
 from rig import PATIENCE, eventually, running, sh
 
 import forklog
+from forklog import _servers
 
 BIG = random.Random(0).randbytes((3 << 20) + 1)
 
@@ -175,6 +176,39 @@ def test_a_mount_lasts_while_its_client_renews_it(cluster, client, session):
     eventually(lambda: not is_held(kept[0]))
     with pytest.raises(forklog.Fenced):
         client.renew(kept[0].lease)
+
+
+def test_a_renewal_does_not_queue_behind_commands(cluster, workspace, monkeypatch):
+    monkeypatch.setattr(_servers, "CALLS_AT_ONCE", 0)
+    with cluster.client() as crowded:
+        crowded.renew(workspace.lease)
+
+
+def test_forks_keep_their_bytes_apart_while_servers_die(own_cluster_with_runtime, busybox):
+    cluster = own_cluster_with_runtime
+
+    def work(fork, faults):
+        rounds = 0
+        while rounds < 2 or not faults.done():
+            data = fork.lease.encode() + BIG[rounds : rounds + 600_000]
+            fork.write_file("in", data)
+            done = fork.exec("sh", "-c", "echo >> /runs; cat /in - | tee /out", stdin=data)
+            assert done.stdout == fork.read_file("out") == data * 2
+            rounds += 1
+        assert fork.read_file("runs") == b"\n" * rounds
+
+    def kill_servers():
+        for server in ["server-0", "server-1"] * 2:
+            eventually(lambda: all((fork.path / "out").exists() for fork in forks))
+            cluster.cli("cluster", "kill", server)
+            cluster.cli("cluster", "restart", server)
+
+    with ThreadPoolExecutor(17) as pool, cluster.client() as client:
+        parent = client.create(client.import_image(busybox))
+        with client.spawn(parent, 16, ttl=30) as forks:
+            faults = pool.submit(kill_servers)
+            list(pool.map(work, forks, [faults] * 16))
+            faults.result()
 
 
 def test_a_run_is_committed_measured_and_deleted_by_its_label(client, tree, session):
