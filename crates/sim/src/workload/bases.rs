@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry};
-use forklog_core::{BaseId, ErrorKind, SessionId, StorePacks};
-use forklog_protocol::api::{At, Commit, When};
+use forklog_core::{BaseId, ChunkRef, ErrorKind, SessionId, StorePacks, UploadId};
+use forklog_protocol::api::{At, Commit, IndexImport, ShareImport, When};
 use forklog_protocol::api::{BeginImport, Create, DeleteBase, FinishImport, Gc, ImportBegun, Show};
 use forklog_tree::testing::store_files;
 use forklog_tree::{Chunks, PackWriter};
@@ -26,6 +26,11 @@ pub async fn import(lab: &Lab) -> Option<BaseId> {
 }
 
 async fn import_from(lab: &Lab, original: Option<BaseId>, is_named: bool) -> Option<BaseId> {
+    // A hint may lead to any base with the same files, or to none, and moves no name.
+    let (hinted, original) = match !is_named && lab.world().odds(0.4) {
+        true => (original, None),
+        false => (None, original),
+    };
     let (from, name) = (original.map(|base| base.to_string()), is_named.then(|| NAME.to_owned()));
     let begin = BeginImport { source: "dir".into(), name, from, key: lab.fresh_key() };
     let is_name_taken = |kind| is_named && kind == ErrorKind::Invalid;
@@ -37,7 +42,11 @@ async fn import_from(lab: &Lab, original: Option<BaseId>, is_named: bool) -> Opt
         }
         other => panic!("{begin:?} gave {other:?}"),
     };
-    let (root, files) = match original.zip(shared) {
+    let shared = match hinted {
+        Some(base) => share(lab, upload, &begin.key, base).await,
+        None => shared,
+    };
+    let (root, files) = match original.or(hinted).zip(shared) {
         Some((base, root)) => (root, lab.history.lock().bases[&base].files.clone()),
         None => {
             let files = NAMES[..3].iter().map(|name| (name.to_string(), lab.fresh_bytes()));
@@ -49,20 +58,33 @@ async fn import_from(lab: &Lab, original: Option<BaseId>, is_named: bool) -> Opt
             (retry(FOREVER, || store_files(&writer, &listed)).await.expect("they are valid"), files)
         }
     };
-    let id = BaseId(upload.family);
+    let (id, digests) = (BaseId(upload.family), vec![digest(&files)]);
     lab.history.lock().bases.insert(id, Base { files, is_named, ..Base::default() });
-    if let Err(error) = lab.ask(&FinishImport { upload, root, key: begin.key }).await {
+    if let Err(error) = lab.ask(&FinishImport { upload, root, key: begin.key.clone() }).await {
         // An import that is silent for too long is given up.
         let is_given_up = error.kind == ErrorKind::Fenced && !lab.is_calm;
         assert!(is_given_up || is_name_taken(error.kind), "{upload}: {error:?}");
         return None;
     }
-    let (now, mut history) = (lab.now(), lab.history.lock());
-    history.base(id).is_made = true;
     if let Some(original) = original.filter(|_| is_named) {
-        history.base(original).unnamed.get_or_insert(now);
+        let now = lab.now();
+        lab.history.lock().base(original).unnamed.get_or_insert(now);
     }
+    lab.must(&IndexImport { base: id, key: begin.key, digests }).await;
+    lab.history.lock().base(id).is_made = true;
     Some(id)
+}
+
+/// Pins a base that has the files of `like`, and gives its root.
+async fn share(lab: &Lab, upload: UploadId, key: &str, like: BaseId) -> Option<ChunkRef> {
+    let digests = vec![digest(&lab.history.lock().bases[&like].files)];
+    let roots = lab.ask(&ShareImport { upload, key: key.into(), digests, bases_max: 1 }).await;
+    // Finishing an import that has been given up is refused too, and checked there.
+    roots.ok()?.pop()
+}
+
+fn digest(files: &Files) -> [u8; 32] {
+    blake3::hash(format!("{files:?}").as_bytes()).into()
 }
 
 /// Makes a base of a fork that nobody else touches. That is deleted, so only the base keeps its files.
