@@ -61,3 +61,9 @@ mended. No shard moves during 3% store errors or a five-minute outage.
 A server that is silent for 1.5 s loses its shards, even if it was only starved of CPU. A longer
 limit would not fit in 3 s. If the last member dies while the only other server is partitioned from
 it, the doubt adds a second.
+
+## Many shards at once
+
+Three servers with 1,024 shards did not come up in 45 s on a machine with a load of over 200. Each began
+all its takeovers together, their reads were hedged, and the servers kept replacing each other in the
+roster. With 32 takeovers at a time the same cluster was ready in 8 s. No other bound was tried.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use forklog_core::{Result, ShardId};
 use forklog_log::{Backend, Shard, require_head};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -16,13 +17,22 @@ const DRAIN_PATIENCE: Duration = Duration::from_millis(200);
 /// Gives a rival with an old roster time to notice, instead of trading fences with it.
 const PAUSE_AFTER_LOSS: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_DAMAGE: Duration = Duration::from_secs(5);
+/// Each makes about a dozen requests at once. A thousand together are all overdue and hedged, and
+/// their queue delays the pings that keep this server a member.
+const TAKEOVERS_AT_ONCE: usize = 32;
 
 pub async fn lead_assigned_shards(node: Arc<Node>) {
-    let mut stewards = BTreeMap::new();
+    let (mut stewards, takeovers) = (BTreeMap::new(), Arc::new(Semaphore::new(TAKEOVERS_AT_ONCE)));
     loop {
         let roster = node.cluster.roster();
         for shard in roster.shards() {
-            let spawn = || AbortOnDropHandle::new(tokio::spawn(steward(node.clone(), shard)));
+            let spawn = || {
+                AbortOnDropHandle::new(tokio::spawn(steward(
+                    node.clone(),
+                    shard,
+                    takeovers.clone(),
+                )))
+            };
             stewards.entry(shard).or_insert_with(spawn);
         }
         node.cluster.until(|now| now.revision > roster.revision).await;
@@ -30,7 +40,7 @@ pub async fn lead_assigned_shards(node: Arc<Node>) {
 }
 
 /// Leads `shard` whenever it is assigned to this server.
-async fn steward(node: Arc<Node>, shard: ShardId) {
+async fn steward(node: Arc<Node>, shard: ShardId, takeovers: Arc<Semaphore>) {
     let cluster = &node.cluster;
     loop {
         cluster.until(|roster| cluster.is_assigned(roster, shard)).await;
@@ -38,7 +48,7 @@ async fn steward(node: Arc<Node>, shard: ShardId) {
         tokio::select! {
             biased;
             () = cluster.until(|roster| !cluster.is_assigned(roster, shard)) => term.drain().await,
-            outcome = term.serve() => {
+            outcome = term.serve(&takeovers) => {
                 match outcome {
                     Err(error) if !error.is_retryable() || error.is_too_old() => {
                         tracing::error!(shard = shard.0, %error, "cannot open the shard");
@@ -67,7 +77,8 @@ struct Term<'a> {
 
 impl Term<'_> {
     /// Returns when another server has taken the shard.
-    async fn serve(&mut self) -> Result<()> {
+    async fn serve(&mut self, takeovers: &Semaphore) -> Result<()> {
+        let turn = takeovers.acquire().await.expect("it is never closed");
         let Node { env, store, chunks, cluster, .. } = &**self.node;
         let backend = Backend { env: env.clone(), store: store.clone(), chunks: chunks.clone() };
         if cluster.roster().started.contains(&self.id) {
@@ -75,6 +86,7 @@ impl Term<'_> {
         }
         let shard = Shard::take_over(&backend, self.id).await?;
         self.shard = Some(shard.clone());
+        drop(turn);
         cluster.list_as_started(self.id).await?;
         self.publish(Ok(Led::start(self.node.clone(), shard.clone())));
         tracing::info!(shard = self.id.0, term = shard.term(), "leading");
