@@ -64,6 +64,16 @@ An index is primed with version 1 of the `FSMN` extension. By git's source, one 
 - **Saving nothing.** Even with no index to write, `git status` makes and removes `index.lock`, which changes `.git`. On separate machines all 48 children that had only looked saved a record. It also writes the index after more than 100 paths. Its lock is optional, so a mount that has changed nothing refuses it unless an entry may need refreshing.
 - **Sharing.** We first keyed findings by the stored map's root. But each busy parent folds a map of its own, so every group of siblings paid 60 to 80 ms for a whole comparison. Findings now hold for any tree, outside the directories that a Merkle diff names.
 
+The first `git status --porcelain` in each of 8 forks of the Linux 6.1 tree, on one host that holds the base, after the parent edited 40 files and made 1,920 in 60 directories. It is a release build on 32 cores with a load of about 130, so only CPU is given, in seconds.
+
+| | git, median | host, median | forks that saved something |
+|---|---|---|---|
+| git 2.39 | 0.12 | 0.055 | 0 |
+| git 2.56 | 0.12 | 0.045 | 0 |
+| git 2.56 with `--no-git-hook` | 2.7 | 1.9 | 8 |
+
+The first of a group of siblings now costs its host 0.05 to 0.09. The first design took 0.10 and 0.08 with three changed files, needed two runs of `git status` in the parent, and had each child store 3.1 MB.
+
 ## Not done
 
 Git lists the directory of each file that a hook names, and all above it: 82 of the 142 listings after 40 edits and 60 new directories. We found no way to name a file without that. Each child also reads the whole 8 MB index into its own page cache.
