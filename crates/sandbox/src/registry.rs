@@ -28,6 +28,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::greeting;
 use crate::process::exited;
+use crate::view::bare_namespace;
 
 const DIRECTORY: &str = ".sandboxes";
 const HOST_SOCKET: &str = "host";
@@ -57,11 +58,20 @@ pub fn is_listed(registry: impl AsFd, lease: LeaseId) -> bool {
     rustix::fs::statat(registry, lease.to_string(), rustix::fs::AtFlags::empty()).is_ok()
 }
 
-/// The paths that the host wants hidden, and its pidfd. Blocks.
-pub fn ask_host(registry: &File) -> io::Result<(Vec<PathBuf>, OwnedFd)> {
+/// What a host tells whoever makes a sandbox.
+pub struct HostGreeting {
+    pub private: Vec<PathBuf>,
+    pub process: OwnedFd,
+    /// See [`bare_namespace`].
+    pub bare: OwnedFd,
+}
+
+/// Blocks.
+pub fn ask_host(registry: &File) -> io::Result<HostGreeting> {
     let socket = std::os::unix::net::UnixStream::connect(address(registry, HOST_SOCKET))?;
-    let (private, [host]) = greeting::receive::<Vec<Vec<u8>>, 1>(socket)?;
-    Ok((private.into_iter().map(|path| OsString::from_vec(path).into()).collect(), host))
+    let (private, [process, bare]) = greeting::receive::<Vec<Vec<u8>>, 2>(socket)?;
+    let private = private.into_iter().map(|path| OsString::from_vec(path).into()).collect();
+    Ok(HostGreeting { private, process, bare })
 }
 
 /// A host's side of its leases' sandboxes.
@@ -86,7 +96,8 @@ impl Registry {
             }
             let listener = listen(&address(&File::open(&dir)?, HOST_SOCKET))?;
             listener.set_nonblocking(true)?;
-            let greeter = greet(UnixListener::from_std(listener)?, greeting::own_pidfd()?, private);
+            let fds = [greeting::own_pidfd()?, bare_namespace()?];
+            let greeter = greet(UnixListener::from_std(listener)?, fds, private);
             Ok(AbortOnDropHandle::new(tokio::spawn(greeter)))
         };
         Ok(Self { _greeter: start().map_err(|cause| unusable(&dir, &cause))?, dir })
@@ -148,10 +159,12 @@ pub async fn greeted(socket: &UnixStream) -> io::Result<OwnedFd> {
     socket.async_io(Interest::READABLE, receive).await.map(|(_, [process])| process)
 }
 
-async fn greet(listener: UnixListener, host: OwnedFd, private: Vec<Vec<u8>>) {
+async fn greet(listener: UnixListener, fds: [OwnedFd; 2], private: Vec<Vec<u8>>) {
     loop {
         match listener.accept().await {
-            Ok((socket, _)) => _ = greeting::send(&socket, &private, &[host.as_fd()]),
+            Ok((socket, _)) => {
+                _ = greeting::send(&socket, &private, &fds.each_ref().map(AsFd::as_fd))
+            }
             Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
         }
     }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::mount::LeaseMount;
 use crate::process::{close_all_but, fork, fork_into, reap};
-use crate::registry::{Registry, address, ask_host, listen, registry_of};
+use crate::registry::{HostGreeting, Registry, address, ask_host, listen, registry_of};
 use crate::view::{View, is_within, leave_mount_namespace};
 use crate::{greeting, init, network};
 
@@ -183,11 +183,11 @@ fn start(
     listener: UnixListener,
 ) -> Result<()> {
     let registry = File::open(registry_of(&mount.mount_dir)).map_err(unreachable)?;
-    let (mut private, host) = ask_host(&registry).map_err(unreachable)?;
-    private.extend_from_slice(secrets);
+    let mut host = ask_host(&registry).map_err(unreachable)?;
+    host.private.extend_from_slice(secrets);
 
     let (mut failure, report) = io::pipe().map_err(unreachable)?;
-    let starter = Starter { mount, wanted, secrets: private, listener, host, registry, report };
+    let starter = Starter { mount, wanted, listener, host, registry, report };
     let child = fork(move || starter.run()).map_err(unreachable)?;
     let mut why = String::new();
     let _ = failure.read_to_string(&mut why);
@@ -203,9 +203,9 @@ fn start(
 struct Starter<'a> {
     mount: &'a LeaseMount,
     wanted: &'a Description,
-    secrets: Vec<PathBuf>,
     listener: UnixListener,
-    host: OwnedFd,
+    /// The caller's secrets have been added to its own.
+    host: HostGreeting,
     registry: File,
     /// Takes a line for each failure. The first is the cause of the others.
     report: PipeWriter,
@@ -222,7 +222,8 @@ impl Starter<'_> {
         let Self { listener, host, registry, report, wanted, .. } = self;
         // Signals to the first command's process group or terminal must not end the sandbox.
         setsid()?;
-        close_all_but(&[listener.as_fd(), host.as_fd(), registry.as_fd(), report.as_fd()])?;
+        let (bare, host) = (host.bare.as_fd(), host.process.as_fd());
+        close_all_but(&[listener.as_fd(), host, bare, registry.as_fd(), report.as_fd()])?;
         let (to_init, from_starter) = UnixStream::pair()?;
         let (uid, gid) = (geteuid(), getegid());
         let namespaces = UnshareFlags::from_bits_retain(wanted.namespaces) - UnshareFlags::NEWNS;
@@ -233,7 +234,7 @@ impl Starter<'_> {
         let (lifeline, held) = io::pipe()?;
         let offline =
             if wanted.sharing.net { None } else { network::connect(init, lifeline).err() };
-        let fds = [listener.as_fd(), host.as_fd(), registry.as_fd(), held.as_fd()];
+        let fds = [listener.as_fd(), host, registry.as_fd(), held.as_fd()];
         greeting::send(to_init, &Description { offline, ..(*wanted).clone() }, &fds)
     }
 
@@ -257,8 +258,8 @@ impl Starter<'_> {
         if namespaces.contains(UnshareFlags::NEWNET) {
             network::raise_loopback().map_err(failed("set up a loopback"))?;
         }
-        View::plan(self.mount, &self.wanted.fixed_path, &self.wanted.sharing, &self.secrets)
-            .and_then(|view| view.enter(is_ordinary))
+        View::plan(self.mount, &self.wanted.fixed_path, &self.wanted.sharing, &self.host.private)
+            .and_then(|view| view.enter((!is_ordinary).then_some(&self.host.bare)))
             .map_err(failed("set up its mount namespace"))?;
         Err(("start its init", init::exec(starter)))
     }

@@ -16,11 +16,9 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
 use forklog_mount::{mount_dir_of, mount_table};
-use rustix::fs::{Access, CWD, FileType, Mode, fstat, mkdirat, mknodat, symlinkat};
+use rustix::fs::{Access, FileType, Mode, fstat, mkdirat, mknodat, symlinkat};
 use rustix::io::Errno;
-use rustix::mount::{
-    MountPropagationFlags, OpenTreeFlags, UnmountFlags, mount_change, open_tree, unmount,
-};
+use rustix::mount::{MountPropagationFlags, UnmountFlags, mount_change, unmount};
 use rustix::process::{fchdir, pivot_root, umask};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
@@ -35,11 +33,34 @@ const DIRECTORY_MODE: u32 = 0o755;
 /// Nothing that is mounted later, such as a new lease, arrives in the namespace or leaves it.
 const ISOLATED: MountPropagationFlags =
     MountPropagationFlags::PRIVATE.union(MountPropagationFlags::REC);
-const OPEN_TREE_NAMESPACE: OpenTreeFlags = OpenTreeFlags::from_bits_retain(1 << 1);
 
 pub fn leave_mount_namespace() -> io::Result<()> {
     // SAFETY: the flag does not take the process's descriptors away.
     Ok(unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?)
+}
+
+/// A mount namespace with nothing in it, or else this process's own. A new namespace can only start
+/// as a copy of another, and copying thousands of leases would be most of the cost of a sandbox.
+pub fn bare_namespace() -> io::Result<OwnedFd> {
+    let make = || {
+        leave_mount_namespace()?;
+        let namespace = File::open("/proc/thread-self/ns/mnt")?;
+        replace_root(&FileSystem::empty()?.mount).map(|()| namespace)
+    };
+    // The thread leaves the others' root and working directory along with their namespace.
+    let made = std::thread::spawn(make).join().ok().and_then(Result::ok);
+    made.map_or_else(|| File::open("/proc/self/ns/mnt"), Ok).map(Into::into)
+}
+
+/// The calling thread must have a mount namespace of its own.
+fn replace_root(root: &OwnedFd) -> io::Result<()> {
+    mount_change("/", ISOLATED)?;
+    attach(root, Path::new("/"))?;
+    fchdir(root)?;
+    mount_change(".", ISOLATED)?;
+    // The old root ends up on top of the new one, from where it is taken off.
+    pivot_root(".", ".")?;
+    Ok(unmount(".", UnmountFlags::DETACH)?)
 }
 
 /// The mounts of a new root, each to go on top of those before it.
@@ -134,27 +155,16 @@ impl View {
         Ok(view)
     }
 
-    /// Moves into a mount namespace that is no other process's, and makes this its root.
-    pub fn enter(mut self, has_own_namespace: bool) -> io::Result<()> {
-        if !has_own_namespace {
-            // Since Linux 7.0 a namespace need not start as a copy of every lease's mount.
-            match open_tree(CWD, "/", OPEN_TREE_NAMESPACE | OpenTreeFlags::OPEN_TREE_CLOEXEC) {
-                Ok(bare) => {
-                    move_into_link_name_space(bare.as_fd(), Some(LinkNameSpaceType::Mount))?
-                }
-                Err(_) => leave_mount_namespace()?,
-            }
+    /// Makes this the root of a new mount namespace, which starts as a copy of the `bare` one. With
+    /// none, the process must already have a namespace of its own.
+    pub fn enter(mut self, bare: Option<&OwnedFd>) -> io::Result<()> {
+        if let Some(bare) = bare {
+            // Root of another user namespace may not, and copies the one that it is in.
+            let _ = move_into_link_name_space(bare.as_fd(), Some(LinkNameSpaceType::Mount));
+            leave_mount_namespace()?;
         }
-        mount_change("/", ISOLATED)?;
         let mut layers = self.layers.into_iter();
-        let (root, _) = layers.next().expect("the first layer is the root");
-        attach(&root, Path::new("/"))?;
-        fchdir(root)?;
-        mount_change(".", ISOLATED)?;
-        // The old root ends up on top of the new one, from where it is taken off.
-        pivot_root(".", ".")?;
-        unmount(".", UnmountFlags::DETACH)?;
-
+        replace_root(&layers.next().expect("the first layer is the root").0)?;
         for (mount, path) in layers {
             unless_out_of_reach(lay(&mount, &path))?;
         }

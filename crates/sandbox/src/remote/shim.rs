@@ -97,12 +97,12 @@ impl Shim {
         let _ = std::fs::write("/proc/self/comm", NAME);
         let mount = LeaseMount { lease: settings.lease, mount_dir: settings.mount_dir.clone() };
         let registry = File::open(registry_of(&mount.mount_dir))?;
-        let (registration, (_, host)) = (File::open(mount.registration())?, ask_host(&registry)?);
+        let (registration, host) = (File::open(mount.registration())?, ask_host(&registry)?);
         let mut workspace = mount.path();
         if let Some(runtime) = &settings.runtime {
             workspace = WORKSPACE.into();
             let sharing = Sharing { paths: runtime.paths().collect(), net: true };
-            View::plan(&mount, &workspace, &sharing, &[])?.enter(false)?;
+            View::plan(&mount, &workspace, &sharing, &[])?.enter(Some(&host.bare))?;
         }
         // The socket gets its name once it listens, so one that refuses a call is a dead shim's.
         let unnamed = format!("{SOCKET}-{}", rand::random::<u64>());
@@ -112,7 +112,7 @@ impl Shim {
             renamed => renamed?,
         }
         listener.set_nonblocking(true)?;
-        Ok(Some(Self { settings, workspace, listener, registry, host }))
+        Ok(Some(Self { settings, workspace, listener, registry, host: host.process }))
     }
 
     async fn serve(self) -> io::Result<()> {
