@@ -63,6 +63,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [tool-speed](tool-speed.md): coding tools beside ext4, many mounts, and fairness
 - [syncfs](syncfs.md): making `syncfs` reach the host
 - [fixed-path](fixed-path.md): one path for every lease, and a namespace that is quick to make
+- [lease-sandbox](lease-sandbox.md): keeping siblings apart, and telling a preemption from a failure
 - [remote-commands](remote-commands.md): `exec` as calls with offsets, and a shim for each lease
 - [git-hook](git-hook.md): telling git what changed, and the habits of git's that made that wrong
 - [git-hook](git-hook.md): why the hook checks git's index against the tree, after a journal of changes gave wrong answers

@@ -34,3 +34,7 @@ Something must keep the container alive and reap orphans, in an image that may h
 ## `--image`
 
 Mounting the image lazily through FUSE would start sooner. It would also need a pin against collection, and a second kind of mount in every upgrade. An image is copied to the host's disk instead, which needs neither, and siblings share its pages. A workspace that is itself an image, the usual case for tasks, stays lazy.
+
+## Cost
+
+On a machine with a load of 270, the quickest of 100 trivial `exec` calls took 26.6 ms, and the quickest bare `runc exec` 26.4. A `get`, which takes the same path without the runtime, took 0.7 ms. So the runtime is nearly all of it, and the goal of 20 ms was missed there. crun should be quicker, but refuses that machine's hybrid cgroups. Joining the container by `setns` would be quicker still, and would mean applying its cgroups, capabilities and filter ourselves.
