@@ -166,6 +166,11 @@ impl Check<'_> {
             let page = self.tree.entries_plus(dir, after.as_deref(), LISTING_PAGE).await?;
             for (named, inode) in &page {
                 let (name, ino) = (&named.name[..], named.entry.ino);
+                // Git warns of an ignore file that it cannot read, if it lists the directory.
+                if name == b".gitignore" {
+                    let may_read = self.viewer.may(self.tree, ino, inode, 0o4).await?;
+                    has_untracked |= inode.kind != Kind::File || !may_read;
+                }
                 if inode.kind == Kind::Directory {
                     match directory.find_subdirectory(name) {
                         Some(at) if self.viewer.may_list(self.tree, ino, inode).await? => {

@@ -67,6 +67,13 @@ fn sessions_that_share_an_index_do_not_share_their_changes() {
 }
 
 #[test]
+fn git_still_warns_of_an_ignore_file_that_it_cannot_read() {
+    let script = "ln -s f d/.gitignore; git add d 2>/dev/null; git status >/dev/null 2>&1
+        git status -s 2>&1 | grep -o 'unable to access'";
+    Repository::new().check(script, "unable to access");
+}
+
+#[test]
 fn a_write_to_a_mapped_page_is_found() {
     let script = r#"python3 -c 'import mmap, os
 page = mmap.mmap(os.open("f", os.O_RDWR), 0); page[0] = 120; os.system("git status -s")'"#;
