@@ -26,10 +26,15 @@ the links that exclude it. Paths fall into classes by the policies that match th
 for each class. A merge that excluded nothing that the source had changed stores a plain link.
 
 At first a class was searched only when a differing path fell into it. That misses a path that both
-sides renamed away, which random histories found at seed 302. Now up to 32 classes are searched
-ahead. With more than five different exclusion lists between two sessions and their ancestor, the
-rest are found from the paths that differ, and that one kind of conflict can go unreported there:
-both new names are then kept, and no bytes are lost.
+sides renamed away, which random histories found at seed 302. So every class is searched ahead.
+
+Searching every subset of the lists doubled with each, so it stopped at 32, and past five lists a
+rename could go unreported. That seemed rare until the preset gave each merge a list of its own.
+Refusing there would have refused a winner's first pull. Instead each colour of the search remembers
+one way by which it came. Only an exclusion on such a way can change the answer, so only those start
+further searches. Two sessions that traded 40 merges with 40 lists need 41 searches, and four workers
+with 64 merges need 16. Only forks that both sides merged, each with its own list, still multiply
+them, since each is a newest ancestor by itself. Past 4,096 searches the merge is refused.
 
 ## Beside the collector
 
@@ -66,6 +71,5 @@ not follow the target's changes.
 Since the preset records what it leaves behind as exclusions, 16 winners can bring 15 different lists
 into one target. Each would have doubled the classes, and kept later plans from following their
 target. But those links lead to siblings, and on to an ancestor that the target's own line reaches
-anyway. So the search carries a second coat of paint that crosses no exclusion, and reports exclusions
-only if the two coats disagree at a common point. The reference, which searches for each path by
-itself, agrees on the random histories.
+anyway. Each colour keeps the way with the fewest exclusions, so the search reports none of them. The
+reference, which searches for each path by itself, agrees on the random histories.

@@ -3,12 +3,12 @@
 //! It paints the graph downwards from both tips, deepest first, and stops when all that is left
 //! lies below an answer. So it reads the links since the ancestor, however long the rest is.
 //!
-//! A merge that excluded paths is no link for those. Most such links lead only to a fork that adds
-//! nothing to the answer, so the search keeps a second coat of paint that crosses none of them.
-//! Where the two coats agree, every path has the same ancestors.
+//! A merge that excluded paths is no link for those. So each colour remembers one way by which it
+//! came, that with the fewest exclusions. A path that no exclusion on the ways to the answers matches
+//! has the same answers, whatever the other links exclude.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::BitOrAssign;
+use std::sync::Arc;
 
 use forklog_core::{Position, Result};
 use forklog_protocol::api::{MergePolicy, Point};
@@ -42,48 +42,48 @@ pub fn last_links_among(links: &[Link], position: Position) -> Vec<Link> {
     links[links.partition_point(|link| Some(link.at) < last)..].to_vec()
 }
 
-#[derive(Clone, Copy, Default)]
+/// The exclusions on one way to a point. With none, that way holds for every path.
+type Way = Arc<BTreeSet<Exclusion>>;
+
+/// How each colour came to a point, if it did.
+#[derive(Clone, Default)]
 struct Paint {
-    /// It came by any links.
-    any: Coat,
-    /// It came by links that exclude nothing, and so holds for every path.
-    plain: Coat,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Coat {
-    left: bool,
-    right: bool,
+    left: Option<Way>,
+    right: Option<Way>,
     /// An ancestor of an answer, and so not an answer itself.
-    stale: bool,
-}
-
-impl Coat {
-    const NONE: Self = Self { left: false, right: false, stale: false };
-    const ANSWER: Self = Self { left: true, right: true, stale: false };
-    const STALE: Self = Self { stale: true, ..Self::NONE };
+    stale: Option<Way>,
 }
 
 impl Paint {
-    fn all(coat: Coat) -> Self {
-        Self { any: coat, plain: coat }
+    fn stale() -> Self {
+        Self { stale: Some(Way::default()), ..Self::default() }
     }
 
-    fn fresh(self) -> [usize; 2] {
-        [self.any.left, self.any.right].map(|colour| usize::from(colour && !self.plain.stale))
+    fn is_stale_for_all(&self) -> bool {
+        self.stale.as_ref().is_some_and(|way| way.is_empty())
+    }
+
+    fn fresh(&self) -> [usize; 2] {
+        [&self.left, &self.right].map(|way| usize::from(way.is_some() && !self.is_stale_for_all()))
+    }
+
+    fn ways(&mut self) -> [&mut Option<Way>; 3] {
+        [&mut self.left, &mut self.right, &mut self.stale]
+    }
+
+    fn add(&mut self, mut other: Self) {
+        for (own, other) in self.ways().into_iter().zip(other.ways()) {
+            *own = own.take().into_iter().chain(other.take()).min_by_key(|way| way.len());
+        }
     }
 
     /// What is stale for every path stays so for each path that has the link at all.
-    fn past_exclusion(self) -> Self {
-        Self { any: if self.plain.stale { Coat::STALE } else { self.any }, plain: Coat::NONE }
-    }
-}
-
-impl BitOrAssign for Coat {
-    fn bitor_assign(&mut self, other: Self) {
-        self.left |= other.left;
-        self.right |= other.right;
-        self.stale |= other.stale;
+    fn past(&self, exclusions: &BTreeSet<Exclusion>) -> Self {
+        let mut paint = if self.is_stale_for_all() { Self::stale() } else { self.clone() };
+        for way in paint.ways().into_iter().flatten().filter(|way| !way.is_superset(exclusions)) {
+            *way = Arc::new(&**way | exclusions);
+        }
+        paint
     }
 }
 
@@ -111,8 +111,7 @@ impl<G: Graph> Search<'_, G> {
     fn paint(&mut self, key: (u64, Point), added: Paint) {
         let (paint, _) = self.frontier.get_mut(&key).expect("it is on the frontier");
         let before = paint.fresh();
-        paint.any |= added.any;
-        paint.plain |= added.plain;
+        paint.add(added);
         self.fresh = [0, 1].map(|it| self.fresh[it] + paint.fresh()[it] - before[it]);
         if key.0 > 0 {
             self.spreading += paint.fresh().iter().sum::<usize>();
@@ -185,17 +184,17 @@ async fn search(
         spreading: 0,
         meet_at_a_start: None,
     };
-    search.add(left, Paint::all(Coat { left: true, ..Coat::NONE })).await?;
-    search.add(right, Paint::all(Coat { right: true, ..Coat::NONE })).await?;
+    search.add(left, Paint { left: Some(Way::default()), ..Paint::default() }).await?;
+    search.add(right, Paint { right: Some(Way::default()), ..Paint::default() }).await?;
 
-    let (mut answers, mut crossed, mut coats_agree) = (Vec::new(), BTreeSet::new(), true);
+    let mut answers = Vec::new();
     while search.may_hold_an_answer()
         && let Some(((depth, point), mut paint, links)) = search.pop()
     {
         if paint.fresh() == [1, 1] {
-            answers.extend((paint.any == Coat::ANSWER).then_some(point));
-            coats_agree &= paint.any == paint.plain;
-            paint = Paint::all(Coat::STALE);
+            answers.extend(paint.stale.is_none().then_some(point));
+            met.extend(paint.ways().into_iter().flatten().flat_map(|way| way.iter().cloned()));
+            paint = Paint::stale();
             if !search.may_hold_an_answer() {
                 break;
             }
@@ -209,20 +208,14 @@ async fn search(
         }
         for link in links {
             let exclusions = BTreeSet::from_iter(link.policies.iter().map(Exclusion::excluded_by));
-            if exclusions.is_empty() {
-                search.add(link.to, paint).await?;
-            } else if exclusions.is_disjoint(ignored) {
-                search.add(link.to, paint.past_exclusion()).await?;
+            if exclusions.is_disjoint(ignored) {
+                search.add(link.to, paint.past(&exclusions)).await?;
             }
-            crossed.extend(exclusions);
             // Before a fork's start this is no real point, but nothing else leads to it.
             if let Some(before) = link.at.0.checked_sub(1) {
-                search.add(Point { position: Position(before), ..point }, paint).await?;
+                search.add(Point { position: Position(before), ..point }, paint.clone()).await?;
             }
         }
-    }
-    if !coats_agree {
-        met.extend(crossed);
     }
     answers.sort();
     Ok(answers)

@@ -1,17 +1,19 @@
 //! Which trees each path is merged against.
 //!
 //! A merge that excluded a path is no part of that path's history. So paths fall into classes, by
-//! the earlier exclusions that match them, and each class has its own search.
+//! the earlier exclusions that match them, and each class has its own search. A search names the
+//! few exclusions on which its answer rests. Ignoring one of those gives the next class, so the
+//! classes form a tree that has every ancestor of every path, and a path finds its own from the top.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use forklog_core::limits::TAIL_BYTES_MAX;
-use forklog_core::{Position, Reservation, Result, Snapshot};
+use forklog_core::{Error, Position, Reservation, Result, Snapshot};
 use forklog_tree::{Chunks, Tree};
 
 use crate::Exclusion;
-use crate::files::Files;
+use crate::files::{Files, ITEM_BYTES};
 use crate::globs::Matcher;
 
 /// A session's files, and its position when it had them. A base is at position 0.
@@ -24,8 +26,8 @@ pub struct State {
 /// The history of the two sides.
 pub trait Ancestry: Sync {
     /// Their newest common ancestors, of which there is at least one, if the merges that were made
-    /// with an exclusion in `ignored` never happened. If ignoring more could change the answer, it
-    /// adds each exclusion on the way to `met`.
+    /// with an exclusion in `ignored` never happened. It adds exclusions to `met`, such that
+    /// ignoring any others as well would not change the answer.
     fn ancestors(
         &self,
         ignored: &BTreeSet<Exclusion>,
@@ -33,11 +35,18 @@ pub trait Ancestry: Sync {
     ) -> impl Future<Output = Result<Vec<State>>> + Send;
 }
 
-/// The exclusions that match a path.
+/// The exclusions that a search ignores.
 type Class = BTreeSet<Exclusion>;
 
-/// Classes double with each exclusion. Past this many, only those of differing paths are searched.
-const CLASSES_AHEAD_MAX: usize = 32;
+/// Each list of exclusions adds about one class, but doubles them if it leads to one of several
+/// newest ancestors.
+const CLASSES_MAX: usize = 4096;
+
+struct Answer {
+    trees: Arc<[Files]>,
+    /// A path that one of these matches is of a further class.
+    met: BTreeSet<Exclusion>,
+}
 
 /// An open tree holds its tail as a map.
 const TREE_BYTES: u64 = 4 * TAIL_BYTES_MAX as u64;
@@ -49,7 +58,7 @@ pub struct Lineage<'a, A> {
     /// The ancestors of a path that was never excluded.
     usual: Vec<State>,
     met: BTreeMap<Exclusion, Matcher>,
-    classes: BTreeMap<Class, Arc<[Files]>>,
+    classes: BTreeMap<Class, Answer>,
     /// The ancestors of all classes so far, each once.
     found: Vec<(Snapshot, Files)>,
 }
@@ -76,7 +85,7 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
     }
 
     pub fn usual(&self) -> Arc<[Files]> {
-        self.classes[&BTreeSet::new()].clone()
+        self.classes[&Class::new()].trees.clone()
     }
 
     /// Whether `state` has the usual ancestor's very files, times and all. Compaction gives equal
@@ -103,47 +112,47 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         self.met.values().any(matches)
     }
 
-    /// Adds the ancestors that only excluded paths have, and says whether that is all of them.
-    pub async fn find_older(&mut self, older: &mut Vec<Files>) -> Result<bool> {
-        while self.classes.len() < CLASSES_AHEAD_MAX
-            && let Some(class) = self.unsearched()
-        {
-            self.search(class).await?;
+    /// Searches every class, and returns the ancestors that only excluded paths have.
+    pub async fn find_older(&mut self) -> Result<Vec<Files>> {
+        let mut unread = vec![Class::new()];
+        while let Some(class) = unread.pop() {
+            for exclusion in self.classes[&class].met.clone() {
+                let further = &class | &Class::from([exclusion]);
+                if !self.classes.contains_key(&further) {
+                    self.search(further.clone()).await?;
+                    unread.push(further);
+                }
+            }
         }
         let is_usual = |snapshot: &Snapshot| self.usual.iter().any(|it| it.snapshot == *snapshot);
-        older.extend(self.found.iter().filter(|it| !is_usual(&it.0)).map(|it| it.1.clone()));
-        Ok(self.unsearched().is_none())
+        Ok(self.found.iter().filter(|it| !is_usual(&it.0)).map(|it| it.1.clone()).collect())
     }
 
-    pub async fn of(&mut self, path: &[u8], is_dir: bool) -> Result<Arc<[Files]>> {
-        // A search that goes further back can meet more exclusions that match.
+    /// The ancestors of a path, once [`find_older`](Self::find_older) has run.
+    pub fn of(&self, path: &[u8], is_dir: bool) -> Arc<[Files]> {
+        let mut class = Class::new();
         loop {
-            let class: Class = self
-                .met
-                .iter()
-                .filter(|it| it.1.matches(path, is_dir))
-                .map(|it| it.0.clone())
-                .collect();
-            match self.classes.get(&class) {
-                Some(trees) => return Ok(trees.clone()),
-                None => _ = self.search(class).await?,
+            let Answer { trees, met } = &self.classes[&class];
+            match met.iter().find(|it| self.met[*it].matches(path, is_dir)) {
+                Some(exclusion) => _ = class.insert(exclusion.clone()),
+                None => return trees.clone(),
             }
         }
     }
 
-    fn unsearched(&self) -> Option<Class> {
-        let widen = |class: &Class| {
-            let mut wider = self.met.keys().map(|it| class | &Class::from([it.clone()]));
-            wider.find(|class| !self.classes.contains_key(class))
-        };
-        self.classes.keys().find_map(widen)
-    }
-
     async fn search(&mut self, class: Class) -> Result<Vec<State>> {
+        if self.classes.len() == CLASSES_MAX {
+            return Err(Error::invalid(
+                "both sides have merged the same forks with too many different exclusions",
+            )
+            .with_hint("merge those forks into both again, leaving nothing out"));
+        }
         let mut met = BTreeSet::new();
         let states = self.ancestry.ancestors(&class, &mut met).await?;
-        for exclusion in met {
-            self.met.entry(exclusion).or_insert_with_key(Exclusion::matcher);
+        met.retain(|exclusion| !class.contains(exclusion));
+        self.job.charge(ITEM_BYTES * (class.len() + met.len() + states.len()) as u64).await?;
+        for exclusion in &met {
+            self.met.entry(exclusion.clone()).or_insert_with_key(Exclusion::matcher);
         }
         let mut trees = Vec::new();
         for State { snapshot, .. } in &states {
@@ -155,7 +164,7 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
             }
             trees.push(self.found[index].1.clone());
         }
-        self.classes.insert(class, trees.into());
+        self.classes.insert(class, Answer { trees: trees.into(), met });
         Ok(states)
     }
 }

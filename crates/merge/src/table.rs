@@ -56,28 +56,22 @@ impl<'a, A: Ancestry> Table<'a, A> {
 
     /// Adds every path that the source changed since an ancestor of that path.
     pub async fn add_changes(&mut self) -> Result<()> {
-        let Sides { source, target, .. } = &self.sides;
+        let source = &self.sides.source;
         let (mut paths, excluded) = (BTreeSet::new(), self.policy.exclusion());
         for ancestor in self.lineage.usual().iter() {
             paths.extend(changed_paths(ancestor, source, excluded).await?);
         }
-        let mut older = Vec::new();
-        let is_complete = self.lineage.find_older(&mut older).await?;
-        for ancestor in &older {
+        for ancestor in &self.lineage.find_older().await? {
             let changed = changed_paths(ancestor, source, excluded).await?.into_iter();
             paths.extend(changed.filter(|path| self.lineage.may_be_excluded(path)));
-        }
-        if !is_complete {
-            let differing = changed_paths(target, source, excluded).await?.into_iter();
-            paths.extend(differing.filter(|it| self.lineage.may_be_excluded(it)));
         }
         self.add(paths).await
     }
 
     /// Whether the target has other at `path` than one of that path's ancestors. Times are no change.
-    pub async fn has_target_changed(&mut self, path: &[u8]) -> Result<bool> {
+    pub async fn has_target_changed(&self, path: &[u8]) -> Result<bool> {
         let (source, target) = self.sides.versions(path).await?;
-        for ancestor in self.lineage.of(path, is_dir(&source) || is_dir(&target)).await?.iter() {
+        for ancestor in self.lineage.of(path, is_dir(&source) || is_dir(&target)).iter() {
             if !self.sides.same(&ancestor.at(path).await?, &target).await? {
                 return Ok(true);
             }
@@ -185,12 +179,12 @@ impl<'a, A: Ancestry> Table<'a, A> {
         Ok(paths)
     }
 
-    async fn decide(&mut self, paths: &[Path]) -> Result<Vec<Row>> {
+    async fn decide(&self, paths: &[Path]) -> Result<Vec<Row>> {
         let sides = &self.sides;
         let versions = in_batches(paths, |path| sides.versions(path)).await?;
         let mut known = Vec::with_capacity(paths.len());
         for (path, (source, target)) in paths.iter().zip(versions) {
-            let ancestors = self.lineage.of(path, is_dir(&source) || is_dir(&target)).await?;
+            let ancestors = self.lineage.of(path, is_dir(&source) || is_dir(&target));
             known.push((path, (source, target), ancestors));
         }
         let mut rows =

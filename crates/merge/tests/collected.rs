@@ -128,6 +128,20 @@ impl History {
     }
 }
 
+/// Ignoring every exclusion that a search did not name leaves its answer as it is.
+fn check_met(
+    graph: &Rows,
+    tips: [Point; 2],
+    ignored: &BTreeSet<Exclusion>,
+    policies: &[MergePolicy],
+) {
+    let mut met = BTreeSet::new();
+    let answer = block_on(newest_common_ancestors(graph, tips, ignored, &mut met));
+    let all = BTreeSet::from_iter(policies.iter().map(Exclusion::excluded_by));
+    let more = ignored | &(&all - &met);
+    assert_eq!(block_on(newest_common_ancestors(graph, tips, &more, &mut met)), answer);
+}
+
 #[test]
 fn collection_changes_no_ancestor() {
     let (mut collected, mut criss_crossed) = (0, 0);
@@ -151,6 +165,9 @@ fn collection_changes_no_ancestor() {
                 block_on(newest_common_ancestors(graph, tips, &ignored, &mut BTreeSet::new()))
             });
             assert_eq!(pruned, whole, "seed {seed}");
+            for graph in [&history.whole, &history.pruned] {
+                check_met(graph, tips, &ignored, &policies);
+            }
             let ancestors = pruned.unwrap();
             assert!(ancestors.iter().all(|it| history.records.contains_key(it)), "seed {seed}");
             criss_crossed += usize::from(ancestors.len() > 1);

@@ -2,6 +2,7 @@
 
 use forklog_protocol::api::MergePolicy;
 
+use crate::fs::Fs;
 use crate::world::{MAIN, SOURCE, TARGET, World, globs};
 
 #[tokio::test]
@@ -55,7 +56,7 @@ async fn after_a_criss_cross_the_ancestors_must_agree() {
 #[tokio::test]
 async fn an_excluded_path_keeps_its_earlier_ancestor() {
     for (from, into) in [(TARGET, SOURCE), (SOURCE, TARGET)] {
-        let edits = |fs: &mut crate::fs::Fs| ["a", "b"].iter().for_each(|it| fs.write(it, "1"));
+        let edits = |fs: &mut Fs| ["a", "b"].iter().for_each(|it| fs.write(it, "1"));
         let mut world = World::diverged(edits, |fs| fs.remove("d")).await;
         let policy = MergePolicy { exclude: globs(&["/a"]), ..MergePolicy::default() };
         assert_eq!(world.merge_with(SOURCE, TARGET, &policy).await.decided, ["a exclude"]);
@@ -64,6 +65,40 @@ async fn an_excluded_path_keeps_its_earlier_ancestor() {
         world.merge(from, into).await;
         assert_eq!(world.fs(into).listing(), ["a=1", "b=1"]);
     }
+}
+
+/// Each round gives another list, which excludes `/a`, `/s` and `/t` among others.
+fn excluding(round: usize) -> MergePolicy {
+    let exclude = globs(&["/a", "/s", "/t", &format!("/{round}")]);
+    MergePolicy { exclude, ..MergePolicy::default() }
+}
+
+#[tokio::test]
+async fn a_rename_conflicts_however_many_lists_have_excluded_it() {
+    for (target, conflict) in [
+        ((|fs| fs.rename("a", "t")) as fn(&mut Fs), "a rename/rename source:s target:t"),
+        (|fs| fs.remove("a"), "a rename/delete source:s"),
+    ] {
+        let mut world = World::diverged(|fs| fs.rename("a", "s"), target).await;
+        for round in 0..40 {
+            let (from, into) = [(SOURCE, TARGET), (TARGET, SOURCE)][round % 2];
+            world.edit(from, |fs| fs.write("b", round.to_string())).await;
+            assert_eq!(world.merge_with(from, into, &excluding(round)).await.conflicts, [""; 0]);
+        }
+        assert_eq!(world.merge(SOURCE, TARGET).await.conflicts, [conflict]);
+    }
+}
+
+#[tokio::test]
+async fn a_winner_pulls_whatever_its_siblings_left_out() {
+    let mut world = World::new(0, |fs| fs.write("a", "0")).await;
+    let winners = Vec::from_iter((0..30).map(|_| world.fork(MAIN)));
+    for (index, &winner) in winners.iter().enumerate() {
+        world.edit(winner, |fs| fs.write(&index.to_string(), "1")).await;
+        world.merge_with(winner, MAIN, &excluding(index)).await;
+    }
+    world.merge(MAIN, winners[7]).await;
+    assert_eq!(world.fs(winners[7]).listing(), ["7=1", "a=0"]);
 }
 
 #[tokio::test]
@@ -88,4 +123,33 @@ async fn a_fork_that_wrote_nothing_counts_as_its_parent() {
     world.edit(other, |fs| fs.write("b", "3")).await;
     world.merge(one, other).await;
     assert_eq!(world.fs(other).listing(), ["a=2", "b=3"]);
+}
+
+#[tokio::test]
+async fn workers_keep_pulling_and_merging_back_with_ever_new_lists() {
+    let mut world = World::new(0, |fs| fs.write("a", "0")).await;
+    let workers = Vec::from_iter((0..4).map(|_| world.fork(MAIN)));
+    for round in 0..8 {
+        for (pass, is_pull) in [false, true].into_iter().enumerate() {
+            for &worker in &workers {
+                let (from, into) = if is_pull { (MAIN, worker) } else { (worker, MAIN) };
+                let list = round * 100 + pass * 10 + worker;
+                world.edit(from, |fs| fs.write("a", list.to_string())).await;
+                assert_eq!(world.merge_with(from, into, &excluding(list)).await.conflicts, [""; 0]);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "too many different exclusions")]
+async fn many_newest_ancestors_that_each_have_their_own_list_are_refused() {
+    let mut world = World::diverged(|_| {}, |_| {}).await;
+    for index in 0..13 {
+        let fork = world.fork(MAIN);
+        world.edit(fork, |fs| fs.write(&index.to_string(), "1")).await;
+        world.merge_with(fork, SOURCE, &excluding(index)).await;
+        world.merge_with(fork, TARGET, &excluding(index)).await;
+    }
+    world.merge(SOURCE, TARGET).await;
 }
