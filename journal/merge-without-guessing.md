@@ -67,6 +67,9 @@ answer's rules stay as they were.
 
 - **With no repository, every changed file gets the stamp.** Taking all of them for untracked would
   read and date the target's changes in every such merge, and still promise nothing.
+- **`dist/*` makes `dist` one group.** Read to the letter, it ignores `dist/sub/` as a directory and
+  `dist/tsconfig.tsbuildinfo` as a loose file. They then came from different sides, and `tsc` kept
+  abandoned code. A `*` in the directory's own `.gitignore`, as meson and `venv` write, did the same.
 - **Untracked files are ordered by their own times, across both sides.** Putting the source's after
   the target's is right for one of two mirror cases, and so is this. One case of the older tests, an
   untracked output built after the other side added an untracked input, is now a stated limit.

@@ -66,6 +66,7 @@ struct Dir {
     rules: Arc<Rules>,
     /// The length of the outermost ignored directory on its path.
     ignored_at: OnceCell<Option<usize>>,
+    ignores_all: OnceCell<bool>,
 }
 
 /// The `.gitignore` and `.gitattributes` of one directory.
@@ -128,6 +129,7 @@ impl WorkTrees {
     }
 
     /// The outermost directory of its work tree that a rule ignores, and that is or holds `path`.
+    /// As in `git status --ignored`, a rule for all that is in a directory counts too.
     pub(super) async fn outermost_ignored<'a>(
         &self,
         path: &'a [u8],
@@ -135,10 +137,25 @@ impl WorkTrees {
     ) -> Result<Option<&'a [u8]>> {
         let Some((dir, _)) = split(path) else { return Ok(None) };
         let dir = self.dir(dir).await?;
-        Ok(match self.ignored_at(&dir).await? {
-            Some(len) => Some(&path[..len]),
-            None => (is_dir && self.matches(&dir, path, true).await?).then_some(path),
-        })
+        let mut len = match self.ignored_at(&dir).await? {
+            Some(len) => Some(len),
+            None => (is_dir && self.matches(&dir, path, true).await?).then_some(path.len()),
+        };
+        for dir in Vec::from_iter(dir.upwards().filter(|it| it.parent.is_some())) {
+            if len.is_none_or(|len| dir.path.len() < len) && self.ignores_all(dir).await? {
+                len = Some(dir.path.len());
+            }
+        }
+        Ok(len.map(|len| &path[..len]))
+    }
+
+    /// Whether a rule such as `out/*` ignores a new entry of `dir`, whatever its name and kind.
+    async fn ignores_all(&self, dir: &Dir) -> Result<bool> {
+        let probe = || async {
+            let any = join(&dir.path, b"\0");
+            Ok(self.matches(dir, &any, false).await? && self.matches(dir, &any, true).await?)
+        };
+        dir.ignores_all.get_or_try_init(probe).await.copied()
     }
 
     /// Whether its attributes let git merge it as text: it is not marked `binary` or `-merge`, and
@@ -260,7 +277,8 @@ impl WorkTrees {
         let path = Arc::from(path);
         let rules = self.find_rules(&path, ino, parent.as_deref(), checkout.as_deref()).await?;
         self.files.job().charge(4 * ITEM_BYTES + path.len() as u64).await?;
-        Ok(Dir { path, ino, parent, checkout, rules, ignored_at: OnceCell::new() })
+        let (ignored_at, ignores_all) = (OnceCell::new(), OnceCell::new());
+        Ok(Dir { path, ino, parent, checkout, rules, ignored_at, ignores_all })
     }
 
     async fn find_rules(

@@ -56,6 +56,28 @@ async fn a_group_is_the_targets_if_the_target_changed_any_of_it() {
 }
 
 #[tokio::test]
+async fn a_directory_whose_every_entry_is_ignored_is_one_group() {
+    for (file, rules, expected) in [
+        (".gitignore", "*.o\nout/*\n!out/.keep", "m.o=s out/d/x=0 out/record=t"),
+        (".gitignore", "*.o\nout/**", "m.o=s out/d/x=0 out/record=t"),
+        ("out/.gitignore", "*", "m.o=s out/d/x=0 out/record=t"),
+        // Here directories are not ignored, so all the files are of one group.
+        (".gitignore", "*\n!*/", "out/d/x=0 out/record=t"),
+    ] {
+        let base = |fs: &mut Fs| {
+            fs.write(file, rules);
+            change(fs, "out/d/x=0 out/record=0");
+        };
+        let (source, target) = ("m.o=s out/d/x=s out/record=s", "out/record=t");
+        let mut world =
+            World::diverged_from(base, |fs| change(fs, source), |fs| change(fs, target)).await;
+        assert_eq!(world.merge_with(SOURCE, TARGET, &code()).await.conflicts, [""; 0]);
+        world.edit(TARGET, |fs| fs.remove(file)).await;
+        assert_eq!(world.fs(TARGET).listing().join(" "), expected, "{rules}");
+    }
+}
+
+#[tokio::test]
 async fn what_stays_behind_keeps_its_ancestor_and_can_be_brought_whole() {
     let mut world = diverged("a=s out/x=s", "out/y=t out/z=t").await;
     let answer = world.merge_with(SOURCE, TARGET, &code()).await;
