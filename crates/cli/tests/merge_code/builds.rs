@@ -172,19 +172,28 @@ fn a_file_that_may_be_an_input_or_an_output_leaves_nothing_stale() {
         ("cp $(which tac) tool", "make -sB"),
         ("make -sB", "echo 3 > b.in"),
     ];
+    let with_same_tools = [0, 1, 3, 5].map(|it| cases[it]);
     let git = "git init -q; git add Makefile a.in";
+    let stale = "make -s; mv out built; make -s; diff built out || true";
     // In the last case an untracked output would be newer than its untracked input, and stay so.
     for (setup, cases) in [
         (format!("{git} tool"), &cases[..5]),
         (format!("{git}; make -s"), &cases[..5]),
         (format!("{git}; echo out > .gitignore"), &cases),
+        // Ignored inputs are safe while neither side changes them.
+        (format!("{git}; printf 'out\\nlocal\\ntool\\n' > .gitignore"), &with_same_tools),
     ] {
         let parent = cluster.session(&format!("{project}; {setup}"));
         for (source, target) in cases {
             let merged = pair(&cluster, &parent, source, target, "").unwrap();
-            let stale = "make -s; mv out built; make -s; diff built out || true";
             assert_eq!(cluster.edit(&merged, stale), "", "{setup}: {source} into {target}");
         }
+        // The last case holds everywhere if the target adds its input after the source's build.
+        let [from, into] = cluster.fork(&parent, 2).try_into().unwrap();
+        cluster.edit(&from, "make -sB");
+        cluster.edit(&into, "echo 3 > b.in");
+        cluster.ok(&format!("merge {from} --into {into}"));
+        assert_eq!(cluster.edit(&into, stale), "", "{setup}");
     }
 }
 
@@ -192,10 +201,14 @@ fn a_file_that_may_be_an_input_or_an_output_leaves_nothing_stale() {
 fn python_does_not_run_the_sources_bytecode_for_the_targets_edit() {
     let cluster = Cluster::start();
     let write = |value| format!("echo 'print({value})' > m.py; touch -d 2020-01-01 m.py");
-    let parent = cluster.session(&format!("{}; git init -q; git add .", write(1)));
     let run = "PYTHONDONTWRITEBYTECODE= python3 -c 'import m'; ls -d __pycache__";
-    let merged = pair(&cluster, &parent, run, &write(2), CODE).unwrap();
-    assert_eq!(cluster.edit(&merged, run), "2\n__pycache__");
+    for git in ["git add .", "git add .; echo __pycache__ > .gitignore", "true"] {
+        let parent = cluster.session(&format!("{}; git init -q; {git}", write(1)));
+        for flags in ["", CODE] {
+            let merged = pair(&cluster, &parent, run, &write(2), flags).unwrap();
+            assert_eq!(cluster.edit(&merged, run), "2\n__pycache__", "{git} {flags}");
+        }
+    }
 }
 
 #[test]
@@ -207,4 +220,8 @@ fn caches_do_not_keep_a_directory_from_being_deleted() {
     assert_eq!(cluster.edit(&merged, "ls"), "");
     let merged = pair(&cluster, &parent, "rm -r old", cache, CODE).unwrap();
     assert_eq!(cluster.edit(&merged, "ls old"), "__pycache__");
+
+    cluster.edit(&parent, "rm .gitignore");
+    let conflicts = pair(&cluster, &parent, cache, "rm -r old", CODE).unwrap_err();
+    assert!(conflicts.contains("add/delete-directory: old/__pycache__/m.pyc"), "{conflicts}");
 }

@@ -1,7 +1,7 @@
 //! The index, and the other files that git keeps, after a merge.
 
 use crate::common::Cluster;
-use crate::{C_PROJECT, CODE, conflict, pair};
+use crate::{C_PROJECT, CODE, conflict, pair, work_on_code};
 
 /// Ends with an error unless every object that a ref needs is there.
 const VALID: &str = "git gc -q --prune=now; git fsck --no-dangling";
@@ -18,10 +18,16 @@ fn no_file_is_dropped_for_its_name() {
     let merged = pair(&cluster, &parent, &add, "touch *.c; git status", CODE).unwrap();
     assert_eq!(cluster.edit(&merged, &format!("cat {paths}; git status -s")), "1\n1\n1");
     // Git tracks these two, and ignores the third.
-    for path in paths.split(' ').take(2) {
-        let [source, target] = [2, 3].map(|it| format!("printf '\\177ELF{it}' > {path}"));
+    let (tracked, ignored) = paths.rsplit_once(' ').unwrap();
+    let edits = |path| [2, 3].map(|it| format!("printf '\\177ELF{it}' > {path}"));
+    for path in tracked.split(' ') {
+        let [source, target] = edits(path);
         assert_eq!(pair(&cluster, &merged, &source, &target, CODE), conflict(path));
     }
+    let [source, target] = edits(ignored);
+    let (_, notes) = work_on_code(&cluster, &merged, &[&target, &source]);
+    assert!(notes.contains(&format!("exclude: {ignored}\n")), "{notes}");
+    assert_eq!(cluster.edit(&merged, &format!("tail -c4 {ignored}")), "ELF3");
 }
 
 #[test]
@@ -202,9 +208,14 @@ fn what_a_sparse_checkout_hides_is_not_deleted() {
             assert_eq!(state, expected, "{source} into {target}");
         }
     }
+    let shown = format!("{widen}; echo 1 > out/o; git commit -qam s");
+    let merged = pair(&cluster, &sparse, &shown, &commit("t"), CODE).unwrap();
+    assert_eq!(cluster.edit(&merged, "cat out/o; git status -s"), "1\n M out/o");
     // No file would carry this edit.
     let hidden = format!("{widen}; echo 1 > out/o; git commit -qam s; {narrow}");
     assert_eq!(pair(&cluster, &sparse, &hidden, &commit("t"), CODE), conflict(".git/index"));
+    let widened = format!("{widen}; {}", commit("s"));
+    assert_eq!(pair(&cluster, &sparse, &widened, &hidden, CODE), conflict(".git/index"));
 }
 
 #[test]

@@ -184,8 +184,8 @@ impl Index {
                 }
                 _ => winner.hides(path),
             };
-            let is_dropped = has_changed(loser) && (loser.hides(path) || winner.hides(path));
-            let is_stale = winner.hides(path) && !is_hidden;
+            let is_dropped = has_changed(loser) && (loser.hides(path) || is_hidden);
+            let is_stale = has_changed(winner) && winner.hides(path) && !is_hidden;
             if !self.agrees_on(other, path) && (is_dropped || is_stale) {
                 return None;
             }
