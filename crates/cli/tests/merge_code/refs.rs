@@ -43,6 +43,17 @@ fn recipe(source: &str) -> String {
 }
 
 #[test]
+fn the_recipe_records_a_merge_although_the_target_has_staged_something() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let target = "git commit --allow-empty -qm t; touch own.o; git add -f own.o";
+    let (forks, _) = work_on_code(&cluster, &parent, &[target, "echo >> a.c; git commit -qam s"]);
+    cluster.edit(&parent, &recipe(&forks[1]));
+    let state = "git status -s; git diff --name-status @^; git log -1 --format=%s @^2";
+    assert_eq!(cluster.edit(&parent, state), "M\ta.c\nA\town.o\ns");
+}
+
+#[test]
 fn the_recipe_records_what_the_source_began_and_ceased_to_track() {
     let cluster = Cluster::start();
     let parent =
