@@ -149,6 +149,15 @@ impl Cluster {
         }
     }
 
+    /// Keeps older releases from opening the store, before a row is written that their collectors
+    /// would misread.
+    pub async fn raise_format(&self) -> Result<()> {
+        if self.roster().version == roster::VERSION_LATEST {
+            return Ok(());
+        }
+        retry(STORE_PATIENCE, || self.amend(|roster| roster.version = roster::VERSION_LATEST)).await
+    }
+
     /// Returns once the roster says that `shard` has started. Shards that start together share a write.
     async fn list_as_started(&self, shard: ShardId) -> Result<()> {
         let is_listed = || self.roster.borrow().started.contains(&shard);
@@ -192,7 +201,7 @@ impl Cluster {
             None => (Roster::clone(&self.roster()), Condition::Absent),
         };
         let mut after = before.clone();
-        after.is_version_1 = false;
+        after.version = after.version.max(roster::VERSION_FIRST_WRITTEN);
         change(&mut after);
         after.started.extend(&*self.started.lock());
         after.share_out();

@@ -23,7 +23,7 @@ impl Cluster {
             false => error,
         };
         match self.read().await.map_err(for_good)? {
-            Some((roster, _)) if roster.is_version_1 => self.inspect_version_1(&roster).await,
+            Some((roster, _)) if roster.version == 1 => self.inspect_version_1(&roster).await,
             Some((roster, _)) => require_any_head(&self.store, &roster).await,
             None => {
                 let (has_log, has_packs) =

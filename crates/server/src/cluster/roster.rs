@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 
 pub const KEY: &str = "cluster/roster";
 /// Every server reads this first, so its version stands for the format of the whole store.
-const ENVELOPE: Envelope = Envelope { noun: "cluster", magic: *b"FLcl", version: 2 };
+const ENVELOPE: Envelope = Envelope { noun: "cluster", magic: *b"FLcl", version: 3 };
+/// A store stays in this version until it has rows that a release of this version would misread.
+pub const VERSION_FIRST_WRITTEN: u8 = 2;
+pub const VERSION_LATEST: u8 = ENVELOPE.version;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
@@ -26,9 +29,9 @@ pub struct Roster {
     pub log_bucket: Option<String>,
     /// The shards that have stored a head. A shard answers no call before it is listed here.
     pub started: BTreeSet<ShardId>,
-    /// It was read in version 1, and is yet to be stored in version 2.
+    /// Of the store's format. The envelope holds it.
     #[serde(skip)]
-    pub is_version_1: bool,
+    pub version: u8,
 }
 
 /// One run of a server process.
@@ -58,18 +61,18 @@ impl Roster {
             doubt: None,
             log_bucket: None,
             started: BTreeSet::new(),
-            is_version_1: false,
+            version: VERSION_FIRST_WRITTEN,
         })
     }
 
     pub fn encode(&self) -> Bytes {
-        ENVELOPE.seal(self)
+        Envelope { version: self.version, ..ENVELOPE }.seal(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let roster: Self = match ENVELOPE.version_of(bytes) {
             Some(1) => Self::decode_version_1(bytes)?,
-            _ => ENVELOPE.open(bytes)?,
+            version => Self { version: version.unwrap_or_default(), ..ENVELOPE.open(bytes)? },
         };
         let (initial, total) = (usize::from(roster.initial_shards), roster.leaders.len());
         if initial == 0 || initial > total || total > SHARDS_MAX.into() {
@@ -90,7 +93,7 @@ impl Roster {
             Option<Doubt>,
         ) = ENVELOPE.open(bytes)?;
         let leaders = vec![None; leaders.len()];
-        Ok(Self { revision, initial_shards, leaders, is_version_1: true, ..Self::new(1)? })
+        Ok(Self { revision, initial_shards, leaders, version: 1, ..Self::new(1)? })
     }
 
     /// A server that looked for the log elsewhere would find none, or another cluster's.
@@ -168,7 +171,7 @@ mod tests {
     }
 
     #[test]
-    fn version_2_is_frozen_and_a_newer_one_refused() {
+    fn versions_2_and_3_are_frozen_and_a_newer_one_refused() {
         let mut roster = Roster::new(2).unwrap();
         roster.members.extend([member("a")]);
         roster.share_out();
@@ -177,17 +180,21 @@ mod tests {
         assert_eq!(roster.encode()[..frozen.len()], *frozen);
         assert_eq!(Roster::decode(&roster.encode()).as_ref(), Ok(&roster));
 
-        let error = Roster::decode(&Envelope { version: 3, ..ENVELOPE }.seal(&roster)).unwrap_err();
+        roster.version = 3;
+        assert_eq!(roster.encode()[..frozen.len()], [b"FLcl\x03", &frozen[5..]].concat());
+        assert_eq!(Roster::decode(&roster.encode()).as_ref(), Ok(&roster));
+
+        let error = Roster::decode(&Envelope { version: 4, ..ENVELOPE }.seal(&roster)).unwrap_err();
         assert_eq!(
             error.message,
-            "the stored cluster has format version 3, but this forklog reads up to 2"
+            "the stored cluster has format version 4, but this forklog reads up to 3"
         );
     }
 
     #[test]
     fn version_1_keeps_its_shards_and_loses_its_members() {
         let body = *b"\x05\x01\x01\x01a\x01u\x07\x02\x01\x01a\x01\x01a\x00";
-        let mut expected = Roster { revision: 5, is_version_1: true, ..Roster::new(1).unwrap() };
+        let mut expected = Roster { revision: 5, version: 1, ..Roster::new(1).unwrap() };
         expected.grow_to(2);
         assert_eq!(Roster::decode(&Envelope { version: 1, ..ENVELOPE }.seal(&body)), Ok(expected));
     }

@@ -24,6 +24,7 @@ async fn commit(led: Arc<Led>, call: Commit) -> Result<Imported> {
     let (namespace, source) = (namespace()?, call.from.session.family);
     namespace.check(source)?;
     limits::check_base_name(&call.name)?;
+    led.node.cluster.raise_format().await?;
     let keyed = Keyed::new(Scope::Shard, &call.key, &call)?.within(namespace);
     let _flight = led.flights.enter(&keyed).await?;
     if let Some(first) = keyed.recall(&led.shard).await.transpose() {

@@ -42,6 +42,7 @@ async fn resolve(node: Arc<Node>, known: Known, name: NamespaceName) -> Result<N
 }
 
 async fn find(led: Arc<Led>, FindNamespace(name): FindNamespace) -> Result<Namespace> {
+    led.node.cluster.raise_format().await?;
     let mut txn = led.shard.begin(NO_FAMILY_LOCK).await?;
     let outcome = namespaces::find_or_add(&mut txn, name).await;
     finish(txn, outcome).await

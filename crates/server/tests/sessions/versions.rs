@@ -38,3 +38,13 @@ async fn a_newer_roster_is_unavailable_to_callers_and_stops_a_start_at_once() {
     let started = Server::start(config, env, rig.store.clone(), Net(rig.wires.clone())).await;
     assert_eq!(started.err().map(|error| error.kind), Some(ErrorKind::Invalid));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_first_commit_shuts_older_releases_out() {
+    let rig = Rig::start().await;
+    let version = async || rig.store.get("cluster/roster").await.unwrap().unwrap().bytes[4];
+    let session = rig.session().await;
+    assert_eq!(version().await, 2);
+    rig.ok(rig.commit(session, "prepared")).await;
+    assert_eq!(version().await, 3);
+}
