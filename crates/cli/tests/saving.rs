@@ -232,14 +232,17 @@ fn a_host_that_is_short_of_descriptors_refuses_new_mounts_and_keeps_saving() {
     };
     assert!(refusal.contains("open files"), "{refusal}");
     let mount_dir = mounts[0].path.ancestors().nth(2).unwrap();
-    eventually("nothing is left", || {
-        (fs::read_dir(mount_dir).unwrap().count() == mounts.len()).then_some(())
-    });
+    // Besides one entry for each lease, the first holds the second, and that the host's socket.
+    let dirs = [mount_dir.to_owned(), mount_dir.join(".sandboxes")];
+    let hold_only = |leases: usize| {
+        dirs.iter().all(|dir| fs::read_dir(dir).unwrap().count() == leases + 1).then_some(())
+    };
+    eventually("nothing is left", || hold_only(mounts.len()));
     for mount in &mounts {
         cluster.within(mount, "head -c 1M /dev/urandom >file; sync file");
         cluster.pause(mount);
     }
-    eventually("all are gone", || fs::read_dir(mount_dir).unwrap().next().is_none().then_some(()));
+    eventually("all are gone", || hold_only(0));
     cluster.edit(&refused, "true");
 }
 
