@@ -58,7 +58,7 @@ impl Mount {
         Ok(mount)
     }
 
-    /// Unmounts `place` if it cannot be served. Blocks.
+    /// Unmounts `dir` if it cannot be served. Blocks.
     pub fn serve(
         context: &Arc<MountContext>,
         dir: LeaseDir,

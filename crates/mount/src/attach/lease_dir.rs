@@ -14,6 +14,7 @@ use forklog_protocol::UNLEASED_PREFIX;
 use rustix::fs::{CWD, IFlags, RenameFlags, ioctl_getflags, ioctl_setflags, renameat_with};
 
 use super::syscalls::{attach, detach};
+use crate::self_calls::with_own_descriptors;
 
 pub const MOUNT_POINT: &str = "files";
 
@@ -107,8 +108,12 @@ pub fn remove_bare(place: &Path) -> io::Result<()> {
     let mount_point = place.join(MOUNT_POINT);
     let mut removed = fs::remove_dir(&mount_point);
     if removed.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied) {
-        let bare = File::open(&mount_point)?;
-        ioctl_setflags(&bare, ioctl_getflags(&bare)? - IFlags::IMMUTABLE)?;
+        let unseal = || {
+            let bare = File::open(&mount_point)?;
+            Ok(ioctl_setflags(&bare, ioctl_getflags(&bare)? - IFlags::IMMUTABLE)?)
+        };
+        // The mount may be going just because the host is out of descriptors.
+        unseal().or_else(|_: io::Error| with_own_descriptors(unseal))?;
         removed = fs::remove_dir(&mount_point);
     }
     let gone = |removed: io::Result<()>| match removed {

@@ -103,6 +103,18 @@ pub fn block_signals() {
     }
 }
 
+/// Runs `work`, which can open files even when the daemon has no descriptor left. Blocks.
+pub fn with_own_descriptors(work: impl FnOnce() -> io::Result<()> + Send) -> io::Result<()> {
+    let work = || {
+        block_signals();
+        leave_descriptors_behind().and_then(|()| work())
+    };
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, work)?;
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
 /// Gives this thread a descriptor table of its own, with only the standard streams in it.
 fn leave_descriptors_behind() -> io::Result<()> {
     // SAFETY: the other threads keep their table, and this one owns no descriptor yet.
