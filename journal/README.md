@@ -36,7 +36,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [storm](storm.md): the storm from fork to ready, and what made it faster
 - [storm-admission](storm-admission.md): why a storm queues in the server and not in the network
 - [placement](placement.md): siblings in groups, on hosts that have the base, and what is still unmeasured
-- [warm-kernel-caches](warm-kernel-caches.md): crawls and spare mounts, so that `git status` pays no round trips
+- [warm-kernel-caches](warm-kernel-caches.md): crawls and spare mounts, since removed
 - [host-cache](host-cache.md): fetching each block from the store once for all hosts
 - [sharing-a-full-link](sharing-a-full-link.md): fair reads, a store that throttles, and slow connections
 - [overload](overload.md): the collapse on 240 hosts, flow control, and six rules for its limit
@@ -60,6 +60,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [kind-of-mount](kind-of-mount.md): one write-through FUSE mount for each lease
 - [fuse-assumptions](fuse-assumptions.md): what the mount assumes of the kernel, and where that was wrong
 - [fuse-latency](fuse-latency.md): cutting the cost of a round trip to the host
+- [one-thread-for-each-mount](one-thread-for-each-mount.md): serving a mount from one thread, doing no work ahead, and what a walker loses
 - [tool-speed](tool-speed.md): coding tools beside ext4, many mounts, and fairness
 - [syncfs](syncfs.md): making `syncfs` reach the host
 - [fixed-path](fixed-path.md): one path for every lease, and a namespace that is quick to make
@@ -72,6 +73,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [edges-of-holes](edges-of-holes.md): a hole punched while its page is written back, and the watch that we later removed
 - [one-path-for-file-data](one-path-for-file-data.md): why a fork equals its mount beside mappings, direct writes, holes and kills
 - [background-fsync](background-fsync.md): an `fsync` that starts a save and does not wait for it
+- [flushes-that-miss-nothing](flushes-that-miss-nothing.md): a full queue, a remount, and hosts in containers
 - [upgrades-that-keep-mounts](upgrades-that-keep-mounts.md): the last cut before an `exec`, and finding out first that one would fail
 - [saving-and-upload-ahead](saving-and-upload-ahead.md): three sizes of save, and uploading before the sync
 - [saving-rewrites](saving-rewrites.md): saving a rewritten file in one commit, by pointing into the old one

@@ -45,6 +45,6 @@ The tests themselves had a fault. They stored to mapped files in the process tha
 ## Still weak
 
 - Linux 6.1 takes the attributes in a listing as they are if it has evicted the inode since it asked. A write and an eviction would have to fit in one round trip.
-- Where `syncfs` goes unheard, the kernel does not wait for page writes. A flush can then miss those held back by a truncation that has not reached us yet, or by a full queue.
-- A caller outside the host's process namespace cannot be looked at, so a handled signal gives it `EINTR` during an outage.
+- Where `syncfs` goes unheard, the kernel does not wait for page writes. A flush can then miss those held back by a truncation that has not reached us yet.
+- A caller outside the host's process namespace cannot be looked at, so a handled signal gives it `EINTR` [after 30 s](flushes-that-miss-nothing.md#callers-that-the-host-cannot-see) of an outage.
 - `fs.fuse.default_request_timeout` or `max_request_timeout`, if set, would abort a mount that waits out an outage.

@@ -1,5 +1,7 @@
 # The latency of a round trip
 
+[One thread for each mount](one-thread-for-each-mount.md) has since replaced the pool of workers and the following.
+
 ## Problem
 
 Writes go through to the daemon, so `tar x` makes about eight round trips a file. On an idle machine each took 65 µs, nearly all of it in waking two sleeping cores. FUSE over io_uring and the kernel's `wake_here` are machine-wide switches, and were off.

@@ -96,7 +96,7 @@ another, and before it stops the file's write-back. That question now waits, so 
 
 A flush went round until one brought under 256 writes, which three busy 64 MiB mappings never allow. A
 kernel that passes `syncfs` on has already waited for every page, so one round is enough, and any other
-gets four at most. An `fsync` beside those mappings went from over 30 s to 1 s, on a busy machine.
+gets four at most. That limit [lost pages](flushes-that-miss-nothing.md), and is gone. An `fsync` beside those mappings went from over 30 s to 1 s, on a busy machine.
 
 Tiny overwrites were quadratic because finding the extent under a byte scanned back over the length of the
 largest extent, through all the extents that the same save had just made. A save now reads only the saved

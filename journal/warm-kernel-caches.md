@@ -1,5 +1,7 @@
 # Warm kernel caches
 
+[One thread for each mount](one-thread-for-each-mount.md) has since replaced crawls and spare mounts.
+
 ## Problem
 
 Each child of a storm runs `git status` in a new mount, where the kernel knows no name. With 79,000 files that is 79,000 round trips.

@@ -21,6 +21,9 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 
+/// Far fewer than a host has, so that a test can ask for more.
+pub const BLOCKING_THREADS: usize = 48;
+
 pub struct Rig {
     pub fuse: Fuse,
     pub packs: Arc<MemoryPacks>,
@@ -41,7 +44,8 @@ pub struct Session<'a> {
 
 impl Rig {
     pub fn new(files: &[(&str, &[u8])]) -> Self {
-        let runtime = Builder::new_multi_thread().enable_all().build();
+        let runtime =
+            Builder::new_multi_thread().max_blocking_threads(BLOCKING_THREADS).enable_all().build();
         let (runtime, dir) = (runtime.unwrap(), tempfile::tempdir().unwrap());
         let packs = MemoryPacks::new();
         let (base, fuse) = runtime.block_on(async {

@@ -3,12 +3,15 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use forklog_core::{Epoch, LeaseId};
+use forklog_workspace::Mounter;
+use futures::future::join_all;
 use rustix::mm::{MsyncFlags, msync};
 
 use crate::mapping::{PAGE, Program, map};
-use crate::rig::{Rig, open};
+use crate::rig::{BLOCKING_THREADS, Rig, open};
 
 fn is_saved_by(ask: impl Fn(&Path)) -> bool {
     let rig = Rig::new(&[("other", &[0; PAGE])]);
@@ -27,6 +30,30 @@ fn fsync_and_fdatasync_save_on_files_and_directories() {
     assert!(is_saved_by(|other| File::open(other).unwrap().sync_data().unwrap()));
     assert!(is_saved_by(|other| File::open(other.parent().unwrap()).unwrap().sync_all().unwrap()));
     assert!(is_saved_by(|other| File::open(other.parent().unwrap()).unwrap().sync_data().unwrap()));
+}
+
+#[test]
+fn a_save_does_not_queue_behind_a_storm_of_mounts() {
+    const MOUNTS: usize = 6 * BLOCKING_THREADS;
+    let rig = Rig::new(&[]);
+    let (session, mounted) = (rig.mount_base(), AtomicUsize::new(0));
+    let mount = async |number: usize| {
+        let epoch = Epoch(number as u64 + 2);
+        let lease = LeaseId { epoch, ..session.workspace.lease().unwrap() };
+        let mount = rig.fuse.mount(lease, session.workspace.clone()).await.unwrap();
+        mounted.fetch_add(1, Ordering::SeqCst);
+        mount
+    };
+    let save = async {
+        session.workspace.save().await.unwrap();
+        mounted.load(Ordering::SeqCst)
+    };
+    let mounted_before_save = rig.runtime.block_on(async {
+        let (mounts, before) = tokio::join!(biased; join_all((0..MOUNTS).map(mount)), save);
+        join_all(mounts.iter().map(|mount| mount.unmount())).await;
+        before
+    });
+    assert!(mounted_before_save < MOUNTS - BLOCKING_THREADS, "{mounted_before_save}");
 }
 
 #[test]
