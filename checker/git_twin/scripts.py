@@ -22,8 +22,9 @@ WRITE = 'seq $N >"$F"'
 OVERWRITE = 'printf $N | dd of="$F" conv=notrunc,nocreat status=none'
 CREATE = f'{PARENT}; seq $N >"$P"'
 CHMOD = 'if [ -x "$F" ]; then chmod -x "$F"; else chmod +x "$F"; fi'
+TOUCH = 'touch -d @$T "$F"'
 
-FILE_EDITS = (WRITE, OVERWRITE, CHMOD, 'seq $N >>"$F"', 'rm "$F"', 'touch -d @$T "$F"')
+FILE_EDITS = (WRITE, OVERWRITE, CHMOD, 'seq $N >>"$F"', 'rm "$F"', TOUCH)
 """These change the file `F` and nothing else."""
 
 EDITS = (

@@ -3,14 +3,18 @@
 import mmap
 import os
 import shlex
+import stat
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
 
 from . import libraries, scripts
 from .pair import NOBODY, Pair
+from .shell import walk
 
 Step = Callable[[Pair], object]
+
+_DAY_SECONDS = 24 * 60 * 60
 
 
 def one_of(choices: tuple[str, ...]) -> Step:
@@ -109,6 +113,18 @@ def _mark_racy_edits(pair: Pair) -> None:
         pair.seed.has_kept_a_size = False
 
 
+def _date_recent_edits(pair: Pair) -> None:
+    """Git that stops comparing inodes can lose an edit which replaced a file in the same second.
+
+    It has marked that entry only if the new file happened to get the old one's inode number.
+    """
+    edited = pair.shells[0].run("git ls-files -mz 2>/dev/null").split("\0")[:-1]
+    for path, about in walk(pair.twin).items():
+        is_recent = abs(time.time() - about.st_mtime) < _DAY_SECONDS
+        if path in edited and stat.S_ISREG(about.st_mode) and is_recent:
+            pair.run(scripts.TOUCH, F=path)
+
+
 def detour(pair: Pair) -> None:
     _mark_racy_edits(pair)
     one_of(scripts.DETOURS)(pair)
@@ -131,6 +147,8 @@ def setting(pair: Pair) -> None:
     """One setting holds for a short while, and comes from any of the places that git reads."""
     random = pair.seed.random
     name, value = random.choice(scripts.SETTINGS).split("=")
+    if name == "core.checkStat":
+        _date_recent_edits(pair)
     pair.run('echo "$B" >.git/more-ignored')
     edit(pair)
     pair.run(scripts.CHMOD)

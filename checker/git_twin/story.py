@@ -158,11 +158,14 @@ def _strict_merge(pair: Pair) -> None:
     directories = ["", *pair.paths(stat.S_ISDIR)]
     files += [os.path.join(random.choice(directories), f"new{seed.number}-{it}") for it in range(4)]
     random.shuffle(files)
+    touched = []
 
     def edit(side: Pair) -> str:
         path = files.pop()
         edits = scripts.FILE_EDITS if (side.twin / path).exists() else (scripts.WRITE,)
-        script = side.run(random.choice(edits), F=path)
+        if (chosen := random.choice(edits)) == scripts.TOUCH:
+            touched.append(path)
+        script = side.run(chosen, F=path)
         side.run(random.choice(("git status -s", "git diff", "git diff HEAD", "true")))
         return script
 
@@ -187,6 +190,10 @@ def _strict_merge(pair: Pair) -> None:
     pair.resume()
     pair.status()
     pair.compare()
+    # A merge need not bring a time alone, and the status does not refresh an entry that lies behind
+    # a linked directory. `git reset --hard` would then write that file on only one side.
+    for path in touched:
+        pair.run(scripts.TOUCH, F=path)
 
 
 def _conflicting_merge(pair: Pair) -> None:
