@@ -40,6 +40,22 @@ another owner or work tree, since it marks a racily clean entry only if the `sta
 writes the index before such a step. `core.ignoreStat` with `git add -A` flags whichever entries happen
 to be racy, so it is used on one file.
 
+Two more differed with the hook off as well, which pointed at the mount. Neither was the mount's:
+
+- **Seed 1242, in 3 runs of 6.** `git checkout` and `git apply` replaced a file in one second and kept
+  its size, and `git -c core.checkStat=minimal status` later saw the edit only in the twin. Git marks a
+  racily clean entry only if the whole `stat` matches, which it does if the new file gets the old inode
+  number. A workspace gave a new number every time, and ext4 reused the old one in just those 3 runs. On
+  ext4 alone, the same commands lost the edit in 2 runs of 4, and in 4 of 4 with the old file held open.
+  Recent edits now get a time of their own before that setting is turned on. The edit that comes with
+  the setting, and those under it, are left as they are.
+- **Seed 6235, every time.** The source of a merge had only touched a file. Times are no part of a path,
+  so the merge rightly kept the target's, but the twin replayed the `touch`. The status after a merge
+  had always hidden this by refreshing the entry. Here the file lay behind a linked directory, which
+  `git status` takes for deleted and `git reset --hard` looks through, so only the twin wrote it again.
+  On ext4 alone the `touch` makes the same difference. Both sides now touch such a file once the merge
+  has been compared.
+
 ## Showing that it can fail
 
 Against the hook of 06c1d01, 49 of 60 seeds differ. Leaving out its false conflicts and its warning
