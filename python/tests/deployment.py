@@ -15,7 +15,7 @@ from pathlib import Path
 
 from rig import BINARY, REPOSITORY, eventually, sh
 
-NODES_IP, TRAINER_IP = "192.0.2.1", "192.0.2.2"
+NODES_IP, TRAINER_IP = "198.18.0.1", "198.18.0.2"
 URL = f"https://{NODES_IP}:7400"
 HOSTS = ["host-0", "host-1", "host-2"]
 NOBODY = 65534
