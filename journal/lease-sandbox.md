@@ -25,6 +25,19 @@ The question is an attribute under `system.`, because the kernel checks the file
 
 A process group misses the children of `timeout` and `setsid`, and an ordinary user has no cgroup. A namespace for each command would serve as a tag, but nested sandboxes shed it, and `--in-place` has none. A subreaper above each command keeps every descendant in both modes, for one more fork. Its price is that `kill -9 -1` kills it, and the command with it.
 
+## Root's rights
+
+Root's command could `umount` the cover over the cluster's tokens. We first took seven capabilities from it, `SYS_ADMIN` among them. That broke `unshare -m` and `mount -t tmpfs`, which the last release allowed, and the list had already been wrong once.
+
+| option | |
+|---|---|
+| drop capabilities | no `mount`, and each new kernel may need a longer list |
+| lock the mounts, and stay the machine's root | not built: `SYS_ADMIN` could mount the disk again, and the rest of the list would stay |
+| start the init in a user namespace, as for an ordinary user | not built: it could not leave the other leases' mounts behind, and would copy them all |
+| **build the view as the machine's root, then enter a user namespace with an identity map** | the kernel locks every mount of a namespace that is copied for another owner. Root loses `mknod` and other powers over the whole machine |
+
+Two details were not obvious. The network namespace must belong to the user namespace, or root could not bind port 80, and must exist before `/sys` is mounted, so a short-lived child makes both first. The init enters the user namespace only after its `exec`, or root's command could trace it and walk out through its descriptor of the registry.
+
 ## Cost
 
 CPU-milliseconds for `enter -- true` in a release build, by cgroup accounting, which leaves out the kernel's workers. The 32-core machine had a load of 150 to 490, and the same figure varied twofold between runs, so compare within a row.
@@ -42,5 +55,5 @@ The end of a sandbox takes 3 to 5 ms more. The goals were 15 ms and 2 MB for eac
 
 - We took the sandbox's subnet from a range that is reserved for documentation, and the first package mirror that we tried was in it. It is link-local now.
 - We hid every file that an `AWS_*` variable named, and so hid the machine's certificates.
-- Without `SYS_PTRACE`, root could still read the caller's token in the supervisor's `/proc/PID/environ`, until it lost `PERFMON` and `BPF` too. A test found that.
+- Without `SYS_PTRACE`, root could still read the caller's token in the supervisor's `/proc/PID/environ`, until it lost `PERFMON` and `BPF` too. A test found that, before the user namespace replaced the list.
 - We asked for a namespace with one mount through `OPEN_TREE_NAMESPACE`, with a silent fallback. Only the measurement beside 3,000 mounts showed that this kernel refuses it. The host now makes one bare namespace, and hands it out with its pidfd.

@@ -21,29 +21,16 @@ use forklog_core::{Error, Result};
 use nix::sys::signal::{SigHandler, SigSet, Signal as NixSignal, signal};
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
-use rustix::process::{Pid, Signal, set_parent_process_death_signal};
-use rustix::thread::{
-    CapabilitySet, ThreadNameSpaceType, capabilities, move_into_thread_name_spaces,
-    remove_capability_from_bounding_set, set_capabilities,
+use rustix::process::{
+    DumpableBehavior, Pid, Signal, set_dumpable_behavior, set_parent_process_death_signal,
 };
+use rustix::thread::{ThreadNameSpaceType, move_into_thread_name_spaces};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::file_systems::{FileSystem, attach, cache_of};
 use crate::process::{close_all_but, fork, reap};
 use crate::supervisor::{report, supervise};
 use crate::{Sandbox, User};
-
-/// With any of these, root's command could undo its mounts, read around them, or read its caller's
-/// variables in the supervisor.
-const WITHHELD: [CapabilitySet; 7] = [
-    CapabilitySet::SYS_ADMIN,
-    CapabilitySet::SYS_PTRACE,
-    CapabilitySet::DAC_READ_SEARCH,
-    CapabilitySet::PERFMON,
-    CapabilitySet::BPF,
-    CapabilitySet::SYS_MODULE,
-    CapabilitySet::SYS_RAWIO,
-];
 
 pub fn exit_of_signal(signal: i32) -> u8 {
     128 + signal as u8
@@ -79,10 +66,10 @@ impl Invocation {
             keep_cache_private(sandbox, &home, &registration)?;
         }
         drop(registration);
+        // The supervisor's memory holds the caller's secrets. The command's `exec` undoes this.
+        set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
         let supervisor = fork(|| {
-            let supervised =
-                withhold_capabilities().and_then(|()| supervise(caller, || self.exec(caller)));
-            if let Err(cause) = supervised {
+            if let Err(cause) = supervise(caller, || self.exec(caller)) {
                 report(caller, &Err(cannot_start(cause)));
             }
         })?;
@@ -181,16 +168,6 @@ fn keep_cache_private(sandbox: &Sandbox, home: &Path, registration: &File) -> io
         false => FileSystem::empty_like(&cache).and_then(|it| attach(&it.mount, &cache)),
     };
     registration.unlock().and(attached)
-}
-
-/// The supervisor keeps them, which is what stops the command from tracing it.
-fn withhold_capabilities() -> io::Result<()> {
-    let mut sets = capabilities(None)?;
-    for capability in WITHHELD {
-        remove_capability_from_bounding_set(capability)?;
-        sets.inheritable.remove(capability);
-    }
-    Ok(set_capabilities(None, sets)?)
 }
 
 /// A program that cannot be run is the command's own failure, with the status that a shell gives.

@@ -13,6 +13,7 @@ use crate::greeting;
 use crate::process::{ChildExits, readable};
 use crate::registry::is_listed;
 use crate::sandbox::Description;
+use crate::user_namespace::lock_mounts;
 
 const NAME: &std::ffi::CStr = c"forklog-init";
 
@@ -37,12 +38,15 @@ pub fn serve_if_init() {
 }
 
 fn serve() -> io::Result<()> {
-    // No command of the same user may trace it, or use its descriptors through `/proc`.
-    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     rustix::thread::set_name(NAME)?;
     // The network's helper exits when `_network` closes.
     let (description, [listener, host, registry, _network]) =
         greeting::receive::<Description, 4>(io::stdin())?;
+    if description.is_roots {
+        lock_mounts()?;
+    }
+    // No command may trace it, or use its descriptors through `/proc`.
+    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     let listener = UnixListener::from(listener);
     let (own, exits) = (greeting::own_pidfd()?, ChildExits::new()?);
     while is_listed(&registry, description.lease) {

@@ -26,6 +26,7 @@ mod remote;
 mod sandbox;
 mod supervisor;
 mod user;
+mod user_namespace;
 mod view;
 
 pub use command::{Invocation, Running, exit_of_signal};

@@ -33,9 +33,9 @@ pub fn raise_loopback() -> io::Result<()> {
     if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// Connects the network of `init` to the machine's, apart from its loopback, until the other end
+/// Connects the network of `member` to the machine's, apart from its loopback, until the other end
 /// of `lifeline` closes. The error says why it could not.
-pub fn connect(init: Pid, lifeline: PipeReader) -> Result<(), String> {
+pub fn connect(member: Pid, lifeline: PipeReader) -> Result<(), String> {
     let start = || {
         let (mut ready, tell_ready) = io::pipe()?;
         let log = ErrorLog::new()?;
@@ -47,7 +47,7 @@ pub fn connect(init: Pid, lifeline: PipeReader) -> Result<(), String> {
         helper.arg(format!("--cidr={SUBNET}"));
         helper.arg(format!("--ready-fd={}", tell_ready.as_raw_fd()));
         helper.arg(format!("--exit-fd={}", lifeline.as_raw_fd()));
-        helper.args([&init.as_raw_pid().to_string(), "tap0"]);
+        helper.args([&member.as_raw_pid().to_string(), "tap0"]);
         helper.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         // SAFETY: it makes one system call.
         unsafe { helper.pre_exec(|| Ok(SigSet::empty().thread_set_mask()?)) };

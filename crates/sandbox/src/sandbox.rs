@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::mount::LeaseMount;
 use crate::process::{close_all_but, fork, fork_into, reap};
 use crate::registry::{HostGreeting, Registry, address, ask_host, listen, registry_of};
+use crate::user_namespace::{RootNamespaces, map_own_ids};
 use crate::view::{View, is_within, leave_mount_namespace};
 use crate::{greeting, init, network};
 
@@ -40,7 +41,11 @@ pub(crate) struct Description {
     pub lease: LeaseId,
     pub fixed_path: PathBuf,
     pub sharing: Sharing,
+    /// Those that a command joins.
     pub namespaces: u32,
+    /// Whether its maker could mount without a user namespace.
+    #[serde(default)]
+    pub is_roots: bool,
     /// Why its network has a loopback and nothing more.
     pub offline: Option<String>,
 }
@@ -61,14 +66,17 @@ impl Sandbox {
         sharing: &Sharing,
         secrets: &[PathBuf],
     ) -> Result<Self> {
-        let mut namespaces = UnshareFlags::NEWNS | UnshareFlags::NEWPID | UnshareFlags::NEWIPC;
+        let mut namespaces = UnshareFlags::NEWUSER
+            | UnshareFlags::NEWNS
+            | UnshareFlags::NEWPID
+            | UnshareFlags::NEWIPC;
         namespaces.set(UnshareFlags::NEWNET, !sharing.net);
-        namespaces.set(UnshareFlags::NEWUSER, !may_mount());
         let wanted = Description {
             lease: mount.lease,
             fixed_path: fixed_path.to_owned(),
             sharing: sharing.clone(),
             namespaces: namespaces.bits(),
+            is_roots: may_mount(),
             offline: None,
         };
         let mut attempts = 1;
@@ -224,42 +232,52 @@ impl Starter<'_> {
         setsid()?;
         let (bare, host) = (host.bare.as_fd(), host.process.as_fd());
         close_all_but(&[listener.as_fd(), host, bare, registry.as_fd(), report.as_fd()])?;
+        let roots = wanted.is_roots.then(|| RootNamespaces::new(!wanted.sharing.net));
+        let roots = match roots.transpose() {
+            Err(cause) => {
+                self.fail("make a user namespace", &cause);
+                return Ok(());
+            }
+            Ok(roots) => roots,
+        };
         let (to_init, from_starter) = UnixStream::pair()?;
-        let (uid, gid) = (geteuid(), getegid());
-        let namespaces = UnshareFlags::from_bits_retain(wanted.namespaces) - UnshareFlags::NEWNS;
+        let (ids, roots) = ((geteuid(), getegid()), roots.as_ref());
+        let namespaces = match roots {
+            Some(_) => UnshareFlags::NEWPID,
+            None => UnshareFlags::from_bits_retain(wanted.namespaces) - UnshareFlags::NEWNS,
+        };
         let init = fork_into(namespaces, move || {
-            let Err((action, cause)) = self.become_init(namespaces, (uid, gid), from_starter);
+            let Err((action, cause)) = self.become_init(roots, ids, from_starter);
             self.fail(action, &cause);
         })?;
         let (lifeline, held) = io::pipe()?;
+        // Root's init may not have joined its network yet.
+        let member = roots.map_or(init, |it| it.holder);
         let offline =
-            if wanted.sharing.net { None } else { network::connect(init, lifeline).err() };
+            if wanted.sharing.net { None } else { network::connect(member, lifeline).err() };
         let fds = [listener.as_fd(), host, registry.as_fd(), held.as_fd()];
         greeting::send(to_init, &Description { offline, ..(*wanted).clone() }, &fds)
     }
 
     fn become_init(
         &self,
-        namespaces: UnshareFlags,
+        roots: Option<&RootNamespaces>,
         (uid, gid): (Uid, Gid),
         starter: UnixStream,
     ) -> Result<std::convert::Infallible, (&'static str, io::Error)> {
         let failed = |action| move |cause| (action, cause);
-        // An ordinary user can copy mounts only in a mount namespace of their own.
-        let is_ordinary = namespaces.contains(UnshareFlags::NEWUSER);
-        if is_ordinary {
-            let (uid, gid) = (uid.as_raw(), gid.as_raw());
-            fs::write("/proc/self/setgroups", "deny")
-                .and_then(|()| fs::write("/proc/self/uid_map", format!("{uid} {uid} 1")))
-                .and_then(|()| fs::write("/proc/self/gid_map", format!("{gid} {gid} 1")))
-                .map_err(failed("set up a user namespace"))?;
+        if let Some(roots) = roots {
+            roots.join_owned().map_err(failed("join its namespaces"))?;
+        } else {
+            map_own_ids(uid, gid).map_err(failed("set up a user namespace"))?;
+            // An ordinary user can copy mounts only in a mount namespace of their own.
             leave_mount_namespace().map_err(failed("make a mount namespace"))?;
         }
-        if namespaces.contains(UnshareFlags::NEWNET) {
+        if !self.wanted.sharing.net {
             network::raise_loopback().map_err(failed("set up a loopback"))?;
         }
         View::plan(self.mount, &self.wanted.fixed_path, &self.wanted.sharing, &self.host.private)
-            .and_then(|view| view.enter((!is_ordinary).then_some(&self.host.bare)))
+            .and_then(|view| view.enter(roots.map(|_| &self.host.bare)))
             .map_err(failed("set up its mount namespace"))?;
         Err(("start its init", init::exec(starter)))
     }

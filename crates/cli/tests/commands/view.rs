@@ -147,6 +147,51 @@ fn commands_nest_in_place_and_set_id_programs_work_for_root() {
 }
 
 #[test]
+fn root_keeps_its_rights_over_mounts_files_and_ports() {
+    let cluster = Cluster::with(SMALL);
+    let path = cluster.resume(&cluster.session(""), "").path;
+    let enter = |script| format!("enter {} -- sh -ec '{script}'", path.display());
+    let mount = enter("mkdir in; mount -t tmpfs in in; touch in/file");
+    if !is_root() {
+        return assert_ne!(cluster.forklog(&mount).code, 0);
+    }
+    cluster.ok(&mount);
+    let nested = "unshare -m sh -c \"mount -t tmpfs in in; touch in/nested; ls in\"; ls in";
+    assert_eq!(cluster.ok(&enter(nested)), "nested\nfile");
+    assert_eq!(path.join("in").read_dir().unwrap().count(), 0);
+
+    let give = "touch given; chown 70000:5 given; chmod 0 given; cat given; stat -c %u:%g given";
+    assert_eq!(cluster.ok(&enter(give)), "70000:5");
+    cluster.ok(&enter("python3 -c \"import socket; socket.create_server((str(), 80))\""));
+}
+
+#[test]
+fn no_mount_uncovers_a_secret() {
+    let cluster = Cluster::with(SMALL);
+    cluster.sh("forklog token > given");
+    let attempts = r#"
+        look() { cat "$1/given"; ls -A "$1/cluster"; }
+        mkdir -p /tmp/bind /tmp/rbind /tmp/moved /tmp/overlay /tmp/empty
+        umount ~/cluster ~/given; umount -l ~/cluster ~/given; mount --move ~/cluster /tmp/moved
+        look ~
+        mount --bind ~ /tmp/bind; look /tmp/bind
+        mount -t overlay -o "lowerdir=$HOME:/tmp/empty" none /tmp/overlay; look /tmp/overlay
+        mount --rbind ~ /tmp/rbind; umount /tmp/rbind/cluster; look /tmp/rbind
+        (cd /tmp/rbind; umount -l /tmp/rbind; look .)
+        for held in /proc/1/fd/* /proc/$PPID/fd/*; do ls "$held/"; done
+        echo tried"#;
+    std::fs::write(cluster.home().join("attempts"), attempts).unwrap();
+    for (forklog, owner) in both_users(&cluster) {
+        let path = cluster.resume(&cluster.session(""), owner).path;
+        for shell in ["sh", "unshare -Urm sh"] {
+            let enter = format!("{forklog} enter {} -- {shell} ~/attempts", path.display());
+            let seen = cluster.try_sh(&format!("FORKLOG_TOKEN_FILE=~/given {enter}"));
+            assert_eq!(seen.stdout, "tried\n", "{seen}");
+        }
+    }
+}
+
+#[test]
 fn enter_needs_no_token_and_leaves_the_mount() {
     let cluster = Cluster::with(SMALL);
     let mount = cluster.resume(&cluster.session("mkdir dir"), "");
