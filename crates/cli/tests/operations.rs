@@ -47,6 +47,8 @@ fn metrics_count_calls_and_show_a_killed_host() {
     assert_eq!(metric(&server, "activity_running{name=\"takeover\"}"), Some(0.0));
     let host = scrape("host-0");
     assert!(metric(&host, "flow_limit{link=\"store_reads\"}") >= Some(4.0), "{host}");
+    let idle = scrape("host-1");
+    assert!(metric(&idle, "flow_limit{link=\"store_reads\"}") >= Some(4.0), "{idle}");
     assert_eq!(metric(&host, "flow_dropped_total{link=\"store_writes\"}"), Some(0.0));
     assert_eq!(metric(&host, "cache_guesses_dropped_total"), Some(0.0));
     assert_eq!(metric(&host, "mounts"), Some(1.0));

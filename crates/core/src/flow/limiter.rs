@@ -70,13 +70,16 @@ impl Limiter {
             stats: FlowStats::default(),
         };
         let like_s3 = Pace::new(Duration::from_millis(30), 80e6);
-        Self {
+        let limiter = Self {
             link,
             state: state.into(),
             budget: Budget::new(1),
             pace: like_s3,
             next_to_start: Default::default(),
-        }
+        };
+        // Otherwise the metrics would show a limit of zero until the first transfer.
+        limiter.update(|_| ());
+        limiter
     }
 
     /// Repeats `attempt` until it has an answer. `moved` tells how many bytes that took.
