@@ -26,7 +26,7 @@ use crate::ahead::Guesser;
 use crate::block::{BLOCK_BYTES, BlockId};
 use crate::fetch::{Fetch, FetchKey, Route};
 use crate::peers::Peers;
-use crate::share::{self, Crowds};
+use crate::share::{self, FanOutTrees};
 use crate::tiers::{Block, Tiers};
 
 /// Fills 10 Gbit/s, although a block that its owner lacks takes S3's latency and three calls. More
@@ -55,7 +55,7 @@ pub(crate) struct Shared {
     pub peer_pace: Pace,
     /// Pays for passing over a slow peer.
     pub hedges: Budget,
-    pub crowds: Mutex<Crowds>,
+    pub fan_out_trees: Mutex<FanOutTrees>,
     pub counters: Counters,
     guesser: Mutex<Guesser>,
     /// Blocks that callers have announced never queue behind guesses. Reads take no lane.
@@ -120,7 +120,7 @@ impl HostCache {
             peers: Peers::new(own.clone()).into(),
             peer_pace: Pace::new(Duration::from_millis(30), 80e6),
             hedges: Budget::new(FREE_HEDGES_PER_SECOND),
-            crowds: Mutex::default(),
+            fan_out_trees: Mutex::default(),
             counters: Counters::default(),
             guesser: Guesser::new(config.read_ahead, tiers.capacity()).into(),
             announced: lane(Priority::Announced),

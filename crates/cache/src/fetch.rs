@@ -14,7 +14,7 @@ use tracing::Instrument;
 
 use crate::block::BlockId;
 use crate::cache::{Shared, count};
-use crate::peers::Conduct;
+use crate::peers::PeerOutcome;
 use crate::share::{ForgetBlock, HOLD, Role};
 use crate::tiers::Block;
 
@@ -155,7 +155,7 @@ impl Shared {
         if let Some(Block { bytes, sender: Some(sender) }) = suspect
             && fetched.as_ref().is_some_and(|good| good.bytes != bytes)
         {
-            self.peers.lock().note(&sender, Conduct::WrongBytes);
+            self.peers.lock().note(&sender, PeerOutcome::WrongBytes);
             let net = self.net.clone();
             tokio::spawn(async move { net.call(&sender, &ForgetBlock { block }).await });
         }

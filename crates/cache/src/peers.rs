@@ -24,7 +24,7 @@ const STRANGERS_MAX: usize = 1024;
 const FIRST_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Conduct {
+pub enum PeerOutcome {
     Delivered,
     /// Another source, asked later, answered first.
     Late,
@@ -121,24 +121,26 @@ impl Peers {
         self.record(peer).limiter.clone()
     }
 
-    pub fn note(&mut self, peer: &Address, conduct: Conduct) {
+    pub fn note(&mut self, peer: &Address, outcome: PeerOutcome) {
         let is_shunned = self.is_shunned(peer);
         let record = self.record(peer);
-        record.last_shun = match conduct {
-            Conduct::WrongBytes => SHUN_MAX,
+        record.last_shun = match outcome {
+            PeerOutcome::WrongBytes => SHUN_MAX,
             // Requests that were already on their way tell nothing new.
             _ if is_shunned => return,
-            Conduct::Delivered => {
+            PeerOutcome::Delivered => {
                 (record.late_answers, record.last_shun) = (0, Duration::ZERO);
                 return;
             }
-            Conduct::Late if record.late_answers < LATE_ANSWERS_MAX => {
+            PeerOutcome::Late if record.late_answers < LATE_ANSWERS_MAX => {
                 return record.late_answers += 1;
             }
-            Conduct::Late | Conduct::Failed => (2 * record.last_shun).clamp(SHUN_FIRST, SHUN_MAX),
+            PeerOutcome::Late | PeerOutcome::Failed => {
+                (2 * record.last_shun).clamp(SHUN_FIRST, SHUN_MAX)
+            }
         };
         record.shunned_until = Some(Instant::now() + record.last_shun);
-        tracing::info!(%peer, ?conduct, time = ?record.last_shun, "avoiding a peer");
+        tracing::info!(%peer, ?outcome, time = ?record.last_shun, "avoiding a peer");
     }
 
     fn record(&mut self, peer: &Address) -> &mut Record {

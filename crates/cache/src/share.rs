@@ -19,9 +19,9 @@ use crate::lru::Lru;
 /// 4,000 hosts.
 const FAN_OUT: usize = 8;
 /// How long a host that asked for a block is taken to have it still.
-const CROWD_LIFETIME: Duration = Duration::from_secs(5);
+const TREE_LIFETIME: Duration = Duration::from_secs(5);
 /// Counted in hosts, over all blocks.
-const CROWDS_WEIGHT_MAX: u64 = 1 << 18;
+const TREES_WEIGHT_MAX: u64 = 1 << 18;
 /// How long [`AwaitBlock`] waits before it answers that the block has yet to come.
 pub const HOLD: Duration = Duration::from_secs(1);
 /// With this many fetches under way, a host starts no more for its peers.
@@ -89,18 +89,18 @@ call!(ForgetBlock => (), "cache/forget", Binary, Host);
 
 /// Who has lately asked for each block. The askers of a hot block form a tree in the order of
 /// their arrival, so each one waits only for earlier ones, and no host serves more than a few.
-pub struct Crowds(Lru<BlockId, (Instant, Vec<Address>)>);
+pub struct FanOutTrees(Lru<BlockId, (Instant, Vec<Address>)>);
 
-impl Default for Crowds {
+impl Default for FanOutTrees {
     fn default() -> Self {
-        Self(Lru::new(CROWDS_WEIGHT_MAX))
+        Self(Lru::new(TREES_WEIGHT_MAX))
     }
 }
 
-impl Crowds {
+impl FanOutTrees {
     /// The earlier asker that should serve this one, if this host should not.
     fn join(&mut self, block: BlockId, asker: Address) -> Option<Address> {
-        let recent = self.0.remove(&block).filter(|(began, _)| began.elapsed() < CROWD_LIFETIME);
+        let recent = self.0.remove(&block).filter(|(began, _)| began.elapsed() < TREE_LIFETIME);
         let (began, mut askers) = recent.unwrap_or_else(|| (Instant::now(), Vec::new()));
         // One that asks again was let down by its relay, and is served here.
         let mut relay = None;
@@ -133,7 +133,7 @@ async fn answer(cache: Arc<Shared>, GetBlock { block, asker, role }: GetBlock) -
         return Ok(lacking);
     }
     if role != Role::Relay
-        && let Some(relay) = cache.crowds.lock().join(block, asker)
+        && let Some(relay) = cache.fan_out_trees.lock().join(block, asker)
     {
         return Ok(Answer::Ask(relay));
     }

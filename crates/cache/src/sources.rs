@@ -19,12 +19,12 @@ use tokio::time::{Instant, sleep};
 use crate::block::{BLOCK_BYTES, BlockId};
 use crate::cache::{Shared, count};
 use crate::fetch::Fetched;
-use crate::peers::Conduct;
+use crate::peers::PeerOutcome;
 use crate::share::{Answer, AwaitBlock, GetBlock, HOLD, Role, Waited};
 use crate::tiers::Block;
 
 /// How many times longer than a silent peer one is waited for whose block is arriving.
-const SENDING_PATIENCE: u32 = 5;
+const SENDING_FACTOR: u32 = 5;
 /// The transport notices a dead or frozen peer sooner. This is for one whose disk hangs.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// Two hosts can be each other's relay, by way of different referrers. This ends their wait.
@@ -101,7 +101,7 @@ impl Shared {
             Either::Right((Ok(fetched), _)) => {
                 // If the other source was slow too, the peer is not to blame.
                 if started.elapsed() < 2 * usual {
-                    self.peers.lock().note(&late, Conduct::Late);
+                    self.peers.lock().note(&late, PeerOutcome::Late);
                 }
                 Ok(fetched)
             }
@@ -121,7 +121,7 @@ impl Shared {
             let is_silent = progress.as_ref().is_some_and(|progress| progress.first().is_none());
             let allowed = match progress {
                 Some(_) if is_silent => usual,
-                Some(_) => usual * SENDING_PATIENCE,
+                Some(_) => usual * SENDING_FACTOR,
                 None => usual + HOLD,
             };
             let is_late = since.elapsed() >= allowed;
@@ -158,7 +158,7 @@ impl Shared {
         }
         match answer {
             Answer::Block(bytes) if bytes.len() <= BLOCK_BYTES => {
-                self.peers.lock().note(&sender, Conduct::Delivered);
+                self.peers.lock().note(&sender, PeerOutcome::Delivered);
                 count(&self.counters.bytes_from_peers, bytes.len());
                 Ok(Some(Block { bytes, sender: Some(sender) }))
             }
@@ -236,6 +236,6 @@ impl Shared {
     }
 
     fn unless_failed<T>(&self, peer: &Address, reply: Result<T>) -> Option<T> {
-        reply.inspect_err(|_| self.peers.lock().note(peer, Conduct::Failed)).ok()
+        reply.inspect_err(|_| self.peers.lock().note(peer, PeerOutcome::Failed)).ok()
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use forklog_core::{ChunkRef, Result, Snapshot};
-use forklog_ledger::history::{self, Recipe, Record};
+use forklog_ledger::history::{self, Record, SnapshotRef};
 use forklog_ledger::scan::{Kind, Scan};
 use forklog_ledger::uploads::{self, Purpose};
 use forklog_ledger::{Reader, Writer, begin, begin_on, private};
@@ -57,7 +57,7 @@ impl Collector {
             };
             let rest = Vec::from_iter(old.recipe.points(plan.claims.id).skip(folded.len()));
             let edits = try_join_all(rest.iter().map(|at| history::edits(&plan.view, *at))).await?;
-            let mut recipe = Recipe::of_root(*root);
+            let mut recipe = SnapshotRef::of_root(*root);
             rest.into_iter().zip(edits).try_for_each(|(at, edits)| recipe.push(at, &edits))?;
 
             // With this lock, a call that has read the old recipe can still read its edits.

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use forklog_core::{ChunkRef, Error, FamilyId, Position, Reservation, Result, SessionId, UploadId};
 use forklog_ledger::Reader;
 use forklog_ledger::families::Family;
-use forklog_ledger::history::{self, Links, Recipe, Record};
+use forklog_ledger::history::{self, Links, Record, SnapshotRef};
 use forklog_ledger::mirrors::Proxy;
 use forklog_ledger::pins::Use;
 use forklog_ledger::scan::{Kind, Scan};
@@ -152,7 +152,7 @@ impl<'a> Plan<'a> {
     }
 
     /// The edits of a tail that no session retains.
-    fn borrows(&self, recipe: &Recipe) -> Vec<Point> {
+    fn borrows(&self, recipe: &SnapshotRef) -> Vec<Point> {
         let starts = recipe.tail.iter().map(|span| Point {
             session: SessionId { family: self.claims.id, number: span.session },
             position: span.first,
@@ -164,7 +164,7 @@ impl<'a> Plan<'a> {
     }
 
     /// A recipe's tail up to the last edits that follow a state that nothing else keeps.
-    pub fn tail_to_fold(&self, recipe: &Recipe) -> Option<Vec<Point>> {
+    pub fn tail_to_fold(&self, recipe: &SnapshotRef) -> Option<Vec<Point>> {
         let follows_a_gap = |point: &Point| {
             !self.keeps(Point { position: Position(point.position.0.saturating_sub(1)), ..*point })
         };

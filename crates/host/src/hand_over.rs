@@ -20,7 +20,7 @@ use crate::host::Shared;
 use crate::lease::Lease;
 use crate::table::Ending;
 
-/// Raise it with any change to the bytes of a [`Legacy`], so that an upgrade across it is refused.
+/// Raise it with any change to the bytes of a [`HostState`], so that an upgrade across it is refused.
 pub const LEGACY_FORMAT: u8 = 2;
 /// A mount whose save takes longer than this is frozen before the others, which then do not wait
 /// for it.
@@ -46,7 +46,7 @@ impl HandOvers {
 
 /// What a host leaves to its successor.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Legacy {
+pub struct HostState {
     pub(crate) run: u64,
     pub(crate) hand_overs: HandOvers,
     pub(crate) draining: bool,
@@ -60,7 +60,7 @@ pub struct Frozen {
     pub mount: Bytes,
 }
 
-impl Legacy {
+impl HostState {
     pub fn leases(&self) -> Vec<LeaseId> {
         self.held.iter().map(|(grant, _)| grant.lease).collect()
     }
@@ -112,7 +112,7 @@ pub async fn conclude(host: Arc<Shared>, inherited: Vec<LeaseId>) {
     }
 }
 
-pub async fn prepare(host: &Shared, patience: Duration) -> Result<(Legacy, Standstill)> {
+pub async fn prepare(host: &Shared, patience: Duration) -> Result<(HostState, Standstill)> {
     let freeze_all = async {
         let leases = host.table.leases();
         let took = join_all(leases.iter().map(|lease| lease.save_ahead())).await;
@@ -130,14 +130,14 @@ pub async fn prepare(host: &Shared, patience: Duration) -> Result<(Legacy, Stand
         host.mounter.finish_self_calls().await;
         let mut hand_overs = host.hand_overs.lock().clone();
         hand_overs.successors += 1;
-        let legacy = Legacy {
+        let host_state = HostState {
             run: host.run.run,
             hand_overs,
             draining: *host.draining.borrow(),
             held: held.into_iter().flatten().collect(),
             ended: host.table.endings(),
         };
-        Ok((legacy, standstill))
+        Ok((host_state, standstill))
     };
     let too_slow = |_| Error::unavailable(format!("could not save every mount in {patience:?}"));
     timeout(patience, freeze_all).await.map_err(too_slow)?

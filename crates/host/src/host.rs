@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::hand_over::{self, HandOvers, Legacy, Standstill};
+use crate::hand_over::{self, HandOvers, HostState, Standstill};
 use crate::heartbeat;
 use crate::hints::{Hints, Peers};
 use crate::lease::{Lease, answer_after};
@@ -83,20 +83,20 @@ pub(crate) struct Shared {
 impl Host {
     pub fn start(config: Config, parts: Parts) -> Self {
         let (hand_overs, draining, held, ended) = Default::default();
-        let legacy = Legacy { run: parts.env.random(), hand_overs, draining, held, ended };
-        Self::with(config, parts, legacy)
+        let host_state = HostState { run: parts.env.random(), hand_overs, draining, held, ended };
+        Self::with(config, parts, host_state)
     }
 
     /// Carries on where [`hand_over`](Self::hand_over) stopped.
-    pub fn inherit(config: Config, parts: Parts, legacy: Legacy) -> Self {
-        let leases = legacy.leases();
-        let host = Self::with(config, parts, legacy);
+    pub fn inherit(config: Config, parts: Parts, host_state: HostState) -> Self {
+        let leases = host_state.leases();
+        let host = Self::with(config, parts, host_state);
         tokio::spawn(hand_over::conclude(host.0.clone(), leases));
         host
     }
 
-    fn with(config: Config, parts: Parts, legacy: Legacy) -> Self {
-        let Legacy { run, hand_overs, draining, held, ended } = legacy;
+    fn with(config: Config, parts: Parts, host_state: HostState) -> Self {
+        let HostState { run, hand_overs, draining, held, ended } = host_state;
         let Parts { env, servers, chunks, mounter, sandboxes, peers } = parts;
         let (name, address) = (config.name.clone(), config.address.clone());
         let shared = Arc::new(Shared {
@@ -189,7 +189,7 @@ impl Host {
     }
 
     /// Saves and freezes every mount, for a successor in this process to [`inherit`](Self::inherit).
-    pub async fn hand_over(&self, patience: Duration) -> Result<(Legacy, Standstill)> {
+    pub async fn hand_over(&self, patience: Duration) -> Result<(HostState, Standstill)> {
         hand_over::prepare(&self.0, patience).await
     }
 

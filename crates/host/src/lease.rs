@@ -21,7 +21,7 @@ use crate::host::Shared;
 use crate::table::Ending;
 
 /// After this, a lease that could not be given back is left to lapse.
-const GIVE_BACK_PATIENCE: Duration = Duration::from_secs(5);
+const GIVE_BACK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A killed process can wait in the kernel for any length of time, and the save must not.
 const KILL_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -213,7 +213,7 @@ impl Lease {
             Err(cause) => {
                 tracing::warn!(lease = %self.id, %cause, "could not mount; giving the lease back");
                 self.stop_commands(&host).await;
-                let _ = self.release(&host, GIVE_BACK_PATIENCE).await;
+                let _ = self.release(&host, GIVE_BACK_TIMEOUT).await;
                 return self.end(&host, Err(cause));
             }
         };

@@ -11,7 +11,7 @@ mod sandboxes;
 mod table;
 
 pub use forklog_workspace::Limits;
-pub use hand_over::{LEGACY_FORMAT, Legacy, Standstill};
+pub use hand_over::{HostState, LEGACY_FORMAT, Standstill};
 pub use hints::Peers;
 pub use host::{Config, Host, Parts};
 pub use sandboxes::Sandboxes;

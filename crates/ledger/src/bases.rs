@@ -5,8 +5,8 @@ use forklog_log::Txn;
 use forklog_protocol::api::{BASES_SHARD, Imported};
 use serde::{Deserialize, Serialize};
 
-use crate::history::Recipe;
-use crate::keys::{self, Keyed, Scope};
+use crate::history::SnapshotRef;
+use crate::keys::{self, IdempotencyKey, Scope};
 use crate::layout::{BASES, Key};
 use crate::pins::{self, Use};
 use crate::uploads::{self, Hold, Purpose, Upload};
@@ -23,7 +23,7 @@ pub struct Base {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Import {
-    pub keyed: Keyed,
+    pub keyed: IdempotencyKey,
     pub name: Option<String>,
     /// The base that it shares data with.
     pub from: Option<BaseId>,
@@ -98,7 +98,8 @@ pub async fn may_be_deleted(from: &impl Reader, family: FamilyId) -> Result<bool
 
 /// Keeps a base's files for `user`, even if the base is deleted.
 pub async fn pin(txn: &mut Txn, base: &Base, user: UploadId) -> Result<()> {
-    pins::add(txn, base.id.0, user, Hold { point: None, recipe: Recipe::of_root(base.root) }).await
+    pins::add(txn, base.id.0, user, Hold { point: None, recipe: SnapshotRef::of_root(base.root) })
+        .await
 }
 
 /// A family for a new base, unless its name is taken.
@@ -135,7 +136,7 @@ pub async fn finish_import(
         return Ok(Imported { base: id });
     }
     let import = importing(txn, upload).await?;
-    if let Some(first) = import.keyed.recall(txn).await? {
+    if let Some(first) = import.keyed.lookup(txn).await? {
         // Left open for the collector, so that a repeat of this call finds the key too.
         return Ok(Imported { base: first });
     }
@@ -154,7 +155,7 @@ pub async fn commit(
     (owner, root): (FamilyId, ChunkRef),
     now: Timestamp,
 ) -> Result<Imported> {
-    if let Some(first) = import.keyed.recall(txn).await? {
+    if let Some(first) = import.keyed.lookup(txn).await? {
         return Ok(Imported { base: first });
     }
     uploads::opened(txn, upload).await?;
@@ -175,7 +176,7 @@ async fn publish(
         txn.set(qualified(namespace, name), &BaseName(id));
     }
     uploads::close(txn, upload).await?;
-    import.keyed.remember(txn, &id);
+    import.keyed.record(txn, &id);
     txn.set(id, &Base { id, root, import, created: now.seconds });
     Ok(Imported { base: id })
 }

@@ -18,7 +18,7 @@ use crate::{Reader, Writer, uploads};
 
 /// A [`Snapshot`] whose tail is named, not copied.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Recipe {
+pub struct SnapshotRef {
     pub root: ChunkRef,
     /// Oldest first.
     pub tail: Vec<Span>,
@@ -33,7 +33,7 @@ pub struct Span {
     pub last: Position,
 }
 
-impl Recipe {
+impl SnapshotRef {
     pub fn of_root(root: ChunkRef) -> Self {
         Self { root, tail: Vec::new(), tail_bytes: 0 }
     }
@@ -76,7 +76,7 @@ pub struct Record {
     pub position: Position,
     /// Greater than that of every ancestor, in any family.
     pub depth: u64,
-    pub recipe: Recipe,
+    pub recipe: SnapshotRef,
     pub cause: Cause,
     /// Seconds since the Unix epoch. Only for people.
     pub time: i64,
@@ -206,7 +206,7 @@ pub async fn fold(
 ) -> Result<()> {
     uploads::admit(txn, session.id.family, &[root]).await?;
     let at = |position| Point { session: session.id, position };
-    let mut recipe = Recipe::of_root(root);
+    let mut recipe = SnapshotRef::of_root(root);
     let mut reached = position;
     for record in records(txn, session.id, position, session.head).await? {
         let tail_covers_the_rest =
@@ -283,7 +283,7 @@ pub(crate) async fn extend(
         None => {}
         Some(Change::Root(root)) => {
             uploads::admit(txn, session.id.family, &[root]).await?;
-            recipe = Recipe::of_root(root);
+            recipe = SnapshotRef::of_root(root);
         }
         Some(Change::Edits(edits)) => {
             let named = chunks_named(&edits)

@@ -45,13 +45,13 @@ pub(crate) struct Outcome {
 
 /// A caller's key, with the request as it was typed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Keyed {
+pub struct IdempotencyKey {
     pub scope: Scope,
     pub key: Digest,
     pub request: Digest,
 }
 
-impl Keyed {
+impl IdempotencyKey {
     pub fn has_key(&self, namespace: Namespace, key: &str) -> bool {
         self.key == Self { key: Digest::of(&[key.as_bytes()]), ..*self }.within(namespace).key
     }
@@ -83,7 +83,7 @@ impl Keyed {
     }
 
     /// The first outcome, if there was one. `KeyReused` if it was of another request.
-    pub async fn recall<T: DeserializeOwned>(&self, from: &impl Reader) -> Result<Option<T>> {
+    pub async fn lookup<T: DeserializeOwned>(&self, from: &impl Reader) -> Result<Option<T>> {
         match from.row::<Outcome>((self.scope, self.key)).await? {
             None => Ok(None),
             Some(first) if first.request == self.request => decode(&first.outcome).map(Some),
@@ -99,7 +99,7 @@ impl Keyed {
         Ok(from.row::<Outcome>((self.scope, self.key)).await?.is_some())
     }
 
-    pub fn remember(&self, txn: &mut Txn, outcome: &impl Serialize) {
+    pub fn record(&self, txn: &mut Txn, outcome: &impl Serialize) {
         let row = Outcome { request: self.request, outcome: encode(outcome) };
         txn.set((self.scope, self.key), &row);
     }

@@ -7,7 +7,7 @@ use forklog_protocol::api::{Owner, Point};
 use forklog_protocol::node::HostRun;
 use serde::{Deserialize, Serialize};
 
-use crate::history::{self, Cause, Recipe, Record};
+use crate::history::{self, Cause, Record, SnapshotRef};
 use crate::private::{self, Event};
 use crate::sessions::Session;
 use crate::uploads::{self, Hold, Purpose, Upload};
@@ -92,7 +92,7 @@ pub async fn current(from: &impl Reader, lease: LeaseId) -> Result<(Session, Hol
 pub async fn acquire(
     txn: &mut Txn,
     session: &mut Session,
-    head: &Recipe,
+    head: &SnapshotRef,
     host: HostRun,
     now: Timestamp,
 ) -> Result<Holder> {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bases::Base;
 use crate::families::Family;
-use crate::history::Recipe;
+use crate::history::SnapshotRef;
 use crate::layout::{Key, PIN, Parts, USE};
 use crate::mirrors::Proxy;
 use crate::uploads::{self, Hold, Upload};
@@ -88,7 +88,7 @@ pub async fn pass_on(
     root: ChunkRef,
 ) -> Result<()> {
     uploads::opened(txn, upload).await?;
-    add(txn, upload.family, user, Hold { point: Some(point), recipe: Recipe::of_root(root) })
+    add(txn, upload.family, user, Hold { point: Some(point), recipe: SnapshotRef::of_root(root) })
         .await?;
     // This also has the collector come and ask what became of the user's work.
     uploads::close(txn, upload).await

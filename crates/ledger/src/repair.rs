@@ -10,7 +10,7 @@ use forklog_log::Txn;
 use serde::{Deserialize, Serialize};
 
 use crate::families::Family;
-use crate::history::Recipe;
+use crate::history::SnapshotRef;
 use crate::keys::Digest;
 use crate::layout::PROXY_COUNTER;
 use crate::mirrors::{PROXIES_FROM, Proxy};
@@ -50,7 +50,8 @@ pub async fn pin_again(txn: &mut Txn, unpinned: Unpinned, user: UploadId) -> Res
     let upload = txn.row::<Upload>(root.pack.upload).await?;
     let is_stored = upload.is_some_and(|upload| upload.spares(root.pack.index));
     if is_stored {
-        pins::add(txn, base.0, user, Hold { point: None, recipe: Recipe::of_root(root) }).await?;
+        pins::add(txn, base.0, user, Hold { point: None, recipe: SnapshotRef::of_root(root) })
+            .await?;
     }
     Ok(is_stored)
 }

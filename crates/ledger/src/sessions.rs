@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::families::{self, Family};
-use crate::history::{self, Cause, Link, Links, Recipe, Record};
+use crate::history::{self, Cause, Link, Links, Record, SnapshotRef};
 use crate::keys::{self, Digest, Scope};
 use crate::layout::Key;
 use crate::leases::Holder;
@@ -105,14 +105,14 @@ pub async fn create(
 ) -> Result<SessionId> {
     let family = families::allocate(txn, base.0.namespace()).await?;
     let user = uploads::allocate(txn, family).await?;
-    let hold = Hold { point: None, recipe: Recipe::of_root(base_root) };
+    let hold = Hold { point: None, recipe: SnapshotRef::of_root(base_root) };
     txn.set((proxy, user), &Pin { user, holds: vec![hold], runs: Vec::new() });
     txn.set((proxy, user), &Use::WhileFamilyLasts);
     txn.set(family, &Family { base, base_root, sessions_made: FIRST, sessions_left: 1, key });
 
     let id = SessionId { family, number: FIRST };
     let session = Session::new(id, None, labels, now);
-    let recipe = Recipe::of_root(base_root);
+    let recipe = SnapshotRef::of_root(base_root);
     let record = Record {
         position: session.head,
         depth: 0,

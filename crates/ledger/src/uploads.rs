@@ -11,7 +11,7 @@ use forklog_protocol::api::Point;
 use serde::{Deserialize, Serialize};
 
 use crate::bases::Import;
-use crate::history::Recipe;
+use crate::history::SnapshotRef;
 use crate::layout::{CHANGE_COUNTER, UPLOAD_COUNTER};
 use crate::{Reader, Writer, families};
 
@@ -59,7 +59,7 @@ pub struct Hold {
     /// `None` for a base.
     #[serde(with = "crate::stored")]
     pub point: Option<Point>,
-    pub recipe: Recipe,
+    pub recipe: SnapshotRef,
 }
 
 impl Upload {

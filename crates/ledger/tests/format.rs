@@ -6,7 +6,7 @@ use forklog_core::{Namespace, Position, SessionId, ShardId, Timestamp, UploadId}
 use forklog_ledger::bases::{self, Import};
 use forklog_ledger::history::{self, MergeRecord};
 use forklog_ledger::hosts::{Heard, Name};
-use forklog_ledger::keys::{Keyed, Scope};
+use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::pins::{self, Run};
 use forklog_ledger::scan::{Kind, Scan};
 use forklog_ledger::uploads::{self, Purpose};
@@ -31,7 +31,7 @@ async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
     let shard = Shard::in_memory(ShardId(0)).await;
     let txn = &mut shard.begin(0).await?;
     let call = BeginImport { source: "dir".into(), name: None, from: None, key: "key".into() };
-    let keyed = Keyed::new(Scope::Shard, &call.key, &call)?;
+    let keyed = IdempotencyKey::new(Scope::Shard, &call.key, &call)?;
     let import = Import { keyed, name: Some("repo".into()), from: None };
     let upload = bases::begin_import(txn, Namespace::ROOT, import, None).await?;
     let pack = PackId { upload, index: 0 };
@@ -54,7 +54,7 @@ async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
     let id = sessions::create(txn, mirror, &labels, keyed.key, NOW).await?;
 
     let host = HostRun { name: "host".into(), run: 5, address: Address("http://host".into()) };
-    let (mut parent, recipe) = (sessions::get(txn, id).await?, history::Recipe::of_root(root));
+    let (mut parent, recipe) = (sessions::get(txn, id).await?, history::SnapshotRef::of_root(root));
     leases::acquire(txn, &mut parent, &recipe, host.clone(), NOW).await?;
     let edits = Edits::from_iter([(Key::Inode(Ino(2)).encode(), None)]);
     leases::append(txn, parent.lease(), Position(0), Change::Edits(edits), NOW).await?;
@@ -79,7 +79,7 @@ async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
     let merge =
         MergeRecord { upload, source, source_depth: 2, change: None, policy, excludes: true };
     history::merge(txn, &mut parent, merge, NOW).await?;
-    Keyed { scope: Scope::Session(id), ..keyed }.remember(txn, &Position(2));
+    IdempotencyKey { scope: Scope::Session(id), ..keyed }.record(txn, &Position(2));
     txn.set(Name::Host("host".into()), &Heard);
     txn.set(Name::Machine("machine".into()), &Heard);
     // The log keeps the counters.

@@ -18,9 +18,9 @@ const INTERLEAVED_BYTES_MAX: usize = 4 << 10;
 
 /// The default has no cap.
 #[derive(Clone, Default)]
-pub struct Throttle(Option<Arc<Link>>);
+pub struct Throttle(Option<Arc<Capacity>>);
 
-struct Link {
+struct Capacity {
     sending: Lane,
     receiving: Lane,
 }
@@ -41,7 +41,7 @@ impl Throttle {
             busy_until: Mutex::new(Instant::now()),
             interleaved_bytes: AtomicUsize::new(0),
         };
-        let link = |gigabits| Link { sending: lane(gigabits), receiving: lane(gigabits) };
+        let link = |gigabits| Capacity { sending: lane(gigabits), receiving: lane(gigabits) };
         Self(gigabits_per_second.map(link).map(Arc::new))
     }
 

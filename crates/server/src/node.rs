@@ -9,9 +9,9 @@ use forklog_tree::Chunks;
 
 use crate::cluster::Cluster;
 use crate::handlers::relay::Relay;
-use crate::memory::{Hosts, Mounts};
 use crate::routes::{self, LeaderHandler};
-use crate::{Collection, Led};
+use crate::soft_state::{Hosts, Mounts};
+use crate::{Collection, ShardLeader};
 
 pub struct Node {
     pub env: Env,
@@ -60,7 +60,7 @@ impl Node {
     }
 
     /// The shards that this server leads, as far as it knows.
-    pub fn led(&self) -> Vec<Arc<Led>> {
+    pub fn led(&self) -> Vec<Arc<ShardLeader>> {
         self.cluster.terms.borrow().values().flatten().cloned().collect()
     }
 

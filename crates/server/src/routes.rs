@@ -12,13 +12,13 @@ use futures::{FutureExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::{Led, Node};
+use crate::{Node, ShardLeader};
 
 /// When a leader cannot be reached, waiting for its successor beats the caller's backing off.
-const SUCCESSOR_PATIENCE: Duration = Duration::from_millis(1200);
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(1200);
 
 pub type LeaderHandler =
-    Box<dyn Fn(Arc<Led>, &[u8]) -> Result<BoxFuture<'static, Result<Bytes>>> + Send + Sync>;
+    Box<dyn Fn(Arc<ShardLeader>, &[u8]) -> Result<BoxFuture<'static, Result<Bytes>>> + Send + Sync>;
 
 /// A call whose caller's rights have been checked. It is never passed on, so it cannot loop.
 #[derive(Serialize, Deserialize)]
@@ -77,7 +77,7 @@ impl Routes {
     /// Answers on the leader of [`Call::shard`].
     pub fn on_leader<C, F>(
         &mut self,
-        handler: impl Fn(Arc<Led>, C) -> F + Send + Sync + 'static,
+        handler: impl Fn(Arc<ShardLeader>, C) -> F + Send + Sync + 'static,
     ) -> &mut Self
     where
         C: Call,
@@ -91,7 +91,7 @@ impl Routes {
     pub fn on_leader_of<C, F>(
         &mut self,
         choose: impl Fn(&Node, &C) -> Result<ShardId> + Send + Sync + 'static,
-        handler: impl Fn(Arc<Led>, C) -> F + Send + Sync + 'static,
+        handler: impl Fn(Arc<ShardLeader>, C) -> F + Send + Sync + 'static,
     ) -> &mut Self
     where
         C: Call,
@@ -105,13 +105,13 @@ impl Routes {
         &mut self,
         choose: impl Fn(&Node, &C) -> Result<ShardId> + Send + Sync + 'static,
         mark: fn(&Node, &mut C, is_resent: bool),
-        handler: impl Fn(Arc<Led>, C) -> F + Send + Sync + 'static,
+        handler: impl Fn(Arc<ShardLeader>, C) -> F + Send + Sync + 'static,
     ) -> &mut Self
     where
         C: Call,
         F: Future<Output = Result<C::Reply>> + Send + 'static,
     {
-        let handler = Arc::new(move |led: Arc<Led>, call| {
+        let handler = Arc::new(move |led: Arc<ShardLeader>, call| {
             let (shard, reply) = (led.shard.clone(), handler(led, call));
             async move { shard.unless_deposed(reply).await }
         });
@@ -183,7 +183,7 @@ pub async fn call_leader<C: Call>(node: &Node, shard: ShardId, call: &C) -> Resu
 
 fn answer_here(
     node: &Node,
-    led: Arc<Led>,
+    led: Arc<ShardLeader>,
     name: &str,
     body: &[u8],
 ) -> BoxFuture<'static, Result<Bytes>> {
@@ -194,7 +194,7 @@ fn answer_here(
 }
 
 enum Reached<R> {
-    Here(Arc<Led>),
+    Here(Arc<ShardLeader>),
     Answered(R),
 }
 
@@ -217,7 +217,7 @@ async fn reach_leader<C: Call>(
         let send = async {
             let reply = node.net.call(&leader.address, &forward).await;
             if reply.as_ref().is_err_and(Error::is_retryable) {
-                sleep(SUCCESSOR_PATIENCE).await;
+                sleep(SUCCESSOR_TIMEOUT).await;
             }
             reply?
         };

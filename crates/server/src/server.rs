@@ -9,7 +9,7 @@ use forklog_tree::Chunks;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{self, Cluster};
-use crate::memory::Hosts;
+use crate::soft_state::Hosts;
 use crate::{Collection, LogBucket, Node, Routes, collector, handlers, inspect};
 
 #[derive(Clone, Debug)]

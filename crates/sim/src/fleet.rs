@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use crate::world::{Life, Process, World};
 
 pub const OWNER: Owner = Owner { uid: 1000, gid: 1000 };
-const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(10);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
@@ -128,7 +128,7 @@ impl Fleet {
         match program {
             Program::Starting => {}
             Program::Server(server) => server.stop().await,
-            Program::Host(host) => drop(host.shutdown(SHUTDOWN_PATIENCE).await),
+            Program::Host(host) => drop(host.shutdown(SHUTDOWN_TIMEOUT).await),
         }
         if process.life() != Life::Dead {
             self.kill(name);

@@ -24,7 +24,7 @@ use workload::Lab;
 use world::World;
 
 /// For every call to finish once the faults have stopped, and again for the audit.
-const RECOVERY_PATIENCE: Duration = Duration::from_secs(600);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// One seed in this many also runs an overload, which moves a hundred times the bytes.
 const SEEDS_PER_OVERLOAD: u64 = 10;
@@ -60,7 +60,7 @@ pub fn run(seed: u64) -> Outcome {
         workload::import(&lab).await;
         storm(&lab).await;
         check(&lab);
-        let audit = timeout(RECOVERY_PATIENCE, workload::audit(&lab));
+        let audit = timeout(RECOVERY_TIMEOUT, workload::audit(&lab));
         audit.await.expect("stuck: the audit never finished");
         check(&lab);
 
@@ -95,7 +95,7 @@ async fn storm(lab: &Arc<Lab>) {
         chaos::rage(fleet.clone(), Duration::from_secs(1 + world.below(6) as u64), end).await;
     }
     chaos::heal(fleet);
-    timeout(RECOVERY_PATIENCE, trainers).await.expect("stuck: a call outlasted the faults");
+    timeout(RECOVERY_TIMEOUT, trainers).await.expect("stuck: a call outlasted the faults");
 }
 
 fn check(lab: &Lab) {

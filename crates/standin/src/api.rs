@@ -18,7 +18,7 @@ use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use crate::bucket::{Bucket, OpenObject, Written};
 use crate::control::{CONTROL_BUCKET, FAULTS_KEY, STATS_KEY};
 use crate::faults::Operation;
-use crate::weather::{Fate, Weather};
+use crate::injector::{Fate, FaultInjector};
 use crate::{BUCKET, Fault, Faults, Stats};
 
 /// Marks a reply that the server must swallow, closing the connection instead.
@@ -33,7 +33,7 @@ const DOOMED_TOKEN: char = '1';
 
 pub struct Api {
     pub bucket: Arc<Bucket>,
-    pub weather: Arc<Mutex<Weather>>,
+    pub injector: Arc<Mutex<FaultInjector>>,
 }
 
 impl Api {
@@ -41,7 +41,7 @@ impl Api {
         if bucket != BUCKET {
             return Err(s3_error!(NoSuchBucket));
         }
-        Ok(self.weather.lock().admit(operation, key))
+        Ok(self.injector.lock().admit(operation, key))
     }
 
     /// Makes a change now, later or never, and answers as a store with that fault would.
@@ -72,10 +72,10 @@ impl Api {
 
     fn read_control(&self, key: &str) -> S3Result<dto::GetObjectOutput> {
         let json = match key {
-            FAULTS_KEY => serde_json::to_vec(self.weather.lock().faults()),
+            FAULTS_KEY => serde_json::to_vec(self.injector.lock().faults()),
             STATS_KEY => {
                 let (objects, bytes_stored) = self.bucket.usage();
-                let counted = self.weather.lock().stats.clone();
+                let counted = self.injector.lock().stats.clone();
                 serde_json::to_vec(&Stats { objects, bytes_stored, ..counted })
             }
             _ => return Err(s3_error!(NoSuchKey)),
@@ -98,7 +98,7 @@ impl Api {
             serde_json::from_slice(json).map_err(|error| s3_error!(InvalidArgument, "{error}"))?;
         faults.validate().map_err(|error| s3_error!(InvalidArgument, "{error}"))?;
         tracing::info!(?faults, "changed behaviour");
-        self.weather.lock().set_faults(faults);
+        self.injector.lock().set_faults(faults);
         Ok(key.to_owned())
     }
 
@@ -130,10 +130,10 @@ impl S3 for Api {
         let size = object.header.size;
         let range = asked.map_or(Ok(0..size), |asked| asked.check(size))?;
         let len = range.end - range.start;
-        let mut weather = self.weather.lock();
-        weather.stats.count_read(&object.header.key, 1, 0);
+        let mut injector = self.injector.lock();
+        injector.stats.count_read(&object.header.key, 1, 0);
         if fate.damage.is_some() && len > 0 {
-            weather.stats.count_fault("corrupt");
+            injector.stats.count_fault("corrupt");
         }
         Ok(S3Response::new(dto::GetObjectOutput {
             content_length: Some(len as i64),
@@ -141,7 +141,7 @@ impl S3 for Api {
                 .map(|_| format!("bytes {}-{}/{size}", range.start, range.end.saturating_sub(1))),
             e_tag: Some(ETag::Strong(object.header.tag.clone())),
             last_modified: Some(SystemTime::UNIX_EPOCH.into()),
-            body: Some(paced_body(object, range, fate, self.weather.clone())),
+            body: Some(paced_body(object, range, fate, self.injector.clone())),
             ..Default::default()
         }))
     }
@@ -166,7 +166,7 @@ impl S3 for Api {
             // Even a refusal waits for the body, or the client would see only a broken pipe.
             let (body, fate) = (receive(body, content_length, fate.as_ref().ok()).await?, fate?);
             let len = body.iter().map(|piece| piece.len() as u64).sum();
-            self.weather.lock().stats.bytes_written += len;
+            self.injector.lock().stats.bytes_written += len;
             match self.mutate(fate, len, move |bucket| bucket.put(&key, &body, &condition)).await? {
                 Written::Stored { tag } => tag,
                 Written::ConditionFailed => return Err(s3_error!(PreconditionFailed)),
@@ -192,7 +192,7 @@ impl S3 for Api {
         let after = match &input.continuation_token {
             None => input.start_after.as_deref().unwrap_or_default(),
             Some(token) => token.strip_prefix(SOUND_TOKEN).ok_or_else(|| {
-                self.weather.lock().stats.count_fault("between-pages");
+                self.injector.lock().stats.count_fault("between-pages");
                 failure(Fault::BetweenPages)
             })?,
         };
@@ -287,7 +287,7 @@ fn paced_body(
     object: OpenObject,
     range: Range<u64>,
     fate: Fate,
-    weather: Arc<Mutex<Weather>>,
+    injector: Arc<Mutex<FaultInjector>>,
 ) -> StreamingBlob {
     let (object, Range { start, mut end }) = (Arc::new(object), range);
     let damaged = fate.damage.and_then(|draw| draw.checked_rem(end - start)).map(|at| start + at);
@@ -297,7 +297,7 @@ fn paced_body(
     }
     let (piece_bytes, fate) = (fate.piece_bytes(), Arc::new(fate));
     let pieces = stream::iter((start..end).step_by(piece_bytes as usize)).then(move |from| {
-        let (object, fate, weather) = (object.clone(), fate.clone(), weather.clone());
+        let (object, fate, injector) = (object.clone(), fate.clone(), injector.clone());
         let (file, to) = (object.clone(), end.min(from + piece_bytes));
         async move {
             let mut bytes = tokio::task::spawn_blocking(move || file.read(from..to)).await??;
@@ -305,7 +305,7 @@ fn paced_body(
                 bytes[(at - from) as usize] ^= 0x10;
             }
             tokio::join!(fate.pace(to - start), fate.carry(to - from));
-            weather.lock().stats.count_read(&object.header.key, 0, to - from);
+            injector.lock().stats.count_read(&object.header.key, 0, to - from);
             Ok(Bytes::from(bytes))
         }
     });

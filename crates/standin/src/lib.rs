@@ -5,10 +5,10 @@ mod api;
 mod bucket;
 mod control;
 mod faults;
+mod injector;
 mod profile;
 mod serve;
 mod stats;
-mod weather;
 
 pub use control::Control;
 pub use faults::{Fault, Faults};

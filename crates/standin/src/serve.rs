@@ -29,7 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::api::{Api, HANG_UP};
 use crate::bucket::Bucket;
-use crate::weather::Weather;
+use crate::injector::FaultInjector;
 use crate::{BUCKET, Faults};
 
 /// S3 closes a connection that has been idle for about this long.
@@ -118,8 +118,8 @@ impl StandIn {
         let keys = Keys::read(&args.credentials)?;
 
         let rng = StdRng::seed_from_u64(args.seed.unwrap_or_else(rand::random));
-        let weather = Arc::new(Weather::new(args.faults.clone(), rng).into());
-        let mut service = S3ServiceBuilder::new(Api { bucket: Arc::new(bucket), weather });
+        let injector = Arc::new(FaultInjector::new(args.faults.clone(), rng).into());
+        let mut service = S3ServiceBuilder::new(Api { bucket: Arc::new(bucket), injector });
         service.set_auth(SimpleAuth::from_single(keys.id, keys.secret));
 
         let url = format!("{}://{address}/{BUCKET}", if tls.is_some() { "https" } else { "http" });

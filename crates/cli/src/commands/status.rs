@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::report::{Report, note, or_dash, table, word};
 
 /// The processes are worth seeing at once when the servers are in trouble.
-const LOCAL_PATIENCE: Duration = Duration::from_secs(3);
+const LOCAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default, Serialize)]
 struct Status {
@@ -71,7 +71,7 @@ impl Status {
             nodes.iter().filter(can_answer).map(|it| it.address.clone()).collect();
         let mut status = Self::default();
         if !servers.is_empty() {
-            let client = cx.client()?.only(servers).with_timeout(cx.timeout.min(LOCAL_PATIENCE));
+            let client = cx.client()?.only(servers).with_timeout(cx.timeout.min(LOCAL_TIMEOUT));
             match Self::of_servers(&client).await {
                 Ok(theirs) => status = theirs,
                 Err(error) => note(format_args!("no server answers: {error}")),

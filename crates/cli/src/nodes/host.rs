@@ -9,7 +9,7 @@ use forklog_cache::{CacheArgs, HostCache};
 use forklog_client::{addresses, machine_name};
 use forklog_core::retry::retry;
 use forklog_core::{Env, Error, Result};
-use forklog_host::{Config, Host, Legacy, Limits, Parts};
+use forklog_host::{Config, Host, HostState, Limits, Parts};
 use forklog_mount::{Fuse, MountArgs};
 use forklog_net::{ListenArgs, Listener, Throttle};
 use forklog_protocol::api::Owner;
@@ -18,16 +18,16 @@ use forklog_sandbox::{Registry, Relay, RuntimeArgs};
 use forklog_store::StoreArgs;
 use forklog_tree::Chunks;
 
+use super::live_upgrade::LiveUpgrade;
 use super::mebibytes;
 use super::metrics::{Gauges, Metrics};
 use super::monitor::{Vitals, monitored};
-use super::succession::Succession;
 use crate::commands::flags::{own_user, owner};
 use crate::launch::named_secrets;
 use crate::signals::Signals;
 
 /// A program that the last host was just starting may share its lock for a moment.
-const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(after_help = "On SIGTERM it saves and releases every mount, for at most --timeout.
@@ -95,7 +95,7 @@ impl HostArgs {
         addresses(&self.servers.join(","))?;
         self.listen.check()?;
         self.containers.open(None)?.map(|runtime| runtime.check()).transpose()?;
-        if Succession::accept_offer(&self.identity())? {
+        if LiveUpgrade::accept_offer(&self.identity())? {
             // A successor that could not make a mount would stop, and end those it has inherited.
             let scratch = self.mount_dir.join(".trial");
             let tried = forklog_mount::would_save_on_syncfs(&scratch);
@@ -126,8 +126,9 @@ impl HostArgs {
     }
 
     pub async fn run(self, signals: &mut Signals, patience: Duration) -> Result<()> {
-        let (succession, legacy) = (Succession::listen(self.identity())?, Succession::legacy()?);
-        let inherited = legacy.as_ref().map(Legacy::leases).unwrap_or_default();
+        let (upgrade, host_state) =
+            (LiveUpgrade::listen(self.identity())?, LiveUpgrade::host_state()?);
+        let inherited = host_state.as_ref().map(HostState::leases).unwrap_or_default();
         let (metrics, throttle) = (Metrics::default(), Throttle::new(self.gbit_max));
         let store = throttle.store(metrics.measure(self.store.open()?));
         let seeds = addresses(&self.servers.join(","))?;
@@ -138,12 +139,12 @@ impl HostArgs {
         let cache = HostCache::new(store, net.clone(), address.clone(), self.cache.open());
         let runtime = self.containers.open(self.cache.cache_dir.as_deref())?;
         // An upgrade has had its trial, before the old program let go.
-        runtime.as_ref().filter(|_| legacy.is_none()).map(|it| it.check()).transpose()?;
+        runtime.as_ref().filter(|_| host_state.is_none()).map(|it| it.check()).transpose()?;
         let mount_dir = self.mount_dir.canonicalize().unwrap_or_else(|_| self.mount_dir.clone());
         let registry = Registry::open(&self.mount_dir, &inherited, &self.private_paths())?;
         let fuse = Arc::new(Fuse::inherit(self.mount_dir, self.mounts, &inherited)?);
         // Refusing after an upgrade would break every program in the inherited mounts.
-        check_syncfs(&fuse, self.allow_unheard_syncfs || legacy.is_some())?;
+        check_syncfs(&fuse, self.allow_unheard_syncfs || host_state.is_some())?;
         let parts = Parts {
             env: Env::real(),
             servers: Servers::new(net, seeds),
@@ -167,8 +168,8 @@ impl HostArgs {
         };
         let chunks = parts.chunks.clone();
         tracing::info!(name = config.name, address = %config.address, "starting a host");
-        let host = match legacy {
-            Some(legacy) => Host::inherit(config, parts, legacy),
+        let host = match host_state {
+            Some(host_state) => Host::inherit(config, parts, host_state),
             None => Host::start(config, parts),
         };
 
@@ -179,7 +180,7 @@ impl HostArgs {
         let routes = forklog_net::routes(router.into(), &credentials, &throttle);
         let vitals = Arc::new(HostVitals { host: host.clone(), cache });
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
-        signals.unless_stopped(succession.serve(&host, patience)).await;
+        signals.unless_stopped(upgrade.serve(&host, patience)).await;
         tracing::info!("saving and releasing every mount");
         host.shutdown(patience).await
     }
@@ -207,7 +208,7 @@ async fn claim(dir: &Path) -> Result<File> {
         |cause| Error::invalid(format!("cannot keep mounts in {}: {cause}", dir.display()));
     let file = opened.map_err(unusable)?;
     let lock = || async { file.try_lock().map_err(|cause| Error::unavailable(cause.to_string())) };
-    retry(CLAIM_PATIENCE, lock).await.map_err(|_| {
+    retry(CLAIM_TIMEOUT, lock).await.map_err(|_| {
         Error::invalid(format!("another host keeps its mounts in {}", dir.display()))
             .with_hint("give each host a --mount-dir of its own")
     })?;

@@ -2,10 +2,10 @@
 
 mod activity;
 mod host;
+mod live_upgrade;
 mod metrics;
 mod monitor;
 mod server;
-mod succession;
 
 use std::io::IsTerminal;
 

@@ -30,10 +30,10 @@ async fn a_successor_is_the_same_run_with_the_same_leases() {
     workspace.write(ino, 0, b"unlinked", false).await.unwrap();
     workspace.unlink(1, b"file").await.unwrap();
 
-    let (legacy, _standstill) = old.host.hand_over(LEASE_TERM).await.unwrap();
+    let (host_state, _standstill) = old.host.hand_over(LEASE_TERM).await.unwrap();
     assert_eq!(kind(old.flush(&grant, AfterFlush::Fork).await), ErrorKind::Unavailable);
-    let legacy = Legacy::decode(&legacy.encode()).unwrap();
-    let new = Rig::inherit(old.session.clone(), Kernel::default(), Some(legacy)).await;
+    let host_state = HostState::decode(&host_state.encode()).unwrap();
+    let new = Rig::inherit(old.session.clone(), Kernel::default(), Some(host_state)).await;
 
     sleep(MOMENT).await;
     assert!(new.kernel.was_flushed.load(SeqCst));
@@ -65,9 +65,9 @@ async fn a_host_carries_on_if_it_cannot_hand_over() {
 async fn a_mount_that_cannot_be_adopted_is_removed_and_its_lease_given_back() {
     let old = Rig::start().await;
     old.resume_and_write().await;
-    let (legacy, _standstill) = old.host.hand_over(LEASE_TERM).await.unwrap();
+    let (host_state, _standstill) = old.host.hand_over(LEASE_TERM).await.unwrap();
     old.kernel.is_broken.store(true, SeqCst);
-    let new = Rig::inherit(old.session.clone(), old.kernel.clone(), Some(legacy)).await;
+    let new = Rig::inherit(old.session.clone(), old.kernel.clone(), Some(host_state)).await;
     sleep(MOMENT).await;
     assert!(new.kernel.mounts.lock().is_empty() && !new.session.is_held());
     assert_eq!(new.session.position(), Position(1));
@@ -75,10 +75,10 @@ async fn a_mount_that_cannot_be_adopted_is_removed_and_its_lease_given_back() {
 
 #[test]
 fn version_2_is_read_and_a_later_one_is_refused() {
-    let legacy = Legacy::decode(&version_2()).unwrap();
-    assert_eq!(legacy.leases(), ["l-0-1-1-2".parse().unwrap()]);
-    assert_eq!(legacy.encode(), version_2());
-    assert!(Legacy::decode(&[3]).unwrap_err().message.contains("format 3"));
+    let host_state = HostState::decode(&version_2()).unwrap();
+    assert_eq!(host_state.leases(), ["l-0-1-1-2".parse().unwrap()]);
+    assert_eq!(host_state.encode(), version_2());
+    assert!(HostState::decode(&[3]).unwrap_err().message.contains("format 3"));
 }
 
 proptest! {
@@ -87,8 +87,8 @@ proptest! {
         let mut bytes = version_2();
         let at = at.index(bytes.len());
         bytes.splice(at..=at, junk);
-        if let Ok(legacy) = Legacy::decode(&bytes) {
-            prop_assert_eq!(Legacy::decode(&legacy.encode()).unwrap().leases(), legacy.leases());
+        if let Ok(host_state) = HostState::decode(&bytes) {
+            prop_assert_eq!(HostState::decode(&host_state.encode()).unwrap().leases(), host_state.leases());
         }
     }
 }

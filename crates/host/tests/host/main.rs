@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::{Env, Error, ErrorKind, LeaseId, Position, Result};
-use forklog_host::{Config, Host, Legacy, Limits, Parts};
+use forklog_host::{Config, Host, HostState, Limits, Parts};
 use forklog_protocol::node::{
     AfterFlush, Drain, Flush, Grant, Heartbeat, HeartbeatReply, HostRun, Mount, Probe, Revoke,
     ServerList,
@@ -133,7 +133,11 @@ impl Rig {
         Self::inherit(FakeSession::new(&[]).await, Kernel::default(), None).await
     }
 
-    async fn inherit(session: Arc<FakeSession>, kernel: Kernel, legacy: Option<Legacy>) -> Self {
+    async fn inherit(
+        session: Arc<FakeSession>,
+        kernel: Kernel,
+        host_state: Option<HostState>,
+    ) -> Self {
         let mut router = Router::default();
         let (beats, cut_off) = Default::default();
         let cluster = Arc::new(Cluster { session: session.clone(), beats, cut_off });
@@ -154,8 +158,8 @@ impl Rig {
             sandboxes: Vec::new(),
             peers: None,
         };
-        let host = match legacy {
-            Some(legacy) => Host::inherit(config, parts, legacy),
+        let host = match host_state {
+            Some(host_state) => Host::inherit(config, parts, host_state),
             None => Host::start(config, parts),
         };
         host.register(&mut router);

@@ -10,10 +10,10 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Led, Node};
+use crate::{Node, ShardLeader};
 
 /// Time for commits under way to finish, unless the successor's fence comes first.
-const DRAIN_PATIENCE: Duration = Duration::from_millis(200);
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
 /// Gives a rival with an old roster time to notice, instead of trading fences with it.
 const PAUSE_AFTER_LOSS: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_DAMAGE: Duration = Duration::from_secs(5);
@@ -88,7 +88,7 @@ impl Term<'_> {
         self.shard = Some(shard.clone());
         drop(turn);
         cluster.list_as_started(self.id).await?;
-        self.publish(Ok(Led::start(self.node.clone(), shard.clone())));
+        self.publish(Ok(ShardLeader::start(self.node.clone(), shard.clone())));
         tracing::info!(shard = self.id.0, term = shard.term(), "leading");
         shard.ended().await;
         Ok(())
@@ -97,11 +97,11 @@ impl Term<'_> {
     async fn drain(&self) {
         self.withdraw();
         if let Some(shard) = &self.shard {
-            let _ = timeout(DRAIN_PATIENCE, shard.settled()).await;
+            let _ = timeout(DRAIN_TIMEOUT, shard.settled()).await;
         }
     }
 
-    fn publish(&self, term: Result<Arc<Led>>) {
+    fn publish(&self, term: Result<Arc<ShardLeader>>) {
         self.node.cluster.terms.send_modify(|terms| drop(terms.insert(self.id, term)));
     }
 

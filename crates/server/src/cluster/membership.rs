@@ -1,4 +1,4 @@
-//! Pings peers, watches the store, and writes the watchman's verdicts into the roster.
+//! Pings peers, watches the store, and writes the failure detector's verdicts into the roster.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,16 +12,16 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
+use super::failure_detector::{Report, TICK, Verdict};
 use super::roster::{Member, Roster};
-use super::watchman::{Report, TICK, Verdict};
 use crate::Node;
 
 /// A late answer still shows that a peer is alive.
-const PING_PATIENCE: Duration = Duration::from_secs(3);
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
 const TICKS_PER_STORE_READ: u64 = 2;
 const WITNESSES: usize = 3;
 /// Bounds each half of leaving: telling the store, and waiting for the successors.
-const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 pub struct Ping {
@@ -41,7 +41,7 @@ pub async fn answer_ping(node: Arc<Node>, ping: Ping) -> Result<Report> {
         tokio::spawn(async move { node.cluster.catch_up(ping.revision).await });
     }
     let leads = node.led().iter().map(|led| led.shard.id()).collect();
-    let has_lost_store = node.cluster.watchman.lock().has_lost_store();
+    let has_lost_store = node.cluster.detector.lock().has_lost_store();
     let damaged = node.cluster.damaged();
     Ok(Report { run: node.cluster.me.run, revision, leads, has_lost_store, damaged })
 }
@@ -57,8 +57,8 @@ pub async fn keep_membership(node: Arc<Node>) {
         ticks.tick().await;
         while probes.try_join_next().or_else(|| amending.try_join_next()).is_some() {}
         let roster = node.cluster.roster();
-        let mut watchman = node.cluster.watchman.lock();
-        watchman.tick(&roster);
+        let mut detector = node.cluster.detector.lock();
+        detector.tick(&roster);
         probes.spawn(ping_members(node.clone()));
         if tick % TICKS_PER_STORE_READ == 0 {
             probes.spawn(read_store(node.clone()));
@@ -67,14 +67,14 @@ pub async fn keep_membership(node: Arc<Node>) {
         if !live.is_empty() {
             witnesses = live;
         }
-        if watchman.needs_witnesses(&roster) {
+        if detector.needs_witnesses(&roster) {
             for host in &witnesses {
-                watchman.asked_hosts();
+                detector.asked_hosts();
                 probes.spawn(ping_host(node.clone(), host.clone()));
             }
         }
         if amending.is_empty()
-            && let Some(verdict) = watchman.judge(&roster)
+            && let Some(verdict) = detector.judge(&roster)
         {
             amending.spawn(enact(node.clone(), roster.revision, verdict));
         }
@@ -83,27 +83,27 @@ pub async fn keep_membership(node: Arc<Node>) {
 
 async fn read_store(node: Arc<Node>) {
     if node.cluster.refresh().await.is_ok() {
-        node.cluster.watchman.lock().heard_store();
+        node.cluster.detector.lock().heard_store();
     }
 }
 
 async fn ping_members(node: Arc<Node>) {
     let (cluster, roster) = (&node.cluster, node.cluster.roster());
-    let is_member = cluster.watchman.lock().is_member(&roster);
+    let is_member = cluster.detector.lock().is_member(&roster);
     let call_back = (!is_member).then(|| cluster.me.address.clone());
     let ping = Ping { revision: roster.revision, call_back };
     let ping_one = async |(name, member): (&String, &Member)| match timeout(
-        PING_PATIENCE,
+        PING_TIMEOUT,
         node.net.call(&member.address, &ping),
     )
     .await
     {
         Ok(Ok(report)) => {
             let revision = report.revision;
-            cluster.watchman.lock().heard_peer(name, report);
+            cluster.detector.lock().heard_peer(name, report);
             cluster.catch_up(revision).await;
         }
-        Ok(Err(_)) => cluster.watchman.lock().refused_by(name),
+        Ok(Err(_)) => cluster.detector.lock().refused_by(name),
         Err(_) => {}
     };
     let mut pings = Vec::new();
@@ -115,9 +115,9 @@ async fn ping_members(node: Arc<Node>) {
 
 /// Even a refusal shows that the host can be reached.
 async fn ping_host(node: Arc<Node>, host: Address) {
-    let answer = timeout(PING_PATIENCE, node.net.call(&host, &HostStatus {})).await;
+    let answer = timeout(PING_TIMEOUT, node.net.call(&host, &HostStatus {})).await;
     if answer.is_ok_and(|answer| !answer.is_err_and(|error| error.is_retryable())) {
-        node.cluster.watchman.lock().heard_host();
+        node.cluster.detector.lock().heard_host();
     }
 }
 
@@ -127,13 +127,13 @@ async fn enact(node: Arc<Node>, revision: u64, verdict: Verdict) {
     let change = |roster: &mut Roster| {
         // Reading the roster may have outlasted a partition, or this server's will to stay.
         if roster.revision != revision
-            || cluster.watchman.lock().judge(roster).as_ref() != Some(&verdict)
+            || cluster.detector.lock().judge(roster).as_ref() != Some(&verdict)
         {
             return;
         }
         roster.doubt = None;
         match &verdict {
-            Verdict::SetDoubt(doubt) => return roster.doubt = *doubt,
+            Verdict::SetSuspicion(doubt) => return roster.doubt = *doubt,
             Verdict::Drop(failed) => roster.members.retain(|name, _| !failed.contains(name)),
             Verdict::ReplaceAll => roster.members.clear(),
             Verdict::Join => {}
@@ -150,16 +150,16 @@ async fn enact(node: Arc<Node>, revision: u64, verdict: Verdict) {
 /// If any of this fails, the peers drop this server as they would after a crash.
 pub async fn leave(node: &Arc<Node>) {
     let cluster = &node.cluster;
-    cluster.watchman.lock().is_leaving = true;
+    cluster.detector.lock().is_leaving = true;
     let own: Vec<ShardId> = node.led().iter().map(|led| led.shard.id()).collect();
     let depart = |roster: &mut Roster| roster.members.retain(|_, member| *member != cluster.me);
-    if retry(LEAVE_PATIENCE, || cluster.amend(depart)).await.is_err() {
+    if retry(LEAVE_TIMEOUT, || cluster.amend(depart)).await.is_err() {
         return;
     }
     let is_handed_over = || {
-        let (roster, watchman) = (cluster.roster(), cluster.watchman.lock());
+        let (roster, detector) = (cluster.roster(), cluster.detector.lock());
         own.iter().all(|shard| {
-            roster.leader_name(*shard).is_none_or(|name| watchman.is_led_by(name, *shard))
+            roster.leader_name(*shard).is_none_or(|name| detector.is_led_by(name, *shard))
         })
     };
     let hand_over = async {
@@ -168,5 +168,5 @@ pub async fn leave(node: &Arc<Node>) {
             sleep(TICK / 5).await;
         }
     };
-    let _ = timeout(LEAVE_PATIENCE, hand_over).await;
+    let _ = timeout(LEAVE_TIMEOUT, hand_over).await;
 }

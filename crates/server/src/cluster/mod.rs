@@ -4,6 +4,7 @@
 //! that it is theirs, so this module only has to make that brief and rare.
 
 mod departures;
+mod failure_detector;
 mod leadership;
 pub(crate) mod log_bucket;
 mod membership;
@@ -11,13 +12,13 @@ mod opening;
 mod roster;
 mod status;
 pub(crate) mod store_check;
-mod watchman;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use departures::Departures;
+use failure_detector::FailureDetector;
 use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{Condition, Env, Error, ErrorKind, PutOutcome, Result, ShardId, Store, Version};
 use forklog_log::read_object;
@@ -27,15 +28,14 @@ use parking_lot::Mutex;
 use roster::{Member, Roster};
 use tokio::sync::watch;
 use tokio::time::timeout;
-use watchman::Watchman;
 
-use crate::{Config, Led, Routes};
+use crate::{Config, Routes, ShardLeader};
 
 /// How long a server waits for its store before it gives up starting.
-const START_PATIENCE: Duration = Duration::from_secs(30);
-const STORE_PATIENCE: Duration = Duration::from_secs(5);
+const START_TIMEOUT: Duration = Duration::from_secs(30);
+const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A call waits this long for a takeover in progress, which is quicker than being sent again.
-const TAKEOVER_PATIENCE: Duration = Duration::from_secs(2);
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Cluster {
     pub name: String,
@@ -49,8 +49,8 @@ pub struct Cluster {
     /// Held by the one write that is listing them.
     listing_started: tokio::sync::Mutex<()>,
     /// The shards led now, and those that cannot be opened.
-    pub terms: watch::Sender<BTreeMap<ShardId, Result<Arc<Led>>>>,
-    watchman: Mutex<Watchman>,
+    pub terms: watch::Sender<BTreeMap<ShardId, Result<Arc<ShardLeader>>>>,
+    detector: Mutex<FailureDetector>,
     departures: Mutex<Departures>,
 }
 
@@ -66,7 +66,7 @@ impl Cluster {
         first_roster.log_bucket = config.log_bucket.as_ref().map(|bucket| bucket.name.clone());
         let cluster = Self {
             name: config.name.clone(),
-            watchman: Mutex::new(Watchman::new(config.name.clone(), me.clone())),
+            detector: Mutex::new(FailureDetector::new(config.name.clone(), me.clone())),
             me,
             store,
             roster: watch::Sender::new(Arc::new(first_roster)),
@@ -77,7 +77,7 @@ impl Cluster {
             departures: Default::default(),
         };
         // Reading first means that a damaged store, or one in a newer format, is not written to.
-        retry(START_PATIENCE, || cluster.inspect_store()).await?;
+        retry(START_TIMEOUT, || cluster.inspect_store()).await?;
         store_check::require_sound_store(&*cluster.store, env).await?;
         if let Some(bucket) = &config.log_bucket {
             store_check::require_sound_store(&*bucket.store, env).await?;
@@ -91,7 +91,7 @@ impl Cluster {
                 roster.members.insert(cluster.name.clone(), cluster.me.clone());
             }
         };
-        retry(START_PATIENCE, || cluster.amend(arrive)).await?;
+        retry(START_TIMEOUT, || cluster.amend(arrive)).await?;
         Ok(cluster)
     }
 
@@ -117,7 +117,7 @@ impl Cluster {
                 let _ = self.read().await;
             }
         };
-        let _ = timeout(STORE_PATIENCE, fetch).await;
+        let _ = timeout(STORE_TIMEOUT, fetch).await;
     }
 
     pub async fn until(&self, is_wanted: impl Fn(&Roster) -> bool) {
@@ -126,7 +126,7 @@ impl Cluster {
     }
 
     /// This server's term as `shard`'s leader, or `None` if the shard is another's.
-    pub async fn term_of(&self, shard: ShardId) -> Result<Option<Arc<Led>>> {
+    pub async fn term_of(&self, shard: ShardId) -> Result<Option<Arc<ShardLeader>>> {
         if let Some(term) = self.terms.borrow().get(&shard) {
             return term.clone().map(Some);
         }
@@ -143,7 +143,7 @@ impl Cluster {
         tokio::select! {
             biased;
             () = self.until(|roster| !self.is_assigned(roster, shard)) => Ok(None),
-            term = timeout(TAKEOVER_PATIENCE, started) => term
+            term = timeout(TAKEOVER_TIMEOUT, started) => term
                 .map_err(|_| Error::unavailable(format!("shard {shard} is being taken over")))?
                 .transpose(),
         }
@@ -155,7 +155,7 @@ impl Cluster {
         if self.roster().version == roster::VERSION_LATEST {
             return Ok(());
         }
-        retry(STORE_PATIENCE, || self.amend(|roster| roster.version = roster::VERSION_LATEST)).await
+        retry(STORE_TIMEOUT, || self.amend(|roster| roster.version = roster::VERSION_LATEST)).await
     }
 
     /// Returns once the roster says that `shard` has started. Shards that start together share a write.
@@ -185,7 +185,7 @@ impl Cluster {
     }
 
     async fn read(&self) -> Result<Option<(Roster, Version)>> {
-        let found = read_object(&*self.store, roster::KEY, STORE_PATIENCE, Roster::decode).await?;
+        let found = read_object(&*self.store, roster::KEY, STORE_TIMEOUT, Roster::decode).await?;
         if let Some((roster, _)) = &found {
             roster.require_log_bucket(self.roster().log_bucket.as_deref())?;
             self.adopt(roster);
@@ -210,7 +210,7 @@ impl Cluster {
         }
         after.revision += 1;
         let put = self.store.put(roster::KEY, after.encode(), condition);
-        match timeout(STORE_PATIENCE, put).await.unwrap_or(Ok(PutOutcome::Refused))? {
+        match timeout(STORE_TIMEOUT, put).await.unwrap_or(Ok(PutOutcome::Refused))? {
             PutOutcome::Stored(_) => self.adopt(&after),
             PutOutcome::Refused => return Err(Error::unavailable("the cluster is changing")),
         }

@@ -24,7 +24,7 @@ pub struct Roster {
     pub members: BTreeMap<String, Member>,
     /// The name of the member that should lead each shard.
     leaders: Vec<Option<String>>,
-    pub doubt: Option<Doubt>,
+    pub doubt: Option<Suspicion>,
     /// The bucket that holds the log, if it is not the roster's own.
     pub log_bucket: Option<String>,
     /// The shards that have stored a head. A shard answers no call before it is listed here.
@@ -44,7 +44,7 @@ pub struct Member {
 /// An outsider reaches no member, and will replace them all unless one shows that it is alive by
 /// clearing this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Doubt {
+pub struct Suspicion {
     /// Whether the outsider reaches hosts.
     pub is_in_touch: bool,
 }
@@ -90,7 +90,7 @@ impl Roster {
             _,
             Members,
             Vec<Option<String>>,
-            Option<Doubt>,
+            Option<Suspicion>,
         ) = ENVELOPE.open(bytes)?;
         let leaders = vec![None; leaders.len()];
         Ok(Self { revision, initial_shards, leaders, version: 1, ..Self::new(1)? })

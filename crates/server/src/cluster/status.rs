@@ -6,7 +6,7 @@ use forklog_core::retry::retry;
 use forklog_core::{Error, Result, ShardId};
 use forklog_protocol::api::{AddShards, ClusterState, ClusterStatus, ServerState, ShardState};
 
-use super::STORE_PATIENCE;
+use super::STORE_TIMEOUT;
 use super::roster::check_shard_count;
 use crate::Node;
 
@@ -16,7 +16,7 @@ pub async fn status(node: Arc<Node>, _: ClusterStatus) -> Result<ClusterState> {
 
 pub async fn add_shards(node: Arc<Node>, AddShards { total }: AddShards) -> Result<ClusterState> {
     check_shard_count(total)?;
-    retry(STORE_PATIENCE, || node.cluster.amend(|roster| roster.grow_to(total))).await?;
+    retry(STORE_TIMEOUT, || node.cluster.amend(|roster| roster.grow_to(total))).await?;
     let state = node.cluster_state();
     if state.shards.len() > total.into() {
         let now = state.shards.len();
@@ -33,14 +33,14 @@ impl Node {
         let roster = self.cluster.roster();
         let own: Vec<ShardId> = self.led().iter().map(|led| led.shard.id()).collect();
         let damaged_here = self.cluster.damaged();
-        let watchman = self.cluster.watchman.lock();
+        let detector = self.cluster.detector.lock();
         let shards = Vec::from_iter(roster.shards().map(|shard| {
             let leads = |name: &&String| match self.cluster.is_assigned(&roster, shard) {
                 true => own.contains(&shard),
-                false => watchman.is_led_by(name, shard),
+                false => detector.is_led_by(name, shard),
             };
             let name = roster.leader_name(shard);
-            let report = name.and_then(|name| watchman.report_of(name));
+            let report = name.and_then(|name| detector.report_of(name));
             let damage = report.map_or(&damaged_here, |said| &said.damaged).get(&shard).cloned();
             ShardState { shard, leader: name.filter(leads).cloned(), damage }
         }));
@@ -50,8 +50,8 @@ impl Node {
         });
         ClusterState {
             server: self.cluster.name.clone(),
-            ready: watchman.is_member(&roster)
-                && !watchman.has_lost_store()
+            ready: detector.is_member(&roster)
+                && !detector.has_lost_store()
                 && shards.iter().all(|shard| shard.leader.is_some()),
             servers: servers.collect(),
             gone: self.cluster.departures.lock().recent(),

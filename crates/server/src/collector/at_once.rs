@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::PASSES_AT_ONCE;
 use super::pass::{dirty_families, sweep_family, sweep_sessions};
-use crate::{Led, Node, Routes};
+use crate::{Node, Routes, ShardLeader};
 
 /// A released pin leaves garbage in another family, which may release a pin in turn. A busy cluster
 /// never runs out of those, so the rounds are bounded.
@@ -46,7 +46,7 @@ pub fn register(routes: &mut Routes) {
 }
 
 /// One leader runs every copy of the call, in turn, so that the first to answer has freed it all.
-async fn gc(led: Arc<Led>, Gc {}: Gc) -> Result<Collected> {
+async fn gc(led: Arc<ShardLeader>, Gc {}: Gc) -> Result<Collected> {
     let _alone = led.passes.acquire(WHOLE_CLUSTER).await?;
     let mut total = Collected::default();
     let mut swept = Ok(());
@@ -82,7 +82,7 @@ async fn on_every_shard(node: &Node, step: Step, total: &mut Collected) -> Resul
     Ok(unpinned)
 }
 
-async fn collect_shard(led: Arc<Led>, call: CollectShard) -> Result<(Collected, bool)> {
+async fn collect_shard(led: Arc<ShardLeader>, call: CollectShard) -> Result<(Collected, bool)> {
     let freed_before = led.collector.bytes_freed();
     let mut collected = Collected::default();
     let mut unpinned = false;
@@ -107,7 +107,7 @@ async fn collect_shard(led: Arc<Led>, call: CollectShard) -> Result<(Collected, 
     Ok((collected, unpinned))
 }
 
-async fn collect_all(led: &Arc<Led>, families: Vec<FamilyId>) -> Result<bool> {
+async fn collect_all(led: &Arc<ShardLeader>, families: Vec<FamilyId>) -> Result<bool> {
     let passes = stream::iter(families).map(|family| sweep_family(led, family, Effort::Thorough));
     let outcomes: Vec<_> = passes.buffer_unordered(PASSES_AT_ONCE).collect().await;
     outcomes.into_iter().try_fold(false, |any, loosened| Ok(any | loosened?))

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::pass::{dirty_families, sweep_family, sweep_sessions};
 use super::{Collection, PAGE_ROWS, PASSES_AT_ONCE};
-use crate::Led;
+use crate::ShardLeader;
 
 /// A family that never stops changing rests this many times as long as its last sweep took. More
 /// would feed on itself, since a longer rest leaves more garbage and so a longer sweep.
@@ -31,7 +31,7 @@ const DELAYS_PER_SURVEY: u32 = 120;
 /// Looking for forgotten sessions reads them all, so it is done this often per retention period.
 const EXPIRY_CHECKS: u32 = 10;
 
-pub async fn run(led: Arc<Led>, settings: Collection) {
+pub async fn run(led: Arc<ShardLeader>, settings: Collection) {
     let survey_interval = settings.delay * DELAYS_PER_SURVEY;
     let expiry = async {
         if let Some(retention) = settings.retention {
@@ -52,7 +52,11 @@ pub async fn run(led: Arc<Led>, settings: Collection) {
 }
 
 /// The first turn comes at a random time, so that short terms get their share of turns.
-async fn every<F: Future<Output = Result<()>>>(led: &Led, interval: Duration, job: impl Fn() -> F) {
+async fn every<F: Future<Output = Result<()>>>(
+    led: &ShardLeader,
+    interval: Duration,
+    job: impl Fn() -> F,
+) {
     sleep(interval.mul_f64(led.node.env.random() as f64 / u64::MAX as f64)).await;
     loop {
         if let Err(error) = job().await {
@@ -70,7 +74,11 @@ struct Schedule {
 }
 
 /// Starts passes over the dirty families that are due, without waiting for those that are long.
-async fn start_due(led: &Arc<Led>, schedule: &Arc<Mutex<Schedule>>, delay: Duration) -> Result<()> {
+async fn start_due(
+    led: &Arc<ShardLeader>,
+    schedule: &Arc<Mutex<Schedule>>,
+    delay: Duration,
+) -> Result<()> {
     let (dirty, now) = (dirty_families(led).await?, Instant::now());
     let waiting = {
         let Schedule { since, running, .. } = &mut *schedule.lock();
@@ -101,7 +109,7 @@ async fn start_due(led: &Arc<Led>, schedule: &Arc<Mutex<Schedule>>, delay: Durat
     Ok(())
 }
 
-async fn is_worth_a_pass(led: &Led, family: FamilyId, delays_waited: f64) -> Result<bool> {
+async fn is_worth_a_pass(led: &ShardLeader, family: FamilyId, delays_waited: f64) -> Result<bool> {
     let sessions = led.shard.row::<Family>(family).await?.map_or(0, |it| it.sessions_left);
     if sessions as f64 <= delays_waited * SMALL_FAMILY_SESSIONS as f64 {
         return Ok(true);
@@ -118,7 +126,7 @@ async fn is_worth_a_pass(led: &Led, family: FamilyId, delays_waited: f64) -> Res
     }
 }
 
-async fn survey(led: &Led) -> Result<()> {
+async fn survey(led: &ShardLeader) -> Result<()> {
     let survey = led.collector.survey(Effort::Routine).await?;
     let (stored, live) = (survey.bytes_stored, survey.bytes_live);
     tracing::info!(shard = led.shard.id().0, stored, live, "surveyed packs");
@@ -131,7 +139,7 @@ async fn survey(led: &Led) -> Result<()> {
 }
 
 /// Deletes the sessions that nobody holds or has touched for `retention`.
-async fn expire(led: &Led, retention: Duration) -> Result<()> {
+async fn expire(led: &ShardLeader, retention: Duration) -> Result<()> {
     let now = led.node.env.now().seconds;
     let is_forgotten = |it: &Session| now.saturating_sub(it.touched) > retention.as_secs() as i64;
     let mut after = None;

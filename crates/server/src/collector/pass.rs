@@ -11,7 +11,7 @@ use forklog_ledger::{bases, families, private};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{PAGE_ROWS, PASSES_AT_ONCE};
-use crate::Led;
+use crate::ShardLeader;
 use crate::handlers::pins::{AskPin, Unpin};
 
 const PIN_CALLS_AT_ONCE: usize = 64;
@@ -22,7 +22,11 @@ const SESSION_PASS_BYTES: u64 = 128 << 10;
 /// One pass over a whole family. Says whether another round may free more, as it may once a pin on
 /// another family is loosened.
 #[tracing::instrument(name = "collection", skip_all, fields(%family))]
-pub async fn sweep_family(led: &Arc<Led>, family: FamilyId, effort: Effort) -> Result<bool> {
+pub async fn sweep_family(
+    led: &Arc<ShardLeader>,
+    family: FamilyId,
+    effort: Effort,
+) -> Result<bool> {
     if bases::may_be_deleted(&led.shard, family).await? {
         led.repair_mirrors().await?;
     }
@@ -66,7 +70,7 @@ pub async fn sweep_family(led: &Arc<Led>, family: FamilyId, effort: Effort) -> R
 /// Sweeps every private session that has changed, in the families that are `wanted`. One that fails
 /// does not stop the others.
 pub async fn sweep_sessions(
-    led: &Arc<Led>,
+    led: &Arc<ShardLeader>,
     effort: Effort,
     wanted: impl Fn(FamilyId) -> bool,
 ) -> Result<()> {
@@ -87,7 +91,7 @@ pub async fn sweep_sessions(
 }
 
 #[tracing::instrument(name = "session_collection", skip_all, fields(family = %all[0].family))]
-async fn sweep_siblings(led: Arc<Led>, all: Vec<SessionId>, effort: Effort) -> Result<()> {
+async fn sweep_siblings(led: Arc<ShardLeader>, all: Vec<SessionId>, effort: Effort) -> Result<()> {
     let _alone = led.passes.acquire(all[0].family.number).await?;
     let at_once = all.len().min(Limits::SESSIONS_AT_ONCE);
     let job = led.node.work.reserve(at_once as u64 * SESSION_PASS_BYTES).await?;
@@ -96,7 +100,7 @@ async fn sweep_siblings(led: Arc<Led>, all: Vec<SessionId>, effort: Effort) -> R
 }
 
 /// Every family of the shard that needs a pass over all of it.
-pub async fn dirty_families(led: &Led) -> Result<Vec<FamilyId>> {
+pub async fn dirty_families(led: &ShardLeader) -> Result<Vec<FamilyId>> {
     let (view, mut all) = (led.shard.view(), Vec::new());
     while let Some(family) = families::next_dirty(&view, all.last().copied()).await? {
         all.push(family);
@@ -106,7 +110,7 @@ pub async fn dirty_families(led: &Led) -> Result<Vec<FamilyId>> {
 
 /// Finds pins whose user's work came to nothing.
 async fn drop_unwanted_pins(
-    led: &Led,
+    led: &ShardLeader,
     claims: &Claims<'_>,
 ) -> Result<BTreeMap<UploadId, Standing>> {
     let owner = claims.id;

@@ -6,30 +6,33 @@ use forklog_core::{Position, Result};
 use forklog_ledger::{finish, leases};
 use forklog_protocol::node::{Append, ConfirmLease, Fold, Release};
 
-use crate::{Led, Routes};
+use crate::{Routes, ShardLeader};
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader(append).on_leader(fold).on_leader(confirm_lease).on_leader(release);
 }
 
-async fn append(led: Arc<Led>, Append { lease, after, change }: Append) -> Result<Position> {
+async fn append(
+    led: Arc<ShardLeader>,
+    Append { lease, after, change }: Append,
+) -> Result<Position> {
     let mut txn = led.begin_on(lease.session).await?;
     let outcome = leases::append(&mut txn, lease, after, change, led.node.env.now()).await;
     led.holders.renew(lease);
     finish(txn, outcome).await
 }
 
-async fn fold(led: Arc<Led>, Fold { lease, position, root }: Fold) -> Result<()> {
+async fn fold(led: Arc<ShardLeader>, Fold { lease, position, root }: Fold) -> Result<()> {
     let mut txn = led.begin_on(lease.session).await?;
     let outcome = leases::fold(&mut txn, lease, position, root).await;
     finish(txn, outcome).await
 }
 
-async fn confirm_lease(led: Arc<Led>, ConfirmLease { lease }: ConfirmLease) -> Result<()> {
+async fn confirm_lease(led: Arc<ShardLeader>, ConfirmLease { lease }: ConfirmLease) -> Result<()> {
     led.confirmed(leases::current(&led.shard.view(), lease).await).await.map(drop)
 }
 
-async fn release(led: Arc<Led>, Release { lease }: Release) -> Result<Position> {
+async fn release(led: Arc<ShardLeader>, Release { lease }: Release) -> Result<Position> {
     let mut txn = led.begin_on(lease.session).await?;
     let outcome = leases::release(&mut txn, lease, led.node.env.now()).await;
     led.holders.forget(lease);

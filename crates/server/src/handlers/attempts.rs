@@ -8,20 +8,20 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_core::{Error, Result, ShardId};
 use forklog_ledger::Reader;
-use forklog_ledger::keys::{Keyed, Scope};
+use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::sessions::Session;
 use forklog_protocol::api::BASES_SHARD;
 use forklog_protocol::{Attempt, Attempted, Call, Wire, namespace};
 
 use super::NO_FAMILY_LOCK;
-use crate::{Led, Node, Routes};
+use crate::{Node, Routes, ShardLeader};
 
 impl Routes {
     /// Answers a call that clients number, on the leader of what `scope_of` gives.
     pub(super) fn on_attempt<C, F>(
         &mut self,
         scope_of: fn(&C) -> Scope,
-        handler: impl Fn(Arc<Led>, C, Attempt) -> F + Send + Sync + 'static,
+        handler: impl Fn(Arc<ShardLeader>, C, Attempt) -> F + Send + Sync + 'static,
     ) -> &mut Self
     where
         C: Call,
@@ -39,7 +39,7 @@ impl Routes {
         &mut self,
         shard_of: impl Fn(&Node, &C) -> ShardId + Send + Sync + 'static,
         scope_of: fn(&C) -> Scope,
-        handler: impl Fn(Arc<Led>, C, Attempt) -> F + Send + Sync + 'static,
+        handler: impl Fn(Arc<ShardLeader>, C, Attempt) -> F + Send + Sync + 'static,
     ) -> &mut Self
     where
         C: Call,
@@ -68,25 +68,25 @@ fn mark<C>(node: &Node, call: &mut Attempted<C>, is_resent: bool) {
 
 /// Copies take turns, so each one runs wholly before the refusal or finds it.
 pub(super) async fn unless_refused<T>(
-    led: &Led,
+    led: &ShardLeader,
     scope: Scope,
     attempt: Attempt,
     answer: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let series = Keyed::of_series(scope, attempt.series).within(namespace()?);
-    let _flight = led.flights.enter(&series).await?;
-    if let Some(refusal) = series.recall::<Bytes>(&led.shard).await? {
+    let series = IdempotencyKey::of_series(scope, attempt.series).within(namespace()?);
+    let _flight = led.in_flight.enter(&series).await?;
+    if let Some(refusal) = series.lookup::<Bytes>(&led.shard).await? {
         return led.confirmed(Err(Wire::Json.decode(&refusal)?)).await;
     }
     let refusal = match answer.await {
         Err(error) if !error.is_retryable() && attempt.number > 0 => error,
         answer => return answer,
     };
-    remember(led, &series, &refusal).await?;
+    record(led, &series, &refusal).await?;
     Err(refusal)
 }
 
-async fn remember(led: &Led, series: &Keyed, refusal: &Error) -> Result<()> {
+async fn record(led: &ShardLeader, series: &IdempotencyKey, refusal: &Error) -> Result<()> {
     let mut txn = match series.scope {
         Scope::Shard => led.shard.begin(NO_FAMILY_LOCK).await?,
         Scope::Session(session) => {
@@ -98,6 +98,6 @@ async fn remember(led: &Led, series: &Keyed, refusal: &Error) -> Result<()> {
             txn
         }
     };
-    series.remember(&mut txn, &Wire::Json.encode(refusal));
+    series.record(&mut txn, &Wire::Json.encode(refusal));
     txn.commit().await
 }

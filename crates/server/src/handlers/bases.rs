@@ -12,8 +12,8 @@ use futures::future::try_join_all;
 
 use super::namespaces::spelling;
 use super::pins::AskPin;
-use crate::memory::Flight;
-use crate::{Led, Routes};
+use crate::soft_state::InFlightKey;
+use crate::{Routes, ShardLeader};
 
 const PINS_ASKED_AT_ONCE: usize = 256;
 
@@ -21,7 +21,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_attempt(|_| Scope::Shard, |led, call, _| delete_base(led, call));
 }
 
-impl Led {
+impl ShardLeader {
     /// Locks the base that an id or a name stands for.
     pub(super) async fn begin_on_base(&self, text: &Spelling) -> Result<(Txn, Base)> {
         let found = async {
@@ -36,14 +36,14 @@ impl Led {
     }
 }
 
-async fn delete_base(led: Arc<Led>, call: DeleteBase) -> Result<Deleted> {
+async fn delete_base(led: Arc<ShardLeader>, call: DeleteBase) -> Result<Deleted> {
     let id = led.confirmed(bases::identify(&led.shard, &spelling(&call.base)?).await).await?;
     led.repair_mirrors().await?;
     // Asking first spares a base that is in use the loss of its mirrors.
     if led.shard.row::<Base>(id).await?.is_some() {
         check_unused(&led, id).await?;
     }
-    let _catalog = led.flights.enter(Flight::Catalog).await?;
+    let _catalog = led.in_flight.enter(InFlightKey::Catalog).await?;
     let mut txn = led.begin_unmirrored(id).await?;
     let outcome = async {
         if let Some(base) = txn.row::<Base>(id).await? {
@@ -58,7 +58,7 @@ async fn delete_base(led: Arc<Led>, call: DeleteBase) -> Result<Deleted> {
 }
 
 /// `Held` if any session comes from the base.
-async fn check_unused(led: &Led, id: BaseId) -> Result<()> {
+async fn check_unused(led: &ShardLeader, id: BaseId) -> Result<()> {
     let mut after = None;
     loop {
         let pins = pins::list(&led.shard, id.0, after, PINS_ASKED_AT_ONCE).await?;

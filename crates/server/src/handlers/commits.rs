@@ -8,26 +8,26 @@ use std::sync::Arc;
 use forklog_core::Result;
 use forklog_ledger::bases::{self, Import};
 use forklog_ledger::finish;
-use forklog_ledger::keys::{Keyed, Scope};
+use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_protocol::api::{Commit, Imported};
 use forklog_protocol::namespace;
 
 use super::{NO_FAMILY_LOCK, limits};
-use crate::memory::Flight;
-use crate::{Led, Routes};
+use crate::soft_state::InFlightKey;
+use crate::{Routes, ShardLeader};
 
 pub fn register(routes: &mut Routes) {
     routes.on_attempt(|_| Scope::Shard, |led, call, _| commit(led, call));
 }
 
-async fn commit(led: Arc<Led>, call: Commit) -> Result<Imported> {
+async fn commit(led: Arc<ShardLeader>, call: Commit) -> Result<Imported> {
     let (namespace, source) = (namespace()?, call.from.session.family);
     namespace.check(source)?;
     limits::check_base_name(&call.name)?;
     led.node.cluster.raise_format().await?;
-    let keyed = Keyed::new(Scope::Shard, &call.key, &call)?.within(namespace);
-    let _flight = led.flights.enter(&keyed).await?;
-    if let Some(first) = keyed.recall(&led.shard).await.transpose() {
+    let keyed = IdempotencyKey::new(Scope::Shard, &call.key, &call)?.within(namespace);
+    let _flight = led.in_flight.enter(&keyed).await?;
+    if let Some(first) = keyed.lookup(&led.shard).await.transpose() {
         return led.confirmed(first.map(|base| Imported { base })).await;
     }
     let import = Import { keyed, name: Some(call.name), from: None };
@@ -42,7 +42,7 @@ async fn commit(led: Arc<Led>, call: Commit) -> Result<Imported> {
         Err(refusal) => return led.confirmed(Err(refusal)).await,
     };
 
-    let _catalog = led.flights.enter(Flight::Catalog).await?;
+    let _catalog = led.in_flight.enter(InFlightKey::Catalog).await?;
     let (mut txn, now) = (led.begin(work.id.family).await?, led.node.env.now());
     let outcome = bases::commit(&mut txn, work.id, import, (source, root), now).await;
     finish(txn, outcome).await

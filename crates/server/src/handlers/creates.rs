@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use forklog_core::{Error, Result, ShardId};
 use forklog_ledger::families::ShardCount;
-use forklog_ledger::keys::{Digest, Keyed, Scope};
+use forklog_ledger::keys::{Digest, IdempotencyKey, Scope};
 use forklog_ledger::{Reader, Writer, finish, mirrors, sessions};
 use forklog_protocol::api::{Create, Created};
 use forklog_protocol::{Attempt, call, namespace};
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::attempts::unless_refused;
 use super::namespaces::spelling;
 use super::{NO_FAMILY_LOCK, limits};
-use crate::{Led, Node, Routes};
+use crate::{Node, Routes, ShardLeader};
 
 #[derive(Serialize, Deserialize)]
 struct CreateIn(ShardId, Create, Attempt);
@@ -30,16 +30,19 @@ pub fn register(routes: &mut Routes) {
 }
 
 /// The shard before may have sent it twice, so a refusal must stop other copies here too.
-async fn create_passed_on(led: Arc<Led>, CreateIn(_, call, attempt): CreateIn) -> Result<Created> {
+async fn create_passed_on(
+    led: Arc<ShardLeader>,
+    CreateIn(_, call, attempt): CreateIn,
+) -> Result<Created> {
     let attempt = Attempt { number: attempt.number.max(1), ..attempt };
     unless_refused(&led, Scope::Shard, attempt, create(led.clone(), call, attempt)).await
 }
 
-async fn create(led: Arc<Led>, call: Create, attempt: Attempt) -> Result<Created> {
+async fn create(led: Arc<ShardLeader>, call: Create, attempt: Attempt) -> Result<Created> {
     limits::check_labels(&call.labels)?;
-    let keyed = Keyed::new(Scope::Shard, &call.key, &call)?.within(namespace()?);
-    let _flight = led.flights.enter(&keyed).await?;
-    if let Some(first) = keyed.recall(&led.shard).await.transpose() {
+    let keyed = IdempotencyKey::new(Scope::Shard, &call.key, &call)?.within(namespace()?);
+    let _flight = led.in_flight.enter(&keyed).await?;
+    if let Some(first) = keyed.lookup(&led.shard).await.transpose() {
         return led.confirmed(first.map(|session| Created { session })).await;
     }
     match next_shard(&led, keyed.key).await? {
@@ -52,7 +55,7 @@ async fn create(led: Arc<Led>, call: Create, attempt: Attempt) -> Result<Created
 }
 
 /// Shard `n` takes one key in `n + 1`, which leaves all shards with equal shares.
-async fn next_shard(led: &Led, key: Digest) -> Result<Option<ShardId>> {
+async fn next_shard(led: &ShardLeader, key: Digest) -> Result<Option<ShardId>> {
     let first = led.node.cluster.roster().initial_shards.max(led.shard.id().0 + 1);
     let takes_it = |number: &u16| {
         let draw = u128::from_le_bytes(Digest::of(&[&key.0, &number.to_le_bytes()]).0);
@@ -64,7 +67,7 @@ async fn next_shard(led: &Led, key: Digest) -> Result<Option<ShardId>> {
 /// The roster in memory may be old, and a call that one leader has passed on must never be answered
 /// by the next. So the count is kept in the shard, where it only grows, and the commit that comes
 /// before a call is passed on makes it durable.
-async fn shard_count(led: &Led) -> Result<u16> {
+async fn shard_count(led: &ShardLeader) -> Result<u16> {
     let known = led.node.shards().len() as u16;
     if led.shard.row(()).await? == Some(ShardCount(known)) {
         return Ok(known);
@@ -80,7 +83,7 @@ async fn shard_count(led: &Led) -> Result<u16> {
 }
 
 /// One commit, once this shard has a mirror of the base.
-async fn create_here(led: &Led, call: Create, keyed: Keyed) -> Result<Created> {
+async fn create_here(led: &ShardLeader, call: Create, keyed: IdempotencyKey) -> Result<Created> {
     let base = spelling(&call.base)?;
     if let Err(refusal) = led.mirror(&base).await {
         // That the key is unused was read here, and this server may no longer lead.
@@ -90,7 +93,7 @@ async fn create_here(led: &Led, call: Create, keyed: Keyed) -> Result<Created> {
     let mut txn = led.shard.begin_on(NO_FAMILY_LOCK, led.node.env.random() >> 1).await?;
     let outcome = async {
         // An import does not take turns with it, and may have used the key meanwhile.
-        if let Some(session) = keyed.recall(&txn).await? {
+        if let Some(session) = keyed.lookup(&txn).await? {
             return Ok(Created { session });
         }
         let changed =
@@ -98,7 +101,7 @@ async fn create_here(led: &Led, call: Create, keyed: Keyed) -> Result<Created> {
         let mirror = mirrors::find(&txn, &base).await?.ok_or_else(changed)?;
         let now = led.node.env.now();
         let session = sessions::create(&mut txn, mirror, &call.labels, keyed.key, now).await?;
-        keyed.remember(&mut txn, &session);
+        keyed.record(&mut txn, &session);
         Ok(Created { session })
     }
     .await;

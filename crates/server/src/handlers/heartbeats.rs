@@ -12,8 +12,8 @@ use forklog_protocol::{call, namespace};
 use serde::{Deserialize, Serialize};
 
 use super::{NO_FAMILY_LOCK, relay};
-use crate::memory::ANY_HOST;
-use crate::{Led, Node, Routes};
+use crate::soft_state::ANY_HOST;
+use crate::{Node, Routes, ShardLeader};
 
 const NAME_BYTES_MAX: usize = 255;
 
@@ -72,7 +72,7 @@ fn check(beat: &Heartbeat) -> Result<()> {
 }
 
 /// Notes a heartbeat, however it came. Returns whether it changes where sessions may go.
-pub fn hear(node: &Arc<Node>, led: &[Arc<Led>], beat: Heartbeat) -> bool {
+pub fn hear(node: &Arc<Node>, led: &[Arc<ShardLeader>], beat: Heartbeat) -> bool {
     let leader_of = |shard| led.iter().find(|led| led.shard.id() == shard);
     for &lease in &beat.leases {
         if let Some(led) = leader_of(lease.session.shard()) {
@@ -101,7 +101,7 @@ fn tie_break_offset(node: &Node) -> u64 {
     u64::MAX / roster.members.len().max(1) as u64 * index as u64
 }
 
-async fn record_names(led: &Led, names: [Name; 2]) -> Result<()> {
+async fn record_names(led: &ShardLeader, names: [Name; 2]) -> Result<()> {
     let mut unknown = Vec::new();
     for name in names {
         if led.shard.row::<Heard>(name.clone()).await?.is_none() {
@@ -123,7 +123,7 @@ pub async fn may_exist(node: &Node, names: Vec<Name>) -> bool {
     node.call(BASES_SHARD, &WasHeard(names)).await != Ok(false)
 }
 
-async fn was_heard(led: Arc<Led>, WasHeard(names): WasHeard) -> Result<bool> {
+async fn was_heard(led: Arc<ShardLeader>, WasHeard(names): WasHeard) -> Result<bool> {
     for name in names {
         if led.shard.row::<Heard>(name).await?.is_some() {
             return Ok(true);

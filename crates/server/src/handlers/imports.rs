@@ -8,7 +8,7 @@ use forklog_core::limits::PACK_BYTES_MAX;
 use forklog_core::offload;
 use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Freshness, Result, Snapshot, UploadId};
 use forklog_ledger::bases::{self, Base, Import};
-use forklog_ledger::keys::{Keyed, Scope};
+use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::{Reader, finish, pins, uploads};
 use forklog_protocol::api::{BASES_SHARD, BeginImport, FinishImport};
 use forklog_protocol::api::{ImportBegun, Imported, ReadPack, TouchImport, WritePack};
@@ -18,8 +18,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::namespaces::spelling;
 use super::{NO_FAMILY_LOCK, limits};
-use crate::memory::Flight;
-use crate::{Led, Node, Routes};
+use crate::soft_state::InFlightKey;
+use crate::{Node, Routes, ShardLeader};
 
 const READS_AT_ONCE: usize = 64;
 /// More than any one chunk takes.
@@ -30,10 +30,10 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader(touch_import).on_leader(finish_import).on_any(write_pack).on_work(read_pack);
 }
 
-async fn begin_import(led: Arc<Led>, call: BeginImport) -> Result<ImportBegun> {
+async fn begin_import(led: Arc<ShardLeader>, call: BeginImport) -> Result<ImportBegun> {
     call.name.as_deref().map_or(Ok(()), limits::check_base_name)?;
-    let keyed = Keyed::new(Scope::Shard, &call.key, &call)?.within(namespace()?);
-    if let Some(first) = keyed.recall(&led.shard).await.transpose() {
+    let keyed = IdempotencyKey::new(Scope::Shard, &call.key, &call)?.within(namespace()?);
+    if let Some(first) = keyed.lookup(&led.shard).await.transpose() {
         return led.confirmed(first.map(|base| ImportBegun::Done(Imported { base }))).await;
     }
     let (mut txn, from) = match &call.from {
@@ -50,7 +50,7 @@ async fn begin_import(led: Arc<Led>, call: BeginImport) -> Result<ImportBegun> {
 }
 
 /// The open import `upload`, if `key` is the one that it began with.
-pub(super) async fn own_import(led: &Led, upload: UploadId, key: &str) -> Result<Import> {
+pub(super) async fn own_import(led: &ShardLeader, upload: UploadId, key: &str) -> Result<Import> {
     let import = bases::importing(&led.shard, upload).await?;
     if !import.keyed.has_key(upload.family.namespace(), key) {
         return Err(Error::denied(format!("import {upload} began with another key")));
@@ -60,7 +60,10 @@ pub(super) async fn own_import(led: &Led, upload: UploadId, key: &str) -> Result
 }
 
 /// A yes needs no commit: it only lets a pack be written, and a stray pack is collected.
-async fn touch_import(led: Arc<Led>, TouchImport { upload, key }: TouchImport) -> Result<()> {
+async fn touch_import(
+    led: Arc<ShardLeader>,
+    TouchImport { upload, key }: TouchImport,
+) -> Result<()> {
     match own_import(&led, upload, &key).await {
         Ok(_) => Ok(()),
         Err(refusal) => led.confirmed(Err(refusal)).await,
@@ -88,7 +91,7 @@ async fn read_pack(node: Arc<Node>, call: ReadPack) -> Result<Vec<Bytes>> {
     reads.buffered(READS_AT_ONCE).try_collect().await
 }
 
-async fn finish_import(led: Arc<Led>, call: FinishImport) -> Result<Imported> {
+async fn finish_import(led: Arc<ShardLeader>, call: FinishImport) -> Result<Imported> {
     let FinishImport { upload, root, key } = call;
     let checked =
         async { check_tree(&led, upload, &own_import(&led, upload, &key).await?, root).await };
@@ -100,7 +103,7 @@ async fn finish_import(led: Arc<Led>, call: FinishImport) -> Result<Imported> {
             return led.confirmed(Err(refusal)).await;
         }
     }
-    let _catalog = led.flights.enter(Flight::Catalog).await?;
+    let _catalog = led.in_flight.enter(InFlightKey::Catalog).await?;
     let mut txn = led.begin_to_finish_import(upload).await?;
     let outcome = bases::finish_import(&mut txn, upload, root, led.node.env.now()).await;
     led.workers.forget(upload);
@@ -115,7 +118,12 @@ async fn finish_import(led: Arc<Led>, call: FinishImport) -> Result<Imported> {
 
 /// The client built the tree. Nothing would keep a chunk of any other family alive for it, and
 /// whoever is given a session of the base could read that chunk.
-async fn check_tree(led: &Led, upload: UploadId, import: &Import, root: ChunkRef) -> Result<()> {
+async fn check_tree(
+    led: &ShardLeader,
+    upload: UploadId,
+    import: &Import,
+    root: ChunkRef,
+) -> Result<()> {
     let owners = pins::owners(&led.shard, upload.family).await?;
     let mut pinned = Vec::new();
     for owner in BTreeSet::from_iter(owners.into_iter().chain(import.from.map(|from| from.0))) {

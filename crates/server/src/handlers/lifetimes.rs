@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::saves;
-use crate::{Led, Routes};
+use crate::{Routes, ShardLeader};
 
 /// A trainer that crashes may leave thousands of mounts, and each pause is a save.
 const PAUSES_AT_ONCE: usize = 256;
@@ -26,7 +26,7 @@ pub fn register(routes: &mut Routes) {
 }
 
 /// It counts from its arrival, so that a slow store cannot make a living client lose its mount.
-async fn renew(led: Arc<Led>, Renew { lease }: Renew) -> Result<Renewed> {
+async fn renew(led: Arc<ShardLeader>, Renew { lease }: Renew) -> Result<Renewed> {
     let is_in_time = led.holders.restart_ttl(lease);
     let view = led.shard.view();
     let read = async {
@@ -42,7 +42,7 @@ async fn renew(led: Arc<Led>, Renew { lease }: Renew) -> Result<Renewed> {
     led.confirmed(read.await).await
 }
 
-pub async fn pause_expired(led: Arc<Led>) {
+pub async fn pause_expired(led: Arc<ShardLeader>) {
     let mut pauses = JoinSet::new();
     loop {
         sleep(LOOK_INTERVAL).await;
@@ -56,7 +56,7 @@ pub async fn pause_expired(led: Arc<Led>) {
     }
 }
 
-async fn pause(led: Arc<Led>, lease: LeaseId) {
+async fn pause(led: Arc<ShardLeader>, lease: LeaseId) {
     let attempt = || async {
         // The renewals may have gone to a successor.
         led.shard.confirm().await?;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::limits;
 use super::namespaces::spelling;
-use crate::{Led, Node, Routes};
+use crate::{Node, Routes, ShardLeader};
 
 /// Most shards of a small cluster are nearly empty, so several are asked at once.
 const SHARDS_AT_ONCE: usize = 8;
@@ -61,7 +61,7 @@ pub async fn list(node: Arc<Node>, call: ListSessions) -> Result<SessionPage> {
     Ok(SessionPage { sessions, next: None })
 }
 
-async fn list_shard(led: Arc<Led>, call: ListShard) -> Result<SessionPage> {
+async fn list_shard(led: Arc<ShardLeader>, call: ListShard) -> Result<SessionPage> {
     let view = led.shard.view();
     let (found, next) =
         sessions::list(&view, namespace()?, &call.labels, call.after, call.limit).await?;
@@ -69,13 +69,13 @@ async fn list_shard(led: Arc<Led>, call: ListShard) -> Result<SessionPage> {
     led.confirmed(sessions.map(|sessions| SessionPage { sessions, next })).await
 }
 
-async fn show(led: Arc<Led>, call: Show) -> Result<SessionInfo> {
+async fn show(led: Arc<ShardLeader>, call: Show) -> Result<SessionInfo> {
     let view = led.shard.view();
     let read = async { describe(&led, &view, sessions::get(&view, call.session).await?).await };
     led.confirmed(read.await).await
 }
 
-async fn log(led: Arc<Led>, call: Log) -> Result<LogPage> {
+async fn log(led: Arc<ShardLeader>, call: Log) -> Result<LogPage> {
     let limit = limits::page_size(call.limit)? as u64;
     let view = led.shard.view();
     let read = async {
@@ -90,7 +90,7 @@ async fn log(led: Arc<Led>, call: Log) -> Result<LogPage> {
     led.confirmed(read.await).await
 }
 
-async fn graph(led: Arc<Led>, call: Graph) -> Result<GraphPage> {
+async fn graph(led: Arc<ShardLeader>, call: Graph) -> Result<GraphPage> {
     let limit = limits::page_size(call.limit)?;
     let view = led.shard.view();
     let read = async {
@@ -111,7 +111,7 @@ async fn graph(led: Arc<Led>, call: Graph) -> Result<GraphPage> {
     led.confirmed(read.await).await
 }
 
-async fn list_bases(led: Arc<Led>, call: ListBases) -> Result<BasePage> {
+async fn list_bases(led: Arc<ShardLeader>, call: ListBases) -> Result<BasePage> {
     let limit = limits::page_size(call.limit)?;
     let view = led.shard.view();
     let found = bases::list(&view, namespace()?, call.after, limit).await?;
@@ -120,18 +120,22 @@ async fn list_bases(led: Arc<Led>, call: ListBases) -> Result<BasePage> {
     led.confirmed(bases.map(|bases| BasePage { bases, next })).await
 }
 
-async fn show_base(led: Arc<Led>, call: ShowBase) -> Result<BaseInfo> {
+async fn show_base(led: Arc<ShardLeader>, call: ShowBase) -> Result<BaseInfo> {
     let view = led.shard.view();
     let read =
         async { describe_base(&view, bases::get(&view, &spelling(&call.base)?).await?).await };
     led.confirmed(read.await).await
 }
 
-async fn describe_all(led: &Led, view: &View, found: Vec<Session>) -> Result<Vec<SessionInfo>> {
+async fn describe_all(
+    led: &ShardLeader,
+    view: &View,
+    found: Vec<Session>,
+) -> Result<Vec<SessionInfo>> {
     try_join_all(found.into_iter().map(|session| describe(led, view, session))).await
 }
 
-async fn describe(led: &Led, view: &View, session: Session) -> Result<SessionInfo> {
+async fn describe(led: &ShardLeader, view: &View, session: Session) -> Result<SessionInfo> {
     let lease = session.lease();
     let live = led.holders.is_live(lease);
     Ok(SessionInfo {

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::heartbeats;
-use crate::Led;
+use crate::ShardLeader;
 
 /// With the lease's term, this bounds how long a dead host's sessions stay `held`.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -19,7 +19,7 @@ const REVOKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A new leader must look up every lease of its shard, and should leave room for saves meanwhile.
 const CHECKS_AT_ONCE: usize = 128;
 
-impl Led {
+impl ShardLeader {
     /// Heartbeats come through other servers and through queues, so silence alone proves little.
     /// A lease has lapsed only if its host does not claim it when asked directly, either.
     pub(crate) async fn has_lapsed(&self, lease: LeaseId, host: &HostRun) -> bool {
@@ -42,7 +42,7 @@ impl Led {
 
 /// Looks up the leases that hosts claim, and revokes those that are over. Whatever fails here is
 /// tried again after the host's next heartbeat.
-pub async fn revoke_ended_leases(led: Arc<Led>) {
+pub async fn revoke_ended_leases(led: Arc<ShardLeader>) {
     loop {
         let claims = led.holders.take_unchecked(CHECKS_AT_ONCE).await;
         let view = led.shard.view();
@@ -69,6 +69,6 @@ pub async fn revoke_ended_leases(led: Arc<Led>) {
     }
 }
 
-pub(super) async fn revoke(led: Arc<Led>, lease: LeaseId, host: Address) {
+pub(super) async fn revoke(led: Arc<ShardLeader>, lease: LeaseId, host: Address) {
     let _ = timeout(REVOKE_TIMEOUT, led.node.net.call(&host, &Revoke { lease })).await;
 }

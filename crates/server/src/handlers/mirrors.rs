@@ -12,8 +12,8 @@ use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::NO_FAMILY_LOCK;
-use crate::memory::Flight;
-use crate::{Led, Routes};
+use crate::soft_state::InFlightKey;
+use crate::{Routes, ShardLeader};
 
 #[derive(Serialize, Deserialize)]
 struct GrantMirror {
@@ -30,7 +30,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), grant).on_leader(revoke);
 }
 
-impl Led {
+impl ShardLeader {
     /// Stages a mirror of `base` unless there is one. That takes a commit here and one in the bases'
     /// shard, once for all the calls that want it.
     pub(super) async fn mirror(&self, base: &Spelling) -> Result<()> {
@@ -38,7 +38,7 @@ impl Led {
             return Ok(());
         }
         let make = async {
-            let _flight = self.flights.enter(Flight::Mirror(mirrors::digest(base))).await?;
+            let _flight = self.in_flight.enter(InFlightKey::Mirror(mirrors::digest(base))).await?;
             if mirrors::find(&self.shard, base).await?.is_some() {
                 return Ok(());
             }
@@ -81,13 +81,13 @@ impl Led {
     }
 }
 
-async fn grant(led: Arc<Led>, call: GrantMirror) -> Result<(BaseId, ChunkRef)> {
+async fn grant(led: Arc<ShardLeader>, call: GrantMirror) -> Result<(BaseId, ChunkRef)> {
     let (mut txn, _) = led.begin_on_base(&call.base).await?;
     let granted = mirrors::grant(&mut txn, &call.base, call.proxy).await;
     finish(txn, granted.map(|base| (base.id, base.root))).await
 }
 
-async fn revoke(led: Arc<Led>, RevokeMirror(proxy): RevokeMirror) -> Result<()> {
+async fn revoke(led: Arc<ShardLeader>, RevokeMirror(proxy): RevokeMirror) -> Result<()> {
     let mut txn = led.begin(proxy.family).await?;
     let outcome = mirrors::revoke(&mut txn, proxy).await;
     finish(txn, outcome).await

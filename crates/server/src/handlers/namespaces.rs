@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use super::NO_FAMILY_LOCK;
-use crate::{Led, Node, Routes};
+use crate::{Node, Routes, ShardLeader};
 
 /// Numbers never change, so a server asks for each only once.
 type Known = Arc<RwLock<HashMap<NamespaceName, Namespace>>>;
@@ -41,7 +41,7 @@ async fn resolve(node: Arc<Node>, known: Known, name: NamespaceName) -> Result<N
     Ok(namespace)
 }
 
-async fn find(led: Arc<Led>, FindNamespace(name): FindNamespace) -> Result<Namespace> {
+async fn find(led: Arc<ShardLeader>, FindNamespace(name): FindNamespace) -> Result<Namespace> {
     led.node.cluster.raise_format().await?;
     let mut txn = led.shard.begin(NO_FAMILY_LOCK).await?;
     let outcome = namespaces::find_or_add(&mut txn, name).await;

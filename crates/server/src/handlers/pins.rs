@@ -12,8 +12,8 @@ use forklog_protocol::node::AfterFlush;
 use forklog_tree::{PackWriter, Tree};
 use serde::{Deserialize, Serialize};
 
-use crate::memory::Work;
-use crate::{Led, Routes};
+use crate::soft_state::Work;
+use crate::{Routes, ShardLeader};
 
 /// Holds a retained position, after having the holder save if `at` asks for that.
 #[derive(Serialize, Deserialize)]
@@ -58,7 +58,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader(hold_at).on_leader(hold_point).on_leader(ask_pin).on_leader(unpin);
 }
 
-impl Led {
+impl ShardLeader {
     /// Pins `at`, which is in another family, for `work`, whose opening must be durable.
     pub(crate) async fn hold_at(&self, work: &Work, at: At) -> Result<Held> {
         self.node.call(at.session.shard(), &HoldAt { at, user: work.id }).await
@@ -70,7 +70,7 @@ impl Led {
     }
 }
 
-async fn hold_at(led: Arc<Led>, HoldAt { at, user }: HoldAt) -> Result<Held> {
+async fn hold_at(led: Arc<ShardLeader>, HoldAt { at, user }: HoldAt) -> Result<Held> {
     led.settle(at, AfterFlush::CarryOn).await?;
     let txn = led.begin_on(at.session).await?;
     match sessions::get(&txn, at.session).await.and_then(|session| session.resolve(at.when)) {
@@ -79,13 +79,13 @@ async fn hold_at(led: Arc<Led>, HoldAt { at, user }: HoldAt) -> Result<Held> {
     }
 }
 
-async fn hold_point(led: Arc<Led>, HoldPoint { point, user }: HoldPoint) -> Result<Held> {
+async fn hold_point(led: Arc<ShardLeader>, HoldPoint { point, user }: HoldPoint) -> Result<Held> {
     pin_point(&led, led.begin_on(point.session).await?, point, user).await
 }
 
 /// A pin may last for good and can never be compacted, so any tail is folded first. Otherwise it
 /// would keep every file that the tail had removed.
-async fn pin_point(led: &Led, mut txn: Txn, point: Point, user: UploadId) -> Result<Held> {
+async fn pin_point(led: &ShardLeader, mut txn: Txn, point: Point, user: UploadId) -> Result<Held> {
     let work = led.open_work(&mut txn, point.session.family).await?;
     let mut held = pins::hold(&mut txn, work.id, point).await?;
     if !held.snapshot.tail.is_empty() {
@@ -100,14 +100,14 @@ async fn pin_point(led: &Led, mut txn: Txn, point: Point, user: UploadId) -> Res
     finish(txn, Ok(held)).await
 }
 
-async fn ask_pin(led: Arc<Led>, AskPin { owner, user }: AskPin) -> Result<PinReport> {
+async fn ask_pin(led: Arc<ShardLeader>, AskPin { owner, user }: AskPin) -> Result<PinReport> {
     let txn = led.begin(user.family).await?;
     let standing = pins::standing(&txn, owner, user).await?;
     let used_by = pins::find_user(&led.shard.view(), user.family).await?;
     finish(txn, Ok(PinReport { standing, used_by })).await
 }
 
-async fn unpin(led: Arc<Led>, Unpin { owner, user }: Unpin) -> Result<()> {
+async fn unpin(led: Arc<ShardLeader>, Unpin { owner, user }: Unpin) -> Result<()> {
     let mut txn = led.begin(owner).await?;
     let outcome = pins::remove(&mut txn, owner, user).await;
     finish(txn, outcome).await

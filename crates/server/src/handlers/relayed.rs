@@ -9,7 +9,7 @@ use forklog_protocol::api::{DrainHost, Draining, ShowUnsaved, Unsaved};
 use forklog_protocol::node::{Drain, HostStatus};
 
 use super::heartbeats::may_exist;
-use crate::{Led, Node, Routes};
+use crate::{Node, Routes, ShardLeader};
 
 pub fn register(routes: &mut Routes) {
     routes.on_any(drain).on_leader(show_unsaved);
@@ -29,7 +29,10 @@ async fn drain(node: Arc<Node>, DrainHost { host, draining }: DrainHost) -> Resu
     Ok(Draining { host, draining: report.draining, leases })
 }
 
-async fn show_unsaved(led: Arc<Led>, ShowUnsaved { session }: ShowUnsaved) -> Result<Unsaved> {
+async fn show_unsaved(
+    led: Arc<ShardLeader>,
+    ShowUnsaved { session }: ShowUnsaved,
+) -> Result<Unsaved> {
     let session = led.confirmed(sessions::get(&led.shard, session).await).await?;
     let Some(holder) = &session.holder else { return Ok(Unsaved::default()) };
     let mounts = led.node.net.call(&holder.host.address, &HostStatus {}).await?.mounts;

@@ -10,7 +10,7 @@ use forklog_protocol::api::{
 use forklog_protocol::node::ToShim;
 use forklog_protocol::{Call, namespace, while_wanted};
 
-use crate::{Led, Routes};
+use crate::{Routes, ShardLeader};
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, call: &Exec| Ok(call.lease.session.shard()), exec);
@@ -21,7 +21,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader(|led, call: Get| pass_on(led, call.lease, call, None));
 }
 
-async fn exec(led: Arc<Led>, call: Exec) -> Result<<Exec as Call>::Reply> {
+async fn exec(led: Arc<ShardLeader>, call: Exec) -> Result<<Exec as Call>::Reply> {
     let mut image = None;
     if let Some(name) = &call.image {
         // With an image the call names no family, so nothing has checked this yet.
@@ -34,7 +34,7 @@ async fn exec(led: Arc<Led>, call: Exec) -> Result<<Exec as Call>::Reply> {
 
 /// A host answers only while it takes the lease to be live, so its answer needs no commit here.
 async fn pass_on<C: Call>(
-    led: Arc<Led>,
+    led: Arc<ShardLeader>,
     lease: LeaseId,
     call: C,
     image: Option<Snapshot>,

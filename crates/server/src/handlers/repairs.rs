@@ -11,8 +11,8 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::NO_FAMILY_LOCK;
-use crate::memory::Flight;
-use crate::{Led, Routes};
+use crate::soft_state::InFlightKey;
+use crate::{Routes, ShardLeader};
 
 #[derive(Serialize, Deserialize)]
 struct RepairShard(ShardId);
@@ -26,14 +26,14 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, call: &RepairShard| Ok(call.0), repair_shard).on_leader(pin_again);
 }
 
-impl Led {
+impl ShardLeader {
     /// In the bases' shard: returns once the pins on every base are known to be complete.
     pub(crate) async fn repair_mirrors(&self) -> Result<()> {
         let is_done = async || self.shard.row::<Repaired>(()).await.map(|row| row.is_some());
         if is_done().await? {
             return Ok(());
         }
-        let _flight = self.flights.enter(Flight::Repair).await?;
+        let _flight = self.in_flight.enter(InFlightKey::Repair).await?;
         if is_done().await? {
             return Ok(());
         }
@@ -45,7 +45,7 @@ impl Led {
     }
 }
 
-async fn repair_shard(led: Arc<Led>, RepairShard(shard): RepairShard) -> Result<()> {
+async fn repair_shard(led: Arc<ShardLeader>, RepairShard(shard): RepairShard) -> Result<()> {
     for unpinned @ Unpinned { proxy, base, .. } in
         repair::find_unpinned(&led.shard.view(), shard).await?
     {
@@ -63,7 +63,7 @@ async fn repair_shard(led: Arc<Led>, RepairShard(shard): RepairShard) -> Result<
     led.shard.confirm().await
 }
 
-async fn pin_again(led: Arc<Led>, PinAgain(unpinned, user): PinAgain) -> Result<bool> {
+async fn pin_again(led: Arc<ShardLeader>, PinAgain(unpinned, user): PinAgain) -> Result<bool> {
     let mut txn = led.begin(unpinned.base.0).await?;
     let outcome = repair::pin_again(&mut txn, unpinned, user).await;
     finish(txn, outcome).await

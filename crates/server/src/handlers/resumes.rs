@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use forklog_core::limits::FORK_COUNT_MAX;
 use forklog_core::{Error, Result};
-use forklog_ledger::keys::{Keyed, Scope};
+use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::leases::{self, Terms};
 use forklog_ledger::{history, sessions};
 use forklog_log::Txn;
@@ -13,17 +13,17 @@ use forklog_protocol::api::{Resume, Resumed, Spawn, Spawned};
 
 use super::limits;
 use super::mounting::{Plan, Request};
-use crate::memory::Wanted;
-use crate::{Led, Routes};
+use crate::soft_state::Wanted;
+use crate::{Routes, ShardLeader};
 
 pub fn register(routes: &mut Routes) {
     routes.on_attempt(|call: &Resume| Scope::Session(call.session), resume);
     routes.on_attempt(|call: &Spawn| Scope::Session(call.from.session), spawn);
 }
 
-async fn resume(led: Arc<Led>, call: Resume, attempt: Attempt) -> Result<Resumed> {
+async fn resume(led: Arc<ShardLeader>, call: Resume, attempt: Attempt) -> Result<Resumed> {
     limits::check_ttl(call.ttl_ms)?;
-    let keyed = Keyed::new(Scope::Session(call.session), &call.key, &call)?;
+    let keyed = IdempotencyKey::new(Scope::Session(call.session), &call.key, &call)?;
     let wanted = match (&call.host, &call.machine) {
         (Some(host), _) => Wanted::hosts(std::slice::from_ref(host)),
         (None, Some(machine)) => Wanted::Machine(machine),
@@ -31,11 +31,11 @@ async fn resume(led: Arc<Led>, call: Resume, attempt: Attempt) -> Result<Resumed
     };
     let terms = Terms { ttl_ms: call.ttl_ms, owner: call.owner };
     let request = Request::new(&led, keyed, attempt, wanted, terms, call.fsync).await;
-    let _flight = led.flights.enter(&keyed).await?;
+    let _flight = led.in_flight.enter(&keyed).await?;
     let _admitted = led.node.mounts.admit(1).await?;
 
     let mut txn = led.begin_on(call.session).await?;
-    let plan = match request.recall(&mut txn).await.transpose() {
+    let plan = match request.lookup(&mut txn).await.transpose() {
         Some(repeat) => repeat,
         None => acquire(&request, &mut txn, &call).await,
     };
@@ -55,25 +55,25 @@ async fn acquire(request: &Request<'_>, txn: &mut Txn, call: &Resume) -> Result<
     request.acquire(txn, session.at_head(), vec![session]).await
 }
 
-async fn spawn(led: Arc<Led>, call: Spawn, attempt: Attempt) -> Result<Spawned> {
+async fn spawn(led: Arc<ShardLeader>, call: Spawn, attempt: Attempt) -> Result<Spawned> {
     limits::check_fork(call.count, &call.labels)?;
     limits::check_ttl(call.ttl_ms)?;
     if call.hosts.len() > FORK_COUNT_MAX as usize {
         return Err(Error::invalid(format!("a spawn names at most {FORK_COUNT_MAX} hosts")));
     }
     let parent = call.from.session;
-    let keyed = Keyed::new(Scope::Session(parent), &call.key, &call)?;
+    let keyed = IdempotencyKey::new(Scope::Session(parent), &call.key, &call)?;
     let wanted = Wanted::hosts(&call.hosts);
     let owner = call.owner.or(leases::terms(&led.shard, parent).await?.owner);
     let terms = Terms { ttl_ms: call.ttl_ms, owner };
     let request = Request::new(&led, keyed, attempt, wanted, terms, call.fsync).await;
-    let _flight = led.flights.enter(&keyed).await?;
+    let _flight = led.in_flight.enter(&keyed).await?;
     led.settle_unless_repeated(&keyed, call.from).await?;
     let _admitted = led.node.mounts.admit(call.count).await?;
 
     let mut txn = led.begin_on(parent).await?;
     let plan = async {
-        if let Some(repeat) = request.recall(&mut txn).await? {
+        if let Some(repeat) = request.lookup(&mut txn).await? {
             return Ok(repeat);
         }
         // Read into the cache now, since the fork takes the whole family's lock.

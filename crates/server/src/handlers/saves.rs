@@ -8,7 +8,7 @@ use forklog_log::Txn;
 use forklog_protocol::api::{Pause, Save, Saved};
 use forklog_protocol::node::{AfterFlush, Flush};
 
-use crate::{Led, Routes};
+use crate::{Routes, ShardLeader};
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader(|led, Save { lease }| flush(led, lease, AfterFlush::CarryOn));
@@ -16,7 +16,11 @@ pub fn register(routes: &mut Routes) {
 }
 
 /// Only the host knows whether every write is saved, so its yes needs no commit here.
-pub(super) async fn flush(led: Arc<Led>, lease: LeaseId, then: AfterFlush) -> Result<Saved> {
+pub(super) async fn flush(
+    led: Arc<ShardLeader>,
+    lease: LeaseId,
+    then: AfterFlush,
+) -> Result<Saved> {
     let saved = |position| Saved { session: lease.session, position };
     match leases::current(&led.shard, lease).await {
         Ok(_) if led.holders.is_mounting(lease) => {
@@ -38,7 +42,7 @@ pub(super) async fn flush(led: Arc<Led>, lease: LeaseId, then: AfterFlush) -> Re
 /// Ends a lease whose host has lost it or is gone, so that the answer never changes. The inner
 /// result is that answer: `Fenced`, unless it is to the repeat of a pause that succeeded.
 async fn end(
-    led: &Led,
+    led: &ShardLeader,
     txn: &mut Txn,
     lease: LeaseId,
     then: AfterFlush,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use forklog_core::{Position, Result, SessionId, Snapshot};
-use forklog_ledger::keys::{Keyed, Scope};
+use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::sessions::{self, Session};
 use forklog_ledger::{Reader, finish, history};
 use forklog_log::Txn;
@@ -13,7 +13,7 @@ use forklog_protocol::node::AfterFlush;
 use serde::{Deserialize, Serialize};
 
 use super::{limits, liveness};
-use crate::{Led, Routes};
+use crate::{Routes, ShardLeader};
 
 pub fn register(routes: &mut Routes) {
     routes.on_attempt(|it: &Fork| Scope::Session(it.from.session), |led, it, _| fork(led, it));
@@ -28,22 +28,22 @@ struct ForkResult {
     first: u64,
 }
 
-async fn fork(led: Arc<Led>, call: Fork) -> Result<Forked> {
+async fn fork(led: Arc<ShardLeader>, call: Fork) -> Result<Forked> {
     limits::check_fork(call.count, &call.labels)?;
     let parent = call.from.session;
-    let keyed = Keyed::new(Scope::Session(parent), &call.key, &call)?;
+    let keyed = IdempotencyKey::new(Scope::Session(parent), &call.key, &call)?;
     // A merge reads its key long before it stores its answer, so no other call may use it between.
-    let _flight = led.flights.enter(&keyed).await?;
+    let _flight = led.in_flight.enter(&keyed).await?;
     led.settle_unless_repeated(&keyed, call.from).await?;
 
     let mut txn = led.begin_on(parent).await?;
     let outcome = async {
-        if let Some(first) = keyed.recall(&txn).await? {
+        if let Some(first) = keyed.lookup(&txn).await? {
             return Ok(first);
         }
         let (from, children) = led.fork(&mut txn, call.from, call.count, &call.labels).await?;
         let result = ForkResult { position: from.position, first: children[0].id.number };
-        keyed.remember(&mut txn, &result);
+        keyed.record(&mut txn, &result);
         Ok(result)
     }
     .await;
@@ -52,7 +52,7 @@ async fn fork(led: Arc<Led>, call: Fork) -> Result<Forked> {
     Ok(Forked { parent, position, children: children.take(call.count as usize).collect() })
 }
 
-async fn trim(led: Arc<Led>, call: Trim) -> Result<Trimmed> {
+async fn trim(led: Arc<ShardLeader>, call: Trim) -> Result<Trimmed> {
     let mut txn = led.begin_on(call.session).await?;
     let outcome = async {
         let mut session = sessions::get(&txn, call.session).await?;
@@ -63,7 +63,7 @@ async fn trim(led: Arc<Led>, call: Trim) -> Result<Trimmed> {
     finish(txn, outcome).await
 }
 
-async fn delete(led: Arc<Led>, Delete { session: id, force }: Delete) -> Result<Deleted> {
+async fn delete(led: Arc<ShardLeader>, Delete { session: id, force }: Delete) -> Result<Deleted> {
     let mut txn = led.begin_on(id).await?;
     let outcome = async {
         let Some(mut session) = txn.row::<Session>(id).await? else {
@@ -82,7 +82,7 @@ async fn delete(led: Arc<Led>, Delete { session: id, force }: Delete) -> Result<
     Ok(Deleted { deleted: vec![id.to_string()] })
 }
 
-impl Led {
+impl ShardLeader {
     /// The files at `at`, to look at. Nothing holds them, so a read may fail if they are deleted.
     pub(crate) async fn read(&self, at: At) -> Result<(Point, Snapshot)> {
         self.settle(at, AfterFlush::CarryOn).await?;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use forklog_core::{Error, ErrorKind, Position, Result};
-use forklog_ledger::keys::Keyed;
+use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, leases};
 use forklog_protocol::api::{At, When};
@@ -14,14 +14,18 @@ use forklog_protocol::node::{AfterFlush, Flush, HostRun};
 use futures::future::join;
 use tokio::time::sleep;
 
-use crate::Led;
+use crate::ShardLeader;
 
 /// A holder whose lease has lapsed is still asked to save, since it may only be late.
-const LAPSED_HOLDER_PATIENCE: Duration = Duration::from_secs(2);
+const LAPSED_HOLDER_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl Led {
+impl ShardLeader {
     /// A key is checked before anything else, so a repeat does not depend on the holder.
-    pub(super) async fn settle_unless_repeated(&self, keyed: &Keyed, from: At) -> Result<()> {
+    pub(super) async fn settle_unless_repeated(
+        &self,
+        keyed: &IdempotencyKey,
+        from: At,
+    ) -> Result<()> {
         match keyed.is_used(&self.shard).await? {
             true => Ok(()),
             false => self.settle(from, AfterFlush::Fork).await,
@@ -65,7 +69,7 @@ impl Led {
         flush: Flush,
     ) -> Result<Option<Position>> {
         let is_gone = || self.has_lapsed(flush.lease, host);
-        let given_up = async { while !join(sleep(LAPSED_HOLDER_PATIENCE), is_gone()).await.1 {} };
+        let given_up = async { while !join(sleep(LAPSED_HOLDER_TIMEOUT), is_gone()).await.1 {} };
         let answer = tokio::select! {
             biased;
             answer = self.node.net.call(&host.address, &flush) => answer,

@@ -10,7 +10,7 @@ use forklog_protocol::api::{DIGESTS_MAX, IndexImport, ShareImport};
 use futures::future::try_join_all;
 
 use super::imports::own_import;
-use crate::{Led, Routes};
+use crate::{Routes, ShardLeader};
 
 /// The import, and then the server that checks it, reads the whole tree of each.
 const SHARED_BASES_MAX: usize = 16;
@@ -20,7 +20,7 @@ pub fn register(routes: &mut Routes) {
 }
 
 /// Finding nothing needs no commit, since the import then only stores more.
-async fn share_import(led: Arc<Led>, call: ShareImport) -> Result<Vec<ChunkRef>> {
+async fn share_import(led: Arc<ShardLeader>, call: ShareImport) -> Result<Vec<ChunkRef>> {
     let ShareImport { upload, key, digests, bases_max } = call;
     check_count(&digests)?;
     if let Err(refusal) = own_import(&led, upload, &key).await {
@@ -36,7 +36,7 @@ async fn share_import(led: Arc<Led>, call: ShareImport) -> Result<Vec<ChunkRef>>
 
 /// It is `None` if the base has been deleted. The pin and its use are one commit, so the pin lasts
 /// until the new base is gone, or until the import has come to nothing.
-async fn pin(led: &Led, id: BaseId, upload: UploadId) -> Result<Option<ChunkRef>> {
+async fn pin(led: &ShardLeader, id: BaseId, upload: UploadId) -> Result<Option<ChunkRef>> {
     let mut txn = led.begin(id.0).await?;
     let pin = async {
         bases::importing(&txn, upload).await?;
@@ -50,7 +50,7 @@ async fn pin(led: &Led, id: BaseId, upload: UploadId) -> Result<Option<ChunkRef>
 }
 
 async fn index_import(
-    led: Arc<Led>,
+    led: Arc<ShardLeader>,
     IndexImport { base, key, digests }: IndexImport,
 ) -> Result<()> {
     check_count(&digests)?;

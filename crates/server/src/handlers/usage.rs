@@ -20,7 +20,7 @@ use forklog_protocol::{call, namespace, while_wanted};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::{Led, Node, Routes};
+use crate::{Node, Routes, ShardLeader};
 
 const GROUPS_MAX: usize = 1000;
 /// A group may span shards, so each reports more than are listed in the end.
@@ -66,7 +66,10 @@ async fn usage(node: Arc<Node>, DiskUsage { by }: DiskUsage) -> Result<Usage> {
     Ok(Usage { bytes, ..tally.largest(GROUPS_MAX) })
 }
 
-async fn shard_usage(led: Arc<Led>, ShardUsage(_, namespace, by): ShardUsage) -> Result<Usage> {
+async fn shard_usage(
+    led: Arc<ShardLeader>,
+    ShardUsage(_, namespace, by): ShardUsage,
+) -> Result<Usage> {
     while_wanted(offload(async move {
         let job = led.node.work.reserve(FIRST_RESERVATION_BYTES).await?;
         let unclaimed = led.collector.bytes_by_upload(namespace, &job).await?;

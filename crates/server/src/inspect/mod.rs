@@ -21,7 +21,7 @@ use tokio::task::coop::unconstrained;
 
 use crate::handlers::limits;
 use crate::handlers::namespaces::spelling;
-use crate::{Led, Node, Routes};
+use crate::{Node, Routes, ShardLeader};
 
 /// A page ends once its paths and patches reach this size.
 const PAGE_BYTES: usize = 2 << 20;
@@ -44,7 +44,7 @@ fn shard_of(subject: &Subject) -> ShardId {
     subject.family().map_or(BASES_SHARD, |family| family.shard)
 }
 
-async fn open_files(led: Arc<Led>, call: OpenFiles) -> Result<OpenedFiles> {
+async fn open_files(led: Arc<ShardLeader>, call: OpenFiles) -> Result<OpenedFiles> {
     match call.at {
         Subject::Session(at) => {
             // A diff with a base comes here unchecked.

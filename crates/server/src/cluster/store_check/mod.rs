@@ -20,7 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::START_PATIENCE;
+use super::START_TIMEOUT;
 
 const PREFIX: &str = "cluster/checks/";
 /// MinIO with two pools fails about one race in three, and so passes this many once in 10^11.
@@ -44,8 +44,8 @@ pub async fn require_sound_store(store: &dyn Store, env: &Env) -> Result<()> {
     let check = Check { store, prefix, keys: Mutex::default() };
     let outcome = try_join3(
         repeat(CREATE_RACES, || check.race_creates()),
-        repeat(SWAP_RACES, || hedge(START_PATIENCE, HEDGE_AFTER, || check.race_swaps())),
-        hedge(START_PATIENCE, HEDGE_AFTER, || check.read_list_and_delete()),
+        repeat(SWAP_RACES, || hedge(START_TIMEOUT, HEDGE_AFTER, || check.race_swaps())),
+        hedge(START_TIMEOUT, HEDGE_AFTER, || check.read_list_and_delete()),
     )
     .await;
     // At worst a few hundred bytes are left behind.
@@ -77,7 +77,7 @@ impl Check<'_> {
     /// A write that is sent again no longer overlaps its rival, so that is a last resort.
     async fn race_creates(&self) -> Result<()> {
         let one_sided = &AtomicU32::new(0);
-        hedge(START_PATIENCE, HEDGE_AFTER, || async {
+        hedge(START_TIMEOUT, HEDGE_AFTER, || async {
             let (key, may_resend) =
                 (self.fresh_key(), one_sided.load(Relaxed) >= ONE_SIDED_RACES_MAX);
             let outcomes = self.race(&key, Condition::Absent, may_resend).await;
@@ -113,7 +113,7 @@ impl Check<'_> {
         let condition = &condition;
         let [left, right] = RIVALS.map(|body| async move {
             let put = || self.store.put(key, body.into(), condition.clone());
-            if may_resend { retry(START_PATIENCE, put).await } else { put().await }
+            if may_resend { retry(START_TIMEOUT, put).await } else { put().await }
         });
         join(left, right).await.into()
     }
@@ -127,7 +127,7 @@ impl Check<'_> {
             (PutOutcome::Refused, PutOutcome::Stored(_)) => (RIVALS[1], RIVALS[0]),
             (PutOutcome::Refused, PutOutcome::Refused) => return Err(refuses_all()),
         };
-        retry(START_PATIENCE, || async {
+        retry(START_TIMEOUT, || async {
             match self.store.get(key).await?.map(|object| object.bytes) {
                 Some(found) if found == winner => Ok(()),
                 Some(found) if found != loser && found != ORIGINAL => Err(damages_replies()),
@@ -156,17 +156,17 @@ impl Check<'_> {
                 .ok_or_else(|| unsound("remembers that an object was absent"))
         };
         let (_, _, _, listed) = try_join4(
-            retry(START_PATIENCE, read_whole),
-            retry(START_PATIENCE, || read_range(2..5, &ORIGINAL[2..5])),
-            retry(START_PATIENCE, || read_range(7..99, &ORIGINAL[7..])),
-            retry(START_PATIENCE, || self.store.list(&self.prefix)),
+            retry(START_TIMEOUT, read_whole),
+            retry(START_TIMEOUT, || read_range(2..5, &ORIGINAL[2..5])),
+            retry(START_TIMEOUT, || read_range(7..99, &ORIGINAL[7..])),
+            retry(START_TIMEOUT, || self.store.list(&self.prefix)),
         )
         .await?;
         if !listed.iter().any(|it| it.key == key && it.size == ORIGINAL.len() as u64) {
             return Err(unsound("does not list an object that it has just stored"));
         }
-        retry(START_PATIENCE, || self.store.delete(std::slice::from_ref(&key))).await?;
-        match retry(START_PATIENCE, || self.store.get(&key)).await? {
+        retry(START_TIMEOUT, || self.store.delete(std::slice::from_ref(&key))).await?;
+        match retry(START_TIMEOUT, || self.store.get(&key)).await? {
             Some(_) => Err(unsound("still serves an object that it has just deleted")),
             None => Ok(()),
         }

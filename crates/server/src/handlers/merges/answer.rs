@@ -5,7 +5,7 @@ use bytes::Bytes;
 use forklog_core::limits::MESSAGE_BYTES_MAX;
 use forklog_core::{Error, Result};
 use forklog_ledger::Reader;
-use forklog_ledger::keys::{Digest, Keyed};
+use forklog_ledger::keys::{Digest, IdempotencyKey};
 use forklog_log::Txn;
 use forklog_protocol::Call;
 use forklog_protocol::api::{Merge, Merged};
@@ -36,19 +36,19 @@ pub fn encode(merged: &Merged) -> Result<Bytes> {
     Ok(compressed.map_err(|cause| Error::internal(format!("compression failed: {cause}")))?.into())
 }
 
-pub fn remember(txn: &mut Txn, keyed: &Keyed, mut encoded: Bytes) {
+pub fn record(txn: &mut Txn, keyed: &IdempotencyKey, mut encoded: Bytes) {
     let mut keyed = *keyed;
     while !encoded.is_empty() {
         let bytes = encoded.split_to(encoded.len().min(PAGE_BYTES));
-        keyed.remember(txn, &Page { bytes, is_last: encoded.is_empty() });
+        keyed.record(txn, &Page { bytes, is_last: encoded.is_empty() });
         turn_page(&mut keyed);
     }
 }
 
-pub async fn recall(from: &impl Reader, keyed: &Keyed) -> Result<Option<Merged>> {
+pub async fn lookup(from: &impl Reader, keyed: &IdempotencyKey) -> Result<Option<Merged>> {
     let (mut keyed, mut encoded) = (*keyed, Vec::new());
     // Pages go only with their session, and all at once.
-    while let Some(page) = keyed.recall::<Page>(from).await? {
+    while let Some(page) = keyed.lookup::<Page>(from).await? {
         encoded.extend_from_slice(&page.bytes);
         if page.is_last {
             let json = zstd::decode_all(&encoded[..]).ok();
@@ -63,7 +63,7 @@ pub async fn recall(from: &impl Reader, keyed: &Keyed) -> Result<Option<Merged>>
 }
 
 /// A caller's key is a digest of one part, so none can name a later page.
-fn turn_page(keyed: &mut Keyed) {
+fn turn_page(keyed: &mut IdempotencyKey) {
     keyed.key = Digest::of(&[&keyed.key.0, b"next page"]);
 }
 
@@ -92,17 +92,17 @@ mod tests {
         let into: SessionId = "s-0-1-1".parse().unwrap();
         let (from, policy) = ("s-0-1-2".parse().unwrap(), MergePolicy::default());
         let call = Merge { from, into, policy, dry_run: false, key: "k".into() };
-        let keyed = Keyed::new(Scope::Session(into), &call.key, &call).unwrap();
+        let keyed = IdempotencyKey::new(Scope::Session(into), &call.key, &call).unwrap();
         let shard = Shard::in_memory(into.shard()).await;
-        assert_eq!(recall(&shard, &keyed).await, Ok(None));
+        assert_eq!(lookup(&shard, &keyed).await, Ok(None));
 
         let (merged, mut txn) = (refusal(30_000), shard.begin(1).await.unwrap());
         let encoded = encode(&merged).unwrap();
         assert!(encoded.len() > forklog_tree::VALUE_BYTES_MAX);
-        remember(&mut txn, &keyed, encoded);
+        record(&mut txn, &keyed, encoded);
         txn.commit().await.unwrap();
         shard.checkpoint().await.unwrap();
-        assert_eq!(recall(&shard, &keyed).await, Ok(Some(merged)));
+        assert_eq!(lookup(&shard, &keyed).await, Ok(Some(merged)));
     }
 
     #[test]

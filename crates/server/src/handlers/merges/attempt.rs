@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use forklog_core::{Epoch, Error, Result};
 use forklog_ledger::history::{self, MergeRecord};
-use forklog_ledger::keys::Keyed;
+use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::pins::{self, Held};
 use forklog_ledger::sessions::{self, Session};
 use forklog_ledger::uploads;
@@ -20,8 +20,8 @@ use parking_lot::Mutex;
 
 use super::answer;
 use super::draft::{Draft, Prepared};
-use crate::Led;
-use crate::memory::Work;
+use crate::ShardLeader;
+use crate::soft_state::Work;
 
 pub struct Attempt {
     shared: Arc<Shared>,
@@ -31,7 +31,7 @@ pub struct Attempt {
 
 /// What stays the same however the target moves.
 pub struct Shared {
-    pub led: Arc<Led>,
+    pub led: Arc<ShardLeader>,
     pub call: Merge,
     pub policy: Policy,
     /// Holds both sides and their ancestors. Its opening is staged, but may not be durable yet.
@@ -47,7 +47,7 @@ pub struct Shared {
 }
 
 impl Attempt {
-    pub async fn begin(led: Arc<Led>, call: Merge, policy: Policy) -> Result<Self> {
+    pub async fn begin(led: Arc<ShardLeader>, call: Merge, policy: Policy) -> Result<Self> {
         let mut txn = led.begin_on_both(call.into, call.from.session).await?;
         let session = sessions::get(&txn, call.into).await?;
         led.check_unheld(&session).await?;
@@ -98,7 +98,7 @@ impl Attempt {
     pub async fn finish(
         &self,
         prepared: Prepared,
-        keyed: &Keyed,
+        keyed: &IdempotencyKey,
     ) -> Result<Option<(Merged, Staged)>> {
         let Shared { led, call, policy, work, source, .. } = &*self.shared;
         let Prepared { merged, encoded, is_recorded, change, excludes, left_behind } = prepared;
@@ -122,7 +122,7 @@ impl Attempt {
         }
         assert_eq!(session.head, merged.position, "the answer names another position");
         if !call.dry_run {
-            answer::remember(&mut txn, keyed, encoded);
+            answer::record(&mut txn, keyed, encoded);
         }
         uploads::close(&mut txn, work.id).await?;
         Ok(Some((merged, txn.stage()?)))

@@ -10,9 +10,9 @@ use forklog_tree::{PackWriter, Tree};
 
 use super::draft::store_bytes;
 use super::turn_of;
-use crate::Led;
+use crate::ShardLeader;
 
-pub fn start_if_long(led: &Arc<Led>, target: SessionId) {
+pub fn start_if_long(led: &Arc<ShardLeader>, target: SessionId) {
     let folder = led.clone();
     led.shard.spawn(async move {
         if let Err(error) = fold_if_long(&folder, target).await {
@@ -21,7 +21,7 @@ pub fn start_if_long(led: &Arc<Led>, target: SessionId) {
     });
 }
 
-async fn fold_if_long(led: &Led, target: SessionId) -> Result<()> {
+async fn fold_if_long(led: &ShardLeader, target: SessionId) -> Result<()> {
     // A key of its own, since merges go on meanwhile.
     let _alone = led.merge_turns.acquire(!turn_of(target)).await?;
     let mut txn = led.begin_on(target).await?;

@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::attempt::Shared;
 use super::draft::Draft;
-use crate::Led;
+use crate::ShardLeader;
 
 type LinksBySession = BTreeMap<SessionId, Vec<history::Link>>;
 
@@ -28,7 +28,10 @@ type LinksBySession = BTreeMap<SessionId, Vec<history::Link>>;
 pub struct LinksBelow(SessionId);
 call!(LinksBelow => LinksBySession, "server/links-below", Binary, Admin, |c| [c.0.family]);
 
-pub async fn links_below(led: Arc<Led>, LinksBelow(tip): LinksBelow) -> Result<LinksBySession> {
+pub async fn links_below(
+    led: Arc<ShardLeader>,
+    LinksBelow(tip): LinksBelow,
+) -> Result<LinksBySession> {
     let view = led.shard.view();
     let (mut found, mut unread) = (LinksBySession::new(), vec![tip]);
     while let Some(session) = unread.pop() {
@@ -46,7 +49,10 @@ pub async fn links_below(led: Arc<Led>, LinksBelow(tip): LinksBelow) -> Result<L
 pub struct ForkedFrom(Point);
 call!(ForkedFrom => Option<Point>, "server/forked-from", Binary, Admin, |c| [c.0.session.family]);
 
-pub async fn forked_from(led: Arc<Led>, ForkedFrom(point): ForkedFrom) -> Result<Option<Point>> {
+pub async fn forked_from(
+    led: Arc<ShardLeader>,
+    ForkedFrom(point): ForkedFrom,
+) -> Result<Option<Point>> {
     led.confirmed(origin_of(&led.shard.view(), point).await).await
 }
 
@@ -62,7 +68,7 @@ async fn origin_of(view: &View, point: Point) -> Result<Option<Point>> {
 
 /// The graph as one search sees it.
 struct Ledgers<'a> {
-    led: &'a Led,
+    led: &'a ShardLeader,
     own: View,
     others: Mutex<BTreeMap<SessionId, Vec<Link>>>,
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Error, Result, SessionId};
-use forklog_ledger::keys::{Keyed, Scope};
+use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::sessions;
 use forklog_log::{Guard, Staged};
 use forklog_merge::Policy;
@@ -23,7 +23,7 @@ use tokio::time::timeout;
 
 use self::attempt::Attempt;
 use self::draft::Planned;
-use crate::{Led, Routes};
+use crate::{Routes, ShardLeader};
 
 /// Merges take turns, so only a resume in mid-merge makes one plan again in its turn.
 const ATTEMPTS_MAX: usize = 8;
@@ -37,11 +37,11 @@ pub fn register(routes: &mut Routes) {
 }
 
 #[tracing::instrument(name = "merge", skip_all, fields(into = %call.into))]
-async fn merge(led: Arc<Led>, call: Merge) -> Result<Merged> {
-    let keyed = Keyed::new(Scope::Session(call.into), &call.key, &call)?;
+async fn merge(led: Arc<ShardLeader>, call: Merge) -> Result<Merged> {
+    let keyed = IdempotencyKey::new(Scope::Session(call.into), &call.key, &call)?;
     // No other copy of this call can store an answer until this one ends.
-    let _flight = led.flights.enter(&keyed).await?;
-    if let Some(first) = answer::recall(&led.shard, &keyed).await.transpose() {
+    let _flight = led.in_flight.enter(&keyed).await?;
+    if let Some(first) = answer::lookup(&led.shard, &keyed).await.transpose() {
         return led.confirmed(first).await;
     }
     match stage(&led, &call, &keyed).await {
@@ -57,7 +57,11 @@ async fn merge(led: Arc<Led>, call: Merge) -> Result<Merged> {
 }
 
 /// The next merge into the target starts as soon as this one is staged, and shares its commit.
-async fn stage(led: &Arc<Led>, call: &Merge, keyed: &Keyed) -> Result<(Merged, Staged)> {
+async fn stage(
+    led: &Arc<ShardLeader>,
+    call: &Merge,
+    keyed: &IdempotencyKey,
+) -> Result<(Merged, Staged)> {
     let policy = Policy::new(&call.policy)?;
     let target = call.into;
     if call.from.session == target {
@@ -85,7 +89,7 @@ async fn stage(led: &Arc<Led>, call: &Merge, keyed: &Keyed) -> Result<(Merged, S
 
 /// Without turns, each of n racing merges would be computed up to n times.
 async fn wait_for_turn(
-    led: &Led,
+    led: &ShardLeader,
     attempt: &Attempt,
     target: SessionId,
     mut early: Option<Planned>,

@@ -12,10 +12,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-use super::placement::{Audience, Moving, Place, Placement};
-use super::seats::{Seat, by_host, mount};
+use super::assignments::{Assignment, by_host, mount};
+use super::placement::{DisclosedTo, Moving, Place, Placement};
 use super::{Plan, Request, session_of};
-use crate::memory::Wanted;
+use crate::soft_state::Wanted;
 
 /// A session that this many hosts have failed to mount probably fails on all of them.
 const TRIES_MAX: u32 = 3;
@@ -29,12 +29,12 @@ impl Request<'_> {
         txn: Txn,
         plan: Result<Plan>,
     ) -> Result<(Position, Vec<Resumed>)> {
-        let Plan { mut placement, seats, revoked, moving } = match plan {
+        let Plan { mut placement, assignments, revoked, moving } = match plan {
             Ok(plan) => plan,
             Err(refusal) => return finish(txn, Err(refusal)).await,
         };
         let staged = txn.stage()?;
-        let groups = by_host(seats);
+        let groups = by_host(assignments);
         for group in groups.iter().filter(|_| !self.led.node.mounts.is_heavy()) {
             self.tell(&group[0].host.address, Prepare { files: group[0].grant.files.clone() });
         }
@@ -45,8 +45,8 @@ impl Request<'_> {
 
         let mounts = self.mount_all(&mut placement, groups, moving).await?;
         // Only a repeat can widen it.
-        let audience = placement.audience.with(self.attempt);
-        if std::mem::replace(&mut placement.audience, audience) != audience {
+        let disclosed_to = placement.disclosed_to.with(self.attempt);
+        if std::mem::replace(&mut placement.disclosed_to, disclosed_to) != disclosed_to {
             self.commit(self.led.begin_on(placement.from.session).await?, &placement).await?;
         }
         Ok((placement.from.position, mounts))
@@ -55,7 +55,7 @@ impl Request<'_> {
     async fn mount_all(
         &self,
         placement: &mut Placement,
-        groups: Vec<Vec<Seat>>,
+        groups: Vec<Vec<Assignment>>,
         moving: Moving,
     ) -> Result<Vec<Resumed>> {
         let is_fixed = moving == Moving::Never || matches!(self.wanted, Wanted::Named([_]));
@@ -63,12 +63,14 @@ impl Request<'_> {
         let mut calls: FuturesUnordered<_> = groups.into_iter().map(start).collect();
         let (mut mounts, mut failed, mut first_error) = (Vec::new(), Vec::new(), None);
         while let Some((group, answer)) = calls.next().await {
-            for seat in &group {
-                self.led.holders.offered(seat.grant.lease, answer.is_ok());
+            for assignment in &group {
+                self.led.holders.offered(assignment.grant.lease, answer.is_ok());
             }
             let cause = match answer {
                 Ok(paths) => {
-                    mounts.extend(group.into_iter().zip(paths).map(|(seat, at)| seat.mounted(at)));
+                    mounts.extend(
+                        group.into_iter().zip(paths).map(|(assignment, at)| assignment.mounted(at)),
+                    );
                     continue;
                 }
                 Err(cause) => cause,
@@ -78,8 +80,8 @@ impl Request<'_> {
                 Moving::Allowed => {
                     failed.push(host.clone());
                     match self.relocate(placement, group, &failed, cause).await {
-                        Ok(seats) => {
-                            calls.extend(by_host(seats).into_iter().map(start));
+                        Ok(assignments) => {
+                            calls.extend(by_host(assignments).into_iter().map(start));
                             continue;
                         }
                         Err(error) => error,
@@ -102,24 +104,25 @@ impl Request<'_> {
     async fn relocate(
         &self,
         placement: &mut Placement,
-        mut group: Vec<Seat>,
+        mut group: Vec<Assignment>,
         failed: &[HostRun],
         cause: Error,
-    ) -> Result<Vec<Seat>> {
-        group.sort_by_key(|seat| seat.grant.lease);
+    ) -> Result<Vec<Assignment>> {
+        group.sort_by_key(|assignment| assignment.grant.lease);
         let host = &group[0].host;
         tracing::warn!(host = host.name, %cause, "could not mount");
         self.led.node.hosts.suspect(host);
-        let indexes = Vec::from_iter(group.iter().map(|seat| placement.index(seat.grant.lease)));
-        let may_try =
-            cause.kind != ErrorKind::Corrupt && group.iter().all(|seat| seat.tries < TRIES_MAX);
+        let indexes =
+            Vec::from_iter(group.iter().map(|assignment| placement.index(assignment.grant.lease)));
+        let may_try = cause.kind != ErrorKind::Corrupt
+            && group.iter().all(|assignment| assignment.tries < TRIES_MAX);
         let base = &group[0].grant.files.base;
         let hosts = may_try.then(|| self.choose(base, None, &indexes, failed).ok()).flatten();
 
         let mut txn = self.led.begin_on(placement.from.session).await?;
-        let (mut seats, mut lost) = (Vec::new(), None);
-        for (number, seat) in group.iter().enumerate() {
-            let mut session = match session_of(&mut txn, seat.grant.lease).await {
+        let (mut assignments, mut lost) = (Vec::new(), None);
+        for (number, assignment) in group.iter().enumerate() {
+            let mut session = match session_of(&mut txn, assignment.grant.lease).await {
                 Ok(session) => session,
                 Err(error) if error.is_retryable() => return Err(error),
                 Err(error) => {
@@ -128,25 +131,25 @@ impl Request<'_> {
                 }
             };
             if let Some(hosts) = &hosts {
-                let moved = self.reseat(&mut txn, &mut session, hosts[number].clone()).await?;
-                seats.push(Seat { tries: seat.tries + 1, ..moved });
+                let moved = self.reassign(&mut txn, &mut session, hosts[number].clone()).await?;
+                assignments.push(Assignment { tries: assignment.tries + 1, ..moved });
             } else {
                 self.led.end_lease(&mut txn, &mut session).await?;
             }
-            let index = placement.index(seat.grant.lease);
+            let index = placement.index(assignment.grant.lease);
             placement.places[index] = Place { epoch: session.epoch, given_up: hosts.is_none() };
         }
         if hosts.is_none() {
             // This copy now fails, so any repeat may move the other leases too.
-            placement.audience = Audience::Nobody;
+            placement.disclosed_to = DisclosedTo::Nobody;
         }
         self.commit(txn, placement).await?;
-        for seat in &group {
-            self.tell(&host.address, Revoke { lease: seat.grant.lease });
+        for assignment in &group {
+            self.tell(&host.address, Revoke { lease: assignment.grant.lease });
         }
         match (lost, hosts) {
             (Some(error), _) => Err(error),
-            (None, Some(_)) => Ok(seats),
+            (None, Some(_)) => Ok(assignments),
             (None, None) => {
                 // A host that restarted says `Fenced`, but its next run may do.
                 let is_passing = cause.kind == ErrorKind::Fenced;
@@ -160,7 +163,7 @@ impl Request<'_> {
     async fn commit(&self, mut txn: Txn, placement: &Placement) -> Result<()> {
         // The key may have gone with its session, and nothing would collect it again.
         if self.keyed.is_used(&txn).await? {
-            self.keyed.remember(&mut txn, placement);
+            self.keyed.record(&mut txn, placement);
         }
         txn.commit().await
     }

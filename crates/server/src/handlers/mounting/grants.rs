@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::Node;
-use crate::memory::GRANT_IN_TRANSIT;
+use crate::soft_state::GRANT_IN_TRANSIT;
 
 /// A server makes at most one call in this time, however many servers and forks there are.
 const CALL_INTERVAL: Duration = Duration::from_millis(1);

@@ -4,16 +4,16 @@
 //! and the outcome under its key says who may have been answered. This file plans a call's leases,
 //! and `delivery` takes them to their hosts.
 
+mod assignments;
 mod delivery;
 pub mod grants;
 mod placement;
-mod seats;
 
 use std::sync::Arc;
 
 use forklog_core::{ChunkRef, Error, LeaseId, Result};
-use forklog_ledger::history::{self, Recipe};
-use forklog_ledger::keys::Keyed;
+use forklog_ledger::history::{self, SnapshotRef};
+use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::leases::Terms;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, families, leases, uploads};
@@ -23,15 +23,15 @@ use forklog_protocol::node::{BaseHint, Files, HostRun};
 use forklog_protocol::{Address, Attempt};
 
 use super::heartbeats::may_exist;
-use crate::Led;
-use crate::memory::{Need, Wanted};
-use placement::{Audience, Moving, Place, Placement};
-use seats::Seat;
+use crate::ShardLeader;
+use crate::soft_state::{Need, Wanted};
+use assignments::Assignment;
+use placement::{DisclosedTo, Moving, Place, Placement};
 
 /// One `resume` or `spawn`.
 pub struct Request<'a> {
-    pub led: &'a Arc<Led>,
-    keyed: Keyed,
+    pub led: &'a Arc<ShardLeader>,
+    keyed: IdempotencyKey,
     attempt: Attempt,
     wanted: Wanted<'a>,
     terms: Terms,
@@ -43,7 +43,7 @@ pub struct Request<'a> {
 pub struct Plan {
     placement: Placement,
     /// In the order of the places.
-    seats: Vec<Seat>,
+    assignments: Vec<Assignment>,
     /// Leases that the commit takes from their hosts.
     revoked: Vec<(Address, LeaseId)>,
     moving: Moving,
@@ -51,8 +51,8 @@ pub struct Plan {
 
 impl<'a> Request<'a> {
     pub async fn new(
-        led: &'a Arc<Led>,
-        keyed: Keyed,
+        led: &'a Arc<ShardLeader>,
+        keyed: IdempotencyKey,
         attempt: Attempt,
         wanted: Wanted<'a>,
         terms: Terms,
@@ -76,58 +76,64 @@ impl<'a> Request<'a> {
             &[],
         )?;
         // Recorded with the leases, so that answering takes no second commit.
-        let audience = Audience::Nobody.with(self.attempt);
-        let placement = Placement { from, first: all[0].id.number, places: Vec::new(), audience };
+        let disclosed_to = DisclosedTo::Nobody.with(self.attempt);
+        let placement =
+            Placement { from, first: all[0].id.number, places: Vec::new(), disclosed_to };
         let mut plan = Plan {
             placement,
-            seats: Vec::with_capacity(all.len()),
+            assignments: Vec::with_capacity(all.len()),
             revoked: Vec::new(),
             moving: Moving::Allowed,
         };
         for (mut session, host) in all.into_iter().zip(hosts) {
             let old = session.holder.as_ref();
             plan.revoked.extend(old.map(|old| (old.host.address.clone(), session.lease())));
-            plan.seats.push(self.seat(txn, &mut session, &recipe, files.clone(), host).await?);
+            plan.assignments
+                .push(self.assignment(txn, &mut session, &recipe, files.clone(), host).await?);
             plan.placement.places.push(Place { epoch: session.epoch, given_up: false });
         }
-        self.keyed.remember(txn, &plan.placement);
+        self.keyed.record(txn, &plan.placement);
         Ok(plan)
     }
 
     /// What is left to do if the call is a repeat. `Fenced` if one of its leases has been lost.
-    pub async fn recall(&self, txn: &mut Txn) -> Result<Option<Plan>> {
-        let Some(mut placement) = self.keyed.recall::<Placement>(txn).await? else {
+    pub async fn lookup(&self, txn: &mut Txn) -> Result<Option<Plan>> {
+        let Some(mut placement) = self.keyed.lookup::<Placement>(txn).await? else {
             return Ok(None);
         };
-        let mut seats = Vec::new();
+        let mut assignments = Vec::new();
         for index in 0..placement.places.len() {
             let lease = placement.lease(index);
             let mut session = session_of(txn, lease).await?;
-            seats.push(match session.holder.clone() {
+            assignments.push(match session.holder.clone() {
                 Some(holder) => {
                     let holds = uploads::opened(txn, holder.upload).await?.holds;
                     if session.head > holder.acquired {
-                        placement.audience = Audience::Anyone;
+                        placement.disclosed_to = DisclosedTo::Anyone;
                     }
-                    Seat::new(lease, holder, self.files(txn, &session, &holds[0].recipe).await?)
+                    Assignment::new(
+                        lease,
+                        holder,
+                        self.files(txn, &session, &holds[0].recipe).await?,
+                    )
                 }
                 None if placement.places[index].given_up => {
                     let base = families::base(txn, session.id.family).await?.1;
                     let host = self.choose(&base, None, &[index], &[])?.remove(0);
-                    self.reseat(txn, &mut session, host).await?
+                    self.reassign(txn, &mut session, host).await?
                 }
                 None => return Err(leases::fenced(lease)),
             });
             placement.places[index] = Place { epoch: session.epoch, given_up: false };
         }
-        self.keyed.remember(txn, &placement);
-        let moving = placement.audience.moving(self.attempt);
-        Ok(Some(Plan { placement, seats, revoked: Vec::new(), moving }))
+        self.keyed.record(txn, &placement);
+        let moving = placement.disclosed_to.moving(self.attempt);
+        Ok(Some(Plan { placement, assignments, revoked: Vec::new(), moving }))
     }
 
     /// Names the sessions that the call has acquired, if it got that far.
     pub async fn sessions(&self) -> Result<Option<String>> {
-        let placement = self.keyed.recall::<Placement>(&self.led.shard).await?;
+        let placement = self.keyed.lookup::<Placement>(&self.led.shard).await?;
         Ok(placement.as_ref().map(Placement::sessions))
     }
 
@@ -146,27 +152,32 @@ impl<'a> Request<'a> {
         })
     }
 
-    async fn reseat(&self, txn: &mut Txn, session: &mut Session, host: HostRun) -> Result<Seat> {
-        let recipe = history::record(txn, session.at_head()).await?.recipe;
-        let files = self.files(txn, session, &recipe).await?;
-        self.seat(txn, session, &recipe, files, host).await
-    }
-
-    async fn seat(
+    async fn reassign(
         &self,
         txn: &mut Txn,
         session: &mut Session,
-        recipe: &Recipe,
+        host: HostRun,
+    ) -> Result<Assignment> {
+        let recipe = history::record(txn, session.at_head()).await?.recipe;
+        let files = self.files(txn, session, &recipe).await?;
+        self.assignment(txn, session, &recipe, files, host).await
+    }
+
+    async fn assignment(
+        &self,
+        txn: &mut Txn,
+        session: &mut Session,
+        recipe: &SnapshotRef,
         files: Files,
         host: HostRun,
-    ) -> Result<Seat> {
+    ) -> Result<Assignment> {
         let holder = leases::acquire(txn, session, recipe, host, self.led.node.env.now()).await?;
         leases::set_terms(txn, session.id, self.terms).await?;
         self.led.holders.granted(session.lease(), self.terms.ttl_ms);
-        Ok(Seat::new(session.lease(), holder, files))
+        Ok(Assignment::new(session.lease(), holder, files))
     }
 
-    async fn files(&self, txn: &Txn, session: &Session, recipe: &Recipe) -> Result<Files> {
+    async fn files(&self, txn: &Txn, session: &Session, recipe: &SnapshotRef) -> Result<Files> {
         let base = families::get(txn, session.id.family).await?.base_root;
         let snapshot = recipe.snapshot(txn, session.id.family).await?;
         let (owner, fsync) = (self.terms.owner, self.fsync);

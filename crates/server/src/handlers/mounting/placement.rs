@@ -12,7 +12,7 @@ pub struct Placement {
     /// The sessions are numbered on from this one.
     pub first: u64,
     pub places: Vec<Place>,
-    pub audience: Audience,
+    pub disclosed_to: DisclosedTo,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct Place {
 
 /// Who may have been sent the paths. It is committed before they are sent.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Audience {
+pub enum DisclosedTo {
     Nobody,
     Anyone,
     /// Only the copies of one series, up to this number.
@@ -62,7 +62,7 @@ impl Placement {
     }
 }
 
-impl Audience {
+impl DisclosedTo {
     pub fn with(self, copy: Attempt) -> Self {
         match self {
             Self::Nobody => Self::Series { series: copy.series, last: copy.number },

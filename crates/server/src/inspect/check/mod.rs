@@ -162,7 +162,7 @@ impl Checker<'_> {
         let mut bad = self.verify(reached.chunks().copied().collect(), job).await?;
         job.refund(reached.memory_bytes());
         if bad.is_empty() {
-            self.remember(job, |intact| intact.nodes.extend(reached.nodes)).await?;
+            self.record(job, |intact| intact.nodes.extend(reached.nodes)).await?;
             return Ok(Vec::new());
         }
         let mut harmed = BTreeMap::new();
@@ -213,7 +213,7 @@ impl Checker<'_> {
                 }
             }
             job.refund(bytes);
-            self.remember(job, |intact| sound.retain(|chunk| intact.data.insert(*chunk))).await?;
+            self.record(job, |intact| sound.retain(|chunk| intact.data.insert(*chunk))).await?;
             let mut found = self.found.lock();
             found.chunks += sound.len() as u64;
             found.bytes += limits::stored_bytes(&sound);
@@ -222,7 +222,7 @@ impl Checker<'_> {
     }
 
     /// Adds to the sound chunks, after forgetting them all if they take too much memory.
-    async fn remember(&self, job: &Reservation, add: impl FnOnce(&mut Reached)) -> Result<()> {
+    async fn record(&self, job: &Reservation, add: impl FnOnce(&mut Reached)) -> Result<()> {
         let bytes = {
             let mut intact = self.intact.lock();
             job.refund(intact.memory_bytes());

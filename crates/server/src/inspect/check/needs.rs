@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use forklog_core::{ChunkRef, FamilyId, Reservation, Result, offload};
 use forklog_gc::Claims;
-use forklog_ledger::history::{self, Recipe, Record};
+use forklog_ledger::history::{self, Record, SnapshotRef};
 use forklog_ledger::scan::{Kind, Scan};
 use forklog_log::View;
 use forklog_protocol::api::Point;
@@ -13,7 +13,7 @@ use forklog_protocol::{call, while_wanted};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::Led;
+use crate::ShardLeader;
 
 /// A page ends with the session that brings it to the smaller of these.
 const PAGE_BYTES_MAX: u64 = 4 << 20;
@@ -48,7 +48,7 @@ pub enum Need {
     LostRecord(Point),
 }
 
-pub async fn list(led: Arc<Led>, call: ListNeeds) -> Result<Needs> {
+pub async fn list(led: Arc<ShardLeader>, call: ListNeeds) -> Result<Needs> {
     while_wanted(offload(async move {
         let page_bytes = led.node.work.job_bytes_max() / PAGES_PER_JOB;
         let page_bytes = page_bytes.min(PAGE_BYTES_MAX);
@@ -61,7 +61,7 @@ pub async fn list(led: Arc<Led>, call: ListNeeds) -> Result<Needs> {
 async fn page(view: &View, call: ListNeeds, page_bytes: u64, job: &Reservation) -> Result<Needs> {
     let (id, mut last) = (call.family, call.last.unwrap_or(u64::MAX));
     let (mut needs, mut in_tails, mut stored) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
-    let mut add_recipe = |needs: &mut BTreeMap<_, _>, recipe: &Recipe, at: Option<Point>| {
+    let mut add_recipe = |needs: &mut BTreeMap<_, _>, recipe: &SnapshotRef, at: Option<Point>| {
         let name = || at.map_or(id.to_string(), |at| at.to_string());
         needs.entry(Need::Tree(recipe.root)).or_insert_with(name);
         recipe.points(id).for_each(|point| _ = in_tails.entry(point).or_insert_with(name));

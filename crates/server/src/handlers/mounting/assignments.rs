@@ -10,14 +10,14 @@ use crate::Node;
 
 const CALL_TAIL_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
 
-pub struct Seat {
+pub struct Assignment {
     pub host: HostRun,
     pub grant: Grant,
     /// The hosts that it has been given to in this call.
     pub tries: u32,
 }
 
-impl Seat {
+impl Assignment {
     pub fn new(lease: LeaseId, Holder { host, upload, acquired }: Holder, files: Files) -> Self {
         Self { host, grant: Grant { lease, upload, position: acquired, files }, tries: 1 }
     }
@@ -30,18 +30,18 @@ impl Seat {
 }
 
 /// One group for each host, unless the tails in its grants would not fit one call.
-pub fn by_host(mut seats: Vec<Seat>) -> Vec<Vec<Seat>> {
-    seats.sort_by(|a, b| a.host.cmp(&b.host));
-    let (mut groups, mut bytes) = (Vec::<Vec<Seat>>::new(), 0);
-    for seat in seats {
-        bytes += seat.grant.files.snapshot.tail_bytes();
+pub fn by_host(mut assignments: Vec<Assignment>) -> Vec<Vec<Assignment>> {
+    assignments.sort_by(|a, b| a.host.cmp(&b.host));
+    let (mut groups, mut bytes) = (Vec::<Vec<Assignment>>::new(), 0);
+    for assignment in assignments {
+        bytes += assignment.grant.files.snapshot.tail_bytes();
         match groups.last_mut() {
-            Some(group) if group[0].host == seat.host && bytes < CALL_TAIL_BYTES_MAX => {
-                group.push(seat)
+            Some(group) if group[0].host == assignment.host && bytes < CALL_TAIL_BYTES_MAX => {
+                group.push(assignment)
             }
             _ => {
                 bytes = 0;
-                groups.push(vec![seat]);
+                groups.push(vec![assignment]);
             }
         }
     }
@@ -51,11 +51,11 @@ pub fn by_host(mut seats: Vec<Seat>) -> Vec<Vec<Seat>> {
 /// One call for all the seats of one host. With nowhere else to go, it waits as long as it can.
 pub async fn mount(
     node: &Node,
-    group: Vec<Seat>,
+    group: Vec<Assignment>,
     is_fixed: bool,
-) -> (Vec<Seat>, Result<Vec<String>>) {
+) -> (Vec<Assignment>, Result<Vec<String>>) {
     let host = &group[0].host;
-    let grants = group.iter().map(|seat| seat.grant.clone()).collect();
+    let grants = group.iter().map(|assignment| assignment.grant.clone()).collect();
     let call = Mount { host: host.clone(), grants };
     let answer = tokio::select! {
         biased;

@@ -10,16 +10,16 @@ use forklog_ledger::uploads::{self, Purpose};
 use forklog_log::{Locks, Shard, Txn};
 
 use crate::handlers::{lifetimes, liveness};
-use crate::memory::{Flights, Holders, Work, Workers};
+use crate::soft_state::{Holders, InFlightCalls, Work, Workers};
 use crate::{Node, collector};
 
 /// A shard that this server leads. It is dropped when the term ends.
-pub struct Led {
+pub struct ShardLeader {
     pub node: Arc<Node>,
     pub shard: Shard,
     pub(crate) holders: Holders,
     pub(crate) workers: Workers,
-    pub(crate) flights: Flights,
+    pub(crate) in_flight: InFlightCalls,
     /// One lock for each session that is being merged into.
     pub(crate) merge_turns: Locks,
     pub(crate) collector: Collector,
@@ -27,7 +27,7 @@ pub struct Led {
     pub(crate) passes: Locks,
 }
 
-impl Led {
+impl ShardLeader {
     /// Runs before the term's first call, so it adds to a failover. Background work belongs in
     /// [`Shard::spawn`].
     pub(crate) fn start(node: Arc<Node>, shard: Shard) -> Arc<Self> {
@@ -40,7 +40,7 @@ impl Led {
             shard,
             holders: Holders::new(),
             workers: Workers::new(),
-            flights: Flights::default(),
+            in_flight: InFlightCalls::default(),
             merge_turns: Locks::default(),
         });
         led.shard.spawn(collector::run(led.clone(), led.node.collection));

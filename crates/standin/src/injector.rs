@@ -26,7 +26,7 @@ const BURST: Duration = Duration::from_millis(250);
 /// A body moves in pieces of at most this size, each when its last byte is due.
 const PIECE_BYTES_MAX: u64 = 512 << 10;
 
-pub struct Weather {
+pub struct FaultInjector {
     faults: Faults,
     pub stats: Stats,
     rng: StdRng,
@@ -74,9 +74,9 @@ impl Fate {
     }
 }
 
-impl Weather {
+impl FaultInjector {
     pub fn new(faults: Faults, rng: StdRng) -> Self {
-        let mut weather = Self {
+        let mut injector = Self {
             faults: Faults::default(),
             stats: Stats::default(),
             rng,
@@ -87,8 +87,8 @@ impl Weather {
             inbound: None,
             connections: Arc::default(),
         };
-        weather.set_faults(faults);
-        weather
+        injector.set_faults(faults);
+        injector
     }
 
     pub fn faults(&self) -> &Faults {
@@ -197,8 +197,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_busy_prefix_is_throttled_alone_and_only_for_that_second() {
         let faults = Faults { profile: Profile::S3, ..Faults::default() };
-        let mut weather = Weather::new(faults, StdRng::seed_from_u64(1));
-        let mut fault = |operation, key: &str| weather.admit(operation, key).fault;
+        let mut injector = FaultInjector::new(faults, StdRng::seed_from_u64(1));
+        let mut fault = |operation, key: &str| injector.admit(operation, key).fault;
         assert!((0..3500).all(|n| fault(Operation::Put, &format!("busy/{n}")).is_none()));
         assert_eq!(fault(Operation::Put, "busy/more"), Some(Fault::SlowDown));
         assert_eq!(fault(Operation::Get, "busy/more"), None);
@@ -210,11 +210,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_request_budget_is_shared_by_every_prefix_and_method() {
         let faults = Faults { requests_per_second: 100.try_into().ok(), ..Faults::default() };
-        let mut weather = Weather::new(faults, StdRng::seed_from_u64(1));
+        let mut injector = FaultInjector::new(faults, StdRng::seed_from_u64(1));
         let mut served = 0;
         for n in 0..10_000 {
             let operation = [Operation::Get, Operation::Put][n % 2];
-            served += u32::from(weather.admit(operation, &format!("{n}/key")).fault.is_none());
+            served += u32::from(injector.admit(operation, &format!("{n}/key")).fault.is_none());
             tokio::time::advance(Duration::from_millis(1)).await;
         }
         assert_eq!(served, 1025, "ten seconds of the rate, and one burst");
@@ -223,11 +223,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_connection_past_the_limit_is_closed_until_another_ends() {
         let faults = Faults { connections: 2.try_into().ok(), ..Faults::default() };
-        let mut weather = Weather::new(faults, StdRng::seed_from_u64(1));
-        let [first, second, third] = [(); 3].map(|()| weather.admit(Operation::Get, "key"));
+        let mut injector = FaultInjector::new(faults, StdRng::seed_from_u64(1));
+        let [first, second, third] = [(); 3].map(|()| injector.admit(Operation::Get, "key"));
         assert_eq!([first.fault, second.fault, third.fault], [None, None, Some(Fault::Closed)]);
         drop(first);
-        assert_eq!(weather.admit(Operation::Get, "key").fault, None);
-        assert_eq!(weather.stats.connections_peak, 2);
+        assert_eq!(injector.admit(Operation::Get, "key").fault, None);
+        assert_eq!(injector.stats.connections_peak, 2);
     }
 }

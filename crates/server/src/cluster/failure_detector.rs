@@ -9,7 +9,7 @@ use std::time::Duration;
 use forklog_core::ShardId;
 use serde::{Deserialize, Serialize};
 
-use super::roster::{Doubt, Member, Roster};
+use super::roster::{Member, Roster, Suspicion};
 
 pub const TICK: Duration = Duration::from_millis(250);
 /// Silence that calls for finding out who is cut off.
@@ -39,19 +39,19 @@ pub struct Report {
 pub enum Verdict {
     Join,
     Drop(Vec<String>),
-    SetDoubt(Option<Doubt>),
+    SetSuspicion(Option<Suspicion>),
     ReplaceAll,
 }
 
 /// How a link has been doing, in ticks.
 #[derive(Clone, Copy, Default)]
-struct Link {
+struct PeerState {
     silent: u32,
     /// Since it last had a worrying silence. Zero until it first answers.
     sound: u32,
 }
 
-impl Link {
+impl PeerState {
     fn tick(&mut self) {
         self.silent = self.silent.saturating_add(1);
         let is_sound = self.sound > 0 && self.silent <= WORRYING;
@@ -65,28 +65,28 @@ impl Link {
 
 struct Peer {
     run: u64,
-    link: Link,
+    link: PeerState,
     /// Pings in a row that failed outright, as they do when nothing listens.
     refusals: u32,
     report: Option<Report>,
 }
 
-pub struct Watchman {
+pub struct FailureDetector {
     name: String,
     me: Member,
     peers: BTreeMap<String, Peer>,
-    store: Link,
+    store: PeerState,
     /// `None` until a host has been asked.
-    hosts: Option<Link>,
+    hosts: Option<PeerState>,
     /// The revision with a doubt in it, and for how long it has stood.
     doubted: (u64, u32),
     was_member: bool,
     pub is_leaving: bool,
 }
 
-impl Watchman {
+impl FailureDetector {
     pub fn new(name: String, me: Member) -> Self {
-        let (peers, mut store, hosts, doubted) = <(_, Link, _, _)>::default();
+        let (peers, mut store, hosts, doubted) = <(_, PeerState, _, _)>::default();
         store.heard();
         Self { name, me, peers, store, hosts, doubted, was_member: false, is_leaving: false }
     }
@@ -138,11 +138,12 @@ impl Watchman {
         self.peers
             .retain(|name, peer| roster.members.get(name).is_some_and(|now| now.run == peer.run));
         for (name, member) in roster.members.iter().filter(|(_, member)| **member != self.me) {
-            let new = Peer { run: member.run, link: Link::default(), refusals: 0, report: None };
+            let new =
+                Peer { run: member.run, link: PeerState::default(), refusals: 0, report: None };
             self.peers.entry(name.clone()).or_insert(new).link.tick();
         }
         self.store.tick();
-        self.hosts.iter_mut().for_each(Link::tick);
+        self.hosts.iter_mut().for_each(PeerState::tick);
         // A doubt ages only while the store answers, or a member could not have cleared it.
         let has_stood = self.doubted.0 == roster.revision && self.store.sound > 0;
         self.doubted =
@@ -185,12 +186,12 @@ impl Watchman {
             return Some(Verdict::Drop(failed));
         }
         let gives_way = roster.doubt?.is_in_touch && !self.is_in_touch();
-        (!gives_way).then_some(Verdict::SetDoubt(None))
+        (!gives_way).then_some(Verdict::SetSuspicion(None))
     }
 
     fn judge_as_outsider(&self, roster: &Roster) -> Option<Verdict> {
         let needed = if self.was_member { PROBATION } else { 1 };
-        let is_sound = |link: &Link| link.sound >= needed;
+        let is_sound = |link: &PeerState| link.sound >= needed;
         let knows_everyone = self.peers.len() == roster.members.len();
         if knows_everyone
             && is_sound(&self.store)
@@ -207,7 +208,9 @@ impl Watchman {
             return None;
         }
         match roster.doubt {
-            None => Some(Verdict::SetDoubt(Some(Doubt { is_in_touch: self.is_in_touch() }))),
+            None => {
+                Some(Verdict::SetSuspicion(Some(Suspicion { is_in_touch: self.is_in_touch() })))
+            }
             Some(_) => {
                 let (revision, ticks) = self.doubted;
                 (revision == roster.revision && ticks >= UNANSWERED).then_some(Verdict::ReplaceAll)

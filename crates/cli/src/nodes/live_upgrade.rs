@@ -10,13 +10,13 @@ use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
-use forklog_host::{Host, LEGACY_FORMAT, Legacy};
+use forklog_host::{Host, HostState, LEGACY_FORMAT};
 use forklog_mount::FROZEN_FORMAT;
 use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
 
-/// Holds the id of the process whose standard input is a [`Legacy`].
+/// Holds the id of the process whose standard input is a [`HostState`].
 const HEIR: &str = "FORKLOG_HEIR";
 /// Set for the trial of a new program, to the format in which the running one would hand over.
 const OFFERED_FORMAT: &str = "FORKLOG_HAND_OVER_FORMAT";
@@ -24,14 +24,14 @@ const OFFERED_FORMAT: &str = "FORKLOG_HAND_OVER_FORMAT";
 const OFFERED_IDENTITY: &str = "FORKLOG_HAND_OVER_IDENTITY";
 const RESTART_HINT: &str = "drain the host, and then restart it";
 
-pub struct Succession {
+pub struct LiveUpgrade {
     /// Noted at the start, since the kernel's answer changes once the file is replaced.
     program: PathBuf,
     identity: String,
     requests: Signal,
 }
 
-impl Succession {
+impl LiveUpgrade {
     pub fn listen(identity: String) -> Result<Self> {
         let program = std::env::current_exe().map_err(failed("find this program"))?;
         let requests = signal(SignalKind::user_defined2()).map_err(failed("catch SIGUSR2"))?;
@@ -39,7 +39,7 @@ impl Succession {
     }
 
     /// What this process held before its `exec`, if it has had one.
-    pub fn legacy() -> Result<Option<Legacy>> {
+    pub fn host_state() -> Result<Option<HostState>> {
         if std::env::var(HEIR) != Ok(std::process::id().to_string()) {
             return Ok(None);
         }
@@ -50,7 +50,7 @@ impl Succession {
             file.set_len(0)
         };
         read().map_err(failed("read what was handed over"))?;
-        Legacy::decode(&bytes).map(Some)
+        HostState::decode(&bytes).map(Some)
     }
 
     /// Hands over when asked to. If that fails, the host carries on.
@@ -65,10 +65,10 @@ impl Succession {
 
     async fn hand_over(&self, host: &Host, patience: Duration) -> Result<std::convert::Infallible> {
         self.try_successor(patience).await?;
-        let (legacy, _standstill) = host.hand_over(patience).await?;
+        let (host_state, _standstill) = host.hand_over(patience).await?;
         let exec = || {
             let mut file = File::from(memfd_create("legacy", MemfdFlags::CLOEXEC)?);
-            file.write_all(&legacy.encode())?;
+            file.write_all(&host_state.encode())?;
             file.rewind()?;
             let mut heir = self.command();
             heir.env(HEIR, std::process::id().to_string()).stdin(file);

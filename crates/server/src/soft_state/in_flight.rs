@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
-use forklog_ledger::keys::{Digest, Keyed, Scope};
+use forklog_ledger::keys::{Digest, IdempotencyKey, Scope};
 use forklog_log::{Guard, Locks};
 
 /// A caller hedges every second, so copies would pile up behind one that is stuck.
@@ -11,7 +11,7 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What calls take turns for. One call may hold several, so no two kinds may share a lock.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Flight {
+pub enum InFlightKey {
     Key(Scope, Digest),
     /// Making the mirror of this spelling of a base.
     Mirror(Digest),
@@ -20,17 +20,17 @@ pub enum Flight {
     Repair,
 }
 
-impl From<&Keyed> for Flight {
-    fn from(keyed: &Keyed) -> Self {
+impl From<&IdempotencyKey> for InFlightKey {
+    fn from(keyed: &IdempotencyKey) -> Self {
         Self::Key(keyed.scope, keyed.key)
     }
 }
 
 #[derive(Default)]
-pub struct Flights(Locks<Flight>);
+pub struct InFlightCalls(Locks<InFlightKey>);
 
-impl Flights {
-    pub async fn enter(&self, flight: impl Into<Flight>) -> Result<Guard<Flight>> {
+impl InFlightCalls {
+    pub async fn enter(&self, flight: impl Into<InFlightKey>) -> Result<Guard<InFlightKey>> {
         let busy = || Error::unavailable("an earlier copy of this call is still running");
         tokio::time::timeout(WAIT_TIMEOUT, self.0.acquire(flight.into()))
             .await
