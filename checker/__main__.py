@@ -13,6 +13,7 @@ from random import Random
 from typing import Protocol
 
 from . import soak
+from .bases import Bases
 from .client import Client, Refused, fresh_key
 from .commands import Commands
 from .crowd import Crowd
@@ -20,11 +21,14 @@ from .faults import Faults
 from .files import UMASK
 from .history import History
 from .lapsing import Lapsing
+from .lifetimes import Lifetimes
 from .racing import Racing
 from .record import Broken, Recorder, load
+from .remote import Remote
 from .report import report
 from .sessions import Sessions
 from .siblings import Siblings
+from .teams import Teams
 from .workload import Worker, audit, repeat, spread
 
 Options = argparse.Namespace
@@ -90,6 +94,10 @@ def _start_local_workers(options: Options, faults: Callable[[Client], Faults]) -
         _start(options, "any", "crowd", _repeating(options, crowd, 0)),
         _start(options, own[0], "lapsing", _repeating(options, lapsing, 15)),
         _start(options, own[1], "siblings", _repeating(options, siblings, options.rest)),
+        _start(options, "any", "bases", _repeating(options, Bases, options.rest)),
+        _start(options, "any", "remote", _repeating(options, Remote, options.rest)),
+        _start(options, "any", "lifetimes", _repeating(options, Lifetimes, options.rest)),
+        _start(options, "any", "teams", _repeating(options, Teams, 5 * options.rest)),
     ]
 
 
@@ -118,7 +126,11 @@ def _run(options: Options) -> bool:
     faults = faults_of(client)
     try:
         sizes = ["--hosts", str(len(every_host)), "--servers", str(len(servers))]
-        flags = ["--server-arg=--gc-delay=1s", *(soak.NODE_FLAGS if options.soak else ())]
+        flags = [
+            "--runtime=runc",
+            "--server-arg=--gc-delay=1s",
+            *(soak.NODE_FLAGS if options.soak else ()),
+        ]
         up = client.attempt("cluster", "up", *sizes, *flags, *options.up_arg, timeout=120)
         if up.exit != 0:
             sys.exit(f"the cluster did not start: {up.answer}")
@@ -132,6 +144,8 @@ def _run(options: Options) -> bool:
             faults.restart(node, "--wipe")
         audit(Sessions(client, options.run, hosts[0]))
         spread(Sessions(client, options.run, hosts[0]))
+        # In a short run, a fault can meet every mount that has a term.
+        Lifetimes(Sessions(client, options.run, hosts[0]), Random(options.seed)).expire(0)
     except Refused as refusal:
         client.recorder.add(Broken(str(refusal)))
         finished = False

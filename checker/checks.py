@@ -9,6 +9,7 @@ from collections.abc import Callable
 from itertools import pairwise, zip_longest
 
 from . import model
+from .bases import COMMITTED, SHARED_FILES, SHARED_LAYERS
 from .client import CONFLICTS, UNAVAILABLE
 from .commands import GIT_HOOKED, GIT_STATUS, OWN_WORKSPACE
 from .contents import GARBAGE
@@ -16,17 +17,21 @@ from .history import History, Tenure
 from .holder import SAVES
 from .lease_checks import (
     CUT_SHORT,
+    EXPIRY_SAVES,
     HEALTHY,
     LAPSED,
+    NEVER_EARLY,
     PLACED,
     SILENT,
     bare_calls,
     cut_commands,
     endings,
+    expiries,
     placement,
     plain_resumes,
     silences,
 )
+from .lifetimes import BY_LABEL
 from .merge_checks import determinism, merges
 from .model import Tree, difference
 from .racers import WRITERS
@@ -39,21 +44,27 @@ from .record import (
     Discarding,
     Head,
     Leased,
+    Made,
     MountFailed,
     Raced,
     Ran,
+    Read,
     ReadBack,
     Reread,
     Revived,
     Saved,
     Seen,
     Signalled,
+    Tallied,
 )
+from .remote import OWN_RESULT, PUT_ONCE, PUT_SAVED, WHOLE_ROOT
 from .siblings import APART, OWN_EXIT
+from .teams import NAMESPACES
 from .verdict import Verdict, Verdicts
 
 RACING = "no racing write is lost"
 STORE_ORDER = "a store keeps its place"
+RUNS_ONCE = "exec runs once"
 PROMISES = (
     *(f"saved by {how}" for how in (*SAVES, "pause", "fork", "read", "merge")),
     RACING,
@@ -82,7 +93,25 @@ PROMISES = (
     GIT_STATUS,
     GIT_HOOKED,
 )
-UNDER_OWN_FAULTS = (HEALTHY, SILENT, LAPSED, CUT_SHORT, PLACED)
+UNDER_OWN_FAULTS = (
+    HEALTHY,
+    SILENT,
+    LAPSED,
+    CUT_SHORT,
+    PLACED,
+    COMMITTED,
+    SHARED_FILES,
+    SHARED_LAYERS,
+    OWN_RESULT,
+    RUNS_ONCE,
+    WHOLE_ROOT,
+    PUT_ONCE,
+    PUT_SAVED,
+    NEVER_EARLY,
+    EXPIRY_SAVES,
+    BY_LABEL,
+    NAMESPACES,
+)
 """These too must be exercised by a run that injects its own faults."""
 RECOVERS = "the cluster recovers"
 HEARS = "a host hears every signal"
@@ -338,6 +367,22 @@ def exit_codes(history: History) -> Verdicts:
         yield Verdict(ran.promise, ran.outcome == ran.expected and not is_late, str(ran))
 
 
+def tallies(history: History) -> Verdicts:
+    """No command runs twice, and what one wrote before a save is saved."""
+    for tallied in history.all(Tallied):
+        for key in {*tallied.saved, *tallied.runs}:
+            count = tallied.runs.get(key, 0)
+            yield Verdict(RUNS_ONCE, count == 1, f"{key} ran {count} times under {tallied.lease}")
+
+
+def bases(history: History) -> Verdicts:
+    """A base has the files that it was made of, whoever reads it and whenever."""
+    made = {it.base: it for it in history.all(Made)}
+    for read in (read for read in history.all(Read) if read.base in made):
+        first = made[read.base]
+        yield Verdict(first.promise, read.sums == first.sums, f"{first}, and then {read}")
+
+
 def signals(history: History) -> Verdicts:
     for sent in history.all(Signalled):
         yield Verdict(HEARS, sent.heard, str(sent))
@@ -385,8 +430,11 @@ CHECKS: tuple[Callable[[History], Verdicts], ...] = (
     races,
     comparisons,
     exit_codes,
+    tallies,
+    bases,
     cut_commands,
     endings,
+    expiries,
     plain_resumes,
     bare_calls,
     silences,

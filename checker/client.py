@@ -59,8 +59,8 @@ class Client:
         except (subprocess.TimeoutExpired, TimeoutError):
             code, answer = HUNG, {"error": {"kind": "hung"}}
         call = Called(list(args), key, code, answer, began, way)
-        # Listings are frequent and long, and no check reads them.
-        if code != 0 or not (args[0] == "list" or args[0] == "cluster"):
+        # No check reads listings, which are frequent and long, and a token is a secret.
+        if code != 0 or args[0] not in ("list", "cluster", "token"):
             self.recorder.add(call)
         return call
 

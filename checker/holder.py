@@ -53,6 +53,10 @@ class Holder:
         return not self._failed
 
     @property
+    def finished(self) -> int:
+        return self._finished
+
+    @property
     def tree(self) -> Tree:
         """What the finished steps have left."""
         return self._tree

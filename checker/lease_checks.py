@@ -8,7 +8,19 @@ from collections import Counter, defaultdict
 from .client import UNAVAILABLE
 from .history import History
 from .holder import SURELY_LIVE_SECONDS
-from .record import Called, Drained, Fault, Leased, MountFailed, Ran, Silenced, Spread
+from .record import (
+    Called,
+    Discarding,
+    Drained,
+    Expired,
+    Fault,
+    Leased,
+    MountFailed,
+    Ran,
+    Silenced,
+    Spread,
+    Termed,
+)
 from .verdict import Verdict, Verdicts
 
 LASTS = "a mount ends only for a cause"
@@ -16,6 +28,8 @@ HEALTHY = "a healthy host keeps a lease"
 SILENT = "a silent holder is not skipped"
 LAPSED = "a lapsed lease ends as fenced"
 CUT_SHORT = "only an ending cuts a command"
+NEVER_EARLY = "a term never ends early"
+EXPIRY_SAVES = "saved by expiry"
 PLACED = "placement follows its rules"
 
 _ENDS_MOUNTS = {"host: kill", "host: wipe", "host: term", "host: drain"}
@@ -55,8 +69,13 @@ class _Causes:
         self._faults = history.all(Fault)
         self.claims: dict[str, list[Called]] = defaultdict(list)
         self.flushes: dict[str, list[Called]] = defaultdict(list)
+        self.renewals: dict[str, list[Called]] = defaultdict(list)
+        self.terms = {termed.lease: termed.seconds for termed in history.all(Termed)}
+        self._forced = {it.session: it.at for it in history.all(Discarding) if it.force}
         for call in history.all(Called):
-            if call.args[0] in ("resume", "delete"):
+            if call.args[0] == "renew":
+                self.renewals[call.args[1]].append(call)
+            elif call.args[0] in ("resume", "delete"):
                 for session in call.args[1:]:
                     self.claims[session].append(call)
             elif call.args[0] in _FLUSHES:
@@ -75,6 +94,12 @@ class _Causes:
 
     def first(self, leased: Leased) -> float:
         """When the earliest cause began, other than the holder's own pause."""
+        renewed = (call.began for call in self.renewals[leased.lease] if call.exit == 0)
+        due = max([leased.began, *renewed]) + self.terms.get(leased.lease, float("inf"))
+        return min(due, self.first_blow(leased))
+
+    def first_blow(self, leased: Leased) -> float:
+        """When the earliest cause began that need not save the mount."""
         freezes, calls = self.freezes(leased), self.claims[leased.session]
         # A key that gave this lease or an earlier one does nothing more.
         spent = {c.key for c in calls if "epoch" in c.answer and c.answer["epoch"] <= leased.epoch}
@@ -83,7 +108,7 @@ class _Causes:
             causes += _may_end_from(call, leased, freezes)
         for freeze in freezes:
             causes += [c.began for c in self.flushes[leased.lease] if _may_end_lapsed(c, freeze)]
-        return min(causes, default=float("inf"))
+        return min([*causes, self._forced.get(leased.session, float("inf"))])
 
 
 def endings(history: History) -> Verdicts:
@@ -93,10 +118,33 @@ def endings(history: History) -> Verdicts:
     causes = _Causes(history)
     failed = {failure.lease: failure.at for failure in reversed(history.all(MountFailed))}
     for lease, tenure in history.leases.items():
-        fenced = (call.at for call in causes.flushes[lease] if call.error == "fenced")
+        calls = causes.flushes[lease] + causes.renewals[lease]
+        fenced = (call.at for call in calls if call.error == "fenced")
         end = failed.get(lease, next(fenced, None))
         explained = end is None or causes.first(tenure.leased) < end
-        yield Verdict(LASTS, explained, f"{tenure.leased} ended at {end}")
+        promise = NEVER_EARLY if lease in causes.terms else LASTS
+        yield Verdict(promise, explained, f"{tenure.leased} ended at {end}")
+
+
+def expiries(history: History) -> Verdicts:
+    """A lease that only ran out has every step saved, at the position that `renew` gives."""
+    causes = _Causes(history)
+    for expired in history.all(Expired):
+        tenure = history.leases[expired.lease]
+        leased = tenure.leased
+        lapses = [
+            freeze.began + SURELY_LIVE_SECONDS
+            for freeze in causes.freezes(leased)
+            if freeze.seconds > SURELY_LIVE_SECONDS
+        ]
+        if min([causes.first_blow(leased), *lapses]) < expired.at or not tenure.states:
+            continue
+        if expired.position is None:
+            yield Verdict(EXPIRY_SAVES, False, f"{expired} has no position")
+        elif (tree := history.tree((leased.session, expired.position))) is not None:
+            counts = tenure.prefixes(tree)
+            kept = max(counts, default=-1) >= expired.steps
+            yield Verdict(EXPIRY_SAVES, kept, f"{expired}, which has steps {counts}")
 
 
 def plain_resumes(history: History) -> Verdicts:

@@ -157,6 +157,7 @@ class Discarding(Event):
 
     session: str
     before: int | None
+    force: bool = False
 
 
 @dataclass
@@ -204,6 +205,49 @@ class Ran(Event):
     expected: Answer
     outcome: Answer
     began: float = 0.0
+
+
+@dataclass
+class Tallied(Event):
+    """How often each key's command ran, by the saved files. Those in `saved` must be there."""
+
+    lease: str
+    saved: list[str]
+    runs: dict[str, int]
+
+
+@dataclass
+class Made(Event):
+    """A base was made of files with these sums, and `promise` says that it keeps them."""
+
+    promise: str
+    base: str
+    sums: dict[str, list[str]]
+
+
+@dataclass
+class Read(Event):
+    """The sums of the files that a base was found to have."""
+
+    base: str
+    sums: dict[str, list[str]]
+
+
+@dataclass
+class Termed(Event):
+    """A lease was given a time to live."""
+
+    lease: str
+    seconds: float
+
+
+@dataclass
+class Expired(Event):
+    """A lease that nobody renewed took `steps` steps, and was then `fenced` at `position`."""
+
+    lease: str
+    steps: int
+    position: int | None
 
 
 @dataclass

@@ -16,17 +16,21 @@ from .record import Answer
 
 BLOCKING, ASYNCIO = "blocking SDK", "asyncio SDK"
 _EXITS = {"internal": 1, "corrupt": 1, "invalid": 2, "unavailable": 5}
-_KEYED = ("import", "create", "resume", "fork", "merge")
+_KEYED = ("import", "create", "resume", "fork", "merge", "commit", "put")
+_UNKEYED = ("sync", "pause", "renew", "trim", "show", "list", "cat", "get", "gc")
 
 
 def offers(args: tuple[str, ...]) -> bool:
     """Whether one call of the SDK does what the command does, and tells as much."""
+    # The SDK would renew a lease by itself, and its clients all have one token.
+    if any(word.startswith(("--ttl", "--token-file")) for word in args):
+        return False
     match args:
         case ["export", at, _]:
             return at.partition("@")[2].isdigit()
         case ["delete", session]:
             return session.startswith("s-")
-    return args[0] in (*_KEYED, "sync", "pause", "trim", "show", "list", "cat", "gc")
+    return args[0] in (*_KEYED, *_UNKEYED)
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -36,8 +40,9 @@ def _parser() -> argparse.ArgumentParser:
     parser.add_argument("--offset", type=int, default=0)
     for flag in ("--before", "--length"):
         parser.add_argument(flag, type=int)
-    for flag in ("--host", "--into", "--preset"):
+    for flag in ("--host", "--into", "--preset", "--name", "--oci"):
         parser.add_argument(flag)
+    parser.add_argument("--from", dest="from_base")
     for flag in ("--takeover", "--resume", "--dry-run", "--refresh-git-index"):
         parser.add_argument(flag, action="store_true")
     for flag in ("--label", "--exclude", "--keep-target", "--take-source"):
@@ -58,8 +63,15 @@ def _answer(call: Callable[..., Any], args: tuple[str, ...], key: str | None) ->
     labels = dict(label.split("=") for label in flags.label)
     match flags.words:
         case ["import", directory]:
-            refresh = flags.refresh_git_index
-            return {"base": call("import_dir", directory, refresh_git_index=refresh, key=key)}
+            options = {"refresh_git_index": flags.refresh_git_index, "from_base": flags.from_base}
+            return {"base": call("import_dir", directory, key=key, **options)}
+        case ["import"]:
+            return {"base": call("import_image", flags.oci, key=key)}
+        case ["commit", at]:
+            return {"base": call("commit", at, name=flags.name, key=key)}
+        case ["put", *words]:
+            call("put", *words, key=key)
+            return {}
         case ["create", base]:
             return {"session": call("create", base, labels=labels, key=key)}
         case ["resume", session]:
@@ -88,8 +100,8 @@ def _answer(call: Callable[..., Any], args: tuple[str, ...], key: str | None) ->
             return {"sessions": [about.model_dump() for about in found]}
         case ["trim", session]:
             return {"oldest": call("trim", session, before=flags.before)}
-        case ["delete", session]:
-            call("delete", session)
+        case ["delete" | "renew" | "get" as method, *words]:
+            call(method, *words)
             return {}
         case [method, *words]:
             model = call(method, *words)

@@ -35,7 +35,10 @@ class Sessions:
 
     def unmodelled(self) -> "Sessions":
         """Sessions whose files the model cannot follow, and which the audit therefore skips."""
-        return Sessions(self.client, f"{self._run}-unmodelled", self.host)
+        return self.apart("unmodelled")
+
+    def apart(self, name: str) -> "Sessions":
+        return Sessions(self.client, f"{self._run}-{name}", self.host)
 
     def anywhere(self) -> "Sessions":
         """Sessions that the cluster places. Every host must be on this machine."""
@@ -97,8 +100,9 @@ class Sessions:
             self.client.attempt(*args, key=key, timeout=1)
         return Holder(self.client, mount, call.began)
 
-    def spawn(self, at: str, count: int) -> list[Holder]:
+    def spawn(self, at: str, count: int, *more: str) -> list[Holder]:
         flags = ["-n", str(count), "--resume", "--host", self.host, *self.labelled(self.private)]
+        flags += more
         began = time.monotonic()
         return [Holder(self.client, mount, began) for mount in self.fork(at, *flags)["children"]]
 
@@ -146,6 +150,16 @@ class Sessions:
         if call.exit == 0:
             same = b64decode(call.answer["data_base64"]) == data[offset : offset + _REREAD]
             self.record(Reread(call.args, same))
+
+    def put(self, lease: str, path: str, data: bytes) -> None:
+        with tempfile.NamedTemporaryFile() as file:
+            Path(file.name).write_bytes(data)
+            self.client.ok("put", lease, file.name, path, key=fresh_key())
+
+    def get(self, lease: str, path: str) -> bytes:
+        with tempfile.TemporaryDirectory() as directory:
+            self.client.ok("get", lease, path, f"{directory}/file")
+            return Path(directory, "file").read_bytes()
 
     def _note_head(self, at: str, position: int, call: Called) -> None:
         session, _, asked = at.partition("@")

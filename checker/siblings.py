@@ -41,7 +41,7 @@ _WORK = (
     "mkdir -p a/b && sleep 0.05 && rm -r a || exit 1",
     "trap 'exit 1' TERM HUP INT; sleep 0.05; test -e mark || exit 1",
 )
-_CODES = (0, 0, 0, 3, 124, 125, 137)
+CODES = (0, 0, 0, 3, 124, 125, 137)
 
 
 class Siblings:
@@ -101,7 +101,7 @@ class Siblings:
 
     def _work(self, holder: Holder, random: Random, over: Event) -> None:
         while not over.is_set():
-            code, way = random.choice(_CODES), random.choice((self._by_command, self._by_sdk))
+            code, way = random.choice(CODES), random.choice((self._by_command, self._by_sdk))
             script = f"{random.choice(_WORK)}; echo done; exit {code}"
             if not self._run(holder, OWN_EXIT, script, code, "done\n", way):
                 return

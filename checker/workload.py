@@ -10,6 +10,7 @@ from contextlib import closing, suppress
 from random import Random
 
 from . import steps
+from .bases import read_base, witnesses
 from .client import PATIENCE_SECONDS, Refused, fresh_key
 from .files import Directory
 from .holder import SAVES, Holder, holding
@@ -277,6 +278,8 @@ def audit(sessions: Sessions) -> None:
             list(pool.map(release, [about for about in everything if about["holder"]]))
             sessions.client.ok("gc")
             list(pool.map(reread, everything))
+        for about in witnesses(sessions).find():
+            read_base(sessions, about["base"])
         sessions.client.ok("check")
     except Refused as refusal:
         sessions.record(Broken(f"after the faults had ended, {refusal}"))

@@ -2,8 +2,9 @@
 
 import pytest
 
+from checker.checks import RUNS_ONCE
 from checker.lease_checks import CUT_SHORT
-from checker.record import Answer, Called, Event, Fault, Leased, Ran, Saved
+from checker.record import Answer, Called, Event, Fault, Leased, Ran, Saved, Tallied
 from checker.siblings import OWN_EXIT
 from checker.tests.histories import broken
 
@@ -37,3 +38,9 @@ def test_a_command_is_fenced_only_if_its_own_lease_may_have_ended(kind: str) -> 
     assert judged(FENCED, fault(kind)) == judged(FENCED, *pause()) == set()
     assert judged(FENCED) == judged(FENCED, fault(kind, "host-1")) == {CUT_SHORT}
     assert judged(UNAVAILABLE, fault(kind)) == judged(UNAVAILABLE, *pause()) == {CUT_SHORT}
+
+
+def test_a_command_runs_at_most_once_and_a_saved_one_is_there() -> None:
+    assert broken(Tallied("l1", ["saved"], {"saved": 1, "cut": 1})) == set()
+    assert broken(Tallied("l1", [], {"cut": 2})) == {RUNS_ONCE}
+    assert broken(Tallied("l1", ["saved"], {})) == {RUNS_ONCE}
