@@ -11,7 +11,7 @@ import tempfile
 import time
 from base64 import b64decode
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from pathlib import Path
 from random import Random
@@ -38,6 +38,7 @@ _WORK = (
     "trap 'exit 1' TERM HUP INT; /busybox sleep 1; test -e runs || exit 1",
     'for i in $(/busybox seq 30); do echo $i >$K && [ "$(/busybox cat $K)" = $i ] || exit 1; done',
 )
+_SUM = "S=$(/busybox sha256sum /data)"
 _STREAM_BYTES = 1_500_000
 """More than a host buffers."""
 _MARK = "said "
@@ -79,10 +80,14 @@ class Remote:
         root = self._import({"data": data})
         self._roots.append(root)
         said = f"{hashlib.sha256(data).hexdigest()}  /data"
-        self._run(holder, WHOLE_ROOT, "true", "", image=root)
-        self._delete(root)
-        self._client.attempt("gc", timeout=3)
-        self._run(holder, WHOLE_ROOT, "S=$(/busybox sha256sum /data)", said)
+        with ThreadPoolExecutor() as pool:
+            first = pool.submit(self._run, holder, WHOLE_ROOT, _SUM, said, root)
+            # Half of the deletes come while the host may still be copying the image.
+            wait([first], timeout=self._random.choice([None, self._random.uniform(0, 0.3)]))
+            self._delete(root)
+            self._client.attempt("gc", timeout=3)
+            first.result()
+        self._run(holder, WHOLE_ROOT, _SUM, said)
         holder.pause()
 
     def _work(self, holder: Holder) -> None:
@@ -156,7 +161,7 @@ class Remote:
         script = f'K={key}; echo $K >>runs; {work}; echo "{_MARK}$S"; exit {code}'
         expected = {"exit": code, "output": [_MARK + said]}
         way = self._random.choice([self._by_command, self._by_sdk])
-        for _ in range(2):
+        for repeats in range(2):
             began = time.monotonic()
             while True:
                 outcome = way(holder.lease, script, key, image)
@@ -164,6 +169,8 @@ class Remote:
                 if not is_unknown or time.monotonic() > began + PATIENCE_SECONDS:
                     break
                 time.sleep(0.1)
+            if image and not repeats and outcome.get("error") == "not_found":
+                raise Refused(f"{image} was deleted first")
             self._sessions.record(Ran(promise, holder.lease, script, expected, outcome, began))
             if "exit" not in outcome:
                 raise Refused(f"exec under {holder.lease}: {outcome}")
