@@ -7,18 +7,21 @@ looks at every file, after edits, forks, resumes and merges.
 import os
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 from random import Random
 
 from .client import CONFLICTS, HUNG_SECONDS, Refused, fresh_key
 from .holder import Holder
-from .record import Compared
+from .record import Compared, Ran
 from .sessions import Sessions, split
 
 OWN_WORKSPACE = "a command is in its workspace"
 GIT_STATUS = "git status misses nothing"
 GIT_HOOKED = "git is hooked"
 
+_CUT = 125
+"""No script here exits with this by itself."""
 _DIRECTORIES = ("src", "src/deep", "docs", "a b")
 _NAMES = ("one", "two", "three", "x.o")
 _EDITS = (
@@ -128,7 +131,13 @@ class Commands:
         # `enter` is `unavailable` if a frozen host outlasts its timeout, and no fault is this long.
         command = [self._sessions.client.binary, "--timeout", str(HUNG_SECONDS - 1), "enter"]
         command += [holder.path, "--", "sh", "-c", script]
+        began = time.monotonic()
         done = subprocess.run(
             command, env=os.environ | _GIT, capture_output=True, timeout=HUNG_SECONDS, check=False
         )
+        # A lease's commands end before its saves do. The checks ask what ended it.
+        if done.returncode == _CUT:
+            outcome = {"error": "fenced", "message": done.stderr.decode(errors="replace")}
+            self._sessions.record(Ran(GIT_STATUS, holder.lease, script, {}, outcome, began))
+            raise Refused(f"a command under {holder.lease}: {outcome}")
         return [str(done.returncode), *done.stdout.decode().splitlines()]

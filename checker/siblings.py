@@ -31,8 +31,9 @@ _SIBLINGS = 6
 _PLACES = "/tmp/mark /var/tmp/mark /dev/shm/mark ~/.cache/mark mark"
 _MARK = f"""mkdir -p ~/.cache; for place in {_PLACES}; do echo $FORKLOG_LEASE >$place; done
 busybox httpd -p 127.0.0.1:8000 -h . && echo serving"""
-_READ_MARKS = f"""cat {_PLACES}; busybox wget -q -Y off -O - http://127.0.0.1:8000/mark
-cat /proc/[0-9]*/comm 2>/dev/null | grep -c busybox"""
+# The server forks for each request, and that child can outlast it, so processes are counted first.
+_READ_MARKS = f"""cat /proc/[0-9]*/comm 2>/dev/null | grep -c busybox
+cat {_PLACES}; busybox wget -q -Y off -O - http://127.0.0.1:8000/mark"""
 # Each would fail in its own way if its files or its children were taken from it.
 _WORK = (
     'for i in 1 2 3 4 5 6; do echo $i >file && [ "$(cat file)" = $i ] || exit 1; done',
@@ -80,7 +81,7 @@ class Siblings:
 
         def read(holder: Holder) -> bool:
             own = f"{holder.lease}\n" * (len(_PLACES.split()) + 1)
-            return self._run(holder, APART, _READ_MARKS, 0, f"{own}1\n", self._by_sdk)
+            return self._run(holder, APART, _READ_MARKS, 0, f"1\n{own}", self._by_sdk)
 
         if not all([*pool.map(mark, holders)]) or not all([*pool.map(read, holders)]):
             raise Refused("a lease ended before its turn")
