@@ -21,6 +21,7 @@ from .record import (
     Spread,
     Termed,
 )
+from .remote import OWN_RESULT, WHOLE_ROOT
 from .verdict import Verdict, Verdicts
 
 LASTS = "a mount ends only for a cause"
@@ -72,8 +73,13 @@ class _Causes:
         self.renewals: dict[str, list[Called]] = defaultdict(list)
         self.terms = {termed.lease: termed.seconds for termed in history.all(Termed)}
         self._forced = {it.session: it.at for it in history.all(Discarding) if it.force}
+        self._relayed: dict[str, list[Called | Ran]] = defaultdict(list)
+        for ran in (ran for ran in history.all(Ran) if ran.promise in (OWN_RESULT, WHOLE_ROOT)):
+            self._relayed[ran.lease].append(ran)
         for call in history.all(Called):
-            if call.args[0] == "renew":
+            if call.args[0] in ("put", "get"):
+                self._relayed[call.args[1]].append(call)
+            elif call.args[0] == "renew":
                 self.renewals[call.args[1]].append(call)
             elif call.args[0] in ("resume", "delete"):
                 for session in call.args[1:]:
@@ -108,6 +114,9 @@ class _Causes:
             causes += _may_end_from(call, leased, freezes)
         for freeze in freezes:
             causes += [c.began for c in self.flushes[leased.lease] if _may_end_lapsed(c, freeze)]
+            # Like a sync, a call that the servers pass on to the host ends a lease that has lapsed.
+            lapsed, relayed = freeze.began + SURELY_LIVE_SECONDS, self._relayed[leased.lease]
+            causes += [lapsed for it in relayed if max(lapsed, it.began) < min(it.at, freeze.at)]
         return min([*causes, self._forced.get(leased.session, float("inf"))])
 
 
