@@ -247,6 +247,21 @@ fn a_host_that_is_short_of_descriptors_refuses_new_mounts_and_keeps_saving() {
 }
 
 #[test]
+fn a_host_with_no_descriptor_left_still_removes_a_mount_whole() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let mount = cluster.resume(&cluster.session(""), "");
+    // This leaves open the connections that the pause needs.
+    cluster.within(&mount, "touch file; forklog sync");
+    let pid = pid_of_host(&cluster);
+    cluster.sh(&format!("prlimit --pid {pid} --nofile=8:"));
+    cluster.pause(&mount);
+    let mount_dir = mount.path.ancestors().nth(2).unwrap();
+    // Only the registry of sandboxes stays.
+    eventually("it is gone", || (fs::read_dir(mount_dir).unwrap().count() == 1).then_some(()));
+    cluster.sh(&format!("prlimit --pid {pid} --nofile=1024:"));
+}
+
+#[test]
 fn a_host_that_is_killed_while_it_drops_pages_dies_and_frees_its_programs() {
     let cluster = Cluster::with("--servers 1 --hosts 1");
     let mount = cluster.resume(&cluster.session("head -c 32M /dev/urandom >file"), "");
