@@ -190,6 +190,8 @@ impl Hook {
         git_dir: Ino,
         question: &Question<'_>,
     ) -> FsResult<Bytes> {
+        // A store moves its file's times only once its page is here, whoever then looks at them.
+        workspace.take_in_mmap_writes().await?;
         let everything = Bytes::from(format!("{TOKEN_START}unchecked\0/\0"));
         let started = self.with_git(question.pid, git_dir, |git| (git.command, git.index.take()));
         let Some((command, Some(seen))) = started else {
@@ -204,7 +206,6 @@ impl Hook {
         if !is_safe {
             return Ok(everything);
         }
-        workspace.take_in_mmap_writes().await?;
         let viewer = Viewer { user: &question.user, owner: workspace.owner() };
         let check = |files: LiveFiles| async move {
             let (tree, found) = (files.tree(), self.index(&files, git_dir).await?);

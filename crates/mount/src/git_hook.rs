@@ -204,6 +204,10 @@ impl Call {
         // Git would stop if it could not read the file, and plain git is always right.
         let (settings, mended) = found.unwrap_or((Settings::Plain, None));
         self.drop_pages(mended).await;
+        if settings == Settings::Plain {
+            // This git asks no question, and would miss a file whose times a store has yet to move.
+            let _ = self.files.take_in_mmap_writes().await;
+        }
         Outcome::Answer(entry(FIRST_INO + settings as u64, 0, &SETTINGS[settings as usize]))
     }
 

@@ -75,9 +75,15 @@ fn git_still_warns_of_an_ignore_file_that_it_cannot_read() {
 
 #[test]
 fn a_write_to_a_mapped_page_is_found() {
-    let script = r#"python3 -c 'import mmap, os
-page = mmap.mmap(os.open("f", os.O_RDWR), 0); page[0] = 120; os.system("git status -s")'"#;
-    Repository::new().check(script, " M f");
+    // The mapper starts no program, since each `close` would write its pages back.
+    let store = r#"coproc python3 -c 'import mmap, os, sys
+page = mmap.mmap(os.open("f", os.O_RDWR), 0); page[0] = 120; print(flush=True); sys.stdin.read()'
+        read -u ${COPROC[0]}"#;
+    let repository = Repository::new();
+    repository.check(&format!("{store}; git status -s"), " M f");
+    // The first gets plain git, and the second an answer that vouches for nothing.
+    repository.check(&format!("{store}; git ls-files -m"), "f");
+    repository.check(&format!("{store}; git rm f 2>/dev/null || echo kept"), "kept");
 }
 
 #[test]
