@@ -171,3 +171,13 @@ def test_the_machine_is_shared_only_on_request(client, session, tmp_path):
         assert forks[0].run("bash", "-c", script).stdout == b""
         shared = forks[1].run("bash", "-c", script, share=[tmp_path], share_net=True)
         assert shared.stdout == b"file\nport\n"
+
+
+def test_a_command_runs_on_a_python_that_conda_built(client, session, monkeypatch):
+    for name in ["memfd_create", "pidfd_open"]:
+        monkeypatch.delattr(os, name, raising=False)
+    user = "65534:65534" if os.geteuid() == 0 else None
+    with client.resume(session) as workspace:
+        assert workspace.run("cat", "/dev/stdin", stdin=b"in", user=user).stdout == b"in"
+        with pytest.raises(forklog.TimedOut):
+            workspace.run("sleep", "600", time_limit=0.1)

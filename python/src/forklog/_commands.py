@@ -13,6 +13,7 @@ import json
 import os
 import select
 import subprocess
+import tempfile
 import termios
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -26,6 +27,7 @@ READ_BYTES = 1 << 16
 TIME_LIMIT_GRACE = 10.0
 # A frozen host can keep even a killed process from ending.
 EXIT_TIMEOUT = 2.0
+FIRST_EXIT_PAUSE = 0.001
 
 
 class _Pipe(Output):
@@ -83,21 +85,20 @@ async def _wait(event: asyncio.Event, seconds: float | None) -> None:
 
 
 async def _reap(process: subprocess.Popen[bytes]) -> None:
-    if process.poll() is None:
-        pidfd = os.pidfd_open(process.pid)
-        try:
-            with _watching(pidfd, lambda: False) as exited:
-                await _wait(exited, EXIT_TIMEOUT)
-        finally:
-            os.close(pidfd)
-            process.poll()
+    """It polls, since conda builds Python without `os.pidfd_open`."""
+    pause = FIRST_EXIT_PAUSE
+    while process.poll() is None and pause < EXIT_TIMEOUT:
+        await asyncio.sleep(pause)
+        pause *= 2
 
 
 def _input(data: bytes, cleanup: contextlib.ExitStack) -> int:
-    """A file in memory needs nobody to feed it."""
+    """A file needs nobody to feed it. Conda builds Python without `os.memfd_create`."""
     if not data:
         return subprocess.DEVNULL
-    file = cleanup.enter_context(os.fdopen(os.memfd_create("stdin"), "w+b"))
+    file = cleanup.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+    # It has no name, and a command that runs as another user may open it as /dev/stdin.
+    os.fchmod(file.fileno(), 0o644)
     file.write(data)
     file.seek(0)
     return file.fileno()
