@@ -21,6 +21,7 @@ use tokio::runtime::Builder;
 
 use commands::Command;
 use context::Context;
+use launch::Reporter;
 use report::{Report, escape, print_error};
 
 /// Workspaces that pause, resume, fork and merge across machines
@@ -48,10 +49,23 @@ fn main() -> ExitCode {
                 as_json = cli.context.json;
                 run(cli)
             }
+            Err(usage) if usage.use_stderr() && is_exec(own_words) => explain(usage, true),
             Err(usage) => explain(usage, as_json),
         }
     });
-    outcome.map_or_else(|error| print_error(&error, as_json), |report| report.print(as_json))
+    match outcome {
+        Ok(report) => report.print(as_json),
+        // The error's usual exit code would pass for the remote command's own.
+        Err(error) if is_exec(own_words) => {
+            Reporter::remote(as_json).finish(Err(error)).print(as_json)
+        }
+        Err(error) => print_error(&error, as_json),
+    }
+}
+
+fn is_exec(words: &[OsString]) -> bool {
+    let matches = Cli::command().ignore_errors(true).try_get_matches_from(words);
+    matches.is_ok_and(|it| it.subcommand_name() == Some("exec"))
 }
 
 fn definition(words: &[OsString]) -> Result<clap::Command> {

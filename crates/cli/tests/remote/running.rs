@@ -25,9 +25,12 @@ fn a_command_has_its_streams_directory_user_and_variables_and_exits_as_it_did() 
             json!({ "exit": code })
         );
     }
-    for bad in ["--cwd absent", "--user bob", &format!("--image {}", cluster.base(""))] {
+    for bad in ["--cwd absent", "--user bob", "--typo", &format!("--image {}", cluster.base(""))] {
         assert_eq!(failure(&cluster, &format!("{plain} {bad} -- true")), "invalid", "{bad}");
     }
+    assert_eq!(failure(&cluster, "exec no-lease -- true"), "not_found");
+    let codes = ["exec --typo", "exec --help"].map(|line| cluster.forklog(line).code);
+    assert_eq!(codes, [125, 0]);
     let other = cluster.resume(&cluster.session(""), "");
     assert_eq!(failure(&cluster, &format!("exec {} -- true", other.lease)), "invalid");
 }
@@ -93,6 +96,17 @@ fn a_limit_or_a_signal_kills_what_the_command_started_and_nothing_else() {
 }
 
 #[test]
+fn a_container_outlives_the_base_of_its_image() {
+    let cluster = cluster("");
+    let mount = cluster.resume(&cluster.session(""), "");
+    cluster.ok(&exec(&mount, "", "true"));
+    cluster.sh("forklog delete image; forklog gc");
+    let unread = cluster.ok(&format!("exec {} -- md5sum /usr/bin/git", mount.lease));
+    assert_eq!(unread, cluster.sh("md5sum /usr/bin/git"));
+    assert_eq!(failure(&cluster, &exec(&mount, "", "true")), "not_found");
+}
+
+#[test]
 fn a_workspace_that_is_an_image_is_the_root_and_all_of_it_is_saved() {
     let cluster = cluster("");
     cluster.sh(
@@ -112,6 +126,10 @@ fn a_workspace_that_is_an_image_is_the_root_and_all_of_it_is_saved() {
     );
     assert_eq!((seen.code, &*seen.stdout), (1, "/home/ann b 1000 0\n"), "{seen}");
     assert_eq!(failure(&cluster, &exec(&parent, "", "true")), "invalid");
+    for path in ["/dev/shm/file", "./etc/hosts"] {
+        cluster.refused(&format!("put {} test {path}", parent.lease), "invalid");
+        cluster.refused(&format!("get {} {path} got", parent.lease), "invalid");
+    }
     assert_eq!(
         cluster.sh(&format!("setpriv --reuid 1000 {}/bin/set-id -u", parent.path.display())),
         "1000"

@@ -284,6 +284,12 @@ fn overlay(image: &File) -> io::Result<()> {
     Ok(mount("overlay", OVERLAY, "overlay", MountFlags::NODEV, options.as_c_str())?)
 }
 
+/// Where a container has files of its own, on top of its root.
+pub fn covered_paths(runtime: &Runtime) -> Vec<&'static str> {
+    let resolver = runtime.has_network.then_some(network::RESOLVER_SETTINGS);
+    ["/dev", "/proc", "/sys", "/etc/hosts"].into_iter().chain(resolver).collect()
+}
+
 /// Images leave `/etc/hosts` and `/etc/resolv.conf` to whoever runs them.
 fn name_service_files(has_network: bool) -> io::Result<Vec<Value>> {
     let mut files =

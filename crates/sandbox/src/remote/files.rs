@@ -33,6 +33,8 @@ pub struct Files {
     workspace: PathBuf,
     /// Where commands see the workspace.
     seen_at: PathBuf,
+    /// The parts of the workspace in whose place commands see the container's own files.
+    covered: Vec<&'static str>,
     /// Its lock also keeps two copies of one `put` apart.
     done: Mutex<DonePuts>,
 }
@@ -45,8 +47,8 @@ struct DonePuts {
 }
 
 impl Files {
-    pub fn new(workspace: PathBuf, seen_at: PathBuf) -> Self {
-        Self { workspace, seen_at, done: Mutex::default() }
+    pub fn new(workspace: PathBuf, seen_at: PathBuf, covered: Vec<&'static str>) -> Self {
+        Self { workspace, seen_at, covered, done: Mutex::default() }
     }
 
     pub fn register(self, router: &mut Router) {
@@ -105,12 +107,16 @@ impl Files {
 
     fn inside(&self, path: &FilePath) -> Result<PathBuf> {
         let given = PathBuf::from(OsString::from_vec(path.bytes()?));
-        match given.strip_prefix(&self.seen_at) {
-            Ok(below) => Ok(below.to_owned()),
-            Err(_) if given.is_relative() => Ok(given),
-            Err(_) => Err(Error::invalid(format!("{path} is outside the workspace"))
-                .with_hint(format!("the workspace is at {}", self.seen_at.display()))),
+        let whole = self.seen_at.join(given);
+        let below = whole.strip_prefix(&self.seen_at).map_err(|_| {
+            Error::invalid(format!("{path} is outside the workspace"))
+                .with_hint(format!("the workspace is at {}", self.seen_at.display()))
+        })?;
+        if self.covered.iter().any(|it| whole.starts_with(it)) {
+            return Err(Error::invalid(format!("{path} is the container's, not the workspace's"))
+                .with_hint("reach it with `exec`"));
         }
+        Ok(below.to_owned())
     }
 }
 

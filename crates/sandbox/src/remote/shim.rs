@@ -24,7 +24,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
 use super::commands::Commands;
-use super::container::{Containers, WORKSPACE};
+use super::container::{Containers, WORKSPACE, covered_paths};
 use super::files::Files;
 use super::runtime::Runtime;
 use crate::process::{close_all_but, exited, fork};
@@ -120,7 +120,9 @@ impl Shim {
         let (listener, lease) = (tokio::net::UnixListener::from_std(listener)?, settings.lease);
         let mut router = Router::default();
         let root = if settings.image.is_some() { Path::new("/") } else { &settings.fixed_path };
-        Files::new(workspace, root.to_owned()).register(&mut router);
+        let runtime = settings.runtime.as_ref().filter(|_| settings.image.is_some());
+        let covered = runtime.map_or_else(Vec::new, covered_paths);
+        Files::new(workspace, root.to_owned(), covered).register(&mut router);
         let containers = Containers::new(settings)?;
         Commands::new(containers.clone()).register(&mut router);
 
