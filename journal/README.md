@@ -61,6 +61,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [fuse-assumptions](fuse-assumptions.md): what the mount assumes of the kernel, and where that was wrong
 - [fuse-latency](fuse-latency.md): cutting the cost of a round trip to the host
 - [one-thread-for-each-mount](one-thread-for-each-mount.md): serving a mount from one thread, doing no work ahead, and what a walker loses
+- [shared-pages](shared-pages.md): overlays, passthrough and recycled mounts, which share pages between siblings and break promises
 - [tool-speed](tool-speed.md): coding tools beside ext4, many mounts, and fairness
 - [syncfs](syncfs.md): making `syncfs` reach the host
 - [fixed-path](fixed-path.md): one path for every lease, and a namespace that is quick to make
