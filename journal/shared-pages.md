@@ -9,7 +9,7 @@ after 10. No tuning of the host closes that gap: a minimal daemon that does noth
 costs over twice the CPU of overlayfs.
 
 We built the most promising way to share pages. It needs a sixth to a sixteenth of the memory and is
-faster at searching, but it breaks 16 of 29 documented behaviours that we tried, two promises
+faster at searching, but it breaks 16 of 29 documented behaviours that we tried, several promises
 among them. **It is not in the product.**
 
 ## Earlier prototypes
@@ -105,7 +105,7 @@ These 16 do not:
 |---|---|
 | **`fsync` of an unchanged file, or directory, returns 0 and saves nothing** (two trials). That breaks the first promise. | A change to the kernel, since overlayfs drops the call. Or a seccomp notification for every `fsync`, at 82 µs, which reaches only programs in a sandbox. |
 | **A directory's inode number differs in a fork**, and files lie on three devices (two trials). The first breaks the third promise. | `xino` gives one device and steady numbers, but sets high bits in those of inherited files. Right numbers need both layers in one mount, where `syncfs` would concern every session. |
-| A shared mapping made before a file's first write goes on showing the old bytes. | A change to the kernel. The only other cure is not to share the file. |
+| **A shared mapping made before a file's first write goes on showing the old bytes**, so a fork differs from what its mount shows. | A change to the kernel. The only other cure is not to share the file. |
 | After a write through one hard link, another that had been read shows the old bytes, though the save has the new. | Showing files with several names in the upper layer from the start. |
 | Unchanged files have no xattrs, and **their access control lists keep nobody out** (two trials). | The same, for files with xattrs. `LOWER_XATTRS=1` cures both, but each overlay then asks about every file: a sibling's `git status` cost the host 0.7 to 1.3 CPU-s, up from at most 0.25. |
 | `user.forklog.lease` is missing on unchanged files. | Reading it at the top of the mount. |
