@@ -56,6 +56,13 @@ Two more differed with the hook off as well, which pointed at the mount. Neither
   On ext4 alone the `touch` makes the same difference. Both sides now touch such a file once the merge
   has been compared.
 
+Seed 11661 differed once, and not in 6 more runs: the twin warned twice of a bad line in
+`.gitattributes`, and the workspace once. An edit had put a number before the pattern. Git reads the
+attributes only when it has to read a racily clean file. On ext4 alone, the same commands warn twice,
+once or never, according to where a second ends, and a workspace with the same pauses does likewise.
+The two edits that can put other text into that file now spare it. Filtering the warning out would have
+been shorter, but then not every word would be compared.
+
 ## Showing that it can fail
 
 Against the hook of 06c1d01, 49 of 60 seeds differ. Leaving out its false conflicts and its warning

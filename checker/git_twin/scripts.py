@@ -27,13 +27,17 @@ TOUCH = 'touch -d @$T "$F"'
 FILE_EDITS = (WRITE, OVERWRITE, CHMOD, 'seq $N >>"$F"', 'rm "$F"', TOUCH)
 """These change the file `F` and nothing else."""
 
+# Git warns of a linked or malformed .gitattributes each time that it has to read a racily clean
+# file, which depends on timing.
+_SPARE_ATTRIBUTES = 'case "${}" in *.gitattributes) exit; esac'
+
 EDITS = (
     *FILE_EDITS,
     WRITE,
     OVERWRITE,
     *[CREATE] * 4,
     'mkdir -p "$P"',
-    'sed -i "1s/^/$N /" "$F"',
+    f'{_SPARE_ATTRIBUTES.format("F")}; sed -i "1s/^/$N /" "$F"',
     'seq $N >"$F.tmp"; mv "$F.tmp" "$F"',
     'cp -p "$F" "$F.tmp"; mv "$F.tmp" "$F"',
     ': >"$F"',
@@ -45,7 +49,7 @@ EDITS = (
     'rm -r "$D"; seq $N >"$D"',
     'rm "$F"; mkdir "$F"; seq $N >"$F/$B"',
     'rm "$F"; mkdir "$F"',
-    'mv -T "$F" "$G"',
+    f'{_SPARE_ATTRIBUTES.format("G")}; mv -T "$F" "$G"',
     f'{PARENT}; mv -T "$F" "$P"',
     f'{PARENT}; mv -T "$D" "$P"',
     'mv -T "$D" moved && seq $N >"moved/$B"; mv -T moved "$D"',
@@ -53,8 +57,7 @@ EDITS = (
     f'{PARENT}; ln -fT "$F" "$P"',
     'ln "$F" .git/link && seq $N >.git/link; rm -f .git/link',
     f'{PARENT}; ln -sfT "$B" "$P"',
-    # Git warns of a linked .gitattributes only when it reads a file, which depends on timing.
-    'case "$F" in *.gitattributes) exit; esac; ln -sfT "$B" "$F"',
+    f'{_SPARE_ATTRIBUTES.format("F")}; ln -sfT "$B" "$F"',
     'seq $N >"$D/$B"; touch -d @$T "$D"',
     'touch -r "$D" "$HOME/time"; seq $N >"$D/$B"; touch -r "$HOME/time" "$D"',
     'git init -q --template= "$D/nested"; seq $N >"$D/nested/$B"',
