@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::flow::{Budget, Demand, Pace, Priority};
 use forklog_core::{
-    ChunkRef, Error, Freshness, PackId, Packs, Result, Store, StorePacks, UploadId,
+    ChunkRef, Error, FamilyId, Freshness, PackId, Packs, Result, Store, StorePacks, UploadId,
 };
 use forklog_protocol::node::Files;
 use forklog_protocol::{Address, Net, Router};
@@ -142,6 +142,11 @@ impl HostCache {
         self.0.peers.lock().set_hosts(hosts);
     }
 
+    /// Says which host to ask first for a family's packs.
+    pub fn set_writer(&self, family: FamilyId, host: Address) {
+        self.0.peers.lock().set_writer(family, host);
+    }
+
     /// Says that one more session with these files is arriving on this host.
     pub fn expect(&self, files: &Files) {
         let (cache, root, base) = (&self.0, files.snapshot.root.pack, files.base.pack);
@@ -149,7 +154,7 @@ impl HostCache {
         let has = |block| cache.tiers.has(block);
         if root.upload != base.upload {
             if let Some(writer) = &files.written_on {
-                cache.peers.lock().set_writer(root.upload.family, writer.clone());
+                self.set_writer(root.upload.family, writer.clone());
             }
             let guesses = cache.guesser.lock().changes_wanted(root, has);
             // Few, and near the root, so they go with what the tree itself asks for.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use forklog_core::ChunkRef;
+use forklog_core::{ChunkRef, FamilyId};
 use forklog_protocol::Address;
 use forklog_protocol::node::{BaseHint, Files};
 use parking_lot::Mutex;
@@ -18,6 +18,9 @@ pub trait Peers: Send + Sync + 'static {
 
     /// One more session with these files is arriving.
     fn expect(&self, files: &Files);
+
+    /// This host wrote the family's newest packs.
+    fn set_writer(&self, family: FamilyId, host: Address);
 }
 
 impl Peers for forklog_cache::HostCache {
@@ -27,6 +30,10 @@ impl Peers for forklog_cache::HostCache {
 
     fn expect(&self, files: &Files) {
         Self::expect(self, files);
+    }
+
+    fn set_writer(&self, family: FamilyId, host: Address) {
+        Self::set_writer(self, family, host);
     }
 }
 
@@ -62,7 +69,12 @@ impl Hints {
         bases
     }
 
-    pub fn mounting(&self, files: &Files) {
+    pub fn mounting(&self, family: FamilyId, files: &Files) {
+        // A session that has changed few files still has its base's root, which names another
+        // family, so `files` alone cannot say whose packs the writer has.
+        if let Some((peers, writer)) = self.peers.as_ref().zip(files.written_on.clone()) {
+            peers.set_writer(family, writer);
+        }
         self.note_base(BaseHint::of(&files.base));
         let mut prepared = self.prepared.lock();
         let index = prepared.iter().position(|root| *root == files.snapshot.root);
@@ -83,5 +95,41 @@ impl Hints {
         if let Some(peers) = &self.peers {
             peers.expect(files);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use forklog_core::{LeaseId, Snapshot};
+
+    use super::*;
+
+    #[derive(Default)]
+    struct Writers(Mutex<Vec<(FamilyId, Address)>>);
+
+    impl Peers for Writers {
+        fn set_hosts(&self, _: Vec<Address>) {}
+
+        fn expect(&self, _: &Files) {}
+
+        fn set_writer(&self, family: FamilyId, host: Address) {
+            self.0.lock().push((family, host));
+        }
+    }
+
+    #[test]
+    fn the_writer_is_asked_for_a_session_that_still_has_its_bases_root() {
+        let base: ChunkRef = forklog_protocol::Wire::Binary.decode(&[0; 39]).unwrap();
+        let (writer, writers) = (Address("writer".into()), Arc::new(Writers::default()));
+        let files = Files {
+            snapshot: Snapshot::of_root(base),
+            owner: None,
+            fsync: Default::default(),
+            base,
+            written_on: Some(writer.clone()),
+        };
+        let family = "l-0-7-1-1".parse::<LeaseId>().unwrap().session.family;
+        Hints::new(Some(writers.clone())).mounting(family, &files);
+        assert_eq!(*writers.0.lock(), [(family, writer)]);
     }
 }

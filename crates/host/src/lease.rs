@@ -256,7 +256,7 @@ impl Lease {
             adopted?
         } else {
             host.sandboxes.iter().try_for_each(|sandboxes| sandboxes.admit(self.id))?;
-            host.hints.mounting(files);
+            host.hints.mounting(self.id.session.family, files);
             let workspace = Workspace::open(&host.resources, grant, owner);
             if files.owner.is_some() && workspace.tree().image().await?.is_some() {
                 return Err(Error::invalid("an image's files keep their own owners")
