@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::ffi::CString;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -135,7 +136,13 @@ impl Host {
         let entries = Vec::from_iter(fs::read_dir(&self.dir).into_iter().flatten().flatten());
         let unwanted =
             entries.par_iter().filter(|entry| !keep.iter().any(|k| entry.file_name() == **k));
-        unwanted.try_for_each(|entry| fs::remove_dir_all(entry.path())).doing("removing layers")
+        // On a loaded machine the directory of a mount that has just been detached is sometimes not
+        // empty yet. No mount uses it again, and the next call tries once more.
+        let remove = |entry: &fs::DirEntry| match fs::remove_dir_all(entry.path()) {
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(()),
+            removed => removed,
+        };
+        unwanted.try_for_each(remove).doing("removing layers")
     }
 }
 
