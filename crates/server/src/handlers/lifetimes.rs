@@ -2,13 +2,18 @@
 //!
 //! A lease's time to live is stored with it, but its renewals are noted only in the leader's memory.
 //! A new leader therefore starts each term afresh, when a heartbeat first shows it the lease.
+//! An expiry is committed before the pause is sent, as a time to live of zero. A deposed leader
+//! therefore pauses nothing that its successor has renewed, and a successor renews nothing that is
+//! being paused.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{Error, ErrorKind, LeaseId, Result};
-use forklog_ledger::leases;
+use forklog_ledger::finish;
+use forklog_ledger::leases::{self, Terms};
+use forklog_log::Txn;
 use forklog_protocol::api::{Renew, Renewed};
 use forklog_protocol::node::AfterFlush;
 use tokio::task::JoinSet;
@@ -20,6 +25,7 @@ use crate::{Routes, ShardLeader};
 /// A trainer that crashes may leave thousands of mounts, and each pause is a save.
 const PAUSES_AT_ONCE: usize = 256;
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+const EXPIRED: Option<u64> = Some(0);
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader(renew);
@@ -34,10 +40,11 @@ async fn renew(led: Arc<ShardLeader>, Renew { lease }: Renew) -> Result<Renewed>
             let is_over = error.kind == ErrorKind::Fenced;
             return Err(if is_over { leases::fenced_at(&view, lease).await? } else { error });
         }
-        if !is_in_time {
+        let ttl_ms = leases::terms(&view, lease.session).await?.ttl_ms;
+        if !is_in_time || ttl_ms == EXPIRED {
             return Err(Error::unavailable(format!("lease {lease} expired, and is being paused")));
         }
-        Ok(Renewed { lease, ttl_ms: leases::terms(&view, lease.session).await?.ttl_ms })
+        Ok(Renewed { lease, ttl_ms })
     };
     led.confirmed(read.await).await
 }
@@ -58,8 +65,9 @@ pub async fn pause_expired(led: Arc<ShardLeader>) {
 
 async fn pause(led: Arc<ShardLeader>, lease: LeaseId) {
     let attempt = || async {
-        // The renewals may have gone to a successor.
-        led.shard.confirm().await?;
+        let mut txn = led.begin_on(lease.session).await?;
+        let marked = mark_expired(&mut txn, lease).await;
+        finish(txn, marked).await?;
         saves::flush(led.clone(), lease, AfterFlush::Pause).await
     };
     match retry(FOREVER, attempt).await {
@@ -69,4 +77,10 @@ async fn pause(led: Arc<ShardLeader>, lease: LeaseId) {
         Err(error) if error.kind == ErrorKind::Fenced => {}
         Err(error) => tracing::warn!(%lease, %error, "could not pause a mount that nobody renewed"),
     }
+}
+
+async fn mark_expired(txn: &mut Txn, lease: LeaseId) -> Result<()> {
+    leases::current(txn, lease).await?;
+    let terms = Terms { ttl_ms: EXPIRED, ..leases::terms(txn, lease.session).await? };
+    leases::set_terms(txn, lease.session, terms).await
 }

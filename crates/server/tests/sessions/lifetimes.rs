@@ -78,6 +78,18 @@ async fn a_renewal_never_succeeds_once_the_pause_has_begun() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_leader_finishes_a_pause_that_had_begun() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let lease = rig.ok(Resume { ttl_ms: TTL_MS, ..rig.resume(session, Some("a")) }).await.lease;
+    rig.host("a", |host| host.flush_time = TTL);
+    sleep(TTL * 5 / 4).await;
+    rig.restart_server().await;
+    assert_eq!(rig.refused(Renew { lease }).await, Unavailable);
+    assert_eq!(rig.client().renew(lease).await.unwrap_err().kind, Fenced);
+}
+
+#[tokio::test(start_paused = true)]
 async fn forks_inherit_labels_and_the_mounts_owner() {
     let rig = Rig::start().await;
     let base = rig.import(None, &[]).await.to_string();
