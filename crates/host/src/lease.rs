@@ -254,6 +254,10 @@ impl Lease {
                 host.mounter.disown(self.id, mount).await;
             }
             adopted?
+        } else if *host.draining.borrow() {
+            // Servers may not have heard yet. The lease is in the table by now, so a drain either
+            // lists it or is seen here.
+            return Err(Error::unavailable("the host is draining"));
         } else {
             host.sandboxes.iter().try_for_each(|sandboxes| sandboxes.admit(self.id))?;
             host.hints.mounting(self.id.session.family, files);

@@ -145,3 +145,12 @@ async fn shutdown_names_what_it_could_not_save() {
     assert_eq!(error.message, format!("could not save {}", grant.lease));
     assert!(rig.kernel.mounts.lock().is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_draining_host_gives_back_a_lease_that_was_already_on_its_way() {
+    let rig = Rig::start().await;
+    let grant = rig.session.acquire();
+    assert!(rig.call(Drain { draining: true }).await.unwrap().draining);
+    assert_eq!(kind(rig.mount(&grant).await), ErrorKind::Unavailable);
+    assert!(!rig.session.is_held());
+}
