@@ -78,7 +78,8 @@ fence a wide gap in a damaged log, so it stays, with five minutes for a page.
 - **Constant latency.** Transfers that start together wait together, and the link was 92% full. Starts on a
   full link are now staggered, and the test has its input again.
 - **`bench overload`** counts only the readers' bytes again.
-- **Seed 39510.** A queued fetch looks again each second for an owner of its block. The seed is in CI.
+- **Seed 39510.** A queued fetch looks again each second for an owner of its block. The seed is in CI, but other changes
+  moved its timing, and it now passes without the fix too. `hosts_that_meet_in_mid_storm_turn_to_each_other` holds it.
 
 ## Busy hosts taken for dead
 

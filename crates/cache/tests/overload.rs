@@ -13,7 +13,7 @@ use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
-use world::{Health, PACK_BYTES, World, chunk, files, pack, read};
+use world::{Health, PACK_BYTES, World, address, chunk, files, pack, read};
 
 const HOSTS: usize = 20;
 const SESSIONS_PER_HOST: usize = 10;
@@ -104,4 +104,24 @@ async fn guesses_give_way_to_reads_and_are_dropped() {
     assert!(hosts[0].stats().guesses_dropped > 0);
     assert!(hosts.iter().all(|host| host.stats().fetches + host.stats().guesses_queued == 0));
     assert!((world.bytes_read.load(Relaxed) as f64) < DISTINCT_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hosts_that_meet_in_mid_storm_turn_to_each_other() {
+    let (world, hosts) = narrow_world(4).await;
+    hosts.iter().for_each(|host| host.set_peers(Vec::new()));
+    let meet = async {
+        sleep(Duration::from_secs(2)).await;
+        hosts.iter().for_each(|host| host.set_peers(Vec::from_iter((0..4).map(address))));
+    };
+    // Each takes every block for its own at first, and only a few of those can have started.
+    let read_everything = hosts.iter().flat_map(|host| {
+        let blocks = (0..PACKS).flat_map(|index| (0..4).map(move |number| (index, number)));
+        blocks
+            .map(move |(index, number)| read(host, chunk(pack(1, index), number * BLOCK_BYTES, 99)))
+    });
+    assert!(tokio::join!(join_all(read_everything), meet).0.iter().all(Result::is_ok));
+    world.end();
+    let excess = world.bytes_read.load(Relaxed) as f64 / DISTINCT_BYTES;
+    assert!(excess < 2.5, "{excess}, where hosts that never meet take 4");
 }

@@ -22,6 +22,6 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
-fn a_host_that_meets_its_peers_in_mid_storm_turns_to_them() {
+fn an_overload_that_once_failed_keeps_the_promises() {
     assert_eq!(run_many(39510..39511, 1, 1).1, [0u64; 0]);
 }

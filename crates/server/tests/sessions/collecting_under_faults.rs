@@ -1,6 +1,8 @@
 //! Stops the collector at each of its requests to the store in turn.
 
-use forklog_core::{Position, SessionId};
+use std::cell::RefCell;
+
+use forklog_core::{BaseId, Position, SessionId};
 use forklog_protocol::api::*;
 
 use crate::files::LARGE;
@@ -12,6 +14,7 @@ struct Scene {
     rig: Rig,
     cousins: [SessionId; 2],
     stranger: SessionId,
+    bases: RefCell<Vec<BaseId>>,
 }
 
 impl Scene {
@@ -35,7 +38,7 @@ impl Scene {
         rig.delete(&[root, gone]).await;
         // With an empty cache, marking reads the store.
         rig.restart_server().await;
-        Self { rig, cousins, stranger }
+        Self { rig, cousins, stranger, bases: vec![base].into() }
     }
 
     /// Checks that the ancestor is intact too, and that nothing has leaked.
@@ -51,9 +54,11 @@ impl Scene {
             assert!(rig.ok(rig.merge(self.cousins[1], self.cousins[0])).await.applied);
         }
         rig.delete(&sessions).await;
-        for info in rig.ok(ListBases::default()).await.bases {
-            rig.ok(DeleteBase { base: info.base.to_string() }).await;
+        assert_eq!(rig.ok(ListBases::default()).await.bases.len(), self.bases.borrow().len());
+        for base in self.bases.into_inner() {
+            rig.ok(DeleteBase { base: base.to_string() }).await;
         }
+        assert!(rig.ok(ListBases::default()).await.bases.is_empty());
         rig.ok(Gc {}).await;
         assert_eq!((rig.store.packs().await, rig.rows().await), (Vec::new(), 0));
     }
@@ -134,8 +139,9 @@ async fn a_pass_races_a_resume_with_uploads_and_a_fold() {
 
 #[tokio::test(start_paused = true)]
 async fn a_pass_races_a_commit_and_the_deletion_of_its_session() {
-    race_every_step(async |Scene { rig, cousins, .. }| {
-        rig.ok(rig.commit(cousins[0], "made")).await;
+    race_every_step(async |Scene { rig, cousins, bases, .. }| {
+        let made = rig.ok(rig.commit(cousins[0], "made")).await.base;
+        bases.borrow_mut().push(made);
         rig.delete(cousins).await;
         rig.create("made").await;
     })
