@@ -99,11 +99,18 @@ fn a_limit_or_a_signal_kills_what_the_command_started_and_nothing_else() {
 fn a_container_outlives_the_base_of_its_image() {
     let cluster = cluster("");
     let mount = cluster.resume(&cluster.session(""), "");
-    cluster.ok(&exec(&mount, "", "true"));
+    let once = exec(&mount, "--key k", "echo ran >> log; cat log");
+    cluster.ok(&once);
     cluster.sh("forklog delete image; forklog gc");
-    let unread = cluster.ok(&format!("exec {} -- md5sum /usr/bin/git", mount.lease));
+    assert_eq!(cluster.ok(&once), "ran");
+    let unread = cluster.ok(&exec(&mount, "", "md5sum /usr/bin/git"));
     assert_eq!(unread, cluster.sh("md5sum /usr/bin/git"));
-    assert_eq!(failure(&cluster, &exec(&mount, "", "true")), "not_found");
+    let (typo, other) = (format!("exec {} --image typo -- true", mount.lease), cluster.session(""));
+    for line in [typo, exec(&cluster.resume(&other, ""), "", "true")] {
+        assert_eq!(failure(&cluster, &line), "not_found");
+    }
+    cluster.sh("mkdir new; forklog import new --name image");
+    assert_eq!(cluster.ok(&once), "ran");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A lease's container. Its first command starts it, and the next starts it again if it has died.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, PipeWriter};
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -38,10 +38,14 @@ pub const WORKSPACE: &str = "/tmp/workspace";
 const OVERLAY: &str = "/tmp/root";
 /// The end of the lease kills what is left in any case. Only an empty cgroup would stay behind.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+/// A name that is pushed out by this many others has to be looked up again.
+const IMAGE_NAMES_MAX: usize = 64;
 
 /// Names the unpacked image that is to be the root of a workspace that is not one.
 #[derive(Serialize, Deserialize)]
 pub struct UseImage {
+    /// As the command names it.
+    pub name: String,
     pub dir: PathBuf,
     pub config: ImageConfig,
 }
@@ -55,6 +59,8 @@ pub struct Containers {
     children: Children,
     /// The image that was named, and the lock that keeps it.
     image: OnceLock<(UseImage, File)>,
+    /// The latest names that were found to stand for it.
+    image_names: parking_lot::Mutex<VecDeque<String>>,
     current: Mutex<Option<Arc<Container>>>,
 }
 
@@ -99,10 +105,12 @@ impl Container {
 impl Containers {
     pub fn new(settings: Settings) -> io::Result<Arc<Self>> {
         let children = Children::watch()?;
-        Ok(Arc::new(Self { settings, children, image: OnceLock::new(), current: Mutex::default() }))
+        let (image, image_names, current) = Default::default();
+        Ok(Arc::new(Self { settings, children, image, image_names, current }))
     }
 
     pub fn use_image(&self, image: UseImage) -> Result<Done> {
+        let name = image.name.clone();
         match self.image.get() {
             Some((first, _)) if first.dir == image.dir => {}
             Some(_) => {
@@ -115,11 +123,20 @@ impl Containers {
                 self.image.get_or_init(|| (image, lock));
             }
         }
+        let names = &mut *self.image_names.lock();
+        if !names.contains(&name) {
+            names.truncate(IMAGE_NAMES_MAX - 1);
+            names.push_front(name);
+        }
         Ok(Done {})
     }
 
     /// Works out the process that `call` asks for. Nothing has run if this fails.
     pub async fn describe(&self, call: &Exec) -> Result<Value> {
+        // The server then looks the name up, and sends the call again with its base.
+        if let Some(name) = call.image.as_ref().filter(|it| !self.image_names.lock().contains(it)) {
+            return Err(Error::not_found(format!("the lease has no image {name:?}")));
+        }
         let (Settings { lease, .. }, (root, image, seen_at)) = (&self.settings, self.layout()?);
         let who = call.user.clone().unwrap_or_else(|| image.user.clone());
         let find = move || Account::find(&Root(File::open(root).map_err(failed)?), &who);

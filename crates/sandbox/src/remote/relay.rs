@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result, Snapshot};
 use forklog_host::Host;
-use forklog_protocol::api::ExecProgress;
+use forklog_protocol::api::{Exec, ExecProgress};
 use forklog_protocol::node::ToShim;
 use forklog_protocol::{Call, Router, Wire, while_wanted};
 use forklog_tree::{Chunks, Tree};
@@ -50,7 +50,7 @@ impl Relay {
         let tree = self.host.live_workspace(lease).await?.tree();
         let answer = while_wanted(async {
             if let Some(image) = image
-                && !self.bring_image(lease, &tree, &image).await?
+                && !self.bring_image(Exec::WIRE.decode(&body)?, &tree, &image).await?
             {
                 return Ok(Wire::Json.encode(&ExecProgress::default()));
             }
@@ -64,7 +64,7 @@ impl Relay {
     /// Returns false if the image has not yet arrived.
     async fn bring_image(
         &self,
-        lease: LeaseId,
+        Exec { lease, image: name, .. }: Exec,
         workspace: &Tree,
         image: &Snapshot,
     ) -> Result<bool> {
@@ -82,7 +82,7 @@ impl Relay {
             return Ok(false);
         };
         let (dir, _in_use) = unpacked?;
-        let call = UseImage::WIRE.encode(&UseImage { dir, config });
+        let call = UseImage::WIRE.encode(&UseImage { name: name.unwrap_or_default(), dir, config });
         self.send(lease, workspace, UseImage::NAME, &call).await.map(|_| true)
     }
 

@@ -22,14 +22,18 @@ pub fn register(routes: &mut Routes) {
 }
 
 async fn exec(led: Arc<ShardLeader>, call: Exec) -> Result<<Exec as Call>::Reply> {
-    let mut image = None;
-    if let Some(name) = &call.image {
-        // With an image the call names no family, so nothing has checked this yet.
-        namespace()?.check(call.lease.session.family)?;
-        let at = Subject::Base(name.clone());
-        image = Some(led.node.call(BASES_SHARD, &OpenFiles { at }).await?.snapshot);
+    let lease = call.lease;
+    let Some(name) = call.image.clone() else { return pass_on(led, lease, call, None).await };
+    // With an image the call names no family, so nothing has checked this yet.
+    namespace()?.check(lease.session.family)?;
+    // The host is asked first, since a container outlives the base that it was made from.
+    match pass_on(led.clone(), lease, call.clone(), None).await {
+        Err(error) if error.kind == ErrorKind::NotFound => {
+            let files = led.node.call(BASES_SHARD, &OpenFiles { at: Subject::Base(name) }).await?;
+            pass_on(led, lease, call, Some(files.snapshot)).await
+        }
+        answer => answer,
     }
-    pass_on(led, call.lease, call, image).await
 }
 
 /// A host answers only while it takes the lease to be live, so its answer needs no commit here.
