@@ -28,7 +28,7 @@ use rustix::thread::{ThreadNameSpaceType, move_into_thread_name_spaces};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::file_systems::{FileSystem, attach, cache_of};
-use crate::process::{close_all_but, fork, reap};
+use crate::process::{close_all_but, fork, fork_again, reap};
 use crate::supervisor::{report, supervise};
 use crate::{Sandbox, User};
 
@@ -68,7 +68,7 @@ impl Invocation {
         drop(registration);
         // The supervisor's memory holds the caller's secrets. The command's `exec` undoes this.
         set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
-        let supervisor = fork(|| {
+        let supervisor = fork_again(|| {
             if let Err(cause) = supervise(caller, || self.exec(caller)) {
                 report(caller, &Err(cannot_start(cause)));
             }

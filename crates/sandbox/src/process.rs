@@ -33,6 +33,12 @@ pub fn fork(work: impl FnOnce()) -> io::Result<Pid> {
     Ok(Pid::from_raw(child.as_raw()).expect("a child's id is positive"))
 }
 
+/// As [`fork`], without the allocator's handlers, which would copy some fifty pages. Only a child of
+/// [`fork`] may call it.
+pub fn fork_again(work: impl FnOnce()) -> io::Result<Pid> {
+    fork_into(UnshareFlags::empty(), work)
+}
+
 /// As [`fork`], with the child in new `namespaces`. Only a child of [`fork`] may call it.
 pub fn fork_into(namespaces: UnshareFlags, work: impl FnOnce()) -> io::Result<Pid> {
     let flags = libc::c_ulong::from(namespaces.bits() | libc::SIGCHLD as u32);

@@ -14,7 +14,7 @@ use std::time::Duration;
 use forklog_core::Result;
 use rustix::process::{Signal, getpid, kill_process, set_child_subreaper};
 
-use crate::process::{ChildExits, close_all_but, fork, readable};
+use crate::process::{ChildExits, close_all_but, fork_again, readable};
 use crate::process_table::{ARGUMENTS_START_FIELD, kill_trees, stat_fields};
 
 /// A killed process may wait in the kernel for as long as its host is frozen.
@@ -28,7 +28,7 @@ pub fn report(mut caller: &UnixStream, outcome: &Result<u8>) {
 pub fn supervise(mut caller: &UnixStream, exec: impl FnOnce()) -> io::Result<()> {
     set_child_subreaper(Some(getpid()))?;
     hide_arguments();
-    let command = fork(exec)?;
+    let command = fork_again(exec)?;
     close_all_but(&[caller.as_fd()])?;
     let exits = ChildExits::new()?;
     loop {
