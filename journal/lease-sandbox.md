@@ -54,6 +54,7 @@ The end of a sandbox takes 3 to 5 ms more. The goals were 15 ms and 2 MB for eac
 ## Wrong guesses
 
 - We took the sandbox's subnet from a range that is reserved for documentation, and the first package mirror that we tried was in it. It is link-local now.
+- We gave an ordinary user a stand-in for `/dev` whenever a lease was mounted below `/dev/shm`. That bound 3,000 devices one by one, and `/dev/ptmx` could open no terminal. The test with tmux failed only while another cluster happened to be there.
 - We hid every file that an `AWS_*` variable named, and so hid the machine's certificates.
 - Without `SYS_PTRACE`, root could still read the caller's token in the supervisor's `/proc/PID/environ`, until it lost `PERFMON` and `BPF` too. A test found that, before the user namespace replaced the list.
 - We asked for a namespace with one mount through `OPEN_TREE_NAMESPACE`, with a silent fallback. Only the measurement beside 3,000 mounts showed that this kernel refuses it. The host now makes one bare namespace, and hands it out with its pidfd.

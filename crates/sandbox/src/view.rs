@@ -29,6 +29,8 @@ use crate::sandbox::Sharing;
 
 const TEMPORARY: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 const SYS: &str = "/sys";
+/// It gets no stand-in, since `ptmx` opens a terminal only where `pts` is beside it in one mount.
+const DEV: &str = "/dev";
 const DIRECTORY_MODE: u32 = 0o755;
 /// Nothing that is mounted later, such as a new lease, arrives in the namespace or leaves it.
 const ISOLATED: MountPropagationFlags =
@@ -206,7 +208,7 @@ impl View {
                 self.copy_mounts_below(path, replaced)?;
             }
             // The kernel will not part it from the mounts below.
-            Err(Errno::INVAL) if !is_writable(path) && path.read_dir().is_ok() => {
+            Err(Errno::INVAL) if path != DEV && !is_writable(path) && path.read_dir().is_ok() => {
                 self.stand_in(path, replaced)?;
             }
             Err(Errno::INVAL) => self.layers.push((clone_mount(path, true)?, path.to_owned())),

@@ -130,6 +130,22 @@ fn a_lease_that_could_only_be_covered_is_not_kept_alive() {
 }
 
 #[test]
+fn a_lease_under_dev_shm_costs_no_sandbox_its_terminals() {
+    let cluster = Cluster::with(SMALL);
+    let (user, owner) = ordinary_user(&cluster);
+    let own = cluster.resume(&cluster.session(""), owner).path;
+    let script = format!(
+        r#"export FORKLOG_CLUSTER=$(mktemp -dp /dev/shm); chmod 755 $FORKLOG_CLUSTER
+        trap 'forklog cluster down --purge >&2; rm -df $FORKLOG_CLUSTER' EXIT
+        forklog cluster up {SMALL} --allow-unheard-syncfs >&2; mkdir other
+        forklog resume $(forklog create $(forklog import other)) | grep -c /dev/shm/
+        {user} enter {} -- sh -c 'ls -A /dev/shm; exec 3<> /dev/ptmx; echo opened'"#,
+        own.display()
+    );
+    assert_eq!(cluster.sh(&script), "1\nopened");
+}
+
+#[test]
 fn commands_nest_in_place_and_set_id_programs_work_for_root() {
     let cluster = Cluster::with(SMALL);
     let (outer, inner) =
