@@ -14,7 +14,7 @@ use std::ffi::OsString;
 use std::process::ExitCode;
 
 use clap::error::{ContextKind, ContextValue};
-use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser};
+use clap::{ArgMatches, Args, CommandFactory, FromArgMatches, Parser};
 use forklog_core::{Error, Result};
 use serde_json::json;
 use tokio::runtime::Builder;
@@ -24,13 +24,15 @@ use context::Context;
 use launch::Reporter;
 use report::{Report, escape, print_error};
 
+const GLOBAL_HEADING: &str = "Global options";
+
 /// Workspaces that pause, resume, fork and merge across machines
 #[derive(Parser)]
 #[command(name = "forklog", version, after_help = "Try it with `forklog demo`.")]
 struct Cli {
     #[command(subcommand)]
     command: Command,
-    #[command(flatten, next_help_heading = "Global options")]
+    #[command(flatten, next_help_heading = GLOBAL_HEADING)]
     context: Context,
 }
 
@@ -71,8 +73,16 @@ fn is_exec(words: &[OsString]) -> bool {
 fn definition(words: &[OsString]) -> Result<clap::Command> {
     match config::find(words) {
         Some(file) => config::apply(Cli::command(), &file),
+        None if words.get(1).is_some_and(|word| word == "enter") => Ok(enter_alone()),
         None => Ok(Cli::command()),
     }
+}
+
+/// `enter` starts every command of an agent, and defining the other subcommands would slow it.
+fn enter_alone() -> clap::Command {
+    let enter = commands::EnterArgs::augment_args(clap::Command::new("enter"));
+    let root = clap::Command::new("forklog").subcommand(enter);
+    Context::augment_args(root.next_help_heading(GLOBAL_HEADING))
 }
 
 fn interpret(matches: &ArgMatches) -> Result<Cli, clap::Error> {
@@ -134,4 +144,17 @@ fn explain(mut usage: clap::Error, as_json: bool) -> Result<Report> {
     let cause = text.strip_prefix("error: ").and_then(|text| text.split("\n\n").next());
     let cause = cause.unwrap_or("a command is missing").split_whitespace().collect::<Vec<_>>();
     Err(Error::invalid(cause.join(" ")).with_hint("--help lists the commands and flags"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn enter_is_the_same_when_it_is_defined_alone() {
+        let help = |it: clap::Command| {
+            it.try_get_matches_from(["forklog", "enter", "--help"]).unwrap_err().to_string()
+        };
+        assert_eq!(help(enter_alone()), help(Cli::command()));
+    }
 }

@@ -16,6 +16,7 @@ use crate::signals::Signals;
 /// Where the package's host keeps its mounts.
 const PACKAGE_MOUNT_DIR: &str = "/run/forklog";
 
+/// Run a command with a mounted workspace at its fixed path
 #[derive(clap::Args)]
 pub struct EnterArgs {
     /// A lease id, or a path in a mount

@@ -25,6 +25,7 @@ use clap::CommandFactory;
 use forklog_core::{Result, SessionId};
 use serde_json::json;
 
+pub use self::enter::EnterArgs;
 use crate::context::Context;
 use crate::nodes;
 use crate::report::Report;
@@ -39,8 +40,7 @@ pub enum Command {
     Session(sessions::Command),
     /// Merge one session into another, three-way
     Merge(merge::MergeArgs),
-    /// Run a command with a mounted workspace at its fixed path
-    Enter(enter::EnterArgs),
+    Enter(EnterArgs),
     /// Resume a session, enter it to run a command, and pause
     Run(run::RunArgs),
     /// Run a command in a container on a lease's host, from any machine
@@ -79,7 +79,9 @@ pub enum Command {
     /// Run a benchmark on a cluster of its own
     Bench(Box<forklog_bench::Args>),
     /// Print a script that completes commands in a shell
-    Completions { shell: clap_complete::Shell },
+    Completions {
+        shell: clap_complete::Shell,
+    },
 }
 
 impl Command {
