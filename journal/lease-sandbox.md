@@ -51,6 +51,8 @@ CPU-milliseconds for `enter -- true` in a release build, by cgroup accounting, w
 
 The end of a sandbox takes 3 to 5 ms more. The goals were 15 ms and 2 MB for each child, and no growth with the number of mounts. Later commands do not grow. A first one still reads the mount table, to learn what else the machine has mounted; `listmount` might make that cheaper, and has not been tried. Of the memory, the network takes 0.6 MB, and 0.9 MB is the relocated data of our own binary in the init. Linking it at a fixed address would save that, but give up address randomisation in a daemon that runs as root.
 
+A later profile found no large part to remove. Of a later command, page faults take 30%, the three forks 15% and the dynamic loader 12%. Two cuts took it from 1,520 faults to 1,200 in a debug build: `enter` no longer defines the other subcommands in order to parse its own, and the inner forks skip the allocator's handlers. A first command went from 3,020 to 2,710, with root's user namespace added, and its memory did not change. The goals are still missed. The next steps would be a small program of its own for the init, and one fork fewer.
+
 ## Wrong guesses
 
 - We took the sandbox's subnet from a range that is reserved for documentation, and the first package mirror that we tried was in it. It is link-local now.
