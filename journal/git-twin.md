@@ -90,4 +90,6 @@ In the first version of the checked hook:
 In the mount:
 
 - A store through a mapping that is still open does not move the mtime until it is written back. ext4
-  moves it at the first store. POSIX allows either, so the step calls `msync`.
+  moves it at the first store. POSIX allows either, so the step first called `msync`. That was a
+  mistake: it hid that git missed such an edit whenever the hook did not answer. The system was fixed,
+  and the step no longer calls it.

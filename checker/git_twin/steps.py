@@ -52,10 +52,7 @@ def edit_that_keeps_mtime(pair: Pair) -> None:
 
 
 def edit_through_descriptor(pair: Pair) -> None:
-    """Git looks after a write or a store, while the file may still be open.
-
-    POSIX lets a store move the mtime as late as the next `msync`, so a mapping that stays has one.
-    """
+    """Git looks after a write or a store, while the file may still be open."""
     random, file = pair.seed.random, pair.file()
     if not (pair.twin / file).is_file():
         return
@@ -67,8 +64,6 @@ def edit_through_descriptor(pair: Pair) -> None:
             opened = held.enter_context((shell.top / file).open("r+b", buffering=0))
             writer = held.enter_context(mmap.mmap(opened.fileno(), 0)) if is_mapped else opened
             writer.write(b"open")
-            if stays_open:
-                writer.flush()
         if not stays_open:
             held.close()
         look(pair)
