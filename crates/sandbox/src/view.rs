@@ -172,11 +172,11 @@ impl View {
         }
         for path in &self.secrets {
             if path.is_dir() {
-                let cover = FileSystem::empty()?;
-                attach(&cover.mount, path)?;
-                self.read_only.push(cover);
+                let empty = FileSystem::empty()?;
+                cover(&empty.mount, path)?;
+                self.read_only.push(empty);
             } else if path.is_file() {
-                attach(&clone_mount(Path::new("/dev/null"), false)?, path)?;
+                cover(&clone_mount(Path::new("/dev/null"), false)?, path)?;
             }
         }
         if let Some(settings) = self.resolver_settings {
@@ -265,6 +265,12 @@ fn lay(mount: &OwnedFd, path: &Path) -> io::Result<()> {
     Ok(mount_change(path, ISOLATED)?)
 }
 
+/// A secret may belong to another cluster, which can be removed at any moment. One that is still
+/// there must never stay uncovered.
+fn cover(mount: &OwnedFd, secret: &Path) -> io::Result<()> {
+    attach(mount, secret).or_else(|cause| if secret.exists() { Err(cause) } else { Ok(()) })
+}
+
 /// The real name of the longest part of `path` that exists, and the rest. It looks into nothing
 /// that is `hidden`.
 fn split_at_missing(path: &Path, hidden: &BTreeSet<PathBuf>) -> io::Result<(PathBuf, PathBuf)> {
@@ -305,4 +311,19 @@ fn unless_out_of_reach(outcome: io::Result<()>) -> io::Result<()> {
 
 fn is_out_of_reach(cause: &io::Error) -> bool {
     matches!(cause.raw_os_error(), Some(libc::ENOENT | libc::EACCES))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_secret_that_is_gone_may_stay_uncovered() {
+        let dir = tempfile::tempdir().unwrap();
+        let (no_mount, secret) = (File::open(&dir).unwrap().into(), dir.path().join("secret"));
+        fs::create_dir(&secret).unwrap();
+        cover(&no_mount, &secret).unwrap_err();
+        fs::remove_dir(&secret).unwrap();
+        cover(&no_mount, &secret).unwrap();
+    }
 }
