@@ -63,6 +63,11 @@ once or never, according to where a second ends, and a workspace with the same p
 The two edits that can put other text into that file now spare it. Filtering the warning out would have
 been shorter, but then not every word would be compared.
 
+Seed 30208 differed every time, by one repeat of a warning about a loop of links. The twin of a fork is
+a `cp -a`, in which every entry is stale, so `git diff HEAD` read more files and looked for attributes
+more often. On ext4 the original warned 7 times and its copy 8. The workspace warned 7 times, with the
+hook or without. The copy's index is now refreshed first.
+
 ## Showing that it can fail
 
 Against the hook of 06c1d01, 49 of 60 seeds differ. Leaving out its false conflicts and its warning
@@ -93,3 +98,9 @@ In the mount:
   moves it at the first store. POSIX allows either, so the step first called `msync`. That was a
   mistake: it hid that git missed such an edit whenever the hook did not answer. The system was fixed,
   and the step no longer calls it.
+
+In the sandbox:
+
+- `enter` failed in 4 of 887 seeds, while other clusters on the machine were being removed. A sandbox
+  covers every host's directory of mounts, and one went away between the look and the mount. Delaying
+  that mount with `strace` made the failure certain. A directory that is gone now needs no cover.

@@ -171,6 +171,8 @@ def _strict_merge(pair: Pair) -> None:
 
     with closing(Pair(seed, _fork_of(pair), copy)) as other:
         other.resume()
+        # A fork keeps its inode numbers and a copy does not, so git would read all of its files.
+        other.shells[0].run("git status -s")
         theirs = [edit(other) for _ in range(random.randint(0, 2))]
         other.status()
         other.pause()
