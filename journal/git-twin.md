@@ -68,6 +68,9 @@ a `cp -a`, in which every entry is stale, so `git diff HEAD` read more files and
 more often. On ext4 the original warned 7 times and its copy 8. The workspace warned 7 times, with the
 hook or without. The copy's index is now refreshed first.
 
+In seed 30672, git 2.34 moved a file out of an autostash's way, to a name from `mkstemp`. The twin's
+name also changed from run to run. That step now gives such a file a fixed name on both sides.
+
 ## Showing that it can fail
 
 Against the hook of 06c1d01, 49 of 60 seeds differ. Leaving out its false conflicts and its warning

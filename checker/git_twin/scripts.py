@@ -289,7 +289,12 @@ HOOKED = (
     ),
     ("post-checkout", "git checkout -f $R"),
     ("post-index-change", "seq $N >added-$N; git add -f added-$N"),
-    ("pre-rebase", "git rebase -q --autostash -f HEAD~ || git rebase --quit"),
+    (
+        "pre-rebase",
+        "git rebase -q --autostash -f HEAD~ || git rebase --quit\n"
+        # Git 2.34 gives a random name to a file that is in the stash's way.
+        """find . -name '*.stash.??????' -exec sh -c 'mv "$0" "${0%.*}.$N"' {} ';'""",
+    ),
     ("post-commit", "git revert --no-edit HEAD HEAD~ || git revert --quit"),
     ("editor", "GIT_EDITOR=.git/hooks/editor git commit -a -e -m $N"),
     ("step", "git stash -q; git rebase -q -x .git/hooks/step HEAD~ || git rebase --quit"),
