@@ -35,7 +35,8 @@ the bugs that checks found. Entries describe the code as it was when they were w
 
 - [storm](storm.md): the storm from fork to ready, and what made it faster
 - [storm-admission](storm-admission.md): why a storm queues in the server and not in the network
-- [placement](placement.md): siblings in groups, on hosts that have the base, and what is still unmeasured
+- [earlier-figures](earlier-figures.md): every figure of the last release, with spare mounts and the first git hook
+- [placement](placement.md): siblings in groups of eight, beside their parent's data or their base
 - [warm-kernel-caches](warm-kernel-caches.md): crawls and spare mounts, since removed
 - [host-cache](host-cache.md): fetching each block from the store once for all hosts
 - [sharing-a-full-link](sharing-a-full-link.md): fair reads, a store that throttles, and slow connections

@@ -28,24 +28,45 @@ remember recent placements by root, and could not tell whether it was putting a 
 
 ## How many siblings to a host
 
-Four comes from the measurement above, and **is not confirmed**. A comparison of 1, 2, 4 and 8 on one
-machine (16 hosts, 128 children, the Linux tree) ran out of time after its first half:
+Four was first chosen from the measurement above. One machine could not confirm it, since loopback
+makes a fetch nearly free. These are warm storms on 16 machines of 8 cores, with 432 children and a
+floor of 1.55 s. Each row is three or four storms.
 
-| siblings | cold p99 | warm p99 | median reading, warm |
-|---|---|---|---|
-| 1 | 12.1 s | 9.4 s | 2.5 s |
-| 2 | 13.3 s | 11.7 s | 2.7 s |
+| placement | p50, s | p99, s | CPU-s a child | fullest host |
+|---|---|---|---|---|
+| groups of 4 | 2.27 | 2.7–3.1 | 0.63 | 28 |
+| groups of 8 | 1.70 | 2.6–3.4 | 0.49 | 32, and once 40 |
+| groups of 8, one beside the parent, grants announced (kept) | 1.68 | 2.3–2.6 | 0.48 | 32 |
 
-These are single runs. Loopback makes a fetch from a peer nearly free, and all hosts share one kernel,
-so one machine cannot show what groups save. `forklog server --siblings-per-host` is there for the
-comparison on separate machines.
+A group costs the two hosts about 1.2 CPU-seconds, as much as four children: 34 MB through TLS and a
+tunnel, into the heap, into the page cache, and decoded. So halving the groups helped the median at
+once. It did not help p99, because the fullest host got worse. Two servers that cannot see each
+other's grants each give some host a group too many.
+
+We expected the parent's own host to be the large gain, since a group there fetches nothing. A
+model of the placement alone (a child costs 1, a group fetched 2.4, served 1.3 and at home 1.2) said
+otherwise, and the measurement agrees:
+
+| cost of the worst of 16 hosts | blind servers | shared grants |
+|---|---|---|
+| groups of 4 | 55.8 | 55.2 |
+| groups of 8 | 48.2 | 46.1 |
+| and one at home, unless it is a group fuller | 48.0 | 43.8 |
+| and one at home, always | 46.0 | 43.5, but 52.2 on 240 hosts |
+
+So servers now announce their grants to each other, and a heartbeat retires the grants that it
+lists. On 240 hosts whose forks arrive over several seconds, the fullest still had 32 to 64.
+
+**What a dead host costs.** A host holds as many sessions either way. With eights it takes half of a
+fork's children and perhaps the parent, where it took a quarter. None loses saved work, and each
+needs one takeover. A fork never has all its children on one host while another has room.
 
 ## The wide storm on one machine
 
 `bench storm --scale wide --hosts 48`, with flow control and before git's hook: all 1,296 children of
 both storms became ready with the right bytes, no lease was lost, and the store served 0.95 times the
 distinct bytes. Its times mean nothing: p99 was 219 s cold, on a shared machine, and 92% of the
-benchmark's own CPU time was in the kernel. The storm on 240 machines has not been run since it collapsed.
+benchmark's own CPU time was in the kernel. [storm.md](storm.md#wide) has the runs on separate machines.
 
 ## The 80,000 resumes
 

@@ -90,3 +90,57 @@ watched the crawls that were running grow from 6 to 54. A host now jumps the que
 no turn at all for 10 s. On one 8-core machine that took the cold p99 from 34.2, 36.5 and 49.8 s
 to 31.9, 29.1 and 34.9 s. On 32 cores, where the pile-up was worst, it was 33–40 s before, and is
 about 20 s with that and the changes since.
+
+## Sixteen machines
+
+Everything above is from before the hook that checks the index. The benchmark was then rebuilt, and
+run at its full size: 27 parents and 432 children on 16 machines of 8 cores.
+
+| what was wrong with the benchmark | whom it helped |
+|---|---|
+| Parents ran on every host, so the cold baseline had unpacked its base before the clock started. Cold parents now run on a quarter of the hosts. | the baseline, and our ratio to the floor |
+| Children read their files from outside the sandbox. They now run `cksum` inside it. | us |
+| The baseline was placed perfectly evenly. It now copies the cluster's placement, child by child. | the baseline |
+| Parents ran `git status` twice. | both |
+
+An EROFS image (lz4) lost to `tar | zstd` when cold, 41.5 s against 32.4, because it is 40% larger and
+the one store is the limit. That store also makes the warm baseline slow, so the benchmark reports
+overlayfs with nothing to fetch beside it.
+
+| warm p99, s | floor 1.5 s | CPU-s a child |
+|---|---|---|
+| `41cd7a3`, by its own benchmark | 8.3 | 1.34, and 1.19 ahead |
+| `06c1d01` | 4.2 | 1.21, and 1.52 ahead |
+| the new hook, one thread for each mount, and the sandbox | 2.7–3.1 | 0.63 |
+| [siblings in eights](placement.md#how-many-siblings-to-a-host) | 2.3–2.6 | 0.48 |
+
+**What is left when warm.** Sync and fork take 0.25 s, and after that every core is busy to the end.
+In milliseconds of CPU a child: the mount's thread 133, git 119, `cksum` 100, the host's other
+threads 57, and `enter` with its sandbox 40. Git is about what it is on overlayfs. The gap to the floor
+is `cksum`'s 900 small files, which cost 230 ms here and 15 on ext4: several round trips for each,
+and pages of the mount's own, each about 6 µs to touch first on these machines. The fullest host has 32
+children where the floor has 27.
+
+**What is left when cold.** Each host fetches the whole base, 450 MB, while the children wait for the
+index and the tree. In a profile git did not start for 1.2 s. Two guesses at a cure, one run each
+against 3.7 to 4.7 s, were not kept:
+
+| | cold p99, s |
+|---|---|
+| 24 guessed blocks in flight, in place of 96 | 4.4: `git status` gained what reading lost |
+| guess only the half of the base that is nearest its root | 3.8, within the noise |
+
+## Wide
+
+The first run on 240 machines gave four of them 224 children. Those four had more memory, so they
+stated a larger capacity, and placement did as it was told. Capacity follows memory and ignores cores.
+
+The second ended well, but in warm storms the store served all 1,400 MB that the parents had written,
+where on 16 machines it served 3% of theirs. A parent that changes 200 files still has its base's
+root, with the changes in its tail. The hint that names the writer was filed under the root's family,
+and so was never given. No small test had a session with packs of its own and no root of its own.
+
+| 240 hosts | cold p99 | warm p99 | store served, warm | last child after the outage |
+|---|---|---|---|---|
+| before | 16.7 s | 14.4 and 19.6 s | 1,384 and 1,448 MB | 11.8 s |
+| with the hint | WIDEROW |
