@@ -143,4 +143,10 @@ and so was never given. No small test had a session with packs of its own and no
 | 240 hosts | cold p99 | warm p99 | store served, warm | last child after the outage |
 |---|---|---|---|---|
 | before | 16.7 s | 14.4 and 19.6 s | 1,384 and 1,448 MB | 11.8 s |
-| with the hint | WIDEROW |
+| with the hint | 14.8 s | 11.3 and 12.5 s | under 1 MB | 11.9 s |
+
+We expected the hint to cure the faulted storm too, and it did not. There the slowest syncs return
+9 s after the store does. That fits a parent on a killed host: its sync is refused only when its lease
+has lapsed, the new leader starts that term afresh, and only then does the benchmark take it over. A
+scheduler that knew of the death would not wait. In the second run the outage came before any child had
+reached a killed host, so only parents were taken over; in the first, 32 children were.
