@@ -18,6 +18,7 @@ use forklog_tree::testing::{MemoryPacks, store_files, upload};
 use forklog_tree::{PackWriter, Tree};
 use forklog_workspace::{Limits, Mounted, Mounter, Resources, Workspace};
 use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 
@@ -44,6 +45,9 @@ pub struct Session<'a> {
 
 impl Rig {
     pub fn new(files: &[(&str, &[u8])]) -> Self {
+        // A host does the same. The usual 1,024 descriptors are too few for a storm of mounts.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
         let runtime =
             Builder::new_multi_thread().max_blocking_threads(BLOCKING_THREADS).enable_all().build();
         let (runtime, dir) = (runtime.unwrap(), tempfile::tempdir().unwrap());
