@@ -19,6 +19,16 @@ is also shorter than the flush assumed, at about 300 requests for each gigabyte 
 Opening a file by its handle needs root, so an ordinary user's host takes the first option. It could reach
 files through the aliases of evictions, but not those whose mode forbids it to read them.
 
+At first every host asked for an ordinary user's queue, though root may have 65,535 requests. But a flush
+also waits for a full queue to drain. With four programs dirtying every other page of 64 MiB each, and the
+dirty limit of an 8 GiB machine, three flushes on a loaded machine took:
+
+| queue | by `syncfs`, s | with a doorbell, s |
+|---|---|---|
+| 256, the guess where `/sys/module` is hidden | 0.9–9.4 | 1.4–9.7 |
+| 2,600, a user's on such a machine | 1.2–2.8 | 1.1–2.1 |
+| **65,535, which root now asks for** | 0.2–0.5 | 1.4–2.1 |
+
 ## A remount
 
 `mount -o remount` holds the superblock's lock while its `SYNCFS` waits for a save, and the save's own

@@ -132,7 +132,7 @@ impl Mount {
         Ok(mount)
     }
 
-    /// PrivateFd's unmount aborts the mount, and anyone's closing of its device does. Blocks.
+    /// Root's unmount aborts the mount, and anyone's closing of its device does. Blocks.
     pub fn disown(context: &MountContext, lease: LeaseId, frozen: &[u8]) {
         if let Ok(Frozen { device, doorbell, .. }) = Frozen::decode(frozen) {
             drop((inherit(device), doorbell.map(|it| inherit(it.device))));

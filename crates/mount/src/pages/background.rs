@@ -3,15 +3,25 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
+use crate::attach::may_mount;
 use crate::fuse::abi::{Args, InHeader, opcode, writes_mapped_pages};
 
 /// The most that the protocol can ask for.
 const QUEUE_LIMIT_MAX: u16 = u16::MAX;
 /// The kernel allows an ordinary user this many on any machine that has a gigabyte of memory.
 const QUEUE_LIMIT_GUESS: u16 = 256;
+/// The inode number of the machine's own user namespace, on every kernel.
+const INITIAL_USER_NAMESPACE: u64 = 0xEFFF_FFFD;
 
-/// How many the kernel lets any user's mount queue.
+/// How many the kernel lets this process's mounts queue. A flush waits for the queue to fall short of
+/// that, and busy programs can keep a short one full for many seconds.
 pub fn queue_limit() -> u16 {
+    if may_mount()
+        && rustix::fs::stat("/proc/self/ns/user")
+            .is_ok_and(|it| it.st_ino == INITIAL_USER_NAMESPACE)
+    {
+        return QUEUE_LIMIT_MAX;
+    }
     let limit = |name| {
         let text = std::fs::read_to_string(format!("/sys/module/fuse/parameters/{name}")).ok()?;
         Some(text.trim().parse::<u64>().ok()?.try_into().unwrap_or(QUEUE_LIMIT_MAX))

@@ -1,13 +1,17 @@
 //! `syncfs` saves, whether the kernel passes it on or only writes to the mount's loop device.
 
 use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::SeqCst;
 
 use forklog_core::{Error, Snapshot};
 use forklog_mount::MountArgs;
 use rustix::fs::syncfs;
 use rustix::io::Errno;
-use rustix::mount::{MountFlags, mount_remount};
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, fsconfig_create, fsmount, fsopen,
+    mount_remount,
+};
 
 use crate::mapping::{Mapping, PAGE, Program, map};
 use crate::rig::{Rig, Session, me, open};
@@ -60,6 +64,23 @@ fn a_save_of_any_kind_finds_pages_that_are_mapped_from_a_closed_file() {
                 }
                 assert_eq!(session.saved_file(name).unwrap()[0], byte);
             }
+        }
+    });
+}
+
+/// With a shorter queue, programs that dirty scattered pages would slow every save.
+#[test]
+fn roots_mounts_have_the_longest_queue() {
+    let settings = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC).unwrap();
+    fsconfig_create(&settings).unwrap();
+    let connections =
+        fsmount(&settings, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty()).unwrap();
+    on_each_kind(|session| {
+        let device = rustix::fs::stat(&session.path).unwrap().st_dev;
+        let number = rustix::fs::major(device) << 20 | rustix::fs::minor(device);
+        for limit in ["max_background", "congestion_threshold"] {
+            let path = format!("/proc/self/fd/{}/{number}/{limit}", connections.as_raw_fd());
+            assert_eq!(fs::read_to_string(path).unwrap(), "65535\n");
         }
     });
 }
