@@ -98,3 +98,21 @@ at `tar x`, at writing and reading 1 GiB, or in a small storm. Its price is that
 The lasting host passes the rule, but in the first two hours rose by 6 to 13 MiB in every quarter, and a 20-minute run with the
 heap profiler on failed it (99 to 125 MiB). In that run the live heap stayed at 40 to 49 MiB with no
 trend, so we suspect fragmentation. Only a run of several hours would show whether it stops.
+
+## What a lease leaves behind
+
+A later run of steady churn seemed to leave 1.5 KB in a host for each lease. So we counted the live heap
+by size while 20,000 leases went through one host with 16 MiB caches, each forked, written, paused and deleted.
+
+| leases | 1,000 | 8,000 to 16,000 | 17,000 | 20,000 |
+|---|---|---|---|---|
+| live heap, MB | 18.3 | rising by 0.2 KB a lease | 22.2 | 22.2 |
+| resident MiB | 119 | 144–174 | 158 | 163 |
+
+What grew was the table of how leases ended, which keeps the last 16,384. The resident size is mostly not
+live heap, and moves by 15 MiB either way. With the default disk cache, its index adds about 200 bytes
+for each block until the disk's share is full.
+
+With two hosts and a git command in every second lease, the heap grew by 0.3 KB a lease over 16,000 leases,
+half of it in that same table, and the resident size stayed at 118 to 123 MiB from 6,000 on. That run ended as
+the table filled, so it does not show the heap levelling off.
