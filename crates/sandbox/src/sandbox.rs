@@ -26,6 +26,7 @@ use crate::{greeting, init, network};
 /// A host's socket is closed for a moment in an upgrade, and an init may die as it is called.
 const ATTEMPTS_MAX: u32 = 50;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const STARTS_MAX: u32 = 5;
 
 /// What a sandbox takes from the machine that it would otherwise have its own of.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -118,7 +119,10 @@ impl Sandbox {
         let (socket, listener) = connect_or_listen(&dir).map_err(unreachable)?;
         let is_new = listener.is_some();
         if let Some(listener) = listener {
-            start(mount, wanted, secrets, listener)?;
+            // The view is planned from the machine's mounts, and one may go before it is copied.
+            let start =
+                || start(mount, wanted, secrets, listener.try_clone().map_err(unreachable)?);
+            (1..STARTS_MAX).fold(start(), |outcome, _| outcome.or_else(|_| start()))?;
         }
         let (description, init) = greet(socket).map_err(unreachable)?;
         // The host ends the sandboxes that were registered before its mark, and maybe no others.
