@@ -71,6 +71,19 @@ hook or without. The copy's index is now refreshed first.
 In seed 30672, git 2.34 moved a file out of an autostash's way, to a name from `mkstemp`. The twin's
 name also changed from run to run. That step now gives such a file a fixed name on both sides.
 
+Each of these runs had new seeds, a debug build, and gits 2.34.1, 2.39.5 and 2.56.0 in turn:
+
+| build | comparison | seeds | differ | broke off |
+|---|---|---|---|---|
+| 56e117e | aeced13 | 2,000 from 10001 | 1 (11661) | 0 |
+| 9f18dd8 | cb775c6 | from 20001, stopped with 887 begun | 0 | 4, by the sandbox's fault below |
+| cf124b4 | cf124b4 | 2,000 from 30001 | 2 (30208, 30672) | 0 |
+| cf124b4 | a55fb2f | 450 from 40001 | 0 | 0 |
+| cf124b4 | add7333 | 120 from 50001 | 0 | 0 |
+
+So no single run of 2,000 has been free of differences, though none of these was forklog's. At about
+one in 1,800 seeds, more such noise is likely. Show each new one on ext4 alone before changing a step.
+
 ## Showing that it can fail
 
 Against the hook of 06c1d01, 49 of 60 seeds differ. Leaving out its false conflicts and its warning
