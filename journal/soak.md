@@ -113,6 +113,6 @@ What grew was the table of how leases ended, which keeps the last 16,384. The re
 live heap, and moves by 15 MiB either way. With the default disk cache, its index adds about 200 bytes
 for each block until the disk's share is full.
 
-With two hosts and a git command in every second lease, the heap grew by 0.3 KB a lease over 16,000 leases,
-half of it in that same table, and the resident size stayed at 118 to 123 MiB from 6,000 on. That run ended as
-the table filled, so it does not show the heap levelling off.
+With two hosts and a git command in every second lease, the heap grew by 0.3 KB a lease over 18,000 leases,
+about half of it in that same table, and the resident size stayed at 118 to 123 MiB from 6,000 on. That run ended just
+after the table filled, so it does not show the heap levelling off.
