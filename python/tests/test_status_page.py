@@ -60,7 +60,9 @@ def test_it_shows_a_family_latencies_and_killed_nodes(own_cluster, page, tree):
         for fork in forks[0], forks[2]:
             client.merge(fork.session, parent)
         client.delete(forks[2].session)
-        client.spawn(parent, 2, hosts=["host-0"], labels={"step": "2"})
+        later = client.spawn(parent, 2, hosts=["host-0"], labels={"step": "2"})
+        # Forks inherit the label.
+        labelled = [parent, *(fork.session for fork in (forks[0], forks[1], forks[3], *later))]
         all_shards = " ".join(str(it.shard) for it in client.status().shards)
         edges = [edge.kind for edge in client.graph(parent).edges]
     spawns = page.locator("#calls tr", has_text="spawn")
@@ -68,7 +70,7 @@ def test_it_shows_a_family_latencies_and_killed_nodes(own_cluster, page, tree):
 
     page.get_by_label("Session id").fill(f"task={MARKUP}")
     page.get_by_role("button", name="Find").click()
-    expect(page.locator("#sessions a")).to_have_text([parent])
+    expect(page.locator("#sessions a")).to_have_text(labelled)
     page.get_by_role("link", name=parent).click()
     expect(page.locator("#graph path.fork")).to_have_count(edges.count("fork"))
     expect(page.locator("#graph path.merge")).to_have_count(2)
