@@ -37,6 +37,12 @@ Shrinking the gap a little with each success, as TCP would, was rejected on pape
 The price is that a host's own small read waits for its gap, up to 4 s in the model with 240 hosts on
 500 requests a second. It waited 4 to 10 s before, in retries.
 
+It also costs throughput in a short overload, which the model's steady second minute hid. Under the
+request limit of `bench overload`, the readers get 57 to 64% of it, where they got 74% before any spacing.
+We suspected the first wave, each of whose refusals widens the gap again. Widening only once a round gave
+69% against 64%, in one run of each side by side, but recovery took 2.1 s against 0.5. That was too little
+evidence to keep it, and the cause is still open.
+
 ## Slow connections
 
 At 3 MB/s a connection, every transfer missed its target, and saves took 17 times as long as at 10. The
