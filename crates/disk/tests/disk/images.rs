@@ -148,8 +148,9 @@ fn noise(seed: u32, len: usize) -> String {
 #[test]
 fn layers_unpack_as_umoci_unpacks_them() {
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    // The link leads to no name that is made, since umoci cannot unpack a whiteout below a loop.
     let makers =
-        ["echo $RANDOM >", "mkdir -m 700", "mkfifo", "ln -s /a", "ln first", "true", "seq 999 >"];
+        ["echo $RANDOM >", "mkdir -m 700", "mkfifo", "ln -s /c", "ln first", "true", "seq 999 >"];
     let step = (prop::sample::select(makers.to_vec()), "(a|b)(/(a|b)){0,2}");
     let layers = prop::collection::vec(prop::collection::vec(step, 1..5), 1..4);
     let outcome = TestRunner::new(Config::with_cases(12)).run(&layers, |layers| {
