@@ -12,6 +12,7 @@ mod path;
 mod remote;
 mod sessions;
 mod subject;
+mod transfer;
 mod usage;
 
 pub use at::*;
@@ -26,4 +27,5 @@ pub use path::*;
 pub use remote::*;
 pub use sessions::*;
 pub use subject::*;
+pub use transfer::*;
 pub use usage::*;
