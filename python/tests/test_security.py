@@ -29,14 +29,13 @@ def name_in(path):
 def version_of(name):
     if not name.startswith(BETWEEN_NODES):
         return 1
-    return 2 if name in STILL_VERSION_2.split() else 3
+    return 2 if name in STILL_VERSION_2.split() else 4
 
 
 def must_wait_for_upgrade(path):
-    """A caller of an older version can wait, unless it is a host of version 1."""
+    """A caller of an older version can wait."""
     name = name_in(path)
-    is_older = name != path and int(path[2]) < version_of(name)
-    return is_older and (name.startswith("server/") or path.startswith("/v2/"))
+    return name != path and int(path[2]) < version_of(name)
 
 
 def scopes_for(path):

@@ -53,10 +53,9 @@ fn a_program_that_could_not_adopt_the_mounts_is_not_started() {
     };
     for (script, why) in [
         ("echo broken >&2; exit 1", "would not start: broken"),
-        // The first release passes its check, and knows nothing of the offer.
+        // This one passes its check, and knows nothing of the offer.
         ("exit 0", "cannot adopt"),
         ("FORKLOG_HAND_OVER_FORMAT=0.0 exec forklog \"$@\"", "cannot adopt"),
-        // The first release makes no offer either.
         ("unset FORKLOG_HAND_OVER_FORMAT; exec forklog \"$@\"", "cannot adopt"),
         ("FORKLOG_HAND_OVER_IDENTITY=other exec forklog \"$@\"", "cannot change"),
     ] {

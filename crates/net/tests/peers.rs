@@ -103,10 +103,11 @@ async fn a_call_of_an_older_version_between_nodes_is_refused_unread() {
     let (host, server) = (cluster.net("host"), cluster.net("server"));
     assert_eq!(host.call(&node, &Append).await, Ok(()));
     let refusal = host.call(&as_old_node, &Append).await.unwrap_err();
-    assert_eq!(refusal.kind, ErrorKind::Invalid);
+    assert_eq!(refusal.kind, ErrorKind::Unavailable);
     assert!(refusal.message.contains("an older forklog"), "{refusal}");
     assert!(server.call(&as_old_node, &Forward).await.unwrap_err().is_retryable());
     assert!(server.call(&as_version_2, &Forward).await.unwrap_err().is_retryable());
+    assert!(server.call(&in_version(3).await, &Forward).await.unwrap_err().is_retryable());
     assert_eq!(host.call(&as_version_2, &Append).await, Ok(()));
 }
 

@@ -10,9 +10,10 @@ use forklog_core::Error;
 pub const API_VERSION: u8 = 1;
 /// The version of the calls between nodes. Raise it with any change to one of them, or to a stored
 /// format that hosts write.
-pub const NODE_VERSION: u8 = 3;
-/// These have not changed since version 2, and keep its path. They let servers of both versions see
-/// each other, and a host of version 2 save its mounts and leave. `tests/version.rs` has their bytes.
+pub const NODE_VERSION: u8 = 4;
+/// These have not changed since version 2, and keep its path. During an upgrade they let old and new
+/// servers see each other, and an old host save its mounts and leave. `tests/version.rs` has their
+/// bytes.
 const AS_IN_VERSION_2: [&str; 12] = [
     "host/append",
     "host/confirm-lease",
@@ -46,17 +47,12 @@ pub fn version_of(name: &str) -> u8 {
     }
 }
 
-/// The answer to a node that made the call `name` in an earlier version.
+/// The answer to a node that made the call `name` in an earlier version. It can wait for its own
+/// upgrade, or try another node.
 pub fn refuse_older_caller(name: &str, version: u8) -> Error {
     let (message, current) = (format!("`{name}` came from an older forklog"), version_of(name));
-    let message = format!("{message}, which speaks version {version} and not {current}");
-    // A host of version 1 can never save again, so its programs get an error instead of waiting for
-    // ever. Any other caller can wait, or try another node.
-    let error = match version == 1 && !is_between_servers(name) {
-        true => Error::invalid(message),
-        false => Error::unavailable(message),
-    };
-    error.with_hint("upgrade forklog on the calling machine")
+    Error::unavailable(format!("{message}, which speaks version {version} and not {current}"))
+        .with_hint("upgrade forklog on the calling machine")
 }
 
 /// What a caller makes of a refusal. It makes only calls that its own release has, so a node that

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::os::fd::AsFd;
-use std::os::unix::process::{CommandExt, parent_id};
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};
 use std::time::Duration;
@@ -111,9 +111,8 @@ impl LiveUpgrade {
                 writeln!(io::stdout(), "{}", acceptance()).map_err(failed("answer the host"))?;
                 Ok(true)
             }
-            Err(_) if !is_tried_by_host() => Ok(false),
-            // The first release throws our output away, but shares its log.
-            _ => Err(incompatible("the new program")).inspect_err(|cause| tracing::error!(%cause)),
+            Ok(_) => Err(incompatible("the new program")),
+            Err(_) => Ok(false),
         }
     }
 
@@ -135,15 +134,6 @@ fn acceptance() -> String {
 fn incompatible(program: impl Display) -> Error {
     Error::invalid(format!("{program} cannot adopt the mounts of the running version"))
         .with_hint(RESTART_HINT)
-}
-
-/// The first release makes no offer. It shows only as a parent with our arguments, less the last.
-fn is_tried_by_host() -> bool {
-    let arguments = |process: &dyn Display| {
-        let line = std::fs::read(format!("/proc/{process}/cmdline")).unwrap_or_default();
-        line.into_iter().skip_while(|byte| *byte != 0).collect::<Vec<_>>()
-    };
-    arguments(&"self") == [arguments(&parent_id()), b"--check\0".to_vec()].concat()
 }
 
 /// An `exec` makes a caught signal fatal again, but an ignored one stays ignored until the heir
