@@ -3,12 +3,16 @@
 
 use bytes::Bytes;
 use forklog_core::{Error, Result};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{Key, Tree, WORKSPACE_INO};
 
 const VERSION: u8 = 1;
+const CONFIG: &[u8] = b"image";
+const DETAILS: &[u8] = b"image-details";
 
+/// What every command in the image starts with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImageConfig {
     /// Each is `NAME=VALUE`.
@@ -19,18 +23,48 @@ pub struct ImageConfig {
     pub user: String,
 }
 
+/// The rest of what the image says. It has a key of its own, which earlier releases pass over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImageDetails {
+    /// As OCI names it, such as `amd64` or `arm64`.
+    pub architecture: Option<String>,
+    pub entrypoint: Vec<String>,
+    pub cmd: Vec<String>,
+}
+
 impl ImageConfig {
     /// The key and the value that hold it in a tree.
     pub fn item(&self) -> (Bytes, Bytes) {
-        (key(), postcard::to_extend(self, vec![VERSION]).expect("its lengths are known").into())
+        item(CONFIG, self)
+    }
+}
+
+impl ImageDetails {
+    /// The key and the value that hold it in a tree.
+    pub fn item(&self) -> (Bytes, Bytes) {
+        item(DETAILS, self)
     }
 }
 
 impl Tree {
     /// It is `None` unless the tree comes from an image.
     pub async fn image(&self) -> Result<Option<ImageConfig>> {
+        self.image_item(CONFIG).await
+    }
+
+    /// It is also `None` for an image that an earlier release imported.
+    pub async fn image_details(&self) -> Result<Option<ImageDetails>> {
+        self.image_item(DETAILS).await
+    }
+
+    /// The architecture that the tree's programs need, if that is known.
+    pub async fn architecture(&self) -> Result<Option<String>> {
+        Ok(self.image_details().await?.and_then(|details| details.architecture))
+    }
+
+    async fn image_item<T: DeserializeOwned>(&self, name: &'static [u8]) -> Result<Option<T>> {
         let malformed = || Error::corrupt("a stored image configuration is malformed");
-        match self.raw().get(&key()).await?.as_deref() {
+        match self.raw().get(&key(name)).await?.as_deref() {
             None => Ok(None),
             Some([VERSION, rest @ ..]) => {
                 postcard::from_bytes(rest).map(Some).map_err(|_| malformed())
@@ -41,6 +75,32 @@ impl Tree {
     }
 }
 
-fn key() -> Bytes {
-    Key::Xattr { ino: WORKSPACE_INO, name: Bytes::from_static(b"image") }.encode()
+/// This machine's architecture, as OCI names it.
+pub fn native_architecture() -> &'static str {
+    oci_architecture(std::env::consts::ARCH)
+}
+
+/// OCI takes its names from Go, but some images and most people use those of `uname`.
+pub fn oci_architecture(name: &str) -> &str {
+    match name {
+        "x86_64" | "x86-64" => "amd64",
+        "aarch64" => "arm64",
+        "x86" | "i386" | "i686" => "386",
+        "powerpc64" => "ppc64le",
+        "loongarch64" => "loong64",
+        same => same,
+    }
+}
+
+/// Whether programs for the architecture `needed` run on a `machine` with no emulator.
+pub fn runs_on(needed: &str, machine: &str) -> bool {
+    needed == machine || (needed, machine) == ("386", "amd64")
+}
+
+fn item(name: &'static [u8], value: &impl Serialize) -> (Bytes, Bytes) {
+    (key(name), postcard::to_extend(value, vec![VERSION]).expect("its lengths are known").into())
+}
+
+fn key(name: &'static [u8]) -> Bytes {
+    Key::Xattr { ino: WORKSPACE_INO, name: Bytes::from_static(name) }.encode()
 }
