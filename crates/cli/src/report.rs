@@ -105,6 +105,7 @@ pub fn exit_code(kind: ErrorKind) -> u8 {
         Invalid => 2,
         Held | Fenced | NotFound | Trimmed | KeyReused | Denied => 3,
         Unavailable => 5,
+        Interrupted => 125,
     }
 }
 

@@ -32,6 +32,8 @@ pub enum ErrorKind {
     Denied,
     /// Out of reach or overloaded, outcome unknown. Retry with the same key.
     Unavailable,
+    /// An outage or a fault of the host cut a command short. Do not score it. Its key is used up.
+    Interrupted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -108,6 +110,7 @@ impl Error {
         key_reused => KeyReused,
         denied => Denied,
         unavailable => Unavailable,
+        interrupted => Interrupted,
     }
 
     /// For stored bytes that a later release wrote.

@@ -28,7 +28,9 @@ impl Refusal {
         match self.error.kind {
             ErrorKind::Internal | ErrorKind::Corrupt => StatusCode::INTERNAL_SERVER_ERROR,
             ErrorKind::Invalid => StatusCode::BAD_REQUEST,
-            ErrorKind::Held | ErrorKind::Fenced | ErrorKind::KeyReused => StatusCode::CONFLICT,
+            ErrorKind::Held | ErrorKind::Fenced | ErrorKind::KeyReused | ErrorKind::Interrupted => {
+                StatusCode::CONFLICT
+            }
             ErrorKind::NotFound => StatusCode::NOT_FOUND,
             ErrorKind::Trimmed => StatusCode::GONE,
             ErrorKind::Denied => StatusCode::FORBIDDEN,

@@ -81,6 +81,12 @@ class Unavailable(ForklogError):
     key: str | None = None
 
 
+class Interrupted(ForklogError):
+    """An outage or a fault of the host cut a command short. Do not score it. Its key is used up."""
+
+    kind = "interrupted"
+
+
 class TimedOut(TimeoutError):
     """A command reached its time limit and was killed. This holds its output so far."""
 

@@ -16,25 +16,22 @@ use forklog_protocol::call;
 use forklog_tree::ImageConfig;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use rustix::mount::{MountFlags, mount, mount_remount};
+use rustix::mount::{MountFlags, mount};
 use rustix::process::{Pid, Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::sync::Mutex;
 
 use super::accounts::Account;
+use super::bundle::{self, BUNDLE, Layout, WORKSPACE};
 use super::children::Children;
 use super::rooted::Root;
 use super::runtime::{Runtime, no_runtime};
 use super::shim::Settings;
 use super::{images, spec};
-use crate::network;
 use crate::process::ErrorLog;
 use crate::process_table::{Process, kill_trees};
 
-/// These are in the shim's own `/tmp`.
-const BUNDLE: &str = "/tmp";
-pub const WORKSPACE: &str = "/tmp/workspace";
 const OVERLAY: &str = "/tmp/root";
 /// The end of the lease kills what is left in any case. Only an empty cgroup would stay behind.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -137,7 +134,8 @@ impl Containers {
         if let Some(name) = call.image.as_ref().filter(|it| !self.image_names.lock().contains(it)) {
             return Err(Error::not_found(format!("the lease has no image {name:?}")));
         }
-        let (Settings { lease, .. }, (root, image, seen_at)) = (&self.settings, self.layout()?);
+        let (Settings { lease, .. }, Layout { root, image, seen_at }) =
+            (&self.settings, self.layout()?);
         let who = call.user.clone().unwrap_or_else(|| image.user.clone());
         let find = move || Account::find(&Root(File::open(root).map_err(failed)?), &who);
         let user =
@@ -213,14 +211,17 @@ impl Containers {
         self.settings.runtime.as_ref().ok_or_else(no_runtime)
     }
 
-    /// The container's root as this process sees it, its image, and the workspace's path in it.
-    fn layout(&self) -> Result<(&'static Path, &ImageConfig, &Path)> {
+    fn layout(&self) -> Result<Layout<'_>> {
         self.runtime()?;
         match (&self.settings.image, self.image.get()) {
-            (Some(own), _) => Ok((WORKSPACE.as_ref(), own, "/".as_ref())),
-            (None, Some((image, _))) => {
-                Ok((OVERLAY.as_ref(), &image.config, &self.settings.fixed_path))
+            (Some(own), _) => {
+                Ok(Layout { root: WORKSPACE.as_ref(), image: own, seen_at: "/".as_ref() })
             }
+            (None, Some((image, _))) => Ok(Layout {
+                root: OVERLAY.as_ref(),
+                image: &image.config,
+                seen_at: &self.settings.fixed_path,
+            }),
             (None, None) => {
                 Err(Error::invalid("the workspace is not an image, so it has no programs to run")
                     .with_hint("give the lease's first command an --image"))
@@ -229,26 +230,14 @@ impl Containers {
     }
 
     async fn create(&self, id: &str) -> Result<Container> {
-        let (runtime, (root, _, seen_at)) = (self.runtime()?, self.layout()?);
+        let (runtime, layout) = (self.runtime()?, self.layout()?);
         let create = async {
-            let mut binds = name_service_files(runtime.has_network)?;
-            match self.settings.image {
-                // Only this bind of the workspace honours set-id bits, which `sudo` needs.
-                Some(_) => mount_remount(root, MountFlags::BIND | MountFlags::NODEV, "")?,
-                None => binds.push(spec::bind(WORKSPACE, seen_at, "rw")),
-            }
-            let config = spec::container(runtime, id, root, spec::init(), binds);
-            fs::write(Path::new(BUNDLE).join("config.json"), config.to_string())?;
+            bundle::write(&self.settings, runtime, id, &layout, &runtime.init)?;
             let (log, mut run) = (ErrorLog::new()?, runtime.command(Path::new(BUNDLE)));
             run.arg("run").stdin(Stdio::null()).stdout(Stdio::null()).stderr(log.stream()?);
             let started = self.detach(run, id).await?;
             let (init, exit) = started.ok_or_else(|| log.error())?;
-            let mut held = None;
-            if runtime.has_network {
-                let (lifeline, other_end) = io::pipe()?;
-                network::connect(init, lifeline).map_err(io::Error::other)?;
-                held = Some(other_end);
-            }
+            let held = bundle::connect(&self.settings, runtime, init)?;
             Ok(Container { id: id.to_owned(), init, exit, _network: held })
         };
         create.await.map_err(failed)
@@ -299,27 +288,6 @@ fn overlay(image: &File) -> io::Result<()> {
     let options =
         std::ffi::CString::new(format!("lowerdir={lower},upperdir={upper},workdir={work}"))?;
     Ok(mount("overlay", OVERLAY, "overlay", MountFlags::NODEV, options.as_c_str())?)
-}
-
-/// Where a container has files of its own, on top of its root.
-pub fn covered_paths(runtime: &Runtime) -> Vec<&'static str> {
-    let resolver = runtime.has_network.then_some(network::RESOLVER_SETTINGS);
-    ["/dev", "/proc", "/sys", "/etc/hosts"].into_iter().chain(resolver).collect()
-}
-
-/// Images leave `/etc/hosts` and `/etc/resolv.conf` to whoever runs them.
-fn name_service_files(has_network: bool) -> io::Result<Vec<Value>> {
-    let mut files =
-        vec![("hosts", format!("127.0.0.1 localhost {}\n::1 localhost\n", spec::HOSTNAME))];
-    if has_network {
-        let machines = fs::read_to_string(network::RESOLVER_SETTINGS).unwrap_or_default();
-        files.push(("resolv.conf", network::resolver_settings(&machines).unwrap_or(machines)));
-    }
-    let bind = |(name, text)| {
-        let source = Path::new(BUNDLE).join(name);
-        fs::write(&source, text).map(|()| spec::bind(source, Path::new("/etc").join(name), "rw"))
-    };
-    files.into_iter().map(bind).collect()
 }
 
 fn failed(cause: io::Error) -> Error {

@@ -8,6 +8,7 @@
 //! A shim registers as an init does, and so ends with its lease or its host in the same way.
 
 mod accounts;
+mod bundle;
 mod children;
 mod commands;
 mod container;

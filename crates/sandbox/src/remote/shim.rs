@@ -23,8 +23,9 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
+use super::bundle::{WORKSPACE, covered_paths};
 use super::commands::Commands;
-use super::container::{Containers, WORKSPACE, covered_paths};
+use super::container::Containers;
 use super::files::Files;
 use super::runtime::Runtime;
 use crate::process::{close_all_but, exited, fork};
