@@ -10,7 +10,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::flow::{Budget, Demand, Pace, Priority};
 use forklog_core::{
-    ChunkRef, Error, FamilyId, Freshness, PackId, Packs, Result, Store, StorePacks, UploadId,
+    ChunkRef, Error, FamilyId, Freshness, Outages, PackId, Packs, Result, Store, StorePacks,
+    UploadId,
 };
 use forklog_protocol::node::Files;
 use forklog_protocol::{Address, Net, Router};
@@ -162,6 +163,10 @@ impl HostCache {
         }
         let guesses = cache.guesser.lock().base_wanted(base, has);
         cache.enqueue(&cache.guessed, guesses);
+    }
+
+    pub fn outages(&self) -> Outages {
+        self.0.store.outages().clone()
     }
 
     pub fn stats(&self) -> CacheStats {

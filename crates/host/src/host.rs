@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use forklog_core::{Env, Error, LeaseId, Position, Result};
+use forklog_core::{Env, Error, LeaseId, Outages, Position, Result};
 use forklog_protocol::api::Owner;
 use forklog_protocol::node::{
     AfterFlush, Drain, Files, Flush, HostReport, HostRun, HostStatus, Mount, Prepare, Probe, Revoke,
@@ -174,6 +174,11 @@ impl Host {
             unsaved_bytes: shared.resources.unsaved_bytes(),
             mounts: shared.table.leases().iter().filter_map(|lease| lease.report()).collect(),
         }
+    }
+
+    /// The time for which the store or the servers have been failing this program.
+    pub fn outages(&self) -> Outages {
+        self.0.resources.servers().outages().clone()
     }
 
     /// Succeeds only if the lease has not begun to end.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_core::flow::Budget;
 use forklog_core::retry::hedge_within;
-use forklog_core::{Env, Result, ShardId};
+use forklog_core::{Env, Outages, Result, Service, ShardId};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep_until};
 
@@ -26,6 +26,7 @@ pub struct Servers {
     seeds: Arc<[Address]>,
     known: Arc<RwLock<Known>>,
     budget: Arc<Budget>,
+    outages: Outages,
 }
 
 struct Known {
@@ -42,13 +43,30 @@ impl Servers {
         let known = Known { addresses: seeds.clone(), leaders, last_answers };
         let (known, budget) =
             (RwLock::new(known).into(), Budget::new(FREE_HEDGES_PER_SECOND).into());
-        Self { net, env: Env::real(), seeds: seeds.into(), known, budget }
+        Self {
+            net,
+            env: Env::real(),
+            seeds: seeds.into(),
+            known,
+            budget,
+            outages: Outages::default(),
+        }
     }
 
     /// Takes its chance from `env`, as a simulation must.
     #[must_use]
     pub fn with_env(self, env: Env) -> Self {
         Self { env, ..self }
+    }
+
+    /// Counts the servers' outages together with those that `outages` already watches.
+    #[must_use]
+    pub fn with_outages(self, outages: Outages) -> Self {
+        Self { outages, ..self }
+    }
+
+    pub fn outages(&self) -> &Outages {
+        &self.outages
     }
 
     pub fn net(&self) -> &Net {
@@ -102,7 +120,8 @@ impl Servers {
                     sleep_until(until).await;
                 }
                 *waiting_for.lock() = Some(to.clone());
-                let reply = series.send(|body| self.net.0.send(&to, C::NAME, body)).await;
+                let send = series.send(|body| self.net.0.send(&to, C::NAME, body));
+                let reply = self.outages.watch(Service::Leader(shard), send).await;
                 waiting_for.lock().take_if(|server| *server == to);
                 let reply = reply?;
                 self.known.write().last_answers.insert(to.clone(), Instant::now());

@@ -147,7 +147,7 @@ impl HostArgs {
         check_syncfs(&fuse, self.allow_unheard_syncfs || host_state.is_some())?;
         let parts = Parts {
             env: Env::real(),
-            servers: Servers::new(net, seeds),
+            servers: Servers::new(net, seeds).with_outages(cache.outages()),
             chunks: chunk_cache(&cache, self.chunk_memory_mib),
             mounter: fuse,
             sandboxes: vec![Arc::new(registry)],

@@ -18,7 +18,8 @@ pub use self::thin::thin_key;
 use crate::flow::{Interest, Limiter, Link, Priority, Transfer};
 use crate::limits::PACK_BYTES_MAX;
 use crate::{
-    ChunkRef, Condition, Error, Freshness, Object, PackId, Packs, PutOutcome, Result, Store,
+    ChunkRef, Condition, Error, Freshness, Object, Outages, PackId, Packs, PutOutcome, Result,
+    Service, Store,
 };
 
 /// What may be in flight before anything is known of the store. Every host of a storm starts with
@@ -42,6 +43,7 @@ pub struct StorePacks {
     store: Arc<dyn Store>,
     reads: Limiter,
     writes: Limiter,
+    outages: Outages,
     recent_thin: Mutex<VecDeque<(PackId, Arc<ThinPack>)>>,
 }
 
@@ -49,11 +51,15 @@ impl StorePacks {
     pub fn new(store: Arc<dyn Store>) -> Self {
         let reads = Limiter::new(Link::StoreReads, FIRST_READ_BYTES);
         let writes = Limiter::new(Link::StoreWrites, FIRST_WRITE_BYTES);
-        Self { store, reads, writes, recent_thin: Mutex::default() }
+        Self { store, reads, writes, outages: Outages::default(), recent_thin: Mutex::default() }
     }
 
     pub fn reads(&self) -> &Limiter {
         &self.reads
+    }
+
+    pub fn outages(&self) -> &Outages {
+        &self.outages
     }
 
     /// Part of a pack, cut short at its end; `None` if the store has no such pack.
@@ -73,7 +79,10 @@ impl StorePacks {
             Some(thin) => Some(thin),
             None => {
                 let key = pack.key();
-                let get = || self.store.get_range(&key, range.clone());
+                let get = || {
+                    self.outages
+                        .watch(Service::StoreReads, self.store.get_range(&key, range.clone()))
+                };
                 let len = |got: &Option<Bytes>| got.as_ref().map_or(0, Bytes::len) as u64;
                 if let Some(bytes) = self.reads.run(transfer, len, get).await? {
                     return Ok(Some(bytes));
@@ -127,7 +136,8 @@ impl StorePacks {
         let mut reads = 0;
         let thin = loop {
             let len = |got: &Option<Object>| got.as_ref().map_or(0, |it| it.bytes.len()) as u64;
-            let Some(object) = self.reads.run(transfer, len, || self.store.get(&key)).await? else {
+            let get = || self.outages.watch(Service::StoreReads, self.store.get(&key));
+            let Some(object) = self.reads.run(transfer, len, get).await? else {
                 return Ok(None);
             };
             reads += 1;
@@ -148,7 +158,8 @@ impl StorePacks {
     async fn put(&self, pack: PackId, key: &str, bytes: Bytes) -> Result<()> {
         let len = bytes.len() as u64;
         let put = || async {
-            match self.store.put(key, bytes.clone(), Condition::Always).await? {
+            let put = self.store.put(key, bytes.clone(), Condition::Always);
+            match self.outages.watch(Service::StoreWrites, put).await? {
                 PutOutcome::Stored(_) => Ok(()),
                 PutOutcome::Refused => Err(Error::unavailable(format!("the store refused {key}"))),
             }

@@ -1,0 +1,225 @@
+//! Counts the time for which the store or the servers have been failing a node.
+//!
+//! A command's time limit and a lease's time to live must not run during an outage, which is
+//! nobody's fault but ours. They must run during ordinary latency, or a program that waits for the
+//! store all the time would escape them. So a service counts as failing only once a request to it
+//! has failed, or it has been silent for too long. That time is then counted from the start of the
+//! silence, until the service next answers any request.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::flow::Progress;
+use crate::{ErrorKind, Result, ShardId};
+
+/// Many times what a commit takes on a slow store.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+const TICK: Duration = Duration::from_millis(100);
+const SETTLE_INTERVAL: Duration = Duration::from_millis(10);
+/// Longer than any backoff, so that the pauses between failed attempts count too.
+const RETRY_GAP_MAX: Duration = Duration::from_secs(1);
+
+/// What can fail by itself, while the rest works.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Service {
+    StoreReads,
+    StoreWrites,
+    /// The leader of a shard, or any server.
+    Leader(Option<ShardId>),
+}
+
+#[derive(Clone)]
+pub struct Outages(Arc<Inner>);
+
+struct Inner {
+    silence_max: Duration,
+    state: Mutex<State>,
+    total: watch::Sender<Duration>,
+}
+
+struct State {
+    services: BTreeMap<Service, Health>,
+    /// Outages of several services at once count once.
+    counted_until: Instant,
+}
+
+struct Health {
+    requests: usize,
+    /// Since when requests have waited with no answer to any of them.
+    silent_since: Instant,
+    is_failing: bool,
+    last_ended: Instant,
+}
+
+impl Default for Outages {
+    fn default() -> Self {
+        Self::after_silence(SILENCE_MAX)
+    }
+}
+
+impl Outages {
+    pub fn after_silence(silence_max: Duration) -> Self {
+        let state = Mutex::new(State { services: BTreeMap::new(), counted_until: Instant::now() });
+        Self(Arc::new(Inner { silence_max, state, total: watch::Sender::default() }))
+    }
+
+    /// It only grows. An outage that has just begun may not show yet: see [`Self::settled`].
+    pub fn total(&self) -> Duration {
+        *self.0.total.borrow()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Duration> {
+        self.0.total.subscribe()
+    }
+
+    /// The total, once every service that is silent now has answered or counts as failing.
+    pub async fn settled(&self) -> Duration {
+        let asked = Instant::now();
+        let is_in_doubt =
+            |it: &Health| it.requests > 0 && !it.is_failing && it.silent_since < asked;
+        while self.0.state.lock().services.values().any(is_in_doubt) {
+            sleep(SETTLE_INTERVAL).await;
+        }
+        self.total()
+    }
+
+    /// Runs one attempt at a request. A definite refusal is an answer like any other.
+    pub async fn watch<T>(
+        &self,
+        service: Service,
+        attempt: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (request, mut attempt) = (Request::begin(&self.0, service), pin!(attempt));
+        let outcome = loop {
+            match timeout(TICK, &mut attempt).await {
+                Ok(outcome) => break outcome,
+                Err(_) if Progress::current().last().is_some_and(|it| it.elapsed() <= TICK) => {
+                    request.note(Event::Answered);
+                }
+                Err(_) => request.note(Event::Waiting),
+            }
+        };
+        // Saves wait for an expired token or key to be replaced.
+        let has_failed =
+            outcome.as_ref().is_err_and(|it| it.is_retryable() || it.kind == ErrorKind::Denied);
+        request.note(if has_failed { Event::Failed } else { Event::Answered });
+        outcome
+    }
+}
+
+#[derive(PartialEq)]
+enum Event {
+    Waiting,
+    Answered,
+    Failed,
+}
+
+struct Request<'a> {
+    outages: &'a Inner,
+    service: Service,
+}
+
+impl<'a> Request<'a> {
+    fn begin(outages: &'a Inner, service: Service) -> Self {
+        let now = Instant::now();
+        let fresh =
+            || Health { requests: 0, silent_since: now, is_failing: false, last_ended: now };
+        let services = &mut outages.state.lock().services;
+        let health = services.entry(service).or_insert_with(fresh);
+        let is_retry = health.is_failing && now - health.last_ended < RETRY_GAP_MAX;
+        if health.requests == 0 && !is_retry {
+            *health = fresh();
+        }
+        health.requests += 1;
+        Self { outages, service }
+    }
+
+    fn note(&self, event: Event) {
+        let State { services, counted_until } = &mut *self.outages.state.lock();
+        let health = services.get_mut(&self.service).expect("the request has begun");
+        let now = Instant::now();
+        health.is_failing |=
+            event == Event::Failed || now - health.silent_since >= self.outages.silence_max;
+        if health.is_failing {
+            let uncounted = now - health.silent_since.max(*counted_until);
+            *counted_until = now;
+            self.outages.total.send_modify(|total| *total += uncounted);
+        }
+        if event == Event::Answered {
+            (health.silent_since, health.is_failing) = (now, false);
+        }
+    }
+}
+
+impl Drop for Request<'_> {
+    fn drop(&mut self) {
+        if let Some(health) = self.outages.state.lock().services.get_mut(&self.service) {
+            (health.requests, health.last_ended) = (health.requests - 1, Instant::now());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Error;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    async fn request(outages: &Outages, service: Service, takes: Duration, outcome: Result<()>) {
+        let attempt = async {
+            sleep(takes).await;
+            outcome
+        };
+        let _ = outages.watch(service, attempt).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn latency_refusals_and_slow_transfers_are_no_outage() {
+        let outages = Outages::default();
+        for outcome in [Ok(()), Err(Error::fenced("no")), Ok(()), Ok(())] {
+            request(&outages, Service::Leader(None), SECOND, outcome).await;
+        }
+        let transfer = outages.watch(Service::StoreReads, async {
+            for _ in 0..20 {
+                sleep(SECOND / 2).await;
+                Progress::report();
+            }
+            Ok(())
+        });
+        Progress::default().watch(transfer).await.unwrap();
+        assert_eq!(outages.settled().await, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silence_counts_from_its_start_and_once_while_another_service_works() {
+        let outages = Outages::default();
+        let frozen = |service| request(&outages, service, 7 * SECOND, Ok(()));
+        let early = async {
+            request(&outages, Service::StoreReads, SECOND, Ok(())).await;
+            assert_eq!((outages.total(), outages.settled().await), (Duration::ZERO, 2 * SECOND));
+        };
+        tokio::join!(frozen(Service::StoreWrites), frozen(Service::Leader(None)), early);
+        assert_eq!(outages.total(), 7 * SECOND);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_pauses_between_failures_count_until_nobody_asks() {
+        let outages = Outages::default();
+        let fail = || request(&outages, Service::StoreReads, TICK, Err(Error::unavailable("down")));
+        for _ in 0..4 {
+            fail().await;
+            sleep(4 * TICK).await;
+        }
+        fail().await;
+        sleep(60 * SECOND).await;
+        request(&outages, Service::StoreReads, SECOND, Ok(())).await;
+        assert_eq!(outages.total(), 21 * TICK);
+    }
+}
