@@ -3,7 +3,9 @@
 import hashlib
 import io
 import json
+import platform
 import tarfile
+from collections.abc import Sequence
 from pathlib import Path
 
 from .record import Answer
@@ -13,6 +15,7 @@ Layer = dict[str, bytes | None]
 """`None` deletes a file of a lower layer."""
 
 _OCI = "application/vnd.oci.image"
+_ARCHITECTURE = {"x86_64": "amd64", "aarch64": "arm64"}[platform.machine()]
 
 
 def flattened(layers: list[Layer]) -> Files:
@@ -45,8 +48,10 @@ def _tar(layer: Layer) -> bytes:
     return archive.getvalue()
 
 
-def write_image(directory: Path, layers: list[Layer]) -> None:
-    """Makes an OCI layout."""
+def write_image(
+    directory: Path, layers: Sequence[Layer | bytes], settings: Answer | None = None
+) -> None:
+    """Makes an OCI layout. A layer that is given as bytes is a tar archive."""
     blobs = directory / "blobs" / "sha256"
     blobs.mkdir(parents=True)
 
@@ -55,9 +60,10 @@ def write_image(directory: Path, layers: list[Layer]) -> None:
         (blobs / digest).write_bytes(data)
         return {"mediaType": f"{_OCI}.{kind}", "digest": f"sha256:{digest}", "size": len(data)}
 
-    stored = [blob("layer.v1.tar", _tar(layer)) for layer in layers]
+    stored = [blob("layer.v1.tar", it if isinstance(it, bytes) else _tar(it)) for it in layers]
     rootfs = {"type": "layers", "diff_ids": [layer["digest"] for layer in stored]}
-    config = json.dumps({"architecture": "amd64", "os": "linux", "rootfs": rootfs}).encode()
+    about = {"architecture": _ARCHITECTURE, "os": "linux", "rootfs": rootfs}
+    config = json.dumps(about | ({"config": settings} if settings else {})).encode()
     manifest = {"schemaVersion": 2, "config": blob("config.v1+json", config), "layers": stored}
     manifests = [blob("manifest.v1+json", json.dumps(manifest).encode())]
     (directory / "index.json").write_text(json.dumps({"schemaVersion": 2, "manifests": manifests}))

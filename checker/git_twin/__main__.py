@@ -14,8 +14,8 @@ from multiprocessing import Value
 from pathlib import Path
 from random import Random
 
+from ..local_cluster import Cluster, program
 from . import story
-from .cluster import Cluster
 from .pair import Difference, Seed
 
 SPARED_SHARE_MIN = 0.25
@@ -39,7 +39,7 @@ def _work(options: argparse.Namespace) -> dict[Path, Counter[str]]:
         os.environ["HOME"] = home  # The libraries read the user's settings.
         cluster = Cluster(options.forklog, Path(home, "cluster"))
         try:
-            cluster.up()
+            cluster.up("--servers=1", "--hosts=2")
             while (number := _next_seed(options)) is not None:
                 git = options.git[number % len(options.git)]
                 counts[git] += _play(options, cluster, number, git, Path(home, "twins"))
@@ -85,17 +85,11 @@ def _report(git: Path, counts: Counter[str], options: argparse.Namespace) -> boo
     return not counts["seeds that differ"]
 
 
-def _program(name: str) -> Path:
-    if (found := shutil.which(name)) is None:
-        raise argparse.ArgumentTypeError(f"{name} is not a program")
-    return Path(found).absolute()
-
-
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python3 -m checker.git_twin")
-    parser.add_argument("--forklog", type=lambda name: str(_program(name)), default="forklog")
+    parser.add_argument("--forklog", type=lambda name: str(program(name)), default="forklog")
     parser.add_argument(
-        "--git", type=_program, action="append", help="a git to use; seeds take them in turn"
+        "--git", type=program, action="append", help="a git to use; seeds take them in turn"
     )
     parser.add_argument("--first", type=int, default=1, help="the first seed")
     parser.add_argument("--seeds", type=int, default=24)
@@ -112,7 +106,7 @@ def _parser() -> argparse.ArgumentParser:
 
 def main() -> None:
     options = _parser().parse_args()
-    options.git = options.git or [_program("git")]
+    options.git = options.git or [program("git")]
     options.out = options.out or Path(tempfile.mkdtemp(prefix="git-twin-logs-"))
     options.out.mkdir(parents=True, exist_ok=True)
     os.umask(0o022)

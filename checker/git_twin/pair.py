@@ -11,9 +11,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
+from ..local_cluster import HOSTS, Cluster
 from ..record import Answer
 from . import scripts
-from .cluster import HOSTS, Cluster
 from .shell import Shell, describe, walk
 
 NOBODY = 65534
