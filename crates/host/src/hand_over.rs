@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::{Error, LeaseId, Result};
+use forklog_core::{Error, ErrorKind, LeaseId, Result};
 use forklog_protocol::node::Grant;
 use forklog_workspace::WorkspaceState;
 use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedRwLockWriteGuard;
 use tokio::time::timeout;
@@ -84,24 +85,44 @@ impl HostState {
 /// abandons the hand-over, and the host carries on.
 pub struct Standstill {
     leases: Vec<Arc<Lease>>,
+    is_sealed: Arc<Mutex<bool>>,
     _calls: OwnedRwLockWriteGuard<()>,
+}
+
+impl Standstill {
+    /// Fixes which leases the successor inherits. One that has begun to end is seen through first,
+    /// since the successor would know nothing of its processes.
+    async fn seal(&self, host: &Shared) {
+        loop {
+            host.mounter.finish_self_calls().await;
+            let ending = {
+                let mut is_sealed = self.is_sealed.lock();
+                let ending = host.table.leases().into_iter().find(|lease| !lease.is_live());
+                *is_sealed = ending.is_none();
+                ending
+            };
+            let Some(lease) = ending else { return };
+            let _ = lease.ended().await;
+        }
+    }
 }
 
 impl Drop for Standstill {
     fn drop(&mut self) {
+        *self.is_sealed.lock() = false;
         self.leases.iter().for_each(|lease| lease.thaw());
     }
 }
 
 /// Counts the hand-over once each of the `inherited` mounts is served again, or has ended.
-pub async fn conclude(host: Arc<Shared>, inherited: Vec<LeaseId>) {
+pub async fn conclude(host: Arc<Shared>, inherited: Vec<Arc<Lease>>) {
     let mut lost = None;
-    for id in inherited {
-        let adopted = match host.table.get_or_end(id, || Error::internal("it was not inherited")) {
-            Ok(lease) => lease.path().await.map(drop),
-            Err(ending) => ending.map(drop),
-        };
-        if let Err(cause) = adopted {
+    for lease in inherited {
+        // A lease that was taken over or paused meanwhile would have ended without the upgrade.
+        if let Err(cause) = lease.path().await
+            && cause.kind != ErrorKind::Fenced
+        {
+            let id = lease.id;
             lost = Some(Error::internal(format!("the upgrade ended the mount of {id}: {cause}")));
         }
     }
@@ -121,20 +142,22 @@ pub async fn prepare(host: &Shared, patience: Duration) -> Result<(HostState, St
 
         host.mounter.prepare_exec().await;
         let _calls = host.calls.clone().write_owned().await;
-        let standstill = Standstill { leases: host.table.leases(), _calls };
+        let (leases, is_sealed) = (host.table.leases(), host.is_sealed.clone());
+        let standstill = Standstill { leases, is_sealed, _calls };
         let mut held = Vec::new();
         for is_slow in [true, false] {
             let due = standstill.leases.iter().filter(|lease| slow.contains(&lease.id) == is_slow);
             held.extend(try_join_all(due.map(|lease| lease.freeze())).await?);
         }
-        host.mounter.finish_self_calls().await;
+        standstill.seal(host).await;
+        let is_held = |(grant, _): &(Grant, Frozen)| host.table.get(grant.lease).is_some();
         let mut hand_overs = host.hand_overs.lock().clone();
         hand_overs.successors += 1;
         let host_state = HostState {
             run: host.run.run,
             hand_overs,
             draining: *host.draining.borrow(),
-            held: held.into_iter().flatten().collect(),
+            held: held.into_iter().flatten().filter(is_held).collect(),
             ended: host.table.endings(),
         };
         Ok((host_state, standstill))

@@ -73,8 +73,10 @@ pub(crate) struct Shared {
     /// Cancelled once a server has answered a heartbeat.
     pub known: CancellationToken,
     pub stopped: CancellationToken,
-    /// Shared by whatever starts, saves or ends a lease. A hand-over takes it whole.
+    /// Shared by the calls that start, save or pause a lease. A hand-over takes it whole.
     pub calls: Arc<RwLock<()>>,
+    /// Set for the last moment of a hand-over, when what the successor inherits is fixed.
+    pub is_sealed: Arc<Mutex<bool>>,
     pub hand_overs: Mutex<HandOvers>,
     /// One task for each lease, which ends once it is unmounted.
     pub tenures: TaskTracker,
@@ -89,9 +91,8 @@ impl Host {
 
     /// Carries on where [`hand_over`](Self::hand_over) stopped.
     pub fn inherit(config: Config, parts: Parts, host_state: HostState) -> Self {
-        let leases = host_state.leases();
         let host = Self::with(config, parts, host_state);
-        tokio::spawn(hand_over::conclude(host.0.clone(), leases));
+        tokio::spawn(hand_over::conclude(host.0.clone(), host.0.table.leases()));
         host
     }
 
@@ -109,6 +110,7 @@ impl Host {
             table: Table::default(),
             draining: watch::Sender::new(draining),
             calls: Arc::default(),
+            is_sealed: Arc::default(),
             hand_overs: Mutex::new(hand_overs.clone()),
             heartbeats: AtomicU64::new(u64::from(hand_overs.successors) << 40),
             known: CancellationToken::new(),
@@ -132,10 +134,7 @@ impl Host {
         let host = self.clone();
         router.on(move |call: Flush| host.clone().flush(call));
         let host = self.clone();
-        router.on(move |Revoke { lease }| {
-            host.0.revoke(lease);
-            std::future::ready(Ok(()))
-        });
+        router.on(move |Revoke { lease }| std::future::ready(host.0.revoke(lease)));
         let host = self.clone();
         router.on(move |Probe {}| std::future::ready(Ok(heartbeat::next(&host.0))));
         let host = self.clone();
@@ -181,6 +180,17 @@ impl Host {
         self.0.resources.servers().outages().clone()
     }
 
+    /// The [total](Outages::total) of outages, and whether a program is waiting in the lease's mount.
+    /// A lease that saves nothing would never show that its leader is failing, so `should_confirm`
+    /// has it ask in the background.
+    pub fn outage_of(&self, id: LeaseId, should_confirm: bool) -> Result<(Duration, bool)> {
+        let lease = self.0.table.get(id).ok_or_else(|| Error::lease_ended(id))?;
+        if should_confirm {
+            tokio::spawn(lease.clone().confirm(self.0.clone()));
+        }
+        Ok((self.outages().total(), lease.is_waiting()))
+    }
+
     /// Succeeds only if the lease has not begun to end.
     pub async fn live_workspace(&self, id: LeaseId) -> Result<Workspace> {
         let lease = self.0.table.get(id);
@@ -213,7 +223,7 @@ impl Host {
         let mut unsaved = Vec::new();
         for (lease, outcome) in leases.iter().zip(outcomes) {
             if !matches!(outcome, Ok(Ok(_))) {
-                self.0.revoke(lease.id);
+                let _ = self.0.revoke(lease.id);
                 unsaved.push(lease.id.to_string());
             }
         }
@@ -256,10 +266,13 @@ impl Host {
 }
 
 impl Shared {
-    /// Acts on word that a lease is durably over.
-    pub fn revoke(&self, id: LeaseId) {
-        // After a hand-over, the next heartbeat makes the leader say it again.
-        let Ok(_call) = self.admit() else { return };
+    /// Acts on word that a lease is durably over, even in the middle of a hand-over.
+    pub fn revoke(&self, id: LeaseId) -> Result<()> {
+        let is_sealed = self.is_sealed.lock();
+        if *is_sealed {
+            // The successor's first heartbeat makes the leader say it again.
+            return Err(being_upgraded());
+        }
         let lost = || {
             Error::fenced(format!("lease {id} was lost"))
                 .with_hint(format!("resume {} again for its last saved state", id.session))
@@ -267,13 +280,18 @@ impl Shared {
         if let Ok(lease) = self.table.get_or_end(id, lost) {
             lease.revoke(lost());
         }
+        Ok(())
     }
 
     fn admit(&self) -> Result<RwLockReadGuard<'_, ()>> {
-        self.calls.try_read().map_err(|_| Error::unavailable("the host is being upgraded"))
+        self.calls.try_read().map_err(|_| being_upgraded())
     }
 
     pub fn owner_of(&self, files: &Files) -> Owner {
         files.owner.unwrap_or(self.config.owner)
     }
+}
+
+fn being_upgraded() -> Error {
+    Error::unavailable("the host is being upgraded")
 }

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use forklog_core::retry::FOREVER;
 use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
-use forklog_protocol::node::{AfterFlush, Grant, MountReport, Release};
+use forklog_protocol::node::{AfterFlush, ConfirmLease, Grant, MountReport, Release};
 use forklog_workspace::{Mounted, Workspace};
 use futures::FutureExt;
 use futures::future::join_all;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::hand_over::Frozen;
@@ -22,6 +22,7 @@ use crate::table::Ending;
 
 /// After this, a lease that could not be given back is left to lapse.
 const GIVE_BACK_TIMEOUT: Duration = Duration::from_secs(5);
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(5);
 /// A killed process can wait in the kernel for any length of time, and the save must not.
 const KILL_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -29,6 +30,8 @@ pub struct Lease {
     pub id: LeaseId,
     grant: Grant,
     life: watch::Sender<Life>,
+    /// Held while the lease's leader is being asked whether it is still current.
+    confirming: Mutex<()>,
 }
 
 /// A lease only ever moves down this list. Calls move it to `Pausing` or `Lost`, and its own task
@@ -54,6 +57,10 @@ impl Open {
         self.mount.thaw();
         self.workspace.thaw();
     }
+
+    fn failure(&self) -> Option<Error> {
+        self.workspace.failed().now_or_never()
+    }
 }
 
 impl Life {
@@ -76,7 +83,7 @@ impl Life {
 impl Lease {
     pub fn start(host: &Arc<Shared>, grant: Grant, inherited: Option<Frozen>) -> Arc<Self> {
         let life = watch::Sender::new(Life::Mounting);
-        let lease = Arc::new(Self { id: grant.lease, grant, life });
+        let lease = Arc::new(Self { id: grant.lease, grant, life, confirming: Mutex::new(()) });
         host.tenures.spawn(lease.clone().tenure(host.clone(), inherited));
         lease
     }
@@ -91,13 +98,38 @@ impl Lease {
 
     pub async fn live_workspace(&self) -> Option<Workspace> {
         let workspace = self.opened().await.ok()?.workspace;
-        let is_open = matches!(*self.life.borrow(), Life::Open(_));
-        (is_open && workspace.failed().now_or_never().is_none()).then_some(workspace)
+        self.is_live().then_some(workspace)
+    }
+
+    /// Whether it is mounted, and has not begun to end.
+    pub fn is_live(&self) -> bool {
+        matches!(&*self.life.borrow(), Life::Open(open) if open.failure().is_none())
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.open().is_some_and(|open| open.mount.is_waiting())
+    }
+
+    /// Returns once its processes have been killed and it has left the table.
+    pub async fn ended(&self) -> Ending {
+        self.until(Life::ending).await
+    }
+
+    /// Asks the leader whether the lease is still current, unless that is being asked already.
+    pub async fn confirm(self: Arc<Self>, host: Arc<Shared>) {
+        let Ok(_only) = self.confirming.try_lock() else { return };
+        let call = ConfirmLease { lease: self.id };
+        let answer = host.resources.servers().call(&call, CONFIRM_TIMEOUT).await;
+        if answer.is_err_and(|error| error.kind == ErrorKind::Fenced) {
+            let _ = host.revoke(self.id);
+        }
     }
 
     pub async fn flush(&self, then: AfterFlush) -> Result<Position> {
         let saved = match (self.opened().await, then) {
             (Err(_), _) => None,
+            // A command may have reported `fenced` already, and no sync may succeed after that.
+            (Ok(_), AfterFlush::CarryOn) if !self.is_live() => None,
             (Ok(open), AfterFlush::CarryOn) => open.workspace.save().await.ok(),
             (Ok(open), AfterFlush::Fork) => open.workspace.save_for_fork().await.ok(),
             (Ok(_), AfterFlush::Pause) => {
@@ -113,7 +145,7 @@ impl Lease {
         // under a pause that is still saving.
         match saved {
             Some(position) => Ok(position),
-            None => answer_after(self.id, self.until(Life::ending).await, then),
+            None => answer_after(self.id, self.ended().await, then),
         }
     }
 
@@ -155,19 +187,20 @@ impl Lease {
         };
         let mut grant = self.grant.clone();
         grant.files.owner = Some(workspace.owner());
-        // A lease that ends for a cause of its own is no reason to give up.
         let frozen = tokio::select! {
             biased;
-            _ = workspace.failed() => None,
-            frozen = freeze => Some(frozen),
+            cause = workspace.failed() => Err(cause),
+            frozen = freeze => frozen,
         };
-        match frozen {
-            // Left frozen, it would outlast the `exec` with nobody to serve it.
-            None | Some(Err(Error { kind: ErrorKind::Fenced, .. })) => {
+        // A lease that ends for a cause of its own is no reason to give up.
+        let is_fenced = |cause: &Error| cause.kind == ErrorKind::Fenced;
+        match open.failure().or_else(|| frozen.as_ref().err().cloned().filter(is_fenced)) {
+            Some(cause) => {
+                self.revoke(cause);
                 open.thaw();
                 Ok(None)
             }
-            Some(frozen) => Ok(Some((grant, frozen?))),
+            None => Ok(Some((grant, frozen?))),
         }
     }
 
@@ -223,7 +256,11 @@ impl Lease {
         });
         tokio::select! {
             biased;
-            cause = open.workspace.failed() => self.revoke(cause),
+            cause = open.workspace.failed() => {
+                self.revoke(cause);
+                // A process that waits in a frozen mount could not finish dying.
+                open.thaw();
+            }
             () = self.until(|life| matches!(life, Life::Pausing(_)).then_some(())) => {}
         }
         self.stop_commands(&host).await;

@@ -141,6 +141,10 @@ impl Mounted for Leased {
         }
     }
 
+    fn is_waiting(&self) -> bool {
+        self.mount().is_ok_and(|mount| mount.connection.waiting.any(|_| true))
+    }
+
     async fn quiesce(&self) -> Result<()> {
         self.mount()?.quiesce(self.path.clone()).await
     }

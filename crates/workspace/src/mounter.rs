@@ -44,6 +44,11 @@ pub trait Mounted: Send + Sync + 'static {
     /// Returns once the kernel shows nothing that is left over from a recent write that failed.
     async fn evict_stale_pages(&self) {}
 
+    /// Whether a program is waiting for an answer that the mount could not give at once.
+    fn is_waiting(&self) -> bool {
+        false
+    }
+
     /// Fails whatever still uses the mount, and removes it.
     async fn unmount(&self);
 

@@ -73,6 +73,39 @@ async fn a_mount_that_cannot_be_adopted_is_removed_and_its_lease_given_back() {
     assert_eq!(new.session.position(), Position(1));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_lease_that_is_lost_during_a_hand_over_ends_with_its_processes_before_that_does() {
+    for lost_after in (0..10).map(|tenths| MOMENT * tenths / 10) {
+        let rig = Rig::start().await;
+        let (grant, _) = rig.resume_and_write().await;
+        let revoke = async {
+            sleep(lost_after).await;
+            rig.call(Revoke { lease: grant.lease }).await.unwrap();
+        };
+        let hand_over = async {
+            let (host_state, _standstill) = rig.host.hand_over(LEASE_TERM).await.unwrap();
+            assert_eq!(host_state.leases(), []);
+            assert!(rig.kernel.sandboxes.lock().is_empty() && !rig.kernel.is_frozen.load(SeqCst));
+        };
+        tokio::join!(revoke, hand_over);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loss_that_comes_too_late_for_one_program_is_no_failure_of_the_next() {
+    let old = Rig::start().await;
+    let (Grant { lease, .. }, _) = old.resume_and_write().await;
+    let (host_state, _standstill) = old.host.hand_over(LEASE_TERM).await.unwrap();
+    assert_eq!(kind(old.call(Revoke { lease }).await), ErrorKind::Unavailable);
+
+    let new = Rig::inherit(old.session.clone(), old.kernel.clone(), Some(host_state)).await;
+    new.call(Revoke { lease }).await.unwrap();
+    sleep(2 * MOMENT).await;
+    let status = new.host.status();
+    assert_eq!((status.hand_overs, status.hand_over_failure), (1, None));
+    assert!(new.kernel.sandboxes.lock().is_empty() && new.kernel.mounts.lock().is_empty());
+}
+
 #[test]
 fn version_2_is_read_and_a_later_one_is_refused() {
     let host_state = HostState::decode(&version_2()).unwrap();

@@ -78,6 +78,31 @@ async fn a_pause_outlasts_an_outage_and_its_caller() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_sync_succeeds_once_a_command_could_have_been_fenced() {
+    let rig = Rig::start().await;
+    let (grant, _) = rig.resume_and_write().await;
+    let late_sync = async {
+        sleep(MOMENT / 20).await;
+        assert!(rig.host.live_workspace(grant.lease).await.is_err());
+        rig.flush(&grant, AfterFlush::CarryOn).await
+    };
+    let (paused, synced) = tokio::join!(rig.flush(&grant, AfterFlush::Pause), late_sync);
+    assert_eq!((paused, kind(synced)), (Ok(Position(1)), ErrorKind::Fenced));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_leader_is_an_outage_for_a_lease_that_asks() {
+    let rig = Rig::start().await;
+    let grant = rig.session.acquire();
+    rig.mount(&grant).await.unwrap();
+    rig.session.stall(true);
+    sleep(LEASE_TERM).await;
+    assert_eq!(rig.host.outage_of(grant.lease, true), Ok((Duration::ZERO, false)));
+    sleep(LEASE_TERM).await;
+    assert!(rig.host.outages().total() > LEASE_TERM / 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_lease_fails_and_goes_however_the_host_learns_of_it() {
     for news in ["revoke", "append"] {
         let rig = Rig::start().await;

@@ -3,7 +3,7 @@
 mod hand_over;
 mod leases;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::{Env, Error, ErrorKind, LeaseId, Position, Result};
-use forklog_host::{Config, Host, HostState, Limits, Parts};
+use forklog_host::{Config, Host, HostState, Limits, Parts, Sandboxes};
 use forklog_protocol::node::{
     AfterFlush, Drain, Flush, Grant, Heartbeat, HeartbeatReply, HostRun, Mount, Probe, Revoke,
     ServerList,
@@ -59,6 +59,23 @@ struct Kernel {
     is_broken: Arc<AtomicBool>,
     is_frozen: Arc<AtomicBool>,
     was_flushed: Arc<AtomicBool>,
+    /// The leases whose processes are running.
+    sandboxes: Arc<Mutex<BTreeSet<LeaseId>>>,
+}
+
+#[async_trait]
+impl Sandboxes for Kernel {
+    fn admit(&self, lease: LeaseId) -> Result<()> {
+        self.sandboxes.lock().insert(lease);
+        Ok(())
+    }
+
+    fn mark_ending(&self, _: LeaseId) {}
+
+    async fn kill(&self, lease: LeaseId) {
+        sleep(MOMENT / 10).await;
+        self.sandboxes.lock().remove(&lease);
+    }
 }
 
 #[async_trait]
@@ -79,6 +96,7 @@ impl Mounter for Kernel {
         frozen: Bytes,
     ) -> Result<Arc<dyn Mounted>> {
         assert_eq!(frozen, "frozen");
+        sleep(MOMENT / 2).await;
         if self.is_broken.load(SeqCst) {
             return Err(Error::invalid("it was frozen by another version"));
         }
@@ -107,6 +125,7 @@ impl Mounted for KernelMount {
 
     async fn freeze(&self) -> Result<Bytes> {
         self.0.is_frozen.store(true, SeqCst);
+        sleep(MOMENT).await;
         Ok("frozen".into())
     }
 
@@ -155,7 +174,7 @@ impl Rig {
             servers: Servers::new(Net(cluster.clone()), vec![Address("seed".into())]),
             chunks: session.packs.chunks(),
             mounter: Arc::new(kernel.clone()),
-            sandboxes: Vec::new(),
+            sandboxes: vec![Arc::new(kernel.clone())],
             peers: None,
         };
         let host = match host_state {
