@@ -1,6 +1,6 @@
 //! The fence against old hosts: only the current epoch may add to a session.
 
-use forklog_core::{Change, ChunkRef, Error, LeaseId, Position, Result, SessionId};
+use forklog_core::{Change, ChunkRef, Epoch, Error, LeaseId, Position, Result, SessionId};
 use forklog_core::{Timestamp, UploadId};
 use forklog_log::Txn;
 use forklog_protocol::api::{Owner, Point};
@@ -115,6 +115,25 @@ pub async fn end(txn: &mut Txn, session: &mut Session) -> Result<()> {
         txn.set(session.id, session);
     }
     Ok(())
+}
+
+/// Ends a lease whose mount nobody was given. It can have lost no write, so the session is as the
+/// lease before it left it.
+pub async fn withdraw(txn: &mut Txn, session: &mut Session) -> Result<()> {
+    if let Some(holder) = session.holder.take() {
+        close_upload(txn, session.id, &holder).await?;
+        txn.set(session.id, session);
+    }
+    let before = LeaseId { session: session.id, epoch: Epoch(session.epoch.0.saturating_sub(1)) };
+    if txn.row::<Lost>(before).await?.is_some() {
+        txn.set(session.lease(), &Lost(session.head));
+    }
+    Ok(())
+}
+
+/// Whether the session's last lease ended without its final save, and nobody has resumed it since.
+pub async fn may_lack_writes(from: &impl Reader, session: &Session) -> Result<bool> {
+    Ok(session.holder.is_none() && from.row::<Lost>(session.lease()).await?.is_some())
 }
 
 /// Ends a lease whose writes are all saved. A repeat gets the same position.

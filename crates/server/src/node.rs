@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use forklog_core::{Env, Packs, Result, ShardId, Store, WorkBudget};
+use forklog_core::{Env, Outages, Packs, Result, ShardId, Store, WorkBudget};
 use forklog_protocol::{Address, Call, Net};
 use forklog_tree::Chunks;
 
@@ -24,6 +24,8 @@ pub struct Node {
     pub(crate) hosts: Hosts,
     pub(crate) relay: Relay,
     pub(crate) mounts: Mounts,
+    /// The time for which renewals have been held up here, which no time to live counts.
+    pub(crate) stalled_renewals: Outages,
     pub(crate) cluster: Cluster,
     pub(crate) leader_handlers: std::sync::OnceLock<BTreeMap<&'static str, LeaderHandler>>,
 }

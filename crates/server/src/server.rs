@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use forklog_cache::{HostCache, ReadAhead};
-use forklog_core::{Env, Result, Store, StorePacks, WorkBudget};
+use forklog_core::{Env, Outages, Result, Store, StorePacks, WorkBudget};
 use forklog_protocol::{Address, Net, Router};
 use forklog_tree::Chunks;
 use tokio_util::task::AbortOnDropHandle;
@@ -72,6 +72,7 @@ impl Server {
             hosts: Hosts::new(config.siblings_per_host),
             relay: Default::default(),
             mounts: Default::default(),
+            stalled_renewals: Outages::after_silence(handlers::lifetimes::STALL_MIN),
             leader_handlers: Default::default(),
             env,
             store,

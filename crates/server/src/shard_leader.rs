@@ -8,6 +8,7 @@ use forklog_ledger::leases;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::uploads::{self, Purpose};
 use forklog_log::{Locks, Shard, Txn};
+use futures::future::try_join;
 
 use crate::handlers::{lifetimes, liveness};
 use crate::soft_state::{Holders, InFlightCalls, Work, Workers};
@@ -36,9 +37,9 @@ impl ShardLeader {
         let led = Arc::new(Self {
             collector: Collector::new(shard.clone(), store, chunks, limits),
             passes: Locks::default(),
+            holders: Holders::new(node.stalled_renewals.clone()),
             node,
             shard,
-            holders: Holders::new(),
             workers: Workers::new(),
             in_flight: InFlightCalls::default(),
             merge_turns: Locks::default(),
@@ -74,6 +75,19 @@ impl ShardLeader {
             self.shard.confirm().await?;
         }
         read
+    }
+
+    /// Gives a host's answer about a lease that was just read to be current, once that is confirmed.
+    /// A host knows nothing of a takeover that it has not heard of, and neither does a deposed leader.
+    /// The confirmation runs while the host works.
+    pub(crate) async fn confirming<T>(&self, ask: impl Future<Output = Result<T>>) -> Result<T> {
+        let answer = async {
+            match ask.await {
+                Err(error) if error.is_retryable() => Err(error),
+                answer => Ok(answer),
+            }
+        };
+        try_join(answer, self.shard.confirm()).await?.0
     }
 
     /// `Held` if the session's lease is live.

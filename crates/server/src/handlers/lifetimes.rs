@@ -5,12 +5,15 @@
 //! An expiry is committed before the pause is sent, as a time to live of zero. A deposed leader
 //! therefore pauses nothing that its successor has renewed, and a successor renews nothing that is
 //! being paused.
+//!
+//! A client that is waiting for the answer to one renewal may send no other. So the terms of all
+//! leases stand still for as long as the store holds up renewals on their server.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry};
-use forklog_core::{Error, ErrorKind, LeaseId, Result};
+use forklog_core::{Error, ErrorKind, LeaseId, Result, Service};
 use forklog_ledger::finish;
 use forklog_ledger::leases::{self, Terms};
 use forklog_log::Txn;
@@ -25,6 +28,8 @@ use crate::{Routes, ShardLeader};
 /// A trainer that crashes may leave thousands of mounts, and each pause is a save.
 const PAUSES_AT_ONCE: usize = 256;
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+/// Half of the shortest term. A client can miss no term in less.
+pub const STALL_MIN: Duration = Duration::from_millis(500);
 const EXPIRED: Option<u64> = Some(0);
 
 pub fn register(routes: &mut Routes) {
@@ -40,19 +45,22 @@ async fn renew(led: Arc<ShardLeader>, Renew { lease }: Renew) -> Result<Renewed>
             let is_over = error.kind == ErrorKind::Fenced;
             return Err(if is_over { leases::fenced_at(&view, lease).await? } else { error });
         }
-        let ttl_ms = leases::terms(&view, lease.session).await?.ttl_ms;
-        if !is_in_time || ttl_ms == EXPIRED {
-            return Err(Error::unavailable(format!("lease {lease} expired, and is being paused")));
-        }
-        Ok(Renewed { lease, ttl_ms })
+        Ok(leases::terms(&view, lease.session).await?.ttl_ms)
     };
-    led.confirmed(read.await).await
+    let service = Service::Leader(Some(led.shard.id()));
+    let ttl_ms = async { led.confirmed(read.await).await };
+    let ttl_ms = led.node.stalled_renewals.watch(service, ttl_ms).await?;
+    if !is_in_time || ttl_ms == EXPIRED {
+        return Err(Error::unavailable(format!("lease {lease} expired, and is being paused")));
+    }
+    Ok(Renewed { lease, ttl_ms })
 }
 
 pub async fn pause_expired(led: Arc<ShardLeader>) {
     let mut pauses = JoinSet::new();
     loop {
         sleep(LOOK_INTERVAL).await;
+        led.node.stalled_renewals.settled().await;
         while pauses.try_join_next().is_some() {}
         for lease in led.holders.take_expired() {
             if pauses.len() >= PAUSES_AT_ONCE {

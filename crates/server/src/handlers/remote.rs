@@ -5,11 +5,12 @@ use std::sync::Arc;
 use forklog_core::{Error, ErrorKind, LeaseId, Result, Snapshot};
 use forklog_ledger::leases;
 use forklog_protocol::api::{
-    BASES_SHARD, Exec, Get, KillCommand, OpenFiles, Put, ReadOutput, Save, Subject, WriteInput,
+    BASES_SHARD, Exec, Get, KillCommand, OpenFiles, Put, ReadOutput, Subject, WriteInput,
 };
-use forklog_protocol::node::ToShim;
+use forklog_protocol::node::{AfterFlush, ToShim};
 use forklog_protocol::{Call, namespace, while_wanted};
 
+use super::saves;
 use crate::{Routes, ShardLeader};
 
 pub fn register(routes: &mut Routes) {
@@ -36,7 +37,6 @@ async fn exec(led: Arc<ShardLeader>, call: Exec) -> Result<<Exec as Call>::Reply
     }
 }
 
-/// A host answers only while it takes the lease to be live, so its answer needs no commit here.
 async fn pass_on<C: Call>(
     led: Arc<ShardLeader>,
     lease: LeaseId,
@@ -51,18 +51,24 @@ async fn pass_on<C: Call>(
         return Err(Error::unavailable(format!("lease {lease} is still being mounted")));
     }
     let call = ToShim { lease, name: C::NAME.into(), body: C::WIRE.encode(&call), image };
-    let answer = while_wanted(led.node.net.call(&holder.host.address, &call)).await;
+    let answer = while_wanted(led.confirming(led.node.net.call(&holder.host.address, &call))).await;
     // The host may not yet have heard of a takeover.
     if let Err(error) = leases::current(&led.shard, lease).await {
         return led.confirmed(Err(error)).await;
     }
-    match answer {
-        Ok(reply) => C::WIRE.decode(&reply),
-        // A `sync` ends a lapsed lease, so that the caller need not wait for a host that is gone.
-        Err(error) if error.is_retryable() && led.has_lapsed(lease, &holder.host).await => {
-            let synced = led.node.call(lease.session.shard(), &Save { lease }).await;
-            Err(synced.err().filter(|it| it.kind == ErrorKind::Fenced).unwrap_or(error))
-        }
-        Err(error) => Err(error),
+    let error = match answer {
+        Ok(reply) => return C::WIRE.decode(&reply),
+        Err(error) => error,
+    };
+    let is_lost = error.kind == ErrorKind::Fenced
+        || error.is_retryable() && led.has_lapsed(lease, &holder.host).await;
+    if !is_lost {
+        return Err(error);
     }
+    // `fenced` is final, so it is said only once the lease's end is committed. A `sync` sees to
+    // that, whether the host is pausing the lease, has lost it or is gone.
+    Err(match saves::flush(led, lease, AfterFlush::CarryOn).await {
+        Ok(_) => Error::unavailable(format!("{} did not answer for {lease}", holder.host.name)),
+        Err(error) => error,
+    })
 }

@@ -15,7 +15,6 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader(|led, Pause { lease }| flush(led, lease, AfterFlush::Pause));
 }
 
-/// Only the host knows whether every write is saved, so its yes needs no commit here.
 pub(super) async fn flush(
     led: Arc<ShardLeader>,
     lease: LeaseId,
@@ -27,7 +26,8 @@ pub(super) async fn flush(
             return Err(Error::unavailable(format!("lease {lease} is still being mounted")));
         }
         Ok((_, holder)) => {
-            if let Some(position) = led.flush_holder(&holder.host, Flush { lease, then }).await? {
+            let flush = led.flush_holder(&holder.host, Flush { lease, then });
+            if let Some(position) = led.confirming(flush).await? {
                 return Ok(saved(position));
             }
         }

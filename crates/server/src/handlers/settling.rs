@@ -1,11 +1,12 @@
 //! Having a session's holder save before the session is forked, merged or read.
 //!
 //! A plain `S` stands for every finished write. If the holder cannot save them, the call is refused,
-//! because the saved head would look right and be old.
+//! because the saved head would look right and be old. For the same reason it is refused after a lease
+//! has ended without its final save, whichever call ended it, until somebody resumes the session.
 
 use std::time::Duration;
 
-use forklog_core::{Error, ErrorKind, Position, Result};
+use forklog_core::{Error, ErrorKind, Position, Result, SessionId};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, leases};
@@ -38,27 +39,43 @@ impl ShardLeader {
         if at.when != When::Latest {
             return Ok(());
         }
-        let Some(session) = self.shard.row::<Session>(at.session).await? else { return Ok(()) };
-        let lease = session.lease();
-        // Asking a host to flush a lease that has not reached it would end that lease.
-        let Some(holder) = session.holder.filter(|_| !self.holders.is_mounting(lease)) else {
-            return Ok(());
-        };
-        let (id, host) = (at.session, &holder.host.name);
-        let refusal = match self.flush_holder(&holder.host, Flush { lease, then }).await {
-            Ok(Some(_)) => return Ok(()),
-            Ok(None) => match leases::current(&self.shard, lease).await {
-                Ok(_) => Error::held(format!(
-                    "session {id} is held by {host}, which cannot save its last writes"
-                )),
-                // It was paused or taken over meanwhile, so the head has all that it ever will.
-                Err(error) if error.kind == ErrorKind::Fenced => return Ok(()),
-                Err(error) => return Err(error),
-            },
-            Err(error) => Error::new(error.kind, format!("{host} could not save {id}: {error}")),
-        };
+        let id = at.session;
+        let Some(refusal) = self.unsaved_writes(id, then).await? else { return Ok(()) };
         let hint = format!("{id}@saved takes what was last saved, without the holder");
         self.confirmed(Err(refusal.with_hint(hint))).await
+    }
+
+    /// Why the head may lack a finished write, even after any holder has been asked to save.
+    async fn unsaved_writes(&self, id: SessionId, then: AfterFlush) -> Result<Option<Error>> {
+        let Some(mut session) = self.shard.row::<Session>(id).await? else { return Ok(None) };
+        let lease = session.lease();
+        // Asking a host to flush a lease that has not reached it would end that lease.
+        if let Some(holder) = session.holder.clone().filter(|_| !self.holders.is_mounting(lease)) {
+            let host = &holder.host.name;
+            match self.flush_holder(&holder.host, Flush { lease, then }).await {
+                Ok(Some(_)) => return Ok(None),
+                Ok(None) => {}
+                Err(error) => {
+                    let message = format!("{host} could not save {id}: {error}");
+                    return Ok(Some(Error::new(error.kind, message)));
+                }
+            }
+            // The lease may have been paused, ended or taken over meanwhile.
+            let Some(now) = self.shard.row::<Session>(id).await? else { return Ok(None) };
+            if now.holder.is_some() && now.lease() == lease {
+                let message =
+                    format!("session {id} is held by {host}, which cannot save its last writes");
+                return Ok(Some(Error::held(message)));
+            }
+            session = now;
+        }
+        Ok(leases::may_lack_writes(&self.shard, &session).await?.then(|| {
+            let lease = session.lease();
+            Error::held(format!(
+                "lease {lease} ended without saving its last writes, so {id} is held until it is \
+                 resumed"
+            ))
+        }))
     }
 
     /// Has a host save a mount. `None` if it no longer has the lease, or if it does not answer and

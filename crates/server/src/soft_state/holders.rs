@@ -2,13 +2,15 @@
 //!
 //! A heartbeat counts from its arrival: it is noted here before any row is read or any lock is
 //! taken. An entry therefore shows only that a host claims the lease. Whether the lease is still
-//! current is looked up afterwards, in the background, so that a host can be told if it is not.
+//! current is looked up afterwards, in the background, so that a host can be told if it is not. A
+//! look-up takes no lock and could just miss the commit that ends a lease, so a lease that this
+//! leader has begun to end is looked up again at every heartbeat.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use forklog_core::LeaseId;
 use forklog_core::limits::LEASE_TERM;
+use forklog_core::{Epoch, LeaseId, Outages};
 use forklog_protocol::Address;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -16,12 +18,13 @@ use tokio::time::{Instant, sleep};
 
 const TICK: Duration = Duration::from_secs(1);
 const TICKS_PER_PRUNING: u64 = 60;
-/// A look-up takes no lock, so it may just miss the end of its lease. A later one finds that.
+/// How long a look-up is trusted, and how long a lease's end may take to be committed.
 const RECHECK_AFTER: Duration = Duration::from_secs(60);
 
 pub struct Holders {
     state: Mutex<State>,
     claimed: Notify,
+    stalled_renewals: Outages,
 }
 
 struct State {
@@ -35,11 +38,20 @@ struct State {
 
 struct Entry {
     seen: Instant,
-    /// When it was granted, or last queued to be looked up.
-    checked: Option<Instant>,
+    check: Check,
     /// Nobody has been given the mount's path yet.
     mounting: bool,
     ttl: Ttl,
+}
+
+/// What is known of whether the lease is current.
+#[derive(Clone, Copy)]
+enum Check {
+    Due,
+    /// When it was granted, or last queued to be looked up.
+    Done(Instant),
+    /// When a transaction began to end it.
+    Ending(Instant),
 }
 
 #[derive(Clone, Copy)]
@@ -48,16 +60,15 @@ enum Ttl {
     None,
     Running {
         length: Duration,
+        /// By [`Holders::term_clock`].
         since: Instant,
     },
     Expired,
 }
 
 impl Ttl {
-    fn starting(ttl_ms: Option<u64>) -> Self {
-        let running =
-            |ms| Self::Running { length: Duration::from_millis(ms), since: Instant::now() };
-        ttl_ms.map_or(Self::None, running)
+    fn starting(ttl_ms: Option<u64>, since: Instant) -> Self {
+        ttl_ms.map_or(Self::None, |ms| Self::Running { length: Duration::from_millis(ms), since })
     }
 }
 
@@ -68,23 +79,28 @@ impl State {
 
     /// Notes a sign of life. The lease may have no entry, if its host was silent or we are new.
     fn hear_of(&mut self, lease: LeaseId) -> &mut Entry {
-        let seen = Instant::now();
-        let entry = self.entries.entry(lease);
-        let entry = entry.or_insert(Entry { seen, checked: None, mounting: false, ttl: Ttl::None });
-        entry.seen = seen;
+        let entry = self.entry(lease);
+        entry.seen = Instant::now();
         entry
+    }
+
+    /// A new entry leaves the lease as live as it was without one.
+    fn entry(&mut self, lease: LeaseId) -> &mut Entry {
+        let seen = self.listening_since;
+        let new = Entry { seen, check: Check::Due, mounting: false, ttl: Ttl::None };
+        self.entries.entry(lease).or_insert(new)
     }
 }
 
 impl Holders {
-    pub fn new() -> Self {
+    pub fn new(stalled_renewals: Outages) -> Self {
         let state = State {
             entries: BTreeMap::new(),
             unchecked: BTreeMap::new(),
             listening_since: Instant::now(),
             ticked: Instant::now(),
         };
-        Self { state: Mutex::new(state), claimed: Notify::new() }
+        Self { state: Mutex::new(state), claimed: Notify::new(), stalled_renewals }
     }
 
     /// Notices when this process has been frozen, and drops the entries of dead hosts.
@@ -95,23 +111,35 @@ impl Holders {
             (state.listening_since, state.ticked) = (state.listening_since(), Instant::now());
             if tick.is_multiple_of(TICKS_PER_PRUNING) {
                 let State { entries, unchecked, .. } = &mut *state;
-                entries.retain(|_, entry| entry.seen.elapsed() < LEASE_TERM);
+                entries.retain(|_, entry| {
+                    entry.seen.elapsed() < LEASE_TERM
+                        || matches!(entry.check, Check::Ending(at) if at.elapsed() < RECHECK_AFTER)
+                });
                 unchecked.retain(|lease, _| entries.contains_key(lease));
             }
         }
     }
 
+    /// The session's earlier lease, if it has one, ends with this.
     pub fn granted(&self, lease: LeaseId, ttl_ms: Option<u64>) {
-        let (now, entries) = (Instant::now(), &mut self.state.lock().entries);
-        let ttl = Ttl::starting(ttl_ms);
-        entries.insert(lease, Entry { seen: now, checked: Some(now), mounting: true, ttl });
+        if lease.epoch > Epoch(1) {
+            self.forget(LeaseId { epoch: Epoch(lease.epoch.0 - 1), ..lease });
+        }
+        let (now, ttl) = (Instant::now(), Ttl::starting(ttl_ms, self.term_clock()));
+        let entry = Entry { seen: now, check: Check::Done(now), mounting: true, ttl };
+        self.state.lock().entries.insert(lease, entry);
+    }
+
+    /// The time by which terms run. It stands still while renewals are held up.
+    fn term_clock(&self) -> Instant {
+        Instant::now() - self.stalled_renewals.total()
     }
 
     /// Starts the time to live of a lease that an earlier leader granted.
     pub fn learn_ttl(&self, lease: LeaseId, ttl_ms: Option<u64>) {
         self.with(lease, |entry| {
             if let Ttl::None = entry.ttl {
-                entry.ttl = Ttl::starting(ttl_ms);
+                entry.ttl = Ttl::starting(ttl_ms, self.term_clock());
             }
         });
     }
@@ -120,7 +148,7 @@ impl Holders {
     pub fn restart_ttl(&self, lease: LeaseId) -> bool {
         let restart = |entry: &mut Entry| {
             if let Ttl::Running { since, .. } = &mut entry.ttl {
-                *since = Instant::now();
+                *since = self.term_clock();
             }
             !matches!(entry.ttl, Ttl::Expired)
         };
@@ -130,11 +158,11 @@ impl Holders {
     /// Gives each lease once. A leader that has just woken gives every one a fresh term.
     pub fn take_expired(&self) -> Vec<LeaseId> {
         let mut state = self.state.lock();
-        let (listening_since, now, mut expired) =
-            (state.listening_since(), Instant::now(), Vec::new());
+        let (listened, now, mut expired) =
+            (state.listening_since().elapsed(), self.term_clock(), Vec::new());
         for (lease, entry) in state.entries.iter_mut().filter(|(_, entry)| !entry.mounting) {
             if let Ttl::Running { length, since } = entry.ttl
-                && now - since.max(listening_since) >= length
+                && listened.min(now - since) >= length
             {
                 entry.ttl = Ttl::Expired;
                 expired.push(*lease);
@@ -147,11 +175,13 @@ impl Holders {
     pub fn claim(&self, lease: LeaseId, by: &Address) {
         let (now, state) = (Instant::now(), &mut *self.state.lock());
         let entry = state.hear_of(lease);
-        if entry.checked.is_none_or(|checked| now - checked > RECHECK_AFTER) {
-            entry.checked = Some(now);
-            state.unchecked.insert(lease, by.clone());
-            self.claimed.notify_one();
+        match entry.check {
+            Check::Done(at) if now - at <= RECHECK_AFTER => return,
+            Check::Ending(at) if now - at <= RECHECK_AFTER => {}
+            _ => entry.check = Check::Done(now),
         }
+        state.unchecked.insert(lease, by.clone());
+        self.claimed.notify_one();
     }
 
     /// Waits for claims that should be looked up, and takes at most `limit` of them.
@@ -165,7 +195,11 @@ impl Holders {
 
     /// Has the lease looked up again if a host claims it again.
     pub fn doubt(&self, lease: LeaseId) {
-        self.with(lease, |entry| entry.checked = None);
+        self.with(lease, |entry| {
+            if let Check::Done(_) = entry.check {
+                entry.check = Check::Due;
+            }
+        });
     }
 
     /// Its holder has made a call under it.
@@ -185,12 +219,12 @@ impl Holders {
 
     /// The lease is being ended. Its entry keeps its time, since the commit may yet fail.
     pub fn forget(&self, lease: LeaseId) {
-        self.with(lease, |entry| {
-            (entry.mounting, entry.checked) = (false, None);
-            if let Ttl::Running { .. } = entry.ttl {
-                entry.ttl = Ttl::None;
-            }
-        });
+        let mut state = self.state.lock();
+        let entry = state.entry(lease);
+        (entry.mounting, entry.check) = (false, Check::Ending(Instant::now()));
+        if let Ttl::Running { .. } = entry.ttl {
+            entry.ttl = Ttl::None;
+        }
     }
 
     /// A leader that is new, or has just woken, gives every holder a fresh term.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use forklog_core::ErrorKind::*;
-use forklog_core::limits::{LEASE_TERM, TAIL_RECORDS_MAX};
+use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM, TAIL_RECORDS_MAX};
 use forklog_core::{Env, Epoch, LeaseId, Position, SessionId};
 use forklog_log::{Backend, Shard};
 use forklog_protocol::Call;
@@ -344,10 +344,89 @@ async fn a_deposed_server_answers_no_question() {
     ask(&rig, session, Log { session, from: None, limit: None }).await;
     ask(&rig, session, Graph { session, after: None, limit: None }).await;
     ask(&rig, session, ConfirmLease { lease: mount.lease }).await;
+    ask(&rig, session, Save { lease: mount.lease }).await;
+    ask(&rig, session, Renew { lease: mount.lease }).await;
+    ask(&rig, session, KillCommand { lease: mount.lease, key: rig.key() }).await;
     ask(&rig, session, Delete { session, force: false }).await;
     ask(&rig, session, rig.resume(session, None)).await;
     ask(&rig, session, ListSessions::default()).await;
     ask(&rig, session, ListBases::default()).await;
     ask(&rig, session, ShowBase { base: base.clone() }).await;
     ask(&rig, session, DeleteBase { base }).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hosts_fenced_is_passed_on_only_once_the_lease_has_ended_for_every_call() {
+    let rig = Rig::start().await;
+    let lease = rig.mount(rig.session().await).await.lease;
+    rig.ok(KillCommand { lease, key: rig.key() }).await;
+    rig.host("a", |host| host.grants.clear());
+    assert_eq!(rig.refused(KillCommand { lease, key: rig.key() }).await, Fenced);
+    assert_eq!(rig.refused(Renew { lease }).await, Fenced);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_that_missed_a_takeover_hears_of_it_by_its_next_heartbeat() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.mount(session).await;
+    rig.set_health("a", Health::Killed);
+    rig.ok(Resume { takeover: true, ..rig.resume(session, Some("b")) }).await;
+    sleep(HEARTBEAT_INTERVAL / 10).await;
+    assert_eq!(rig.host("a", |host| host.grants.len()), 1);
+    rig.set_health("a", Health::Well);
+    sleep(HEARTBEAT_INTERVAL).await;
+    assert!(rig.host("a", |host| host.grants.is_empty()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_that_lost_its_last_writes_is_held_until_it_is_resumed() {
+    for ended_by in ["sync", "pause", "exec", "expiry", "merge", "a takeover that fails"] {
+        let rig = Rig::start().await;
+        let target = rig.session().await;
+        let (session, sibling) = (rig.child(target).await, rig.child(target).await);
+        rig.write(sibling, &[("file", 10)]).await;
+        let ttl_ms = (ended_by == "expiry").then_some(1000);
+        let lease = rig.ok(Resume { ttl_ms, ..rig.resume(session, Some("a")) }).await.lease;
+        rig.set_health("a", Health::Killed);
+        rig.set_health("b", Health::Broken);
+        sleep(PAST_A_TERM + HEARTBEAT_INTERVAL).await;
+        match ended_by {
+            "sync" => drop(rig.refused(Save { lease }).await),
+            "pause" => drop(rig.refused(Pause { lease }).await),
+            "exec" => drop(rig.refused(KillCommand { lease, key: rig.key() }).await),
+            "merge" => drop(rig.ok(rig.merge(sibling, session)).await),
+            "expiry" => {}
+            _ => drop(rig.refused(rig.resume(session, Some("b"))).await),
+        }
+        rig.set_health("b", Health::Well);
+        rig.restart_server().await;
+        assert!(rig.ok(Show { session }).await.holder.is_none(), "{ended_by}");
+
+        for refusal in [
+            rig.call(rig.fork(session, 1)).await.unwrap_err(),
+            rig.call(rig.spawn(session, 1, &["b"])).await.unwrap_err(),
+            rig.call(rig.merge(session, target)).await.unwrap_err(),
+            rig.call(rig.commit(session, "name")).await.unwrap_err(),
+            rig.call(OpenFiles { at: session.to_string().parse().unwrap() }).await.unwrap_err(),
+        ] {
+            assert_eq!(refusal.kind, Held, "{ended_by}: {refusal}");
+            assert!(refusal.hint.unwrap().contains(&format!("{session}@saved")));
+        }
+        rig.child(rig.child(format!("{session}@saved")).await).await;
+        let lease = rig.ok(rig.resume(session, Some("b"))).await.lease;
+        rig.ok(Pause { lease }).await;
+        rig.child(session).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resume_that_no_host_could_mount_holds_nothing() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    for host in ["a", "b"] {
+        rig.set_health(host, Health::Broken);
+    }
+    assert_eq!(rig.refused(rig.resume(session, None)).await, Internal);
+    rig.child(session).await;
 }

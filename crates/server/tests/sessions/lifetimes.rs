@@ -67,6 +67,45 @@ async fn a_new_leader_grants_a_full_term_and_then_pauses() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn terms_stand_still_while_the_store_holds_up_a_clients_renewals() {
+    const TTL: Duration = Duration::from_secs(3);
+    let rig = Rig::start().await;
+    let mut leases = Vec::new();
+    for _ in 0..6 {
+        let resume = Resume { ttl_ms: Some(3000), ..rig.resume(rig.session().await, None) };
+        leases.push(rig.ok(resume).await.lease);
+    }
+    // It waits for each answer, so most of its leases get no renewal in the outage.
+    let renew_in_turn = async {
+        loop {
+            for &lease in &leases {
+                while rig.call(Renew { lease }).await.is_err_and(|it| it.is_retryable()) {}
+            }
+            sleep(TTL / 3).await;
+        }
+    };
+    let outages = async {
+        for length in [TTL * 9 / 10, TTL * 3 / 2, TTL * 20] {
+            sleep(2 * TTL).await;
+            let _outage = rig.store.outage.write().await;
+            sleep(length).await;
+        }
+        sleep(2 * TTL).await;
+    };
+    tokio::select! {
+        () = renew_in_turn => {}
+        () = outages => {}
+    }
+    for lease in &leases {
+        assert!(is_held(&rig, lease.session).await);
+    }
+    sleep(TTL * 3 / 2).await;
+    for lease in &leases {
+        assert!(!is_held(&rig, lease.session).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_renewal_never_succeeds_once_the_pause_has_begun() {
     let rig = Rig::start().await;
     let session = rig.session().await;

@@ -315,6 +315,13 @@ impl Transport for Wires {
             }
             (_, Mount::NAME) => Ok(wire.encode(&self.mount(&to.0, wire.decode(&body)?).await?)),
             (_, Flush::NAME) => Ok(wire.encode(&self.flush(&to.0, wire.decode(&body)?).await?)),
+            (_, ToShim::NAME) => {
+                let ToShim { lease, .. } = wire.decode(&body)?;
+                match self.hosts.lock()[&*to.0].grants.contains_key(&lease) {
+                    true => Ok(wire.encode(&Bytes::from_static(b"{}"))),
+                    false => Err(Error::fenced("no such mount")),
+                }
+            }
             (_, Probe::NAME) => Ok(wire.encode(&self.hosts.lock()[&*to.0].heartbeat(&to.0))),
             (_, Revoke::NAME) => {
                 let Revoke { lease } = wire.decode(&body)?;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use forklog_core::memory::MemoryStore;
 use forklog_core::{Condition, Error, Listed, Object, PutOutcome, Result, Store};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, RwLock};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trap {
@@ -25,6 +25,8 @@ pub struct TrappedStore {
     /// With the number of requests to let through first. Below zero once it has sprung.
     trap: Mutex<Option<(Trap, i64)>>,
     sprung: Notify,
+    /// While it is locked for writing, every request waits.
+    pub outage: RwLock<()>,
     disarmed: Notify,
 }
 
@@ -55,6 +57,7 @@ impl TrappedStore {
     }
 
     async fn guard<T>(&self, key: &str, request: impl Future<Output = Result<T>>) -> Result<T> {
+        drop(self.outage.read().await);
         let state =
             self.trap.lock().as_mut().filter(|_| is_of_a_family(key)).map(|(trap, left)| {
                 *left -= 1;

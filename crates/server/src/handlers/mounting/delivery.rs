@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use forklog_core::{Error, ErrorKind, Position, Result};
-use forklog_ledger::finish;
+use forklog_ledger::{finish, leases};
 use forklog_log::Txn;
 use forklog_protocol::api::Resumed;
 use forklog_protocol::node::{HostRun, Prepare, Revoke};
@@ -130,11 +130,11 @@ impl Request<'_> {
                     continue;
                 }
             };
+            self.led.holders.forget(session.lease());
+            leases::withdraw(&mut txn, &mut session).await?;
             if let Some(hosts) = &hosts {
                 let moved = self.reassign(&mut txn, &mut session, hosts[number].clone()).await?;
                 assignments.push(Assignment { tries: assignment.tries + 1, ..moved });
-            } else {
-                self.led.end_lease(&mut txn, &mut session).await?;
             }
             let index = placement.index(assignment.grant.lease);
             placement.places[index] = Place { epoch: session.epoch, given_up: hosts.is_none() };
