@@ -3,6 +3,7 @@
 mod ancestry;
 mod archive;
 mod cost;
+mod crew;
 mod data;
 mod density;
 mod fairness;
@@ -14,6 +15,7 @@ mod overload;
 mod preempt;
 mod report;
 mod rig;
+mod rollout;
 mod scale;
 mod search;
 mod storm;
@@ -39,6 +41,8 @@ pub struct Args {
 enum Benchmark {
     /// Fork-to-ready when many sessions fork at once, beside overlayfs with tar.zst
     Storm(storm::Args),
+    /// The rollout step on task images, through `exec`, beside the same commands on overlayfs
+    Rollout(rollout::Args),
     /// 80,000 resumes beside 40,000 live sessions, on simulated hosts that mount nothing
     Scale(scale::Args),
     /// What 30,000 idle simulated hosts cost each server, while some come and go
@@ -69,8 +73,8 @@ enum Benchmark {
     Ancestry,
     /// Store requests, space and dollars under the rollout step
     Cost(cost::Args),
-    /// Plays one host's sandboxes in a storm across several machines
-    StormWorker(storm::WorkerArgs),
+    /// Plays one host's sandboxes in a `storm` or a `rollout` across several machines
+    StormWorker(crew::worker::WorkerArgs),
     /// Plays some of the hosts of `idle`
     #[command(hide = true)]
     IdleWorker(scale::idle::WorkerArgs),
@@ -114,6 +118,7 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
     }
     let mut report = match benchmark {
         Benchmark::Storm(args) => storm::run(&args, &common).await?,
+        Benchmark::Rollout(args) => rollout::run(&args, &common).await?,
         Benchmark::Scale(args) => scale::run(&args, &common).await?,
         Benchmark::Idle(args) => scale::idle::run(&args, &common).await?,
         Benchmark::IdleWorker(args) => match scale::idle::work(&args).await? {},
@@ -130,7 +135,7 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
         Benchmark::Fairness => fairness::run(&common).await?,
         Benchmark::Overload => overload::run(&common).await?,
         Benchmark::Import => import::run(&common).await?,
-        Benchmark::StormWorker(args) => match storm::work(&args).await? {},
+        Benchmark::StormWorker(args) => match crew::worker::work(&args).await? {},
     };
     report.figure("seed", common.seed);
     report.figure("profile", common.profile);

@@ -1,5 +1,6 @@
 //! What a benchmark found.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -59,6 +60,53 @@ impl fmt::Display for Report {
             )
         })
     }
+}
+
+#[derive(Clone, Copy)]
+pub enum Bound {
+    AtMost(f64),
+    AtLeast(f64),
+    /// It is only reported.
+    None,
+}
+
+/// The values that each measure took, by case. Each goal is judged by its worst value.
+pub struct Measures<Case>(BTreeMap<(Case, &'static str), (Bound, Vec<f64>)>);
+
+impl<Case> Default for Measures<Case> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<Case: Ord + fmt::Display> Measures<Case> {
+    pub fn add(&mut self, case: Case, name: &'static str, bound: Bound, value: Option<f64>) {
+        if let Some(value) = value {
+            self.0.entry((case, name)).or_insert((bound, Vec::new())).1.push(value);
+        }
+    }
+
+    pub fn judge(self, report: &mut Report) {
+        let mut comparisons = BTreeMap::new();
+        for ((case, measure), (bound, values)) in self.0 {
+            let name = format!("{case} {measure}");
+            report.line(format!("{name}: {values:.2?}"));
+            let worst = |worse: fn(f64, f64) -> f64| values.iter().copied().fold(f64::NAN, worse);
+            match bound {
+                Bound::AtMost(goal) => report.at_most(&name, worst(f64::max), goal),
+                Bound::AtLeast(goal) => report.at_least(&name, worst(f64::min), goal),
+                Bound::None => {}
+            }
+            comparisons.insert(name, values);
+        }
+        report.figure("comparisons", comparisons);
+    }
+}
+
+pub fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied()
 }
 
 /// In seconds. A percentile is the smallest sample with at least that share at or below it.

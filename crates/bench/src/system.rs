@@ -60,6 +60,15 @@ pub struct Usage {
 }
 
 impl Usage {
+    /// The sum over the machines that answered both times.
+    pub fn between(from: &[Option<Self>], to: &[Option<Self>]) -> Self {
+        let both = from.iter().zip(to).filter_map(|(from, to)| from.zip(*to));
+        both.fold(Self::default(), |sum, (from, to)| Self {
+            cpu_seconds: sum.cpu_seconds + to.cpu_seconds - from.cpu_seconds,
+            memory_bytes: sum.memory_bytes + to.memory_bytes - from.memory_bytes,
+        })
+    }
+
     pub fn now() -> Result<Self> {
         let ticks = numbers_after("/proc/stat", "cpu ")?;
         let [user, nice, system, _idle, _iowait, irq, softirq, ..] = ticks[..] else {

@@ -70,7 +70,8 @@ impl Base {
 
     /// Edits some files in `dir`, and commits them.
     pub fn commit(&mut self, rng: &mut SmallRng) -> Result<()> {
-        let sources = (0..self.files.len()).filter(|index| self.files[*index].path.ends_with(".c"));
+        let is_editable = |file: &File| file.path.ends_with(".c") && !file.has_needle;
+        let sources = (0..self.files.len()).filter(|index| is_editable(&self.files[*index]));
         let count = self.files.len().div_ceil(COMMIT_EDITS_ONE_IN);
         let edited = Vec::from_iter(Vec::from_iter(sources).sample(rng, count).copied());
         for index in edited {

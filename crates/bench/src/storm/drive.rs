@@ -15,15 +15,15 @@ use tokio::time::sleep;
 
 use super::Case;
 use super::base::Base;
-use super::crew::Crew;
 use super::faults::{FAULT_AFTER, Faults};
 use super::figures::{Child, Meter, Name, Storm};
-use super::overlay::Unpack;
-use super::sandbox::{Commands, Sandbox};
 use super::sides::{FORKS, Mounted, Place, Side};
-use super::worker::{GetReady, Ready, WriteFiles};
 use super::workload::{Parent, Sizes, WorkingSet};
 use crate::archive::Archive;
+use crate::crew::Crew;
+use crate::crew::overlay::Unpack;
+use crate::crew::sandbox::{Commands, Sandbox};
+use crate::crew::worker::{GetReady, Ready, WriteFiles};
 use crate::data::{Generated, zipf};
 use crate::system::Context;
 
@@ -70,7 +70,7 @@ impl Stage<'_> {
         };
         sleep(self.gap).await;
         if let Some(faults) = faults {
-            faults.wait().await?;
+            faults.killer.wait(FAULT_AFTER).await?;
         }
         self.finish_writing(&earlier, case).await?;
         let earlier_children = self.fire(side, &earlier, case).await?;
@@ -202,9 +202,7 @@ impl Stage<'_> {
     ) -> Result<Vec<Child>> {
         let clock = Instant::now();
         let children = try_join_all(families.iter().map(async |family| {
-            let checkpoint = self.checkpoint(side, family, case).await?;
-            let synced = clock.elapsed();
-            let forks = side.fork(checkpoint, &self.hosts_of(family)).await?;
+            let (synced, forks) = self.checkpoint(side, family, case, clock).await?;
             let forked = clock.elapsed();
             let children = family.working_sets.iter().enumerate().map(async |(number, read)| {
                 let mut child = side.mount(&forks, number).await?;
@@ -260,20 +258,27 @@ impl Stage<'_> {
         self.placements.lock().get(&family.seed).cloned().unwrap_or_default()
     }
 
-    /// A parent whose host dies before it has synced is resumed elsewhere, and does its work again.
+    /// Syncs and forks, and also returns when the sync was over. A parent whose host dies before it
+    /// has synced is resumed elsewhere, and does its work again.
     async fn checkpoint<S: Side>(
         &self,
         side: &S,
         family: &Family<'_, S>,
         case: Case,
-    ) -> Result<S::Checkpoint> {
-        match side.sync(&family.parent).await {
+        clock: Instant,
+    ) -> Result<(Duration, S::Forks)> {
+        let fork = async |parent| {
+            let checkpoint = side.sync(parent).await?;
+            Ok((clock.elapsed(), side.fork(checkpoint, &self.hosts_of(family)).await?))
+        };
+        let recovered;
+        match fork(&family.parent).await {
             Err(_) if case == Case::Faulted => {
-                let parent = side.recover(&family.parent).await?;
-                self.write(&parent.place, &family.plan.files).await?;
-                side.sync(&parent).await
+                recovered = side.recover(&family.parent).await?;
+                self.write(&recovered.place, &family.plan.files).await?;
+                fork(&recovered).await
             }
-            synced => synced,
+            forked => forked,
         }
     }
 

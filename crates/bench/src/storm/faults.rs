@@ -1,8 +1,7 @@
 //! What goes wrong in a faulted storm: a server and some hosts die, and a wide one loses its store.
 
 use std::ops::Range;
-use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use forklog_cluster::LocalCluster;
 use forklog_core::Result;
@@ -10,20 +9,12 @@ use forklog_standin::Control;
 use futures::future::{try_join, try_join_all};
 use tokio::time::sleep;
 
-use super::crew::Crew;
-use crate::system::Context;
+use crate::crew::Crew;
+use crate::crew::venue::Killer;
 
 /// Into a storm, when the first children are mounted and none is ready.
 pub const FAULT_AFTER: Duration = Duration::from_millis(300);
 pub const OUTAGE: Duration = Duration::from_secs(30);
-const POLL_EVERY: Duration = Duration::from_millis(100);
-
-#[derive(Clone, Copy)]
-pub enum Killer<'a> {
-    Benchmark(&'a LocalCluster),
-    /// On other machines the operator kills the nodes, at a time that they write to this file.
-    Operator(&'a Path),
-}
 
 pub struct Faults<'a> {
     pub killer: Killer<'a>,
@@ -33,20 +24,6 @@ pub struct Faults<'a> {
 }
 
 impl Faults<'_> {
-    /// Returns when the storm should start.
-    pub async fn wait(&self) -> Result<()> {
-        let Killer::Operator(file) = self.killer else { return Ok(()) };
-        eprintln!("write the Unix time at which you will kill nodes to {}", file.display());
-        loop {
-            if let Ok(Ok(at)) = std::fs::read_to_string(file).map(|text| text.trim().parse()) {
-                let start = UNIX_EPOCH + Duration::from_secs(at) - FAULT_AFTER;
-                sleep(start.duration_since(SystemTime::now()).doing("that time has passed")?).await;
-                return Ok(());
-            }
-            sleep(POLL_EVERY).await;
-        }
-    }
-
     pub async fn inject(&self) -> Result<()> {
         sleep(FAULT_AFTER).await;
         let kills =

@@ -9,7 +9,7 @@ use forklog_standin::Stats;
 use serde::Serialize;
 
 use super::Case;
-use super::worker::Ready;
+use crate::crew::worker::Ready;
 use crate::report::Latencies;
 use crate::system::Usage;
 
@@ -24,6 +24,8 @@ pub enum Name {
     /// forklog, through its Python client.
     Python,
     Baseline,
+    /// The baseline, with no limit on the store's bandwidth.
+    Wide,
     /// The baseline, with an EROFS image for its base.
     Erofs,
     /// The baseline with nothing to fetch, save or mount.
@@ -39,7 +41,7 @@ impl fmt::Display for Name {
 
 pub struct Child {
     pub total: Duration,
-    /// For the sync, the fork and the mount.
+    /// For the sync, the fork and the mount. forklog does all three in one call, as `fork`.
     pub waits: [Duration; 3],
     pub ready: Ready,
     pub host: usize,
@@ -65,7 +67,7 @@ pub struct Storm {
     pub side: Name,
     pub case: Case,
     pub fork_to_ready: Latencies,
-    stages: BTreeMap<&'static str, Latencies>,
+    pub stages: BTreeMap<&'static str, Latencies>,
     /// From the parents' sync until the last child is ready.
     pub per_child: Cost,
     /// Until then: the parents' work, and whatever was done ahead.
@@ -92,13 +94,10 @@ pub struct Cost {
 impl Cost {
     fn between(from: &Meter, to: &Meter, children: usize) -> Self {
         let each = |read: fn(&Meter) -> f64| (read(to) - read(from)) / children as f64;
-        let on_machines = |read: fn(Usage) -> f64| {
-            let both = from.usage.iter().zip(&to.usage).filter_map(|(from, to)| from.zip(*to));
-            both.map(|(from, to)| read(to) - read(from)).sum::<f64>() / children as f64
-        };
+        let used = Usage::between(&from.usage, &to.usage);
         Self {
-            cpu_seconds: on_machines(|usage| usage.cpu_seconds),
-            memory_mb: on_machines(|usage| usage.memory_bytes / MEGABYTE),
+            cpu_seconds: used.cpu_seconds / children as f64,
+            memory_mb: used.memory_bytes / MEGABYTE / children as f64,
             store_requests: each(|meter| meter.store.requests as f64),
             store_mb: each(|meter| {
                 (meter.store.bytes_read + meter.store.bytes_written) as f64 / MEGABYTE

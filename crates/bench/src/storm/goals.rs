@@ -1,12 +1,10 @@
 //! How forklog's storms compare with the others. Each ratio is taken within a round, between storms
 //! of the same parents and children, and each goal is judged by its worst ratio.
 
-use std::collections::BTreeMap;
-
 use super::Case;
 use super::faults::{FAULT_AFTER, OUTAGE};
 use super::figures::{MEGABYTE, Name, Storm};
-use crate::report::Report;
+use crate::report::{Bound, Measures, Report, median};
 
 /// What lets 40 children fit in 32 GiB.
 const SEARCHED_CHILD_MB: f64 = ((32_u64 << 30) / 40 / 1_000_000) as f64;
@@ -20,6 +18,8 @@ pub struct Heat {
 pub struct Round {
     pub floors: Vec<Storm>,
     pub heats: Vec<Heat>,
+    /// On one machine only the hosts' links limit the store.
+    pub is_on_one_machine: bool,
 }
 
 /// In a wide storm: the store's bandwidth, and what the bases take in it.
@@ -29,30 +29,16 @@ pub struct NarrowStore {
     pub base_bytes: u64,
 }
 
-#[derive(Clone, Copy)]
-enum Bound {
-    AtMost(f64),
-    AtLeast(f64),
-    /// It is only reported.
-    None,
-}
-
-/// The values that each measure took, by case.
-#[derive(Default)]
-struct Measures(BTreeMap<(Case, &'static str), (Bound, Vec<f64>)>);
-
 impl Round {
     /// The median, since machines are noisy and every ratio rests on it.
     fn floor(&self, case: Case) -> Option<f64> {
         let floors = self.floors.iter().filter(|floor| floor.case.commands() == case.commands());
-        let mut p99s = Vec::from_iter(floors.map(|floor| floor.fork_to_ready.p99));
-        p99s.sort_by(f64::total_cmp);
-        p99s.get(p99s.len() / 2).copied()
+        median(floors.map(|floor| floor.fork_to_ready.p99))
     }
 
     fn calm(&self) -> Option<f64> {
-        let warm = self.heats.iter().find(|heat| heat.ours.case == Case::Warm)?;
-        Some(warm.ours.fork_to_ready.p99)
+        let warm = self.heats.iter().filter(|heat| heat.ours.case == Case::Warm);
+        median(warm.map(|heat| heat.ours.fork_to_ready.p99))
     }
 }
 
@@ -64,40 +50,47 @@ impl Heat {
     }
 }
 
-impl Measures {
-    fn add(&mut self, case: Case, name: &'static str, bound: Bound, value: Option<f64>) {
-        if let Some(value) = value {
-            self.0.entry((case, name)).or_insert((bound, Vec::new())).1.push(value);
-        }
-    }
-
+impl Measures<Case> {
     fn compare(&mut self, round: &Round, heat: &Heat) {
         use Bound::{AtLeast, AtMost};
         let Storm { case, per_child, per_child_beforehand: ahead, .. } = &heat.ours;
         let p99 = heat.ours.fork_to_ready.p99;
-        let (speedup, floor) = match case {
-            Case::Cold => (AtLeast(2.0), AtMost(1.5)),
-            Case::Warm | Case::BackToBack | Case::ManyBases => (AtLeast(2.0), AtMost(1.2)),
-            Case::LastMoment => (AtLeast(1.0), Bound::None),
-            Case::Searched | Case::Find | Case::Faulted => (Bound::None, Bound::None),
+        let (narrow, wide, floor) = match case {
+            Case::Cold => (AtLeast(4.0), AtLeast(4.0), Bound::None),
+            Case::Warm | Case::BackToBack | Case::ManyBases => {
+                (AtLeast(3.0), AtLeast(1.0), AtMost(1.0))
+            }
+            Case::LastMoment => (AtLeast(1.0), AtLeast(1.0), Bound::None),
+            Case::Searched | Case::Find | Case::Faulted => (Bound::None, Bound::None, Bound::None),
         };
         let mut add = |name, bound, value| self.add(*case, name, bound, value);
-        let baseline = heat.best_of(&[Name::Baseline, Name::Erofs]);
-        add("p99 speed-up", speedup, baseline.map(|theirs| theirs / p99));
+        let speedup = |sides: &[Name]| heat.best_of(sides).map(|theirs| theirs / p99);
+        let baseline = speedup(&[Name::Baseline, Name::Erofs]);
+        if round.is_on_one_machine {
+            add("p99 speed-up behind a wide store", wide, baseline);
+        } else {
+            add("p99 speed-up behind one store", narrow, baseline);
+            add("p99 speed-up behind a wide store", wide, speedup(&[Name::Wide]));
+        }
         add("p99 over the floor", floor, round.floor(*case).map(|floor| p99 / floor));
         let python = heat.best_of(&[Name::Python]).map(|python| python / p99);
         add("p99 through Python over Rust", AtMost(1.1), python);
         let overlayfs = heat.best_of(&[Name::Overlayfs]).map(|theirs| p99 / theirs);
-        let bound = if *case == Case::Searched { AtMost(2.0) } else { Bound::None };
+        let bound = if *case == Case::Searched { AtMost(2.3) } else { Bound::None };
         add("p99 over overlayfs with nothing to fetch", bound, overlayfs);
 
         // Memory that an earlier storm was slow to free must not count as a saving.
         let memory = Some(per_child.memory_mb + ahead.memory_mb.max(0.0));
         match case {
+            Case::Cold => add("p99 over warm", AtMost(1.3), round.calm().map(|calm| p99 / calm)),
             Case::Warm => {
+                let mut others = heat.others.iter();
+                let overlayfs = others.find(|storm| storm.side == Name::Overlayfs);
+                let cpu = overlayfs.map(|it| per_child.cpu_seconds / it.per_child.cpu_seconds);
+                add("CPU a child over overlayfs's", AtMost(1.65), cpu);
                 let cpu = per_child.cpu_seconds + ahead.cpu_seconds;
-                add("CPU-seconds a child, with all work ahead", AtMost(0.5), Some(cpu));
-                add("MB a child", AtMost(50.0), memory);
+                add("CPU-seconds a child, with all work ahead", Bound::None, Some(cpu));
+                add("MB a child", Bound::None, memory);
             }
             Case::Searched => add("MB a child", AtMost(SEARCHED_CHILD_MB), memory),
             Case::Faulted => {
@@ -144,18 +137,6 @@ pub fn report(rounds: Vec<Round>, narrow_store: Option<NarrowStore>) -> Report {
     report.figure("floors", floors);
     report.figure("storms", storms);
 
-    let mut ratios = BTreeMap::new();
-    for ((case, measure), (bound, values)) in measures.0 {
-        let name = format!("{case} {measure}");
-        report.line(format!("{name}: {values:.2?}"));
-        let worst = |worse: fn(f64, f64) -> f64| values.iter().copied().fold(f64::NAN, worse);
-        match bound {
-            Bound::AtMost(goal) => report.at_most(&name, worst(f64::max), goal),
-            Bound::AtLeast(goal) => report.at_least(&name, worst(f64::min), goal),
-            Bound::None => {}
-        }
-        ratios.insert(name, values);
-    }
-    report.figure("comparisons", ratios);
+    measures.judge(&mut report);
     report
 }

@@ -10,9 +10,9 @@ use forklog_core::{BaseId, Result, Store, compute};
 use rand::rngs::SmallRng;
 
 use super::base::Base;
-use super::overlay::Layer;
-use super::sandbox::Programs;
 use crate::archive::Archive;
+use crate::crew::overlay::Layer;
+use crate::crew::sandbox::Programs;
 use crate::system::{Context, output};
 
 /// How many commits of one repository the case `many-bases` chooses from.

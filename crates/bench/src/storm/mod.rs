@@ -5,60 +5,51 @@
 //! turn. Every side gets the same parents and children, and the baseline gets forklog's placement.
 
 mod base;
-mod crew;
 mod drive;
 mod faults;
 mod figures;
 mod goals;
 mod import;
-mod overlay;
-mod python;
 mod round;
-mod sandbox;
 mod sides;
-mod worker;
 mod workload;
 
 use std::fmt;
 use std::num::NonZeroU32;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::path::Path;
+use std::time::{Duration, Instant};
 
 use clap::ValueEnum;
-use forklog_client::{Client, fresh_key};
-use forklog_cluster::{LocalCluster, Options};
-use forklog_core::{Error, Result, compute};
+use forklog_client::fresh_key;
+use forklog_cluster::Options;
+use forklog_core::{Condition, Result, Store, compute};
 use forklog_standin::Control;
-use forklog_store::StoreArgs;
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
 use self::base::Base;
-use self::crew::Crew;
 use self::drive::Stage;
-use self::faults::{Faults, Killer};
+use self::faults::Faults;
 use self::figures::Name;
 use self::goals::NarrowStore;
 use self::import::Imports;
-pub use self::overlay::mount_overlay;
 use self::round::{Baselines, Sides};
-use self::sandbox::{Commands, Programs};
 use self::sides::{Baseline, FORKS, Forklog};
-pub use self::worker::{WorkerArgs, work};
 use self::workload::Sizes;
 use crate::archive::Archive;
+use crate::crew::sandbox::Commands;
+use crate::crew::venue::{Venue, VenueArgs};
+use crate::crew::{CALL_TIMEOUT, CHILDREN_PER_HOST};
 use crate::data::Repository;
-use crate::rig::{self, Remote, Rig};
-use crate::system::Context;
+use crate::report::Latencies;
+use crate::rig;
 use crate::{Common, Report, Scale};
 
+const BARE_PUTS: usize = 25;
 const MIXED_BASES: usize = 8;
-const CHILDREN_PER_HOST: usize = 27;
 const WIDE_STORE_MB_PER_SECOND: u32 = 200;
-/// Outlasts an outage of the store, since a child that is late still counts and a lost one does not.
-const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -66,7 +57,7 @@ pub struct Args {
     #[arg(long, value_enum, value_delimiter = ',')]
     case: Vec<Case>,
     /// How many times each side runs each case [default: 1; full: 3]
-    #[arg(long)]
+    #[arg(long, conflicts_with = "workers")]
     rounds: Option<u32>,
     /// Use eight generated bases, some far more popular than others
     #[arg(long, conflicts_with = "base")]
@@ -77,9 +68,6 @@ pub struct Args {
     /// Give the cold baseline the faster of tar.zst and an image made by mkfs.erofs
     #[arg(long, conflicts_with_all = ["no_baseline", "mix"])]
     erofs: bool,
-    /// How many hosts a cluster on this machine gets [default: 3 small, 6 full, 24 wide]
-    #[arg(long, value_parser = clap::value_parser!(u32).range(2..), conflicts_with = "store")]
-    hosts: Option<u32>,
     /// How many parents fork at once [default: 2 small, 7 full on this machine, else 27 children to a host]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     parents: Option<u16>,
@@ -89,22 +77,8 @@ pub struct Args {
     /// How long parents live between their work and their checkpoint [default: 1 small, else 5]
     #[arg(long, value_name = "SECONDS")]
     gap: Option<u64>,
-    /// With --store: the `storm-worker` beside each host. They run one round, on fresh hosts
-    #[arg(
-        long,
-        value_name = "URL",
-        value_delimiter = ',',
-        requires = "store",
-        conflicts_with = "rounds"
-    )]
-    workers: Vec<String>,
-    /// With --store: the faulted storm waits for this file to hold the Unix time at which you will kill nodes
-    #[arg(long, value_name = "FILE", requires = "store")]
-    fault_time: Option<PathBuf>,
     #[command(flatten)]
-    programs: Programs,
-    #[command(flatten)]
-    remote: Remote,
+    venue: VenueArgs,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
@@ -144,53 +118,21 @@ impl fmt::Display for Case {
     }
 }
 
-struct Venue<'a> {
-    crew: Crew,
-    client: Client,
-    store: StoreArgs,
-    programs: Programs,
-    cluster: Option<&'a LocalCluster>,
-    scratch: &'a Path,
-}
-
 pub async fn run(args: &Args, common: &Common) -> Result<Report> {
-    let mut programs = args.programs.clone();
-    let Some(store) = args.remote.store() else {
-        let hosts = if common.scale == Scale::Wide { 24 } else { common.scale.pick(3, 6) };
-        let options = Options {
-            hosts: Some(args.hosts.unwrap_or(hosts)),
-            servers: Some(2),
-            ..Options::default()
-        };
-        return Rig::run(common, options, async |rig| {
-            programs.cluster = Some(rig.scratch.join("cluster"));
-            let crew = Crew::local(rig, &programs).await?;
-            let (client, store) = (rig.client.clone(), rig.cluster.store_args());
-            let (cluster, scratch) = (Some(&rig.cluster), &rig.scratch);
-            compare(args, common, Venue { crew, client, store, programs, cluster, scratch }).await
-        })
-        .await;
-    };
-    if args.workers.len() < 2 {
-        return Err(Error::invalid("a storm needs two workers or more"));
-    }
-    let scratch = tempfile::tempdir().doing("making a scratch directory")?;
-    let (client, scratch) = (Client::from_env()?, scratch.path());
-    let crew = Crew::remote(client.servers().net().clone(), &args.workers).await?;
-    compare(args, common, Venue { crew, client, store, programs, cluster: None, scratch }).await
+    let hosts = if common.scale == Scale::Wide { 24 } else { common.scale.pick(3, 6) };
+    let options = Options { hosts: Some(hosts), ..Options::default() };
+    args.venue.run(common, options, async |venue| compare(args, common, venue).await).await
 }
 
 async fn compare(args: &Args, common: &Common, venue: Venue<'_>) -> Result<Report> {
-    let Venue { crew, client, store, programs, cluster, scratch } = venue;
+    let Venue { crew, client, store, programs, cluster, killer, scratch } = venue;
     let (crew, scale, is_wide) = (&crew, common.scale, common.scale == Scale::Wide);
     let rng = &mut SmallRng::seed_from_u64(common.seed);
-    let (control, store) = (Control::new(&store)?, store.open()?);
+    let (control, store) = (Control::new(&store)?, args.venue.wide_stores.open(&store)?);
     if is_wide {
         let (mb_per_second, calm) = (NonZeroU32::new(WIDE_STORE_MB_PER_SECOND), control.faults());
         control.set_faults(&forklog_standin::Faults { mb_per_second, ..calm.await? }).await?;
     }
-    let killer =
-        cluster.map(Killer::Benchmark).or(args.fault_time.as_deref().map(Killer::Operator));
     let cases = cases(args, is_wide, killer.is_some());
     // No store could feed the baseline a wide storm, since each of its hosts fetches the base.
     let has_baseline = !args.no_baseline && !is_wide;
@@ -247,6 +189,7 @@ async fn compare(args: &Args, common: &Common, venue: Venue<'_>) -> Result<Repor
         baselines: has_baseline.then(|| Baselines {
             tar: theirs(Name::Baseline, &imports.layers),
             erofs: args.erofs.then(|| theirs(Name::Erofs, &image)),
+            wide: args.venue.wide_stores.exist().then(|| theirs(Name::Wide, &imports.layers)),
             mounted_ahead: theirs(Name::Overlayfs, &imports.layers),
         }),
         plain: &plain,
@@ -261,11 +204,22 @@ async fn compare(args: &Args, common: &Common, venue: Venue<'_>) -> Result<Repor
     let mb_per_second = WIDE_STORE_MB_PER_SECOND.into();
     let mut report =
         goals::report(rounds, is_wide.then_some(NarrowStore { mb_per_second, base_bytes }));
+    let put = bare_put(&*store).await?;
+    report.line(format!("roofline of a fork: a PUT for the pack and one for the log, each {put}"));
+    report.figure("bare PUT", put);
     let (machines, git) = (crew.machines, &crew.git_version);
     report.line(format!("hosts: {hosts}, machines: {machines}, {git}"));
     report.figure("machines", machines);
     report.figure("git", git);
     Ok(report)
+}
+
+async fn bare_put(store: &dyn Store) -> Result<Latencies> {
+    let puts = (0..BARE_PUTS).map(async |number| {
+        let (key, started) = (format!("baseline/put-{number}"), Instant::now());
+        store.put(&key, vec![0; 4096].into(), Condition::Always).await.map(|_| started.elapsed())
+    });
+    Ok(try_join_all(puts).await?.into_iter().collect())
 }
 
 fn cases(args: &Args, is_wide: bool, can_fault: bool) -> Vec<Case> {

@@ -12,9 +12,9 @@ use super::Case;
 use super::drive::Stage;
 use super::figures::Storm;
 use super::goals::{Heat, Round};
-use super::overlay::Clear;
 use super::sides::{Baseline, Forklog};
 use crate::archive::Archive;
+use crate::crew::overlay::Clear;
 
 const FLOOR_RUNS: usize = 3;
 
@@ -31,6 +31,7 @@ pub struct Sides<'a> {
 pub struct Baselines<'a> {
     pub tar: Baseline<'a>,
     pub erofs: Option<Baseline<'a>>,
+    pub wide: Option<Baseline<'a>>,
     pub mounted_ahead: Baseline<'a>,
 }
 
@@ -43,7 +44,11 @@ impl Sides<'_> {
         rng: &mut SmallRng,
     ) -> Result<Round> {
         let floor = stage.lay_floor(self.plain, rng.random()).await?;
-        let mut round = Round { floors: Vec::new(), heats: Vec::new() };
+        let mut round = Round {
+            floors: Vec::new(),
+            heats: Vec::new(),
+            is_on_one_machine: self.cluster.is_some(),
+        };
         let others = [Case::Searched, Case::Find].into_iter().filter(|case| cases.contains(case));
         for case in others.chain([Case::Warm; FLOOR_RUNS]) {
             round.floors.push(shown(stage.floor(&floor, case, rng)).await?);
@@ -74,7 +79,7 @@ impl Sides<'_> {
             // With the same seed, hosts would have the parents' data in their caches.
             others.push(shown(stage.storm(python, case, rng.random())).await?);
         }
-        let Some(Baselines { tar, erofs, mounted_ahead }) = &self.baselines else {
+        let Some(Baselines { tar, erofs, wide, mounted_ahead }) = &self.baselines else {
             return Ok(Heat { ours, others });
         };
         if let Some(erofs) = erofs.as_ref().filter(|_| case == Case::Cold) {
@@ -82,6 +87,10 @@ impl Sides<'_> {
         }
         if !matches!(case, Case::Searched | Case::Faulted) {
             others.push(shown(stage.storm(tar, case, seed)).await?);
+        }
+        if let Some(wide) = wide.as_ref().filter(|_| matches!(case, Case::Warm | Case::LastMoment))
+        {
+            others.push(shown(stage.storm(wide, case, seed)).await?);
         }
         if matches!(case, Case::Warm | Case::Searched) {
             others.push(shown(stage.mounted_ahead(mounted_ahead, case, seed)).await?);

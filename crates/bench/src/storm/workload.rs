@@ -9,8 +9,8 @@ use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
 use super::base::{Base, File};
-use super::sandbox::Commands;
-use super::worker::Ready;
+use crate::crew::sandbox::Commands;
+use crate::crew::worker::Ready;
 use crate::data::{Generated, file_size, zipf};
 use crate::system::check;
 
@@ -52,11 +52,14 @@ impl<'a> Parent<'a> {
                 dir = format!("out-{number}/");
                 status.insert(format!("?? {dir}"));
             }
-            let File { path: victim, len: old_len, .. } =
+            let File { path: victim, len: old_len, has_needle, .. } =
                 &tracked[rng.random_range(0..tracked.len())];
             let is_source = victim.ends_with(".c") && !victim.contains(' ') && *old_len != len;
-            let is_edit =
-                number % EDIT_ONE_IN == 1 && is_source && status.insert(format!(" M {victim}"));
+            // A search that finds nothing fails, so the files with the needle stay as they are.
+            let is_edit = number % EDIT_ONE_IN == 1
+                && is_source
+                && !has_needle
+                && status.insert(format!(" M {victim}"));
             let path = if is_edit { victim.clone() } else { format!("{dir}part{number}.dat") };
             files.push(Generated { path, len, seed: rng.random(), compressible: rng.random() });
         }

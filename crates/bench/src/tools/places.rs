@@ -14,9 +14,9 @@ use serde::Serialize;
 
 use super::juicefs::JuiceFs;
 use super::steps::PRELUDE;
+use crate::crew::overlay::mount_overlay;
 use crate::data::Generated;
 use crate::rig::{self, Rig};
-use crate::storm::mount_overlay;
 use crate::system::{Context, output};
 use crate::{Common, Scale};
 

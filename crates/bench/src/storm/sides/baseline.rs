@@ -10,10 +10,11 @@ use forklog_protocol::Wire;
 use parking_lot::Mutex;
 
 use super::{Mounted, Place, Side};
-use crate::storm::crew::Crew;
+use crate::crew::Crew;
+use crate::crew::overlay::{Clear, Layer, MountLayers, SaveUpper};
+use crate::crew::sandbox::Sandbox;
+use crate::crew::spread::SPREAD;
 use crate::storm::figures::Name;
-use crate::storm::overlay::{Clear, Layer, MountLayers, SaveUpper};
-use crate::storm::sandbox::Sandbox;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -60,7 +61,8 @@ impl Side for Baseline<'_> {
     }
 
     async fn sync(&self, parent: &Mounted<Self::Id>) -> Result<Vec<Layer>> {
-        let save = SaveUpper { workspace: parent.place.path.clone(), name: fresh_key() };
+        let name = if self.name == Name::Wide { SPREAD } else { "" }.to_owned() + &fresh_key();
+        let save = SaveUpper { workspace: parent.place.path.clone(), name };
         let upper = self.crew.call(parent.place.host, &save).await?;
         self.uppers.lock().extend(upper.keys());
         Ok([&[Layer::Tar(upper)][..], &parent.id].concat())

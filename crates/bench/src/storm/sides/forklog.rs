@@ -2,19 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use forklog_client::{Client, fresh_key};
-use forklog_core::{BaseId, ErrorKind, LeaseId, Position, Result};
-use forklog_protocol::api::{At, Fsync, Resumed, Saved, Spawn, When};
+use forklog_client::{Client, fresh_key, latest};
+use forklog_core::{BaseId, ErrorKind, LeaseId, Position, Result, SessionId};
+use forklog_protocol::api::{Fsync, Resumed, Spawn};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde_json::json;
 
 use super::{FORKS, Mounted, Place, Side};
-use crate::storm::crew::Crew;
+use crate::crew::Crew;
+use crate::crew::python::Python;
+use crate::crew::sandbox::Sandbox;
 use crate::storm::figures::Name;
-use crate::storm::python::Python;
-use crate::storm::sandbox::Sandbox;
-use crate::system::{Context, check};
+use crate::system::check;
 
 pub struct Forklog<'a> {
     crew: &'a Crew,
@@ -42,8 +42,7 @@ impl<'a> Forklog<'a> {
     }
 
     fn track(&self, resumed: &Resumed, forked_at: Option<Position>) -> Result<Mounted<LeaseId>> {
-        let host = self.crew.hosts.iter().position(|host| *host == resumed.host);
-        let host = host.ok_or("it has no worker").doing(&resumed.host)?;
+        let host = self.crew.index_of(&resumed.host)?;
         self.leases.lock().insert(resumed.lease, Lease { host, forked_at });
         let sandbox = match self.python {
             Some(_) => Sandbox::Python(json!(resumed).to_string()),
@@ -56,7 +55,7 @@ impl<'a> Forklog<'a> {
 
 impl Side for Forklog<'_> {
     type Id = LeaseId;
-    type Checkpoint = Saved;
+    type Checkpoint = SessionId;
     type Forks = Vec<Resumed>;
 
     fn name(&self) -> Name {
@@ -68,20 +67,17 @@ impl Side for Forklog<'_> {
         self.track(&self.client.resume(session, Some(&self.crew.hosts[host])).await?, None)
     }
 
-    async fn sync(&self, parent: &Mounted<LeaseId>) -> Result<Saved> {
-        match &self.python {
-            Some(python) => python.call(json!({ "sync": parent.id })).await,
-            None => self.client.sync(parent.id).await,
-        }
+    /// A `spawn` has the parent save, so a trainer makes no call for that.
+    async fn sync(&self, parent: &Mounted<LeaseId>) -> Result<SessionId> {
+        Ok(parent.id.session)
     }
 
-    /// One call forks and mounts, so the time of both shows under `fork`.
-    async fn fork(&self, saved: Saved, _: &[usize]) -> Result<Vec<Resumed>> {
+    async fn fork(&self, parent: SessionId, _: &[usize]) -> Result<Vec<Resumed>> {
         if let Some(python) = &self.python {
-            return python.call(json!({ "spawn": saved, "count": FORKS })).await;
+            return python.call(json!({ "spawn": parent, "count": FORKS })).await;
         }
         let spawn = Spawn {
-            from: At { session: saved.session, when: When::Exactly(saved.position) },
+            from: latest(parent),
             count: FORKS as u32,
             hosts: Vec::new(),
             owner: None,

@@ -10,7 +10,7 @@ use forklog_core::Result;
 pub use self::baseline::Baseline;
 pub use self::forklog::Forklog;
 use super::figures::Name;
-use super::sandbox::Sandbox;
+use crate::crew::sandbox::Sandbox;
 use crate::system::Context;
 
 pub const FORKS: usize = 16;

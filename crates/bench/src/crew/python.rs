@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::system::Context;
 
-type Reply = Result<Value, String>;
+type Reply = Result<Value>;
 /// `None` once the process has ended.
 type Callers = Mutex<Option<HashMap<u64, oneshot::Sender<Reply>>>>;
 
@@ -45,7 +45,7 @@ impl Python {
             }
             *callers.lock() = None;
         });
-        // An empty call waits for the imports, which are no part of a storm.
+        // An empty call waits for the imports, which are not to be timed.
         python.call::<()>(json!({})).await?;
         Ok(python)
     }
@@ -57,7 +57,7 @@ impl Python {
         call["id"] = id.into();
         let line = format!("{call}\n");
         self.calls.lock().await.write_all(line.as_bytes()).await.doing("calling Python")?;
-        let reply = reply.await.doing("waiting for Python")?.doing("the Python client")?;
+        let reply = reply.await.doing("waiting for Python")??;
         serde_json::from_value(reply).doing("reading Python's reply")
     }
 }

@@ -1,8 +1,18 @@
-//! The workers of a storm, one for each host: in this process, or on the hosts' own machines.
+//! The workers of a storm or a rollout, one for each host: in this process, or on the hosts' own
+//! machines. A worker runs the commands that must start on a host, and is the rivals' daemon.
+
+pub mod overlay;
+pub mod python;
+pub mod sandbox;
+pub mod spread;
+pub mod steps;
+pub mod venue;
+pub mod worker;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,11 +21,14 @@ use forklog_net::Throttle;
 use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Transport};
 use futures::future::{join_all, try_join_all};
 
-use super::sandbox::Programs;
-use super::worker::{self, Introduce, ReadUsage};
+use self::sandbox::Programs;
+use self::worker::{Introduce, ReadUsage};
 use crate::rig::{HOST_GBIT, Rig};
-use crate::system::Usage;
+use crate::system::{Context, Usage};
 
+pub const CHILDREN_PER_HOST: usize = 27;
+/// Outlasts an outage of the store, since a child that is late still counts and a lost one does not.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 const SAMPLE_MAX: usize = 16;
 
 pub struct Crew {
@@ -51,6 +64,10 @@ impl Crew {
         let git_version = met[0].git_version.clone();
         let hosts = met.into_iter().map(|worker| worker.host).collect();
         Ok(Self { net, workers, hosts, machines, git_version })
+    }
+
+    pub fn index_of(&self, host: &str) -> Result<usize> {
+        self.hosts.iter().position(|name| name == host).ok_or("it has no worker").doing(host)
     }
 
     pub async fn call<C: Call>(&self, host: usize, call: &C) -> Result<C::Reply> {

@@ -16,13 +16,14 @@ use crate::system::Context;
 /// The list that the baseline's git hook prints.
 const CHANGES: &str = ".git/changes";
 
-/// The only programs that a worker runs, beside coreutils, `find` and `mount`. No caller names one.
+/// The only programs that a worker runs, beside coreutils, `find`, `mount` and a rollout's steps. No
+/// caller names one.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Programs {
     /// The git that parents and children run on this machine
     #[arg(long, value_name = "PROGRAM", default_value = "git")]
     pub git: String,
-    /// A Python that has the `forklog` package, to repeat the warm storms through that client
+    /// A Python that has the `forklog` package, for a rollout's trainer, or to repeat the warm storms
     #[arg(long, value_name = "PROGRAM")]
     python: Option<PathBuf>,
     /// With --store: the release that the cluster runs, for `import` and `enter` [default: this one]

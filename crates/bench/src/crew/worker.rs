@@ -1,4 +1,4 @@
-//! The part of a storm that runs on a host: its sandboxes, and the baseline's daemon.
+//! The part of a benchmark that runs on a host: its sandboxes, and the baseline's daemon.
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
@@ -16,6 +16,8 @@ use serde_json::{Value, json};
 use super::overlay;
 use super::python::Python;
 use super::sandbox::{Commands, Programs, Sandbox};
+use super::spread::WideStores;
+use super::steps::{self, PrepareRoot};
 use crate::data::Generated;
 use crate::system::{Context, Usage, output};
 
@@ -33,6 +35,8 @@ pub struct WorkerArgs {
     listen: ListenArgs,
     #[command(flatten)]
     store: StoreArgs,
+    #[command(flatten)]
+    wide_stores: WideStores,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -97,6 +101,8 @@ pub async fn router(
         })
     });
     router.on(move |call| runner.clone().get_ready(call));
+    router.on(|PrepareRoot(root)| compute(move || steps::prepare_root(&root)));
+    router.on(|call| compute(move || steps::run_step(&call)));
     overlay::Host::register(&mut router, dir, store);
     Ok(router)
 }
@@ -104,7 +110,7 @@ pub async fn router(
 pub async fn work(args: &WorkerArgs) -> Result<Infallible> {
     let listener = Listener::bind(&args.listen)?;
     let (host, programs) = (args.host.clone(), args.programs.clone());
-    let router = router(host, programs, &args.dir, args.store.open()?).await?;
+    let router = router(host, programs, &args.dir, args.wide_stores.open(&args.store)?).await?;
     let routes = routes(Arc::new(router), listener.credentials(), &Throttle::default());
     Ok(listener.serve(routes).await)
 }

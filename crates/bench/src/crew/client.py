@@ -1,4 +1,4 @@
-"""Makes a storm's calls through the Python client.
+"""Makes a benchmark's calls through the Python client.
 
 Each line of input is a call and each line of output a reply, in JSON. Calls run at once, and a
 reply names its call by `id`.
@@ -12,19 +12,27 @@ from typing import Any
 import forklog
 
 
+def printed(done: forklog.CompletedCommand) -> str:
+    if done.returncode != 0:
+        raise RuntimeError(f"exit {done.returncode}: {done.stderr!r}")
+    return done.stdout.decode(errors="replace")
+
+
 async def answer(client: forklog.AsyncClient, call: dict[str, Any]) -> object:
     match call:
         case {"sync": lease}:
             return (await client.sync(lease)).model_dump()
-        case {"spawn": saved, "count": count}:
-            forks = await client.spawn(forklog.models.Point(**saved), count)
+        case {"spawn": at, "count": count}:
+            forks = await client.spawn(at, count)
             return [fork.resumed.model_dump() for fork in forks]
         case {"run": words, "in": resumed}:
             mount = forklog.models.Resumed(**resumed)
-            done = await forklog.AsyncWorkspace(client, mount, None, "wait").run(*words)
-            if done.returncode != 0:
-                raise RuntimeError(done.stderr)
-            return done.stdout.decode()
+            return printed(await forklog.AsyncWorkspace(client, mount, None, "wait").run(*words))
+        case {"exec": words, "lease": lease}:
+            return printed(await client.exec(lease, *words))
+        case {"merge": source, "into": target}:
+            merged = await client.merge(source, target, preset="code")
+            return [conflict.path for conflict in merged.conflicts]
     return None
 
 
@@ -32,7 +40,7 @@ async def reply(client: forklog.AsyncClient, call: dict[str, Any]) -> None:
     try:
         outcome = {"Ok": await answer(client, call)}
     except Exception as error:
-        outcome = {"Err": repr(error)}
+        outcome = {"Err": {"kind": getattr(error, "kind", "internal"), "message": repr(error)}}
     print(json.dumps([call["id"], outcome]), flush=True)
 
 
