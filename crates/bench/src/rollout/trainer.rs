@@ -179,5 +179,5 @@ fn position(Saved { session, position }: &Saved) -> String {
 
 /// Whether the cluster lost the step, so that a trainer takes it again and does not score it.
 fn is_ours(error: &Error) -> bool {
-    error.kind == ErrorKind::Fenced
+    matches!(error.kind, ErrorKind::Fenced | ErrorKind::Interrupted)
 }
