@@ -5,8 +5,8 @@ import os
 import shutil
 import sys
 import traceback
-from collections.abc import Callable
-from contextlib import nullcontext
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext, suppress
 from multiprocessing import Process
 from pathlib import Path
 from random import Random
@@ -14,6 +14,7 @@ from typing import Protocol
 
 from . import soak
 from .bases import Bases
+from .checks import UNDER_OUTAGES
 from .client import Client, Refused, fresh_key
 from .commands import Commands
 from .crowd import Crowd
@@ -22,6 +23,10 @@ from .files import UMASK
 from .history import History
 from .lapsing import Lapsing
 from .lifetimes import Lifetimes
+from .likeness import Likeness, odd_host
+from .network import EVERYWHERE, Network
+from .outages import Outages
+from .partitions import Partitions
 from .racing import Racing
 from .record import Broken, Recorder, load
 from .remote import Remote
@@ -29,6 +34,8 @@ from .report import report
 from .sessions import Sessions
 from .siblings import Siblings
 from .teams import Teams
+from .upgrades import Upgrades
+from .versions import Versions
 from .workload import Worker, audit, repeat, spread
 
 Options = argparse.Namespace
@@ -107,33 +114,28 @@ def _all_finish(workers: list[Process]) -> bool:
     return all(worker.exitcode == 0 for worker in workers)
 
 
-def _run(options: Options) -> bool:
-    if options.out.exists() and any(options.out.iterdir()):
-        sys.exit(f"{options.out} is not empty")
-    for name in [name for name in os.environ if name.startswith("FORKLOG_")]:
-        del os.environ[name]
-    cluster = options.out.resolve() / "cluster"
-    os.environ["FORKLOG_CLUSTER"] = str(cluster)
+@contextmanager
+def _cluster(options: Options, client: Client, *flags: str) -> Iterator[None]:
+    flags += (f"--servers={options.servers}", "--runtime=runc", "--server-arg=--gc-delay=1s")
+    try:
+        up = client.attempt("cluster", "up", *flags, *options.up_arg, timeout=120)
+        if up.exit != 0:
+            sys.exit(f"the cluster did not start: {up.answer}")
+        yield
+    finally:
+        client.attempt("cluster", "down", timeout=60)
+
+
+def _under_faults(options: Options, client: Client, cluster: Path, servers: list[str]) -> bool:
     every_host = [f"host-{number}" for number in range(options.hosts + 2)]
     hosts = every_host[: options.hosts]
-    servers = [f"server-{number}" for number in range(options.servers)]
-    client = _client(options, "faults")
     lasting = [hosts[-1], servers[-1]] if options.soak else []
 
     def faults_of(client: Client) -> Faults:
         return Faults(client, cluster, options.seed, hosts, servers, lasting)
 
-    faults = faults_of(client)
-    try:
-        sizes = ["--hosts", str(len(every_host)), "--servers", str(len(servers))]
-        flags = [
-            "--runtime=runc",
-            "--server-arg=--gc-delay=1s",
-            *(soak.NODE_FLAGS if options.soak else ()),
-        ]
-        up = client.attempt("cluster", "up", *sizes, *flags, *options.up_arg, timeout=120)
-        if up.exit != 0:
-            sys.exit(f"the cluster did not start: {up.answer}")
+    faults, flags = faults_of(client), soak.NODE_FLAGS if options.soak else ()
+    with _cluster(options, client, f"--hosts={len(every_host)}", *flags):
         workers = _start_workers(options, hosts) + _start_local_workers(options, faults_of)
         with soak.sampling(client, cluster, options.seconds) if options.soak else nullcontext():
             faults.inject(options.seconds, options.overload)
@@ -146,13 +148,69 @@ def _run(options: Options) -> bool:
         spread(Sessions(client, options.run, hosts[0]))
         # In a short run, a fault can meet every mount that has a term.
         Lifetimes(Sessions(client, options.run, hosts[0]), Random(options.seed)).expire(0)
+    return finished
+
+
+def _under_outages(options: Options, client: Client, cluster: Path, servers: list[str]) -> bool:
+    """One director breaks the whole cluster, in one way at a time, while workers use it."""
+    upgraded, calm, separable = hosts = [f"host-{number}" for number in range(3)]
+    network = Network([*servers, separable])
+
+    def faults_of(client: Client) -> Faults:
+        return Faults(client, cluster, options.seed, hosts, servers, [], network)
+
+    def work(sessions: Sessions, random: Random) -> None:
+        Worker(sessions, random).run(options.seconds)
+
+    def direct(sessions: Sessions, random: Random) -> None:
+        os.setgid(EVERYWHERE)
+        faults = faults_of(sessions.client)
+        scenes: list[Scene] = [
+            Partitions(sessions.on(separable), random, faults, calm),
+            Outages(sessions.on(calm), random, faults),
+            Upgrades(sessions.on(upgraded), random, faults, calm),
+            Likeness(sessions, random),
+        ]
+
+        def play_all() -> None:
+            # Partitions and outages each take turns between two kinds.
+            for scene in random.sample(scenes * 2, 2 * len(scenes)):
+                with suppress(Refused):
+                    scene.play()
+
+        repeat(play_all, options.seconds, 0)
+
+    with _cluster(options, client, f"--hosts={len(hosts)}"), odd_host(client, cluster):
+        for node in network.groups:
+            faults_of(client).restart(node)
+        workers = [_start(options, host, "0", work) for host in hosts] + [
+            _start(options, "any", "director", direct),
+            _start(options, "any", "remote", _repeating(options, Remote, options.rest)),
+            _start(options, calm, "versions", _repeating(options, Versions, options.rest)),
+        ]
+        finished = _all_finish(workers)
+        audit(Sessions(client, options.run, calm))
+    return finished
+
+
+def _run(options: Options) -> bool:
+    if options.out.exists() and any(options.out.iterdir()):
+        sys.exit(f"{options.out} is not empty")
+    for name in [name for name in os.environ if name.startswith("FORKLOG_")]:
+        del os.environ[name]
+    cluster = options.out.resolve() / "cluster"
+    os.environ["FORKLOG_CLUSTER"] = str(cluster)
+    servers = [f"server-{number}" for number in range(options.servers)]
+    client = _client(options, "faults")
+    try:
+        play = _under_outages if options.outages else _under_faults
+        finished = play(options, client, cluster, servers)
     except Refused as refusal:
         client.recorder.add(Broken(str(refusal)))
         finished = False
-    finally:
-        client.attempt("cluster", "down", timeout=60)
     print(f"seed {options.seed}")
-    passed = report(History(load([options.out / "records"]))) and finished
+    history = History(load([options.out / "records"]))
+    passed = report(history, UNDER_OUTAGES if options.outages else ()) and finished
     if passed:
         client.attempt("cluster", "down", "--purge", timeout=60)
     else:
@@ -203,6 +261,11 @@ def _parser() -> argparse.ArgumentParser:
         "--overload",
         action="store_true",
         help="make the store too slow for half of the run, and check that saves pick up again",
+    )
+    run.add_argument(
+        "--outages",
+        action="store_true",
+        help="in place of the usual faults: partitions, long outages, and takeovers in upgrades",
     )
     run.add_argument(
         "--soak",

@@ -32,8 +32,10 @@ from .lease_checks import (
     silences,
 )
 from .lifetimes import BY_LABEL
+from .likeness import ALIKE
 from .merge_checks import determinism, merges
 from .model import Tree, difference
+from .outages import LIMIT_RETURNS, LIVING_CLIENT, NO_TIME_LIMIT, UNREAD_OUTPUT
 from .racers import WRITERS
 from .racing import EQUALS_MOUNT
 from .record import (
@@ -58,8 +60,10 @@ from .record import (
     Tallied,
 )
 from .remote import OWN_RESULT, PUT_ONCE, PUT_SAVED, WHOLE_ROOT
+from .remote_checks import FINAL, FINAL_APART, ONE_VERSION, finality, versions
 from .siblings import APART, OWN_EXIT
 from .teams import NAMESPACES
+from .upgrades import HEARD, UPGRADES
 from .verdict import Verdict, Verdicts
 
 RACING = "no racing write is lost"
@@ -113,6 +117,21 @@ UNDER_OWN_FAULTS = (
     NAMESPACES,
 )
 """These too must be exercised by a run that injects its own faults."""
+UNDER_OUTAGES = (
+    FINAL,
+    FINAL_APART,
+    ONE_VERSION,
+    ALIKE,
+    NO_TIME_LIMIT,
+    LIMIT_RETURNS,
+    LIVING_CLIENT,
+    UNREAD_OUTPUT,
+    HEARD,
+    UPGRADES,
+    GIT_HOOKED,
+    OWN_RESULT,
+)
+"""A run with `--outages` must exercise these, and is held to the others where it meets them."""
 RECOVERS = "the cluster recovers"
 HEARS = "a host hears every signal"
 
@@ -420,6 +439,8 @@ CHECKS: tuple[Callable[[History], Verdicts], ...] = (
     epochs,
     heads,
     zombies,
+    finality,
+    versions,
     positions,
     stamps,
     merges,

@@ -34,24 +34,31 @@ class Client:
         self.recorder = recorder
 
     def _by_command(
-        self, args: tuple[str, ...], key: str | None, timeout: float
+        self, args: tuple[str, ...], key: str | None, timeout: float, group: int | None
     ) -> tuple[int, Answer]:
         command = [self.binary, "--json", "--timeout", str(timeout), *args]
         command += ["--key", key] if key else []
-        done = subprocess.run(command, capture_output=True, timeout=HUNG_SECONDS, check=False)
+        done = subprocess.run(
+            command, capture_output=True, timeout=HUNG_SECONDS, check=False, group=group
+        )
         try:
             return done.returncode, json.loads(done.stdout)
         except json.JSONDecodeError:
             message = done.stderr.decode(errors="replace")
             return 1, {"error": {"kind": "not_json", "message": message}}
 
-    def attempt(self, *args: str, key: str | None = None, timeout: float = 10) -> Called:
-        """Goes any way that offers the call, but always the same way for one key."""
+    def attempt(
+        self, *args: str, key: str | None = None, timeout: float = 10, group: int | None = None
+    ) -> Called:
+        """Goes any way that offers the call, but always the same way for one key.
+
+        A node that the command starts runs under `group`.
+        """
         way = WAYS[zlib.crc32((key or fresh_key()).encode()) % len(WAYS) if sdk.offers(args) else 0]
         began = time.monotonic()
         try:
             if way == WAYS[0]:
-                code, answer = self._by_command(args, key, timeout)
+                code, answer = self._by_command(args, key, timeout, group)
             else:
                 if way not in self._sdks:
                     self._sdks[way] = sdk.Sdk(way)

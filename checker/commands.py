@@ -50,12 +50,26 @@ _STATUS = "status --porcelain=v2 --untracked-files=normal"
 _UNAIDED = "--no-optional-locks -c core.fsmonitor=false -c core.untrackedCache=false"
 _WHERE = """pwd -P; getfattr --only-values -n user.forklog.lease .; echo; echo $FORKLOG_LEASE"""
 # A small letter marks a file that the hook vouches for. No edit touches this one.
-_VOUCHED = "git ls-files -f .fixed"
+VOUCHED = "git ls-files -f .fixed"
 _GIT = {
     "GIT_CONFIG_GLOBAL": os.devnull,
     **{f"GIT_{who}_NAME": "checker" for who in ("AUTHOR", "COMMITTER")},
     **{f"GIT_{who}_EMAIL": "checker@example.com" for who in ("AUTHOR", "COMMITTER")},
 }
+
+
+def import_repository(sessions: Sessions) -> str:
+    with tempfile.TemporaryDirectory() as path:
+        for directory in _DIRECTORIES:
+            Path(path, directory).mkdir()
+            for name in _NAMES[:2]:
+                Path(path, directory, name).write_text(f"{name} of {directory}\n")
+        Path(path, ".gitignore").write_text("*.o\n")
+        Path(path, ".fixed").touch()
+        os.utime(Path(path, ".fixed"), (0, 10**9))
+        script = "git init -q --template= && git add -A && git commit -qm first"
+        subprocess.run(script, shell=True, cwd=path, env=os.environ | _GIT, check=True)
+        return str(sessions.twice("import", path, "--refresh-git-index")["base"])
 
 
 class Commands:
@@ -64,24 +78,11 @@ class Commands:
         self._random = random
         self._base: str | None = None
 
-    def _import(self) -> str:
-        with tempfile.TemporaryDirectory() as path:
-            for directory in _DIRECTORIES:
-                Path(path, directory).mkdir()
-                for name in _NAMES[:2]:
-                    Path(path, directory, name).write_text(f"{name} of {directory}\n")
-            Path(path, ".gitignore").write_text("*.o\n")
-            Path(path, ".fixed").touch()
-            os.utime(Path(path, ".fixed"), (0, 10**9))
-            script = "git init -q --template= && git add -A && git commit -qm first"
-            subprocess.run(script, shell=True, cwd=path, env=os.environ | _GIT, check=True)
-            return str(self._sessions.twice("import", path, "--refresh-git-index")["base"])
-
     def play(self) -> None:
         """Works in a session, in its fork, and in the session again once that is merged."""
         sessions = self._sessions
         sessions.discard_private()
-        self._base = self._base or self._import()
+        self._base = self._base or import_repository(sessions)
         parent = sessions.create(self._base, sessions.private)
         holder = self._visit(parent)
         child, _ = split(sessions.fork_one(parent, sessions.private))
@@ -100,7 +101,7 @@ class Commands:
         seen = {"where": self._enter(holder, _WHERE)}
         expected = {"where": ["0", "/workspace", lease, lease]}
         comparisons = [Compared(OWN_WORKSPACE, lease, expected, seen), self._status(holder, [])]
-        vouched = {"vouched": self._enter(holder, _VOUCHED)}
+        vouched = {"vouched": self._enter(holder, VOUCHED)}
         comparisons.append(Compared(GIT_HOOKED, lease, {"vouched": ["0", "h .fixed"]}, vouched))
         for _ in range(2):
             comparisons.append(self._status(holder, self._edit(holder)))

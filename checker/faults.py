@@ -14,6 +14,7 @@ from pathlib import Path
 from random import Random
 
 from .client import PATIENCE_SECONDS, Client, Refused
+from .network import Network
 from .record import Broken, Called, Drained, Fault, Overloaded, Signalled
 
 LONG_FREEZE_SECONDS = 90
@@ -38,15 +39,17 @@ class Faults:
         hosts: list[str],
         servers: list[str],
         lasting: list[str],
+        network: Network | None = None,
     ) -> None:
         """The nodes in `lasting` may be frozen, but keep their process."""
         self._client = client
         self._record = client.recorder.add
-        self._cluster = cluster
+        self.cluster = cluster
         self._seed = seed
         self._hosts = hosts
-        self._servers = servers
+        self.servers = servers
         self._lasting = lasting
+        self._network = network
         self._deadline = math.inf
 
     def inject(self, seconds: float, overload: bool) -> None:
@@ -80,7 +83,7 @@ class Faults:
             self._drain(host)
             return
         if kind == "upgrade":
-            self._upgrade(host)
+            self.upgrade(host)
             return
         seconds = random.choice([0.5, 2, 10]) if kind == "freeze" else random.uniform(0, 1)
         # Only one host sleeps long, so that others are there to take its sessions.
@@ -99,9 +102,10 @@ class Faults:
         self._client.ok("cluster", "drain", host, "--undo")
         self._record(Fault("host: drain", [host], time.monotonic() - began, struck, began))
 
-    def _upgrade(self, host: str) -> None:
+    def upgrade(self, host: str) -> str | None:
+        """Returns why the first try failed, if it did."""
         if host in self._lasting:
-            return
+            return None
         began, threads = time.monotonic(), self._threads(host)
         # Only the first try is judged: a second signal would hide that the first was missed.
         with self._expecting(host, "SIGUSR2"):
@@ -111,11 +115,34 @@ class Faults:
             self.restart(host, "--keep-mounts", since=began)
         struck = bool(threads) and not threads & self._threads(host)
         self._record(Fault("host: upgrade", [host], time.monotonic() - began, struck, began))
+        return str(first.answer) if first.exit else None
+
+    @contextmanager
+    def cut_off(self, server: str, host: str) -> Iterator[None]:
+        """Until the block ends, these two reach each other and nothing else."""
+        assert self._network
+        began, nodes = time.monotonic(), self._client.ok("cluster", "status")
+        addresses = {it["name"]: it["address"] for it in (*nodes["nodes"], *nodes["hosts"])}
+        self._network.cut([server, host], addresses)
+        try:
+            yield
+        finally:
+            struck = self._network.heal() > 0
+            # The host is still out of reach until its connections have recovered.
+            deadline = time.monotonic() + PATIENCE_SECONDS
+            while not self._is_live(host) and time.monotonic() < deadline:
+                time.sleep(0.1)
+            seconds = time.monotonic() - began
+            self._record(Fault("host: cut off", [host, server], seconds, struck, began))
+
+    def _is_live(self, host: str) -> bool:
+        listed = self._client.ok("cluster", "status")["hosts"]
+        return any(it["live"] for it in listed if it["name"] == host)
 
     @contextmanager
     def _expecting(self, host: str, name: str) -> Iterator[None]:
         """Records whether the host logged that it heard the signal, which the block sends."""
-        with (self._cluster / "nodes" / host / "log").open("rb") as log:
+        with (self.cluster / "nodes" / host / "log").open("rb") as log:
             log.seek(0, os.SEEK_END)
             yield
             self._record(Signalled(host, name, _LOGGED_ON[name] in log.read()))
@@ -130,12 +157,12 @@ class Faults:
     def _break_servers(self, random: Random, _: str) -> None:
         kind = random.choice(["kill", "wipe", "term", "freeze", "freeze"])
         if random.random() < 0.15:
-            self._stop("all servers", kind, self._servers, random.uniform(0, 3))
+            self._stop("all servers", kind, self.servers, random.uniform(0, 3))
             return
         seconds = random.choice([0.5, 3, 6]) if kind == "freeze" else random.uniform(0, 2)
         if random.random() < 0.04 and kind == "freeze" and self._left() > LONG_FREEZE_SECONDS:
             kind, seconds = "long freeze", LONG_FREEZE_SECONDS
-        self._stop("server", kind, [random.choice(self._servers)], seconds)
+        self._stop("server", kind, [random.choice(self.servers)], seconds)
 
     def _break_store(self, random: Random, _: str) -> None:
         flags = {
@@ -161,12 +188,21 @@ class Faults:
         self._record(Overloaded(began))
 
     def _misbehave(self, kind: str, flags: list[str], seconds: float) -> None:
+        with self.misbehaving(kind, flags):
+            time.sleep(seconds)
+
+    @contextmanager
+    def misbehaving(self, kind: str, flags: list[str]) -> Iterator[None]:
         began, before = time.monotonic(), self._store_count(kind)
         self._client.ok("cluster", "faults", *flags)
-        time.sleep(seconds)
-        self._client.ok("cluster", "faults")
-        struck = self._store_count(kind) > before
-        self._record(Fault(f"store: {kind}", ["store"], seconds, struck, began))
+        try:
+            yield
+        finally:
+            self._client.ok("cluster", "faults")
+            struck = self._store_count(kind) > before
+            self._record(
+                Fault(f"store: {kind}", ["store"], time.monotonic() - began, struck, began)
+            )
 
     def _store_count(self, kind: str) -> int:
         """A counter of the store's own that rises when a fault of this kind meets a request."""
@@ -220,7 +256,8 @@ class Faults:
             time.sleep(_RESTART_PAUSE_SECONDS)
 
     def _try_restart(self, node: str, *flags: str) -> Called:
-        return self._client.attempt("cluster", "restart", node, *flags, timeout=30)
+        group = self._network.groups.get(node) if self._network else None
+        return self._client.attempt("cluster", "restart", node, *flags, timeout=30, group=group)
 
 
 def _reaches(pid: int, states: str) -> bool:

@@ -1,5 +1,6 @@
 """The scene in which a holder with unsaved writes goes silent until its lease has lapsed."""
 
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -55,6 +56,12 @@ class Lapsing:
             sessions.look(f"{session}@saved")
         if any(call.result().error != "held" for call in asked):
             raise Refused(f"{lease} did not lapse")
-        if insist(self._random.choice(["sync", "pause"]), lease).error != "fenced":
+        ending = self._random.choice([["sync"], ["pause"], ["get", "missing", os.devnull]])
+        if insist(ending[0], lease, *ending[1:]).error != "fenced":
             raise Refused(f"{lease} did not end")
-        sessions.look(session)
+        # The writes are no less missing for the lease having ended.
+        insist("fork", session, *label, key=fresh_key())
+        insist("merge", session, "--into", target, key=fresh_key())
+        insist("commit", session, "--name", fresh_key(), key=fresh_key())
+        insist(self._random.choice(["ls", "diff"]), session)
+        sessions.look(f"{session}@saved")

@@ -34,9 +34,10 @@ EXPIRY_SAVES = "saved by expiry"
 PLACED = "placement follows its rules"
 
 _ENDS_MOUNTS = {"host: kill", "host: wipe", "host: term", "host: drain"}
-_FREEZES_HOST = {"host: freeze", "host: long freeze"}
+_FREEZES_HOST = {"host: freeze", "host: long freeze", "host: cut off"}
+"""Nobody can tell a host that is cut off from one that is frozen."""
 _FLUSHES = ("sync", "pause")
-_ASKS_HOLDER = ("fork", "merge", "export", "cat", "ls", "diff")
+_ASKS_HOLDER = ("fork", "merge", "export", "cat", "ls", "diff", "commit")
 _ASKED_SECONDS = 1.5
 """How long a silent host has to claim a lease, when it is asked directly."""
 
@@ -188,7 +189,7 @@ def bare_calls(history: History) -> Verdicts:
 
 
 def cut_commands(history: History) -> Verdicts:
-    """A command has no exit code only if its lease may have ended, or its host was frozen."""
+    """A command has no exit code only if its lease may have ended, or something was down."""
     if not history.all(Fault):
         return
     causes = _Causes(history)
@@ -196,26 +197,26 @@ def cut_commands(history: History) -> Verdicts:
         leased = history.leases[ran.lease].leased
         if ran.outcome["error"] == "unavailable":
             explained = any(f.began < ran.at and ran.began < f.at for f in causes.freezes(leased))
+        elif ran.outcome["error"] == "interrupted":
+            outages = (f for f in history.all(Fault) if not f.kind.startswith("host"))
+            during = [*outages, *causes.freezes(leased)]
+            explained = any(f.began < ran.at and ran.began < f.at for f in during)
         else:
             explained = ran.outcome["error"] == "fenced" and causes.healthy_until(leased) < ran.at
         yield Verdict(CUT_SHORT, explained, str(ran))
 
 
 def silences(history: History) -> Verdicts:
-    """No call goes on without a silent holder's writes, until a sync or a pause ends its lease."""
+    """No call goes on without a silent holder's writes, even once its lease has been ended."""
     calls = history.all(Called)
     for silence in history.all(Silenced):
         during = [call for call in calls if silence.began < call.began and call.at < silence.at]
         flushes = [c for c in during if c.args[0] in _FLUSHES and c.args[1] == silence.lease]
-        ending = min((call.began for call in flushes), default=silence.at)
-        ended = min((call.at for call in flushes if call.error == "fenced"), default=silence.at)
         for call in during:
             if call.args[0] not in _ASKS_HOLDER or call.exit == UNAVAILABLE:
                 continue
-            if call.args[1] == silence.session and call.at < ending:
+            if call.args[1] == silence.session:
                 yield Verdict(SILENT, call.error == "held", str(call))
-            elif call.args[1] == silence.session and call.began > ended:
-                yield Verdict(LAPSED, call.exit == 0, f"{call} came after the lease had ended")
             elif call.args[1] == f"{silence.session}@saved":
                 yield Verdict(SILENT, call.exit == 0, str(call))
         successor = history.leases[silence.lease].successor

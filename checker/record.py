@@ -272,6 +272,23 @@ class Silenced(Event):
 
 
 @dataclass
+class Stranded(Event):
+    """A lease that had moved was asked for, since `began`, on the cut-off side of a partition."""
+
+    lease: str
+    began: float
+
+
+@dataclass
+class Got(Event):
+    """What `get` gave of a file that was being rewritten: each version, and its count of blocks."""
+
+    lease: str
+    in_place: bool
+    runs: list[list[int]]
+
+
+@dataclass
 class Drained(Event):
     """A host has been draining since `began`."""
 

@@ -4,9 +4,6 @@ Every command first appends its key to a file, so the saved file shows how often
 """
 
 import hashlib
-import json
-import shutil
-import subprocess
 import tempfile
 import time
 from base64 import b64decode
@@ -18,9 +15,10 @@ from random import Random
 
 import forklog
 
-from .client import HUNG_SECONDS, PATIENCE_SECONDS, Refused, answer_of, fresh_key
+from .client import PATIENCE_SECONDS, Refused, answer_of, fresh_key
+from .containers import by_command, by_sdk, import_image
 from .holder import Holder
-from .images import Layer, sums, write_image
+from .images import sums
 from .record import Answer, Compared, Ran, Tallied
 from .sessions import Sessions
 from .siblings import CODES
@@ -31,7 +29,6 @@ PUT_SAVED = "a sync saves a put"
 PUT_ONCE = "get gives the last put"
 
 _COMMANDS = 6
-_SHELL = ("/busybox", "sh", "-c")
 _WORK = (
     "true",
     "/busybox sleep 0.3 & wait $! || exit 1",
@@ -51,8 +48,6 @@ class Remote:
         self._client = sessions.client
         self._random = random
         self._sdks = {seconds: forklog.Client(timeout=seconds) for seconds in (1, PATIENCE_SECONDS)}
-        busybox = Path(shutil.which("busybox") or "busybox").read_bytes()
-        self._tools: Layer = {"busybox": busybox}
         self._image: str | None = None
         self._plain: str | None = None
         self._roots: list[str] = []
@@ -61,15 +56,10 @@ class Remote:
         sessions = self._sessions
         sessions.discard_private()
         self._roots = [root for root in self._roots if not self._delete(root)]
-        self._image = self._image or self._import({})
+        self._image = self._image or import_image(self._client, {})
         self._plain = self._plain or sessions.import_base(self._random, 4)
         for base, act in ((self._image, self._work), (self._plain, self._lose_image)):
             act(sessions.mount(sessions.create(base, sessions.private)))
-
-    def _import(self, layer: Layer) -> str:
-        with tempfile.TemporaryDirectory() as path:
-            write_image(Path(path), [self._tools, layer])
-            return str(self._client.ok("import", "--oci", path, key=fresh_key())["base"])
 
     def _delete(self, base: str) -> bool:
         return self._client.insist("delete", base).error in (None, "not_found")
@@ -77,7 +67,7 @@ class Remote:
     def _lose_image(self, holder: Holder) -> None:
         """Deletes and collects the base of a container's root, whose files must stay."""
         data = self._random.randbytes(200_000)
-        root = self._import({"data": data})
+        root = import_image(self._client, {"data": data})
         self._roots.append(root)
         said = f"{hashlib.sha256(data).hexdigest()}  /data"
         with ThreadPoolExecutor() as pool:
@@ -177,25 +167,13 @@ class Remote:
         return key
 
     def _by_command(self, lease: str, script: str, key: str, image: str | None) -> Answer:
-        command = [self._client.binary, "--json", "--timeout=1", "exec", lease, "--key", key]
-        command += [*(["--image", image] if image else []), "--", *_SHELL, script]
-        done = subprocess.run(
-            command, stdin=subprocess.DEVNULL, capture_output=True, timeout=HUNG_SECONDS
-        )
-        told = json.loads(done.stdout)
-        if told.get("exit") == done.returncode:
-            return _result(done.returncode, done.stderr)
-        kind = told.get("error", {}).get("kind") if done.returncode == 125 else done.returncode
-        return {"error": kind, "message": str(told)}
+        flags = ["--timeout=1", "--key", key, *(["--image", image] if image else [])]
+        return _result(*by_command(self._client.binary, lease, script, *flags))
 
     def _by_sdk(self, lease: str, script: str, key: str, image: str | None) -> Answer:
-        try:
-            done = self._sdks[1].exec(lease, *_SHELL, script, key=key, image=image)
-        except forklog.ForklogError as error:
-            return {"error": error.kind, "message": str(error)}
-        return _result(done.returncode, done.stdout)
+        return _result(*by_sdk(self._sdks[1], lease, script, key=key, image=image))
 
 
-def _result(code: int, output: bytes) -> Answer:
-    lines = output.decode(errors="replace").splitlines()
-    return {"exit": code, "output": [line for line in lines if line.startswith(_MARK)]}
+def _result(outcome: Answer, output: bytes) -> Answer:
+    lines = [it for it in output.decode(errors="replace").splitlines() if it.startswith(_MARK)]
+    return outcome | {"output": lines} if "exit" in outcome else outcome

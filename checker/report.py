@@ -14,7 +14,7 @@ _RECOVERED = 0.25
 """The other faults go on, and can make one quarter of a run much slower than another."""
 
 
-def report(history: History) -> bool:
+def report(history: History, required: tuple[str, ...] = ()) -> bool:
     """Prints the summary, and says whether every promise was both exercised and kept."""
     faults = history.all(Fault)
     struck = Counter(fault.kind for fault in faults if fault.struck)
@@ -29,7 +29,7 @@ def report(history: History) -> bool:
         print(f"{title}: {counts.total()}", end=" ")
         print(f"({', '.join(f'{count} {name}' for name, count in counts.most_common())})")
 
-    promises = PROMISES + (UNDER_OWN_FAULTS if faults else ())
+    promises = required or PROMISES + (UNDER_OWN_FAULTS if faults else ())
     checked: Counter[str] = Counter(dict.fromkeys(promises, 0))
     broken: Counter[str] = Counter()
     shown: Counter[str] = Counter()

@@ -38,10 +38,11 @@ def _parser() -> argparse.ArgumentParser:
     parser.add_argument("words", nargs="*")
     parser.add_argument("-n", type=int, default=1)
     parser.add_argument("--offset", type=int, default=0)
-    for flag in ("--before", "--length"):
+    for flag in ("--before", "--length", "--memory"):
         parser.add_argument(flag, type=int)
-    for flag in ("--host", "--into", "--preset", "--name", "--oci"):
+    for flag in ("--host", "--into", "--preset", "--name", "--oci", "--network"):
         parser.add_argument(flag)
+    parser.add_argument("--cpus", type=float)
     parser.add_argument("--from", dest="from_base")
     for flag in ("--takeover", "--resume", "--dry-run", "--refresh-git-index"):
         parser.add_argument(flag, action="store_true")
@@ -84,7 +85,9 @@ def _answer(call: Callable[..., Any], args: tuple[str, ...], key: str | None) ->
             parent, children = forks.parent, [_mount(child) for child in forks]
             return {"parent": parent.session, "position": parent.position, "children": children}
         case ["fork", at]:
-            model = call("fork", at, flags.n, labels=labels, key=key)
+            limits = {name: getattr(flags, name) for name in ("cpus", "memory", "network")}
+            given = {name: value for name, value in limits.items() if value is not None}
+            model = call("fork", at, flags.n, labels=labels, key=key, **given)
         case ["merge", source]:
             names = ("exclude", "keep_target", "take_source", "preset", "dry_run")
             policy = {name: getattr(flags, name) for name in names}

@@ -42,7 +42,10 @@ class Sessions:
 
     def anywhere(self) -> "Sessions":
         """Sessions that the cluster places. Every host must be on this machine."""
-        return Sessions(self.client, self._run, "any")
+        return self.on("any")
+
+    def on(self, host: str) -> "Sessions":
+        return Sessions(self.client, self._run, host)
 
     def labelled(self, *labels: str) -> list[str]:
         return [word for label in (f"checker={self._run}", *labels) for word in ("--label", label)]
@@ -151,10 +154,10 @@ class Sessions:
             same = b64decode(call.answer["data_base64"]) == data[offset : offset + _REREAD]
             self.record(Reread(call.args, same))
 
-    def put(self, lease: str, path: str, data: bytes) -> None:
+    def put(self, lease: str, path: str, data: bytes, *flags: str) -> None:
         with tempfile.NamedTemporaryFile() as file:
             Path(file.name).write_bytes(data)
-            self.client.ok("put", lease, file.name, path, key=fresh_key())
+            self.client.ok("put", lease, file.name, path, *flags, key=fresh_key())
 
     def get(self, lease: str, path: str) -> bytes:
         with tempfile.TemporaryDirectory() as directory:

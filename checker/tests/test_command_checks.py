@@ -44,3 +44,12 @@ def test_a_command_runs_at_most_once_and_a_saved_one_is_there() -> None:
     assert broken(Tallied("l1", ["saved"], {"saved": 1, "cut": 1})) == set()
     assert broken(Tallied("l1", [], {"cut": 2})) == {RUNS_ONCE}
     assert broken(Tallied("l1", ["saved"], {})) == {RUNS_ONCE}
+
+
+def test_a_command_is_interrupted_only_by_an_outage_that_it_met() -> None:
+    def interrupted(began: float) -> set[str]:
+        ran = Ran(OWN_EXIT, "l1", "true", PASSED, {"error": "interrupted"}, began)
+        return broken(Leased("s", "l1", 1, 0), Fault("store: outage", ["store"], 0.5, True), ran)
+
+    assert interrupted(began=0.7) == set()
+    assert interrupted(began=1.5) == judged({"error": "interrupted"}) == {CUT_SHORT}

@@ -89,7 +89,7 @@ def silent(*calls: Called) -> set[str]:
     return broken(first, *calls, Silenced("s", "l1", 0), second)
 
 
-@pytest.mark.parametrize("command", ["fork", "merge", "ls", "diff", "cat", "export"])
+@pytest.mark.parametrize("command", ["fork", "merge", "ls", "diff", "cat", "export", "commit"])
 def test_a_bare_call_never_goes_on_without_a_silent_holder(command: str) -> None:
     assert silent(call(UNKNOWN, command, "s"), call(HELD, command, "s")) == set()
     assert silent(call({}, command, "s")) == {SILENT}
@@ -100,8 +100,8 @@ def test_a_bare_call_never_goes_on_without_a_silent_holder(command: str) -> None
 @pytest.mark.parametrize("command", ["sync", "pause"])
 def test_a_lapsed_lease_ends_with_its_last_saved_position(command: str) -> None:
     ending = call(fenced(4), command, "l1")
-    assert silent(call(UNKNOWN, command, "l1"), ending, call({}, "fork", "s")) == set()
-    assert silent(ending, call(HELD, "fork", "s")) == {LAPSED}
+    assert silent(call(UNKNOWN, command, "l1"), ending, call(HELD, "fork", "s")) == set()
+    assert silent(ending, call({}, "fork", "s")) == {SILENT}
     for answer in (fenced(3), fenced(None), HELD, {"position": 4}):
         assert silent(call(answer, command, "l1")) == {LAPSED}
 
