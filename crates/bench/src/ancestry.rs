@@ -191,6 +191,7 @@ impl<'a> Chain<'a> {
             fsync: Fsync::Wait,
             ttl_ms: None,
             labels: Labels::new(),
+            limits: Default::default(),
             key: fresh_key(),
         };
         let child = client.call(&spawn).await?.children.remove(0);

@@ -84,7 +84,12 @@ impl Client {
 
     /// `base` is an id or a name.
     pub async fn create(&self, base: impl ToString) -> Result<SessionId> {
-        let call = Create { base: base.to_string(), labels: Default::default(), key: fresh_key() };
+        let call = Create {
+            base: base.to_string(),
+            labels: Default::default(),
+            limits: Default::default(),
+            key: fresh_key(),
+        };
         Ok(self.call(&call).await?.session)
     }
 
@@ -127,7 +132,13 @@ impl Client {
     }
 
     pub async fn fork(&self, from: At, count: u32) -> Result<Forked> {
-        let call = Fork { from, count, labels: Default::default(), key: fresh_key() };
+        let call = Fork {
+            from,
+            count,
+            labels: Default::default(),
+            limits: Default::default(),
+            key: fresh_key(),
+        };
         self.call_saving(&call, from.session).await
     }
 

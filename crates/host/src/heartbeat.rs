@@ -38,6 +38,7 @@ pub fn next(host: &Shared) -> Heartbeat {
         bases: host.hints.bases(),
         servers_revision: 0,
         peers_version: 0,
+        offer: host.config.offer.clone(),
     }
 }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 use forklog_core::{Env, Error, LeaseId, Outages, Position, Result};
 use forklog_protocol::api::Owner;
 use forklog_protocol::node::{
-    AfterFlush, Drain, Files, Flush, HostReport, HostRun, HostStatus, Mount, Prepare, Probe, Revoke,
+    AfterFlush, Drain, Files, Flush, HostReport, HostRun, HostStatus, Mount, Offer, Prepare, Probe,
+    Revoke,
 };
 use forklog_protocol::{Address, Router, Servers};
 use forklog_tree::Chunks;
@@ -44,6 +45,8 @@ pub struct Config {
     /// Who owns the files of a mount whose resume names nobody.
     pub owner: Owner,
     pub limits: Limits,
+    /// `None` if it runs no containers.
+    pub offer: Option<Offer>,
 }
 
 /// A host's ways to the outside world.

@@ -5,11 +5,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Namespace, Result};
 use forklog_log::{Txn, WHOLE_GROUP};
+use forklog_protocol::api::Limits;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Digest;
-use crate::layout::{CHANGE_COUNTER, DIRTY, FAMILY_COUNTER, Key};
-use crate::{Reader, Writer, mirrors};
+use crate::layout::{CHANGE_COUNTER, DIRTY, FAMILY, FAMILY_COUNTER, Key};
+use crate::stored::Stored;
+use crate::{Reader, Row, Writer, mirrors, table};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Family {
@@ -20,6 +22,37 @@ pub struct Family {
     pub sessions_left: u64,
     /// The key of the `create` that made it.
     pub key: Digest,
+    /// The cluster's default [limits](crate::limits). `None` if no session of the family has any.
+    #[serde(skip)]
+    pub defaults: Option<Limits>,
+}
+
+/// The version of a family's row that goes on with its `defaults`. An older server reads this row
+/// before it forks or resumes a session, and refuses, so it cannot run one without its limits. It
+/// does not read the row to take a host's saves.
+const VERSION_WITH_LIMITS: u8 = 2;
+
+impl Row for Family {
+    type Id = FamilyId;
+
+    fn key(family: FamilyId) -> Key {
+        Key::of_family(family).tag(FAMILY)
+    }
+
+    fn encode(&self) -> Bytes {
+        match &self.defaults {
+            Some(defaults) => table::encode_as(VERSION_WITH_LIMITS, &(self, defaults.store())),
+            None => table::encode(self),
+        }
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        if bytes.first() < Some(&VERSION_WITH_LIMITS) {
+            return table::decode(bytes);
+        }
+        let (family, defaults) = table::decode_as(VERSION_WITH_LIMITS, bytes)?;
+        Ok(Self { defaults: Some(Limits::load(defaults)), ..family })
+    }
 }
 
 /// Says that a family may have garbage that only a pass over all of it can find. There is one for

@@ -14,11 +14,12 @@ use forklog_protocol::api::Point;
 use crate::Row;
 use crate::bases::{Base, BaseName};
 use crate::contents::{self, Digests, Hint};
-use crate::families::{Dirty, Family, ShardCount};
+use crate::families::{Dirty, ShardCount};
 use crate::history::{Links, NamedChunks, Record};
 use crate::hosts::{Heard, Name};
 use crate::keys::{Digest, Outcome, Scope};
 use crate::leases::{Lost, Released, Terms};
+use crate::limits::Asked;
 use crate::mirrors::{Mirror, Mirrored, Proxy};
 use crate::pins::{Pin, Use};
 use crate::private::{Event, Owned, Pending, Private};
@@ -70,6 +71,7 @@ pub const PRIVATE: u8 = 7;
 pub const OWNED: u8 = 8;
 pub const NAMED_CHUNKS: u8 = 9;
 pub const TERMS: u8 = 10;
+pub const ASKED: u8 = 11;
 
 pub struct Key(Vec<u8>);
 
@@ -218,7 +220,6 @@ rows! {
     Labelled: |(label, session): (Digest, SessionId)|
         Key::of_label(label).number(session.family.number).number(session.number);
 
-    Family: |family: FamilyId| Key::of_family(family).tag(FAMILY);
     Upload: |upload: UploadId|
         Key::of_family(upload.family).tag(UPLOAD).number(upload.number);
     Mention: |upload: UploadId| Key::of_family(upload.family).tag(MENTION).number(upload.number);
@@ -235,6 +236,7 @@ rows! {
     NamedChunks: |point: Point| Key::at(point, NAMED_CHUNKS);
     Private: |session: SessionId| Key::of_session(session).tag(PRIVATE);
     Terms: |session: SessionId| Key::of_session(session).tag(TERMS);
+    Asked: |session: SessionId| Key::of_session(session).tag(ASKED);
     Owned: |(session, upload): (SessionId, UploadId)|
         Key::of_session(session).tag(OWNED).number(upload.number);
     Released: |lease: LeaseId| Key::of_session(lease.session).tag(RELEASED).number(lease.epoch.0);

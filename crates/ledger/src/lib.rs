@@ -11,6 +11,7 @@ pub mod hosts;
 pub mod keys;
 mod layout;
 pub mod leases;
+pub mod limits;
 pub mod mirrors;
 pub mod namespaces;
 pub mod pins;

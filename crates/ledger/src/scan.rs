@@ -9,7 +9,6 @@ use forklog_protocol::api::Point;
 
 use crate::history::{self, NamedChunks, Record};
 use crate::layout::{self, Key, Parts};
-use crate::table::decode;
 use crate::uploads::Upload;
 use crate::{Reader, Row};
 
@@ -25,7 +24,7 @@ pub enum Kind {
     Links(Point),
     Record(Point),
     Edits(Point),
-    /// An outcome, or the terms or the end of a lease, which lasts as long as its session.
+    /// An outcome, limits, or the terms or the end of a lease, which lasts as long as its session.
     Note(SessionId),
     Private(SessionId),
     Owned(SessionId, UploadId),
@@ -99,7 +98,7 @@ impl<'a> Scan<'a> {
     }
 
     pub async fn read<R: Row>(&self, entry: &Entry) -> Result<R> {
-        decode(&self.view.load(entry.value.clone()).await?)
+        R::decode(&self.view.load(entry.value.clone()).await?)
     }
 
     /// The chunks that an entry of [`Kind::Edits`] names. It seldom has to read a segment.
@@ -144,9 +143,11 @@ impl Kind {
                     layout::LINKS => Self::Links(at(number()?)),
                     layout::RECORD => Self::Record(at(number()?)),
                     layout::EDITS => Self::Edits(at(number()?)),
-                    layout::OUTCOME | layout::RELEASED | layout::LOST | layout::TERMS => {
-                        Self::Note(session)
-                    }
+                    layout::OUTCOME
+                    | layout::RELEASED
+                    | layout::LOST
+                    | layout::TERMS
+                    | layout::ASKED => Self::Note(session),
                     layout::PRIVATE => Self::Private(session),
                     layout::OWNED => Self::Owned(session, UploadId { family, number: number()? }),
                     layout::NAMED_CHUNKS => Self::NamedChunks(at(number()?)),

@@ -108,7 +108,10 @@ pub async fn create(
     let hold = Hold { point: None, recipe: SnapshotRef::of_root(base_root) };
     txn.set((proxy, user), &Pin { user, holds: vec![hold], runs: Vec::new() });
     txn.set((proxy, user), &Use::WhileFamilyLasts);
-    txn.set(family, &Family { base, base_root, sessions_made: FIRST, sessions_left: 1, key });
+    txn.set(
+        family,
+        &Family { base, base_root, sessions_made: FIRST, sessions_left: 1, key, defaults: None },
+    );
 
     let id = SessionId { family, number: FIRST };
     let session = Session::new(id, None, labels, now);

@@ -6,8 +6,9 @@
 
 use forklog_core::{Position, SessionId};
 use forklog_protocol::Address;
-use forklog_protocol::api::{MergePolicy, Owner, Point, Preset};
+use forklog_protocol::api::{Cpus, Limits, Memory, MergePolicy, Network, Owner, Point, Preset};
 use forklog_protocol::node::HostRun;
+use ipnet::Ipv4Net;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -102,6 +103,54 @@ impl Stored for MergePolicy {
         let StoredPolicy { exclude, keep_target, take_source, lines, preset } = form;
         let preset = preset.map(|StoredPreset::Code| Preset::Code);
         Self { exclude, keep_target, take_source, lines, preset }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StoredLimits {
+    cpu_thousandths: Option<u32>,
+    memory_bytes: Option<u64>,
+    network: Option<StoredNetwork>,
+    runtime: Option<String>,
+    architecture: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredNetwork {
+    None,
+    Out,
+    /// Each network's address, and the length of its prefix.
+    Only(Vec<([u8; 4], u8)>),
+}
+
+impl Stored for Limits {
+    type Form = StoredLimits;
+
+    fn store(&self) -> StoredLimits {
+        let Self { cpus, memory, network, runtime, architecture } = self.clone();
+        let network = network.map(|network| match network {
+            Network::None => StoredNetwork::None,
+            Network::Out => StoredNetwork::Out,
+            Network::Only(list) => StoredNetwork::Only(
+                list.iter().map(|net| (net.addr().octets(), net.prefix_len())).collect(),
+            ),
+        });
+        let cpu_thousandths = cpus.map(|Cpus { thousandths }| thousandths);
+        let memory_bytes = memory.map(|Memory { bytes }| bytes);
+        StoredLimits { cpu_thousandths, memory_bytes, network, runtime, architecture }
+    }
+
+    fn load(form: StoredLimits) -> Self {
+        let StoredLimits { cpu_thousandths, memory_bytes, network, runtime, architecture } = form;
+        let net = |(address, prefix): ([u8; 4], u8)| Ipv4Net::new(address.into(), prefix).ok();
+        let network = network.map(|network| match network {
+            StoredNetwork::None => Network::None,
+            StoredNetwork::Out => Network::Out,
+            StoredNetwork::Only(list) => Network::Only(list.into_iter().filter_map(net).collect()),
+        });
+        let cpus = cpu_thousandths.map(|thousandths| Cpus { thousandths });
+        let memory = memory_bytes.map(|bytes| Memory { bytes });
+        Self { cpus, memory, network, runtime, architecture }
     }
 }
 

@@ -10,27 +10,43 @@ use serde::de::DeserializeOwned;
 
 use crate::layout::Key;
 
-/// The first byte of every row.
+/// The first byte of a row, unless its kind has an encoding of its own.
 const VERSION: u8 = 1;
 
 pub trait Row: Serialize + DeserializeOwned + Send {
     type Id: Send;
 
     fn key(id: Self::Id) -> Key;
+
+    fn encode(&self) -> Bytes {
+        encode(self)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        decode(bytes)
+    }
 }
 
 pub(crate) fn encode(row: &impl Serialize) -> Bytes {
+    encode_as(VERSION, row)
+}
+
+pub(crate) fn encode_as(version: u8, row: &impl Serialize) -> Bytes {
     let mut bytes = Vec::with_capacity(128);
-    bytes.push(VERSION);
+    bytes.push(version);
     postcard::to_extend(row, bytes).expect("rows have known lengths").into()
 }
 
 pub(crate) fn decode<R: DeserializeOwned>(bytes: &[u8]) -> Result<R> {
+    decode_as(VERSION, bytes)
+}
+
+pub(crate) fn decode_as<R: DeserializeOwned>(known: u8, bytes: &[u8]) -> Result<R> {
     match bytes {
-        [VERSION, body @ ..] => postcard::from_bytes(body)
+        [version, body @ ..] if *version == known => postcard::from_bytes(body)
             .map_err(|cause| Error::corrupt(format!("a row of the ledger is damaged: {cause}"))),
-        [version, ..] if *version > VERSION => Err(Error::too_old(format!(
-            "a row of the ledger has format {version}, and this forklog reads only {VERSION}"
+        [version, ..] if *version > known => Err(Error::too_old(format!(
+            "a row of the ledger has format {version}, and this forklog reads up to {known}"
         ))),
         _ => Err(Error::corrupt("a row of the ledger has no version")),
     }
@@ -47,7 +63,7 @@ pub trait Reader: Sync {
     ) -> impl Future<Output = Result<Vec<(Bytes, Bytes)>>> + Send;
 
     fn row<R: Row>(&self, id: R::Id) -> impl Future<Output = Result<Option<R>>> + Send {
-        async { self.get_bytes(&R::key(id)).await?.map(|bytes| decode(&bytes)).transpose() }
+        async { self.get_bytes(&R::key(id)).await?.map(|bytes| R::decode(&bytes)).transpose() }
     }
 
     /// The last number that [`Txn::next`] gave, or 0.
@@ -65,7 +81,7 @@ pub trait Reader: Sync {
         limit: usize,
     ) -> impl Future<Output = Result<Vec<R>>> + Send {
         async move {
-            self.scan_bytes(range, limit).await?.iter().map(|(_, bytes)| decode(bytes)).collect()
+            self.scan_bytes(range, limit).await?.iter().map(|(_, bytes)| R::decode(bytes)).collect()
         }
     }
 }
@@ -97,7 +113,7 @@ pub trait Writer {
 
 impl Writer for Txn {
     fn set<R: Row>(&mut self, id: R::Id, row: &R) {
-        self.put(R::key(id), encode(row));
+        self.put(R::key(id), row.encode());
     }
 
     fn unset<R: Row>(&mut self, id: R::Id) {

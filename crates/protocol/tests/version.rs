@@ -27,6 +27,7 @@ fn what_an_older_host_needs_to_save_and_leave_is_unchanged() {
         bases: vec![BaseHint::of(&root)],
         servers_revision: 15,
         peers_version: 16,
+        offer: None,
     };
     let reply = HeartbeatReply {
         is_cut_off: true,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use forklog_core::{Env, Outages, Packs, Result, ShardId, Store, WorkBudget};
+use forklog_protocol::api::Limits;
 use forklog_protocol::{Address, Call, Net};
 use forklog_tree::Chunks;
 
@@ -21,6 +22,7 @@ pub struct Node {
     pub net: Net,
     pub work: WorkBudget,
     pub(crate) collection: Collection,
+    pub(crate) default_limits: Limits,
     pub(crate) hosts: Hosts,
     pub(crate) relay: Relay,
     pub(crate) mounts: Mounts,

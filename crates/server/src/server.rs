@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use forklog_cache::{HostCache, ReadAhead};
 use forklog_core::{Env, Outages, Result, Store, StorePacks, WorkBudget};
+use forklog_protocol::api::Limits;
 use forklog_protocol::{Address, Net, Router};
 use forklog_tree::Chunks;
 use tokio_util::task::AbortOnDropHandle;
@@ -28,6 +29,8 @@ pub struct Config {
     pub work_bytes: u64,
     pub collection: Collection,
     pub log_bucket: Option<LogBucket>,
+    /// For new families. Whatever it leaves out is as the commonest kind of host has it.
+    pub default_limits: Limits,
 }
 
 impl Config {
@@ -46,6 +49,7 @@ impl Config {
             work_bytes: WorkBudget::DEFAULT_BYTES,
             collection: Collection::default(),
             log_bucket: None,
+            default_limits: Limits::default(),
         }
     }
 }
@@ -69,6 +73,7 @@ impl Server {
             packs,
             work: WorkBudget::new(config.work_bytes),
             collection: config.collection,
+            default_limits: config.default_limits,
             hosts: Hosts::new(config.siblings_per_host),
             relay: Default::default(),
             mounts: Default::default(),

@@ -164,6 +164,7 @@ impl Fleet {
         });
         let collection = Collection { delay, limits, ..Collection::default() };
         let config = forklog_server::Config {
+            default_limits: Default::default(),
             log_bucket: None,
             name: name.clone(),
             address,
@@ -199,6 +200,7 @@ impl Fleet {
         let (name, machine, limits) = (name.to_owned(), name.to_owned(), Limits::default());
         let host = Host::start(
             forklog_host::Config {
+                offer: None,
                 name,
                 machine,
                 zone: String::new(),

@@ -84,8 +84,12 @@ async fn import(lab: &Lab, count: usize) -> (BaseId, Vec<Bytes>) {
 }
 
 async fn mount(lab: &Lab, base: BaseId) -> Workspace {
-    let create =
-        Create { base: base.to_string(), labels: Default::default(), key: lab.fresh_key() };
+    let create = Create {
+        base: base.to_string(),
+        labels: Default::default(),
+        limits: Default::default(),
+        key: lab.fresh_key(),
+    };
     let session = lab.must(&create).await.session;
     let (host, machine, owner, key) = (None, None, None, lab.fresh_key());
     let resumed = lab

@@ -11,10 +11,10 @@ import tempfile
 import time
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Literal, Self, Unpack
+from typing import Any, Literal, Self, TypedDict, Unpack
 
 from . import _archives, _exec, _files, models
-from ._config import StrPath, as_list, find_endpoint, key_or_fresh
+from ._config import StrPath, as_list, check_keywords, find_endpoint, key_or_fresh
 from ._files import Owner, owner_field, path_fields
 from ._output import CompletedCommand
 from ._renewals import Renewals
@@ -37,6 +37,21 @@ READ_BYTES_MAX = 8 << 20
 # A workspace can make a sparse file of any size.
 READ_WHOLE_BYTES_MAX = 256 << 20
 GET_BYTES_MAX = 4 << 30
+
+
+class LimitOptions(TypedDict, total=False):
+    """The limits of a session's containers. Each defaults to the parent's, or to the cluster's."""
+
+    cpus: float | None
+    """How many cores' worth of time."""
+    memory: int | str | None
+    """Bytes, or a size such as `"512m"`."""
+    network: str | Sequence[str] | None
+    """`"none"`, `"out"`, or the IPv4 networks that may be reached, as CIDRs."""
+    runtime: str | None
+    """The file name of the host's OCI runtime, such as `"runsc"`."""
+    architecture: str | None
+    """The host's architecture as images name it, such as `"arm64"`."""
 
 
 class AsyncClient:
@@ -144,11 +159,16 @@ class AsyncClient:
             return restricted + await asyncio.to_thread(_archives.unpack, archive, Path(directory))
 
     async def create(
-        self, base: str, *, labels: Labels | None = None, key: str | None = None
+        self,
+        base: str,
+        *,
+        labels: Labels | None = None,
+        key: str | None = None,
+        **limits: Unpack[LimitOptions],
     ) -> str:
-        """Makes a session that nobody holds."""
+        """Makes a session that nobody holds. `LimitOptions` has the other arguments."""
         body = {"base": base, "labels": dict(labels or {}), "key": key_or_fresh(key)}
-        return str((await self._call("create", body))["session"])
+        return str((await self._call("create", {**body, **_limiting(limits)}))["session"])
 
     async def resume(
         self,
@@ -255,10 +275,16 @@ class AsyncClient:
         return models.Unsaved(**await self._call("unsaved", {"session": session}))
 
     async def fork(
-        self, at: At, count: int = 1, *, labels: Labels | None = None, key: str | None = None
+        self,
+        at: At,
+        count: int = 1,
+        *,
+        labels: Labels | None = None,
+        key: str | None = None,
+        **limits: Unpack[LimitOptions],
     ) -> models.Forked:
         """Makes children that nobody holds. Given no position, it has the holder save first."""
-        body = _forking(at, count, labels, key)
+        body = {**_forking(at, count, labels, key), **_limiting(limits)}
         return models.Forked(**await self._call_saving("fork", body, at))
 
     async def spawn(
@@ -272,10 +298,11 @@ class AsyncClient:
         ttl: float | None = None,
         labels: Labels | None = None,
         key: str | None = None,
+        **limits: Unpack[LimitOptions],
     ) -> AsyncWorkspaces:
         """Forks and mounts in one call: on `hosts` in turn, or else where the cluster chooses."""
         body = {**_forking(at, count, labels, key), **_mounting(owner, fsync, ttl)}
-        body["hosts"] = as_list(hosts)
+        body |= {"hosts": as_list(hosts), **_limiting(limits)}
         reply = await self._call_saving("spawn", body, at)
         children = [self._workspace(child, owner, fsync, ttl) for child in reply["children"]]
         parent = Point(session=reply["parent"], position=reply["position"])
@@ -553,6 +580,15 @@ def _session_of(lease: str) -> str:
 
 def _forking(at: At, count: int, labels: Labels | None, key: str | None) -> dict[str, Any]:
     return {"from": str(at), "count": count, "labels": dict(labels or {}), "key": key_or_fresh(key)}
+
+
+def _limiting(limits: LimitOptions) -> dict[str, Any]:
+    check_keywords(limits, LimitOptions)
+    given = {name: value for name, value in limits.items() if value is not None}
+    if (network := limits.get("network")) is not None:
+        given["network"] = network if isinstance(network, str) else ",".join(network) or "none"
+    # An older server refuses the field, even if it is empty.
+    return {"limits": given} if given else {}
 
 
 def _mounting(owner: Owner | None, fsync: Fsync, ttl: float | None) -> dict[str, Any]:

@@ -92,6 +92,17 @@ class HolderInfo(Model):
     live: bool
 
 
+class Limits(Model):
+    """A session's containers. A default is `None` until the cluster has a host with a runtime."""
+
+    cpus: float | None = None
+    memory: int | None = None
+    """In bytes."""
+    network: str | None = None
+    runtime: str | None = None
+    architecture: str | None = None
+
+
 class SessionInfo(Model):
     session: str
     base: str
@@ -101,6 +112,7 @@ class SessionInfo(Model):
     epoch: int
     holder: HolderInfo | None
     labels: dict[str, str]
+    limits: Limits = Limits()
     created: int
     touched: int
 
@@ -220,6 +232,8 @@ class HostInfo(Model):
     live: bool
     draining: bool
     capacity: int
+    containers: Limits | None = None
+    """The most that it gives a container. `None` if it has no runtime."""
     leases: list[str]
 
 

@@ -66,6 +66,7 @@ impl Machine {
         let cache =
             HostCache::new(self.store.clone(), self.to_peers.clone(), address.clone(), blocks);
         let config = Config {
+            offer: None,
             name,
             machine: self.name.clone(),
             zone: String::new(),

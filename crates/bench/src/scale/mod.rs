@@ -236,6 +236,7 @@ async fn storm(
             fsync: Fsync::Wait,
             ttl_ms: None,
             labels: Default::default(),
+            limits: Default::default(),
             key: fresh_key(),
         };
         let (client, fleet, files, seed) =

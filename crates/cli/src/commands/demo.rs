@@ -111,6 +111,7 @@ impl Demo {
             fsync: Fsync::Wait,
             ttl_ms: None,
             labels: Default::default(),
+            limits: Default::default(),
             key: fresh_key(),
         };
         let what = format!("fork it {CHILDREN} ways and mount the children on three other hosts");

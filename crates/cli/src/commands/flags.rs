@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use forklog_core::{Error, Result};
-use forklog_protocol::api::{Fsync, Owner};
+use forklog_protocol::api::{Cpus, Fsync, Limits, Memory, Network, Owner};
 
 #[derive(clap::Args)]
 pub struct Key {
@@ -43,6 +43,34 @@ impl Labels {
             }
         }
         Ok(labels)
+    }
+}
+
+#[derive(clap::Args)]
+#[command(
+    next_help_heading = "Limits of its containers (by default the parent's, or the cluster's)"
+)]
+pub struct LimitFlags {
+    /// How many cores' worth of time, such as 2 or 0.5
+    #[arg(long, value_name = "N")]
+    cpus: Option<Cpus>,
+    /// How much memory, such as 512m or 4g
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<Memory>,
+    /// No network, all that the host can reach, or only these IPv4 networks
+    #[arg(long, value_name = "none|out|CIDR,…")]
+    network: Option<Network>,
+    /// Run only on hosts with this OCI runtime, such as runsc
+    #[arg(long, value_name = "NAME")]
+    runtime: Option<String>,
+    /// Run only on hosts of this architecture, such as arm64
+    #[arg(long, value_name = "NAME")]
+    architecture: Option<String>,
+}
+
+impl From<LimitFlags> for Limits {
+    fn from(LimitFlags { cpus, memory, network, runtime, architecture }: LimitFlags) -> Self {
+        Self { cpus, memory, network, runtime, architecture }
     }
 }
 

@@ -124,6 +124,7 @@ fn show_session(info: &SessionInfo) -> Report {
         ("holder", holder(info)),
         ("lease", or_dash(info.holder.as_ref().map(|holder| holder.lease))),
         ("labels", labels_of(info)),
+        ("limits", or_dash(Some(&info.limits).filter(|limits| !limits.is_empty()))),
         ("created", date(info.created)),
         ("touched", date(info.touched)),
     ];

@@ -9,7 +9,7 @@ use forklog_protocol::api::{
 };
 
 use super::delete::DeleteArgs;
-use super::flags::{Key, Labels, Ttl, fsync, owner};
+use super::flags::{Key, Labels, LimitFlags, Ttl, fsync, owner};
 use crate::context::Context;
 use crate::launch::refuse_in_sandbox;
 use crate::report::Report;
@@ -24,6 +24,8 @@ pub enum Command {
         labels: Labels,
         #[command(flatten)]
         key: Key,
+        #[command(flatten)]
+        limits: LimitFlags,
     },
     /// Take a session's lease and mount it
     Resume {
@@ -125,6 +127,8 @@ pub struct ForkArgs {
     labels: Labels,
     #[command(flatten)]
     key: Key,
+    #[command(flatten)]
+    limits: LimitFlags,
 }
 
 impl Command {
@@ -138,9 +142,9 @@ impl Command {
         }
         let client = cx.client()?;
         Ok(match self {
-            Self::Create { base, labels, key } => {
-                let labels = labels.into_map()?;
-                let create = async |key| client.call(&Create { base, labels, key }).await;
+            Self::Create { base, labels, key, limits } => {
+                let (labels, limits) = (labels.into_map()?, limits.into());
+                let create = async |key| client.call(&Create { base, labels, limits, key }).await;
                 let created = key.with(create).await?;
                 Report::new(&created, created.session)
             }
@@ -228,15 +232,17 @@ impl ResumeArgs {
 
 impl ForkArgs {
     async fn fork(self, client: &Client) -> Result<Report> {
-        let Self { from, count, resume, host: hosts, owner, fsync, ttl, labels, key } = self;
-        let labels = labels.into_map()?;
+        let Self { from, count, resume, host: hosts, owner, fsync, ttl, labels, key, limits } =
+            self;
+        let (labels, limits) = (labels.into_map()?, limits.into());
         let fork = async |key| {
             if !resume {
-                let call = Fork { from, count, labels, key };
+                let call = Fork { from, count, labels, limits, key };
                 let forked = client.call_saving(&call, from.session).await?;
                 return Ok(Report::lines(&forked, &forked.children));
             }
-            let call = Spawn { from, count, hosts, owner, fsync, ttl_ms: ttl.ms(), labels, key };
+            let call =
+                Spawn { from, count, hosts, owner, fsync, ttl_ms: ttl.ms(), labels, limits, key };
             let spawned = client.call_saving(&call, from.session).await?;
             let line = |it: &Resumed| format!("{} {} {}", it.session, it.host, it.path);
             Ok(Report::lines(&spawned, spawned.children.iter().map(line)))

@@ -165,6 +165,7 @@ impl HostArgs {
                 quota_bytes: mebibytes(self.quota_mib),
                 quota_inodes: self.quota_inodes,
             },
+            offer: runtime.as_ref().map(|runtime| runtime.offer.clone()),
         };
         let chunks = parts.chunks.clone();
         tracing::info!(name = config.name, address = %config.address, "starting a host");

@@ -8,7 +8,7 @@ use forklog_core::limits::SHARDS_MAX;
 use forklog_core::retry::FOREVER;
 use forklog_core::{Env, Result, WorkBudget};
 use forklog_net::{ListenArgs, Listener, Throttle};
-use forklog_protocol::api::{ClusterStatus, ListHosts};
+use forklog_protocol::api::{ClusterStatus, Cpus, Limits, ListHosts, Memory, Network};
 use forklog_protocol::{Call, Caller, Incoming, Router};
 use forklog_server::{Collection, Config, LogBucket, Server};
 use forklog_store::StoreArgs;
@@ -52,6 +52,15 @@ pub struct ServerArgs {
     /// Delete sessions that nobody has used for this long, such as 30d [default: keep them]
     #[arg(long, value_name = "DURATION", value_parser = at_least_a_second)]
     retention: Option<Duration>,
+    /// The cores of a new session's containers [default: as most hosts have it]
+    #[arg(long, value_name = "N")]
+    default_cpus: Option<Cpus>,
+    /// The memory of a new session's containers [default: as most hosts have it]
+    #[arg(long, value_name = "SIZE")]
+    default_memory: Option<Memory>,
+    /// The network of a new session's containers [default: as most hosts have it]
+    #[arg(long, value_name = "none|out|CIDR,…")]
+    default_network: Option<Network>,
 }
 
 fn at_least_a_second(text: &str) -> Result<Duration, String> {
@@ -83,6 +92,12 @@ impl ServerArgs {
             cache_bytes: mebibytes(self.cache_memory_mib),
             work_bytes: mebibytes(self.work_memory_mib),
             log_bucket,
+            default_limits: Limits {
+                cpus: self.default_cpus,
+                memory: self.default_memory,
+                network: self.default_network,
+                ..Limits::default()
+            },
             collection: Collection {
                 delay: self.gc_delay.unwrap_or(Collection::default().delay),
                 retention: self.retention,

@@ -161,6 +161,7 @@ impl Rig {
         let (beats, cut_off) = Default::default();
         let cluster = Arc::new(Cluster { session: session.clone(), beats, cut_off });
         let config = Config {
+            offer: None,
             name: "host-0".into(),
             machine: "machine".into(),
             zone: String::new(),

@@ -4,7 +4,7 @@ use forklog_core::{BaseId, Epoch, LeaseId, Position, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Labels, MergePolicy, Point};
+use super::{Labels, Limits, MergePolicy, Point};
 use crate::{Address, call};
 
 /// A page of the sessions that have all of `labels`.
@@ -26,7 +26,7 @@ pub struct SessionPage {
     pub next: Option<SessionId>,
 }
 
-/// A session's position, holder, parent and labels.
+/// A session's position, holder, parent, labels and limits.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Show {
@@ -46,6 +46,9 @@ pub struct SessionInfo {
     pub epoch: Epoch,
     pub holder: Option<HolderInfo>,
     pub labels: Labels,
+    /// A default is absent until the cluster has had a host with a runtime.
+    #[serde(default)]
+    pub limits: Limits,
     /// Seconds since the Unix epoch.
     pub created: i64,
     /// When it was last resumed, written, paused, forked or merged into.
@@ -193,6 +196,10 @@ pub struct HostInfo {
     /// The most sessions that it takes.
     #[serde(default)]
     pub capacity: u32,
+    /// The most that it gives a container, and its runtime and architecture. Absent if it has no
+    /// runtime.
+    #[serde(default)]
+    pub containers: Option<Limits>,
     /// Its mounts, as of its last heartbeat.
     pub leases: Vec<LeaseId>,
 }

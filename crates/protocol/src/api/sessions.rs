@@ -6,7 +6,7 @@ use forklog_core::{Epoch, LeaseId, Position, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::At;
+use super::{At, Limits};
 use crate::call;
 
 /// Names and values to find sessions by. A fork has its parent's, unless it is given other values.
@@ -20,6 +20,8 @@ pub struct Create {
     pub base: String,
     #[serde(default)]
     pub labels: Labels,
+    #[serde(default, skip_serializing_if = "Limits::is_empty")]
+    pub limits: Limits,
     pub key: String,
 }
 call!(Create => Created, "create", Json, Write);
@@ -132,6 +134,8 @@ pub struct Fork {
     pub count: u32,
     #[serde(default)]
     pub labels: Labels,
+    #[serde(default, skip_serializing_if = "Limits::is_empty")]
+    pub limits: Limits,
     pub key: String,
 }
 call!(Fork => Forked, "fork", Json, Write, |c| [c.from.session.family]);
@@ -162,6 +166,8 @@ pub struct Spawn {
     pub ttl_ms: Option<u64>,
     #[serde(default)]
     pub labels: Labels,
+    #[serde(default, skip_serializing_if = "Limits::is_empty")]
+    pub limits: Limits,
     pub key: String,
 }
 call!(Spawn => Spawned, "spawn", Json, Write, |c| [c.from.session.family]);

@@ -5,7 +5,7 @@ use forklog_core::{ChunkRef, LeaseId, Position, Snapshot, UploadId};
 use serde::{Deserialize, Serialize};
 
 use super::{Heartbeat, HostRun};
-use crate::api::{Fsync, Owner};
+use crate::api::{Fsync, Limits, Owner};
 use crate::{Address, call};
 
 /// What a committed acquire gives its holder.
@@ -73,6 +73,8 @@ pub struct ToShim {
     pub body: Bytes,
     /// The files of the image that it names.
     pub image: Option<Snapshot>,
+    /// The session's. They travel with each call, so a host's upgrade has none to hand over.
+    pub limits: Limits,
 }
 call!(ToShim => Bytes, "mount/shim", Binary, Host);
 

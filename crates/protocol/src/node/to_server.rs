@@ -1,8 +1,9 @@
 //! What a host asks of servers.
 
 use forklog_core::{Change, ChunkRef, LeaseId, Position, ShardId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::api::Limits;
 use crate::{Address, call};
 
 /// One run of a host process. A host restarted under the same name is a different run.
@@ -15,7 +16,11 @@ pub struct HostRun {
 
 /// What a host says of itself. It goes to one server, which relays it to the others, and it is
 /// kept in memory only.
+///
+/// Nodes of every release must read it. So the derived `Heartbeat::serialize` writes the fields that
+/// all know, and the traits add the `offer` after them, where an older node does not look.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Heartbeat {
     pub host: HostRun,
     /// Grows within a run, so that a heartbeat that was overtaken on its way is ignored.
@@ -35,8 +40,55 @@ pub struct Heartbeat {
     pub servers_revision: u64,
     /// The last `peers_version` that it was sent.
     pub peers_version: u64,
+    /// `None` if it has no runtime, or if an older node has relayed it.
+    #[serde(skip)]
+    pub offer: Option<Offer>,
 }
 call!(Heartbeat => HeartbeatReply, "host/heartbeat", Binary, Host);
+
+/// What a host gives containers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// Its maxima, with its runtime and its architecture.
+    pub most: Limits,
+    /// The defaults of a cluster of hosts like this one.
+    pub usual: Limits,
+}
+
+/// A heartbeat without its offer.
+#[derive(Serialize, Deserialize)]
+pub struct BareHeartbeat(#[serde(with = "Heartbeat")] pub Heartbeat);
+
+/// The last field of a message, which an older node neither writes nor reads.
+pub struct Trailing<T>(pub Option<T>);
+
+impl<T: Serialize> Serialize for Trailing<T> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match &self.0 {
+            Some(value) => value.serialize(to),
+            None => to.serialize_unit(),
+        }
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Trailing<T> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Ok(Self(T::deserialize(from).ok()))
+    }
+}
+
+impl Serialize for Heartbeat {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        (BareHeartbeat(self.clone()), Trailing(self.offer.as_ref())).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Heartbeat {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (BareHeartbeat(beat), Trailing(offer)) = Deserialize::deserialize(from)?;
+        Ok(Self { offer, ..beat })
+    }
+}
 
 /// A short name for a base's root. Two bases that share one are merely placed alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

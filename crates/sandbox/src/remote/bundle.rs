@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{self, PipeWriter};
 use std::path::Path;
 
+use forklog_protocol::api::Network;
 use forklog_tree::ImageConfig;
 use rustix::mount::{MountFlags, mount_remount};
 use rustix::process::Pid;
@@ -34,19 +35,20 @@ pub fn write(
     layout: &Layout,
     _init: &Path,
 ) -> io::Result<()> {
-    let mut binds = name_service_files(runtime.has_network)?;
+    let limits = settings.container_limits().map_err(io::Error::other)?;
+    let mut binds = name_service_files()?;
     match settings.image {
         // Only this bind of the workspace honours set-id bits, which `sudo` needs.
         Some(_) => mount_remount(layout.root, MountFlags::BIND | MountFlags::NODEV, "")?,
         None => binds.push(spec::bind(WORKSPACE, layout.seen_at, "rw")),
     }
-    let config = spec::container(runtime, id, layout.root, spec::init(), binds);
+    let config = spec::container(runtime, &limits, id, layout.root, spec::init(), binds);
     fs::write(Path::new(BUNDLE).join("config.json"), config.to_string())
 }
 
 /// Gives the container of `init` its way out, which lasts until the result is dropped.
-pub fn connect(_: &Settings, runtime: &Runtime, init: Pid) -> io::Result<Option<PipeWriter>> {
-    if !runtime.has_network {
+pub fn connect(settings: &Settings, _: &Runtime, init: Pid) -> io::Result<Option<PipeWriter>> {
+    if settings.container_limits().map_err(io::Error::other)?.network != Network::Out {
         return Ok(None);
     }
     let (lifeline, held) = io::pipe()?;
@@ -55,19 +57,16 @@ pub fn connect(_: &Settings, runtime: &Runtime, init: Pid) -> io::Result<Option<
 }
 
 /// Where a container has files of its own, on top of its root.
-pub fn covered_paths(runtime: &Runtime) -> Vec<&'static str> {
-    let resolver = runtime.has_network.then_some(network::RESOLVER_SETTINGS);
-    ["/dev", "/proc", "/sys", "/etc/hosts"].into_iter().chain(resolver).collect()
+pub fn covered_paths(_: &Runtime) -> Vec<&'static str> {
+    vec!["/dev", "/proc", "/sys", "/etc/hosts", network::RESOLVER_SETTINGS]
 }
 
 /// Images leave `/etc/hosts` and `/etc/resolv.conf` to whoever runs them.
-fn name_service_files(has_network: bool) -> io::Result<Vec<Value>> {
+fn name_service_files() -> io::Result<Vec<Value>> {
     let mut files =
         vec![("hosts", format!("127.0.0.1 localhost {}\n::1 localhost\n", spec::HOSTNAME))];
-    if has_network {
-        let machines = fs::read_to_string(network::RESOLVER_SETTINGS).unwrap_or_default();
-        files.push(("resolv.conf", network::resolver_settings(&machines).unwrap_or(machines)));
-    }
+    let machines = fs::read_to_string(network::RESOLVER_SETTINGS).unwrap_or_default();
+    files.push(("resolv.conf", network::resolver_settings(&machines).unwrap_or(machines)));
     let bind = |(name, text)| {
         let source = Path::new(BUNDLE).join(name);
         fs::write(&source, text).map(|()| spec::bind(source, Path::new("/etc").join(name), "rw"))

@@ -14,6 +14,7 @@ mod commands;
 mod container;
 mod files;
 mod images;
+mod limits;
 mod relay;
 mod rooted;
 mod runtime;

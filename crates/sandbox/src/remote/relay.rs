@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result, Snapshot};
 use forklog_host::Host;
-use forklog_protocol::api::{Exec, ExecProgress};
+use forklog_protocol::api::{Exec, ExecProgress, Limits};
 use forklog_protocol::node::ToShim;
 use forklog_protocol::{Call, Router, Wire, while_wanted};
 use forklog_tree::{Chunks, Tree};
@@ -46,15 +46,16 @@ impl Relay {
         router.on(move |call| relay.clone().answer(call));
     }
 
-    async fn answer(self: Arc<Self>, ToShim { lease, name, body, image }: ToShim) -> Result<Bytes> {
+    async fn answer(self: Arc<Self>, call: ToShim) -> Result<Bytes> {
+        let ToShim { lease, name, body, image, limits } = call;
         let tree = self.host.live_workspace(lease).await?.tree();
         let answer = while_wanted(async {
             if let Some(image) = image
-                && !self.bring_image(Exec::WIRE.decode(&body)?, &tree, &image).await?
+                && !self.bring_image(Exec::WIRE.decode(&body)?, &tree, &limits, &image).await?
             {
                 return Ok(Wire::Json.encode(&ExecProgress::default()));
             }
-            self.send(lease, &tree, &name, &body).await
+            self.send(lease, &tree, &limits, &name, &body).await
         });
         let answer = answer.await;
         // The end of a lease can make a command, or the shim, fail in any way at all.
@@ -66,6 +67,7 @@ impl Relay {
         &self,
         Exec { lease, image: name, .. }: Exec,
         workspace: &Tree,
+        limits: &Limits,
         image: &Snapshot,
     ) -> Result<bool> {
         let images = self.images.as_ref().ok_or_else(|| match self.runtime {
@@ -83,14 +85,21 @@ impl Relay {
         };
         let (dir, _in_use) = unpacked?;
         let call = UseImage::WIRE.encode(&UseImage { name: name.unwrap_or_default(), dir, config });
-        self.send(lease, workspace, UseImage::NAME, &call).await.map(|_| true)
+        self.send(lease, workspace, limits, UseImage::NAME, &call).await.map(|_| true)
     }
 
-    async fn send(&self, lease: LeaseId, tree: &Tree, name: &str, body: &[u8]) -> Result<Bytes> {
+    async fn send(
+        &self,
+        lease: LeaseId,
+        tree: &Tree,
+        limits: &Limits,
+        name: &str,
+        body: &[u8],
+    ) -> Result<Bytes> {
         let mount = LeaseMount { lease, mount_dir: self.mount_dir.clone() };
         let socket = match connect(&mount).await {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
-                self.start_shim(&mount, tree).await?;
+                self.start_shim(&mount, tree, limits).await?;
                 connect(&mount).await
             }
             connected => connected,
@@ -112,13 +121,14 @@ impl Relay {
         })?
     }
 
-    async fn start_shim(&self, mount: &LeaseMount, tree: &Tree) -> Result<()> {
+    async fn start_shim(&self, mount: &LeaseMount, tree: &Tree, limits: &Limits) -> Result<()> {
         let settings = shim::Settings {
             lease: mount.lease,
             mount_dir: mount.mount_dir.clone(),
             fixed_path: tree.fixed_path().await?.to_string().into(),
             image: tree.image().await?,
             runtime: self.runtime.clone(),
+            limits: limits.clone(),
         };
         let start = async {
             let mut command = Command::new("/proc/self/exe");

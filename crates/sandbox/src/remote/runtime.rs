@@ -8,9 +8,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use forklog_core::{Error, Result};
+use forklog_protocol::node::Offer;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::Account;
+use super::limits::{ContainerLimits, OfferArgs};
 use super::spec;
 
 const INIT: &str = "catatonit";
@@ -26,13 +28,8 @@ pub struct RuntimeArgs {
     /// An argument for the runtime, before its command; may be repeated
     #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
     runtime_arg: Vec<String>,
-    /// Let containers connect to whatever this machine can, apart from its loopback. It needs
-    /// slirp4netns
-    #[arg(long)]
-    container_network: bool,
-    /// The most memory that one lease's container may use
-    #[arg(long, value_name = "MIB", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(16..))]
-    container_memory_mib: u32,
+    #[command(flatten)]
+    offer: OfferArgs,
     /// The most processes and threads that one lease's container may have
     #[arg(long, value_name = "N", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(16..))]
     container_processes: u32,
@@ -43,8 +40,7 @@ pub struct Runtime {
     program: PathBuf,
     arguments: Vec<String>,
     pub(crate) init: PathBuf,
-    pub(crate) has_network: bool,
-    pub(crate) memory_bytes: u64,
+    pub offer: Offer,
     pub(crate) processes: u32,
     pub(crate) image_dir: Option<PathBuf>,
 }
@@ -56,7 +52,7 @@ impl RuntimeArgs {
         if !forklog_mount::may_mount() {
             return Err(Error::invalid("only a host that runs as root can have a --runtime"));
         }
-        if self.container_network {
+        if self.offer.container_network {
             find(Path::new(crate::network::HELPER))?;
         }
         // Images hold set-id programs, which no user of this machine may reach.
@@ -68,8 +64,7 @@ impl RuntimeArgs {
             program: find(program)?,
             arguments: self.runtime_arg.clone(),
             init: find(Path::new(INIT))?,
-            has_network: self.container_network,
-            memory_bytes: u64::from(self.container_memory_mib) << 20,
+            offer: self.offer.offer(program),
             processes: self.container_processes,
             image_dir,
         }))
@@ -80,6 +75,7 @@ impl Runtime {
     /// Refuses a runtime that cannot start a container, or that keeps a container's writes to
     /// itself, as gVisor does by default. Blocks.
     pub fn check(&self) -> Result<()> {
+        let limits = ContainerLimits::new(&self.offer.usual, &self.offer)?;
         let trial = || {
             let (bundle, id) =
                 (tempfile::tempdir()?, format!("forklog-trial-{}", rand::random::<u64>()));
@@ -90,7 +86,7 @@ impl Runtime {
             let write = ["/bin/sh", "-c", "echo > /trial"].map(String::from);
             let env = BTreeMap::from([("PATH".into(), spec::DEFAULT_PATH.into())]);
             let write = spec::process(&write, Path::new("/"), &env, &Account::default());
-            let config = spec::container(self, &id, &root, write, binds);
+            let config = spec::container(self, &limits, &id, &root, write, binds);
             fs::write(bundle.path().join("config.json"), config.to_string())?;
             let output =
                 self.command(bundle.path()).args(["run", &id]).stdin(Stdio::null()).output()?;

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use forklog_core::{LeaseId, Result};
+use forklog_protocol::api::Limits;
 use forklog_protocol::{Caller, Incoming, Router};
 use forklog_tree::ImageConfig;
 use nix::sys::signal::SigSet;
@@ -27,7 +28,8 @@ use super::bundle::{WORKSPACE, covered_paths};
 use super::commands::Commands;
 use super::container::Containers;
 use super::files::Files;
-use super::runtime::Runtime;
+use super::limits::ContainerLimits;
+use super::runtime::{Runtime, no_runtime};
 use crate::process::{close_all_but, exited, fork};
 use crate::registry::{ACCEPT_PAUSE, address, ask_host, is_listed, listen, registry_of};
 use crate::sandbox::Sharing;
@@ -45,6 +47,14 @@ pub struct Settings {
     /// The workspace's own, if it is an image.
     pub image: Option<ImageConfig>,
     pub runtime: Option<Runtime>,
+    /// The session's.
+    pub limits: Limits,
+}
+
+impl Settings {
+    pub fn container_limits(&self) -> Result<ContainerLimits> {
+        ContainerLimits::new(&self.limits, &self.runtime.as_ref().ok_or_else(no_runtime)?.offer)
+    }
 }
 
 /// A program that hosts workspaces calls this first of all. In a shim it does not return.

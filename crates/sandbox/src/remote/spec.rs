@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use super::Runtime;
 use super::accounts::Account;
+use super::limits::ContainerLimits;
 
 pub const HOSTNAME: &str = "forklog";
 /// It is in the container's own `/dev`, so it leaves no mount point in the workspace.
@@ -78,6 +79,7 @@ pub fn init() -> Value {
 
 pub fn container(
     runtime: &Runtime,
+    limits: &ContainerLimits,
     id: &str,
     root: &Path,
     process: Value,
@@ -107,7 +109,8 @@ pub fn container(
             "namespaces": namespaces,
             "cgroupsPath": id,
             "resources": {
-                "memory": { "limit": runtime.memory_bytes },
+                "memory": { "limit": limits.memory.bytes },
+                "cpu": { "quota": u64::from(limits.cpus.thousandths) * 100, "period": 100_000 },
                 "pids": { "limit": runtime.processes },
                 "devices": [{ "allow": false, "access": "rwm" }],
             },

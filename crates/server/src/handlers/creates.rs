@@ -21,7 +21,7 @@ use crate::{Node, Routes, ShardLeader};
 
 #[derive(Serialize, Deserialize)]
 struct CreateIn(ShardId, Create, Attempt);
-call!(CreateIn => Created, "server/create-in", Binary, Admin);
+call!(CreateIn => Created, "server/create-in", Json, Admin);
 
 pub fn register(routes: &mut Routes) {
     let home = |node: &Node, call: &Create| node.home_shard(call.key.as_bytes());
@@ -40,6 +40,7 @@ async fn create_passed_on(
 
 async fn create(led: Arc<ShardLeader>, call: Create, attempt: Attempt) -> Result<Created> {
     limits::check_labels(&call.labels)?;
+    call.limits.check()?;
     let keyed = IdempotencyKey::new(Scope::Shard, &call.key, &call)?.within(namespace()?);
     let _flight = led.in_flight.enter(&keyed).await?;
     if let Some(first) = keyed.lookup(&led.shard).await.transpose() {
@@ -101,6 +102,8 @@ async fn create_here(led: &ShardLeader, call: Create, keyed: IdempotencyKey) -> 
         let mirror = mirrors::find(&txn, &base).await?.ok_or_else(changed)?;
         let now = led.node.env.now();
         let session = sessions::create(&mut txn, mirror, &call.labels, keyed.key, now).await?;
+        forklog_ledger::limits::ask(&mut txn, &[session], call.limits.clone()).await?;
+        led.settle_limits(&mut txn, session).await?;
         keyed.record(&mut txn, &session);
         Ok(Created { session })
     }

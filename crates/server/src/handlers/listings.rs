@@ -147,6 +147,7 @@ async fn describe(led: &ShardLeader, view: &View, session: Session) -> Result<Se
         epoch: session.epoch,
         holder: session.holder.map(|holder| HolderInfo { host: holder.host.name, lease, live }),
         labels: session.labels,
+        limits: forklog_ledger::limits::of(view, session.id).await?.in_force(),
         created: session.created,
         touched: session.touched,
     })

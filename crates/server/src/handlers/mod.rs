@@ -5,6 +5,7 @@ mod attempts;
 mod bases;
 mod commits;
 mod creates;
+mod defaults;
 mod heartbeats;
 mod imports;
 pub(crate) mod lifetimes;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use forklog_core::Result;
 use forklog_core::limits::HEARTBEAT_INTERVAL;
-use forklog_protocol::node::Heartbeat;
+use forklog_protocol::node::{BareHeartbeat, Heartbeat, Offer, Trailing};
 use forklog_protocol::{Address, call};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -32,7 +32,7 @@ const HEARTBEATS_PER_CALL: usize = 1024;
 const NEWS_TIMEOUT: Duration = Duration::from_millis(700);
 
 #[derive(Serialize, Deserialize)]
-pub struct Heartbeats(Vec<Heartbeat>);
+pub struct Heartbeats(Vec<BareHeartbeat>, Trailing<Vec<Option<Offer>>>);
 call!(Heartbeats => (), "server/heartbeats", Binary, Admin);
 
 #[derive(Default)]
@@ -69,10 +69,10 @@ impl Relay {
     }
 }
 
-pub async fn receive(node: Arc<Node>, Heartbeats(beats): Heartbeats) -> Result<()> {
-    let led = node.led();
-    for beat in beats {
-        heartbeats::hear(&node, &led, beat);
+pub async fn receive(node: Arc<Node>, Heartbeats(beats, offers): Heartbeats) -> Result<()> {
+    let (led, mut offers) = (node.led(), offers.0.into_iter().flatten());
+    for BareHeartbeat(beat) in beats {
+        heartbeats::hear(&node, &led, Heartbeat { offer: offers.next().flatten(), ..beat });
     }
     Ok(())
 }
@@ -125,7 +125,11 @@ async fn broadcast(node: Arc<Node>, servers: Vec<Address>, Batch { beats, sent }
 
 fn calls(beats: Vec<Heartbeat>) -> Vec<Heartbeats> {
     let mut beats = beats.into_iter();
-    let next = || Heartbeats(beats.by_ref().take(HEARTBEATS_PER_CALL).collect());
+    let next = || {
+        let apart = |mut beat: Heartbeat| (beat.offer.take(), BareHeartbeat(beat));
+        let (offers, beats) = beats.by_ref().take(HEARTBEATS_PER_CALL).map(apart).unzip();
+        Heartbeats(beats, Trailing(Some(offers)))
+    };
     std::iter::repeat_with(next).take_while(|call| !call.0.is_empty()).collect()
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use forklog_core::{Error, ErrorKind, LeaseId, Result, Snapshot};
-use forklog_ledger::leases;
+use forklog_ledger::{leases, limits};
 use forklog_protocol::api::{
     BASES_SHARD, Exec, Get, KillCommand, OpenFiles, Put, ReadOutput, Subject, WriteInput,
 };
@@ -43,14 +43,17 @@ async fn pass_on<C: Call>(
     call: C,
     image: Option<Snapshot>,
 ) -> Result<C::Reply> {
-    let holder = match leases::current(&led.shard, lease).await {
+    let view = led.shard.view();
+    let holder = match leases::current(&view, lease).await {
         Ok((_, holder)) => holder,
         Err(error) => return led.confirmed(Err(error)).await,
     };
     if led.holders.is_mounting(lease) {
         return Err(Error::unavailable(format!("lease {lease} is still being mounted")));
     }
-    let call = ToShim { lease, name: C::NAME.into(), body: C::WIRE.encode(&call), image };
+    let limits = limits::of(&view, lease.session).await?.in_force();
+    drop(view);
+    let call = ToShim { lease, name: C::NAME.into(), body: C::WIRE.encode(&call), image, limits };
     let answer = while_wanted(led.confirming(led.node.net.call(&holder.host.address, &call))).await;
     // The host may not yet have heard of a takeover.
     if let Err(error) = leases::current(&led.shard, lease).await {

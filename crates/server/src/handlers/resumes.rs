@@ -79,7 +79,8 @@ async fn spawn(led: Arc<ShardLeader>, call: Spawn, attempt: Attempt) -> Result<S
         // Read into the cache now, since the fork takes the whole family's lock.
         let at = sessions::get(&txn, parent).await?.resolve(call.from.when)?;
         history::snapshot(&txn, at).await?;
-        let (from, children) = led.fork(&mut txn, call.from, call.count, &call.labels).await?;
+        let (from, children) =
+            led.fork(&mut txn, call.from, call.count, &call.labels, &call.limits).await?;
         request.acquire(&mut txn, from, children).await
     }
     .await;

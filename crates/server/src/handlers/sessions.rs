@@ -8,7 +8,7 @@ use forklog_ledger::sessions::{self, Session};
 use forklog_ledger::{Reader, finish, history};
 use forklog_log::Txn;
 use forklog_protocol::api::{At, Delete, Deleted, Fork, Forked};
-use forklog_protocol::api::{Labels, Point, Trim, Trimmed};
+use forklog_protocol::api::{Labels, Limits, Point, Trim, Trimmed};
 use forklog_protocol::node::AfterFlush;
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +41,8 @@ async fn fork(led: Arc<ShardLeader>, call: Fork) -> Result<Forked> {
         if let Some(first) = keyed.lookup(&txn).await? {
             return Ok(first);
         }
-        let (from, children) = led.fork(&mut txn, call.from, call.count, &call.labels).await?;
+        let (from, children) =
+            led.fork(&mut txn, call.from, call.count, &call.labels, &call.limits).await?;
         let result = ForkResult { position: from.position, first: children[0].id.number };
         keyed.record(&mut txn, &result);
         Ok(result)
@@ -100,12 +101,18 @@ impl ShardLeader {
         from: At,
         count: u32,
         labels: &Labels,
+        changes: &Limits,
     ) -> Result<(Point, Vec<Session>)> {
         let mut parent = sessions::get(txn, from.session).await?;
         let (from, now) = (parent.resolve(from.when)?, self.node.env.now());
         let labels = Labels::from_iter(parent.labels.clone().into_iter().chain(labels.clone()));
         limits::check_fork(count, &labels)?;
-        Ok((from, sessions::fork(txn, &mut parent, from, count, &labels, now).await?))
+        changes.check()?;
+        let children = sessions::fork(txn, &mut parent, from, count, &labels, now).await?;
+        let asked = changes.clone().or(&forklog_ledger::limits::of(txn, parent.id).await?.asked);
+        let ids = Vec::from_iter(children.iter().map(|child| child.id));
+        forklog_ledger::limits::ask(txn, &ids, asked).await?;
+        Ok((from, children))
     }
 
     pub(crate) async fn delete(&self, txn: &mut Txn, mut session: Session) -> Result<()> {

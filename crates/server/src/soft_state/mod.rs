@@ -7,7 +7,7 @@ mod mounts;
 mod workers;
 
 pub use holders::Holders;
-pub use hosts::{ANY_HOST, GRANT_IN_TRANSIT, Hosts, Need, Wanted};
+pub use hosts::{ANY_HOST, Demand, GRANT_IN_TRANSIT, Hosts, Need, Wanted};
 pub use in_flight::{InFlightCalls, InFlightKey};
 pub use mounts::Mounts;
 pub use workers::{Work, Workers};

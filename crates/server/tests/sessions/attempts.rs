@@ -153,7 +153,12 @@ async fn a_create_that_found_no_base_is_not_applied_once_the_name_has_one() {
     let rig = Rig::start().await;
     rig.ok(AddShards { total: 6 }).await;
     let copy = |series, number| Attempted {
-        call: Create { base: "repo".into(), labels: Labels::new(), key: format!("k{series}") },
+        call: Create {
+            base: "repo".into(),
+            labels: Labels::new(),
+            limits: Default::default(),
+            key: format!("k{series}"),
+        },
         attempt: Some(Attempt { series, number, oldest_awaited: number }),
     };
     for series in 0..12 {

@@ -80,7 +80,12 @@ async fn a_base_can_be_deleted_as_soon_as_its_last_session_is() {
     rig.delete(&[child]).await;
     rig.ok(delete).await;
 
-    let create = Create { base: base.to_string(), labels: Labels::new(), key: rig.key() };
+    let create = Create {
+        base: base.to_string(),
+        labels: Labels::new(),
+        limits: Default::default(),
+        key: rig.key(),
+    };
     assert_eq!(rig.refused(create).await, NotFound);
     assert!(rig.ok(Gc {}).await.bytes_freed > LARGE as u64);
     assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
@@ -153,7 +158,12 @@ async fn every_shard_follows_a_name_as_soon_as_it_moves_or_its_base_is_deleted()
 
     rig.ok(DeleteBase { base: "repo".into() }).await;
     for _ in 0..12 {
-        let create = Create { base: "repo".into(), labels: Labels::new(), key: rig.key() };
+        let create = Create {
+            base: "repo".into(),
+            labels: Labels::new(),
+            limits: Default::default(),
+            key: rig.key(),
+        };
         assert_eq!(rig.refused(create).await, NotFound);
     }
     rig.ok(Gc {}).await;

@@ -43,7 +43,12 @@ async fn a_repeated_resume_holds_only_while_its_epoch_is_current() {
 async fn copies_of_a_create_make_one_session() {
     let rig = Rig::start().await;
     rig.import(Some("repo"), &[]).await;
-    let call = Create { base: "repo".into(), labels: Labels::new(), key: "k".into() };
+    let call = Create {
+        base: "repo".into(),
+        labels: Labels::new(),
+        limits: Default::default(),
+        key: "k".into(),
+    };
     let (first, copy) = tokio::join!(rig.ok(call.clone()), rig.ok(call.clone()));
     rig.restart_server().await;
     assert_eq!([&copy, &rig.ok(call.clone()).await], [&first; 2]);
@@ -60,7 +65,12 @@ async fn added_shards_get_families_and_no_key_forgets_its_session() {
         rig.ok(AddShards { total }).await;
         rig.restart_server().await;
         for _ in 0..20 {
-            calls.push(Create { base: base.clone(), labels: Labels::new(), key: rig.key() });
+            calls.push(Create {
+                base: base.clone(),
+                labels: Labels::new(),
+                limits: Default::default(),
+                key: rig.key(),
+            });
             sessions.push(rig.ok(calls[sessions.len()].clone()).await.session);
         }
     }

@@ -132,7 +132,12 @@ async fn a_new_leader_finishes_a_pause_that_had_begun() {
 async fn forks_inherit_labels_and_the_mounts_owner() {
     let rig = Rig::start().await;
     let base = rig.import(None, &[]).await.to_string();
-    let create = Create { base, labels: labels(&[("run", "7"), ("step", "0")]), key: rig.key() };
+    let create = Create {
+        base,
+        labels: labels(&[("run", "7"), ("step", "0")]),
+        limits: Default::default(),
+        key: rig.key(),
+    };
     let parent = rig.ok(create).await.session;
     let (owner, other) = (Some(Owner { uid: 5, gid: 6 }), Some(Owner { uid: 7, gid: 8 }));
     rig.ok(Resume { owner, ..rig.resume(parent, Some("a")) }).await;

@@ -20,7 +20,12 @@ use crate::rig::Rig;
 const A_MOMENT: Duration = Duration::from_millis(100);
 
 fn create(rig: &Rig, base: impl ToString) -> Create {
-    Create { base: base.to_string(), labels: Labels::new(), key: rig.key() }
+    Create {
+        base: base.to_string(),
+        labels: Labels::new(),
+        limits: Default::default(),
+        key: rig.key(),
+    }
 }
 
 fn spelled(base: BaseId) -> bases::Spelling {

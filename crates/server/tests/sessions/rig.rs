@@ -110,6 +110,7 @@ impl Rig {
         self.wires.server.lock().take();
         self.wires.crashed.notify_waiters();
         let config = Config {
+            default_limits: Default::default(),
             log_bucket: None,
             name: "server".into(),
             address: Address("server".into()),
@@ -167,7 +168,12 @@ impl Rig {
     }
 
     pub async fn create(&self, base: impl ToString) -> SessionId {
-        let call = Create { base: base.to_string(), labels: Labels::new(), key: self.key() };
+        let call = Create {
+            base: base.to_string(),
+            labels: Labels::new(),
+            limits: Default::default(),
+            key: self.key(),
+        };
         self.ok(call).await.session
     }
 
@@ -192,7 +198,7 @@ impl Rig {
 
     pub fn fork(&self, from: impl ToString, count: u32) -> Fork {
         let from = from.to_string().parse().unwrap();
-        Fork { from, count, labels: Labels::new(), key: self.key() }
+        Fork { from, count, labels: Labels::new(), limits: Default::default(), key: self.key() }
     }
 
     pub async fn child(&self, from: impl ToString) -> SessionId {
@@ -202,7 +208,17 @@ impl Rig {
     pub fn spawn(&self, from: SessionId, count: u32, hosts: &[&str]) -> Spawn {
         let Fork { from, labels, key, .. } = self.fork(from, count);
         let hosts = hosts.iter().map(|host| host.to_string()).collect();
-        Spawn { from, count, hosts, owner: None, fsync: Fsync::Wait, ttl_ms: None, labels, key }
+        Spawn {
+            from,
+            count,
+            hosts,
+            owner: None,
+            fsync: Fsync::Wait,
+            ttl_ms: None,
+            labels,
+            limits: Default::default(),
+            key,
+        }
     }
 
     pub fn merge(&self, from: SessionId, into: SessionId) -> Merge {
@@ -225,6 +241,7 @@ impl Rig {
 impl FakeHost {
     fn heartbeat(&self, name: &str) -> Heartbeat {
         Heartbeat {
+            offer: None,
             host: HostRun { name: name.into(), run: self.run, address: Address(name.into()) },
             sequence: 0,
             machine: format!("machine-{name}"),

@@ -130,7 +130,12 @@ pub async fn create(lab: &Lab) {
 /// With no `base`, it goes by the name.
 async fn create_from(lab: &Lab, base: Option<BaseId>) -> Option<SessionId> {
     let text = base.map_or(NAME.to_owned(), |base| base.to_string());
-    let create = Create { base: text, labels: Default::default(), key: lab.fresh_key() };
+    let create = Create {
+        base: text,
+        labels: Default::default(),
+        limits: Default::default(),
+        key: lab.fresh_key(),
+    };
     let began = lab.now();
     let session = match lab.ask(&create).await {
         Ok(created) => created.session,

@@ -154,7 +154,13 @@ impl Lab {
     }
 
     pub async fn fork(&self, from: At, count: u32, is_private: bool) -> Option<Forked> {
-        let fork = Fork { from, count, labels: Default::default(), key: self.fresh_key() };
+        let fork = Fork {
+            from,
+            count,
+            labels: Default::default(),
+            limits: Default::default(),
+            key: self.fresh_key(),
+        };
         let began = self.now();
         let forked = self.call_at(&fork, from, count).await?;
         self.add_forks(from, began, forked.position, &forked.children, is_private);
@@ -172,6 +178,7 @@ impl Lab {
             fsync: Fsync::Wait,
             ttl_ms: None,
             labels,
+            limits: Default::default(),
             key: self.fresh_key(),
         };
         let began = self.now();

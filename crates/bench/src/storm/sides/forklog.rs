@@ -84,6 +84,7 @@ impl Side for Forklog<'_> {
             fsync: Fsync::Wait,
             ttl_ms: None,
             labels: Default::default(),
+            limits: Default::default(),
             key: fresh_key(),
         };
         Ok(self.client.call(&spawn).await?.children)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use forklog_core::{Error, ErrorKind, Position, Result};
-use forklog_ledger::{finish, leases};
+use forklog_ledger::{finish, leases, limits};
 use forklog_log::Txn;
 use forklog_protocol::api::Resumed;
 use forklog_protocol::node::{HostRun, Prepare, Revoke};
@@ -117,7 +117,10 @@ impl Request<'_> {
         let may_try = cause.kind != ErrorKind::Corrupt
             && group.iter().all(|assignment| assignment.tries < TRIES_MAX);
         let base = &group[0].grant.files.base;
-        let hosts = may_try.then(|| self.choose(base, None, &indexes, failed).ok()).flatten();
+        let session = group[0].grant.lease.session;
+        let demand = limits::of(&self.led.shard, session).await?.into();
+        let hosts =
+            may_try.then(|| self.choose(&demand, base, None, &indexes, failed).ok()).flatten();
 
         let mut txn = self.led.begin_on(placement.from.session).await?;
         let (mut assignments, mut lost) = (Vec::new(), None);

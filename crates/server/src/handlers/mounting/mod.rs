@@ -16,7 +16,7 @@ use forklog_ledger::history::{self, SnapshotRef};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::leases::Terms;
 use forklog_ledger::sessions::Session;
-use forklog_ledger::{Reader, families, leases, uploads};
+use forklog_ledger::{Reader, families, leases, limits, uploads};
 use forklog_log::Txn;
 use forklog_protocol::api::{Fsync, Point};
 use forklog_protocol::node::{BaseHint, Files, HostRun};
@@ -24,7 +24,7 @@ use forklog_protocol::{Address, Attempt};
 
 use super::heartbeats::may_exist;
 use crate::ShardLeader;
-use crate::soft_state::{Need, Wanted};
+use crate::soft_state::{Demand, Need, Wanted};
 use assignments::Assignment;
 use placement::{DisclosedTo, Moving, Place, Placement};
 
@@ -69,7 +69,9 @@ impl<'a> Request<'a> {
     pub async fn acquire(&self, txn: &mut Txn, from: Point, all: Vec<Session>) -> Result<Plan> {
         let recipe = history::record(txn, from).await?.recipe;
         let files = self.files(txn, &all[0], &recipe).await?;
+        let demand = self.led.settle_limits(txn, all[0].id).await?;
         let hosts = self.choose(
+            &demand,
             &files.base,
             files.written_on.as_ref(),
             &Vec::from_iter(0..all.len()),
@@ -119,7 +121,8 @@ impl<'a> Request<'a> {
                 }
                 None if placement.places[index].given_up => {
                     let base = families::base(txn, session.id.family).await?.1;
-                    let host = self.choose(&base, None, &[index], &[])?.remove(0);
+                    let demand = Demand::from(limits::of(txn, session.id).await?);
+                    let host = self.choose(&demand, &base, None, &[index], &[])?.remove(0);
                     self.reassign(txn, &mut session, host).await?
                 }
                 None => return Err(leases::fenced(lease)),
@@ -140,12 +143,13 @@ impl<'a> Request<'a> {
     /// A host for each of the call's sessions that `indexes` names.
     fn choose(
         &self,
+        demand: &Demand,
         base: &ChunkRef,
         writer: Option<&Address>,
         indexes: &[usize],
         except: &[HostRun],
     ) -> Result<Vec<HostRun>> {
-        let need = Need { wanted: self.wanted, base: BaseHint::of(base), writer, except };
+        let need = Need { wanted: self.wanted, base: BaseHint::of(base), writer, except, demand };
         self.led.node.hosts.choose(need, indexes).map_err(|error| match self.are_away {
             true => Error::unavailable("the host that was asked for is out of reach"),
             false => error,

@@ -1,8 +1,9 @@
 //! The hosts that this server has heard of, directly or through other servers.
 //!
-//! `placement` chooses among them, and `cells` says which of them share their caches.
+//! `placement` chooses among those that `offers` finds able to take a session, and `cells` says which of them share their caches.
 
 mod cells;
+mod offers;
 mod placement;
 #[cfg(test)]
 mod tests;
@@ -16,8 +17,9 @@ use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::{Error, Result};
 use forklog_log::Locks;
 use forklog_protocol::Address;
-use forklog_protocol::api::HostInfo;
+use forklog_protocol::api::{HostInfo, Limits};
 use forklog_protocol::node::{BaseHint, Heartbeat, HostRun};
+pub use offers::Demand;
 use parking_lot::Mutex;
 use placement::Rank;
 pub use placement::{ANY_HOST, Need, Wanted};
@@ -32,7 +34,6 @@ pub const GRANT_IN_TRANSIT: Duration = Duration::from_millis(300);
 const PROBE_LASTS: Duration = Duration::from_secs(1);
 
 pub struct Hosts {
-    started: Instant,
     siblings_per_host: usize,
     state: Mutex<State>,
     has_unannounced: Notify,
@@ -48,9 +49,12 @@ struct State {
     by_machine: Index<String>,
     by_base: Index<BaseHint>,
     by_address: Index<Address>,
+    /// The hosts that have a runtime.
+    by_usual_limits: Index<Limits>,
     /// How many sessions this server has given each host without telling the other servers.
     unannounced: BTreeMap<Arc<str>, usize>,
     cells: cells::Schedule,
+    started: Instant,
     tidied: Instant,
 }
 
@@ -78,7 +82,7 @@ struct Host {
 
 #[derive(Default)]
 pub struct Heard {
-    /// The host is new, has come back, or has started or stopped draining.
+    /// The host is new, has come back, or has changed its offer or whether it drains.
     pub is_news: bool,
     /// The host's name and its machine's.
     pub names_to_record: Option<(String, String)>,
@@ -98,12 +102,13 @@ impl Hosts {
             by_machine: Index(BTreeMap::new()),
             by_base: Index(BTreeMap::new()),
             by_address: Index(BTreeMap::new()),
+            by_usual_limits: Index(BTreeMap::new()),
             unannounced: BTreeMap::new(),
             cells: cells::Schedule::new(),
+            started: Instant::now(),
             tidied: Instant::now(),
         };
         Self {
-            started: Instant::now(),
             siblings_per_host: siblings_per_host.into(),
             state: Mutex::new(state),
             has_unannounced: Notify::new(),
@@ -163,7 +168,7 @@ impl Hosts {
     pub fn address_of(&self, name: &str) -> Result<Address> {
         let state = self.state.lock();
         let address = state.by_name.get(name).map(|host| host.beat.host.address.clone());
-        address.ok_or_else(|| self.unknown(format!("there is no host {name:?}")))
+        address.ok_or_else(|| state.unknown(format!("there is no host {name:?}")))
     }
 
     pub fn list(&self) -> Vec<HostInfo> {
@@ -175,24 +180,29 @@ impl Hosts {
             live: host.is_live(),
             draining: beat.draining,
             capacity: beat.capacity,
+            containers: beat.offer.as_ref().map(|offer| offer.most.clone()),
             leases: beat.leases.clone(),
         };
         self.state.lock().by_name.values().map(describe).collect()
     }
-
-    /// Until every host has had time to call, not knowing one proves nothing.
-    fn unknown(&self, message: String) -> Error {
-        let is_sure = self.started.elapsed() > 2 * HEARTBEAT_INTERVAL;
-        let error = if is_sure { Error::not_found(message) } else { Error::unavailable(message) };
-        error.with_hint("`forklog cluster status` lists the hosts; choose one with --host")
-    }
 }
 
 impl State {
-    fn update(&mut self, beat: Heartbeat, may_record: bool, offset: u64) -> Heard {
+    /// Until every host has had time to call, not knowing one proves nothing.
+    fn has_heard_all(&self) -> bool {
+        self.started.elapsed() > 2 * HEARTBEAT_INTERVAL
+    }
+
+    fn unknown(&self, message: String) -> Error {
+        let is_sure = self.has_heard_all();
+        let error = if is_sure { Error::not_found(message) } else { Error::unavailable(message) };
+        error.with_hint("`forklog cluster status` lists the hosts; choose one with --host")
+    }
+
+    fn update(&mut self, mut beat: Heartbeat, may_record: bool, offset: u64) -> Heard {
         let is_new = !self.by_name.contains_key(beat.host.name.as_str());
         if is_new {
-            self.add(beat.clone());
+            self.add(Heartbeat { offer: None, ..beat.clone() });
         }
         let host = self.by_name.get_mut(beat.host.name.as_str()).expect("it has been added");
         let old = &host.beat;
@@ -210,12 +220,24 @@ impl State {
             self.by_address.remove(&old.host.address, &host.name);
             self.by_address.insert(beat.host.address.clone(), &host.name);
         }
+        if beat.offer.is_none() && old.host == beat.host {
+            // An older server has relayed it, and dropped the offer.
+            beat.offer.clone_from(&old.offer);
+        }
+        if old.offer != beat.offer {
+            if let Some(offer) = &old.offer {
+                self.by_usual_limits.remove(&offer.usual, &host.name);
+            }
+            if let Some(offer) = &beat.offer {
+                self.by_usual_limits.insert(offer.usual.clone(), &host.name);
+            }
+        }
         if old.bases != beat.bases {
             old.bases.iter().for_each(|base| self.by_base.remove(base, &host.name));
             beat.bases.iter().for_each(|base| self.by_base.insert(*base, &host.name));
         }
         let heard = Heard {
-            is_news: has_arrived || old.draining != beat.draining,
+            is_news: has_arrived || old.draining != beat.draining || old.offer != beat.offer,
             names_to_record: (may_record && !host.is_recorded)
                 .then(|| (beat.host.name.clone(), beat.machine.clone())),
         };
@@ -264,6 +286,9 @@ impl State {
                 if silence > FORGET_AFTER {
                     self.by_machine.remove(&host.beat.machine, name);
                     self.by_address.remove(&host.beat.host.address, name);
+                    if let Some(offer) = &host.beat.offer {
+                        self.by_usual_limits.remove(&offer.usual, name);
+                    }
                     host.beat.bases.iter().for_each(|base| self.by_base.remove(base, name));
                 }
                 silence <= FORGET_AFTER

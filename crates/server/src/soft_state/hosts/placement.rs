@@ -16,7 +16,7 @@ use forklog_protocol::Address;
 use forklog_protocol::node::{BaseHint, HostRun};
 use tokio::time::Instant;
 
-use super::{Host, Hosts, State};
+use super::{Demand, Host, Hosts, State};
 
 /// The name that lets the cluster choose.
 pub const ANY_HOST: &str = "any";
@@ -52,6 +52,7 @@ pub struct Need<'a> {
     pub writer: Option<&'a Address>,
     /// Hosts that have just failed these sessions.
     pub except: &'a [HostRun],
+    pub demand: &'a Demand,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -123,7 +124,8 @@ impl Hosts {
                 for (name, share) in shares {
                     state.change(&name, |host| host.grants.truncate(host.grants.len() - share));
                 }
-                return Err(self.why_none(state, need.wanted));
+                let unsatisfied = state.unsatisfied(need);
+                return Err(unsatisfied.unwrap_or_else(|| Self::why_none(state, need.wanted)));
             };
             let (name, share) = (host.name.clone(), shares.entry(host.name.clone()).or_default());
             let count = group.min(half.saturating_sub(*share).max(1));
@@ -178,20 +180,20 @@ impl Hosts {
         self.state.lock().change(&run.name, |host| host.is_suspect |= host.beat.host == *run);
     }
 
-    fn why_none(&self, state: &State, wanted: Wanted<'_>) -> Error {
+    fn why_none(state: &State, wanted: Wanted<'_>) -> Error {
         let is_known = |name: &String| state.by_name.contains_key(name.as_str());
         let none = |place: String| Error::unavailable(format!("{place} dead, draining or full"));
         match wanted {
             Wanted::Anywhere if state.by_name.is_empty() => {
                 Error::unavailable("the cluster has no hosts").with_hint("start `forklog host`")
             }
-            Wanted::Anywhere => none("every host is".into()),
-            Wanted::Machine(machine) if !state.by_machine.0.contains_key(machine) => self
+            Wanted::Anywhere => none("every host that could take the session is".into()),
+            Wanted::Machine(machine) if !state.by_machine.0.contains_key(machine) => state
                 .unknown(format!("no host runs on machine {machine:?}"))
                 .with_hint("`--host any` lets the cluster choose a host elsewhere"),
             Wanted::Machine(machine) => none(format!("every host on machine {machine:?} is")),
             Wanted::Named(names) if !names.iter().any(is_known) => {
-                self.unknown(format!("there is no host {:?}", names[0]))
+                state.unknown(format!("there is no host {:?}", names[0]))
             }
             Wanted::Named([name]) => none(format!("host {name} is")),
             Wanted::Named(_) => none("every host that was named is".into()),
@@ -200,29 +202,31 @@ impl Hosts {
 }
 
 impl State {
+    fn is_usable(&self, host: &Host, need: Need<'_>) -> bool {
+        host.takes_sessions()
+            && !need.except.contains(&host.beat.host)
+            && self.satisfies(host, need)
+    }
+
     /// The host that wrote the data, unless it has a whole group more than the emptiest. A lone
     /// session gets no such preference, since it may be leaving a host that has just died.
     fn writer(&self, need: Need<'_>, group: usize) -> Option<&Host> {
         let names = self.by_address.0.get(need.writer.filter(|_| group > 1)?)?;
         let emptiest = self.by_name.get(&self.ranked.first()?.1)?;
-        names.iter().filter_map(|name| self.by_name.get(name)).find(|host| {
-            host.takes_sessions()
-                && !need.except.contains(&host.beat.host)
-                && host.is_within(group - 1, emptiest)
-        })
+        names
+            .iter()
+            .filter_map(|name| self.by_name.get(name))
+            .find(|host| self.is_usable(host, need) && host.is_within(group - 1, emptiest))
     }
 
     /// `is_preferred` matters only when the choice is the cluster's.
     fn best(
         &self,
-        Need { wanted, base, except, .. }: Need<'_>,
+        need @ Need { wanted, base, .. }: Need<'_>,
         turn: usize,
         is_preferred: impl Fn(&Host) -> bool,
     ) -> Option<&Host> {
-        let usable = |name: &str| {
-            let host = self.by_name.get(name)?;
-            (host.takes_sessions() && !except.contains(&host.beat.host)).then_some(host)
-        };
+        let usable = |name: &str| self.by_name.get(name).filter(|host| self.is_usable(host, need));
         match wanted {
             Wanted::Anywhere => {
                 let preferred = |name: &Arc<str>| usable(name).filter(|host| is_preferred(host));
@@ -240,7 +244,8 @@ impl State {
             }
             Wanted::Machine(machine) => {
                 let names = self.by_machine.0.get(machine)?;
-                names.iter().filter_map(|name| usable(name)).min_by_key(|host| host.rank)
+                let hosts = names.iter().filter_map(|name| usable(name));
+                hosts.min_by_key(|host| (host.beat.offer.is_none(), host.rank))
             }
             Wanted::Named(names) => {
                 let its_turn = usable(&names[turn % names.len()]).filter(|host| !host.is_suspect);

@@ -21,6 +21,7 @@ fn beat(name: impl ToString, load: usize) -> Heartbeat {
         bases: Vec::new(),
         servers_revision: 0,
         peers_version: 0,
+        offer: None,
     }
 }
 
@@ -44,7 +45,13 @@ fn place_near(
     count: usize,
 ) -> Result<BTreeMap<String, usize>> {
     let writer = writer.map(|name| Address(name.into()));
-    let need = Need { wanted: Wanted::Anywhere, base, writer: writer.as_ref(), except: &[] };
+    let need = Need {
+        wanted: Wanted::Anywhere,
+        base,
+        writer: writer.as_ref(),
+        except: &[],
+        demand: &Demand::default(),
+    };
     let mut shares = BTreeMap::new();
     for host in hosts.choose(need, &Vec::from_iter(0..count))? {
         *shares.entry(host.name).or_default() += 1;
@@ -103,8 +110,13 @@ async fn a_full_host_is_passed_over_and_a_refusal_takes_no_room() {
     let hosts = table([beat("a", 99), Heartbeat { capacity: 10, ..beat("b", 5) }]);
     assert!(place(&hosts, base(0), 7).unwrap_err().is_retryable());
     assert_eq!(sizes(place(&hosts, base(0), 6)), [1, 5]);
-    let need =
-        Need { wanted: Wanted::Named(&["a".into()]), base: base(0), writer: None, except: &[] };
+    let need = Need {
+        wanted: Wanted::Named(&["a".into()]),
+        base: base(0),
+        writer: None,
+        except: &[],
+        demand: &Demand::default(),
+    };
     assert!(hosts.choose(need, &[0]).unwrap_err().message.contains("full"));
 
     sleep(HEARTBEAT_INTERVAL).await;
