@@ -41,7 +41,7 @@ Layers are unpacked lowest first, so the files of shared lower layers get the sa
 
 ## Whiteouts and links
 
-All of a layer's whiteouts are applied before its members, which is the specification's rule that they hide only lower layers. They follow no symlink: a layer that replaces `lib -> usr/lib` with an opaque directory would otherwise empty `usr/lib`. Members do follow symlinks, inside the image. A test compares the result with umoci's on random layers.
+At first all of a layer's whiteouts were applied before its members, and followed no symlink, so that a layer which replaces `lib -> usr/lib` with an opaque directory would not empty `usr/lib`. That dropped `lib/.wh.old` in silence while `lib/new` followed the link. [Images as others read them](images-as-others-read-them.md) has the rule that replaced it.
 
 ## Trust
 

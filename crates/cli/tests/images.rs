@@ -13,7 +13,7 @@ const IMAGES: &str = r#"
     touch one/.wh.dropped; umoci init --layout oci; umoci new --image oci:lower
     add() { tar -C $1 --xattrs --xattrs-include='*' -cf layer.tar $(ls -A $1); umoci raw add-layer --image oci:lower --tag $2 layer.tar; }
     add root lower; add one one; add two two
-    umoci config --image oci:two --config.env A=b --config.workingdir /app --config.user 1000:1000"#;
+    umoci config --image oci:two --config.env A=b --config.workingdir /app --config.user 1000:1000 --config.entrypoint /start"#;
 
 const DESCRIBE: &str = r"find . -mindepth 1 -printf '%p %y %m %U:%G %n\n' | sort; stat -c %t:%T dev/null
     getfattr -d -m security.capability bin/ping; find . -type f | sort | xargs cksum";
@@ -92,6 +92,43 @@ fn shared_layers_outlive_their_first_image_and_go_with_the_last() {
 
     cluster.sh(&format!("forklog delete {fork} {session}; for base in {again} {refreshed}; do forklog delete $base; done; forklog gc"));
     assert!(stored_bytes(&cluster) < 1 << 20, "{}", stored_bytes(&cluster));
+}
+
+#[test]
+fn an_image_may_follow_on_from_a_base_that_was_committed_without_its_files() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    cluster.sh(IMAGES);
+    let one = cluster.ok("import --oci oci:one");
+    let session = cluster.ok(&format!("create {one}"));
+    cluster.edit(&session, "rm bin/{tool,alias,ping}");
+    let committed = cluster.ok(&format!("commit {session} --name task"));
+    cluster.sh(&format!("forklog delete {session}; forklog delete {one}; forklog gc"));
+    cluster.ok("import --oci oci:two --from task --name task");
+    cluster.sh(&format!("forklog delete {committed}; forklog gc; forklog gc; forklog check"));
+    assert_is(&cluster, "task", "two");
+
+    let image = &cluster.json("show task")["image"];
+    assert_eq!(image["architecture"], forklog_tree::native_architecture());
+    assert_eq!((&image["user"], &image["entrypoint"][0]), (&"1000:1000".into(), &"/start".into()));
+}
+
+#[test]
+fn importing_again_repairs_a_damaged_base() {
+    let cluster = Cluster::on_stand_in("--servers 1 --hosts 1");
+    cluster.sh("mkdir in; for n in 1 2 3; do head -c 1M /dev/urandom > in/$n; done");
+    // Only reading finds a changed byte, so that takes the flag.
+    for (damage, flags) in
+        [("rm ", ""), ("echo rot | dd bs=1 seek=99999 conv=notrunc of=", "--no-share")]
+    {
+        let old = cluster.ok("import in --name it --no-share");
+        let largest = "$(find cluster/nodes/store -type f -printf '%s %p\\n' | sort -n | tail -1 | cut -d' ' -f2)";
+        cluster.sh(&format!("forklog cluster down; {damage}{largest}; forklog cluster up"));
+        assert_eq!(cluster.forklog("check").code, 1);
+        cluster.sh(&format!(
+            "forklog import in --from it --name it {flags}; forklog delete {old}; forklog gc; forklog check
+            forklog export it out; diff -r in out; rm -r out; forklog delete it; forklog gc"
+        ));
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use forklog_core::{BaseId, ChunkRef, Error, ErrorKind, Result};
-use forklog_disk::{Catalog, Digest, GitOwner, ImportOptions, Progress};
+use forklog_disk::{Catalog, Digest, GitOwner, ImportOptions, Progress, Selection};
 use forklog_protocol::api::{BeginImport, FinishImport, ImportBegun, TouchImport};
 use forklog_protocol::api::{DIGESTS_MAX, IndexImport, ShareImport};
 use forklog_tree::{Chunks, FixedPath, PackWriter};
@@ -24,6 +24,8 @@ pub struct Import {
     pub name: Option<String>,
     /// The id or name of a base to share unchanged data with.
     pub from: Option<String>,
+    /// Stores every byte afresh, so that nothing depends on another base.
+    pub no_share: bool,
     /// Where programs will see the workspace, if not at the default path.
     pub at: Option<FixedPath>,
     /// Makes git's index in the base match a mount with this owner.
@@ -37,7 +39,7 @@ pub struct Import {
 #[derive(Clone, Copy)]
 enum Source<'a> {
     Directory,
-    Image { tag: Option<&'a str> },
+    Image(&'a Selection),
 }
 
 impl Client {
@@ -49,14 +51,14 @@ impl Client {
     pub async fn import_image(
         &self,
         path: &Path,
-        tag: Option<&str>,
+        selection: &Selection,
         import: Import,
     ) -> Result<BaseId> {
-        self.import_path(path, Source::Image { tag }, import).await
+        self.import_path(path, Source::Image(selection), import).await
     }
 
     async fn import_path(&self, path: &Path, kind: Source<'_>, import: Import) -> Result<BaseId> {
-        let Import { name, from, at, refresh_git_index, progress, key } = import;
+        let Import { name, from, no_share, at, refresh_git_index, progress, key } = import;
         // The same relative path in another directory is another request.
         let path = std::path::absolute(path)
             .map_err(|cause| Error::invalid(format!("cannot import {path:?}: {cause}")))?;
@@ -64,15 +66,19 @@ impl Client {
         let owner = refresh_git_index.as_ref().map(|owner| (owner.uid, owner.gid));
         let source = match kind {
             Source::Directory => format!("{path:?} {owner:?}"),
-            Source::Image { tag } => format!("image {path:?} {tag:?} {}", owner.is_some()),
+            Source::Image(Selection { tag, platform }) => {
+                let platform = platform.as_ref().map(|it| format!(" for {it}")).unwrap_or_default();
+                format!("image {path:?} {tag:?} {}{platform}", owner.is_some())
+            }
         };
+        let source = if no_share { source + " unshared" } else { source };
         let begin = BeginImport { source, name, from, key: key.unwrap_or_else(fresh_key) };
         let build = async |writer, options| {
-            let options = ImportOptions { refresh_git_index, progress, ..options };
+            let options = ImportOptions { no_share, refresh_git_index, progress, ..options };
             match kind {
                 Source::Directory => forklog_disk::import(&path, &writer, options).await,
-                Source::Image { tag } => {
-                    forklog_disk::import_image(&path, tag, &writer, options).await
+                Source::Image(selection) => {
+                    forklog_disk::import_image(&path, selection, &writer, options).await
                 }
             }
         };

@@ -147,7 +147,12 @@ impl Draft {
 
     /// The directory of its first name. The root has none.
     pub fn parent(&self, ino: Ino) -> Option<Ino> {
-        (ino != Ino::ROOT).then(|| self.inodes[Self::index_of(ino)].first_name.0)
+        self.first_name(ino).map(|(dir, _)| *dir)
+    }
+
+    /// The directory and the name that it was added under. The root has none.
+    pub fn first_name(&self, ino: Ino) -> Option<&(Ino, Bytes)> {
+        (ino != Ino::ROOT).then(|| &self.inodes[Self::index_of(ino)].first_name)
     }
 
     /// The path of its first name.

@@ -32,6 +32,8 @@ pub struct ImportOptions {
     pub from: Option<ChunkRef>,
     /// Finds other trees to use in the same way.
     pub catalog: Option<Arc<dyn Catalog>>,
+    /// Uses nothing again, whatever `from` and `catalog` have. Later imports can still find it.
+    pub no_share: bool,
     /// Where programs will see the workspace, if the caller has said.
     pub at: Option<FixedPath>,
     /// Rewrites the imported copy of `.git/index`, so that git need not read every file again in

@@ -3,6 +3,7 @@
 mod archive;
 mod draft;
 mod export;
+mod fingerprint;
 mod finish;
 mod git_hook;
 mod git_index;
@@ -26,8 +27,9 @@ use tokio::sync::Semaphore;
 
 pub use archive::{ArchiveOptions, ArchivePlan, import_archive};
 pub use export::{ExportOptions, Exported, export};
+pub use fingerprint::Scanned;
 pub use git_index::GitOwner;
-pub use image::{import_image, import_image_archive};
+pub use image::{Platform, Selection, import_image, import_image_archive};
 pub use import::{ImportOptions, import};
 pub use sharing::{Catalog, Digest};
 
@@ -119,6 +121,20 @@ fn within<'a>(
     let mut names = components(path);
     let starts_with = components(at.as_str().as_bytes()).all(|it| names.next() == Some(it));
     (path.starts_with(b"/") && starts_with).then_some(names)
+}
+
+/// The path without its `..` names, each of which takes the name before it away. It is `None` for a
+/// relative path that climbs above its start.
+fn cleaned(path: &[u8]) -> Option<Vec<u8>> {
+    let mut names = Vec::new();
+    for name in components(path) {
+        match name {
+            b".." if names.pop().is_none() && !path.starts_with(b"/") => return None,
+            b".." => {}
+            _ => names.push(name),
+        }
+    }
+    Some(names.join(&b'/'))
 }
 
 /// The names in a path, without the empty ones and `.`.

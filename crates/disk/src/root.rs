@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use forklog_core::{Error, Result};
-use rustix::fs::{Mode, OFlags, open, openat};
+use rustix::fs::{Mode, OFlags, ResolveFlags, open, openat, openat2};
 use rustix::io::Errno;
 
 use super::Quoted;
@@ -40,6 +40,17 @@ impl Root {
         let path = self.path.join(OsStr::from_bytes(path));
         let path = Quoted(path.as_os_str().as_bytes());
         Error::invalid(format!("cannot {} {path}: {cause}", self.verb))
+    }
+
+    /// Opens a file to read, through only those symlinks that stay under the directory.
+    pub fn open_beneath(&self, path: &str) -> io::Result<File> {
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
+        match openat2(&self.fd, path, flags, Mode::empty(), ResolveFlags::BENEATH) {
+            Err(Errno::XDEV) => {
+                Err(io::Error::other("it is a link that leads out of the directory"))
+            }
+            file => Ok(file?.into()),
+        }
     }
 
     pub fn cursor(&self) -> Cursor<'_> {

@@ -2,20 +2,25 @@
 //!
 //! An import names its contents by a few digests: those of its layers, and of a sample of its data.
 //! The [`Catalog`] answers with bases that gave the same digests. That is only a hint. What is used
-//! again is found by its own hash in the tree of such a base, which the catalog has pinned.
+//! again is found by its own hash in the tree of such a base, which the catalog has pinned, and
+//! only if its pack is still in the store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use forklog_core::{ChunkHash, ChunkRef, Reservation, Result, Snapshot};
+use forklog_core::{ChunkHash, ChunkRef, ErrorKind, Freshness, PackId};
+use forklog_core::{Reservation, Result, Snapshot};
 use forklog_tree::bulk::Known;
-use forklog_tree::{Chunks, Tree};
+use forklog_tree::{Chunks, Reached, Tree};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::ImportOptions;
 
 /// With this many, a tree that has a fifth of another's files finds it 97 times in 100.
 pub(crate) const SAMPLES: usize = 16;
+
+const PROBES_AT_ONCE: usize = 64;
 
 pub type Digest = [u8; 32];
 
@@ -35,7 +40,10 @@ pub(crate) struct Shared<'a> {
     catalog: Option<&'a dyn Catalog>,
     chunks: &'a Chunks,
     job: &'a Reservation,
-    /// The trees that are pinned, in the order in which they were found.
+    is_off: bool,
+    /// The roots that have been looked at, sound or not.
+    seen: BTreeSet<ChunkRef>,
+    /// The sound trees that are pinned, in the order in which they were found.
     pub trees: Vec<Tree>,
     pub known: Arc<Known>,
 }
@@ -47,13 +55,14 @@ impl<'a> Shared<'a> {
         job: &'a Reservation,
     ) -> Result<Self> {
         let (catalog, known) = (options.catalog.as_deref(), Arc::default());
-        let mut shared = Self { catalog, chunks, job, trees: Vec::new(), known };
-        shared.add(Vec::from_iter(options.from)).await?;
+        let (is_off, seen) = (options.no_share, BTreeSet::new());
+        let mut shared = Self { catalog, chunks, job, is_off, seen, trees: Vec::new(), known };
+        shared.add(Vec::from_iter(options.from.filter(|_| !is_off))).await?;
         Ok(shared)
     }
 
     pub async fn find(&mut self, digests: &[Digest], bases_max: u32) -> Result<()> {
-        match self.catalog.filter(|_| !digests.is_empty()) {
+        match self.catalog.filter(|_| !digests.is_empty() && !self.is_off) {
             Some(catalog) => self.add(catalog.pin(digests.to_vec(), bases_max).await).await,
             None => Ok(()),
         }
@@ -72,17 +81,48 @@ impl<'a> Shared<'a> {
 
     async fn add(&mut self, roots: Vec<ChunkRef>) -> Result<()> {
         for root in roots {
-            if self.trees.iter().all(|tree| tree.raw().map().root() != Some(root)) {
-                let tree = Tree::open(self.chunks.clone(), &Snapshot::of_root(root));
-                let reached = tree.reach_within(self.job, |_| true).await?;
+            if !self.seen.insert(root) {
+                continue;
+            }
+            let tree = Tree::open(self.chunks.clone(), &Snapshot::of_root(root));
+            let Some(reached) = unless_damaged(tree.reach_within(self.job, |_| true).await)? else {
+                continue;
+            };
+            let lost = self.lost_packs(&reached).await?;
+            // A cache may have given nodes that the store has lost.
+            if reached.nodes.iter().all(|node| !lost.contains(&node.pack)) {
                 let known = Arc::make_mut(&mut self.known);
-                for chunk in reached.data {
+                for chunk in reached.data.into_iter().filter(|it| !lost.contains(&it.pack)) {
                     known.entry(chunk.hash).or_insert(chunk);
                 }
                 self.trees.push(tree);
             }
         }
         Ok(())
+    }
+
+    /// Asks the store for the last byte that is needed of each pack, which also finds one that is cut
+    /// short. Reading every chunk would cost as much as storing it again.
+    async fn lost_packs(&self, reached: &Reached) -> Result<BTreeSet<PackId>> {
+        let last_chunks = BTreeMap::from_iter(reached.chunks().map(|chunk| (chunk.pack, *chunk)));
+        let probe = async |last: ChunkRef| {
+            let byte =
+                ChunkRef { offset: last.range().end.saturating_sub(1), stored_len: 1, ..last };
+            let found = unless_damaged(self.chunks.packs().read(&byte, Freshness::FromStore).await);
+            found.map(|found| found.is_none().then_some(last.pack))
+        };
+        let probes = Vec::from_iter(last_chunks.into_values().map(probe));
+        let lost: Vec<_> =
+            stream::iter(probes).buffer_unordered(PROBES_AT_ONCE).try_collect().await?;
+        Ok(lost.into_iter().flatten().collect())
+    }
+}
+
+/// Damage to another base is no reason for an import to fail, since it can store the data itself.
+pub(crate) fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind == ErrorKind::Corrupt => Ok(None),
+        outcome => outcome.map(Some),
     }
 }
 

@@ -30,6 +30,20 @@ pub struct ImageDetails {
     pub architecture: Option<String>,
     pub entrypoint: Vec<String>,
     pub cmd: Vec<String>,
+    pub healthcheck: Option<Healthcheck>,
+}
+
+/// Docker's `HEALTHCHECK`. Zero stands for Docker's default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+pub struct Healthcheck {
+    /// `CMD` and a command, `CMD-SHELL` and a script, or `NONE`.
+    pub test: Option<Vec<String>>,
+    // These three are in nanoseconds.
+    pub interval: i64,
+    pub timeout: i64,
+    pub start_period: i64,
+    pub retries: i64,
 }
 
 impl ImageConfig {

@@ -24,7 +24,9 @@ mod writer;
 pub use chunks::Chunks;
 pub use files::*;
 pub use fixed_path::{FixedPath, WORKSPACE_INO};
-pub use image::{ImageConfig, ImageDetails, native_architecture, oci_architecture, runs_on};
+pub use image::{
+    Healthcheck, ImageConfig, ImageDetails, native_architecture, oci_architecture, runs_on,
+};
 pub use map::{Difference, KEY_BYTES_MAX, KeyRange, Layered, Map, VALUE_BYTES_MAX};
 pub use quoted::Quoted;
 pub use verify::read_verified;

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use forklog_client::Client;
 use forklog_core::{Error, ErrorKind, Result, Snapshot, WorkBudget, offload};
 
-use forklog_disk::{ArchiveOptions, ArchivePlan, GitOwner, ImportOptions};
+use forklog_disk::{ArchiveOptions, ArchivePlan, GitOwner, ImportOptions, Selection};
 use forklog_disk::{import_archive, import_image_archive};
 use forklog_net::{Credentials, Refusal, authorize};
 use forklog_protocol::api::{
@@ -47,6 +47,9 @@ pub struct ImportQuery {
     name: Option<String>,
     /// The id or name of a base to share unchanged data with.
     from: Option<String>,
+    /// Stores every byte afresh, so that the base depends on no other, which may be damaged.
+    #[serde(default)]
+    no_share: bool,
     /// Where programs will see the workspace. The default is `/workspace`.
     at: Option<String>,
     /// Updates the base's `.git/index` for mounts with this owner, given as `UID:GID`, so that git
@@ -57,6 +60,8 @@ pub struct ImportQuery {
     oci: bool,
     /// Chooses among several images in the archive.
     tag: Option<String>,
+    /// Chooses among an image's platforms, as in `linux/arm64`. The default is the server's.
+    platform: Option<String>,
     /// What is being imported, in any words. The same key with another source is `key_reused`.
     source: Option<String>,
 }
@@ -117,10 +122,15 @@ async fn export(State(archives): State<Archives>, request: Request) -> Result<Re
 
 impl Archives {
     async fn import(&self, client: Client, query: ImportQuery, body: Body) -> Result<Imported> {
-        let ImportQuery { key, name, from, at, refresh_git_index, oci, tag, source } = query;
-        if tag.is_some() && !oci {
-            return Err(Error::invalid("`tag` is for an image, and needs `oci=true`"));
+        let ImportQuery { key, name, from, no_share, at, refresh_git_index, oci, .. } = query;
+        let ImportQuery { tag, platform, source, .. } = query;
+        if (tag.is_some() || platform.is_some()) && !oci {
+            return Err(Error::invalid(
+                "`tag` and `platform` are for an image, and need `oci=true`",
+            ));
         }
+        let selection =
+            Selection { tag, platform: platform.as_deref().map(str::parse).transpose()? };
         let at: Option<FixedPath> = at.as_deref().map(str::parse).transpose()?;
         let mut begin = BeginImport { source: source.unwrap_or_default(), name, from, key };
         let refresh_git_index = refresh_git_index.as_deref().map(git_owner).transpose()?;
@@ -128,7 +138,13 @@ impl Archives {
             begin.source += &format!(" for {uid}:{gid}");
         }
         if oci {
-            begin.source += &format!(" image {tag:?}");
+            begin.source += &format!(" image {:?}", selection.tag);
+        }
+        if let Some(platform) = &selection.platform {
+            begin.source += &format!(" for {platform}");
+        }
+        if no_share {
+            begin.source += " unshared";
         }
         let Self { work, turns, .. } = self.clone();
         // The reservation ends with the archive, before the server reserves to check the tree.
@@ -137,11 +153,9 @@ impl Archives {
                 let input = StreamReader::new(turns.wait().await?.receive(body));
                 let job = work.reserve(IMPORT_BUFFER_BYTES).await?;
                 job.charge(IMPORT_BUFFER_BYTES).await?;
-                let options = ImportOptions { refresh_git_index, ..options };
+                let options = ImportOptions { no_share, refresh_git_index, ..options };
                 match oci {
-                    true => {
-                        import_image_archive(input, tag.as_deref(), &writer, options, &job).await
-                    }
+                    true => import_image_archive(input, &selection, &writer, options, &job).await,
                     false => import_archive(input, &writer, options, &job).await,
                 }
             })

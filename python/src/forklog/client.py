@@ -92,18 +92,21 @@ class AsyncClient:
         *,
         name: str | None = None,
         from_base: str | None = None,
+        share: bool = True,
         at: str | None = None,
         refresh_git_index: bool | tuple[int, int] = False,
         key: str | None = None,
     ) -> str:
         """Snapshots a directory as a base, which shares unchanged data with `from_base`.
 
+        With `share=False` every byte is stored afresh, so that the base depends on no other.
         Commands will see its workspaces at the path `at`, or else at `/workspace`.
         `refresh_git_index` fits git's index to the stored files and turns on forklog's git hook,
         so that git need not read or look at every file in each new mount. The index records the
         files' owner: give the `owner` that mounts will have, or `True` for this process's user.
         """
         query = {"name": name, "from": from_base, "at": at}
+        query["no_share"] = None if share else "true"
         if refresh_git_index:
             own = (os.geteuid(), os.getegid())
             uid, gid = own if refresh_git_index is True else refresh_git_index
@@ -115,17 +118,21 @@ class AsyncClient:
         image: StrPath,
         *,
         tag: str | None = None,
+        platform: str | None = None,
         name: str | None = None,
         from_base: str | None = None,
+        share: bool = True,
         refresh_git_index: bool = False,
         key: str | None = None,
     ) -> str:
         """Makes a base of an OCI layout, as a directory or a tar, or of `docker save` output.
 
-        `tag` chooses among several images. The base keeps the image's owners, and its environment,
-        working directory and user for `exec`. To move a `name`, give its base as `from_base`.
+        `tag` chooses among several images, and `platform` among their platforms: the default is the
+        server's. The base keeps the image's owners, and its environment, working directory and user
+        for `exec`. To move a `name`, give its base as `from_base`.
         """
-        query = {"oci": "true", "tag": tag, "name": name, "from": from_base}
+        query = {"oci": "true", "tag": tag, "platform": platform, "name": name, "from": from_base}
+        query["no_share"] = None if share else "true"
         query["refresh_git_index"] = "0:0" if refresh_git_index else None
         return await self._import(Path.cwd() / image, _archives.pack_image, query, key)
 

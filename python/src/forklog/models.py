@@ -117,11 +117,35 @@ class SessionInfo(Model):
     touched: int
 
 
+class Healthcheck(Model):
+    """Its times are in seconds, and its defaults are Docker's."""
+
+    test: list[str]
+    interval: float = 30
+    timeout: float = 30
+    start_period: float = 0
+    retries: int = 3
+
+
+class ImageInfo(Model):
+    """The first four are `None` if the release that imported the image did not keep them."""
+
+    architecture: str | None
+    entrypoint: list[str] | None
+    cmd: list[str] | None
+    healthcheck: Healthcheck | None
+    env: list[str]
+    working_dir: str
+    user: str
+
+
 class BaseInfo(Model):
     base: str
     name: str | None
     from_: str | None
     created: int
+    image: ImageInfo | None = None
+    """Only `show_base` gives it, for a base that comes from an image."""
 
 
 class RecordInfo(Model):

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use forklog_client::Import;
 use forklog_core::Result;
-use forklog_disk::GitOwner;
+use forklog_disk::{GitOwner, Platform, Selection};
 use forklog_protocol::api::{Imported, Owner};
 use forklog_tree::FixedPath;
 
@@ -26,12 +26,18 @@ pub struct ImportArgs {
     /// Import a container image: an OCI layout, as a directory or a tar, or `docker save` output
     #[arg(long, value_name = "PATH[:TAG]", conflicts_with = "owner")]
     oci: Option<PathBuf>,
+    /// Which of the image's platforms to take, such as linux/arm64 [default: this machine's]
+    #[arg(long, value_name = "P", conflicts_with = "dir")]
+    platform: Option<Platform>,
     /// A name to use in place of the base's id
     #[arg(long, value_name = "N")]
     name: Option<String>,
     /// Share unchanged data with this base, besides those that are found by their contents
     #[arg(long, value_name = "BASE")]
     from: Option<String>,
+    /// Store every byte afresh, so that the base depends on no other, which may be damaged
+    #[arg(long)]
+    no_share: bool,
     /// Where `enter` and `run` show the workspace. A virtual environment needs the path that it
     /// was made at [default: /workspace]
     #[arg(long, value_name = "PATH")]
@@ -57,6 +63,7 @@ impl ImportArgs {
         let import = Import {
             name: self.name,
             from: self.from,
+            no_share: self.no_share,
             at: self.at,
             refresh_git_index: self.refresh_git_index.then_some(GitOwner { uid, gid }),
             progress: show_progress(&bar),
@@ -66,7 +73,11 @@ impl ImportArgs {
         let import = async |key| {
             let import = Import { key: Some(key), ..import };
             match self.oci.as_deref().map(path_and_tag) {
-                Some((path, tag)) => client.import_image(path, tag, import).await,
+                Some((path, tag)) => {
+                    let selection =
+                        Selection { tag: tag.map(str::to_owned), platform: self.platform };
+                    client.import_image(path, &selection, import).await
+                }
                 None => client.import(&dir, import).await,
             }
         };

@@ -138,7 +138,17 @@ fn show_base(info: &BaseInfo) -> Report {
         ("from", or_dash(info.from)),
         ("created", date(info.created)),
     ];
-    Report::lines(info, fields.map(field))
+    let words = |words: &Option<Vec<String>>| {
+        or_dash(words.as_ref().filter(|it| !it.is_empty()).map(|it| format!("{it:?}")))
+    };
+    let of_image = info.image.iter().flat_map(|image| {
+        [
+            ("platform", or_dash(image.architecture.as_ref().map(|it| format!("linux/{it}")))),
+            ("entry", words(&image.entrypoint)),
+            ("command", words(&image.cmd)),
+        ]
+    });
+    Report::lines(info, fields.into_iter().chain(of_image).map(field))
 }
 
 async fn log(client: &Client, At { session, when }: At, limit: Option<usize>) -> Result<Report> {

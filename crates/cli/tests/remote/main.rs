@@ -7,6 +7,7 @@ mod common;
 mod confinement;
 mod endings;
 mod files;
+mod images;
 mod running;
 
 use std::process::{Child, Stdio};

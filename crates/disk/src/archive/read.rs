@@ -11,6 +11,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, Take};
 
 use super::pax::{self, parse};
 use super::{BLOCK_BYTES, malformed, padding};
+use crate::{cleaned, components};
 
 /// For all the extensions of one member.
 const EXTENSION_BYTES_MAX: u64 = 1 << 20;
@@ -22,6 +23,9 @@ const RUN_COST_BYTES: u64 = 64;
 /// The type of the header that `tar --label` writes, which stands for no file.
 const GNU_LABEL: u8 = b'V';
 const GNU_DUMPED_DIRECTORY: u8 = b'D';
+// Where these are in a header.
+const CHECKSUM_FIELD: Range<usize> = 148..156;
+const DEVICE_FIELDS: Range<usize> = 329..345;
 
 /// What an archive says of one name.
 pub(crate) struct Member {
@@ -47,8 +51,8 @@ pub(crate) struct Reader<'a, R> {
     input: R,
     position: u64,
     job: &'a Reservation,
-    /// Whether it may stop after any member, with no padding and no end-of-archive block.
-    may_end_bare: bool,
+    /// Whether to read it as Go's library does, which unpacks layers in every container runtime.
+    is_layer: bool,
 }
 
 /// The runs of a sparse file, as offsets and lengths in turn.
@@ -56,12 +60,12 @@ type SparseMap = Vec<u64>;
 
 impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
     pub fn new(input: R, job: &'a Reservation) -> Self {
-        Self { input, position: 0, job, may_end_bare: false }
+        Self { input, position: 0, job, is_layer: false }
     }
 
-    /// Some tools leave the end off a layer, whose digest shows that it is whole.
+    /// A layer's digest shows that it is whole, so its end may be left off or followed by anything.
     pub fn of_layer(input: R, job: &'a Reservation) -> Self {
-        Self { may_end_bare: true, ..Self::new(input, job) }
+        Self { is_layer: true, ..Self::new(input, job) }
     }
 
     /// The next `len` bytes, all of which the caller must read.
@@ -88,7 +92,7 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
                 .await
                 .map_err(unreadable)?;
             if block.len() < padding + BLOCK_BYTES {
-                let has_ended = self.may_end_bare && records.is_empty() && is_zeros(&block);
+                let has_ended = self.is_layer && records.is_empty() && is_zeros(&block);
                 return if has_ended { Ok(None) } else { Err(unreadable(UnexpectedEof.into())) };
             }
             let block = block.split_off(padding);
@@ -96,9 +100,7 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
                 return self.read_trailer().await.map(|()| None);
             }
             let header = Header::from_byte_slice(&block);
-            let mut summed = header.clone();
-            summed.set_cksum();
-            if header.cksum().ok() != summed.cksum().ok() {
+            if !has_checksum(header) {
                 return Err(malformed("it is damaged, or not an uncompressed tar archive"));
             }
             let kind = header.entry_type();
@@ -106,13 +108,16 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
                 records.clear();
                 continue;
             }
-            let size = header.entry_size().map_err(bad("size"))?;
+            let size = or_blank(header.entry_size(), &header.as_old().size).map_err(bad("size"))?;
             let key = match kind {
                 EntryType::GNULongName => Some("path"),
                 EntryType::GNULongLink => Some("linkpath"),
                 EntryType::XHeader | EntryType::XGlobalHeader => None,
                 _ if kind.as_byte() == GNU_DUMPED_DIRECTORY => {
                     return self.dumped_directory(header, size, records).await.map(Some);
+                }
+                _ if self.is_layer => {
+                    return self.layer_member(header, size, records).await.map(Some);
                 }
                 _ => return self.member(header, size, records).await.map(Some),
             };
@@ -134,9 +139,11 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
     async fn read_trailer(&mut self) -> Result<()> {
         let (end, mut buffer) = (self.position - BLOCK_BYTES as u64, vec![0; 64 << 10]);
         while self.position - end < TRAILER_BYTES_MAX {
+            let second_block = (end + 2 * BLOCK_BYTES as u64).saturating_sub(self.position);
+            let checked = if self.is_layer { second_block as usize } else { buffer.len() };
             match self.input.read(&mut buffer).await.map_err(unreadable)? {
                 0 => return Ok(()),
-                len if is_zeros(&buffer[..len]) => self.position += len as u64,
+                len if is_zeros(&buffer[..len.min(checked)]) => self.position += len as u64,
                 _ => break,
             }
         }
@@ -153,7 +160,8 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
         in_order: Vec<(Bytes, Bytes)>,
     ) -> Result<Member> {
         let records = BTreeMap::from_iter(in_order.iter().cloned());
-        let get = |key: &str| records.get(key.as_bytes()).cloned();
+        // A record with no value stands for none.
+        let get = |key: &str| records.get(key.as_bytes()).filter(|it| !it.is_empty()).cloned();
         let number = |key| get(key).map(|it| parse(&it).ok_or(()).map_err(bad(key))).transpose();
         let time =
             |key| get(key).map(|it| pax::parse_time(&it).ok_or(()).map_err(bad(key))).transpose();
@@ -164,7 +172,10 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
         };
         let mtime = match time("mtime")? {
             Some(mtime) => mtime,
-            None => Timestamp { seconds: header.mtime().map_err(bad("mtime"))? as i64, nanos: 0 },
+            None => {
+                let seconds = or_blank(header.mtime(), &header.as_old().mtime);
+                Timestamp { seconds: seconds.map_err(bad("mtime"))? as i64, nanos: 0 }
+            }
         };
 
         let (stored, kind) = (number("size")?.unwrap_or(size), header.entry_type());
@@ -191,7 +202,8 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
             path: (get("GNU.sparse.name").or_else(|| get("path")))
                 .unwrap_or_else(|| header.path_bytes().into_owned().into()),
             kind,
-            mode: (header.mode().map_err(bad("mode"))? & 0o7777) as u16,
+            mode: (or_blank(header.mode(), &header.as_old().mode).map_err(bad("mode"))? & 0o7777)
+                as u16,
             uid: id("uid", header.uid())?,
             gid: id("gid", header.gid())?,
             rdev: device_number(header).ok_or(()).map_err(bad("device number"))?,
@@ -202,6 +214,33 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
             data: runs_of(&map, size, stored).ok_or(()).map_err(bad(SPARSE_MAP))?,
             records,
         })
+    }
+
+    /// Only a file has data, whatever size another header gives, and ACLs count only as xattrs.
+    async fn layer_member(
+        &mut self,
+        header: &Header,
+        size: u64,
+        mut records: Vec<(Bytes, Bytes)>,
+    ) -> Result<Member> {
+        use EntryType::{Block, Char, Directory, Fifo, Link, Symlink};
+        let is_bare =
+            matches!(header.entry_type(), Block | Char | Directory | Fifo | Link | Symlink);
+        let is_acl = |key: &Bytes| pax::ACL_KEYS.iter().any(|(it, _)| key == it);
+        records.retain(|(key, _)| !(is_acl(key) || is_bare && key == "size"));
+        let mut member = self.member(header, if is_bare { 0 } else { size }, records).await?;
+        // What would climb out of the image stays as it is, and is refused.
+        let clean = |path: &mut Bytes| {
+            let climbs = components(path).any(|name| name == b"..");
+            if let Some(clean) = climbs.then(|| cleaned(path)).flatten() {
+                *path = clean.into();
+            }
+        };
+        clean(&mut member.path);
+        if member.kind == Link {
+            clean(&mut member.link);
+        }
+        Ok(member)
     }
 
     /// Its data lists the names in it, for `tar --listed-incremental` to delete all others.
@@ -289,8 +328,24 @@ fn device_number(header: &Header) -> Option<u32> {
     if !matches!(header.entry_type(), EntryType::Char | EntryType::Block) {
         return Some(0);
     }
-    let (major, minor) = (header.device_major().ok()??, header.device_minor().ok()??);
+    let fields = &header.as_bytes()[DEVICE_FIELDS];
+    let major = or_blank(header.device_major(), &fields[..8]).ok()?.unwrap_or(0);
+    let minor = or_blank(header.device_minor(), &fields[8..]).ok()?.unwrap_or(0);
     rustix::fs::makedev(major, minor).try_into().ok()
+}
+
+/// Some old writers add the bytes up as signed numbers.
+fn has_checksum(header: &Header) -> bool {
+    let mut block = *header.as_bytes();
+    block[CHECKSUM_FIELD].fill(b' ');
+    let sum = |number: fn(u8) -> i64| block.into_iter().map(number).sum::<i64>();
+    let sums = [sum(i64::from), sum(|byte| byte.cast_signed().into())];
+    header.cksum().is_ok_and(|given| sums.contains(&given.into()))
+}
+
+/// A number that is left blank is zero.
+fn or_blank<T: Default>(number: io::Result<T>, field: &[u8]) -> io::Result<T> {
+    if field.iter().all(|byte| matches!(byte, 0 | b' ')) { Ok(T::default()) } else { number }
 }
 
 fn is_zeros(bytes: &[u8]) -> bool {

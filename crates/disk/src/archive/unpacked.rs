@@ -10,6 +10,7 @@ use forklog_core::{Error, Reservation, Result, Timestamp, compute};
 use forklog_git::Hash;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::layers::Upper;
 use super::listing::{Body, Extents, Listed, NAME_BYTES_MAX, NAME_COST_BYTES, charge};
 use super::refusal;
 use crate::draft::Draft;
@@ -27,12 +28,14 @@ const LINKS_MAX: usize = 40;
 
 pub(crate) struct Unpacked {
     pub(super) draft: Draft,
+    pub(super) upper: Upper,
     extents: BTreeMap<Ino, Extents>,
 }
 
 impl Unpacked {
     pub fn new() -> Self {
-        Self { draft: Draft::new(implied_directory(None)), extents: BTreeMap::new() }
+        let draft = Draft::new(implied_directory(None));
+        Self { draft, upper: Upper::default(), extents: BTreeMap::new() }
     }
 
     pub fn for_image() -> Self {
@@ -61,8 +64,11 @@ impl Unpacked {
         }
         let (way, name) = split(&path);
         let dir =
-            self.directory(way, true).ok_or("it is under something that is not a directory")?;
+            self.make_directory(way).ok_or("it is under something that is not a directory")?;
         let name = name.map(|name| path.slice_ref(name));
+        if let Some(name) = name.clone().filter(|_| self.draft.is_image) {
+            self.upper.add(&self.draft, dir, name);
+        }
         let earlier = name.as_ref().map_or(Some(Ino::ROOT), |name| self.draft.lookup(dir, name));
         match (earlier.filter(|&it| self.draft.kind(it) == Kind::Directory), body) {
             (Some(ino), Body::Inode(attributes)) if attributes.inode.kind == Kind::Directory => {
@@ -82,7 +88,7 @@ impl Unpacked {
             (_, Body::HardLink(first)) => {
                 let (way, own) = split(&first);
                 let first = self
-                    .directory(way, false)
+                    .existing_directory(way)
                     .zip(own)
                     .and_then(|(dir, own)| self.draft.lookup(dir, own));
                 let first = first.filter(|&it| self.draft.kind(it) != Kind::Directory);
@@ -94,30 +100,53 @@ impl Unpacked {
         Ok(())
     }
 
-    /// The directory that these names lead to, with those that are missing made if `makes_missing`.
-    /// In an image a symlink is followed as it would be in the container, and so never leads out.
-    fn directory(&mut self, way: Vec<&[u8]>, makes_missing: bool) -> Option<Ino> {
-        let (draft, mut dir) = (&mut self.draft, Ino::ROOT);
+    pub(super) fn existing_directory(&self, way: Vec<&[u8]>) -> Option<Ino> {
+        self.follow(way).filter(|(_, rest)| rest.is_empty()).map(|(dir, _)| dir)
+    }
+
+    /// The directory that these names lead to, with those that are missing made. One takes the place
+    /// of a lower layer's file, as it does when overlayfs puts the layers together.
+    fn make_directory(&mut self, way: Vec<&[u8]>) -> Option<Ino> {
+        let (mut dir, missing) = self.follow(way)?;
+        for name in missing {
+            let is_kept = |_| !self.draft.is_image || self.upper.has(dir, &name);
+            let is_sound = is_name(&name) && name.len() <= NAME_BYTES_MAX;
+            if !is_sound || self.draft.lookup(dir, &name).is_some_and(is_kept) {
+                return None;
+            }
+            self.draft.unlink(dir, &name);
+            let implied = implied_directory(self.draft.is_image.then_some(0));
+            dir = self.draft.add(dir, Bytes::copy_from_slice(&name), implied);
+        }
+        Some(dir)
+    }
+
+    /// The last directory that these names lead to, and the names that are left after it. In an image
+    /// a symlink is followed as it would be in the container, and so never leads out.
+    fn follow<'a>(&self, way: Vec<&'a [u8]>) -> Option<(Ino, Vec<Cow<'a, [u8]>>)> {
+        let (draft, mut dir, mut rest) = (&self.draft, Ino::ROOT, Vec::new());
         let (mut names, mut links) = (Vec::from_iter(way.into_iter().rev().map(Cow::from)), 0);
         while let Some(name) = names.pop() {
-            match draft.lookup(dir, &name).map(|ino| (ino, draft.attributes(ino))) {
-                _ if *name == *b".." && links > 0 => dir = draft.parent(dir).unwrap_or(Ino::ROOT),
+            let found = draft.lookup(dir, &name).filter(|_| rest.is_empty());
+            match found.map(|ino| (ino, draft.attributes(ino))) {
+                _ if *name == *b".." && links > 0 => {
+                    if rest.pop().is_none() {
+                        dir = draft.parent(dir).unwrap_or(Ino::ROOT);
+                    }
+                }
                 Some((ino, found)) if found.inode.kind == Kind::Directory => dir = ino,
-                Some((_, Attributes { target: Some(target), .. }))
-                    if draft.is_image && links < LINKS_MAX =>
-                {
+                Some((_, Attributes { target: Some(target), .. })) => {
+                    if !draft.is_image || links == LINKS_MAX {
+                        return None;
+                    }
                     links += 1;
                     dir = if target.starts_with(b"/") { Ino::ROOT } else { dir };
                     names.extend(components(target).rev().map(|name| Cow::from(name.to_vec())));
                 }
-                None if makes_missing && is_name(&name) && name.len() <= NAME_BYTES_MAX => {
-                    let implied = implied_directory(draft.is_image.then_some(0));
-                    dir = draft.add(dir, Bytes::copy_from_slice(&name), implied);
-                }
-                _ => return None,
+                _ => rest.push(name),
             }
         }
-        Some(dir)
+        Some((dir, rest))
     }
 
     /// Stores the files that get other contents, and returns all items of the tree, in any order.
@@ -128,7 +157,7 @@ impl Unpacked {
         options: &ImportOptions,
         job: &Reservation,
     ) -> Result<Vec<Item>> {
-        let Self { mut draft, extents } = self;
+        let Self { mut draft, extents, .. } = self;
         let contents = Stored { chunks: writer.chunks(), extents: &extents };
         let replacements = finish::replacements(&mut draft, &contents, options, job).await?;
         let mut items =
@@ -151,7 +180,7 @@ impl Unpacked {
 }
 
 /// The names of the directories in a path, and the last name.
-fn split(path: &[u8]) -> (Vec<&[u8]>, Option<&[u8]>) {
+pub(super) fn split(path: &[u8]) -> (Vec<&[u8]>, Option<&[u8]>) {
     let mut names = Vec::from_iter(components(path));
     let name = names.pop();
     (names, name)

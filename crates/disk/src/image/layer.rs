@@ -15,7 +15,7 @@ use tokio_util::io::InspectReader;
 use super::stored::{self, Contents};
 use crate::ImportOptions;
 use crate::archive::{Listed, Lister, Reader, unreadable};
-use crate::sharing::{Digest, Shared};
+use crate::sharing::{Digest, Shared, unless_damaged};
 
 const BUFFER_BYTES: usize = 256 << 10;
 /// An image's layers mostly come from two or three others. Each base that is pinned is read whole.
@@ -57,12 +57,14 @@ impl<'a> Layers<'a> {
         self.shared.find(&new, BASES_MAX).await
     }
 
-    /// The layer with this digest, if a base that was found has it.
+    /// The layer with this digest, if a base that was found has all of it.
     pub async fn stored(&mut self, digest: &Digest) -> Result<Option<Layer>> {
         self.read_contents().await?;
         for (tree, contents) in self.shared.trees.iter().zip(&self.contents) {
-            if let Some(position) = contents.position(digest) {
-                return contents.read(tree, position, self.job).await.map(Some);
+            let Some(position) = contents.position(digest) else { continue };
+            let layer = contents.read(tree, position, &self.shared.known, self.job).await;
+            if let Some(layer) = unless_damaged(layer)?.flatten() {
+                return Ok(Some(layer));
             }
         }
         Ok(None)

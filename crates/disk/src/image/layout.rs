@@ -10,16 +10,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Error, Result, compute};
-use rustix::fs::OFlags;
 use tokio::io::{AsyncReadExt, AsyncSeekExt, Take};
 
 use super::layer::{Layer, Layers};
 use super::stream::{link_target, normalized};
 use super::{DOCUMENT_BYTES_MAX, Source, damaged, missing};
 use crate::archive::unreadable;
-use crate::components;
-use crate::location::Location;
-use crate::root::{Place, Root};
+use crate::root::Root;
 
 pub enum Layout {
     Directory(Arc<Root>),
@@ -52,13 +49,12 @@ impl Layout {
         let name = normalized(name.as_bytes()).ok_or_else(|| missing(name))?;
         let (file, range) = match self {
             Self::Directory(root) => {
-                let join = |dir: Location, name| dir.join(Bytes::copy_from_slice(name));
-                let location = components(name.as_bytes()).fold(Location::default(), join);
-                let open = |place: Place| match place.open(OFlags::RDONLY) {
+                let found = match root.open_beneath(&name) {
                     Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
                     file => file.and_then(|file| Ok(Some((file.metadata()?, file)))),
                 };
-                match root.cursor().at(&location, open)?.filter(|(found, _)| found.is_file()) {
+                let found = found.map_err(|cause| root.error(name.as_bytes(), cause))?;
+                match found.filter(|(found, _)| found.is_file()) {
                     Some((found, file)) => (file, 0..found.len()),
                     None => return Ok(None),
                 }
@@ -98,7 +94,7 @@ fn members_of(file: &File) -> io::Result<HashMap<String, Range<u64>>> {
         let Some(name) = normalized(&member.path_bytes()) else { continue };
         let (start, kind) = (member.raw_file_position(), member.header().entry_type());
         match member.link_name_bytes() {
-            Some(target) => links.extend(link_target(&target).map(|target| (name, target))),
+            Some(link) => links.extend(link_target(&name, kind, &link).map(|it| (name, it))),
             None if kind.is_file() => {
                 _ = members.insert(name, start..start.saturating_add(member.size()))
             }

@@ -1,29 +1,38 @@
 //! Chooses an image among those that were saved, and reads which layers it has.
+//!
+//! A layout's `index.json` decides. The `manifest.json` that Docker and containerd write beside it
+//! has only the platform of the machine that saved it, so that counts only where the index is silent.
 
-use bytes::Bytes;
-use forklog_core::Result;
-use forklog_git::{from_hex, to_hex};
-use forklog_tree::ImageConfig;
-use oci_spec::image::{
-    ANNOTATION_REF_NAME, Arch, Descriptor, ImageConfiguration, ImageIndex, ImageManifest, Os,
-};
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
-use sha2::{Digest as _, Sha256};
+use std::collections::BTreeSet;
 
-use super::{Source, damaged, missing};
+use forklog_core::{Error, Result};
+use forklog_tree::{ImageConfig, ImageDetails};
+
+use super::documents::{Configuration, Descriptor, Documents, Manifest, Run, Saved};
+use super::documents::{digest_in, parse_digest};
+use super::platform::Platform;
+use super::{Source, damaged};
 use crate::sharing::Digest;
 
 /// Docker stops at 127, and overlayfs at 500.
 const LAYERS_MAX: usize = 500;
-const NESTED_INDEXES_MAX: usize = 4;
+/// Bounds the images that are compared, those of nested indexes included.
+const ENTRIES_MAX: usize = 4096;
 const CONFIG_BYTES_MAX: usize = 256 << 10;
-/// Under this, containerd and Docker give an image's whole name.
-const ANNOTATION_IMAGE_NAME: &str = "io.containerd.image.name";
-const BLOBS: &str = "blobs/sha256/";
+const ARCHITECTURE_BYTES_MAX: usize = 32;
+const NAMES_IN_HINT_MAX: usize = 20;
+
+/// Which image to take, where there are several.
+#[derive(Clone, Debug, Default)]
+pub struct Selection {
+    pub tag: Option<String>,
+    /// By default it is this machine's, or else the only one that there is.
+    pub platform: Option<Platform>,
+}
 
 pub struct Image {
     pub config: ImageConfig,
+    pub details: ImageDetails,
     /// The lowest comes first.
     pub layers: Vec<Named>,
 }
@@ -31,141 +40,259 @@ pub struct Image {
 /// What an image claims of one layer.
 pub struct Named {
     pub name: String,
-    /// That of the file. The older format of `docker save` gives none.
+    /// The SHA-256 of the file, if its name gives one.
     pub digest: Option<Digest>,
     /// That of the tar archive, once it is decompressed.
     pub diff_id: Digest,
 }
 
-/// One image in the `manifest.json` of `docker save`.
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct Saved {
+/// The names of an image's files.
+struct Files {
     config: String,
-    repo_tags: Option<Vec<String>>,
     layers: Vec<String>,
 }
 
-pub async fn read(source: &impl Source, tag: Option<&str>) -> Result<Image> {
-    let (config_name, names) = match source.document("manifest.json").await? {
-        Some(json) => {
-            let all: Vec<Saved> = parse("manifest.json", &json)?;
-            let saved = choose(all, tag, |it| it.repo_tags.clone().unwrap_or_default())?;
-            (saved.config, saved.layers)
+/// An image that a layout lists.
+struct Offer {
+    tags: Vec<String>,
+    platform: Platform,
+    /// Whether an index gave its platform. Of such images for one platform, the first is to be used.
+    is_declared: bool,
+    location: Location,
+}
+
+enum Location {
+    /// It is read only if it is chosen, since an archive often has the blobs of just one platform.
+    Manifest(String),
+    Files(Files),
+}
+
+pub async fn read(source: &impl Source, selection: &Selection) -> Result<Image> {
+    let documents = &Documents::of(source);
+    let offers = offers(documents, selection.tag.as_deref()).await?;
+    let Files { config, layers: names } = match choose(offers, selection)?.location {
+        Location::Files(files) => files,
+        Location::Manifest(name) => {
+            let manifest = documents.required(&name).await.map_err(|error| {
+                error.with_hint("if it was saved for another platform, name that with --platform")
+            })?;
+            files_of(&manifest)?.ok_or_else(|| damaged(format!("{name:?} is not an image")))?
         }
-        None => read_layout(source, tag).await?,
     };
-    let image: ImageConfiguration = read_blob(source, &config_name).await?;
-    let diff_ids = image.rootfs().diff_ids();
-    if *image.os() != Os::Linux {
+    let Configuration { platform, config, rootfs } = documents.required(&config).await?;
+    // Configurations often leave out the variant that their index gives.
+    let is_other = |asked: &&Platform| {
+        platform.architecture().is_some_and(|own| Some(own) != asked.architecture())
+    };
+    if !platform.is_linux() {
         return Err(damaged("it is not for Linux"));
-    } else if diff_ids.len() != names.len() || names.len() > LAYERS_MAX {
+    } else if let Some(asked) = selection.platform.as_ref().filter(is_other) {
+        return Err(damaged(format!("it is for {platform}, and not for {asked}")));
+    } else if rootfs.diff_ids.len() != names.len() || names.len() > LAYERS_MAX {
         return Err(damaged(format!("its lists of layers differ, or have over {LAYERS_MAX}")));
     }
     let named = |(name, diff_id): (String, &String)| {
         let diff_id = diff_id.strip_prefix("sha256:").and_then(parse_digest);
         Some(Named { digest: digest_in(&name), name, diff_id: diff_id? })
     };
-    let layers = names.into_iter().zip(diff_ids).map(named).collect::<Option<_>>();
+    let layers = names.into_iter().zip(&rootfs.diff_ids).map(named).collect::<Option<_>>();
     let layers = layers.ok_or_else(|| damaged("a layer's digest is not a SHA-256"))?;
+    let (config, details) = settings(config, &platform)?;
+    Ok(Image { config, details, layers })
+}
 
-    let run = image.config().clone().unwrap_or_default();
+fn settings(run: Run, platform: &Platform) -> Result<(ImageConfig, ImageDetails)> {
     let config = ImageConfig {
-        env: run.env().clone().unwrap_or_default(),
-        working_dir: run.working_dir().clone().unwrap_or_default(),
-        user: run.user().clone().unwrap_or_default(),
+        env: run.env.unwrap_or_default(),
+        working_dir: run.working_dir.unwrap_or_default(),
+        user: run.user.unwrap_or_default(),
+    };
+    let details = ImageDetails {
+        architecture: platform.architecture().map(str::to_owned),
+        entrypoint: run.entrypoint.map(Vec::from).unwrap_or_default(),
+        cmd: run.cmd.map(Vec::from).unwrap_or_default(),
+        healthcheck: run.healthcheck,
     };
     let has_zero =
         config.env.iter().chain([&config.working_dir, &config.user]).any(|it| it.contains('\0'));
-    if config.item().1.len() > CONFIG_BYTES_MAX || has_zero {
-        return Err(damaged("its environment is too large, or has a zero byte"));
+    let is_malformed = |name: &str| {
+        name.len() > ARCHITECTURE_BYTES_MAX || !name.bytes().all(|it| it.is_ascii_graphic())
+    };
+    if config.item().1.len().max(details.item().1.len()) > CONFIG_BYTES_MAX || has_zero {
+        return Err(damaged("its environment or command is too large, or has a zero byte"));
+    } else if platform.architecture().is_some_and(is_malformed) {
+        return Err(damaged("its architecture is malformed"));
     }
-    Ok(Image { config, layers })
+    Ok((config, details))
 }
 
-/// The names of the configuration and of the layers.
-async fn read_layout(source: &impl Source, tag: Option<&str>) -> Result<(String, Vec<String>)> {
-    let json = source.document("index.json").await?.ok_or_else(|| {
-        damaged("it has neither index.json nor manifest.json")
-            .with_hint("give an OCI layout or the output of `docker save`; for plain files, import without --oci")
-    })?;
-    let tags_of = |it: &Descriptor| {
-        let keys = [ANNOTATION_REF_NAME, ANNOTATION_IMAGE_NAME];
-        Vec::from_iter(keys.iter().filter_map(|key| it.annotations().as_ref()?.get(*key).cloned()))
-    };
-    let mut index: ImageIndex = parse("index.json", &json)?;
-    for depth in 0..NESTED_INDEXES_MAX {
-        let chosen =
-            choose(for_this_machine(index.manifests()), tag.filter(|_| depth == 0), tags_of)?;
-        let name = name_of(&chosen)?;
-        let json: serde_json::Value = read_blob(source, &name).await?;
-        let malformed = |cause| damaged(format!("{name:?} is malformed: {cause}"));
-        if json.get("manifests").is_some() {
-            index = serde_json::from_value(json).map_err(malformed)?;
-        } else {
-            let manifest: ImageManifest = serde_json::from_value(json).map_err(malformed)?;
-            let layers = manifest.layers().iter().map(name_of).collect::<Result<_>>()?;
-            return Ok((name_of(manifest.config())?, layers));
+/// The images that have the tag, in the order in which they are listed.
+async fn offers(documents: &Documents<'_, impl Source>, tag: Option<&str>) -> Result<Vec<Offer>> {
+    let index: Option<Manifest> = documents.optional("index.json").await?;
+    let has_index = index.is_some();
+    let mut entries = index.map(|it| it.manifests).unwrap_or_default();
+    entries.retain(Descriptor::may_lead_to_image);
+    let tagged = with_tag(&entries, tag, Descriptor::tags);
+    if !tagged.is_empty() {
+        return offers_under(documents, tagged).await;
+    }
+
+    let saved: Option<Vec<Saved>> = documents.optional("manifest.json").await?;
+    if !has_index && saved.is_none() {
+        return Err(damaged("it has neither index.json nor manifest.json").with_hint(
+            "give an OCI layout or the output of `docker save`; for plain files, import without --oci",
+        ));
+    }
+    let (saved, mut offers) = (saved.unwrap_or_default(), Vec::new());
+    let images = with_tag(&saved, tag, |it| it.repo_tags.clone());
+    // The index may have the same image under a shorter tag, and with its other platforms.
+    if let [image] = images[..] {
+        for entry in entries.iter().filter(|it| is_ending_of(it, &image.repo_tags)) {
+            let siblings = offers_under(documents, vec![entry]).await?;
+            if has_configuration(documents, &siblings, &image.config).await? {
+                return Ok(siblings);
+            }
         }
     }
-    Err(damaged("its indexes nest too deeply"))
+    for image in images.into_iter().take(ENTRIES_MAX) {
+        let files = Files { config: image.config.clone(), layers: image.layers.clone() };
+        offers.push(undeclared(documents, image.repo_tags.clone(), files).await?);
+    }
+    match tag.filter(|_| offers.is_empty()) {
+        Some(tag) => {
+            let tags = entries.iter().flat_map(Descriptor::tags);
+            let tags = tags.chain(saved.into_iter().flat_map(|it| it.repo_tags));
+            Err(with_tags_as_hint(damaged(format!("it has no image with the tag {tag:?}")), tags))
+        }
+        None => Ok(offers),
+    }
 }
 
-/// Leaves out attestations, and other architectures if there is a choice.
-fn for_this_machine(all: &[Descriptor]) -> Vec<Descriptor> {
-    let mut all = all.to_vec();
-    all.retain(|it| it.platform().as_ref().is_none_or(|platform| *platform.os() == Os::Linux));
-    let is_native =
-        |it: &Descriptor| it.platform().as_ref().map(|it| *it.architecture() == Arch::default());
-    if all.iter().any(|it| is_native(it) == Some(true)) {
-        all.retain(|it| is_native(it) != Some(false));
+/// Follows nested indexes, and passes over whatever is no image for Linux.
+async fn offers_under(
+    documents: &Documents<'_, impl Source>,
+    entries: Vec<&Descriptor>,
+) -> Result<Vec<Offer>> {
+    let mut pending = Vec::from_iter(entries.into_iter().rev().map(|it| (it.tags(), it.clone())));
+    let (mut offers, mut count) = (Vec::new(), pending.len());
+    while let Some((tags, entry)) = pending.pop() {
+        if count > ENTRIES_MAX {
+            return Err(damaged(format!("its indexes have over {ENTRIES_MAX} entries")));
+        }
+        let name = entry.name()?;
+        if let Some(platform) = entry.platform.clone().filter(|_| entry.is_image_manifest()) {
+            let location = Location::Manifest(name);
+            offers.push(Offer { tags, platform, is_declared: true, location });
+            continue;
+        }
+        let mut manifest: Manifest = documents.required(&name).await?;
+        if let Some(files) = files_of(&manifest)? {
+            offers.push(undeclared(documents, tags.clone(), files).await?);
+        }
+        manifest.manifests.retain(Descriptor::may_lead_to_image);
+        count += manifest.manifests.len();
+        pending.extend(manifest.manifests.into_iter().rev().map(|it| (tags.clone(), it)));
     }
-    all
+    Ok(offers)
+}
+
+async fn undeclared(
+    documents: &Documents<'_, impl Source>,
+    tags: Vec<String>,
+    files: Files,
+) -> Result<Offer> {
+    let Configuration { platform, .. } = documents.required(&files.config).await?;
+    Ok(Offer { tags, platform, is_declared: false, location: Location::Files(files) })
+}
+
+/// It is `None` for an index, and for an artifact such as a signature.
+fn files_of(manifest: &Manifest) -> Result<Option<Files>> {
+    let files = |config: &Descriptor| {
+        let layers = manifest.layers.iter().map(Descriptor::name).collect::<Result<_>>()?;
+        Ok(Files { config: config.name()?, layers })
+    };
+    manifest.config.as_ref().filter(|it| it.is_image_configuration()).map(files).transpose()
+}
+
+async fn has_configuration(
+    documents: &Documents<'_, impl Source>,
+    offers: &[Offer],
+    config: &str,
+) -> Result<bool> {
+    for offer in offers {
+        let is_same = match &offer.location {
+            Location::Files(files) => files.config == config,
+            Location::Manifest(name) => {
+                let manifest = documents.optional(name).await?;
+                let files = manifest.as_ref().map(files_of).transpose()?.flatten();
+                files.is_some_and(|files| files.config == config)
+            }
+        };
+        if is_same {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn choose(mut offers: Vec<Offer>, selection: &Selection) -> Result<Offer> {
+    offers.retain(|it| it.platform.is_linux());
+    let platforms = BTreeSet::from_iter(offers.iter().map(|it| it.platform.to_string()));
+    let wanted = match (&selection.platform, offers.first()) {
+        (_, None) => return Err(damaged("it has no image for Linux")),
+        (Some(asked), _) => asked.clone(),
+        (None, Some(only)) if platforms.len() == 1 => only.platform.clone(),
+        (None, Some(_)) => Platform::native(),
+    };
+    let Some(least) = offers.iter().filter_map(|it| wanted.distance_to(&it.platform)).min() else {
+        let listed = Vec::from_iter(platforms.into_iter().take(NAMES_IN_HINT_MAX)).join(", ");
+        return Err(damaged(format!("it has no image for {wanted}"))
+            .with_hint(format!("choose with --platform among {listed}")));
+    };
+    offers.retain(|it| wanted.distance_to(&it.platform) == Some(least));
+    let first = &offers[0];
+    let is_rival = |other: &Offer| {
+        let is_alternative = first.is_declared && other.is_declared && first.tags == other.tags;
+        !is_alternative && first.location.name() != other.location.name()
+    };
+    if offers.iter().any(is_rival) {
+        let tags = offers.into_iter().flat_map(|it| it.tags);
+        return Err(with_tags_as_hint(damaged("it has several images"), tags));
+    }
+    Ok(offers.swap_remove(0))
+}
+
+impl Location {
+    /// Offers with the same name are one image.
+    fn name(&self) -> &str {
+        match self {
+            Self::Manifest(name) | Self::Files(Files { config: name, .. }) => name,
+        }
+    }
 }
 
 /// A tag may be given whole, or by its end: `debian:12` and `12` both stand for `docker.io/debian:12`.
-fn choose<T>(mut all: Vec<T>, tag: Option<&str>, tags_of: impl Fn(&T) -> Vec<String>) -> Result<T> {
-    let listed = Vec::from_iter(all.iter().flat_map(&tags_of).take(20));
-    if let Some(tag) = tag {
-        let is_exact = all.iter().flat_map(&tags_of).any(|it| it == tag);
-        let fits = |own: &String| {
-            own.strip_suffix(tag)
-                .is_some_and(|rest| rest.is_empty() || !is_exact && rest.ends_with([':', '/']))
-        };
-        all.retain(|it| tags_of(it).iter().any(fits));
-    }
-    let cause = match (all.pop(), all.is_empty(), tag) {
-        (Some(only), true, _) => return Ok(only),
-        (None, _, Some(tag)) => format!("it has no image with the tag {tag:?}"),
-        (None, _, None) => "it has no image for Linux".to_owned(),
-        (Some(_), false, _) => "it has several images".to_owned(),
-    };
-    Err(damaged(cause).with_hint(format!("choose one as PATH:TAG; its tags are {listed:?}")))
+fn with_tag<'a, T>(
+    all: &'a [T],
+    tag: Option<&str>,
+    tags_of: impl Fn(&T) -> Vec<String>,
+) -> Vec<&'a T> {
+    let Some(tag) = tag else { return all.iter().collect() };
+    let is_exact = all.iter().flat_map(&tags_of).any(|it| it == tag);
+    let fits = |own: &String| if is_exact { own == tag } else { ends_with_tag(own, tag) };
+    all.iter().filter(|it| tags_of(it).iter().any(fits)).collect()
 }
 
-/// A file whose name is a digest must match it.
-async fn read_blob<T: DeserializeOwned>(source: &impl Source, name: &str) -> Result<T> {
-    let json = source.document(name).await?.ok_or_else(|| missing(name))?;
-    if digest_in(name).is_some_and(|digest| digest[..] != Sha256::digest(&json)[..]) {
-        return Err(damaged(format!("{name:?} does not match its digest")));
-    }
-    parse(name, &json)
+fn ends_with_tag(whole: &str, end: &str) -> bool {
+    whole.strip_suffix(end).is_some_and(|rest| rest.is_empty() || rest.ends_with([':', '/']))
 }
 
-fn parse<T: DeserializeOwned>(name: &str, json: &Bytes) -> Result<T> {
-    serde_json::from_slice(json).map_err(|cause| damaged(format!("{name:?} is malformed: {cause}")))
+/// Whether the entry could stand for an image with these whole tags.
+fn is_ending_of(entry: &Descriptor, whole_tags: &[String]) -> bool {
+    entry.tags().iter().all(|end| whole_tags.iter().any(|whole| ends_with_tag(whole, end)))
 }
 
-fn name_of(descriptor: &Descriptor) -> Result<String> {
-    let digest = descriptor.as_digest_sha256().and_then(parse_digest);
-    Ok(format!("{BLOBS}{}", to_hex(&digest.ok_or_else(|| damaged("a digest is not a SHA-256"))?)))
-}
-
-/// The digest that a file's name claims for it.
-pub fn digest_in(name: &str) -> Option<Digest> {
-    name.strip_prefix(BLOBS).or_else(|| name.strip_suffix(".json")).and_then(parse_digest)
-}
-
-fn parse_digest(hex: &str) -> Option<Digest> {
-    from_hex(hex.as_bytes())?.try_into().ok()
+fn with_tags_as_hint(error: Error, tags: impl Iterator<Item = String>) -> Error {
+    let listed = Vec::from_iter(BTreeSet::from_iter(tags).into_iter().take(NAMES_IN_HINT_MAX));
+    error.with_hint(format!("choose one as PATH:TAG; its tags are {listed:?}"))
 }

@@ -4,9 +4,11 @@
 //! stored as chunks. The layers are then unpacked over one another in memory. The tree also keeps
 //! each layer's list, so a later image with the same layer reads that list and not the layer.
 
+mod documents;
 mod layer;
 mod layout;
 mod manifest;
+mod platform;
 mod stored;
 mod stream;
 
@@ -20,7 +22,9 @@ use tokio::io::AsyncRead;
 
 use self::layer::{Layer, Layers};
 use self::layout::Layout;
+pub use self::manifest::Selection;
 use self::manifest::{Image, Named};
+pub use self::platform::Platform;
 use self::stream::Received;
 use crate::archive::Unpacked;
 use crate::{ImportOptions, Progress};
@@ -36,41 +40,43 @@ trait Source {
     async fn layer(&mut self, name: &str, layers: &mut Layers<'_>) -> Result<Layer>;
 }
 
-/// `path` is a directory, or a tar archive, which may be compressed or be a pipe. `tag` chooses among
-/// several images in it. Returns the tree's root once all of it is durable.
+/// `path` is a directory, or a tar archive, which may be compressed or be a pipe. Returns
+/// the tree's root once all of it is durable.
 pub async fn import_image(
     path: &Path,
-    tag: Option<&str>,
+    selection: &Selection,
     writer: &PackWriter,
     options: ImportOptions,
 ) -> Result<ChunkRef> {
     let (writer, job) = (&writer.in_bulk(), &Reservation::unlimited());
     match Layout::open(path).await? {
-        Ok(layout) => build(layout, tag, Layers::new(&options, writer, job).await?, &options).await,
-        Err(stream) => import_image_archive(stream, tag, writer, options, job).await,
+        Ok(layout) => {
+            build(layout, selection, Layers::new(&options, writer, job).await?, &options).await
+        }
+        Err(stream) => import_image_archive(stream, selection, writer, options, job).await,
     }
 }
 
 /// As [`import_image`], from a tar stream. It charges `job` for what grows with the image.
 pub async fn import_image_archive(
     input: impl AsyncRead + Unpin + Send,
-    tag: Option<&str>,
+    selection: &Selection,
     writer: &PackWriter,
     options: ImportOptions,
     job: &Reservation,
 ) -> Result<ChunkRef> {
     let mut layers = Layers::new(&options, writer, job).await?;
     let received = Received::from(input, &mut layers).await?;
-    build(received, tag, layers, &options).await
+    build(received, selection, layers, &options).await
 }
 
 async fn build(
     mut source: impl Source,
-    tag: Option<&str>,
+    selection: &Selection,
     mut layers: Layers<'_>,
     options: &ImportOptions,
 ) -> Result<ChunkRef> {
-    let Image { config, layers: named } = manifest::read(&source, tag).await?;
+    let Image { config, details, layers: named } = manifest::read(&source, selection).await?;
     layers.find(&Vec::from_iter(named.iter().map(|it| it.diff_id))).await?;
     let (mut unpacked, mut all) = (Unpacked::for_image(), Vec::<Layer>::new());
     for Named { name, digest, diff_id } in &named {
@@ -95,7 +101,7 @@ async fn build(
     let (like, writer, job) = (layers.nearest(&all), layers.writer, layers.job);
     let mut items = unpacked.into_items(&layers.shared.known, writer, options, job).await?;
     items.extend(layers.keep(&all, &items).await?);
-    items.push(config.item());
+    items.extend([config.item(), details.item()]);
     store_map(items, like.as_ref(), writer).await
 }
 

@@ -65,7 +65,15 @@ impl Contents {
         self.0.iter().position(|row| [row.digest, row.diff_id].contains(digest))
     }
 
-    pub async fn read(&self, tree: &Tree, position: usize, job: &Reservation) -> Result<Layer> {
+    /// It is `None` unless all of the layer's chunks are `known`. A list outlives them if a pack is
+    /// lost, or in a base that was committed from a session which changed the layer's files.
+    pub async fn read(
+        &self,
+        tree: &Tree,
+        position: usize,
+        known: &Known,
+        job: &Reservation,
+    ) -> Result<Option<Layer>> {
         let (Row { digest, diff_id, list_bytes }, start) =
             (&self.0[position], position as u64 * STRIDE_BYTES);
         let len = STRIDE_BYTES.min(*list_bytes);
@@ -73,8 +81,14 @@ impl Contents {
         let extents = tree.extents(WORKSPACE_INO, start..start + len).await?;
         let bytes = tree.chunks().read_extents(&extents, start..start + len).await?;
         let List { samples, members } = postcard::from_bytes(&bytes).map_err(|_| malformed())?;
-        let members = members.into_iter().map(Member::decode).collect::<Result<Vec<_>>>()?;
-        Ok(Layer { digest: *digest, diff_id: *diff_id, samples, members: members.into() })
+        let mut members = members.into_iter().map(Member::decode).collect::<Result<Vec<_>>>()?;
+        for (_, extent) in members.iter_mut().flat_map(|it| &mut it.extents) {
+            if let Extent::Chunk { chunk, .. } = extent {
+                let Some(kept) = known.get(&chunk.hash) else { return Ok(None) };
+                *chunk = *kept;
+            }
+        }
+        Ok(Some(Layer { digest: *digest, diff_id: *diff_id, samples, members: members.into() }))
     }
 }
 

@@ -11,11 +11,11 @@ use forklog_core::{ErrorKind, Result};
 use tar::EntryType;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use super::documents::{digest_in, without_byte_order_mark};
 use super::layer::{Layer, Layers, decompressed};
-use super::manifest::digest_in;
 use super::{DOCUMENT_BYTES_MAX, Source, damaged, missing};
 use crate::archive::{Reader, unreadable};
-use crate::components;
+use crate::{cleaned, components};
 
 /// Each layer costs a call to the catalog. This is room for dozens of images.
 const FILES_MAX: usize = 4096;
@@ -43,8 +43,9 @@ impl Received {
                 (Some(name), EntryType::Regular) => {
                     received.add(name, member.size, &mut data, layers).await?
                 }
-                (Some(name), EntryType::Symlink | EntryType::Link) => {
-                    received.links.extend(link_target(&member.link).map(|target| (name, target)));
+                (Some(name), kind @ (EntryType::Symlink | EntryType::Link)) => {
+                    let target = link_target(&name, kind, &member.link);
+                    received.links.extend(target.map(|target| (name, target)));
                 }
                 _ => {}
             }
@@ -63,8 +64,9 @@ impl Received {
     ) -> Result<()> {
         let mut head = Vec::new();
         (&mut data).take(512).read_to_end(&mut head).await.map_err(unreadable)?;
-        let is_tar = head.get(257..).is_some_and(|it| it.starts_with(b"ustar"));
-        if !is_tar && matches!(head.trim_ascii_start(), [b'{' | b'[', ..]) {
+        // Every header of a tar archive has a zero byte, and JSON has none.
+        let text = without_byte_order_mark(&head).trim_ascii_start();
+        if !head.contains(&0) && matches!(text, [b'{' | b'[', ..]) {
             if size <= DOCUMENT_BYTES_MAX {
                 layers.job.charge(MEMORY_PER_DOCUMENT_BYTE * size).await?;
                 data.read_to_end(&mut head).await.map_err(unreadable)?;
@@ -111,7 +113,8 @@ pub fn normalized(path: &[u8]) -> Option<String> {
     String::from_utf8(names.join(&b'/')).ok().filter(|_| is_sound)
 }
 
-/// A layer that was saved twice is a link, in a directory at the top, to the first copy.
-pub fn link_target(link: &[u8]) -> Option<String> {
-    normalized(link.strip_prefix(b"../").unwrap_or(link))
+/// A file that was saved twice is a link to the first copy.
+pub fn link_target(name: &str, kind: EntryType, link: &[u8]) -> Option<String> {
+    let start = if kind.is_symlink() { format!("{name}/../") } else { String::new() };
+    normalized(&cleaned(&[start.as_bytes(), link].concat())?)
 }

@@ -1,148 +1,10 @@
-use std::sync::Arc;
+//! How layers unpack, and what imports share.
 
-use forklog_core::{ChunkRef, ErrorKind};
-use forklog_git::to_hex;
-use parking_lot::Mutex;
 use proptest::prelude::*;
 use proptest::test_runner::{Config, TestRunner};
-use serde_json::json;
-use sha2::{Digest as _, Sha256};
-use tar::EntryType;
 
+use super::layouts::*;
 use super::*;
-
-/// A member's type, its path, and its contents or where it links to.
-type Member = (EntryType, String, String);
-
-fn file(path: &str, text: &str) -> Member {
-    (EntryType::Regular, path.into(), text.into())
-}
-
-fn link(kind: EntryType, path: &str, target: &str) -> Member {
-    (kind, path.into(), target.into())
-}
-
-/// It writes the path into the header as it is, since the library refuses hostile ones.
-fn layer(members: &[Member]) -> Vec<u8> {
-    let mut archive = tar::Builder::new(Vec::new());
-    for (kind, path, text) in members {
-        let (mut header, is_file) = (tar::Header::new_ustar(), kind.is_file());
-        let fields = header.as_old_mut();
-        fields.name[..path.len()].copy_from_slice(path.as_bytes());
-        let (data, target) = if is_file { (&text[..], "") } else { ("", &text[..]) };
-        fields.linkname[..target.len()].copy_from_slice(target.as_bytes());
-        header.set_entry_type(*kind);
-        header.set_mode(if is_file { 0o644 } else { 0o755 });
-        header.set_size(data.len() as u64);
-        header.set_mtime(1);
-        header.set_cksum();
-        archive.append(&header, data.as_bytes()).unwrap();
-    }
-    archive.into_inner().unwrap()
-}
-
-fn blob_name(bytes: &[u8]) -> String {
-    format!("blobs/sha256/{}", to_hex(&Sha256::digest(bytes)))
-}
-
-/// An OCI layout with one image, whose tag is `it`.
-fn layout(layers: &[Vec<u8>]) -> TempDir {
-    let dir =
-        made_by(r#"mkdir -p blobs/sha256; echo '{"imageLayoutVersion":"1.0.0"}' > oci-layout"#);
-    let put = |kind: &str, bytes: &[u8]| {
-        std::fs::write(dir.path().join(blob_name(bytes)), bytes).unwrap();
-        let digest = blob_name(bytes).replace("blobs/sha256/", "sha256:");
-        json!({ "mediaType": format!("application/vnd.oci.image.{kind}"), "digest": digest, "size": bytes.len() })
-    };
-    let layers = Vec::from_iter(layers.iter().map(|it| put("layer.v1.tar", it)));
-    let rootfs = json!({ "type": "layers", "diff_ids": Vec::from_iter(layers.iter().map(|it| &it["digest"])) });
-    let run = json!({ "Env": ["A=b"], "WorkingDir": "/app", "User": "agent" });
-    let config = json!({ "architecture": "amd64", "os": "linux", "rootfs": rootfs, "config": run });
-    let config = put("config.v1+json", config.to_string().as_bytes());
-    let manifest = json!({ "schemaVersion": 2, "config": config, "layers": layers });
-    let mut manifest = put("manifest.v1+json", manifest.to_string().as_bytes());
-    manifest["annotations"] = json!({ "org.opencontainers.image.ref.name": "it" });
-    let index = json!({ "schemaVersion": 2, "manifests": [manifest] });
-    std::fs::write(dir.path().join("index.json"), index.to_string()).unwrap();
-    dir
-}
-
-/// A store, and a catalog of every tree that was imported into it.
-struct Store {
-    packs: Arc<MemoryPacks>,
-    bases: Mutex<Vec<(Vec<Digest>, ChunkRef)>>,
-    offered: Mutex<Vec<Digest>>,
-}
-
-#[async_trait::async_trait]
-impl Catalog for Store {
-    async fn pin(&self, digests: Vec<Digest>, bases_max: u32) -> Vec<ChunkRef> {
-        let bases = self.bases.lock();
-        let found = bases.iter().rev().filter(|(own, _)| digests.iter().any(|it| own.contains(it)));
-        found.map(|(_, root)| *root).take(bases_max as usize).collect()
-    }
-
-    fn offer(&self, digests: Vec<Digest>) {
-        *self.offered.lock() = digests;
-    }
-}
-
-enum Input<'a> {
-    Image(&'a Path),
-    ImageStream(&'a [u8]),
-    Directory(&'a Path),
-    Archive(&'a [u8]),
-}
-
-impl Store {
-    fn new() -> Arc<Self> {
-        Arc::new(Self {
-            packs: MemoryPacks::new(),
-            bases: Mutex::default(),
-            offered: Mutex::default(),
-        })
-    }
-
-    /// Also gives the bytes that it stored.
-    async fn import(self: &Arc<Self>, input: Input<'_>) -> Result<(Tree, u64)> {
-        let number = self.packs.packs.lock().len() + self.bases.lock().len();
-        let writer = PackWriter::new(self.packs.chunks(), upload(number as u32));
-        let options = ImportOptions { catalog: Some(self.clone()), ..Default::default() };
-        let job = Reservation::unlimited();
-        let root = match input {
-            Input::Image(path) => import_image(path, None, &writer, options).await?,
-            Input::ImageStream(tar) => {
-                import_image_archive(tar, None, &writer, options, &job).await?
-            }
-            Input::Directory(path) => import(path, &writer, options).await?,
-            Input::Archive(tar) => import_archive(tar, &writer, options, &job).await?,
-        };
-        self.bases.lock().push((std::mem::take(&mut self.offered.lock()), root));
-        Ok((Tree::open(self.packs.chunks(), &Snapshot::of_root(root)), writer.stored_bytes()))
-    }
-}
-
-/// The imports of a layout as a directory, as a file and as a stream, each into an empty store.
-async fn every_import(dir: &Path) -> Vec<Result<Tree>> {
-    let (archive, scratch) = (tar(dir, "."), tempdir().unwrap());
-    let file = scratch.path().join("image.tar");
-    std::fs::write(&file, &archive).unwrap();
-    let mut trees = Vec::new();
-    for input in [Input::Image(dir), Input::Image(&file), Input::ImageStream(&archive)] {
-        trees.push(Store::new().import(input).await.map(|(tree, _)| tree));
-    }
-    trees
-}
-
-async fn text_at(tree: &Tree, path: &str) -> Option<String> {
-    let ino = tree.resolve(path.as_bytes()).await.unwrap()?.ino;
-    Some(String::from_utf8(tree.read(ino, 0, 1 << 24).await.unwrap().into()).unwrap())
-}
-
-/// Text that does not compress well.
-fn noise(seed: u32, len: usize) -> String {
-    (0..len / 64).map(|at| to_hex(&Sha256::digest(format!("{seed} {at}")))).collect()
-}
 
 /// Each layer is the difference that umoci finds between two states of a directory.
 #[test]
@@ -173,6 +35,112 @@ fn layers_unpack_as_umoci_unpacks_them() {
         Ok(())
     });
     outcome.unwrap();
+}
+
+/// Asserts that every import gives umoci's tree, if umoci has one, and returns whether it has.
+async fn agrees_with_umoci(layers: &[Vec<u8>], context: &str) -> bool {
+    let (image, out) = (layout(layers), tempdir().unwrap());
+    let unpack = format!("umoci raw unpack --image {}:it out", image.path().display());
+    // Docker leaves out the files of aufs, and umoci does not.
+    let tidy = "cd out; rm -rf .wh..wh.plnk";
+    let expected =
+        sh(out.path(), &format!("umask 022; if {unpack}; then {tidy}; echo ok; {FILES}; fi"));
+    let Some(expected) = expected.strip_prefix("ok\n") else { return false };
+    for tree in every_import(image.path()).await {
+        let tree = tree.unwrap_or_else(|error| panic!("{context}: {error}"));
+        assert_eq!(sh(exported(&tree).await.path(), FILES), expected, "{context}");
+    }
+    true
+}
+
+/// No tool's difference of two directories has such members, but a layer may.
+#[tokio::test]
+async fn any_members_in_any_order_unpack_as_umoci_unpacks_them() {
+    use proptest::strategy::ValueTree;
+    let dirs = "((a|b|l)/){0,2}";
+    let member = prop_oneof![
+        3 => (dirs, "a|b|f", "[0-9]{4}").prop_map(|(dir, name, text)| file(&(dir + &name), &text)),
+        2 => (dirs, "a|b|l").prop_map(|(dir, name)| link(EntryType::Directory, &(dir + &name), "")),
+        2 => (dirs, "a|/b|a/b").prop_map(|(dir, to)| link(EntryType::Symlink, &(dir + "l"), &to)),
+        3 => (dirs, r"\.wh\.(a|b|l|f|\.wh\.\.opq)").prop_map(|(dir, name)| file(&(dir + &name), "")),
+    ];
+    let layers = prop::collection::vec(prop::collection::vec(member, 1..5), 1..3);
+    let mut lowest = Vec::from(["a/f", "a/b/f", "b/f", "b/a/f"].map(|path| file(path, path)));
+    lowest.extend([("l", "a"), ("b/l", "../a/b")].map(|(at, to)| link(EntryType::Symlink, at, to)));
+    let (mut runner, mut compared) = (TestRunner::deterministic(), 0);
+    for _ in 0..80 {
+        let members = layers.new_tree(&mut runner).unwrap().current();
+        let layers = Vec::from_iter([&lowest].into_iter().chain(&members).map(|it| layer(it)));
+        compared += u32::from(agrees_with_umoci(&layers, &format!("{members:?}")).await);
+    }
+    assert!(compared > 40, "umoci unpacked only {compared}");
+}
+
+#[tokio::test]
+async fn odd_layers_that_umoci_takes_are_taken() {
+    let lower = layer(&[file("old", "1"), file("d/old", "1")]);
+    let with_field = |member: Member, at: usize, bytes: &[u8]| {
+        let mut archive = layer(&[member, file("next", "2")]);
+        archive[at..][..bytes.len()].copy_from_slice(bytes);
+        let mut header = tar::Header::from_byte_slice(&archive[..512]).clone();
+        header.set_cksum();
+        archive[..512].copy_from_slice(header.as_bytes());
+        archive
+    };
+    let (size, mtime) = (124, 136);
+    let uppers = [
+        layer(&[file(".wh..wh.plnk/1.2", "2"), link(EntryType::Link, "tool", ".wh..wh.plnk/1.2")]),
+        layer(&[file(".wh..wh.aufs", ""), link(EntryType::Link, ".wh.old", ".wh..wh.aufs")]),
+        layer(&[link(EntryType::Link, "new", "old"), file(".wh.old", "")]),
+        layer(&[
+            file("d/../new", "2"),
+            link(EntryType::Link, "same", "d/../old"),
+            file("/../top", ""),
+        ]),
+        layer(&[file("{", "2")]),
+        [layer(&[file("new", "2")]), b"trailing".to_vec()].concat(),
+        with_field(link(EntryType::Directory, "d", ""), size, b"00000010000"),
+        with_field(link(EntryType::Link, "new", "old"), size, b"00000000001"),
+        with_field(file("new", "2"), mtime, &[0; 12]),
+        Vec::new(),
+    ];
+    for (number, upper) in uppers.into_iter().enumerate() {
+        let context = format!("layer {number}");
+        assert!(agrees_with_umoci(&[lower.clone(), upper], &context).await, "{context}");
+    }
+    // Docker and later releases of umoci also let a directory be implied over a lower layer's file.
+    for tree in every_import(layout(&[lower, layer(&[file("old/new", "2")])]).path()).await {
+        assert_eq!(text_at(&tree.unwrap(), "old/new").await.unwrap(), "2");
+    }
+}
+
+#[tokio::test]
+async fn an_import_depends_on_no_pack_that_is_lost_or_cut_short() {
+    let text = noise(0, 1 << 20);
+    let (image, dir) = (layout(&[layer(&[file("a", &text)])]), tempdir().unwrap());
+    std::fs::write(dir.path().join("a"), &text).unwrap();
+    let (saved, archive) = (tar(image.path(), "."), tar(dir.path(), "."));
+    let images = [Input::Image(image.path()), Input::ImageStream(&saved)];
+    for input in images.into_iter().chain([Input::Directory(dir.path()), Input::Archive(&archive)])
+    {
+        // The first pack has the data, and the last has the map.
+        for (is_first, is_cut) in [(true, false), (true, true), (false, false), (false, true)] {
+            let store = Store::new();
+            store.import(input).await.unwrap();
+            {
+                let packs = &mut *store.packs.packs.lock();
+                let id = *if is_first { packs.keys().min() } else { packs.keys().max() }.unwrap();
+                let bytes = packs.remove(&id).unwrap();
+                packs.extend(is_cut.then(|| (id, bytes.slice(..bytes.len() - 1))));
+            }
+            let (tree, _) = store.import(input).await.unwrap();
+            assert!(text_at(&tree, "a").await.unwrap() == text);
+            let mut reached = Reached::default();
+            tree.reach(&mut reached, |_| true).await.unwrap();
+            let chunks = Vec::from_iter(reached.chunks().copied());
+            assert!(read_verified(&*store.packs, &chunks).await.iter().all(Result::is_ok));
+        }
+    }
 }
 
 #[tokio::test]
@@ -239,7 +207,8 @@ async fn a_hostile_or_damaged_image_is_refused() {
         "sed -i 's,sha256:,sha256:../../,' index.json".into(),
         "truncate -s 5M index.json".into(),
         "rm index.json".into(),
-        r#"echo '[{"Config": "../../etc/passwd", "Layers": []}]' > manifest.json"#.into(),
+        r#"rm index.json; echo '[{"Config": "../../etc/passwd", "Layers": []}]' > manifest.json"#
+            .into(),
     ] {
         let (image, outer) = (layout(std::slice::from_ref(&sound)), tempdir().unwrap());
         sh(outer.path(), &format!("cp -r {} in; cd in; {damage}", image.path().display()));

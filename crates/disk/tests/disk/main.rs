@@ -2,9 +2,12 @@
 
 mod archives;
 mod directories;
+mod fingerprints;
 mod git_index;
 mod git_links;
 mod images;
+mod indexes;
+mod layouts;
 mod venvs;
 
 use std::path::Path;

@@ -98,6 +98,37 @@ pub struct BaseInfo {
     pub from: Option<BaseId>,
     /// Seconds since the Unix epoch.
     pub created: i64,
+    /// Only `show-base` gives it, for a base that comes from an image.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub image: Option<ImageInfo>,
+}
+
+/// What an image says of how to run it. The first four are null if the release that imported it
+/// did not keep them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ImageInfo {
+    /// Such as `amd64` or `arm64`.
+    pub architecture: Option<String>,
+    pub entrypoint: Option<Vec<String>>,
+    pub cmd: Option<Vec<String>>,
+    pub healthcheck: Option<HealthcheckInfo>,
+    /// Each is `NAME=VALUE`.
+    pub env: Vec<String>,
+    /// It is empty if the image names none.
+    pub working_dir: String,
+    /// It is empty for root.
+    pub user: String,
+}
+
+/// An image's `HEALTHCHECK`, with Docker's defaults filled in. Its times are in seconds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HealthcheckInfo {
+    /// `CMD` and a command, `CMD-SHELL` and a script, or `NONE`.
+    pub test: Vec<String>,
+    pub interval: u64,
+    pub timeout: u64,
+    pub start_period: u64,
+    pub retries: u64,
 }
 
 /// A page of a session's retained records, newest first.

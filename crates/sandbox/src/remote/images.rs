@@ -2,79 +2,137 @@
 //!
 //! An image is copied whole, so a container does not depend on its base staying undeleted, and
 //! siblings share its pages. Whoever uses one holds a shared lock on its directory.
+//!
+//! The kernel reads a copy with no check, so each lease has it checked before its container starts.
+//! That is a `stat` of every name, and a read of every byte if any of those has changed or the last
+//! such read is old. A copy that differs from what was unpacked is set aside and made again.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use forklog_core::{ChunkRef, Error, Result};
-use forklog_disk::{ExportOptions, export};
-use forklog_tree::{Ino, Tree};
+use forklog_core::{ChunkRef, Error, ErrorKind, Result};
+use forklog_disk::{Digest, ExportOptions, Scanned, export};
+use forklog_tree::{Ino, Tree, native_architecture, runs_on};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
+use tokio::time::Instant;
 
 /// How many images stay on the disk after their last container has ended.
 const UNUSED_MAX: usize = 4;
 /// The directory in an image's that holds its files.
 pub const ROOT: &str = "root";
+/// The file beside that directory which has the digest of all that is in it.
+const DIGEST: &str = "digest";
+/// Only reading finds what the disk itself has damaged. This keeps that cheap beside a busy image's use.
+const REREAD_AFTER: Duration = Duration::from_secs(300);
 
-type Unpacking = Shared<BoxFuture<'static, Result<()>>>;
+static MAKING_ROOM: Mutex<()> = Mutex::new(());
+
+type Preparing = Shared<BoxFuture<'static, Result<()>>>;
 
 pub struct Images {
     dir: PathBuf,
-    /// Unpacking does not wait for the disk, so what an earlier boot left may be incomplete.
+    /// Unpacking does not wait for the disk, so what an earlier boot left is not worth checking.
     boot: String,
-    unpacking: Mutex<HashMap<PathBuf, Unpacking>>,
+    preparing: Mutex<HashMap<PathBuf, Preparing>>,
+    /// When each copy was last read whole and found sound, and its stamp then.
+    sound: Mutex<HashMap<PathBuf, (Instant, Digest)>>,
 }
 
 impl Images {
     pub fn new(dir: PathBuf) -> Arc<Self> {
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        Arc::new(Self { dir, boot: boot.trim().to_owned(), unpacking: Mutex::default() })
+        let boot = boot.trim().to_owned();
+        Arc::new(Self { dir, boot, preparing: Mutex::default(), sound: Mutex::default() })
     }
 
-    /// The image's directory, and a lock that keeps it. Unpacking goes on if this is dropped.
+    /// The image's directory, and a lock that keeps it. Siblings share one check or one unpacking,
+    /// which goes on if this is dropped.
     pub async fn get(self: &Arc<Self>, tree: Tree, root: ChunkRef) -> Result<(PathBuf, File)> {
-        let dir = self.dir.join(format!("{}-{}", self.boot, blake3::Hash::from(root.hash.0)));
-        if let Ok(lock) = hold(&dir) {
-            return Ok((dir, lock));
+        let own = native_architecture();
+        if let Some(needed) = tree.architecture().await?.filter(|it| !runs_on(it, own)) {
+            return Err(Error::invalid(format!(
+                "the image is for {needed}, and the host is {own}"
+            ))
+            .with_hint(format!("import the image with --platform linux/{own}")));
         }
+        let dir = self.dir.join(format!("{}-{}", self.boot, blake3::Hash::from(root.hash.0)));
         let start = || {
             let (images, dir) = (self.clone(), dir.clone());
             let task = tokio::spawn(async move {
-                let unpacked = images.unpack(tree, &dir).await;
-                images.unpacking.lock().remove(&dir);
-                unpacked
+                let prepared = images.prepare(tree, &dir).await;
+                images.preparing.lock().remove(&dir);
+                prepared
             });
-            task.map(|joined| joined.map_err(|cause| unusable(cause.into()))?).boxed().shared()
+            task.map(|joined| joined.map_err(unusable)?).boxed().shared()
         };
-        let unpacking = self.unpacking.lock().entry(dir.clone()).or_insert_with(start).clone();
-        unpacking.await?;
+        let preparing = self.preparing.lock().entry(dir.clone()).or_insert_with(start).clone();
+        preparing.await?;
         hold(&dir).map(|lock| (dir, lock)).map_err(unusable)
     }
 
-    async fn unpack(&self, tree: Tree, dir: &Path) -> Result<()> {
-        if dir.exists() {
+    async fn prepare(&self, tree: Tree, dir: &Path) -> Result<()> {
+        if let Ok(_lock) = hold(dir) {
+            let Err(damage) = self.check(dir).await else { return Ok(()) };
+            tracing::warn!("unpacking the image in {dir:?} again: {damage}");
+            // Containers that are running on it keep it under its new name.
+            let aside = dir.with_extension(format!("damaged-{:x}", rand::random::<u64>()));
+            fs::rename(dir, aside).map_err(unusable)?;
+        }
+        // What is invalid to an export is this host's disk, and no fault of the caller's.
+        self.unpack(tree, dir).await.map_err(|error| match error.kind {
+            ErrorKind::Invalid | ErrorKind::NotFound => unusable(error.message),
+            _ => error,
+        })
+    }
+
+    async fn check(&self, dir: &Path) -> Result<()> {
+        let scanned = Scanned::of(&dir.join(ROOT)).await?;
+        let (stamp, last) = (scanned.stamp().await, self.sound.lock().get(dir).copied());
+        if last.is_some_and(|(at, then)| then == stamp && at.elapsed() < REREAD_AFTER) {
             return Ok(());
         }
+        if fs::read(dir.join(DIGEST)).map_err(unusable)? != scanned.digest().await? {
+            return Err(unusable("its copy has changed"));
+        }
+        self.note_sound(dir, stamp);
+        Ok(())
+    }
+
+    async fn unpack(&self, tree: Tree, dir: &Path) -> Result<()> {
         let (images, partial) = (self.dir.clone(), dir.with_extension("partial"));
         let scratch = partial.clone();
         let make_room = move || {
+            // Another image's unpacking would take this one's for a leftover before it is locked.
+            let _turn = MAKING_ROOM.lock();
             let _ = fs::remove_dir_all(&scratch);
+            // The whole cache may have been removed. No user of this machine may reach an image.
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&images)?;
             fs::create_dir(&scratch)?;
             let lock = hold(&scratch)?;
             remove_unused(&images).map(|()| lock)
         };
-        let lock = spawn_blocking(make_room).await.unwrap_or_else(|cause| Err(cause.into()));
-        let _lock = lock.map_err(unusable)?;
+        let _lock = spawn_blocking(make_room).await.map_err(unusable)?.map_err(unusable)?;
         let options = ExportOptions { privileged: true, ..ExportOptions::default() };
         export(&tree, Ino::ROOT, &partial.join(ROOT), options).await?;
-        fs::rename(partial, dir).map_err(unusable)
+        let scanned = Scanned::of(&partial.join(ROOT)).await?;
+        fs::write(partial.join(DIGEST), scanned.digest().await?).map_err(unusable)?;
+        fs::rename(partial, dir).map_err(unusable)?;
+        self.note_sound(dir, scanned.stamp().await);
+        Ok(())
+    }
+
+    fn note_sound(&self, dir: &Path, stamp: Digest) {
+        let sound = &mut *self.sound.lock();
+        sound.retain(|_, (at, _)| at.elapsed() < REREAD_AFTER);
+        sound.insert(dir.to_owned(), (Instant::now(), stamp));
     }
 }
 
@@ -98,14 +156,19 @@ fn remove_unused(images: &Path) -> io::Result<()> {
         let lock = File::open(&dir).ok()?;
         lock.try_lock().ok().map(|()| (dir, lock))
     });
-    for (dir, _lock) in unused.skip(UNUSED_MAX) {
+    // Only a whole, sound copy has a name with no extension.
+    let (whole, leftovers): (Vec<_>, Vec<_>) = unused.partition(|it| it.0.extension().is_none());
+    for (dir, _lock) in whole.into_iter().skip(UNUSED_MAX).chain(leftovers) {
         let removed = dir.with_extension("removed");
         let _ = fs::rename(&dir, &removed);
-        fs::remove_dir_all(removed)?;
+        match fs::remove_dir_all(removed) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
+            outcome => outcome?,
+        }
     }
     Ok(())
 }
 
-fn unusable(cause: io::Error) -> Error {
+fn unusable(cause: impl std::fmt::Display) -> Error {
     Error::unavailable(format!("cannot keep the image on the host's disk: {cause}"))
 }

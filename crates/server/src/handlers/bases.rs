@@ -1,24 +1,107 @@
-//! Locking and deleting bases.
+//! Describing, locking and deleting bases.
 
 use std::sync::Arc;
 
-use forklog_core::{BaseId, Error, Result};
+use forklog_core::{BaseId, Error, ErrorKind, Result, Snapshot};
 use forklog_ledger::bases::{self, Base, Spelling};
 use forklog_ledger::keys::Scope;
 use forklog_ledger::{Reader, finish, pins};
-use forklog_log::Txn;
-use forklog_protocol::api::{DeleteBase, Deleted};
+use forklog_log::{Txn, View};
+use forklog_protocol::api::{BASES_SHARD, BaseInfo, BasePage, DeleteBase, Deleted, ImageInfo};
+use forklog_protocol::api::{
+    HealthcheckInfo, ListBases, OpenFiles, OpenedFiles, ShowBase, Subject,
+};
+use forklog_protocol::namespace;
+use forklog_tree::{Healthcheck, ImageConfig, ImageDetails, Tree};
 use futures::future::try_join_all;
 
+use super::limits;
 use super::namespaces::spelling;
 use super::pins::AskPin;
 use crate::soft_state::InFlightKey;
-use crate::{Routes, ShardLeader};
+use crate::{Node, Routes, ShardLeader};
 
+const NANOS: u64 = 1_000_000_000;
 const PINS_ASKED_AT_ONCE: usize = 256;
 
 pub fn register(routes: &mut Routes) {
     routes.on_attempt(|_| Scope::Shard, |led, call, _| delete_base(led, call));
+    routes.on_leader_of(|_, _| Ok(BASES_SHARD), list_bases);
+    routes.on_leader_of(|_, _| Ok(BASES_SHARD), show_base);
+}
+
+/// Runs `read` on a base's files. Nothing holds them meanwhile, so a chunk that is missing is damage
+/// only if the base is still there.
+pub(super) async fn with_files<T, F: Future<Output = Result<T>>>(
+    node: &Node,
+    base: String,
+    read: impl FnOnce(Snapshot) -> F,
+) -> Result<T> {
+    let open = OpenFiles { at: Subject::Base(base) };
+    let OpenedFiles { at, snapshot } = node.call(BASES_SHARD, &open).await?;
+    match read(snapshot).await {
+        Err(damage) if damage.kind == ErrorKind::Corrupt => {
+            // If its name has moved on to another base, a retry finds that one.
+            match node.call(BASES_SHARD, &open).await? {
+                now if now.at == at => Err(damage),
+                _ => Err(Error::unavailable(format!("base {at} was replaced during the call"))),
+            }
+        }
+        outcome => outcome,
+    }
+}
+
+async fn list_bases(led: Arc<ShardLeader>, call: ListBases) -> Result<BasePage> {
+    let limit = limits::page_size(call.limit)?;
+    let view = led.shard.view();
+    let found = bases::list(&view, namespace()?, call.after, limit).await?;
+    let next = found.get(limit - 1).map(|last| last.id);
+    let bases = try_join_all(found.iter().map(|base| describe(&view, base))).await;
+    led.confirmed(bases.map(|bases| BasePage { bases, next })).await
+}
+
+async fn show_base(led: Arc<ShardLeader>, call: ShowBase) -> Result<BaseInfo> {
+    let view = led.shard.view();
+    let read = async {
+        let base = bases::get(&view, &spelling(&call.base)?).await?;
+        let tree = Tree::open(led.node.chunks.clone(), &Snapshot::of_root(base.root));
+        // Whoever repairs a damaged base needs its id and name.
+        let image = match describe_image(&tree).await {
+            Err(error) if error.kind == ErrorKind::Corrupt => None,
+            image => image?,
+        };
+        Ok(BaseInfo { image, ..describe(&view, &base).await? })
+    };
+    led.confirmed(read.await).await
+}
+
+async fn describe(view: &View, base: &Base) -> Result<BaseInfo> {
+    let name = bases::name_of(view, base).await?;
+    Ok(BaseInfo { base: base.id, name, from: base.import.from, created: base.created, image: None })
+}
+
+async fn describe_image(tree: &Tree) -> Result<Option<ImageInfo>> {
+    let Some(ImageConfig { env, working_dir, user }) = tree.image().await? else { return Ok(None) };
+    let (architecture, entrypoint, cmd, healthcheck) = match tree.image_details().await? {
+        Some(ImageDetails { architecture, entrypoint, cmd, healthcheck }) => {
+            (architecture, Some(entrypoint), Some(cmd), healthcheck.map(describe_healthcheck))
+        }
+        None => Default::default(),
+    };
+    Ok(Some(ImageInfo { architecture, entrypoint, cmd, healthcheck, env, working_dir, user }))
+}
+
+fn describe_healthcheck(check: Healthcheck) -> HealthcheckInfo {
+    let or =
+        |given: i64, default| u64::try_from(given).ok().filter(|it| *it > 0).unwrap_or(default);
+    let seconds = |nanos, default: u64| or(nanos, default * NANOS).div_ceil(NANOS);
+    HealthcheckInfo {
+        test: check.test.unwrap_or_default(),
+        interval: seconds(check.interval, 30),
+        timeout: seconds(check.timeout, 30),
+        start_period: seconds(check.start_period, 0),
+        retries: or(check.retries, 3),
+    }
 }
 
 impl ShardLeader {

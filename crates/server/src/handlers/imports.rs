@@ -142,7 +142,11 @@ async fn check_chunks(
     let open = |root| Tree::open(node.chunks.clone(), &Snapshot::of_root(root));
     let (job, mut shared) = (node.work.reserve(Tree::FIRST_REACH_BYTES).await?, Vec::new());
     for root in pinned {
-        shared.push(open(root).reach_within(&job, |_| true).await?);
+        match open(root).reach_within(&job, |_| true).await {
+            // The import has passed over a damaged base too, and has stored the data itself.
+            Err(error) if error.kind == ErrorKind::Corrupt => {}
+            reached => shared.push(reached?),
+        }
     }
     let is_allowed =
         |chunk: &ChunkRef| chunk.pack.upload == upload || shared.iter().any(|it| it.has(chunk));

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use forklog_core::{Position, Result, SessionId, ShardId};
-use forklog_ledger::bases::{self, Base};
 use forklog_ledger::families;
 use forklog_ledger::history::{self, Cause, Record};
 use forklog_ledger::sessions::{self, Session};
@@ -14,7 +13,6 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::limits;
-use super::namespaces::spelling;
 use crate::{Node, Routes, ShardLeader};
 
 /// Most shards of a small cluster are nearly empty, so several are asked at once.
@@ -32,8 +30,6 @@ call!(ListShard => SessionPage, "server/list", Binary, Admin);
 pub fn register(routes: &mut Routes) {
     routes.on_any(list).on_leader_of(|_, call: &ListShard| Ok(call.shard), list_shard);
     routes.on_leader(show).on_leader(log).on_leader(graph);
-    routes.on_leader_of(|_, _| Ok(BASES_SHARD), list_bases);
-    routes.on_leader_of(|_, _| Ok(BASES_SHARD), show_base);
 }
 
 pub async fn list(node: Arc<Node>, call: ListSessions) -> Result<SessionPage> {
@@ -111,22 +107,6 @@ async fn graph(led: Arc<ShardLeader>, call: Graph) -> Result<GraphPage> {
     led.confirmed(read.await).await
 }
 
-async fn list_bases(led: Arc<ShardLeader>, call: ListBases) -> Result<BasePage> {
-    let limit = limits::page_size(call.limit)?;
-    let view = led.shard.view();
-    let found = bases::list(&view, namespace()?, call.after, limit).await?;
-    let next = found.get(limit - 1).map(|last| last.id);
-    let bases = try_join_all(found.into_iter().map(|base| describe_base(&view, base))).await;
-    led.confirmed(bases.map(|bases| BasePage { bases, next })).await
-}
-
-async fn show_base(led: Arc<ShardLeader>, call: ShowBase) -> Result<BaseInfo> {
-    let view = led.shard.view();
-    let read =
-        async { describe_base(&view, bases::get(&view, &spelling(&call.base)?).await?).await };
-    led.confirmed(read.await).await
-}
-
 async fn describe_all(
     led: &ShardLeader,
     view: &View,
@@ -163,9 +143,4 @@ fn describe_record(session: &Session, Record { position, cause, time, .. }: Reco
             RecordInfo { from: Some(source), policy: Some(*policy), ..plain(RecordKind::Merge) }
         }
     }
-}
-
-async fn describe_base(view: &View, base: Base) -> Result<BaseInfo> {
-    let name = bases::name_of(view, &base).await?;
-    Ok(BaseInfo { base: base.id, name, from: base.import.from, created: base.created })
 }

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use forklog_core::{Error, ErrorKind, LeaseId, Result, Snapshot};
 use forklog_ledger::{leases, limits};
-use forklog_protocol::api::{
-    BASES_SHARD, Exec, Get, KillCommand, OpenFiles, Put, ReadOutput, Subject, WriteInput,
-};
+use forklog_protocol::api::{Exec, Get, KillCommand, Put, ReadOutput, WriteInput};
 use forklog_protocol::node::{AfterFlush, ToShim};
 use forklog_protocol::{Call, namespace, while_wanted};
 
@@ -30,8 +28,8 @@ async fn exec(led: Arc<ShardLeader>, call: Exec) -> Result<<Exec as Call>::Reply
     // The host is asked first, since a container outlives the base that it was made from.
     match pass_on(led.clone(), lease, call.clone(), None).await {
         Err(error) if error.kind == ErrorKind::NotFound => {
-            let files = led.node.call(BASES_SHARD, &OpenFiles { at: Subject::Base(name) }).await?;
-            pass_on(led, lease, call, Some(files.snapshot)).await
+            let send = |files| pass_on(led.clone(), lease, call, Some(files));
+            super::bases::with_files(&led.node, name, send).await
         }
         answer => answer,
     }
