@@ -1,6 +1,7 @@
 //! Decides from a git's arguments and environment how far it can rely on the hook.
 
 use forklog_git::overrides_hook;
+use serde::{Deserialize, Serialize};
 
 /// With this set to anything but the empty string, git gets no hook.
 pub const NO_GIT_HOOK_VARIABLE: &str = "FORKLOG_NO_GIT_HOOK";
@@ -34,7 +35,7 @@ const HARMLESS_OPTIONS: [&str; 11] = [
 ///
 /// Git takes a file that the hook has vouched for to be unchanged until it reads the index again.
 /// So commands that run a user's programs in between, such as `rebase` and `am`, are not here.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     /// It lists untracked files, and saves what it found.
     Status,

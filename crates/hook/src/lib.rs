@@ -31,6 +31,7 @@ use forklog_core::{Position, Result};
 use forklog_tree::Ino;
 use forklog_workspace::{FsResult, LiveFiles, Workspace};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::check::Check;
 pub use crate::command::{Command, NO_GIT_HOOK_VARIABLE};
@@ -101,6 +102,14 @@ pub struct Hook {
     first_position: OnceLock<Position>,
 }
 
+/// The gits that are running, for the host's next program to carry on with.
+#[derive(Default, Serialize, Deserialize)]
+pub struct HookState {
+    gits: VecDeque<Started>,
+    first_position: Option<Position>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 struct Started {
     pid: u32,
     git_dir: Ino,
@@ -112,7 +121,7 @@ struct Started {
 }
 
 /// Whether a git has reason to write the index.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Saving {
     Maybe,
     /// It is a `status` in a mount that has changed nothing, and the index has a cache.
@@ -128,6 +137,19 @@ impl Started {
 }
 
 impl Hook {
+    /// No call may be under way.
+    pub fn hand_over(&self) -> HookState {
+        let first_position = self.first_position.get().copied();
+        HookState { gits: self.gits.lock().clone(), first_position }
+    }
+
+    pub fn inherit(&self, HookState { gits, first_position }: HookState) {
+        *self.gits.lock() = gits;
+        if let Some(position) = first_position {
+            self.first_position.get_or_init(|| position);
+        }
+    }
+
     /// The settings for a git that is reading those of `git_dir`. Also returns the index if it had
     /// to be mended, so that the kernel's copy can be dropped.
     pub async fn settings(

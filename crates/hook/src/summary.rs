@@ -8,6 +8,7 @@ use forklog_git::index::{Directory, Flags, Fsmonitor, Index, Stat, UntrackedCach
 use forklog_tree::{Ino, Inode};
 use forklog_workspace::LiveFiles;
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::git_dir;
@@ -27,7 +28,7 @@ static SUMMARIES: LazyLock<SharedCache<Option<Arc<Summary>>>> =
 static READING: Semaphore = Semaphore::const_new(INDEX_BYTES_MAX as usize);
 
 /// An index as one moment's tree has it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexFile {
     pub ino: Ino,
     pub inode: Inode,

@@ -24,8 +24,11 @@ impl Caller {
         Some(name == b"git\n" || name.starts_with(b"git-"))
     }
 
-    pub fn as_git(self) -> Option<Git> {
-        let command = Command::of(&self.read("cmdline")?, &self.read("environ")?);
+    /// It may use the hook only if it is [alone](Self::parent_if_alone_in) in the work tree that has
+    /// this inode number.
+    pub fn as_git_in(self, number: u64) -> Option<Git> {
+        let command = Command::of(&self.read("cmdline")?, &self.read("environ")?)
+            .filter(|_| self.parent_if_alone_in(number).is_some());
         let working_directory = self.working_directory()?.into_os_string().into_vec();
         Some(Git { pid: self.0, command, working_directory })
     }

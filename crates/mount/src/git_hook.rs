@@ -4,17 +4,24 @@
 //! that no listing shows. The settings name a shell command, which prints the file whose name is
 //! git's question. No program can make a file with such a name, and the kernel never remembers one,
 //! so every caller's lookup comes here and no stored file can stand in for one.
+//!
+//! An overlay holds on to the file that a lookup has found, and fails with `ESTALE` if a later lookup
+//! finds anything else. So all callers get the same settings, those of plain git, except a git that
+//! works directly in the mount and so cannot have come through an overlay.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use forklog_git::HOOK_FILE;
-use forklog_hook::{Hook, NO_PROGRAMS, Question, Settings, Writer, had_old_hook, work_tree};
+use forklog_hook::{
+    Hook, HookState, NO_PROGRAMS, Question, Settings, Writer, had_old_hook, work_tree,
+};
 use forklog_tree::Ino;
 use forklog_workspace::{Charge, LiveFiles, Workspace};
 use parking_lot::Mutex;
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
 use crate::fuse::abi::{self, Args, InHeader, opcode};
@@ -64,14 +71,21 @@ pub struct GitHook {
     hook: Hook,
     working: Arc<tokio::sync::Mutex<()>>,
     /// The latest answers that git has yet to read.
-    unread: Mutex<VecDeque<Unread>>,
+    unread: Mutex<VecDeque<(Unread, Charge)>>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Unread {
     ino: u64,
     contents: Bytes,
     bytes_left: usize,
-    _charge: Charge,
+}
+
+/// What the host's next program needs, so that no git notices an upgrade.
+#[derive(Default, Serialize, Deserialize)]
+pub struct FrozenGitHook {
+    hook: HookState,
+    unread: Vec<Unread>,
 }
 
 /// Whether the kernel must look this name up itself, even if it has seen it in a listing.
@@ -165,7 +179,10 @@ impl Call {
             Outcome::Answer(answer) => Some(answer),
             Outcome::AsUsual => None,
             Outcome::Stored => Some(files.lookup(dir.0, &name).await.and_then(|found| {
-                let attr = found.ok_or(Errno::NOENT)?;
+                let Some(attr) = found else {
+                    let is_settings = top_number.is_some() && name == HOOK_FILE.as_bytes();
+                    return if is_settings { entry_of(Settings::Plain) } else { Err(Errno::NOENT) };
+                };
                 connection.lookups.lock().add(attr.ino);
                 answer_with(abi::EntryOut { entry_valid: 0, ..entry_out(attr) })
             })),
@@ -174,28 +191,34 @@ impl Call {
 
     /// Runs `work` to its end even if the request is dropped, so that the kernel hears of a mended
     /// index. A mount runs one at a time, and so can hold only one of the host's threads.
+    ///
+    /// An upgrade waits for the work that has begun, and leaves the rest to the next program. Work
+    /// that was cut in half could not be repeated there, since a git may ask only once.
     async fn apart<F>(self, work: impl FnOnce(Self) -> F) -> Outcome
     where
         F: Future<Output = Outcome> + Send + 'static,
     {
         let working = self.connection.git_hook.working.clone().lock_owned().await;
+        let running = self.connection.evictions.clone().read_owned().await;
         let work = work(self);
-        let task = tokio::spawn(async move { (work.await, working).0 });
-        task.await.unwrap_or(Outcome::Answer(Err(Errno::IO)))
+        match tokio::spawn(async move { ((work.await, working).0, running) }).await {
+            Ok((outcome, _running)) => outcome,
+            Err(_) => Outcome::Answer(Err(Errno::IO)),
+        }
     }
 
     /// `top_number` is the inode number of the work tree.
     async fn look_up(self, top_number: u64) -> Outcome {
         match &self.name[HOOK_FILE.len()..] {
-            [] => self.settings().await,
+            [] => self.settings(top_number).await,
             [b',', question @ ..] => Outcome::Answer(self.ask(top_number, question).await),
             _ => Outcome::Stored,
         }
     }
 
-    async fn settings(&self) -> Outcome {
+    async fn settings(&self, top_number: u64) -> Outcome {
         let caller = Caller(self.header.thread);
-        let look = move || (caller.is_git() != Some(false)).then(|| caller.as_git());
+        let look = move || (caller.is_git() != Some(false)).then(|| caller.as_git_in(top_number));
         let found = match blocking(look).await {
             Some(Some(git)) => self.hook().settings(&self.files, self.dir, &git).await.ok(),
             Some(None) => None,
@@ -208,7 +231,7 @@ impl Call {
             // This git asks no question, and would miss a file whose times a store has yet to move.
             let _ = self.files.take_in_mmap_writes().await;
         }
-        Outcome::Answer(entry(FIRST_INO + settings as u64, 0, &SETTINGS[settings as usize]))
+        Outcome::Answer(entry_of(settings))
     }
 
     async fn ask(&self, top_number: u64, question: &[u8]) -> Answer {
@@ -226,9 +249,9 @@ impl Call {
         let ino = FIRST_INO + settings + generation % (INOS - settings);
         let unread = &mut *self.connection.git_hook.unread.lock();
         unread.truncate(ANSWERS_KEPT - 1);
-        let _charge = self.files.charge_request(contents.len()).inspect_err(|_| unread.clear())?;
+        let charge = self.files.charge_request(contents.len()).inspect_err(|_| unread.clear())?;
         let found = entry(ino, generation, &contents);
-        unread.push_front(Unread { ino, bytes_left: contents.len(), contents, _charge });
+        unread.push_front((Unread { ino, bytes_left: contents.len(), contents }, charge));
         found
     }
 
@@ -256,9 +279,7 @@ impl Call {
 
     async fn drop_pages(&self, mended: Option<Ino>) {
         if let Some(Ino(ino)) = mended {
-            let connection = self.connection.clone();
-            // It fails only if the mount is gone.
-            let _ = blocking(move || connection.device.invalidate_inode(ino)).await;
+            self.connection.drop_pages(ino).await;
         }
     }
 
@@ -276,11 +297,23 @@ enum Outcome {
 }
 
 impl GitHook {
+    /// The mount must be quiesced.
+    pub fn freeze(&self) -> FrozenGitHook {
+        let unread = self.unread.lock().iter().map(|(answer, _)| answer.clone()).collect();
+        FrozenGitHook { hook: self.hook.hand_over(), unread }
+    }
+
+    pub fn inherit(&self, FrozenGitHook { hook, unread }: FrozenGitHook, files: &Workspace) {
+        self.hook.inherit(hook);
+        let charged = |it: Unread| files.charge_request(it.contents.len()).ok().map(|c| (it, c));
+        *self.unread.lock() = unread.into_iter().filter_map(charged).collect();
+    }
+
     fn answer_about_file(&self, request: InHeader, mut args: Args<'_>) -> Answer {
         let (ino, unread) = (ino_of(request.node), &mut *self.unread.lock());
-        let at = unread.iter().position(|answer| answer.ino == ino);
+        let at = unread.iter().position(|(answer, _)| answer.ino == ino);
         let settings = SETTINGS.get((ino - FIRST_INO) as usize);
-        let contents = settings.or(at.map(|at| &unread[at].contents)).ok_or(Errno::IO)?.clone();
+        let contents = settings.or(at.map(|at| &unread[at].0.contents)).ok_or(Errno::IO)?.clone();
         match request.opcode {
             opcode::GETATTR => {
                 let (valid, attr) = (FOREVER_SECONDS, attributes(ino, &contents));
@@ -292,8 +325,9 @@ impl GitHook {
                 let read = rest.slice(..rest.len().min(size as usize));
                 // The kernel keeps what it has read, so an answer that it has read whole can go.
                 if let Some(at) = at {
-                    unread[at].bytes_left = unread[at].bytes_left.saturating_sub(read.len());
-                    unread.retain(|answer| answer.bytes_left > 0);
+                    let (answer, _) = &mut unread[at];
+                    answer.bytes_left = answer.bytes_left.saturating_sub(read.len());
+                    unread.retain(|(answer, _)| answer.bytes_left > 0);
                 }
                 Ok(vec![read])
             }
@@ -301,6 +335,10 @@ impl GitHook {
             _ => Err(Errno::PERM),
         }
     }
+}
+
+fn entry_of(settings: Settings) -> Answer {
+    entry(FIRST_INO + settings as u64, 0, &SETTINGS[settings as usize])
 }
 
 fn entry(ino: u64, generation: u64, contents: &[u8]) -> Answer {

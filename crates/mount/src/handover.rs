@@ -21,6 +21,7 @@ use crate::attach::{Doorbell, FrozenDoorbell, LeaseDir};
 use crate::connection::{Connection, Cookies, Lookups, Request};
 use crate::context::MountContext;
 use crate::fuse::Device;
+use crate::git_hook::FrozenGitHook;
 use crate::mount::{Mount, blocking, failed};
 use crate::pages::{FrozenStalePages, OpenFiles};
 
@@ -39,19 +40,28 @@ struct Frozen {
     stale: FrozenStalePages,
     open_files: Option<OpenFiles>,
     doorbell: Option<FrozenDoorbell>,
+    /// It follows the rest, where a program that does not know it passes over it or leaves it out.
+    #[serde(skip)]
+    git_hook: Option<FrozenGitHook>,
 }
 
 impl Frozen {
     fn encode(&self) -> Bytes {
-        postcard::to_extend(self, vec![FROZEN_FORMAT]).expect("a Vec has room").into()
+        let mut bytes = postcard::to_extend(self, vec![FROZEN_FORMAT]).expect("a Vec has room");
+        if let Some(git_hook) = &self.git_hook {
+            bytes = postcard::to_extend(git_hook, bytes).expect("a Vec has room");
+        }
+        bytes.into()
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
         let Some((&FROZEN_FORMAT, rest)) = bytes.split_first() else {
             return Err(Error::invalid("the mount was frozen by an incompatible version"));
         };
-        postcard::from_bytes(rest)
-            .map_err(|error| Error::corrupt(format!("a frozen mount: {error}")))
+        let (frozen, rest): (Self, _) = postcard::take_from_bytes(rest)
+            .map_err(|error| Error::corrupt(format!("a frozen mount: {error}")))?;
+        // Without it the gits that are running look at every file, which is no reason to lose a mount.
+        Ok(Self { git_hook: postcard::from_bytes(rest).ok(), ..frozen })
     }
 }
 
@@ -80,6 +90,7 @@ impl Mount {
             stale: connection.stale.freeze(),
             open_files: connection.open_files.lock().clone(),
             doorbell: doorbell.transpose()?,
+            git_hook: Some(connection.git_hook.freeze()),
         };
         Ok(frozen.encode())
     }
@@ -110,13 +121,14 @@ impl Mount {
         workspace: Workspace,
         frozen: &[u8],
     ) -> Result<Arc<Self>> {
-        let Frozen { device, lookups, requests, cookies, stale, open_files, doorbell } =
+        let Frozen { device, lookups, requests, cookies, stale, open_files, doorbell, git_hook } =
             Frozen::decode(frozen)?;
         let connection = Connection::new(Device(inherit(device)?), context.self_calls.clone());
         *connection.open_files.lock() = open_files;
         *connection.lookups.lock() = lookups;
         *connection.cookies.lock() = cookies;
         connection.stale.inherit(stale);
+        connection.git_hook.inherit(git_hook.unwrap_or_default(), &workspace);
         let dir = LeaseDir::published(&context.dir, context.next_number(), lease);
         // These go first, since the kernel would repeat an interrupt for one until it was served.
         connection.inherit(workspace, &requests);

@@ -43,21 +43,28 @@ fn a_program_that_is_not_the_hooks_command_is_told_nothing() {
 }
 
 #[test]
-fn a_flood_of_questions_leaves_other_mounts_their_hook_and_the_host_its_threads() {
+fn a_flood_of_questions_leaves_other_mounts_their_hook_and_the_host_its_threads_and_memory() {
+    const QUESTIONS: u64 = 20_000;
     let repository = Repository::new();
     let cluster = &repository.cluster;
     let flooded = cluster.resume(&repository.fork(), "");
     let flood = format!(
         r#"cd {}; exec python3 -c 'import itertools, os, sys, threading
 def ask(thread):
-    for n in itertools.count(): os.path.exists(f".git/{NAME},{{thread}}.{{n}},2,0,")
+    for n in itertools.count():
+        os.path.exists(f".git/{NAME},{{thread}}.{{n}},2,0,{{n:0200}}")
+        if next(asked) in (1000, 1000 + {QUESTIONS}): print(flush=True)
+asked = itertools.count()
 for thread in range(600): threading.Thread(target=ask, args=[thread], daemon=True).start()
 print(flush=True); sys.stdin.read(); os._exit(0)'"#,
         flooded.path.display()
     );
     let piped = std::process::Stdio::piped;
     let mut flood = cluster.command(&flood).stdin(piped()).stdout(piped()).spawn().unwrap();
-    std::io::Read::read_exact(flood.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    let mut await_flood =
+        || std::io::Read::read_exact(flood.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    await_flood();
+    await_flood();
 
     assert_eq!(repository.in_fork("looks"), "0 files, 0 directories");
     let nodes = cluster.status()["nodes"].as_array().unwrap().clone();
@@ -65,5 +72,14 @@ print(flush=True); sys.stdin.read(); os._exit(0)'"#,
     let threads = std::fs::read_dir(format!("/proc/{host}/task")).unwrap().count();
     let cores = std::thread::available_parallelism().unwrap().get();
     assert!(threads < 100 + 3 * cores, "the host has {threads} threads");
+
+    let memory_kib = || -> u64 {
+        cluster.sh(&format!("awk '/RssAnon/ {{ print $2 }}' /proc/{host}/status")).parse().unwrap()
+    };
+    let before = memory_kib();
+    await_flood();
+    let after = memory_kib();
+    assert!(after < 192 << 10, "the host has {after} KiB");
+    assert!(after < before + QUESTIONS / 2, "the host went from {before} to {after} KiB");
     assert!(flood.wait().unwrap().success());
 }

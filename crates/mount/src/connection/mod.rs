@@ -57,7 +57,7 @@ pub struct Connection {
     pub git_hook: GitHook,
     pub write_order: WriteOrder,
     pub stale: Arc<StalePages>,
-    /// Shared by the evictions, which need the mount to be served.
+    /// Shared by the evictions and by the work of git's hook, which need the mount to be served.
     pub evictions: Arc<tokio::sync::RwLock<()>>,
     /// Held while the kernel is dropping a file's pages, which takes one of the host's threads.
     pub evicting: Arc<tokio::sync::Mutex<()>>,

@@ -53,10 +53,10 @@ impl Notices {
 
     /// `into` is the directory that a rename has put `moved` in, unless it was there before.
     pub fn tell_of_move(device: &Device, moved: Attr, into: Option<u64>) {
-        into.into_iter().for_each(|dir| _ = device.invalidate_inode(dir));
+        into.into_iter().for_each(|dir| _ = device.invalidate_directory(dir));
         // A directory's listing names its parent.
         let _ = match into.is_some() && FileType::from_raw_mode(moved.mode).is_dir() {
-            true => device.invalidate_inode(moved.ino),
+            true => device.invalidate_directory(moved.ino),
             false => device.invalidate_attributes(moved.ino),
         };
     }
@@ -64,7 +64,7 @@ impl Notices {
     fn tell_of_directory(&self, device: &Device, thread: u32, dir: u64) {
         // All the threads that this process cannot see have the id 0.
         if self.last.lock().replace((thread, dir)) != Some((thread, dir)) || thread == 0 {
-            let _ = device.invalidate_inode(dir);
+            let _ = device.invalidate_directory(dir);
         }
     }
 }

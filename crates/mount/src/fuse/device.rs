@@ -165,8 +165,9 @@ impl Device {
         }
     }
 
-    /// Drops an inode's attributes and pages: a file's bytes, a link's target or a listing.
-    pub fn invalidate_inode(&self, ino: u64) -> Result<(), Errno> {
+    /// Drops a directory's attributes and listing. A file's pages can keep this notice waiting for
+    /// us, so they are left to `invalidate_pages`.
+    pub fn invalidate_directory(&self, ino: u64) -> Result<(), Errno> {
         let inode = abi::InvalInode { node: node_of(ino), offset: 0, len: 0 };
         self.notify(notice::INVAL_INODE, &[inode.as_bytes()])
     }

@@ -191,13 +191,27 @@ impl Connection {
             let running = self.evictions.clone().read_owned().await;
             let (this, evicting) = (self.clone(), self.evicting.clone().lock_owned().await);
             let evict = move || (invalidate_pages(&this.device, ino), running, evicting).0;
-            match blocking(evict).await {
-                Ok(()) => self.stale.unmark(ino),
-                Err(error) => {
-                    tracing::warn!(%error, "could not start a process to drop stale pages");
-                    tokio::time::sleep(RETRY_PAUSE).await;
-                }
+            if has_dropped_pages(evict).await {
+                self.stale.unmark(ino);
             }
         }
     }
+
+    /// For a file that the host itself has changed. The caller holds a share of [`Self::evictions`].
+    pub async fn drop_pages(self: &Arc<Self>, ino: u64) {
+        while !self.is_closed() {
+            let this = self.clone();
+            if has_dropped_pages(move || invalidate_pages(&this.device, ino)).await {
+                return;
+            }
+        }
+    }
+}
+
+/// After a failure it pauses, so that its caller can try again at once.
+async fn has_dropped_pages(invalidate: impl FnOnce() -> io::Result<()> + Send + 'static) -> bool {
+    let Err(error) = blocking(invalidate).await else { return true };
+    tracing::warn!(%error, "could not start a process to drop stale pages");
+    tokio::time::sleep(RETRY_PAUSE).await;
+    false
 }
