@@ -164,6 +164,34 @@ fn a_quota_stops_only_the_session_that_passes_it() {
 }
 
 #[test]
+fn trim_and_gc_free_the_old_versions_of_a_file_while_it_is_mounted() {
+    let cluster = Cluster::with("--servers 1 --hosts 2 --host-arg=--quota-mib=8");
+    let mount = cluster.resume(&cluster.session(""), "--host host-0");
+    let (path, data) = (mount.path.join("unlinked"), entry(0).repeat(80));
+    fs::write(&path, &data).unwrap();
+    cluster.sync(&mount);
+    let mut unlinked = File::open(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    for _ in 0..2 {
+        let rewrite = "for n in {1..24}; do head -c 2M /dev/urandom >file; sync file; done";
+        cluster.within(&mount, rewrite);
+        cluster.ok(&format!("trim {} --before {}", mount.session, cluster.sync(&mount)));
+        let stored = cluster.json("gc")["bytes_stored"].as_u64().unwrap();
+        assert!(stored < 24 * MIB, "{stored} bytes are stored");
+        cluster.ok("cluster restart host-0 --keep-mounts");
+    }
+    rustix::fs::fadvise(&unlinked, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    assert!(io::read_to_string(&mut unlinked).unwrap().as_bytes() == data);
+    let last = cluster.within(&mount, "cksum file");
+    cluster.pause(&mount);
+    assert_eq!(
+        cluster.within(&cluster.resume(&mount.session, "--host host-1"), "cksum file"),
+        last
+    );
+    cluster.ok("check");
+}
+
+#[test]
 fn programs_carry_on_through_an_upgrade_of_their_host() {
     let cluster = Cluster::start();
     let [mount, paused] = [(); 2].map(|()| cluster.resume(&cluster.session(""), "--host host-0"));

@@ -200,7 +200,7 @@ impl Lease {
                 open.thaw();
                 Ok(None)
             }
-            None => Ok(Some((grant, frozen?))),
+            None => Ok(Some((Grant { upload: workspace.upload()?, ..grant }, frozen?))),
         }
     }
 

@@ -17,7 +17,8 @@ use crate::{Reader, Writer, families};
 pub struct Holder {
     #[serde(with = "crate::stored")]
     pub host: HostRun,
-    /// Open for as long as the lease, and holding the state that it acquired.
+    /// Open until the lease ends or [rotates](crate::rotation) it, and holding the state that the
+    /// host builds on.
     pub upload: UploadId,
     pub acquired: Position,
 }
@@ -148,7 +149,7 @@ pub async fn release(txn: &mut Txn, lease: LeaseId, now: Timestamp) -> Result<Po
     Ok(session.head)
 }
 
-async fn close_upload(txn: &mut Txn, session: SessionId, holder: &Holder) -> Result<()> {
+pub(crate) async fn close_upload(txn: &mut Txn, session: SessionId, holder: &Holder) -> Result<()> {
     let Holder { upload, acquired, .. } = *holder;
     txn.set(upload, &Upload::closed(None));
     if !private::note(txn, session, Event::LeaseEnded { upload, acquired }).await? {

@@ -17,6 +17,7 @@ pub mod namespaces;
 pub mod pins;
 pub mod private;
 pub mod repair;
+pub mod rotation;
 pub mod scan;
 pub mod sessions;
 pub mod stored;

@@ -29,7 +29,11 @@ pub struct Pending {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
     Deleted,
-    LeaseEnded { upload: UploadId, acquired: Position },
+    /// Also noted when a lease moves on to another upload.
+    LeaseEnded {
+        upload: UploadId,
+        acquired: Position,
+    },
 }
 
 /// Ends a session's privacy. Whatever lets another reach its files does so in the same transaction.

@@ -30,7 +30,7 @@ pub struct Open {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// Closed when the lease ends.
+    /// Closed when the lease ends, or moves on to another.
     Lease,
     /// A merge, a repacking or the making of a mirror, which is abandoned once its server is no longer at it.
     Work,
@@ -56,7 +56,7 @@ pub struct Mention(u64);
 /// A state that must stay readable exactly as it was read, whatever is folded or repacked later.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
-    /// `None` for a base.
+    /// `None` for a base, and for what a lease has yet to save.
     #[serde(with = "crate::stored")]
     pub point: Option<Point>,
     pub recipe: SnapshotRef,

@@ -75,6 +75,20 @@ impl PackWriter {
         Self { chunks, unstored, recent: Arc::default(), is_bulk: false }
     }
 
+    /// Carries on in `upload`, which has had no writer, and uses no earlier chunk again. All that was
+    /// put must have been flushed, and no clone may be putting more.
+    pub fn move_to(&self, upload: UploadId) {
+        self.chunks.add_writer(upload, &self.unstored);
+        self.recent.lock().clear();
+        let state = &mut *self.unstored.0.lock();
+        assert!(
+            state.open.is_empty() && state.sealed.is_empty(),
+            "{} is not stored",
+            state.open_id
+        );
+        state.open_id = PackId { upload, index: 0 };
+    }
+
     /// A clone that runs further ahead of the store, for work that has a process to itself.
     pub fn in_bulk(&self) -> Self {
         Self { is_bulk: true, ..self.clone() }

@@ -1,17 +1,18 @@
 //! One session's log and packs in memory, for the tests of this crate and of others.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{
-    Change, ChunkRef, Env, Epoch, Error, LeaseId, Position, Result, SessionId, Snapshot,
+    Change, ChunkRef, Env, Epoch, Error, LeaseId, Position, Result, SessionId, Snapshot, UploadId,
 };
 use forklog_protocol::api::{Fsync, Owner};
-use forklog_protocol::node::{Append, ConfirmLease, Files, Fold, Grant, Release};
+use forklog_protocol::node::{Append, ConfirmLease, Files, Fold, Grant, Release, RotateUpload};
 use forklog_protocol::{Address, Call, Net, Servers, Transport};
 use forklog_tree::testing::{MemoryPacks, store_files, upload};
-use forklog_tree::{PackWriter, Reached, Tree};
+use forklog_tree::{Chunks, PackWriter, Reached, Tree};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -33,6 +34,9 @@ struct Log {
     /// The state at each position.
     states: Vec<Snapshot>,
     records: Vec<Change>,
+    /// The holder's, with the states that it holds.
+    upload: UploadId,
+    holds: Vec<Snapshot>,
 }
 
 impl FakeSession {
@@ -42,7 +46,9 @@ impl FakeSession {
         let writer = PackWriter::new(packs.chunks(), upload(1));
         let base = store_files(&writer, files).await.expect("the store is up");
         let states = vec![Snapshot::of_root(base)];
-        let log = Mutex::new(Log { epoch: Epoch(0), is_held: false, states, records: Vec::new() });
+        let (epoch, records, holds) = (Epoch(0), Vec::new(), Vec::new());
+        let log =
+            Mutex::new(Log { epoch, is_held: false, states, records, upload: upload(1), holds });
         Arc::new(Self { packs, base, log, stalled: watch::Sender::new(false) })
     }
 
@@ -59,7 +65,7 @@ impl FakeSession {
         let (position, snapshot) = (self.position(), self.snapshot());
         let log = &mut *self.log.lock();
         (log.epoch, log.is_held) = (log.epoch.next(), true);
-        let upload = upload(log.epoch.0 as u32 + 1);
+        let upload = log.open_upload(vec![snapshot.clone()]);
         let session = SessionId { family: upload.family, number: 1 };
         let files =
             Files { snapshot, owner: None, fsync: Fsync::Wait, base: self.base, written_on: None };
@@ -78,6 +84,10 @@ impl FakeSession {
     /// What a host with an empty cache gives its workspaces.
     pub fn host(self: &Arc<Self>, limits: Limits) -> Arc<Resources> {
         Resources::new(Env::real(), self.packs.chunks(), self.servers(), limits)
+    }
+
+    pub fn host_with_no_cache(self: &Arc<Self>, limits: Limits) -> Arc<Resources> {
+        Resources::new(Env::real(), Chunks::new(self.packs.clone(), 0), self.servers(), limits)
     }
 
     pub fn is_held(&self) -> bool {
@@ -109,6 +119,35 @@ impl FakeSession {
     /// While it is stalled, calls hang.
     pub fn stall(&self, stalled: bool) {
         self.stalled.send_replace(stalled);
+    }
+
+    /// Deletes every pack that `trim` and `gc` could: all but those of the holder's upload, and those
+    /// that it holds or that the last position reaches. Returns the size of the rest.
+    pub async fn collect(&self) -> Result<usize> {
+        let (open, mut states) = {
+            let log = self.log.lock();
+            (log.upload, log.holds.clone())
+        };
+        states.push(self.snapshot());
+        let mut reached = Reached::default();
+        for state in &states {
+            Tree::open(self.packs.chunks(), state).reach(&mut reached, |_| true).await?;
+        }
+        let live = BTreeSet::from_iter(reached.chunks().map(|chunk| chunk.pack));
+        let packs = &mut *self.packs.packs.lock();
+        packs.retain(|pack, _| pack.upload.number >= open.number || live.contains(pack));
+        Ok(packs.values().map(Bytes::len).sum())
+    }
+
+    async fn rotate_upload(&self, call: RotateUpload) -> Result<UploadId> {
+        let RotateUpload { lease, upload, position, root, unsaved } = call;
+        assert_eq!((upload, position), (self.log.lock().upload, self.position()));
+        self.fold(Fold { lease, position, root }).await?;
+        let holds = Vec::from_iter([root].into_iter().chain(unsaved).map(Snapshot::of_root));
+        for hold in &holds {
+            self.check_stored(hold).await?;
+        }
+        Ok(self.log.lock().open_upload(holds))
     }
 
     async fn append(&self, Append { lease, after, change }: Append) -> Result<Position> {
@@ -162,6 +201,11 @@ impl FakeSession {
 }
 
 impl Log {
+    fn open_upload(&mut self, holds: Vec<Snapshot>) -> UploadId {
+        (self.upload.number, self.holds) = (self.upload.number + 1, holds);
+        self.upload
+    }
+
     fn check(&self, lease: LeaseId) -> Result<()> {
         match self.is_held && lease.epoch == self.epoch {
             true => Ok(()),
@@ -178,6 +222,7 @@ impl Transport for FakeSession {
         match name {
             Append::NAME => Ok(wire.encode(&self.append(wire.decode(&body)?).await?)),
             Fold::NAME => Ok(wire.encode(&self.fold(wire.decode(&body)?).await?)),
+            RotateUpload::NAME => Ok(wire.encode(&self.rotate_upload(wire.decode(&body)?).await?)),
             ConfirmLease::NAME => {
                 let ConfirmLease { lease } = wire.decode(&body)?;
                 Ok(wire.encode(&self.log.lock().check(lease)?))

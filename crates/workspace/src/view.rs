@@ -37,6 +37,8 @@ pub struct View {
     pub growth: Growth,
     /// The memory that orphans take, apart from data that is still to be uploaded.
     pub orphan_bytes: usize,
+    /// Counts the lease's uploads. What only a view with a lower count reaches may be collected.
+    pub rotations: u64,
     edit_bytes: usize,
 }
 
@@ -88,6 +90,7 @@ impl View {
             last_number: 0,
             growth: Growth::default(),
             orphan_bytes: 0,
+            rotations: 0,
             edit_bytes: 0,
         }
     }
@@ -169,6 +172,14 @@ impl View {
             self.growth.bytes -= orphan.bytes;
             self.growth.inodes -= 1;
         }
+    }
+
+    /// Has `orphans` read their saved extents from `saved`, which has the same ones.
+    pub fn rotate(&mut self, orphans: impl Iterator<Item = Ino>, saved: &Tree) {
+        for ino in orphans {
+            self.edit_orphan(ino, |orphan| orphan.files.saved = saved.clone());
+        }
+        self.rotations += 1;
     }
 
     /// Ends the current cut. Changes from now on belong to the next one.

@@ -4,7 +4,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
+use forklog_core::{Error, ErrorKind, LeaseId, Position, Result, UploadId};
 use forklog_protocol::api::{Fsync, Owner};
 use forklog_protocol::node::Grant;
 use forklog_tree::{Ino, Tree};
@@ -121,6 +121,11 @@ impl Workspace {
 
     pub fn lease(&self) -> Option<LeaseId> {
         self.saver.as_ref().map(|saver| saver.lease)
+    }
+
+    /// The upload that it writes to now, which a successor's grant must name.
+    pub fn upload(&self) -> Result<UploadId> {
+        Ok(self.leased()?.current_upload())
     }
 
     /// The last position saved.
@@ -247,9 +252,11 @@ impl Workspace {
     {
         loop {
             self.check_alive()?;
-            match query(self.shared.view()).await {
+            let view = self.shared.view();
+            let rotations = view.rotations;
+            match query(view).await {
                 Ok(answer) => return Ok(answer),
-                Err(fault) => self.wait_out(fault).await?,
+                Err(fault) => self.wait_out(fault, rotations).await?,
             }
         }
     }
@@ -273,6 +280,7 @@ impl Workspace {
             saver.admit(touches).await;
             self.check_alive()?;
             let view = self.shared.view();
+            let rotations = view.rotations;
             let mut planned = plan(view.clone()).await;
             if planned.is_ok() {
                 let writing = self.shared.write_lock.lock().await;
@@ -295,7 +303,7 @@ impl Workspace {
                 }
             }
             if let Err(fault) = planned {
-                self.wait_out(fault).await?;
+                self.wait_out(fault, rotations).await?;
             }
         }
     }
@@ -322,10 +330,12 @@ impl Workspace {
         ensure(self.shared.failure.get().is_none(), Errno::IO)
     }
 
-    /// Succeeds if the operation should be tried again.
-    async fn wait_out(&self, fault: Fault) -> FsResult<()> {
+    /// Succeeds if the operation should be tried again. `rotations` is that of the view that it used.
+    async fn wait_out(&self, fault: Fault, rotations: u64) -> FsResult<()> {
         match fault {
             Fault::Refused(errno) => Err(errno),
+            // The data may have been replaced, and then collected, while the operation waited for it.
+            Fault::Store(_) if rotations != self.shared.view().rotations => Ok(()),
             Fault::Store(cause) if is_passing(&cause) => {
                 Box::pin(sleep(RETRY_PAUSE)).await;
                 Ok(())

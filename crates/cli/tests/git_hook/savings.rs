@@ -93,11 +93,11 @@ fn the_hook_answers_in_a_container_and_in_place_unless_it_is_turned_off() {
 fn a_git_keeps_the_hook_through_upgrades_of_its_host() {
     let repository = Repository::new();
     let mount = repository.cluster.resume(&repository.fork(), "");
-    let script = r#"upgrade="(cd /; $(command -v forklog) cluster upgrade host-0 >/dev/null)"
+    let script = r##"upgrade="(cd /; $(command -v forklog) cluster restart host-0 --keep-mounts >/dev/null)"
         echo "#!/bin/sh
             $upgrade && exec 3<\"\$1\" && $upgrade && echo >~/upgraded && exec dd <&3" >~/cat
         chmod +x ~/cat; export -f looks
-        unshare -m bash -ec 'mount --bind ~/cat /bin/cat; looks'; test -e ~/upgraded"#;
+        unshare -m bash -ec 'mount --bind ~/cat /bin/cat; looks'; test -e ~/upgraded"##;
     let seen = repository.output(&format!("cd {};", mount.path.display()), script);
     assert_eq!(seen, "0 files, 0 directories");
     assert_eq!(repository.cluster.sync(&mount), 0, "a git that only looked saved something");

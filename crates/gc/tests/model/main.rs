@@ -110,6 +110,29 @@ fn a_lease_may_begin_and_end_under_a_pass() {
 }
 
 #[test]
+fn a_lease_that_rotates_its_upload_keeps_what_it_may_yet_name() {
+    holds_in_every_order(&[&[Acquire, Upload], &[Rotate, Trim], &[Append]]);
+    holds_in_every_order(&[&[Acquire, Upload, Append], &[Rotate, Remove, Trim], &[NameAcquired]]);
+    holds_in_every_order(&[&[Acquire, Upload, Append, Rotate], &[Upload, Rotate], &[Rotate]]);
+    holds_in_every_order(&[&[Acquire, Upload, Rotate], &[FailOver, Rotate], &[Append, Release]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rotation_gives_up_what_the_open_lease_no_longer_needs() -> Result<()> {
+    let mut world = World::new(Limits::within(1 << 30)).await?;
+    let rewrite = [Fork, Acquire, Upload, Rotate, Append, Rotate, Remove, Trim];
+    for (actions, is_kept) in [(&rewrite[..], true), (&[Rotate], false)] {
+        for action in actions {
+            world.act(*action).await?;
+        }
+        world.collect().await?;
+        world.verify().await?;
+        assert_eq!(world.has_pack_of_last_upload().await?, is_kept);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_record_that_names_garbage_is_refused_or_saves_it() {
     holds_in_every_order(&[&[Acquire], &[BeginNamingOrphan], &[Commit]]);
 }

@@ -14,11 +14,11 @@ use forklog_ledger::keys::Digest;
 use forklog_ledger::mirrors::Mirror;
 use forklog_ledger::sessions::{self, Session};
 use forklog_ledger::uploads::{self, Purpose};
-use forklog_ledger::{begin, begin_on, families, history, leases, pins, private};
+use forklog_ledger::{begin, begin_on, families, history, leases, pins, private, rotation};
 use forklog_log::{Backend, Shard, Txn};
 use forklog_protocol::Address;
 use forklog_protocol::api::{Labels, Point};
-use forklog_protocol::node::HostRun;
+use forklog_protocol::node::{HostRun, RotateUpload};
 use forklog_tree::{Chunks, Extent, Ino, Key, Map, PackWriter, Reached, Tree};
 use tokio::task::yield_now;
 
@@ -45,6 +45,8 @@ pub enum Action {
     NameAcquired,
     Remove,
     Fold,
+    /// Moves the lease to a new upload, which holds the last upload's pack if no record names it.
+    Rotate,
     Release,
     /// These read their rows, and wait for `Commit`.
     BeginFork,
@@ -61,6 +63,8 @@ pub struct World {
     writer: Option<PackWriter>,
     uploaded: Option<ChunkRef>,
     acquired: Option<ChunkRef>,
+    /// Whether the holder has yet to name `uploaded`, and so must be able to read it.
+    is_unsaved: bool,
     begun: Option<Txn>,
 }
 
@@ -77,8 +81,8 @@ impl World {
         let session =
             sessions::create(&mut txn, mirror, &Labels::new(), Digest([0; 16]), NOW).await?;
         txn.commit().await?;
-        let (writer, uploaded, acquired, begun) = Default::default();
-        Ok(Self { store, shard, limits, session, writer, uploaded, acquired, begun })
+        let (writer, uploaded, acquired, is_unsaved, begun) = Default::default();
+        Ok(Self { store, shard, limits, session, writer, uploaded, acquired, is_unsaved, begun })
     }
 
     /// Every kind of pass, as the server runs them, by the leader of this moment and with no cache.
@@ -111,6 +115,7 @@ impl World {
                 let writer = self.writer.as_ref().unwrap();
                 let data = format!("{}", writer.next_pack());
                 self.uploaded = Some(writer.put(vec![data.into()]).await?[0]);
+                self.is_unsaved = true;
                 writer.flush().await
             }
             _ => {
@@ -136,10 +141,10 @@ impl World {
     async fn change(&mut self, action: Action, txn: &mut Txn, mut session: Session) -> Result<()> {
         let (head, lease) = (session.at_head(), session.lease());
         let mut append = async |chunk: Option<ChunkRef>| {
-            let key = Key::Extent { ino: Ino(2), offset: 0 }.encode();
-            let edits = Edits::from_iter([(key, chunk.map(|chunk| Extent::whole(chunk).encode()))]);
+            let edits = Edits::from_iter([file_of(chunk)]);
             leases::append(txn, lease, head.position, Change::Edits(edits), NOW).await.map(drop)
         };
+        self.is_unsaved &= !matches!(action, Action::Append | Action::Release);
         match action {
             Action::Append | Action::BeginNamingOrphan => append(self.uploaded).await?,
             Action::NameAcquired => append(self.acquired).await?,
@@ -164,12 +169,22 @@ impl World {
                     self.read(history::snapshot(txn, head).await?).await?.data.pop_first();
             }
             Action::Fold => {
-                let writer = self.writer.as_ref().unwrap();
-                let tree =
-                    Tree::open(writer.chunks().clone(), &history::snapshot(txn, head).await?);
-                let root = tree.fold(writer).await?;
-                writer.flush().await?;
+                let root = self.fold(&history::snapshot(txn, head).await?).await?;
                 leases::fold(txn, lease, head.position, root).await?;
+            }
+            Action::Rotate => {
+                let root = self.fold(&history::snapshot(txn, head).await?).await?;
+                let (writer, mut unsaved) = (self.writer.as_ref().unwrap(), None);
+                if self.is_unsaved {
+                    let list = Map::empty(writer.chunks().clone());
+                    unsaved = Some(list.apply([file_of(self.uploaded)], writer).await?);
+                    writer.flush().await?;
+                }
+                let (upload, position) = (writer.upload(), head.position);
+                let call = RotateUpload { lease, upload, position, root, unsaved };
+                writer.move_to(rotation::rotate_upload(txn, &call).await?);
+                assert_eq!(rotation::rotate_upload(txn, &call).await?, writer.upload(), "a repeat");
+                self.acquired = self.read(Snapshot::of_root(root)).await?.data.pop_first();
             }
             Action::Release => _ = leases::release(txn, lease, NOW).await?,
             Action::Commit | Action::FailOver | Action::Upload => unreachable!(),
@@ -177,8 +192,21 @@ impl World {
         Ok(())
     }
 
-    /// Reads from the store every chunk that is retained or held.
+    async fn fold(&self, snapshot: &Snapshot) -> Result<ChunkRef> {
+        let writer = self.writer.as_ref().unwrap();
+        let root = Tree::open(writer.chunks().clone(), snapshot).fold(writer).await?;
+        writer.flush().await.map(|()| root)
+    }
+
+    pub async fn has_pack_of_last_upload(&self) -> Result<bool> {
+        Ok(self.store.get(&self.uploaded.unwrap().pack.key()).await?.is_some())
+    }
+
+    /// Reads from the store every chunk that is retained or held, or that the holder has yet to name.
     pub async fn verify(&self) -> Result<()> {
+        if let Some(unsaved) = self.uploaded.filter(|_| self.is_unsaved) {
+            chunks(self.store.clone()).read(&unsaved).await?;
+        }
         let (view, job) = (self.shard.view(), Reservation::unlimited());
         for session in self.sessions().await? {
             for position in (session.oldest.0..=session.head.0).map(forklog_core::Position) {
@@ -221,6 +249,11 @@ impl World {
         }
         Ok(reached)
     }
+}
+
+/// The edit that gives the one file these contents.
+fn file_of(chunk: Option<ChunkRef>) -> (Bytes, Option<Bytes>) {
+    (Key::Extent { ino: Ino(2), offset: 0 }.encode(), chunk.map(|it| Extent::whole(it).encode()))
 }
 
 fn refusable(outcome: Result<()>, kind: ErrorKind) -> Result<()> {

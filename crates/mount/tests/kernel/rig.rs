@@ -12,7 +12,7 @@ use bytes::Bytes;
 use forklog_core::{ChunkRef, Env, Epoch, LeaseId, Position, Result, SessionId, Snapshot};
 use forklog_mount::{Fuse, MountArgs};
 use forklog_protocol::api::{Fsync, Owner};
-use forklog_protocol::node::{Append, Files, Fold, Grant};
+use forklog_protocol::node::{Append, Files, Fold, Grant, RotateUpload};
 use forklog_protocol::{Address, Caller, Incoming, Net, Router, Servers, Transport};
 use forklog_tree::testing::{MemoryPacks, store_files, upload};
 use forklog_tree::{PackWriter, Tree};
@@ -143,6 +143,10 @@ fn server(saved: &Arc<Mutex<Snapshot>>) -> Servers {
     }
 
     let (mut router, saved) = (Router::default(), saved.clone());
+    router.on(|RotateUpload { mut upload, .. }| {
+        upload.number += 1 << 20;
+        std::future::ready(Ok(upload))
+    });
     router.on(move |append: Append| {
         saved.lock().apply(append.change);
         std::future::ready(Ok(append.after.next()))

@@ -1,6 +1,6 @@
 //! What a host asks of servers.
 
-use forklog_core::{Change, ChunkRef, LeaseId, Position, ShardId};
+use forklog_core::{Change, ChunkRef, LeaseId, Position, ShardId, UploadId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::api::Limits;
@@ -139,6 +139,20 @@ pub struct Fold {
     pub root: ChunkRef,
 }
 call!(Fold => (), "host/fold", Binary, Host, |c| [c.lease.session.family]);
+
+/// Closes the lease's `upload`, all of whose packs are stored, and answers with its next one. From
+/// then on the host reads and names only what these roots reach, and what it uploads afterwards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RotateUpload {
+    pub lease: LeaseId,
+    pub upload: UploadId,
+    /// The session's head, whose files `root` holds.
+    pub position: Position,
+    pub root: ChunkRef,
+    /// A tree of extents, which name the chunks of unsaved writes and of files that have no name.
+    pub unsaved: Option<ChunkRef>,
+}
+call!(RotateUpload => UploadId, "host/rotate-upload", Binary, Host, |c| [c.lease.session.family]);
 
 /// `Fenced` unless the lease is still its session's.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use forklog_core::{Position, Result};
-use forklog_ledger::{finish, leases};
-use forklog_protocol::node::{Append, ConfirmLease, Fold, Release};
+use forklog_core::{Position, Result, UploadId};
+use forklog_ledger::{finish, leases, rotation};
+use forklog_protocol::node::{Append, ConfirmLease, Fold, Release, RotateUpload};
 
 use crate::{Routes, ShardLeader};
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader(append).on_leader(fold).on_leader(confirm_lease).on_leader(release);
+    routes.on_leader(rotate_upload);
 }
 
 async fn append(
@@ -25,6 +26,12 @@ async fn append(
 async fn fold(led: Arc<ShardLeader>, Fold { lease, position, root }: Fold) -> Result<()> {
     let mut txn = led.begin_on(lease.session).await?;
     let outcome = leases::fold(&mut txn, lease, position, root).await;
+    finish(txn, outcome).await
+}
+
+async fn rotate_upload(led: Arc<ShardLeader>, call: RotateUpload) -> Result<UploadId> {
+    let mut txn = led.begin_on(call.lease.session).await?;
+    let outcome = rotation::rotate_upload(&mut txn, &call).await;
     finish(txn, outcome).await
 }
 

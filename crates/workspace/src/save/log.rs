@@ -6,13 +6,14 @@ use std::time::Duration;
 use forklog_core::limits::{TAIL_BYTES_MAX, TAIL_RECORDS_MAX};
 use forklog_core::{Change, ChunkRef, Error, LeaseId, Position, Result, Snapshot, compute};
 use forklog_protocol::Servers;
-use forklog_protocol::node::{Append, Fold};
+use forklog_protocol::node::{Append, Fold, RotateUpload};
 use forklog_tree::Tree;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::record::{data_fits_inline, flatten, names_chunks, net_edits};
 use super::rewrites::{self, Rewritten};
+use super::rotation::list_unsaved;
 use super::uploader::Uploader;
 use crate::fault::persist;
 use crate::pieces::Cut;
@@ -122,6 +123,24 @@ impl Log {
             let root = self.folded().await?;
             self.finish_fold(root).await;
         }
+    }
+
+    /// Moves on to a new upload, as [`super::rotation`] describes.
+    pub async fn rotate_upload(&mut self) -> Result<()> {
+        self.come_to_rest().await?;
+        let uploader = self.uploader.clone();
+        let (writer, _paused) = (&uploader.writer, uploader.pause().await);
+        // The server may have dropped the records of our tail, so it could not hold that.
+        let earlier = self.shared.view().live.saved.clone();
+        let root = persist(|| earlier.fold(writer)).await?;
+        self.snapshot = Snapshot::of_root(root);
+        self.rebase(self.open_tree(), earlier, None).await;
+        let unsaved = list_unsaved(&self.shared, writer).await?;
+        persist(|| writer.flush()).await?;
+        let (lease, upload, position) = (self.lease, writer.upload(), self.position);
+        let rotate = RotateUpload { lease, upload, position, root, unsaved };
+        writer.move_to(persist(|| self.servers.call(&rotate, CALL_TIMEOUT)).await?);
+        Ok(())
     }
 
     pub fn is_folding(&self) -> bool {

@@ -2,13 +2,14 @@
 //!
 //! The [`Saver`] decides when, `gate` orders changes and mapped pages, `uploader` sends file data
 //! ahead, `record` says what a cut changed, `rewrites` keeps that small, and `log` appends it and
-//! keeps the tail short.
+//! keeps the tail short. `rotation` lets the lease's garbage be collected.
 
 mod gate;
 mod log;
 mod matching;
 mod record;
 mod rewrites;
+mod rotation;
 mod saver;
 mod uploader;
 

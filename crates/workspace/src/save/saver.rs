@@ -19,6 +19,7 @@ use super::gate::{Gate, Touches};
 use super::log::{CALL_TIMEOUT, Log};
 use super::record::data_fits_inline;
 use super::rewrites::may_fit;
+use super::rotation::Garbage;
 use super::uploader::{AHEAD_BYTES, Uploader};
 use crate::budget::{Account, Charge};
 use crate::fault::{ensure, persist};
@@ -63,10 +64,12 @@ type Waiters = Vec<(Purpose, oneshot::Sender<Saved>)>;
 pub struct Saver {
     pub resources: Arc<Resources>,
     pub lease: LeaseId,
+    /// The grant's, which selects the ids of new inodes.
     pub upload: UploadId,
     pub fsync: Fsync,
     shared: Arc<Shared>,
     uploader: Arc<Uploader>,
+    garbage: Garbage,
     account: Arc<Account>,
     metadata: Mutex<Charge>,
     orphan_account: Arc<Account>,
@@ -132,6 +135,7 @@ impl Saver {
             orphans: Mutex::new(orphan_account.charge(shared.view().orphan_bytes)),
             orphan_account,
             request_account: resources.request_budget.account(),
+            garbage: Garbage::new(-shared.view().growth.bytes, resources.limits.quota_bytes),
             resources,
             lease: grant.lease,
             upload: grant.upload,
@@ -177,6 +181,10 @@ impl Saver {
 
     pub fn uploaded_bytes(&self) -> u64 {
         self.uploader.writer.stored_bytes()
+    }
+
+    pub fn current_upload(&self) -> UploadId {
+        self.uploader.writer.upload()
     }
 
     pub async fn save(self: &Arc<Self>, purpose: Purpose) -> Saved {
@@ -265,15 +273,40 @@ impl Saver {
         }
         if written > 0 {
             self.uploader.wrote(written);
+            self.look_at_garbage();
         }
         Ok(())
     }
 
-    pub fn forget(&self, ino: Ino) {
+    pub fn forget(self: &Arc<Self>, ino: Ino) {
         self.shared.edit(|view| {
             view.forget(ino);
             self.orphans.lock().set(view.orphan_bytes);
         });
+        self.look_at_garbage();
+    }
+
+    /// Files that have no name make garbage, and yet cause no save that would notice it.
+    fn look_at_garbage(self: &Arc<Self>) {
+        if self.garbage.level(self.surplus()) > 0 {
+            self.cut_within(SAVE_INTERVAL);
+        }
+    }
+
+    fn surplus(&self) -> i64 {
+        self.uploaded_bytes() as i64 - self.shared.view().growth.bytes
+    }
+
+    /// Rotates the upload if its garbage has reached `level`, unless the lease is leaving this process.
+    async fn shed_garbage(&self, log: &mut Log, level: i64) -> Result<()> {
+        let is_staying = !self.shared.view().closed && *self.phase.borrow() == Phase::Running;
+        if is_staying && self.garbage.level(self.surplus()) >= level {
+            // What is deleted from here on may be held by the next upload, and so counts there.
+            let growth = self.shared.view().growth.bytes;
+            log.rotate_upload().await?;
+            self.garbage.restart(self.uploaded_bytes() as i64 - growth);
+        }
+        Ok(())
     }
 
     pub fn has_room_for_orphans(&self, touches: Touches) -> bool {
@@ -406,6 +439,9 @@ impl Saver {
         self.agenda.lock().position = log.position;
         if is_for(Purpose::Fork) {
             log.shorten_for_fork().await?;
+        } else {
+            // A `trim` and a `gc` that follow this save then find little that they cannot free.
+            self.shed_garbage(log, 2).await?;
         }
         if is_for(Purpose::HandOver) {
             log.come_to_rest().await?;
@@ -415,7 +451,7 @@ impl Saver {
         for (_, answer) in waiters {
             let _ = answer.send(Ok((log.position, log.snapshot.clone())));
         }
-        Ok(())
+        self.shed_garbage(log, 1).await
     }
 
     /// Nothing more can be saved. A store to a mapped page is the one change that could not be

@@ -88,6 +88,11 @@ impl Uploader {
         self.chunk(count).await
     }
 
+    /// Nothing is chunked while the guard lasts.
+    pub async fn pause(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.chunking.lock().await
+    }
+
     fn start(self: &Arc<Self>, queue: &mut Queue) {
         if queue.is_awaited || queue.blobs.is_empty() {
             return;

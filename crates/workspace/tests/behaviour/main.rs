@@ -1,6 +1,7 @@
 //! What a workspace promises, case by case.
 
 mod files;
+mod garbage;
 mod mapped_pages;
 mod memory;
 mod numbers;
