@@ -77,3 +77,11 @@ The first of a group of siblings now costs its host 0.05 to 0.09. The first desi
 ## Not done
 
 Git lists the directory of each file that a hook names, and all above it: 82 of the 142 listings after 40 edits and 60 new directories. We found no way to name a file without that. Each child also reads the whole 8 MB index into its own page cache.
+
+## Upgrades and overlays
+
+The history checker saw a git miss the hook during an upgrade. The first guess was the unread answers, and they were lost, but so was the list of running gits: one that had read its settings got "everything", and its new index was not mended. Both now follow the frozen mount's bytes, where an older program ignores them. A question could also be recalled half done, after it had used up its git's one answer. Making each step repeatable was one way; instead the hook's work holds the lock that evictions hold, so an upgrade waits for it or leaves it whole to the next program.
+
+That work also dropped a mended index's pages from a thread of the host, which a kill at that instant would have left waiting for itself. This was found by reading, and never seen. It now uses the helper processes of the evictions.
+
+In an overlay over a workspace, the second git died with `ESTALE`. Overlayfs keeps the lower file that it found, and fails when a lookup finds another; `git log` and `git status` got different ones. Nothing in a request says that it came through an overlay. Hiding the file from a git that works in one fails for `git --git-dir`, and giving all gits the plain settings fails for libraries, which found nothing there. So everybody gets the plain settings, except a git that works directly in the mount. That costs a reading of its mount table when it reads its settings.

@@ -141,7 +141,8 @@ impl FakeSession {
 
     async fn rotate_upload(&self, call: RotateUpload) -> Result<UploadId> {
         let RotateUpload { lease, upload, position, root, unsaved } = call;
-        assert_eq!((upload, position), (self.log.lock().upload, self.position()));
+        assert_eq!(position, self.position());
+        assert_eq!(upload, self.log.lock().upload);
         self.fold(Fold { lease, position, root }).await?;
         let holds = Vec::from_iter([root].into_iter().chain(unsaved).map(Snapshot::of_root));
         for hold in &holds {
