@@ -77,6 +77,23 @@ def test_a_preempted_child_is_rolled_back_to_its_checkpoint(client, session):
     assert client.show(forks[1].session).holder is client.show(lost.session).holder is None
 
 
+def test_a_roll_back_changes_neither_the_diff_nor_the_files(client, session):
+    listing = ("find", ".", "-printf", "%p %i %T@ %C@\\n")
+    with client.spawn(session, 2) as forks:
+        for step in range(3):
+            for fork in forks:
+                fork.run("sh", "-c", f"echo {step} >>file; seq 99999 >step{step}")
+            checkpoint, files, lost = forks[1].sync(), forks[1].run(*listing).stdout, forks[1]
+            lost.run("touch", "half")
+            assert forks.roll_back(1, checkpoint).run(*listing).stdout == files
+            client.delete(lost.session, force=True)
+    steady, preempted = (list(client.diff(fork.session, patch=True)) for fork in forks)
+    assert [change.path for change in preempted] == ["file", "step0", "step1", "step2"]
+    assert preempted == steady
+    assert client.merge(forks[1].session, session).applied
+    assert client.read(session, "step0") == client.read(forks[0].session, "step0")
+
+
 @pytest.mark.parametrize("rest", ["yes", "timeout 600 sleep 600", "setsid sleep 600 & sleep 600"])
 def test_a_time_limit_gives_the_output_so_far_and_ends_every_process(client, session, rest):
     with client.resume(session) as workspace:

@@ -14,7 +14,7 @@ from ._config import StrPath, as_list, check_keywords
 from ._exec import ExecOptions
 from ._files import Owner
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand
-from .errors import ForklogError, Invalid
+from .errors import ForklogError, Invalid, Trimmed
 from .models import Point, Resumed
 
 if TYPE_CHECKING:
@@ -163,8 +163,9 @@ class AsyncWorkspace(Mount, _Pausing):
     ) -> None:
         """Writes a file and its parents from any machine. No link leads out of the workspace.
 
-        `path` is from the workspace's root, or absolute as a command sees it. What is new belongs
-        to `owner`, or else to the owner of the root.
+        `path` is from the workspace's root, or absolute as a command sees it. What has that name is
+        replaced, as by `tar`. A replaced file gives the `mode` and `owner` that are left out,
+        and what is new belongs by default to the owner of the root.
         """
         await self._client.write_file(self.lease, path, data, mode=mode, owner=owner, key=key)
 
@@ -175,7 +176,7 @@ class AsyncWorkspace(Mount, _Pausing):
         await self._client.put(self.lease, source, path, owner=owner, key=key)
 
     async def read_file(self, path: StrPath, *, limit: int | None = None) -> bytes:
-        """A regular file as it is now, unless it has over `limit` bytes, 256 MiB by default."""
+        """One version of a regular file, unless it has over `limit` bytes, 256 MiB by default."""
         return await self._client.read_file(self.lease, path, limit=limit)
 
     async def get(self, path: StrPath, destination: StrPath, *, limit: int | None = None) -> None:
@@ -219,23 +220,48 @@ class AsyncWorkspaces(_Pausing):
     async def roll_back(
         self, index: int, checkpoint: Point, *, host: str | None = None
     ) -> AsyncWorkspace:
-        """Replaces a preempted child with a new fork of `checkpoint`, as its `sync` returned it.
+        """Replaces a preempted child with a new session at `checkpoint`, as its `sync` returned it.
 
-        The child's old session is left for the caller to delete.
+        The new session starts where the child did, so its `diff` has the earlier steps too. The
+        child's old session is left for the caller to delete.
         """
         lost = self._children[index]
-        (fork,) = await self._client.spawn(
-            checkpoint,
-            1,
-            hosts=[host] if host else [],
-            owner=lost.owner,
-            fsync=lost.fsync,
-            ttl=lost.ttl,
-            labels=self._labels,
-        )
+        if session := await self._replay(checkpoint):
+            fork = await self._client.resume(
+                session, host=host or "any", owner=lost.owner, fsync=lost.fsync, ttl=lost.ttl
+            )
+        else:
+            (fork,) = await self._client.spawn(
+                checkpoint,
+                1,
+                hosts=[host] if host else [],
+                owner=lost.owner,
+                fsync=lost.fsync,
+                ttl=lost.ttl,
+                labels=self._labels,
+            )
         self._children[index] = fork
         self._abandoned.append(lost)
         return fork
+
+    async def _replay(self, checkpoint: Point) -> str | None:
+        """Forks a child's start and fast-forwards that to `checkpoint`, if there are steps between.
+
+        A fast-forward keeps every time and inode number, so the files are those of a plain fork.
+        """
+        if all(it.session != checkpoint.session for it in self._children + self._abandoned):
+            return None
+        parent = (await self._client.show(checkpoint.session)).parent
+        if parent is None or parent.position == checkpoint.position:
+            return None
+        start = Point(session=checkpoint.session, position=parent.position)
+        try:
+            (session,) = (await self._client.fork(start, labels=self._labels)).children
+        except Trimmed:
+            return None
+        if not (await self._client.merge(checkpoint, session)).applied:
+            raise Invalid(f"{checkpoint} conflicts with its own start", "`spawn` it instead")
+        return session
 
     async def take_over(self, index: int, *, host: str | None = None) -> AsyncWorkspace:
         """Replaces a preempted child with a new mount of what it last saved.
