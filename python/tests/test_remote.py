@@ -1,6 +1,7 @@
 """Commands, files and lifetimes, for a trainer that has only the HTTP API."""
 
 import asyncio
+import mmap
 import os
 import random
 from concurrent.futures import ThreadPoolExecutor
@@ -128,6 +129,8 @@ def test_no_link_leads_a_file_out_of_the_workspace(client, session, tmp_path):
         (workspace.path / "absolute").symlink_to(outside)
         (workspace.path / "relative").symlink_to(os.path.relpath(outside, workspace.path))
         for link in "absolute", "relative":
+            with pytest.raises(forklog.Invalid):
+                workspace.read_file(link)
             workspace.write_file(link, link)
             assert workspace.read_file(link) == link.encode()
         with pytest.raises(forklog.Invalid):
@@ -157,6 +160,36 @@ def test_a_directory_goes_in_as_it_is_and_files_come_out_whole(workspace, tree, 
     assert workspace.read_file("new/copy/empty") == b""
     with pytest.raises(forklog.NotFound):
         workspace.put(tmp_path / "missing", "x")
+
+
+def test_a_file_that_changes_while_it_is_read_is_one_version_or_an_error(workspace, monkeypatch):
+    file, new, call = workspace.path / "result", workspace.path / "new", _servers.Servers.call
+
+    def read_across(change):
+        async def change_after_first_piece(servers, name, body, **options):
+            reply = await call(servers, name, body, **options)
+            if name == "get" and body["offset"] == 0:
+                change()
+            return reply
+
+        file.write_bytes(BIG)
+        monkeypatch.setattr(_servers.Servers, "call", change_after_first_piece)
+        return workspace.read_file("result")
+
+    def write(mode, data):
+        with file.open(mode) as opened:
+            opened.write(data)
+
+    def write_mapped():
+        with file.open("r+b") as opened, mmap.mmap(opened.fileno(), 0) as mapped:
+            mapped[:] = BIG[::-1]
+
+    assert read_across(lambda: (new.write_bytes(BIG[::-1]), new.replace(file))) == BIG
+    assert read_across(file.unlink) == BIG
+    assert read_across(lambda: write("ab", b"more")) == BIG
+    for change in lambda: write("r+b", BIG[::-1]), lambda: write("wb", BIG[:-1]), write_mapped:
+        with pytest.raises(forklog.Invalid, match="changed"):
+            read_across(change)
 
 
 def test_a_mount_lasts_while_its_client_renews_it(cluster, client, session):

@@ -1,4 +1,4 @@
-//! Bounds the files' bytes that wait in a server for the network or for the store.
+//! Bounds the files' bytes that wait in a server for the network, the store or a host.
 //!
 //! The work budget covers a reply while it is made. One that a caller is slow to take must not
 //! keep its reservation, or slow readers would hold up merges, so it is counted here from then on.
@@ -15,15 +15,23 @@ use forklog_core::{Error, Result};
 use forklog_net::Refusal;
 use forklog_protocol::Call;
 use forklog_protocol::api::{
-    DiffFiles, Exec, Get, ListFiles, ReadChunks, ReadFile, ReadOutput, ReadPack, WritePack,
+    DiffFiles, Exec, Get, ListFiles, Put, ReadChunks, ReadFile, ReadOutput, ReadPack, WriteInput,
+    WritePack,
 };
-use futures::stream;
+use futures::{StreamExt, stream};
 
-use crate::turns::Turns;
+use crate::turns::{Turn, Turns};
 
 const REPLY_BYTES_MAX: usize = 256 << 20;
 /// What two imports have in flight when the store is slower than they are.
 const PACK_BYTES_MAX: usize = 512 << 20;
+/// A server holds some four copies of a request that it passes to a host. This is about a hundred
+/// whole pieces of files.
+const FOR_HOSTS_BYTES_MAX: usize = 64 << 20;
+/// No JSON request is larger.
+const JSON_BYTES_MAX: u32 = 1 << 20;
+/// A request that is no larger is bounded by the number of calls, so commands start beside any `put`.
+const SMALL_REQUEST_BYTES: u32 = 4 << 10;
 /// Low, since one export or import has dozens of these in flight on one link.
 const BYTES_PER_SECOND_MIN: u32 = 32 << 10;
 /// A reply is copied out in parts of this size, and one that is no larger is not counted.
@@ -40,17 +48,22 @@ const READS: [&str; 8] = [
     Get::NAME,
 ];
 
+const FOR_HOSTS: [&str; 3] = [Put::NAME, Exec::NAME, WriteInput::NAME];
+
 /// There is one turn for each byte.
 #[derive(Clone)]
 struct Buffers {
     replies: Turns,
     packs: Turns,
+    for_hosts: Turns,
 }
 
 /// `calls` are the routes of a server's calls.
 pub fn bound_buffers(calls: axum::Router) -> axum::Router {
     let turns = |bytes| Turns::new(bytes, BYTES_PER_SECOND_MIN);
-    let buffers = Buffers { replies: turns(REPLY_BYTES_MAX), packs: turns(PACK_BYTES_MAX) };
+    let [replies, packs, for_hosts] =
+        [REPLY_BYTES_MAX, PACK_BYTES_MAX, FOR_HOSTS_BYTES_MAX].map(turns);
+    let buffers = Buffers { replies, packs, for_hosts };
     calls.layer(from_fn_with_state(buffers, count))
 }
 
@@ -60,11 +73,16 @@ async fn count(
     next: Next,
 ) -> Result<Response, Refusal> {
     let name = request.uri().path().strip_prefix("/v1/").unwrap_or_default();
-    if READS.contains(&name) {
+    let [is_read, is_pack] = [READS.contains(&name), name == WritePack::NAME];
+    let (request, _turn) = match FOR_HOSTS.contains(&name) {
+        true => hold_request(&buffers.for_hosts, request).await?,
+        false => (request, None),
+    };
+    if is_read {
         return Ok(hold_reply(&buffers.replies, next.run(request).await).await?);
     }
     // A request that says that it is too large is refused unread.
-    if name != WritePack::NAME || request.body().size_hint().lower() > MESSAGE_BYTES_MAX as u64 {
+    if !is_pack || request.body().size_hint().lower() > MESSAGE_BYTES_MAX as u64 {
         return Ok(next.run(request).await);
     }
     let turn = buffers.packs.take(bytes_of(request.body()))?;
@@ -72,6 +90,28 @@ async fn count(
     // The pack is written even if its caller goes away, so the turn must last as long.
     let written = tokio::spawn(async move { (next.run(request).await, turn).0 });
     Ok(written.await.map_err(|cause| Error::internal(cause.to_string()))?)
+}
+
+async fn hold_request(turns: &Turns, request: Request) -> Result<(Request, Option<Turn>)> {
+    let len = bytes_of(request.body()).min(JSON_BYTES_MAX);
+    if len <= SMALL_REQUEST_BYTES || request.body().size_hint().lower() > JSON_BYTES_MAX.into() {
+        return Ok((request, None));
+    }
+    match turns.take(len) {
+        Ok(turn) => {
+            Ok((request.map(|body| Body::from_stream(turn.clone().receive(body))), Some(turn)))
+        }
+        Err(refusal) => {
+            // A caller that is still sending would see its connection break, and not the refusal.
+            let (mut parts, mut dropped) = (request.into_body().into_data_stream(), 0);
+            while dropped <= len as usize
+                && let Some(Ok(part)) = parts.next().await
+            {
+                dropped += part.len();
+            }
+            Err(refusal)
+        }
+    }
 }
 
 async fn hold_reply(replies: &Turns, reply: Response) -> Result<Response> {
@@ -96,9 +136,44 @@ fn bytes_of(body: &Body) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
     use std::time::Duration;
 
+    use futures::future::maybe_done;
+    use tokio::sync::Semaphore;
+    use tower::ServiceExt;
+
     use super::*;
+
+    #[tokio::test]
+    async fn the_requests_that_wait_for_hosts_are_bounded() {
+        let (arrived, host) = (Arc::new(AtomicUsize::new(0)), Arc::new(Semaphore::new(0)));
+        let pass_on = {
+            let (arrived, host) = (arrived.clone(), host.clone());
+            move |body: Bytes| async move {
+                arrived.fetch_add(body.len(), Relaxed);
+                drop(host.acquire().await);
+            }
+        };
+        let calls = bound_buffers(axum::Router::new().fallback(pass_on));
+        let send = |name: &str, len: usize| {
+            let request = Request::post(format!("/v1/{name}")).body(Body::from(vec![0; len]));
+            Box::pin(maybe_done(calls.clone().oneshot(request.unwrap())))
+        };
+        let mut sent = Vec::from_iter((0..300).map(|n| send(FOR_HOSTS[n % 3], 512 << 10)));
+        sent.push(send(Exec::NAME, 100));
+        for call in &mut sent {
+            _ = futures::poll!(tokio::task::coop::unconstrained(call));
+        }
+        assert_eq!(arrived.load(Relaxed), FOR_HOSTS_BYTES_MAX + 100);
+
+        host.close();
+        futures::future::join_all(sent).await;
+        send(Put::NAME, 512 << 10).await;
+        assert_eq!(arrived.load(Relaxed), FOR_HOSTS_BYTES_MAX + 100 + (512 << 10));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn unread_replies_are_bounded_and_give_way_to_new_ones() {

@@ -1,4 +1,4 @@
-"""Files in and out of a mounted workspace. The host resolves each link inside the workspace."""
+"""Files in and out of a mounted workspace. The host resolves each link as a command would."""
 
 import asyncio
 import base64
@@ -109,10 +109,12 @@ async def put(
 
 
 async def pieces(servers: Servers, lease: str, path: StrPath, limit: int) -> AsyncIterator[bytes]:
-    """It stops at the size that the file had at first, since a writer may never stop."""
-    offset, size = 0, None
+    """One version of a file, less what is appended meanwhile, or else `Invalid` at some piece."""
+    offset, size, body = 0, None, {"lease": lease, **path_fields(path)}
     while size is None or offset < size:
-        reply = await servers.call("get", {"lease": lease, **path_fields(path), "offset": offset})
+        reply = await servers.call("get", {**body, "offset": offset})
+        if version := reply.get("version"):
+            body["version"] = version
         piece = base64.b64decode(reply["data_base64"])
         size = reply["size"] if size is None else size
         if size > limit:

@@ -26,15 +26,15 @@ pub enum Command {
         lease: LeaseId,
         /// What to copy. Its modes are kept, and so are links inside a directory
         file: PathBuf,
-        /// Its name in the workspace. Links resolve inside the workspace
+        /// Its name in the workspace. What has that name is replaced, as by `tar`
         path: PathBuf,
-        /// The owner of what is new [default: that of the workspace's root]
+        /// The owner of what it makes [default: that of the file replaced, or of the workspace's root]
         #[arg(long, value_name = "UID:GID", value_parser = owner)]
         owner: Option<Owner>,
         #[command(flatten)]
         key: Key,
     },
-    /// Copy a file out of a mounted workspace, from any machine
+    /// Copy one version of a file out of a mounted workspace, from any machine
     Get {
         /// The lease
         lease: LeaseId,
@@ -93,7 +93,10 @@ impl Upload {
                 }
                 // The top may be the workspace's root or its `/tmp`, whose mode should stay.
                 let mode = mode.filter(|_| !dirs.is_empty());
-                dirs.push(PutFile { mode, ..entry(&destination, PutKind::Directory, &[]) });
+                let dir = entry(&destination, PutKind::Directory, &[]);
+                // It goes before its files, so that they do not follow a link that has its name.
+                self.add(dir.clone()).await?;
+                dirs.push(PutFile { mode, ..dir });
             } else if status.is_file() || dirs.is_empty() {
                 self.add_file(&source, &destination, mode.filter(|_| status.is_file())).await?;
             } else {
@@ -101,7 +104,7 @@ impl Upload {
             }
         }
         // Modes come last, since one may forbid the writes.
-        for dir in dirs.into_iter().rev() {
+        for dir in dirs.into_iter().rev().filter(|dir| dir.mode.is_some()) {
             self.add(dir).await?;
         }
         self.send().await.map(|()| self.bytes)
@@ -150,19 +153,25 @@ impl Upload {
 }
 
 async fn download(client: &Client, lease: LeaseId, path: &Path, file: &Path) -> Result<u64> {
-    let mut call = Get { lease, path: FilePath::new(path.as_os_str().as_bytes()), offset: 0 };
+    let path = FilePath::new(path.as_os_str().as_bytes());
+    let mut call = Get { lease, path, offset: 0, version: None };
     let mut got = client.call_long(&call).await?;
-    // What is appended meanwhile is left out, or a busy log would never end.
     let (size, mut output) = (got.size, File::create(file).map_err(unusable(file))?);
-    loop {
-        let data = got.data_base64.bytes()?;
-        output.write_all(&data).map_err(unusable(file))?;
-        call.offset += data.len() as u64;
-        if data.is_empty() || call.offset >= size {
-            return Ok(call.offset);
+    let copied = async {
+        loop {
+            let data = got.data_base64.bytes()?;
+            output.write_all(&data).map_err(unusable(file))?;
+            (call.offset, call.version) = (call.offset + data.len() as u64, got.version.take());
+            if call.offset >= size {
+                return Ok(call.offset);
+            } else if data.is_empty() {
+                return Err(Error::invalid(format!("{} shrank while it was read", call.path)));
+            }
+            got = client.call_long(&call).await?;
         }
-        got = client.call_long(&call).await?;
-    }
+    };
+    // A part of a file, or parts of two, must not be taken for a result. A pipe cannot be emptied.
+    copied.await.inspect_err(|_| drop(output.set_len(0)))
 }
 
 fn entry(path: &Path, kind: PutKind, data: &[u8]) -> PutFile {

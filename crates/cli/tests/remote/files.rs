@@ -41,17 +41,63 @@ fn no_link_leads_out_of_the_workspace() {
     let mount = cluster.resume(&cluster.session(""), "");
     cluster.sh("mkdir outside; echo secret > outside/file; echo new > new");
     let links = "ln -s ~/outside/file file; ln -s ~/outside dir; ln -s ../../../../../../.. up
-        mkdir real; ln -s /real inner; mkfifo fifo";
+        mkdir real; ln -s /real rooted; ln -s /workspace/real inner; mkfifo fifo";
     cluster.within(&mount, links);
     let (lease, home) = (&mount.lease, cluster.home().display());
-    for path in ["file", "dir/file", "dir/other", &format!("{home}/outside/file"), "fifo"] {
-        for line in [format!("put {lease} new {path}"), format!("get {lease} {path} got")] {
-            assert!(matches!(cluster.forklog(&line).code, 2 | 3), "{line}");
-        }
+    let absolute = format!("{home}/outside/file");
+    for path in ["dir/file", "dir/other", &absolute, "up/a", "../../b", "rooted/c"] {
+        cluster.refused(&format!("put {lease} new {path}"), "invalid");
+        cluster.refused(&format!("get {lease} {path} got"), "invalid");
     }
-    for path in ["up/a", "../../b", "inner/c"] {
+    for path in ["file", "fifo"] {
+        cluster.refused(&format!("get {lease} {path} got"), "invalid");
+    }
+    for path in ["file", "fifo", "up/workspace/a", "inner/c"] {
         cluster.ok(&format!("put {lease} new {path}"));
     }
-    assert_eq!(cluster.within(&mount, "cat a b real/c"), "new\nnew\nnew");
+    assert_eq!(cluster.within(&mount, "cat file fifo a real/c"), "new\nnew\nnew\nnew");
     assert_eq!(cluster.sh("cat outside/*; ls got 2>/dev/null || true"), "secret");
+}
+
+#[test]
+fn put_leaves_what_tar_would() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let before = "mkdir -p top/{empty,kept} src; echo program >src/main; cd top; echo old >plain
+        ln -s plain soft; ln ../src/main hard; ln -s nowhere dangling; ln -s ../src linked; mkfifo fifo
+        touch was-file kept/other now-link";
+    let mount = cluster.resume(&cluster.session(""), "");
+    cluster.within(&mount, before);
+    cluster.sh(&format!(
+        "mkdir -p tree/{{linked,was-file,kept}} plain; cd tree; ln -s plain now-link
+        for name in plain soft hard dangling fifo empty linked/main was-file/f kept/f; do
+            echo $name >$name
+        done; seq 300000 >>hard
+        cd ../plain; {before}; tar -C ~/tree -c . | tar -xp"
+    ));
+    cluster.ok(&format!("put {} tree top", mount.lease));
+    assert_eq!(cluster.within(&mount, LISTING), cluster.sh(&format!("cd plain; {LISTING}")));
+
+    cluster.refused(&format!("put {} tree/plain top/kept", mount.lease), "invalid");
+    cluster.within(&mount, "ln -s src followed; ln -s src replaced");
+    cluster.ok(&format!("put {} tree/kept followed/", mount.lease));
+    cluster.ok(&format!("put {} tree/linked replaced", mount.lease));
+    let seen = cluster.within(&mount, "cat src/f src/main replaced/main; readlink followed");
+    assert_eq!(seen, "kept/f\nprogram\nlinked/main\nsrc");
+}
+
+#[test]
+fn get_gives_one_version_of_a_file_that_keeps_changing() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let mount = cluster.resume(&cluster.session(""), "");
+    let (lease, path) = (&mount.lease, mount.path.display());
+    cluster.sh(&format!(
+        "head -c 4M /dev/zero >a; yes | head -c 3M >b || true; cp a {path}/result; cp a {path}/log
+        while [ ! -e stop ]; do for v in a b; do
+            cp $v {path}/new; mv {path}/new {path}/result; echo more >>{path}/log
+        done; done & trap 'touch stop; wait' EXIT
+        for try in {{1..10}}; do
+            forklog get {lease} result got; cmp -s got a || cmp got b
+            forklog get {lease} log got; cmp -n $(stat -c %s got) got {path}/log; cmp -n 4M got a
+        done"
+    ));
 }

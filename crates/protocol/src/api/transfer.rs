@@ -7,14 +7,16 @@ use utoipa::ToSchema;
 use super::{Base64, Done, FilePath, Owner};
 use crate::call;
 
-/// Writes files into a mounted workspace in order, as a program there would. It makes missing
-/// parents, and links resolve inside the workspace.
+/// Writes files into a mounted workspace in order. Each replaces what has its name, as in `tar`, and
+/// missing parents are made.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Put {
     pub lease: LeaseId,
+    /// It lasts as long as the lease. Give the calls that carry one file the keys `K/0`, `K/1` and so
+    /// on, and they fail if anything else takes its name between them.
     pub key: String,
-    /// Of what it makes. By default, the owner of the workspace's root.
+    /// Of what it makes. By default, that of the file that it replaces, or of the workspace's root.
     pub owner: Option<Owner>,
     pub files: Vec<PutFile>,
 }
@@ -23,14 +25,16 @@ call!(Put => Done, "put", Json, Write, |c| [c.lease.session.family]);
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PutFile {
-    /// An absolute path is taken as a command sees it.
+    /// From the workspace's root, or absolute. Links in its parents lead where they do for a command,
+    /// and it is `invalid` if that is not in the workspace.
     #[serde(flatten)]
     pub path: FilePath,
     #[serde(default)]
     pub kind: PutKind,
-    /// Permission bits. By default a new file gets 644 and a new directory 755, in octal.
+    /// Permission bits. By default, those of the file that it replaces, or else 644 for a file and
+    /// 755 for a directory, in octal.
     pub mode: Option<u32>,
-    /// At 0 the file is emptied first. Any other offset carries on with it.
+    /// At 0 the file is made anew. Any other offset carries on with it, if it has no other name.
     #[serde(default)]
     pub offset: u64,
     /// A file's bytes, or a symlink's target.
@@ -47,7 +51,8 @@ pub enum PutKind {
     Symlink,
 }
 
-/// Up to 512 KiB of a regular file of a mounted workspace, as it is now. Its path is taken as in `put`.
+/// Up to 512 KiB of a regular file of a mounted workspace, as it is now. Its path is taken as in `put`,
+/// and a link at its end is followed too.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Get {
@@ -56,12 +61,19 @@ pub struct Get {
     pub path: FilePath,
     #[serde(default)]
     pub offset: u64,
+    /// That of the first piece. The later ones are then of the same file, and the last is `invalid`
+    /// unless they all make up one version of it. Ask for them in order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
 }
 call!(Get => Got, "get", Json, Read, |c| [c.lease.session.family]);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Got {
-    /// Of the whole file.
+    /// Of the whole file. What is appended after the first piece is no part of its version.
     pub size: u64,
     pub data_base64: Base64,
+    /// It comes with a piece at offset 0 that is not the whole file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
 }

@@ -22,13 +22,19 @@ impl Root {
         Ok(attempts.find(|it| !matches!(it, Err(Errno::AGAIN))).unwrap_or(Err(Errno::AGAIN))?)
     }
 
-    /// Refuses a FIFO, whose other end could keep the caller waiting for ever. The mount refuses
-    /// devices.
     pub fn open_file(&self, path: &Path, flags: OFlags, mode: Mode) -> io::Result<File> {
-        let file = File::from(self.open(path, flags | OFlags::NONBLOCK | OFlags::NOCTTY, mode)?);
-        match file.metadata()?.is_file() {
-            true => Ok(file),
-            false => Err(io::Error::new(io::ErrorKind::InvalidInput, "it is not a regular file")),
-        }
+        open_regular(flags, |flags| self.open(path, flags, mode))
+    }
+}
+
+/// Refuses a FIFO, whose other end could keep the caller waiting for ever. The mount refuses devices.
+pub fn open_regular(
+    flags: OFlags,
+    open: impl FnOnce(OFlags) -> io::Result<OwnedFd>,
+) -> io::Result<File> {
+    let file = File::from(open(flags | OFlags::NONBLOCK | OFlags::NOCTTY)?);
+    match file.metadata()?.is_file() {
+        true => Ok(file),
+        false => Err(io::Error::new(io::ErrorKind::InvalidInput, "it is not a regular file")),
     }
 }

@@ -1,0 +1,205 @@
+//! `get`, which gives one version of a file or fails.
+//!
+//! A file comes in pieces, and programs run between them. It stays open meanwhile, so replacing its
+//! name changes nothing. Times cannot tell whether it was written in place: they move for an append,
+//! which does no harm, and not at once for a write to a mapped page. So the last piece is given only
+//! after the whole has been read again, and found to be what was given.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use blake3::{Hash, hash};
+use forklog_core::{Error, Result};
+use forklog_protocol::api::{Base64, Get, Got, PIECE_BYTES_MAX};
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+
+use super::paths::{LastLink, Paths};
+use super::{blocking, refusal};
+
+const PIECE_BYTES: u64 = PIECE_BYTES_MAX as u64;
+/// Twice the calls that a Python client makes at once. The one that was used least recently goes.
+const READINGS_MAX: usize = 1024;
+/// An open file counts in the quota after it is deleted, so one whose caller is silent is closed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How often a file that is changing is read, for one call.
+const ATTEMPTS_MAX: usize = 4;
+
+pub struct Gets {
+    paths: Arc<Paths>,
+    readings: Mutex<Readings>,
+}
+
+#[derive(Default)]
+struct Readings {
+    /// Each has the count of uses at its last one.
+    by_version: HashMap<String, (u64, Arc<Mutex<Reading>>)>,
+    uses: u64,
+}
+
+struct Reading {
+    path: PathBuf,
+    /// Once it is closed, a piece can be read only while `path` still names the file.
+    file: Option<Arc<File>>,
+    ino: u64,
+    size: u64,
+    start: u64,
+    /// The hashes of the pieces that were given, from `start` on.
+    given: Vec<Hash>,
+    is_verified: bool,
+}
+
+impl Gets {
+    pub fn new(paths: Arc<Paths>) -> Arc<Self> {
+        Arc::new(Self { paths, readings: Mutex::default() })
+    }
+
+    pub async fn get(self: Arc<Self>, call: Get) -> Result<Got> {
+        blocking(move || {
+            let got = match &call.version {
+                Some(version) => self.next_piece(version, call.offset),
+                None => self.first_piece(&call.path.bytes()?, call.offset),
+            };
+            got.map_err(|cause| match is_change(&cause) {
+                true => Error::invalid(format!("{} changed while it was read", call.path))
+                    .with_hint("get it again once its writer is done, or `cat` a saved position"),
+                false => refusal("read", &call.path, &cause),
+            })
+        })
+        .await
+    }
+
+    fn first_piece(&self, path: &[u8], offset: u64) -> io::Result<Got> {
+        let attempt = || {
+            let mut reading = Reading::open(&self.paths, path, offset)?;
+            let mut got = reading.piece(&self.paths, offset)?;
+            // A caller that names an offset and no version wants that piece alone.
+            if offset == 0 && !reading.is_verified {
+                got.version = Some(self.keep(reading));
+            }
+            Ok(got)
+        };
+        let mut attempts = std::iter::repeat_with(attempt).take(ATTEMPTS_MAX);
+        attempts.find(|it| !it.as_ref().is_err_and(is_change)).unwrap_or_else(|| Err(change()))
+    }
+
+    fn next_piece(&self, version: &str, offset: u64) -> io::Result<Got> {
+        let reading = {
+            let Readings { by_version, uses } = &mut *self.readings.lock();
+            let unknown = || io::Error::other("that version is not kept; start again with none");
+            let (last_use, reading) = by_version.get_mut(version).ok_or_else(unknown)?;
+            *uses += 1;
+            *last_use = *uses;
+            reading.clone()
+        };
+        let got = reading.lock().piece(&self.paths, offset)?;
+        Ok(Got { version: Some(version.into()), ..got })
+    }
+
+    fn keep(&self, reading: Reading) -> String {
+        let (version, reading) = (format!("{:032x}", rand::random::<u128>()), Mutex::new(reading));
+        let reading = Arc::new(reading);
+        tokio::spawn(close_when_idle(Arc::downgrade(&reading)));
+        let Readings { by_version, uses } = &mut *self.readings.lock();
+        if by_version.len() == READINGS_MAX {
+            let oldest = by_version.values().map(|(last_use, _)| *last_use).min();
+            by_version.retain(|_, (last_use, _)| Some(*last_use) != oldest);
+        }
+        *uses += 1;
+        by_version.insert(version.clone(), (*uses, reading));
+        version
+    }
+}
+
+async fn close_when_idle(reading: Weak<Mutex<Reading>>) {
+    let mut pieces = 1;
+    loop {
+        tokio::time::sleep(IDLE_TIMEOUT).await;
+        let Some(reading) = reading.upgrade() else { return };
+        let Some(mut reading) = reading.try_lock() else { continue };
+        if std::mem::replace(&mut pieces, reading.given.len()) == pieces {
+            reading.file = None;
+            return;
+        }
+    }
+}
+
+impl Reading {
+    fn open(paths: &Paths, path: &[u8], start: u64) -> io::Result<Self> {
+        let root = paths.root()?;
+        let path = root.resolve(path, LastLink::Follow)?;
+        let file = root.open_file(&path, OFlags::RDONLY)?;
+        // What is appended from now on is left out, or a busy log would never end.
+        let (status, file) = (file.metadata()?, Some(Arc::new(file)));
+        let (ino, size) = (status.ino(), status.len());
+        Ok(Self { path, file, ino, size, start, given: Vec::new(), is_verified: false })
+    }
+
+    fn piece(&mut self, paths: &Paths, offset: u64) -> io::Result<Got> {
+        let index = ((offset - self.start) / PIECE_BYTES) as usize;
+        let is_next = index == self.given.len() && !self.is_verified;
+        if offset != self.offset_of(index) || !(is_next || index < self.given.len()) {
+            return Err(io::Error::other(format!("no piece of that version starts at {offset}")));
+        }
+        let file = self.file.clone().map_or_else(|| self.reopen(paths), Ok)?;
+        let data = self.read(&file, index)?;
+        match self.given.get(index) {
+            Some(given) if *given != hash(&data) => return Err(change()),
+            Some(_) => {}
+            None => self.given.push(hash(&data)),
+        }
+        if offset.saturating_add(PIECE_BYTES) >= self.size && !self.is_verified {
+            self.file = None;
+            self.verify(&file)?;
+            self.is_verified = true;
+        }
+        Ok(Got { size: self.size, data_base64: Base64::new(&data), version: None })
+    }
+
+    /// Succeeds if the file has the pieces that were given, at a time when it at most grows.
+    fn verify(&self, file: &File) -> io::Result<()> {
+        let status = || file.metadata().map(|it| (it.len(), (it.ctime(), it.ctime_nsec())));
+        for _ in 0..ATTEMPTS_MAX {
+            let before = status()?;
+            for (index, given) in self.given.iter().enumerate() {
+                if hash(&self.read(file, index)?) != *given {
+                    return Err(change());
+                }
+            }
+            let after = status()?;
+            if after == before || after.0 > before.0 {
+                return Ok(());
+            }
+        }
+        Err(change())
+    }
+
+    fn reopen(&self, paths: &Paths) -> io::Result<Arc<File>> {
+        let file = paths.root()?.open_file(&self.path, OFlags::RDONLY)?;
+        if file.metadata()?.ino() == self.ino { Ok(file.into()) } else { Err(change()) }
+    }
+
+    fn read(&self, file: &File, index: usize) -> io::Result<Vec<u8>> {
+        let offset = self.offset_of(index);
+        let mut data = vec![0; self.size.saturating_sub(offset).min(PIECE_BYTES) as usize];
+        file.read_exact_at(&mut data, offset).map(|()| data)
+    }
+
+    fn offset_of(&self, index: usize) -> u64 {
+        self.start + index as u64 * PIECE_BYTES
+    }
+}
+
+/// This is also how a read fails if the file has shrunk.
+fn change() -> io::Error {
+    io::ErrorKind::UnexpectedEof.into()
+}
+
+fn is_change(cause: &io::Error) -> bool {
+    cause.kind() == io::ErrorKind::UnexpectedEof
+}
