@@ -15,6 +15,7 @@ use crate::system::{Context, output};
 
 pub const PROJECT: &str = "/repo";
 pub const PATH: &str = "/usr/local/bin:/usr/bin:/bin";
+const MARK: &str = "rolled_out";
 const SEARCHED_WORDS: [&str; 5] = ["timeout", "deprecated", "overflow", "boundary", "unicode"];
 
 /// A number tells a child from its siblings.
@@ -39,15 +40,17 @@ impl Step {
             Self::Status => "git status --porcelain".into(),
             Self::Search(number) => {
                 let word = SEARCHED_WORDS[number as usize % SEARCHED_WORDS.len()];
-                // The second word is in every project, so the search never exits with 1.
-                format!("git grep -c -F -e {word} -e timeout")
+                // The parent's edit wrote the second word, so the search never exits with 1.
+                format!("git grep -c -F -e {word} -e {MARK}")
             }
             Self::Load => "sh /task/load".into(),
             Self::Test(number) => format!("sh /task/test {number}"),
             Self::Edit(number) => {
                 return shell(format!(
                     "for file in $(sh /task/sources | sed -n '{first}p;{second}p;{third}p'); do \
-                     echo >>$file; done; seq {number} 2000 >notes-{number}.txt; git diff --stat",
+                     case $file in *.go|*.js) sign=//;; *) sign='#';; esac; \
+                     echo \"$sign {MARK}\" >>$file; done; \
+                     seq {number} 2000 >notes-{number}.txt; git diff --stat",
                     first = number + 1,
                     second = number + 98,
                     third = number + 195,
