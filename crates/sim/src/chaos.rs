@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fleet::Fleet;
-use crate::world::{Life, Link, Process};
+use crate::world::{Life, Link, Process, World};
 
 /// Long enough for a zombie to sleep through many leases, failovers and collections.
 const FAULT_TIME_MAX: Duration = Duration::from_secs(100);
@@ -48,7 +48,7 @@ async fn strike(fleet: Arc<Fleet>, lasting: Duration) {
     let name = name.expect("there is a node of each kind");
     let process = fleet.process(&name);
     let count = |on_server, on_host| world.strike(if is_server { on_server } else { on_host });
-    match world.below(19) {
+    match world.below(21) {
         0..=2 => {
             count("server killed", "host killed");
             fleet.kill(&name);
@@ -110,6 +110,7 @@ async fn strike(fleet: Arc<Fleet>, lasting: Duration) {
             sleep(lasting).await;
             world.net_weather.lock().links.remove(&process.address);
         }
+        17 | 18 => island(&fleet, lasting).await,
         _ => checkpoint_all(&fleet).await,
     }
 }
@@ -136,6 +137,29 @@ async fn partition(fleet: &Fleet, victim: &Address, lasting: Duration) {
             cuts.extend((direction != 1).then(|| (other, victim.clone())));
         }
     }
+    cut(world, cuts, lasting).await;
+}
+
+/// Cuts a server and a host off from the store and the others, but not from each other. Neither can
+/// then learn that the rest have gone on without them.
+async fn island(fleet: &Fleet, lasting: Duration) {
+    let world = &fleet.world;
+    world.strike("server and host cut off together");
+    let address = |name: String| Address(name.into());
+    let chosen = [world.pick(fleet.server_names()), world.pick(fleet.host_names())];
+    let inside = Vec::from_iter(chosen.into_iter().flatten().map(address));
+    let mut cuts = Vec::new();
+    for other in fleet.names().chain(["client".to_owned()]).map(address) {
+        for own in inside.iter().filter(|_| !inside.contains(&other)) {
+            cuts.extend([(own.clone(), other.clone()), (other.clone(), own.clone())]);
+        }
+    }
+    world.store_weather.lock().cut_off.extend(inside.iter().cloned());
+    cut(world, cuts, lasting).await;
+    world.store_weather.lock().cut_off.retain(|node| !inside.contains(node));
+}
+
+async fn cut(world: &World, cuts: Vec<(Address, Address)>, lasting: Duration) {
     world.note(format_args!("cut {cuts:?}"));
     world.net_weather.lock().cuts.extend(cuts.iter().cloned());
     sleep(lasting).await;

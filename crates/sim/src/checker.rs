@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use forklog_core::{Epoch, LeaseId, Position, SessionId};
 use forklog_protocol::api::Point;
 
-use crate::history::{Files, History, Lease};
+use crate::history::{Files, History, Lease, Use};
 
 /// Fails with the first breach, in words.
 pub fn check(history: &History) -> Result<(), String> {
     nothing_is_stale(history)?;
     each_session_has_one_writer(history)?;
+    fenced_is_final(history)?;
     no_base_in_use_is_deleted(history)?;
     each_position_has_one_content(history)
 }
@@ -37,6 +38,20 @@ fn nothing_is_stale(history: &History) -> Result<(), String> {
         for (later_id, later) in leases_after(history, *id) {
             let is_in_order = later.resumed.ended > lease.resumed.began;
             ensure!(is_in_order, "stale: {id} was granted after {later_id}");
+        }
+    }
+    Ok(())
+}
+
+/// No call under a lease succeeds if it began after any answer had shown that the lease was over.
+fn fenced_is_final(history: &History) -> Result<(), String> {
+    for (id, lease) in &history.leases {
+        let fenced = lease.uses.iter().filter(|it| it.is_fenced).map(|it| it.span.ended);
+        let replaced = leases_after(history, *id).map(|(_, later)| later.resumed.ended);
+        let deleted = history.sessions[&id.session].deleted;
+        let Some(over) = fenced.chain(replaced).chain(deleted).min() else { continue };
+        for Use { call, span, is_fenced } in &lease.uses {
+            ensure!(*is_fenced || span.began < over, "zombie: `{call}` succeeded after {id} ended");
         }
     }
     Ok(())
@@ -105,6 +120,12 @@ fn each_position_has_one_content(history: &History) -> Result<(), String> {
                 "lost: {id} saved changes in no record"
             );
         }
+        for (state, _) in lease.forks.iter().filter(|(_, position)| *position <= lease.start) {
+            ensure!(
+                lease.states[*state..].contains(&lease.states[0]),
+                "lost: a fork went on without the writes of {id}"
+            );
+        }
     }
     Ok(())
 }
@@ -115,6 +136,9 @@ fn states_allowed(lease: &Lease, at: Position) -> &[Files] {
     for &(state, position) in &lease.saves {
         first = if position <= at { first.max(state) } else { first };
         last = if position >= at { last.min(state) } else { last };
+    }
+    for &(state, _) in lease.forks.iter().filter(|(_, position)| *position <= at) {
+        first = first.max(state);
     }
     lease.states.get(first..=last).unwrap_or_default()
 }

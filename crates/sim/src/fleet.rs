@@ -9,8 +9,9 @@ use forklog_cache::HostCache;
 use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{LeaseId, Result};
 use forklog_host::{Host, Limits, Parts};
-use forklog_protocol::api::Owner;
-use forklog_protocol::{Address, Router, Servers};
+use forklog_protocol::api::{Done, Owner};
+use forklog_protocol::node::ToShim;
+use forklog_protocol::{Address, Router, Servers, Wire};
 use forklog_server::{Collection, Node, Server};
 use forklog_tree::Chunks;
 use forklog_workspace::{Mounted, Mounter, Workspace};
@@ -213,6 +214,12 @@ impl Fleet {
         );
         let mut router = Router::default();
         host.register(&mut router);
+        // It stands in for the shim, which answers whenever its host takes the lease to be live.
+        let relay = host.clone();
+        router.on(move |call: ToShim| {
+            let host = relay.clone();
+            async move { host.live_workspace(call.lease).await.map(|_| Wire::Json.encode(&Done {})) }
+        });
         cache.serve(&mut router);
         process.listen(Arc::new(router));
         host

@@ -71,6 +71,7 @@ pub struct Session {
     /// call that ends in `not_found` or `fenced` may have taken effect, once.
     pub merges_refused: usize,
     pub children_refused: u32,
+    pub is_merge_asked: bool,
     /// Only the workload that made it may touch it.
     pub is_private: bool,
 }
@@ -82,6 +83,17 @@ pub struct Lease {
     pub states: Vec<Files>,
     /// Each save that was acknowledged: the index of the state that it saved, and its position.
     pub saves: Vec<(usize, Position)>,
+    /// Each fork of the bare session before its next resume: the index of the last state whose
+    /// operation had finished, and the fork's position.
+    pub forks: Vec<(usize, Position)>,
+    pub uses: Vec<Use>,
+}
+
+/// A call addressed to a lease, which either succeeded or was fenced.
+pub struct Use {
+    pub call: &'static str,
+    pub span: Span,
+    pub is_fenced: bool,
 }
 
 impl History {

@@ -66,7 +66,11 @@ pub fn run(seed: u64) -> Outcome {
 
         let (history, mut counts) = (lab.history.lock(), world.faults());
         let saves = history.leases.values().map(|lease| lease.saves.len()).sum();
+        let leases = || history.leases.values();
+        let fenced = leases().flat_map(|lease| &lease.uses).filter(|it| it.is_fenced).count();
         let checked = [
+            ("checked: calls fenced", fenced),
+            ("checked: forks after a loss", leases().map(|lease| lease.forks.len()).sum()),
             ("checked: saves", saves),
             ("checked: sessions", history.sessions.len()),
             ("checked: mounts read", history.sightings.len()),
@@ -86,7 +90,8 @@ async fn storm(lab: &Arc<Lab>) {
     let (fleet, world) = (&lab.fleet, lab.world());
     let end = Instant::now() + Duration::from_secs(20 + world.below(40) as u64);
     let train = |_| tokio::spawn(workload::train(lab.clone(), end));
-    let trainers = join_all((0..3 + world.below(4)).map(train));
+    let zombies = tokio::spawn(workload::haunt(lab.clone(), end));
+    let trainers = join_all((0..3 + world.below(4)).map(train).chain([zombies]));
     if !lab.is_calm {
         let rate = |rates: [f64; 4]| rates[world.below(4)];
         world.store_weather.lock().fault_rate = rate([0.0, 0.01, 0.03, 0.15]);

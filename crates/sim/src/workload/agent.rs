@@ -2,7 +2,7 @@
 
 use bytes::{Bytes, BytesMut};
 use forklog_core::{ErrorKind, LeaseId, Position};
-use forklog_protocol::api::{At, Pause, Point, Resumed, Save, When};
+use forklog_protocol::api::{At, Pause, Point, Resumed, Save, Show, When};
 use forklog_workspace::{Errno, FsResult, ListFrom, NewFile, RenameMode, SetAttr, Workspace};
 use futures::FutureExt;
 
@@ -119,6 +119,25 @@ impl<'a> Agent<'a> {
             && !self.lab.is_over(self.lease).await
         {
             self.saved(forked.position);
+        }
+    }
+
+    /// The index of the present state in the lease's history.
+    pub fn state(&self) -> usize {
+        self.lab.history.lock().lease(self.lease).states.len() - 1
+    }
+
+    /// Forks the session of a lease that may have ended in any way. Until the session is resumed
+    /// or merged into, the fork must be refused or have the state `finished`, or a later one.
+    pub async fn fork_afterwards(&self, finished: usize) {
+        let (lab, session) = (self.lab, self.lease.session);
+        if let Some(forked) = lab.fork(At { session, when: When::Latest }, 1, false).await
+            && let Some(shown) = lab.call(&Show { session }, session, &[]).await
+            && shown.epoch == self.lease.epoch
+            && let mut history = lab.history.lock()
+            && !history.session(session).is_merge_asked
+        {
+            history.lease(self.lease).forks.push((finished, forked.position));
         }
     }
 

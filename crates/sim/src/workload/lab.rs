@@ -267,7 +267,8 @@ impl Lab {
     fn add_lease(&self, &Resumed { session, lease, position, .. }: &Resumed, began: Moment) {
         let mut history = self.history.lock();
         let resumed = history.saw_head(Point { session, position }, began);
-        let granted = Lease { start: position, resumed, states: Vec::new(), saves: Vec::new() };
+        let (states, saves, forks, uses) = Default::default();
+        let granted = Lease { start: position, resumed, states, saves, forks, uses };
         assert!(
             history.leases.insert(lease, granted).is_none(),
             "two tails: two resumes got {lease}"

@@ -106,6 +106,7 @@ pub async fn merge(
     allowed: &[ErrorKind],
 ) -> Option<Merged> {
     let call = Merge { from, into, policy, dry_run: false, key: lab.fresh_key() };
+    lab.history.lock().session(into).is_merge_asked = true;
     let began = lab.now();
     let Some(merged) = lab.call(&call, into, allowed).await else {
         let mut history = lab.history.lock();

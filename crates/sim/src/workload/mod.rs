@@ -5,6 +5,7 @@ mod audit;
 mod bases;
 mod lab;
 mod merges;
+mod zombies;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,10 +14,11 @@ use agent::{Agent, Gone};
 pub use audit::audit;
 pub use bases::import;
 use forklog_core::{ErrorKind, Position, SessionId};
-use forklog_protocol::api::{At, Gc, MergePolicy, Point, Resumed, When};
+use forklog_protocol::api::{At, Gc, MergePolicy, Point, Resumed, Save, When};
 use futures::future::join_all;
 pub use lab::Lab;
 use tokio::time::Instant;
+pub use zombies::haunt;
 
 use crate::history::Session;
 
@@ -66,13 +68,27 @@ pub async fn train(lab: Arc<Lab>, end: Instant) {
 
 /// Edits and saves for a while. Then it pauses, or leaves the mount for someone to take over.
 async fn work(lab: &Lab, resumed: &Resumed) -> Result<(), Gone> {
+    let (mut agent, mut finished) = (Agent::enter(lab, resumed).await?, 0);
+    if edit_and_save(lab, &mut agent, &mut finished).await.is_err() {
+        // The trainer learns of the loss by a call, which may be what ends the lease.
+        let lease = agent.lease;
+        lab.call(&Save { lease }, lease.session, &[ErrorKind::Fenced]).await;
+        agent.fork_afterwards(finished).await;
+    } else if lab.world().odds(0.7) {
+        agent.pause().await?;
+    }
+    Ok(())
+}
+
+/// Keeps in `finished` the state after the last operation that returned.
+async fn edit_and_save(lab: &Lab, agent: &mut Agent<'_>, finished: &mut usize) -> Result<(), Gone> {
     let world = lab.world();
-    let mut agent = Agent::enter(lab, resumed).await?;
     // Some agents save so often that their tail outgrows its limit.
     let (steps, saves_in_ten) = if world.odds(0.03) { (90, 10) } else { (world.below(12), 3) };
     for _ in 0..steps {
         lab.think(Duration::from_secs(if saves_in_ten == 10 { 0 } else { 8 })).await;
         agent.do_something().await?;
+        *finished = agent.state();
         if world.odds(0.03) {
             agent.fork().await;
         } else if world.below(10) < saves_in_ten {
@@ -82,9 +98,6 @@ async fn work(lab: &Lab, resumed: &Resumed) -> Result<(), Gone> {
                 agent.sync().await?
             };
         }
-    }
-    if world.odds(0.7) {
-        agent.pause().await?;
     }
     Ok(())
 }

@@ -1,0 +1,59 @@
+//! Callers who go on using leases that may be over, through whichever server they happen to reach.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::{ErrorKind, LeaseId};
+use forklog_protocol::api::{KillCommand, Renew, Save};
+use forklog_protocol::{Address, Call};
+use futures::future::join_all;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+
+use super::Lab;
+use crate::history::{Span, Use};
+use crate::world::Process;
+
+/// A takeover's victim is among the leases granted last.
+const RECENT_LEASES: usize = 12;
+const CALL_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// No partition cuts this caller off, so it hears from both sides of each.
+pub async fn haunt(lab: Arc<Lab>, end: Instant) {
+    let (caller, mut rounds) = (Process::new(&lab.fleet.world, "onlooker"), JoinSet::new());
+    while Instant::now() < end {
+        lab.think(Duration::from_secs(2)).await;
+        let mut leases = Vec::from_iter(
+            lab.history.lock().leases.iter().map(|(id, lease)| (lease.resumed.ended, *id)),
+        );
+        leases.sort_unstable();
+        if let Some((_, lease)) = lab.world().pick(leases.into_iter().rev().take(RECENT_LEASES)) {
+            rounds.spawn(ask_every_server(lab.clone(), caller.clone(), lease));
+        }
+    }
+    rounds.join_all().await;
+}
+
+async fn ask_every_server(lab: Arc<Lab>, caller: Process, lease: LeaseId) {
+    let ask = async |server: String| {
+        let to = Address(server.into());
+        match lab.world().below(3) {
+            0 => record(&lab, &caller, &to, lease, Save { lease }).await,
+            1 => record(&lab, &caller, &to, lease, Renew { lease }).await,
+            _ => record(&lab, &caller, &to, lease, KillCommand { lease, key: "k".into() }).await,
+        }
+    };
+    join_all(lab.fleet.server_names().map(ask)).await;
+}
+
+async fn record<C: Call>(lab: &Lab, caller: &Process, to: &Address, lease: LeaseId, call: C) {
+    let began = lab.now();
+    let is_fenced = match timeout(CALL_TIMEOUT, caller.net().call(to, &call)).await {
+        Ok(Ok(_)) => false,
+        Ok(Err(error)) if error.kind == ErrorKind::Fenced => true,
+        Ok(Err(error)) if !error.is_retryable() => panic!("{} of {lease}: {error:?}", C::NAME),
+        _ => return,
+    };
+    let span = Span { began, ended: lab.now() };
+    lab.history.lock().lease(lease).uses.push(Use { call: C::NAME, span, is_fenced });
+}
