@@ -64,6 +64,7 @@ def test_every_call_answers_as_described(own_cluster_with_runtime, tree, busybox
     call("put", {**lease, "key": "p", "files": [{"path": "new", "data_base64": "YQ=="}]})
     call("get", {**lease, "path": "new"})
     call("renew", lease)
+    call("renew-many", {"leases": [lease["lease"]]})
     call("du", {"by": "base"})
     call("hosts", {})
     call("list", {"limit": 1})

@@ -16,7 +16,8 @@ READS = """list show log graph list-bases show-base ls cat diff check export hos
     cluster/status files/open files/chunks pack/read du get"""
 WRITES = """create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish
-    import/share import/index commit renew exec exec/read exec/write exec/kill put"""
+    import/share import/index commit renew renew-many
+    exec exec/read exec/write exec/kill put"""
 BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
 STILL_VERSION_2 = """host/append host/confirm-lease host/fold host/heartbeat host/release
     mount/drain mount/flush mount/probe mount/revoke mount/status server/heartbeats server/ping"""
@@ -108,6 +109,7 @@ def calls_on(session, lease, base):
         "merge": {"from": session, "into": session, "key": "k"},
         "diff": {"to": session},
         "commit": {"from": session, "name": "n", "key": "k"},
+        "renew-many": {"leases": [lease]},
         "du": {"by": "base"},
         "exec": {"lease": lease, "key": "k", "command": ["true"]},
         "exec/read": {"lease": lease, "key": "k", "stdout_offset": 0, "stderr_offset": 0},

@@ -26,7 +26,7 @@ SILENCE_MAX = 3.0
 # Leaves room under the usual limit of 1,024 open files.
 CALLS_AT_ONCE = 512
 # These do not queue behind the others, which may all be waiting for commands' output.
-URGENT = ("/v1/renew", "/v1/exec/kill")
+URGENT = ("/v1/renew", "/v1/renew-many", "/v1/exec/kill")
 URGENT_CALLS_AT_ONCE = 64
 # The most bytes that one call carries of a stream or a file.
 PIECE_BYTES_MAX = 512 << 10
@@ -59,6 +59,7 @@ class _Pool(aiohttp.TCPConnector):
 class Servers:
     def __init__(self, endpoint: Endpoint, timeout: float) -> None:
         self.timeout = timeout
+        self.count = len(endpoint.urls)
         self._endpoint = endpoint
         # The one in use comes first. Any server passes a call on to the right leader.
         self._urls = _chance.sample(endpoint.urls, len(endpoint.urls))
@@ -96,11 +97,17 @@ class Servers:
         copies = (series or new_series()) if name in NUMBERED else None
 
         async def attempt(url: str) -> Any:
-            content = json.dumps({**body, "attempt": next(copies)} if copies else body).encode()
-            async with self.post(f"{url}/v1/{name}", data=content) as response:
-                return json.loads(await response.read())
+            return await self._ask(url, name, {**body, "attempt": next(copies)} if copies else body)
 
         return await self.persist(attempt, key=body.get("key"), long=long)
+
+    async def ask(self, server: int, name: str, body: Mapping[str, Any]) -> Any:
+        """Makes one attempt, on the server with this number."""
+        return await self._ask(self._endpoint.urls[server], name, body)
+
+    async def _ask(self, url: str, name: str, body: Mapping[str, Any]) -> Any:
+        async with self.post(f"{url}/v1/{name}", data=json.dumps(body).encode()) as response:
+            return json.loads(await response.read())
 
     @asynccontextmanager
     async def post(self, url: str, **request: Any) -> AsyncIterator[aiohttp.ClientResponse]:

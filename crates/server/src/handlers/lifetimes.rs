@@ -17,23 +17,47 @@ use forklog_core::{Error, ErrorKind, LeaseId, Result, Service};
 use forklog_ledger::finish;
 use forklog_ledger::leases::{self, Terms};
 use forklog_log::Txn;
-use forklog_protocol::api::{Renew, Renewed};
+use forklog_protocol::api::{Renew, RenewMany, Renewed, RenewedMany};
 use forklog_protocol::node::AfterFlush;
+use futures::future::join_all;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::saves;
-use crate::{Routes, ShardLeader};
+use crate::{Node, Routes, ShardLeader};
 
 /// A trainer that crashes may leave thousands of mounts, and each pause is a save.
 const PAUSES_AT_ONCE: usize = 256;
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// Half of the shortest term. A client can miss no term in less.
 pub const STALL_MIN: Duration = Duration::from_millis(500);
+const BATCH_TIMEOUT: Duration = Duration::from_secs(2);
 const EXPIRED: Option<u64> = Some(0);
 
 pub fn register(routes: &mut Routes) {
-    routes.on_leader(renew);
+    routes.on_leader(renew).on_any(renew_many);
+}
+
+async fn renew_many(node: Arc<Node>, RenewMany { leases }: RenewMany) -> Result<RenewedMany> {
+    if leases.len() > RenewMany::LEASES_MAX {
+        return Err(Error::invalid(format!(
+            "one call renews at most {} leases",
+            RenewMany::LEASES_MAX
+        )));
+    }
+    let renew = async |lease: LeaseId| {
+        timeout(BATCH_TIMEOUT, node.call(lease.session.shard(), &Renew { lease })).await
+    };
+    let answers = join_all(leases.iter().copied().map(renew)).await;
+    let mut renewed = RenewedMany::default();
+    for (lease, answer) in leases.into_iter().zip(answers) {
+        match answer.map(|answer| answer.map_err(|error| error.kind)) {
+            Ok(Ok(_)) => {}
+            Ok(Err(ErrorKind::Fenced | ErrorKind::NotFound)) => renewed.ended.push(lease),
+            _ => renewed.unavailable.push(lease),
+        }
+    }
+    Ok(renewed)
 }
 
 /// It counts from its arrival, so that a slow store cannot make a living client lose its mount.

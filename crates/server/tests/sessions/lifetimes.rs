@@ -106,6 +106,23 @@ async fn terms_stand_still_while_the_store_holds_up_a_clients_renewals() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_call_renews_many_leases_and_says_which_it_could_not() {
+    let rig = Rig::start().await;
+    let spawn = Spawn { ttl_ms: TTL_MS, ..rig.spawn(rig.session().await, 3, &[]) };
+    let leases = Vec::from_iter(rig.ok(spawn).await.children.iter().map(|child| child.lease));
+    let renew = || rig.ok(RenewMany { leases: leases.clone() });
+    rig.ok(Pause { lease: leases[0] }).await;
+    for _ in 0..4 {
+        sleep(TTL / 2).await;
+        assert_eq!(renew().await, RenewedMany { ended: vec![leases[0]], unavailable: vec![] });
+    }
+    let _outage = rig.store.outage.write().await;
+    assert_eq!(renew().await, RenewedMany { ended: vec![], unavailable: leases.clone() });
+    let leases = vec![leases[0]; RenewMany::LEASES_MAX + 1];
+    assert_eq!(rig.refused(RenewMany { leases }).await, Invalid);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_renewal_never_succeeds_once_the_pause_has_begun() {
     let rig = Rig::start().await;
     let session = rig.session().await;
