@@ -1,10 +1,14 @@
 //! Dates the files of a merge, so that builds redo what is stale and git misses no edit.
 //!
-//! It does not guess what a build made, and goes only by git's index and ignore files. A file that
-//! git does not track may have been built from other inputs than the result has, even from an edit
-//! that was since undone. So a merge that brings one makes every tracked file that either side
-//! touched newer than it. Ignored files keep their own times, which are in the past. Untracked ones
-//! may be inputs or outputs, so they come in between, in the order in which they were written.
+//! It does not guess what a build made, and goes only by git's index and ignore files. Each work
+//! tree has a *side*, whose ignored files it keeps with their own times. As after `git merge` in
+//! that side's directory, the tracked files that differ from that side's get the stamp.
+//!
+//! Git would bring nothing else. A file that it does not track may have been built from other
+//! inputs than the result has, even from an edit that was since undone. So a merge that brings one
+//! also dates whatever either side has touched, in two [`Rank`]s below the stamp. Untracked files
+//! may be inputs of ignored ones or outputs of tracked ones, so they come in between. Each rank
+//! keeps its order, since git may track a generated file as well as its input.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,9 +17,10 @@ use forklog_tree::{Ino, Inode, Kind};
 use futures::FutureExt;
 
 use crate::git::{Git, Status};
-use crate::path::Path;
+use crate::ignored::Origins;
+use crate::path::{Path, parents};
 use crate::row::{Outcome, Row, Side};
-use crate::stamp::LEAD_NANOS;
+use crate::stamp::{Rank, with_room};
 use crate::table::Table;
 use crate::{Ancestry, in_batches};
 
@@ -25,48 +30,62 @@ const TOUCHED_BYTES: u64 = 700;
 /// The later of two is the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Date {
+    /// As the target has it.
+    Unchanged,
     At(Timestamp),
     /// Just before the stamp, in the order of these times.
-    BeforeStamp(Timestamp),
+    Ranked(Rank, Timestamp),
     Stamp,
 }
 
 #[derive(Default)]
 pub struct Dates {
-    /// The paths of changed files that get another date than the stamp.
+    /// The paths that get another date than the stamp, if the merge changes them.
     pub changed: BTreeMap<Path, Date>,
-    /// The target's files that stay as they are, but for their dates.
+    /// The target's files and directories that stay as they are, but for their dates.
     pub unchanged: BTreeMap<Ino, (Inode, Date)>,
     /// The whole seconds in which a cache may have seen other bytes of the same size.
     pub seconds_to_avoid: BTreeSet<i64>,
 }
 
-/// A file of the target, at a path that a side has written or touched.
+/// A path that a side has written, touched or removed.
 struct Touched {
     path: Path,
-    ino: Ino,
-    inode: Inode,
+    target: Option<(Ino, Inode)>,
     /// The modification time on that side.
     time: Timestamp,
 }
 
+/// What dating asks of the merge.
+struct Facts<'a, 'b, A> {
+    table: &'a Table<'b, A>,
+    git: &'a Git,
+    origins: &'a Origins,
+}
+
 impl Dates {
-    pub async fn choose(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<Self> {
+    pub async fn choose(
+        table: &mut Table<'_, impl Ancestry>,
+        git: &Git,
+        origins: &Origins,
+    ) -> Result<Self> {
         let mut dates = Self::default();
-        let brings_untracked = dates.date_changes(table, git).await?;
+        let brings_untracked = dates.date_changes(&Facts { table, git, origins }).await?;
+        let renews = brings_untracked || origins.has_source();
         let is_brought_index = |(path, row): &(&Path, &Row)| {
             git.is_index(path) && row.changes_target() && row.result().is_some()
         };
         let indexes =
             Vec::from_iter(table.rows.iter().filter(is_brought_index).map(|it| it.0.clone()));
-        if !brings_untracked && indexes.is_empty() {
+        if !renews && indexes.is_empty() {
             return Ok(dates);
         }
-        let mut touched = touched_in_target(table, git, brings_untracked).await?;
-        dates.date_indexes(table, indexes, &touched);
-        if brings_untracked {
+        let mut touched = touched_in_target(table, git, origins, renews).await?;
+        let facts = Facts { table, git, origins };
+        dates.date_indexes(&facts, indexes, &touched).await?;
+        if renews {
             touched.extend(touched_in_source(table).await?);
-            dates.renew(table, git, &touched).await?;
+            dates.renew(&facts, &touched).await?;
         }
         Ok(dates)
     }
@@ -77,75 +96,102 @@ impl Dates {
         paths.iter().map(date).max().unwrap_or(Date::Stamp)
     }
 
-    /// Turns each date into a time. Those before the stamp stay within its second, and lie as far
-    /// apart as that allows, since some tools compare only milliseconds.
-    pub fn times(&self, mut stamp: Timestamp) -> impl Fn(Date) -> Timestamp + use<> {
+    /// Turns each date into a time, given the one that the target has.
+    pub fn times(&self, stamp: Timestamp) -> impl Fn(Date, Timestamp) -> Timestamp + use<> {
         let all = self.changed.values().chain(self.unchanged.values().map(|(_, date)| date));
-        let before = all.copied().filter(|it| matches!(it, Date::BeforeStamp(_)));
-        let before = Vec::from_iter(BTreeSet::from_iter(before));
-        if !before.is_empty() {
-            stamp.nanos = stamp.nanos.max(LEAD_NANOS);
-        }
-        move |date| match date {
-            Date::At(time) => time,
-            Date::Stamp => stamp,
-            Date::BeforeStamp(_) => {
-                let later = before.len() - before.partition_point(|it| *it <= date);
-                let step = LEAD_NANOS / 2 / before.len() as u32;
-                Timestamp { nanos: stamp.nanos - LEAD_NANOS / 2 - later as u32 * step, ..stamp }
+        let mut ranks = BTreeMap::<Rank, Vec<Timestamp>>::new();
+        for date in BTreeSet::from_iter(all) {
+            if let Date::Ranked(rank, time) = *date {
+                ranks.entry(rank).or_default().push(time);
             }
+        }
+        let stamp = if ranks.is_empty() { stamp } else { with_room(stamp) };
+        move |date, own| match date {
+            Date::Unchanged => own,
+            Date::At(time) => time,
+            Date::Ranked(rank, time) => {
+                let times = &ranks[&rank];
+                let later = times.len() - times.partition_point(|it| *it <= time);
+                rank.time(stamp, later, times.len())
+            }
+            Date::Stamp => stamp,
         }
     }
 
     /// Says whether the merge brings a file that git does not track.
-    async fn date_changes(&mut self, table: &Table<'_, impl Ancestry>, git: &Git) -> Result<bool> {
-        // A new name changes a file, so its old names have a say in its date.
-        let files = table.rows.iter().filter_map(|(path, row)| {
-            let file = row.result().filter(|it| !it.is_dir())?;
+    async fn date_changes(&mut self, facts: &Facts<'_, '_, impl Ancestry>) -> Result<bool> {
+        // A new name changes a file or a directory, so those that may get one have a say too.
+        let files = facts.table.rows.iter().filter_map(|(path, row)| {
+            let file = row.result()?;
             let is_linked = row.source.iter().chain(&row.target).any(|it| it.has_other_names());
-            (row.changes_target() || is_linked).then_some((path, row, file))
+            (row.changes_target() || is_linked || file.is_dir()).then_some((path, row, file))
         });
         let files = Vec::from_iter(files);
-        let statuses = in_batches(&files, |(path, ..)| git.status(path, false)).await?;
+        let looks =
+            in_batches(&files, |(path, _, file)| facts.look_at(path, file.is_dir())).await?;
         // With no repository nothing tells inputs from outputs, and all get the stamp.
-        let has_repository =
-            statuses.iter().any(|it| !matches!(it, Status::Ignored | Status::Outside));
+        let has_repository = files.iter().zip(&looks).any(|((.., file), (status, _))| {
+            !file.is_dir() && !matches!(status, Status::Ignored | Status::Outside)
+        });
         let mut brings_untracked = false;
-        for ((path, row, file), status) in files.into_iter().zip(statuses) {
-            let status = match status {
-                Status::Outside if has_repository => Status::Untracked,
-                status => status,
-            };
-            let is_untracked = matches!(status, Status::Ignored | Status::Untracked);
-            brings_untracked |= is_untracked && row.changes_target();
-            if let Outcome::Make(_) = row.outcome {
+        for ((path, row, file), (status, side)) in files.into_iter().zip(looks) {
+            let is_made = matches!(row.outcome, Outcome::Make(_));
+            if is_made {
                 self.avoid_second_of(row.source.as_ref().map(|it| it.inode), &file.inode);
-                let newest = row.source.iter().chain(&row.target).map(|it| it.inode.mtime).max();
-                let date = newest.filter(|_| is_untracked).map(Date::BeforeStamp);
-                self.changed.extend(date.map(|date| (path.clone(), date)));
-            } else if status == Status::Ignored {
-                self.changed.insert(path.clone(), Date::At(file.inode.mtime));
-            } else if is_untracked {
-                self.changed.insert(path.clone(), Date::BeforeStamp(file.inode.mtime));
             }
+            let time = match is_made {
+                true => row.source.iter().chain(&row.target).map(|it| it.inode.mtime).max(),
+                false => row
+                    .version(side)
+                    .as_ref()
+                    .filter(|_| row.ends_as(side))
+                    .map(|it| it.inode.mtime),
+            };
+            let time = time.unwrap_or(file.inode.mtime);
+            let date = match status {
+                Status::Ignored
+                    if file.is_dir() && side == Side::Target && row.target.is_some() =>
+                {
+                    Date::Unchanged
+                }
+                Status::Ignored if !is_made => Date::At(time),
+                _ if file.is_dir() => continue,
+                Status::Outside if !has_repository => continue,
+                Status::Ignored | Status::Untracked | Status::Outside => {
+                    Date::Ranked(Rank::Untracked, time)
+                }
+                Status::Tracked if side == Side::Source && row.ends_as(side) => {
+                    Date::Ranked(Rank::Kept, time)
+                }
+                Status::Tracked | Status::Internal => continue,
+            };
+            brings_untracked |= status > Status::Tracked && !file.is_dir() && row.changes_target();
+            self.changed.insert(path.clone(), date);
         }
         Ok(brings_untracked)
     }
 
     /// Git trusts an entry whose stat data matches, unless the file is as new as the index. The
     /// source's index has seen none of the target's edits, so it must be no newer than any of them.
-    fn date_indexes(
+    async fn date_indexes(
         &mut self,
-        table: &Table<'_, impl Ancestry>,
+        Facts { table, git, origins }: &Facts<'_, '_, impl Ancestry>,
         indexes: Vec<Path>,
-        edits: &[Touched],
-    ) {
+        touched: &[Touched],
+    ) -> Result<()> {
+        let mut edits = Vec::new();
+        for it in touched.iter().filter(|it| !indexes.is_empty() && it.target.is_some()) {
+            if !origins.has_source() || git.status(&it.path, it.is_dir()).await? != Status::Ignored
+            {
+                edits.push(it.time);
+            }
+        }
         let kept = table.rows.values().filter(|row| row.differs && row.rule.is_some());
         let kept = kept.filter(|row| row.ends_as(Side::Target)).filter_map(|row| {
             let (source, target) = (row.source.as_ref()?.inode, row.target.as_ref()?.inode);
             (source.mtime.seconds == target.mtime.seconds).then_some(target.mtime)
         });
-        let oldest_edit = edits.iter().map(|edit| edit.time).chain(kept).min();
+        let oldest_edit = edits.into_iter().chain(kept).min();
         for path in indexes {
             let row = &table.rows[&path];
             let own = row.target.iter().filter(|_| matches!(row.outcome, Outcome::Make(_)));
@@ -155,31 +201,45 @@ impl Dates {
             let earliest = Timestamp { seconds: 1, nanos: 0 };
             self.changed.extend(times.min().map(|time| (path, Date::At(time.max(earliest)))));
         }
+        Ok(())
     }
 
-    /// Dates again the files that the merge leaves as the target has them.
+    /// Dates again what the merge leaves as the target has it.
     async fn renew(
         &mut self,
-        table: &Table<'_, impl Ancestry>,
-        git: &Git,
+        facts: &Facts<'_, '_, impl Ancestry>,
         touched: &[Touched],
     ) -> Result<()> {
-        let stays = |path| table.rows.get(path).is_none_or(|row: &Row| !row.changes_target());
-        let is_file = |it: &Touched| it.inode.kind != Kind::Directory;
-        let touched = Vec::from_iter(touched.iter().filter(|it| is_file(it) && stays(&it.path)));
-        let looks = in_batches(&touched, |Touched { path, .. }| async move {
-            Ok((git.status(path, false).await?, table.sides.source.inode_at(path).await?))
+        let rows = &facts.table.rows;
+        let stays = |it: &&Touched| rows.get(&it.path).is_none_or(|row| !row.changes_target());
+        let touched = Vec::from_iter(touched.iter().filter(stays));
+        let looks = in_batches(&touched, |it| facts.look_again(it)).await?;
+        // The target has gained or lost names in these, which the source's outputs never saw.
+        let unlike = touched.iter().zip(&looks).filter(|(it, look)| {
+            look.side == Side::Source && it.target.is_some() != look.source.is_some()
         });
-        for (touched, (status, source)) in touched.iter().zip(looks.await?) {
-            let date = match status {
-                Status::Internal | Status::Ignored => continue,
-                Status::Tracked => Date::Stamp,
-                Status::Untracked | Status::Outside => Date::BeforeStamp(touched.time),
+        let renamed_in = BTreeSet::from_iter(unlike.flat_map(|it| parents(&it.0.path).next()));
+
+        for (touched, Look { status, side, source, is_alike }) in touched.iter().zip(looks) {
+            let Some((ino, inode)) = touched.target else { continue };
+            let as_side = match side {
+                Side::Target => Some(inode.mtime),
+                Side::Source => source.filter(|_| is_alike).map(|it| it.mtime),
             };
-            let (_, latest) = self.unchanged.entry(touched.ino).or_insert((touched.inode, date));
+            let date = match (status, as_side) {
+                (Status::Ignored, Some(time)) if time != inode.mtime => Date::At(time),
+                (Status::Internal | Status::Ignored, _) => continue,
+                _ if renamed_in.contains(&touched.path[..]) => Date::Stamp,
+                (Status::Untracked | Status::Outside, _) => {
+                    Date::Ranked(Rank::Untracked, touched.time)
+                }
+                (Status::Tracked, Some(time)) => Date::Ranked(Rank::Kept, time),
+                (Status::Tracked, None) => Date::Stamp,
+            };
+            let (_, latest) = self.unchanged.entry(ino).or_insert((inode, date));
             *latest = date.max(*latest);
-            if table.rows.get(&touched.path).is_none_or(|row| row.differs) {
-                self.avoid_second_of(source.map(|(_, inode)| inode), &touched.inode);
+            if !is_alike {
+                self.avoid_second_of(source, &inode);
             }
         }
         Ok(())
@@ -187,21 +247,64 @@ impl Dates {
 
     /// The source's index and its Python bytecode know a file by its size and whole second.
     fn avoid_second_of(&mut self, seen: Option<Inode>, result: &Inode) {
-        let look_alike = seen.filter(|it| it.size == result.size);
+        let look_alike = seen.filter(|it| it.kind != Kind::Directory && it.size == result.size);
         self.seconds_to_avoid.extend(look_alike.map(|it| it.mtime.seconds));
     }
 }
 
-/// It leaves out what is ignored, and directories in which git tracks nothing unless asked.
+/// What is known of a touched path.
+struct Look {
+    status: Status,
+    side: Side,
+    source: Option<Inode>,
+    /// Whether both sides are known to have the same there.
+    is_alike: bool,
+}
+
+impl<A: Ancestry> Facts<'_, '_, A> {
+    async fn look_at(&self, path: &[u8], is_dir: bool) -> Result<(Status, Side)> {
+        let side = match self.origins.is_asked_for(path) {
+            true => Side::Source,
+            false => self.origins.side(self.git, path).await?,
+        };
+        Ok((self.git.status(path, is_dir).await?, side))
+    }
+
+    async fn look_again(&self, touched: &Touched) -> Result<Look> {
+        let (path, sides) = (&touched.path, &self.table.sides);
+        let (status, side) = self.look_at(path, touched.is_dir()).await?;
+        let source = sides.source.inode_at(path).await?.map(|(_, inode)| inode);
+        let is_alike = match self.table.rows.get(path) {
+            Some(row) => !row.differs,
+            None if side == Side::Source => {
+                let (source, target) = Box::pin(sides.versions(path)).await?;
+                Box::pin(sides.same(&source, &target)).await?
+            }
+            None => false,
+        };
+        Ok(Look { status, side, source, is_alike })
+    }
+}
+
+impl Touched {
+    fn is_dir(&self) -> bool {
+        self.target.is_some_and(|(_, inode)| inode.kind == Kind::Directory)
+    }
+}
+
+/// It leaves out the ignored files that keep the target's times, and directories in which git
+/// tracks nothing unless asked.
 async fn touched_in_target(
     table: &mut Table<'_, impl Ancestry>,
     git: &Git,
+    origins: &Origins,
     enters_untracked: bool,
 ) -> Result<Vec<Touched>> {
     let is_wanted = |path: Path, is_dir: bool| {
         let answer = async move {
             Ok(match git.status(&path, is_dir).await? {
-                Status::Internal | Status::Ignored => false,
+                Status::Internal => false,
+                Status::Ignored => origins.side(git, &path).await? == Side::Source,
                 Status::Tracked => true,
                 Status::Untracked | Status::Outside => {
                     enters_untracked || !is_dir || path.is_empty()
@@ -214,25 +317,25 @@ async fn touched_in_target(
     let (paths, target) = (Vec::from_iter(paths.into_keys()), &table.sides.target);
     target.job().charge(paths.len() as u64 * TOUCHED_BYTES).await?;
     let inodes = in_batches(&paths, |path| target.inode_at(path)).await?;
-    let touched = |(path, found): (Path, Option<(Ino, Inode)>)| {
-        found.map(|(ino, inode)| Touched { path, ino, inode, time: inode.mtime })
+    let touched = |(path, target): (Path, Option<(Ino, Inode)>)| {
+        let time = target.map(|(_, inode)| inode.mtime).unwrap_or_default();
+        Touched { path, target, time }
     };
-    Ok(paths.into_iter().zip(inodes).filter_map(touched).collect())
+    Ok(paths.into_iter().zip(inodes).map(touched).collect())
 }
 
 /// Each path that the source touched has a row, but so do some others.
 async fn touched_in_source(table: &Table<'_, impl Ancestry>) -> Result<Vec<Touched>> {
+    let kept = table.rows.iter().filter(|(_, row)| !row.changes_target());
     let kept =
-        table.rows.iter().filter(|(_, row)| !row.changes_target()).filter_map(|(path, row)| {
-            Some((path, row.source.as_ref().filter(|it| !it.is_dir())?, row.target.as_ref()?))
-        });
-    let (kept, mut touched) = (Vec::from_iter(kept), Vec::new());
+        Vec::from_iter(kept.filter_map(|(path, row)| Some((path, row, row.source.as_ref()?))));
+    let mut touched = Vec::new();
     for ancestor in table.usual_ancestors().iter() {
         let inodes = in_batches(&kept, |(path, ..)| ancestor.inode_at(path)).await?;
-        for ((path, source, target), old) in kept.iter().zip(inodes) {
+        for ((path, row, source), old) in kept.iter().zip(inodes) {
             if old != Some((source.ino, source.inode)) {
-                let (ino, inode, time) = (target.ino, target.inode, source.inode.mtime);
-                touched.push(Touched { path: (*path).clone(), ino, inode, time });
+                let target = row.target.as_ref().map(|it| (it.ino, it.inode));
+                touched.push(Touched { path: (*path).clone(), target, time: source.inode.mtime });
             }
         }
     }

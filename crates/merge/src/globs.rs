@@ -2,15 +2,12 @@
 
 use std::sync::Arc;
 
-use forklog_core::{Error, Result};
 use gix_glob::Pattern;
 use gix_glob::pattern::Case;
 use gix_glob::wildmatch::Mode;
 use parking_lot::Mutex;
 
 use crate::path::{Path, split};
-
-const GLOB_BYTES_MAX: usize = 1 << 10;
 
 /// The lines of a `.gitignore` file at the root of the workspace.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,7 +92,7 @@ pub fn quote(path: &[u8]) -> String {
     let mut glob = String::new();
     for chunk in path.utf8_chunks() {
         for char in chunk.valid().chars() {
-            glob.extend(matches!(char, '*' | '?' | '[' | '\\' | ' ').then_some('\\'));
+            glob.extend(matches!(char, '*' | '?' | '[' | '{' | '\\' | ' ').then_some('\\'));
             glob.push(char);
         }
         glob.extend(chunk.invalid().iter().flat_map(|&byte| ['\0', char::from(byte)]));
@@ -113,55 +110,6 @@ fn bytes_of(glob: &str) -> Vec<u8> {
         }
     }
     bytes
-}
-
-/// The globs in a text that may come from a file, as git reads one: with no byte order mark, line
-/// ends or trailing spaces. Among several lines, comments and blank ones are passed over.
-pub fn read(text: &str) -> Result<Vec<String>> {
-    let lines = text.lines().flat_map(|line| line.split('\r'));
-    let lines = lines.map(|line| trim(line.trim_start_matches('\u{feff}')));
-    let mut globs = Vec::from_iter(lines.filter(|line| !line.is_empty()));
-    if globs.len() > 1 {
-        globs.retain(|glob| !glob.starts_with('#'));
-    } else if globs.is_empty() {
-        globs.push("");
-    }
-    globs.into_iter().map(|glob| check(glob).map(|()| glob.to_owned())).collect()
-}
-
-/// A space stays if a backslash quotes it.
-fn trim(line: &str) -> &str {
-    let bare = line.trim_end_matches(' ');
-    let backslashes = bare.len() - bare.trim_end_matches('\\').len();
-    &line[..line.len().min(bare.len() + backslashes % 2)]
-}
-
-/// Refuses what `.gitignore` would silently let match nothing.
-fn check(glob: &str) -> Result<()> {
-    if glob.len() > GLOB_BYTES_MAX {
-        return Err(Error::invalid(format!("a glob is longer than {GLOB_BYTES_MAX} bytes")));
-    }
-    let body = glob.strip_prefix('!').unwrap_or(glob);
-    let body = body.strip_prefix('/').unwrap_or(body);
-    let body = body.strip_suffix('/').unwrap_or(body);
-    if body.split('/').any(|name| matches!(name, "" | "." | "..")) {
-        return Err(Error::invalid(format!("the glob {glob:?} can match no path"))
-            .with_hint("globs are as in .gitignore, such as `*.o`, `/build/` or `docs/**/*.png`"));
-    }
-    let (mut in_brackets, mut chars) = (false, body.chars());
-    while let Some(char) = chars.next() {
-        match char {
-            '\\' if chars.next().is_none() => {
-                return Err(Error::invalid(format!("the glob {glob:?} ends in a backslash")));
-            }
-            '[' | ']' => in_brackets = char == '[',
-            _ => {}
-        }
-    }
-    match in_brackets {
-        true => Err(Error::invalid(format!("the glob {glob:?} has a `[` with no `]`"))),
-        false => Ok(()),
-    }
 }
 
 #[cfg(test)]

@@ -1,45 +1,69 @@
 //! What `--preset code` does about the files that git ignores.
 //!
-//! A tool may trust its own record of what it built, whatever the times, so the outputs of two
-//! builds are never mixed. Each [`IgnoredGroup`] comes from one side: the target, if it changed any
-//! of the group, and otherwise the source. What the source changed there then stays behind, as if
-//! the caller had excluded it, so a later merge can still bring it.
+//! A tool may trust its own record of what it built, or compare the outputs of one package with
+//! those of another, so the outputs of two builds are never mixed. All of a work tree's ignored
+//! files come from one side: the target, if it changed any of them, and otherwise the source. The
+//! result is then what `git merge` would leave in that side's directory. What the source changed
+//! stays behind as if the caller had excluded it, so a later merge can still bring it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::Result;
-use forklog_protocol::api::Rule;
 use futures::FutureExt;
 
 use crate::files::Files;
-use crate::git::{Git, IgnoredGroup, Status};
-use crate::left_behind::globs_for;
+use crate::git::{Git, Status};
 use crate::path::{Path, parents};
 use crate::row::{Outcome, Row, Side};
 use crate::structure::orphans;
 use crate::table::Table;
 use crate::{Ancestry, in_batches};
 
-/// The rows of each group.
-type Groups = BTreeMap<IgnoredGroup, BTreeSet<Path>>;
+/// The rows of each work tree's ignored files, by its top.
+type Groups = BTreeMap<Path, BTreeSet<Path>>;
 
-/// Returns the globs of what stays behind.
+/// Where the result's ignored files come from. By default they are the target's.
+#[derive(Default)]
+pub struct Origins {
+    /// The tops of the work trees that have the source's.
+    from_source: BTreeSet<Path>,
+    /// The paths that `--take-source` brings into the others.
+    asked_for: BTreeSet<Path>,
+}
+
+impl Origins {
+    pub fn has_source(&self) -> bool {
+        !self.from_source.is_empty()
+    }
+
+    /// The side whose ignored files lie beside `path`.
+    pub async fn side(&self, git: &Git, path: &[u8]) -> Result<Side> {
+        let is_source = self.has_source() && self.from_source.contains(&git.project(path).await?);
+        Ok(if is_source { Side::Source } else { Side::Target })
+    }
+
+    pub fn is_asked_for(&self, path: &[u8]) -> bool {
+        self.asked_for.contains(path)
+    }
+}
+
+/// Adds the rows that stay as the target has them to `kept`.
 pub async fn take_from_one_side(
     table: &mut Table<'_, impl Ancestry>,
     git: &Git,
-) -> Result<Vec<String>> {
-    let mut left = BTreeSet::new();
-    for (group, paths) in changed_by_both(table, git).await? {
-        for path in paths {
-            let is_taken = is_asked_for(table, &path);
-            let row = table.rows.get_mut(&path).expect("groups are made of rows");
-            if is_taken {
-                row.overrule(Side::Source);
-            } else if !row.is_excluded {
-                let is_top = matches!(&group, IgnoredGroup::Directory(dir) if *dir == path);
-                leave(row, is_top);
-                left.insert(path);
-            }
+    kept: &mut BTreeSet<Path>,
+) -> Result<Origins> {
+    let (contested, from_source) = changed_by_source(table, git).await?;
+    let mut asked_for = BTreeSet::new();
+    for path in contested.into_values().flatten() {
+        let is_taken = table.is_asked_for(&path);
+        let row = table.rows.get_mut(&path).expect("groups are made of rows");
+        if is_taken {
+            row.overrule(Side::Source);
+            asked_for.insert(path);
+        } else if !row.is_excluded {
+            row.leave_behind();
+            kept.insert(path);
         }
     }
 
@@ -47,24 +71,44 @@ pub async fn take_from_one_side(
     let orphans = Vec::from_iter(orphans(&table.rows).into_iter().cloned());
     let found = in_batches(&orphans, |path| git.status(path, table.rows[path].is_dir_on_a_side()));
     for (path, status) in orphans.iter().zip(found.await?) {
-        let is_taken = is_asked_for(table, path);
+        let is_taken = table.is_asked_for(path);
         let row = table.rows.get_mut(path).expect("an orphan has a row");
         if status != Status::Ignored || row.rule.is_some() || is_taken {
             continue;
         } else if row.target.is_some() {
             row.award(Side::Target);
         } else {
-            leave(row, false);
-            left.insert(path.clone());
+            row.leave_behind();
+            kept.insert(path.clone());
         }
     }
-    globs_for(&table.rows, &left)
+    Ok(Origins { from_source, asked_for })
+}
+
+/// The outermost ignored paths that the merge removes. Git could not bring them back.
+pub async fn lost(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<Vec<Path>> {
+    let is_removed = |row: &Row| row.changes_target() && row.result().is_none();
+    let rows = table.rows.iter().filter(|(_, row)| row.target.is_some() && is_removed(row));
+    let rows = Vec::from_iter(rows);
+    let found = in_batches(&rows, |(path, row)| git.status(path, row.is_dir_on_a_side())).await?;
+    let ignored = rows.iter().zip(found).filter(|(_, status)| *status == Status::Ignored);
+    let ignored = BTreeSet::from_iter(ignored.map(|((path, _), _)| &path[..]));
+    let is_outermost = |path: &&&[u8]| parents(path).next().is_none_or(|it| !ignored.contains(it));
+    Ok(ignored.iter().filter(is_outermost).map(|path| path.to_vec()).collect())
+}
+
+/// The top of its work tree, if the path is ignored.
+async fn group_of(git: &Git, path: &[u8], is_dir: bool) -> Result<Option<Path>> {
+    match git.status(path, is_dir).await? {
+        Status::Ignored => git.project(path).await.map(Some),
+        _ => Ok(None),
+    }
 }
 
 /// A directory that holds rows of something else, such as a work tree of its own, is in no group.
 async fn group_rows(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<Groups> {
     let rows = Vec::from_iter(&table.rows);
-    let found = in_batches(&rows, |(path, row)| git.ignored_group(path, row.is_dir_on_a_side()));
+    let found = in_batches(&rows, |(path, row)| group_of(git, path, row.is_dir_on_a_side()));
     let (mut groups, mut mixed) = (Groups::new(), BTreeSet::new());
     for ((path, _), group) in rows.iter().zip(found.await?).rev() {
         match group.filter(|_| !mixed.contains(&path[..])) {
@@ -75,10 +119,14 @@ async fn group_rows(table: &Table<'_, impl Ancestry>, git: &Git) -> Result<Group
     Ok(groups)
 }
 
-/// It adds rows for the target's changes that `--take-source` is about to undo.
-async fn changed_by_both(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<Groups> {
+/// Of the groups that the source changed, it gives those that the target changed too, and the tops
+/// of the others. It adds rows for the target's changes that `--take-source` is about to undo.
+async fn changed_by_source(
+    table: &mut Table<'_, impl Ancestry>,
+    git: &Git,
+) -> Result<(Groups, BTreeSet<Path>)> {
     let mut groups = group_rows(table, git).await?;
-    groups.retain(|_, paths| paths.iter().any(|path| is_changed_in_source(&table.rows[path])));
+    groups.retain(|_, paths| paths.iter().any(|path| table.rows[path].is_changed_in_source()));
 
     // Two builds mostly write the same files, so the rows often show that the target changed a
     // group. Its own changes are listed only for the other groups, and for those that are asked for.
@@ -91,13 +139,13 @@ async fn changed_by_both(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Res
                 break;
             }
         }
-        if !contested.contains(group) || paths.iter().any(|path| is_asked_for(table, path)) {
+        if !contested.contains(group) || paths.iter().any(|path| table.is_asked_for(path)) {
             to_list.insert(group.clone(), paths.clone());
         }
     }
     let mut undone = BTreeSet::new();
     for (path, is_dir) in changes_of_target(table, git, &to_list).await? {
-        let Some(group) = git.ignored_group(&path, is_dir).await? else { continue };
+        let Some(group) = group_of(git, &path, is_dir).await? else { continue };
         if !contested.contains(&group) && table.has_target_changed(&path).await? {
             contested.insert(group);
         }
@@ -105,12 +153,13 @@ async fn changed_by_both(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Res
             undone.insert(path);
         }
     }
+    let from_source = groups.keys().filter(|top| !contested.contains(*top)).cloned().collect();
     if !undone.is_empty() {
         table.add(undone).await?;
         groups = group_rows(table, git).await?;
     }
     groups.retain(|group, _| contested.contains(group));
-    Ok(groups)
+    Ok((groups, from_source))
 }
 
 /// The target's changes in these groups, and the directories on the way to them.
@@ -130,7 +179,7 @@ async fn changes_of_target(
     }
     let is_wanted = |path: Path, is_dir: bool| {
         let answer = async move {
-            Ok(match git.ignored_group(&path, is_dir).await? {
+            Ok(match group_of(git, &path, is_dir).await? {
                 Some(group) => groups.contains_key(&group),
                 None => is_dir && git.status(&path, true).await? != Status::Internal,
             })
@@ -138,21 +187,4 @@ async fn changes_of_target(
         answer.boxed()
     };
     table.target_changes_where(&ancestors, is_wanted).await
-}
-
-fn is_changed_in_source(row: &Row) -> bool {
-    row.outcome != Outcome::Take(Side::Target)
-}
-
-/// Whether `--take-source` matches it or a directory above it.
-fn is_asked_for(table: &Table<'_, impl Ancestry>, path: &[u8]) -> bool {
-    table.policy.winner(path, table.rows[path].is_dir_on_a_side()) == Some(Side::Source)
-}
-
-/// The answer lists what the source changed, and the ignored directory that it lies in.
-fn leave(row: &mut Row, is_top: bool) {
-    row.is_excluded = true;
-    if is_top || is_changed_in_source(row) {
-        (row.outcome, row.rule) = (Outcome::Take(Side::Target), Some(Rule::Exclude));
-    }
 }

@@ -1,11 +1,13 @@
-//! Names what the preset left behind, as globs that a merge records among its exclusions.
+//! What the preset left behind and what it cost the target, for the answer and for the record.
 //!
-//! The globs match every path that stayed behind and no other row. They may match paths that the
-//! source did not change, as a caller's may, since both of such a path's ancestors agree on it.
+//! A merge records the former among its exclusions. Those globs match every path that stayed behind
+//! and no other row. They may match paths that the source did not change, as a caller's may, since
+//! both of such a path's ancestors agree on it.
 
 use std::collections::{BTreeSet, HashSet};
 
 use forklog_core::{Error, Result};
+use forklog_protocol::api::{FilePath, steers_terminal};
 
 use crate::globs::quote;
 use crate::path::{Path, parents, split};
@@ -17,8 +19,79 @@ const PATHS_NAMED_MAX: usize = 64;
 const GLOBS_MAX: usize = 2048;
 const GLOBS_BYTES_MAX: usize = 128 << 10;
 
-/// `kept` has the rows that stay as the target has them, whether the source changed them or not.
-pub fn globs_for(rows: &Rows, kept: &BTreeSet<Path>) -> Result<Vec<String>> {
+/// A note is one line, however many paths the answer lists.
+const PATHS_IN_A_NOTE: usize = 4;
+
+/// What the preset did beyond the caller's globs. A directory stands for all that is in it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LeftBehind {
+    /// Where the source's changes stay behind.
+    pub paths: Vec<Path>,
+    /// Match those paths.
+    pub globs: Vec<String>,
+    /// The ignored files that the target loses.
+    pub lost: Vec<Path>,
+}
+
+impl LeftBehind {
+    /// `kept` has the rows that stay as the target has them, whether the source changed them or not.
+    pub(crate) fn new(rows: &Rows, kept: &BTreeSet<Path>, lost: Vec<Path>) -> Result<Self> {
+        let (paths, globs) = globs_for(rows, kept)?;
+        Ok(Self { paths, globs, lost })
+    }
+
+    /// The first of the lost paths, as the record names them.
+    pub(crate) fn lost_globs(&self) -> impl Iterator<Item = String> {
+        shallowest(&self.lost, PATHS_NAMED_MAX).map(|path| format!("/{}", quote(path)))
+    }
+
+    /// A line for a person about each list that is not empty.
+    pub fn notes(&self) -> Vec<String> {
+        let stays = shallowest(&self.paths, 1).map(|first| {
+            format!(
+                "the source's changes to {} stay behind, as outputs or caches; to bring one, merge \
+                 again with --take-source {} (or '*' for all, in place of the target's)",
+                named(&self.paths),
+                as_argument(first)
+            )
+        });
+        let loses = shallowest(&self.lost, 1).map(|_| {
+            format!(
+                "the target loses {}, which git ignores and the source lacks",
+                named(&self.lost)
+            )
+        });
+        stays.chain(loses).collect()
+    }
+}
+
+/// Those near the top, such as `.env`, are the most likely to be missed.
+fn shallowest(paths: &[Path], count: usize) -> impl Iterator<Item = &Path> {
+    let mut paths = Vec::from_iter(paths);
+    paths.sort_by_cached_key(|path| parents(path).count());
+    paths.into_iter().take(count)
+}
+
+fn named(paths: &[Path]) -> String {
+    let first = shallowest(paths, PATHS_IN_A_NOTE).map(|path| FilePath::new(path).to_string());
+    let first = Vec::from_iter(first).join(", ");
+    match paths.len().saturating_sub(PATHS_IN_A_NOTE) {
+        0 => first,
+        more => format!("{first} and {more} more"),
+    }
+}
+
+/// An agent chose the name, and a person may paste this into a shell.
+fn as_argument(path: &[u8]) -> String {
+    let glob = quote(path);
+    match glob.contains(steers_terminal) {
+        true => "and a glob for it".to_owned(),
+        false => format!("'/{}'", glob.replace('\'', r"'\''")),
+    }
+}
+
+/// The outermost paths that stay behind whole, and their globs.
+fn globs_for(rows: &Rows, kept: &BTreeSet<Path>) -> Result<(Vec<Path>, Vec<String>)> {
     let (mut merged, mut whole) = (BTreeSet::new(), BTreeSet::new());
     for (path, row) in rows.iter().rev() {
         let dir = parents(path).next();
@@ -50,11 +123,11 @@ pub fn globs_for(rows: &Rows, kept: &BTreeSet<Path>) -> Result<Vec<String>> {
     if globs.len() > GLOBS_MAX || globs.iter().map(String::len).sum::<usize>() > GLOBS_BYTES_MAX {
         let (count, first) = (paths.len(), paths[0].escape_ascii());
         return Err(Error::invalid(format!(
-            "{count} ignored paths such as {first} would stay behind, more than a merge can record"
+            "{count} paths such as {first} would stay behind, more than a merge can record"
         ))
         .with_hint("name them with --exclude, or bring them with --take-source"));
     }
-    Ok(globs)
+    Ok((paths.iter().map(|path| path.to_vec()).collect(), globs))
 }
 
 /// The last name of a path, and then each end of it that starts with a dot, longest first.

@@ -3,7 +3,8 @@
 //! A merge is a table with one row for each path that may change, and passes over that table:
 //!
 //! 1. `table` finds the rows, and `verdict` decides each by itself, strictly.
-//! 2. `git` decides the insides of repositories, and `ignored` and `resolve` apply the policy.
+//! 2. `git` decides the insides of repositories, and `scratch`, `ignored` and `resolve` apply the
+//!    policy.
 //! 3. `structure` makes sure that every path lies in a directory.
 //! 4. `dates` chooses the files' times.
 //! 5. `inodes` gathers paths into inodes, and `write` turns those into edits of the target.
@@ -28,9 +29,11 @@ mod policy;
 mod read_set;
 mod resolve;
 mod row;
+mod scratch;
 mod stamp;
 mod structure;
 mod table;
+mod typed_globs;
 mod verdict;
 mod write;
 
@@ -45,6 +48,7 @@ use futures::future::BoxFuture;
 pub use ancestors::{Graph, Link, last_links_among, newest_common_ancestors};
 pub use file::File;
 pub use git::{Record, Records, Status, WorkTrees};
+pub use left_behind::LeftBehind;
 pub use lineage::{Ancestry, State};
 pub use lines::merge_lines;
 pub use policy::{Exclusion, Policy};
@@ -54,6 +58,7 @@ pub use write::Rewrite;
 use crate::batches::in_batches;
 use crate::dates::Dates;
 use crate::git::Git;
+use crate::ignored::Origins;
 use crate::lineage::Lineage;
 use crate::row::{Outcome, Row, Rows, Side};
 use crate::table::Table;
@@ -75,8 +80,8 @@ pub struct Inputs<'a, A> {
 pub struct Plan {
     pub action: Action,
     pub decided: Vec<Decision>,
-    /// Globs for the ignored files that stay behind, which the merge must record as excluded.
-    pub left_behind: Vec<String>,
+    /// The merge must record it, so that what stays behind counts as excluded.
+    pub left_behind: LeftBehind,
     /// Set if the plan may outlast a move of the target.
     basis: Option<Basis>,
 }
@@ -98,7 +103,7 @@ pub enum Action {
 
 impl Plan {
     fn new(action: Action, decided: Vec<Decision>) -> Self {
-        Self { action, decided, left_behind: Vec::new(), basis: None }
+        Self { action, decided, left_behind: LeftBehind::default(), basis: None }
     }
 
     /// The plan for a later state of its target, if the records since then changed nothing that it
@@ -157,18 +162,20 @@ async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
     table.add_changes().await?;
     let git = Git::find(&table).await?;
     git.compare_indexes(&mut table).await?;
+    let mut kept = BTreeSet::new();
     if policy.is_for_code() {
         git.leave_locks(&mut table.rows).await?;
+        kept = scratch::leave(&mut table, &git).await?;
     }
     let ends_as_source = |row: &Row| row.rule.is_none() && row.ends_as(Side::Source);
     if target_is_ancestor && table.rows.values().all(ends_as_source) {
-        return Ok(fast_forward);
+        return Ok(Plan { left_behind: left_behind(&table, &git, &kept).await?, ..fast_forward });
     }
 
-    let (mut refused, mut left_behind) = (Vec::new(), Vec::new());
+    let (mut refused, mut origins) = (Vec::new(), Origins::default());
     if policy.is_for_code() {
         refused = git.merge_repositories(&mut table, source_session).await?;
-        left_behind = ignored::take_from_one_side(&mut table, &git).await?;
+        origins = ignored::take_from_one_side(&mut table, &git, &mut kept).await?;
     }
     if policy.merges_lines() {
         lines::merge_texts(&mut table.rows, &git, job).await?;
@@ -183,9 +190,21 @@ async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
     if !conflicts.is_empty() {
         return Ok(Plan::new(Action::Refuse(conflicts), decided));
     }
-    let dates = Dates::choose(&mut table, &git).await?;
+    let left_behind = left_behind(&table, &git, &kept).await?;
+    let dates = Dates::choose(&mut table, &git, &origins).await?;
     let rewrite = Rewrite::new(&table.sides.target, table.rows, dates).await?;
     Ok(Plan { action: Action::Rewrite(Box::new(rewrite)), decided, left_behind, basis })
+}
+
+async fn left_behind(
+    table: &Table<'_, impl Ancestry>,
+    git: &Git,
+    kept: &BTreeSet<path::Path>,
+) -> Result<LeftBehind> {
+    match table.policy.is_for_code() {
+        true => LeftBehind::new(&table.rows, kept, ignored::lost(table, git).await?),
+        false => Ok(LeftBehind::default()),
+    }
 }
 
 fn report(rows: &Rows) -> (Vec<Conflict>, Vec<Decision>) {

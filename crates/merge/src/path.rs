@@ -9,6 +9,7 @@ pub type Path = Vec<u8>;
 const PATHS_MAX: usize = 500_000;
 /// Twice what a system call takes. The paths of nested directories add up to the square of this.
 pub(crate) const PATH_BYTES_MAX: usize = 8 << 10;
+pub(crate) const NAME_BYTES_MAX: usize = 255;
 
 pub fn check_count(paths: usize) -> Result<()> {
     if paths <= PATHS_MAX {
@@ -20,7 +21,6 @@ pub fn check_count(paths: usize) -> Result<()> {
 
 /// Whether a name below this directory could make a path that is too long.
 pub fn is_near_limit(dir: &[u8]) -> bool {
-    const NAME_BYTES_MAX: usize = 255;
     dir.len() + 1 + NAME_BYTES_MAX > PATH_BYTES_MAX
 }
 

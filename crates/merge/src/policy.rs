@@ -2,9 +2,11 @@
 
 use forklog_core::{Error, Result};
 use forklog_protocol::api::{MergePolicy, Preset};
+use forklog_tree::Tree;
 
-use crate::globs::{self, Globs, Matcher};
+use crate::globs::{Globs, Matcher};
 use crate::row::Side;
+use crate::{LeftBehind, scratch, typed_globs};
 
 /// A policy is stored with its merge, and matched against the paths of later ones.
 const GLOBS_MAX: usize = 256;
@@ -33,35 +35,59 @@ pub struct Policy {
     exclude: Matcher,
     keep_target: Matcher,
     take_source: Matcher,
+    /// An image's directories for logs, caches and temporary files, under the preset.
+    scratch: Matcher,
 }
 
 impl Policy {
     pub fn new(typed: &MergePolicy) -> Result<Self> {
         let mut as_read = typed.clone();
         let mut count = 0;
-        for list in [&mut as_read.exclude, &mut as_read.keep_target, &mut as_read.take_source] {
-            for text in std::mem::take(list) {
-                list.extend(globs::read(&text)?);
-            }
+        for list in lists(&mut as_read) {
+            *list = typed_globs::read_list(list)?;
             count += list.len();
         }
         if count > GLOBS_MAX {
             return Err(Error::invalid(format!("a merge takes at most {GLOBS_MAX} globs")));
         }
+        Ok(Self::of(as_read, Globs::new([])))
+    }
+
+    /// The policy for sessions of this base. Only the base has a say, since no agent can change it.
+    pub async fn for_base(self, base: &Tree) -> Result<Self> {
+        let (is_for_code, mut as_read) = (self.is_for_code(), self.as_read);
+        let mut scratch = Globs::new([]);
+        for glob in lists(&mut as_read).into_iter().flatten() {
+            *glob = typed_globs::within_workspace(glob, base).await?;
+        }
+        if is_for_code && base.image().await?.is_some() {
+            scratch = scratch::directories_of(base).await?;
+        }
+        Ok(Self::of(as_read, scratch))
+    }
+
+    fn of(as_read: MergePolicy, scratch: Globs) -> Self {
         let globs = |list: &[String]| Globs::new(list.iter().map(String::as_str)).matcher();
-        Ok(Self {
+        Self {
             exclude: globs(&as_read.exclude),
             keep_target: globs(&as_read.keep_target),
             take_source: globs(&as_read.take_source),
+            scratch: scratch.matcher(),
             as_read,
-        })
+        }
     }
 
-    /// What a merge records: one bare glob in each item, and what it left behind as exclusions.
-    pub fn recorded_with(&self, left_behind: Vec<String>) -> MergePolicy {
+    /// What a merge records: one bare glob in each item, what it left behind as exclusions, and the
+    /// ignored files that the target lost as won by the source.
+    pub fn recorded_with(&self, left_behind: &LeftBehind) -> MergePolicy {
         let mut policy = self.as_read.clone();
-        policy.exclude.extend(left_behind);
+        policy.exclude.extend(left_behind.globs.iter().cloned());
+        policy.take_source.extend(left_behind.lost_globs());
         policy
+    }
+
+    pub(crate) fn scratch(&self) -> &Matcher {
+        &self.scratch
     }
 
     pub(crate) fn exclusion(&self) -> &Matcher {
@@ -85,4 +111,8 @@ impl Policy {
             _ => None,
         }
     }
+}
+
+fn lists(policy: &mut MergePolicy) -> [&mut Vec<String>; 3] {
+    [&mut policy.exclude, &mut policy.keep_target, &mut policy.take_source]
 }

@@ -169,6 +169,19 @@ impl Row {
         is_dir(&self.source) || is_dir(&self.target)
     }
 
+    /// Whether the source has a change here that the target lacks, and that no policy has dropped.
+    pub fn is_changed_in_source(&self) -> bool {
+        self.outcome != Outcome::Take(Side::Target)
+    }
+
+    /// Keeps the target's, as if the caller had excluded the path.
+    pub fn leave_behind(&mut self) {
+        self.is_excluded = true;
+        if self.is_changed_in_source() {
+            (self.outcome, self.rule) = (Outcome::Take(Side::Target), Some(Rule::Exclude));
+        }
+    }
+
     /// Gives the path to `side`, as the policy's doing.
     pub fn award(&mut self, side: Side) {
         (self.outcome, self.rule) = (Outcome::Take(side), Some(side.rule()));

@@ -68,6 +68,11 @@ impl<'a, A: Ancestry> Table<'a, A> {
         self.add(paths).await
     }
 
+    /// Whether `--take-source` matches this row or a directory above it.
+    pub fn is_asked_for(&self, path: &[u8]) -> bool {
+        self.policy.winner(path, self.rows[path].is_dir_on_a_side()) == Some(Side::Source)
+    }
+
     /// Whether the target has other at `path` than one of that path's ancestors. Times are no change.
     pub async fn has_target_changed(&self, path: &[u8]) -> Result<bool> {
         let (source, target) = self.sides.versions(path).await?;

@@ -81,10 +81,10 @@ impl Rewrite {
         let mut old_files: HashMap<Ino, Arc<File>> = targets.map(|it| (it.ino, it)).collect();
 
         let (time_of, unused) = (dates.times(stamp), numbering);
-        let stamp = time_of(Date::Stamp);
+        let stamp = time_of(Date::Stamp, stamp);
         for (ino, (inode, date)) in &dates.unchanged {
             if !old_files.contains_key(ino) {
-                let inode = Inode { mtime: time_of(*date), ctime: stamp, ..*inode };
+                let inode = Inode { mtime: time_of(*date, inode.mtime), ctime: stamp, ..*inode };
                 edits.push((Key::Inode(*ino).encode(), Some(inode.encode())));
             }
         }
@@ -102,9 +102,10 @@ impl Rewrite {
                 false => paths.len() as u32,
             };
             if is_changed || directories.edited.contains(&ino) {
-                (inode.mtime, inode.ctime) = (time_of(dates.of(&paths)), stamp);
+                let own = before.map_or(inode.mtime, |before| before.inode.mtime);
+                (inode.mtime, inode.ctime) = (time_of(dates.of(&paths), own), stamp);
             } else if let Some((_, date)) = dates.unchanged.get(&file.ino) {
-                (inode.mtime, inode.ctime) = (time_of(*date), stamp);
+                (inode.mtime, inode.ctime) = (time_of(*date, inode.mtime), stamp);
             } else if before.is_none_or(|before| before.inode != inode) {
                 inode.ctime = stamp;
             }

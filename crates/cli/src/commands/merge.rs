@@ -1,7 +1,10 @@
 //! `merge`.
 
+use std::collections::HashSet;
+use std::path::Path;
+
 use forklog_core::{Result, SessionId};
-use forklog_protocol::api::{At, Conflict, Merge, MergePolicy, Preset};
+use forklog_protocol::api::{At, Conflict, Decision, Merge, MergePolicy, Preset, Rule};
 
 use super::flags::Key;
 use crate::context::Context;
@@ -49,7 +52,17 @@ impl MergeArgs {
         let merged = self.key.with(merge).await?;
 
         if !cx.json {
-            merged.decided.iter().for_each(|it| note(format_args!("{}: {}", it.rule, it.path)));
+            // A build leaves thousands of files behind, and the notes sum those up.
+            let summed_up =
+                HashSet::<&str>::from_iter(merged.left_behind.iter().map(|it| &*it.path));
+            for Decision { path, rule } in &merged.decided {
+                let mut above = Path::new(&path.path).ancestors().filter_map(Path::to_str);
+                let is_moot = *rule == Rule::Exclude && !merged.conflicts.is_empty();
+                if !is_moot && !above.any(|it| summed_up.contains(it)) {
+                    note(format_args!("{rule}: {path}"));
+                }
+            }
+            merged.notes.iter().for_each(note);
             match merged.conflicts.len() {
                 0 if dry_run => note("no conflicts; this was a dry run, so nothing changed"),
                 0 => {}

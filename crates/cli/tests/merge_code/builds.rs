@@ -56,27 +56,11 @@ fn ignored_files_keep_their_times_and_untracked_ones_their_order() {
     let merged = pair(&cluster, &parent, source, target, "").unwrap();
     assert_eq!(cluster.edit(&merged, "stat -c %Y saved.o own.o | xargs"), "1500000000 1400000000");
     let order = "ls -rt a.c b.c u1 d/u2 u3 main.c | xargs; stat -c %y a.c b.c | uniq | wc -l";
-    assert_eq!(cluster.edit(&merged, order), "main.c u1 d/u2 u3 b.c a.c\n1");
+    assert_eq!(cluster.edit(&merged, order), "main.c u1 d/u2 u3 a.c b.c\n2");
 
     // A merge that brings only what git tracks leaves the target's other files alone.
     let merged = pair(&cluster, &parent, "echo >> a.c", "touch -d @20 b.c u", "").unwrap();
     assert_eq!(cluster.edit(&merged, "stat -c %Y b.c u | xargs"), "20 20");
-}
-
-#[test]
-fn the_log_lists_what_stays_behind_and_a_later_merge_brings_it() {
-    let cluster = Cluster::start();
-    let parent = cluster
-        .session(&format!("mkdir out; touch out/.keep; {C_PROJECT}; echo out/ >> .gitignore"));
-    let build =
-        |name: &str| format!("mkdir out/{name}; touch out/{name}/x out/$(printf '\\377'){name}");
-    let (forks, notes) = work_on_code(&cluster, &parent, &[&build("one"), &build("two")]);
-    assert!(notes.contains("exclude: out/two/x\n"), "{notes}");
-    assert!(cluster.ok(&format!("log {parent} --json")).contains("/out/two"));
-    let listing = "LC_ALL=C ls -Ab out | xargs -d'\\n'";
-    assert_eq!(cluster.edit(&parent, listing), r".keep one \377one");
-    cluster.ok(&format!("merge {} --into {parent} {CODE} --take-source out/", forks[1]));
-    assert_eq!(cluster.edit(&parent, listing), r".keep two \377two");
 }
 
 #[test]
@@ -224,4 +208,59 @@ fn caches_do_not_keep_a_directory_from_being_deleted() {
     cluster.edit(&parent, "rm .gitignore");
     let conflicts = pair(&cluster, &parent, cache, "rm -r old", CODE).unwrap_err();
     assert!(conflicts.contains("add/delete-directory: old/__pycache__/m.pyc"), "{conflicts}");
+}
+
+#[test]
+fn the_side_whose_outputs_are_kept_has_its_own_files_in_the_middle_rank() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let order = "ls -rt main.c new a.c notes b.c | xargs";
+    let earlier = "echo >> a.c; echo >> notes; touch -d @20 a.c; touch -d @30 notes";
+    let built = format!("{earlier}; touch own.o");
+    for (source, target) in
+        [("echo >> b.c; touch new", &*built), (&built, "echo >> b.c; touch new")]
+    {
+        let merged = pair(&cluster, &parent, source, target, CODE).unwrap();
+        assert_eq!(cluster.edit(&merged, order), "main.c new a.c notes b.c", "{source}");
+    }
+}
+
+#[test]
+fn a_tracked_output_is_made_again_when_the_other_side_edits_its_input() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(
+        r"printf 'gen.h: gen.in more.in\n\tcat $^ > $@\n' > Makefile; echo 0 | tee gen.in > more.in
+        make -s; echo '*.log' > .gitignore; git init -q; git add .; git commit -qm first",
+    );
+    let (edit, regenerate) = ("echo 11 > gen.in; touch new", "echo 22 > more.in; make -s");
+    let with_log = format!("{regenerate}; touch make.log");
+    for (source, target) in [(edit, regenerate), (&with_log, edit)] {
+        let merged = pair(&cluster, &parent, source, target, CODE).unwrap();
+        assert_eq!(cluster.edit(&merged, "make -s; xargs < gen.h"), "11 22", "{source}");
+    }
+}
+
+#[test]
+fn a_watched_directory_is_newer_than_the_outputs_and_an_ignored_one_is_not() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(
+        r"mkdir parts; touch parts/{kept,dropped}; echo 0 > package.json
+        printf 'all: list modules\nlist: parts\n\tls parts > $@\n' > Makefile
+        printf 'modules: package.json\n\tmkdir -p $@; cp $< $@; touch $@\n' >> Makefile
+        printf 'list\nmodules\n' > .gitignore; git init -q; git add .; git commit -qm first",
+    );
+    let show = "make -s; cat list modules/package.json | xargs";
+    let tried = "touch parts/tried; make -s; rm parts/tried";
+    for (source, target, expected) in
+        [("make -s", "git rm -q parts/dropped", "kept 0"), (tried, "touch new", "dropped kept 0")]
+    {
+        let merged = pair(&cluster, &parent, source, target, CODE).unwrap();
+        assert_eq!(cluster.edit(&merged, show), expected, "{source}");
+    }
+    cluster.edit(&parent, "make -s");
+    for flags in ["", CODE] {
+        let (source, target) = ("touch modules/.cache", "echo 11 > package.json");
+        let merged = pair(&cluster, &parent, source, target, flags).unwrap();
+        assert_eq!(cluster.edit(&merged, show), "dropped kept 11", "{flags}");
+    }
 }

@@ -26,7 +26,7 @@ fn no_file_is_dropped_for_its_name() {
     }
     let [source, target] = edits(ignored);
     let (_, notes) = work_on_code(&cluster, &merged, &[&target, &source]);
-    assert!(notes.contains(&format!("exclude: {ignored}\n")), "{notes}");
+    assert!(notes.contains("changes to node_modules stay behind"), "{notes}");
     assert_eq!(cluster.edit(&merged, &format!("tail -c4 {ignored}")), "ELF3");
 }
 

@@ -4,6 +4,7 @@ mod builds;
 #[path = "../common/mod.rs"]
 mod common;
 mod git_files;
+mod left_behind;
 mod refs;
 
 use common::Cluster;

@@ -18,9 +18,10 @@ fn forks_that_build_and_commit_all_merge() {
         ],
     );
     let saved = format!("save-ref: .git/refs/merged/{}/heads/main", forks[1]);
-    for note in ["lines: notes", "keep-target: .git/refs/heads/main", "exclude: app", &saved] {
+    for note in ["lines: notes", "keep-target: .git/refs/heads/main", &saved] {
         assert!(notes.lines().any(|line| line == note), "{note} is not in\n{notes}");
     }
+    assert!(notes.contains("changes to a.o, app, b.o stay behind"), "{notes}");
     assert_eq!(cluster.edit(&parent, MAKE), "3 1 2");
     assert_eq!(cluster.edit(&parent, "git log --all --format=%s | sort"), "first\none\nthree\ntwo");
     assert_eq!(

@@ -4,7 +4,7 @@
 //! merges the insides of repositories for the preset. `layout` says what each file in a git
 //! directory is, and `repository` applies the rule for each kind. An agent controls all that is read
 //! here, so an answer may only make a merge keep more, refuse more, or date a file differently. The
-//! one exception is [`Git::ignored_group`], by which the preset leaves files behind.
+//! one exception is [`Status::Ignored`], by which the preset leaves files behind.
 
 mod checkouts;
 mod config;
@@ -44,15 +44,6 @@ pub struct Git {
     outermost: BTreeSet<Path>,
     /// Those of them that have objects and refs, each before those inside it.
     repositories: Vec<Path>,
-}
-
-/// Ignored files that come from one side together.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum IgnoredGroup {
-    /// All in this outermost ignored directory.
-    Directory(Path),
-    /// All in the work tree with this top that lie in no ignored directory.
-    Scattered(Path),
 }
 
 impl Git {
@@ -100,17 +91,16 @@ impl Git {
         })
     }
 
-    /// It is `None` unless the path is ignored.
-    pub async fn ignored_group(&self, path: &[u8], is_dir: bool) -> Result<Option<IgnoredGroup>> {
-        if self.status(path, is_dir).await? != Status::Ignored {
-            return Ok(None);
-        }
-        // What lies in an ignored directory is ignored, so both sides ignore the deeper of the two.
-        let in_source = self.source.outermost_ignored(path, is_dir).await?;
-        Ok(Some(match in_source.zip(self.target.outermost_ignored(path, is_dir).await?) {
-            Some((one, other)) => IgnoredGroup::Directory(one.max(other).to_vec()),
-            None => IgnoredGroup::Scattered(self.top(path).await?.unwrap_or_default()),
-        }))
+    /// The top of the work tree, or of the directory with ignore rules, that `path` belongs to.
+    pub async fn project(&self, path: &[u8]) -> Result<Path> {
+        let (one, other) = (self.source.project(path).await?, self.target.project(path).await?);
+        Ok(one.max(other).unwrap_or_default())
+    }
+
+    /// The top of the innermost repository or work tree that is or holds `path`.
+    pub async fn repository_at(&self, path: &[u8], is_dir: bool) -> Result<Option<Path>> {
+        let entry = if is_dir { join(path, b".git") } else { path.to_vec() };
+        Ok(self.top(&entry).await?.max(self.dir_above(&entry).map(Vec::from)))
     }
 
     /// Whether git itself would merge it line by line, or it is a file that people edit by hand.

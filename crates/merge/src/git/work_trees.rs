@@ -64,9 +64,8 @@ struct Dir {
     checkout: Option<Arc<Checkout>>,
     /// Those of the nearest directory, this one included, that has any or is such a top.
     rules: Arc<Rules>,
-    /// The length of the outermost ignored directory on its path.
-    ignored_at: OnceCell<Option<usize>>,
-    ignores_all: OnceCell<bool>,
+    /// Whether a rule ignores it or a directory above it.
+    is_ignored: OnceCell<bool>,
 }
 
 /// The `.gitignore` and `.gitattributes` of one directory.
@@ -113,7 +112,7 @@ impl WorkTrees {
                 return Ok(Status::Tracked);
             }
         }
-        Ok(if self.ignored_at(&dir).await?.is_some() || self.matches(&dir, path, is_dir).await? {
+        Ok(if self.is_ignored(&dir).await? || self.matches(&dir, path, is_dir).await? {
             Status::Ignored
         } else if dir.checkout.is_some() {
             Status::Untracked
@@ -128,34 +127,13 @@ impl WorkTrees {
         Ok(dir.checkout.as_ref().map(|checkout| checkout.top.clone()))
     }
 
-    /// The outermost directory of its work tree that a rule ignores, and that is or holds `path`.
-    /// As in `git status --ignored`, a rule for all that is in a directory counts too.
-    pub(super) async fn outermost_ignored<'a>(
-        &self,
-        path: &'a [u8],
-        is_dir: bool,
-    ) -> Result<Option<&'a [u8]>> {
-        let Some((dir, _)) = split(path) else { return Ok(None) };
-        let dir = self.dir(dir).await?;
-        let mut len = match self.ignored_at(&dir).await? {
-            Some(len) => Some(len),
-            None => (is_dir && self.matches(&dir, path, true).await?).then_some(path.len()),
-        };
-        for dir in Vec::from_iter(dir.upwards().filter(|it| it.parent.is_some())) {
-            if len.is_none_or(|len| dir.path.len() < len) && self.ignores_all(dir).await? {
-                len = Some(dir.path.len());
-            }
-        }
-        Ok(len.map(|len| &path[..len]))
-    }
-
-    /// Whether a rule such as `out/*` ignores a new entry of `dir`, whatever its name and kind.
-    async fn ignores_all(&self, dir: &Dir) -> Result<bool> {
-        let probe = || async {
-            let any = join(&dir.path, b"\0");
-            Ok(self.matches(dir, &any, false).await? && self.matches(dir, &any, true).await?)
-        };
-        dir.ignores_all.get_or_try_init(probe).await.copied()
+    /// As [`top`](Self::top). In no repository, the outermost directory that has a `.gitignore`
+    /// stands in for it.
+    pub(super) async fn project(&self, path: &[u8]) -> Result<Option<Path>> {
+        let dir = self.dir(split(path).map_or(path, |(dir, _)| dir)).await?;
+        let outermost = dir.rules.upwards().filter(|it| it.ignore_files[1].is_some()).last();
+        let top = dir.checkout.as_ref().map(|checkout| checkout.top.clone());
+        Ok(top.or(outermost.map(|rules| rules.dir.to_vec())))
     }
 
     /// Whether its attributes let git merge it as text: it is not marked `binary` or `-merge`, and
@@ -277,8 +255,7 @@ impl WorkTrees {
         let path = Arc::from(path);
         let rules = self.find_rules(&path, ino, parent.as_deref(), checkout.as_deref()).await?;
         self.files.job().charge(4 * ITEM_BYTES + path.len() as u64).await?;
-        let (ignored_at, ignores_all) = (OnceCell::new(), OnceCell::new());
-        Ok(Dir { path, ino, parent, checkout, rules, ignored_at, ignores_all })
+        Ok(Dir { path, ino, parent, checkout, rules, is_ignored: OnceCell::new() })
     }
 
     async fn find_rules(
@@ -350,24 +327,22 @@ impl WorkTrees {
         Ok(None)
     }
 
-    async fn ignored_at(&self, dir: &Dir) -> Result<Option<usize>> {
-        let unknown = Vec::from_iter(dir.upwards().take_while(|it| !it.ignored_at.initialized()));
+    async fn is_ignored(&self, dir: &Dir) -> Result<bool> {
+        let unknown = Vec::from_iter(dir.upwards().take_while(|it| !it.is_ignored.initialized()));
         // The rules on the way are read at once, and not one level after another.
         if !unknown.is_empty() {
             let unread = dir.rules.upwards().take_while(|it| !it.ignores.initialized());
             try_join_all(Vec::from_iter(unread.map(|it| self.ignores(it)))).await?;
         }
         for dir in unknown.into_iter().rev() {
-            let ignored_at = match dir.parent.as_deref() {
-                Some(parent) if let Some(&Some(len)) = parent.ignored_at.get() => Some(len),
-                Some(parent) => {
-                    self.matches(parent, &dir.path, true).await?.then_some(dir.path.len())
-                }
-                None => None,
+            let is_ignored = match dir.parent.as_deref() {
+                Some(parent) if parent.is_ignored.get() == Some(&true) => true,
+                Some(parent) => self.matches(parent, &dir.path, true).await?,
+                None => false,
             };
-            dir.ignored_at.get_or_init(async || ignored_at).await;
+            dir.is_ignored.get_or_init(async || is_ignored).await;
         }
-        Ok(dir.ignored_at.get().copied().flatten())
+        Ok(dir.is_ignored.get() == Some(&true))
     }
 
     /// Whether the nearest rule that names this entry of `dir` ignores it.

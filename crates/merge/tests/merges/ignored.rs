@@ -1,4 +1,4 @@
-//! The preset takes each group of ignored files from one side.
+//! The preset takes all of a work tree's ignored files from one side.
 
 use forklog_protocol::api::{MergePolicy, Preset};
 
@@ -32,7 +32,7 @@ fn files(world: &World, session: usize) -> String {
 }
 
 #[tokio::test]
-async fn a_group_is_the_targets_if_the_target_changed_any_of_it() {
+async fn they_are_the_targets_if_the_target_changed_any_of_them() {
     for (source, target, expected, left) in [
         ("out/x=s", "a=t", "a=t out/x=s out/y=0", ""),
         ("out/x=s", "out/y=0", "a=0 out/x=s out/y=0", ""),
@@ -44,8 +44,9 @@ async fn a_group_is_the_targets_if_the_target_changed_any_of_it() {
         ("out/x=s out/y=1", "out/y=1", "a=0 out/x=0 out/y=1", "/out"),
         ("out", "out/z=t", "a=0 out/x=0 out/y=0 out/z=t", "/out"),
         ("out/z=s", "out", "a=0", "/out"),
-        ("out cache/z=s", "m.o=t", "a=0 cache/z=s m.o=t", ""),
-        ("out m.o=s d/n.o=s", "e/f/k.o=t", "a=0 e/f/k.o=t", "/d/n.o /m.o"),
+        ("out cache/z=s", "a=t", "a=t cache/z=s", ""),
+        ("out cache/z=s", "m.o=t", "a=0 m.o=t out/x=0 out/y=0", "/cache /out"),
+        ("out m.o=s d/n.o=s", "e/f/k.o=t", "a=0 e/f/k.o=t out/x=0 out/y=0", "/d/n.o /m.o /out"),
     ] {
         let mut world = diverged(source, target).await;
         let answer = world.merge_with(SOURCE, TARGET, &code()).await;
@@ -56,24 +57,25 @@ async fn a_group_is_the_targets_if_the_target_changed_any_of_it() {
 }
 
 #[tokio::test]
-async fn a_directory_whose_every_entry_is_ignored_is_one_group() {
-    for (file, rules, expected) in [
-        (".gitignore", "*.o\nout/*\n!out/.keep", "m.o=s out/d/x=0 out/record=t"),
-        (".gitignore", "*.o\nout/**", "m.o=s out/d/x=0 out/record=t"),
-        ("out/.gitignore", "*", "m.o=s out/d/x=0 out/record=t"),
-        // Here directories are not ignored, so all the files are of one group.
-        (".gitignore", "*\n!*/", "out/d/x=0 out/record=t"),
-    ] {
-        let base = |fs: &mut Fs| {
-            fs.write(file, rules);
-            change(fs, "out/d/x=0 out/record=0");
-        };
-        let (source, target) = ("m.o=s out/d/x=s out/record=s", "out/record=t");
-        let mut world =
-            World::diverged_from(base, |fs| change(fs, source), |fs| change(fs, target)).await;
-        assert_eq!(world.merge_with(SOURCE, TARGET, &code()).await.conflicts, [""; 0]);
-        world.edit(TARGET, |fs| fs.remove(file)).await;
-        assert_eq!(world.fs(TARGET).listing().join(" "), expected, "{rules}");
+async fn each_project_has_a_side_of_its_own() {
+    let base = |fs: &mut Fs| change(fs, "one/.gitignore=*.o two/.gitignore=*.o");
+    let (source, target) = ("one/d/s.o=s two/s.o=s", "two/d/t.o=t");
+    let mut world =
+        World::diverged_from(base, |fs| change(fs, source), |fs| change(fs, target)).await;
+    assert_eq!(world.merge_with(SOURCE, TARGET, &code()).await.left_behind, ["/two/s.o"]);
+    assert_eq!(files(&world, TARGET), "one/d/s.o=s two/.gitignore=*.o two/d/t.o=t");
+}
+
+#[tokio::test]
+async fn they_keep_the_times_of_their_side_even_where_the_bytes_are_the_same() {
+    for (source, target, side) in
+        [("out/x=s out/new=s", "out/y=0", SOURCE), ("out/y=0 out/new=s", "out/x=t", TARGET)]
+    {
+        let mut world = diverged(source, target).await;
+        let times = |fs: &Fs| ["out", "out/x", "out/y"].map(|path| fs.mtime(path));
+        let expected = times(world.fs(side));
+        world.merge_with(SOURCE, TARGET, &code()).await;
+        assert_eq!(times(world.fs(TARGET)), expected, "{source} into {target}");
     }
 }
 
@@ -81,7 +83,7 @@ async fn a_directory_whose_every_entry_is_ignored_is_one_group() {
 async fn what_stays_behind_keeps_its_ancestor_and_can_be_brought_whole() {
     let mut world = diverged("a=s out/x=s", "out/y=t out/z=t").await;
     let answer = world.merge_with(SOURCE, TARGET, &code()).await;
-    assert_eq!(answer.decided, ["out exclude", "out/x exclude"]);
+    assert_eq!(answer.decided, ["out/x exclude"]);
 
     let [back, strict] = [world.fork(SOURCE), world.fork(TARGET)];
     world.merge_with(TARGET, back, &code()).await;

@@ -34,18 +34,23 @@ fn globs_are_as_in_gitignore() {
 
 #[test]
 fn a_glob_that_could_never_match_is_refused() {
-    for glob in ["", "/", "!", "./build", "a//b", "../x", "[a-", "a\\", &"x".repeat(2000)] {
+    let odd = ["", "/", "!", "./build", "a//b", "../x", "[a-", "a\\", "!a", "*.{o,a}", "~/.cache"];
+    let classes = ["a[]", "a[!]", "a[/]b", "[[:word:]]"];
+    for glob in odd.into_iter().chain(classes).chain([&*"x".repeat(256), &"x/".repeat(1000)]) {
         let refusal = Policy::new(&excluding(&[glob])).err().map(|error| error.kind);
         assert_eq!(refusal, Some(ErrorKind::Invalid), "{glob}");
     }
     assert!(Policy::new(&excluding(&["x"; 300])).is_err());
-    assert!(Policy::new(&excluding(&["\\[", "[]]", "**", "/a/"])).is_ok());
+    let fine =
+        ["\\[", "[]]", "**", "/a/", "!a", "[![:digit:]x]y", "\\{a,b}", "{{a}}", "a\n*.{o,a}"];
+    assert!(Policy::new(&excluding(&fine)).is_ok());
 }
 
 #[test]
 fn globs_from_a_file_are_read_as_git_reads_them() {
-    let read =
-        |text| Policy::new(&excluding(&[text])).map(|it| it.recorded_with(Vec::new()).exclude);
+    let read = |text| {
+        Policy::new(&excluding(&[text])).map(|it| it.recorded_with(&Default::default()).exclude)
+    };
     for text in ["*.env\r", "*.env  ", "\u{feff}*.env", "*.env \r\n", "# see a//b\r\n\r\n*.env"] {
         assert_eq!(read(text), Ok(globs(&["*.env"])), "{text:?}");
     }

@@ -70,12 +70,14 @@ async fn a_stamp_avoids_the_given_seconds_and_the_future() {
         let now = Duration::from_millis(100_250) + started.elapsed();
         Timestamp { seconds: now.as_secs() as i64, nanos: now.subsec_nanos() }
     };
-    let env = Env::seeded(0, Arc::new(clock));
+    let (env, long_ago) = (Env::seeded(0, Arc::new(clock)), started - Duration::from_secs(1));
     assert_eq!(
-        choose_stamp(&env, &[99, 101].into()).await,
+        choose_stamp(&env, &[99, 101].into(), long_ago).await,
         Timestamp { seconds: 100, nanos: 250_000_000 }
     );
-    // Its second has room for the files that are dated just before it.
-    assert_eq!(choose_stamp(&env, &[100].into()).await, Timestamp { nanos: 2_000_000, ..at(101) });
-    assert_eq!(choose_stamp(&env, &BTreeSet::from_iter(100..200)).await.seconds, 99);
+    // The lower ranks come after the last build, and in the stamp's second.
+    assert_eq!(choose_stamp(&env, &[].into(), started).await.nanos, 254_000_000);
+    let next_second = choose_stamp(&env, &[100].into(), long_ago).await;
+    assert_eq!(next_second, Timestamp { nanos: 4_000_000, ..at(101) });
+    assert_eq!(choose_stamp(&env, &BTreeSet::from_iter(100..200), long_ago).await.seconds, 99);
 }

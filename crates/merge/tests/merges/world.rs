@@ -150,10 +150,10 @@ impl World {
         }
         answer.decided = plan.decided.iter().map(|it| format!("{} {}", it.path, it.rule)).collect();
         self.clock += 1;
-        let recorded = Policy::new(policy).unwrap().recorded_with(plan.left_behind.clone());
+        let recorded = Policy::new(policy).unwrap().recorded_with(&plan.left_behind);
         let exclusion = MergePolicy { exclude: recorded.exclude, ..MergePolicy::default() };
         let exclusion = plan.excludes().then_some(exclusion);
-        answer.left_behind.clone_from(&plan.left_behind);
+        answer.left_behind.clone_from(&plan.left_behind.globs);
         let snapshot = match plan.action {
             Action::Refuse(conflicts) => {
                 for it in &conflicts {

@@ -43,7 +43,7 @@ pub enum Preset {
     Code,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Merged {
     pub applied: bool,
     /// The target's, afterwards.
@@ -52,6 +52,15 @@ pub struct Merged {
     pub conflicts: Vec<Conflict>,
     /// Every path that the policy decided, in order.
     pub decided: Vec<Decision>,
+    /// Where the preset left the source's changes behind. A directory stands for all that is in it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_behind: Vec<FilePath>,
+    /// The outermost ignored paths that the preset removed from the target.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost: Vec<FilePath>,
+    /// A line for a person about each of those two lists, with how to bring what stayed behind.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -84,7 +84,7 @@ mod tests {
             renamed_in_target: Vec::new(),
         };
         let conflicts = (0..conflicts).map(conflict).collect();
-        Merged { applied: false, position: Position(3), conflicts, decided: Vec::new() }
+        Merged { position: Position(3), conflicts, ..Merged::default() }
     }
 
     #[tokio::test]

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use forklog_core::{Epoch, Error, Result};
+use forklog_core::{Epoch, Error, Result, Snapshot};
 use forklog_ledger::history::{self, MergeRecord};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::pins::{self, Held};
@@ -13,10 +13,11 @@ use forklog_ledger::uploads;
 use forklog_log::Staged;
 use forklog_merge::{Policy, State};
 use forklog_protocol::api::{Merge, Merged, Point};
-use forklog_tree::PackWriter;
+use forklog_tree::{PackWriter, Tree};
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::answer;
 use super::draft::{Draft, Prepared};
@@ -27,6 +28,8 @@ pub struct Attempt {
     shared: Arc<Shared>,
     target: Held,
     epoch: Epoch,
+    /// When the target was first seen as it is, with no holder.
+    idle_since: Instant,
 }
 
 /// What stays the same however the target moves.
@@ -69,14 +72,21 @@ impl Attempt {
                 source.base, target.base
             )));
         }
+        let idle_since = Instant::now();
+        let base = Tree::open(led.node.chunks.clone(), &Snapshot::of_root(target.base_root));
+        let policy = policy.for_base(&base).await?;
         let writer = PackWriter::new(led.node.chunks.clone(), work.id);
         let shared =
             Shared { led, call, policy, work, source, ancestors: Mutex::default(), writer, opened };
-        Ok(Self { shared: Arc::new(shared), target, epoch: session.epoch })
+        Ok(Self { shared: Arc::new(shared), target, epoch: session.epoch, idle_since })
     }
 
     pub fn draft(&self) -> Draft {
-        Draft { shared: self.shared.clone(), target: self.target.clone() }
+        Draft {
+            shared: self.shared.clone(),
+            target: self.target.clone(),
+            idle_since: self.idle_since,
+        }
     }
 
     /// Holds the target as it is now.
@@ -90,6 +100,8 @@ impl Attempt {
         }
         self.target = pins::hold(&mut txn, work.id, session.at_head()).await?;
         self.epoch = session.epoch;
+        // A merge in between may have brought newer files, as a holder may have written them.
+        self.idle_since = Instant::now();
         drop(txn.stage_unsent()?);
         Ok(())
     }
@@ -115,7 +127,7 @@ impl Attempt {
                 source: source.point,
                 source_depth: source.depth,
                 change,
-                policy: policy.recorded_with(left_behind),
+                policy: policy.recorded_with(&left_behind),
                 excludes,
             };
             history::merge(&mut txn, &mut session, record, led.node.env.now()).await?;

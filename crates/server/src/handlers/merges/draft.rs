@@ -9,8 +9,8 @@ use std::task::Poll;
 use bytes::Bytes;
 use forklog_core::{Change, ChunkRef, Edits, Reservation, Result, Snapshot, compute, offload};
 use forklog_ledger::pins::Held;
-use forklog_merge::{Action, Inputs, Plan, choose_stamp};
-use forklog_protocol::api::{Merged, Point};
+use forklog_merge::{Action, Inputs, LeftBehind, Plan, choose_stamp};
+use forklog_protocol::api::{FilePath, Merged, Point};
 use forklog_tree::Tree;
 use tokio::time::Instant;
 
@@ -37,6 +37,8 @@ const LISTED_BYTES: u64 = 128;
 pub struct Draft {
     pub shared: Arc<Shared>,
     pub target: Held,
+    /// Nothing has run in the target since then, and the source's files are older.
+    pub idle_since: Instant,
 }
 
 /// A plan, and the memory that it holds.
@@ -61,7 +63,7 @@ pub struct Prepared {
     pub is_recorded: bool,
     pub change: Option<Change>,
     pub excludes: bool,
-    pub left_behind: Vec<String>,
+    pub left_behind: LeftBehind,
 }
 
 impl Draft {
@@ -135,18 +137,29 @@ impl Draft {
             Action::Refuse(conflicts) => (conflicts, Action::Nothing),
             action => (Vec::new(), action),
         };
-        let listed = conflicts.iter().map(|it| &it.path).chain(decided.iter().map(|it| &it.path));
+        let paths = |paths: &[Vec<u8>]| paths.iter().map(|path| FilePath::new(path)).collect();
+        let merged = Merged {
+            applied,
+            position,
+            conflicts,
+            decided,
+            left_behind: paths(&left_behind.paths),
+            lost: paths(&left_behind.lost),
+            notes: left_behind.notes(),
+        };
+        let listed = merged.conflicts.iter().map(|it| &it.path);
+        let listed = listed.chain(merged.decided.iter().map(|it| &it.path));
+        let listed = listed.chain(&merged.left_behind).chain(&merged.lost);
         job.charge(listed.map(|it| LISTED_BYTES + 2 * it.path.len() as u64).sum()).await?;
         // An answer that is too large refuses the merge before anything is stored.
-        let merged = Merged { applied, position, conflicts, decided };
         let (encoded, merged) = compute(move || (answer::encode(&merged), merged)).await;
         let encoded = encoded?;
 
         let change = match action {
             Action::FastForward if applied => self.fast_forward(job).await?,
             Action::Rewrite(rewrite) if applied => {
-                let stamp =
-                    choose_stamp(&self.shared.led.node.env, &rewrite.seconds_to_avoid()).await;
+                let (env, seconds) = (&self.shared.led.node.env, rewrite.seconds_to_avoid());
+                let stamp = choose_stamp(env, &seconds, self.idle_since).await;
                 self.change_by(compute(move || rewrite.edits(stamp)).await?, job).await?
             }
             _ => None,

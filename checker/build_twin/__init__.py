@@ -1,0 +1,1 @@
+"""Compares builds after `merge --preset code` with builds after `git merge`."""
