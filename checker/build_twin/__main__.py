@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
-from ..git_twin.cluster import Cluster
+from ..local_cluster import Cluster
 from . import history
 from .compare import BUILDS, MIXED, STALE, Comparison
 from .projects import PROJECTS
@@ -59,7 +59,7 @@ def _compare(options: argparse.Namespace, home: Path) -> Counter[tuple[str, str]
 
     workers = ThreadPoolExecutor(options.jobs)
     try:
-        cluster.up()
+        cluster.up("--servers=1", "--hosts=1")
         (home / "empty").mkdir()
         base = cluster.call("import", home / "empty")["base"]
         seeds = range(options.first, options.first + options.seeds)

@@ -116,7 +116,7 @@ def _cargo() -> Project:
 def _tsc(record: str) -> Project:
     """Package `b` inlines the constants of package `a`, so it is stale if they change under it."""
     options = {"composite": True, "outDir": "dist", "rootDir": "src", "tsBuildInfoFile": record}
-    options |= {"types": [], "lib": ["es5"], "skipLibCheck": True}  # type: ignore[dict-item]
+    options |= {"types": [], "lib": ["es5"], "skipLibCheck": True}
     settings = {"compilerOptions": options, "include": ["src"]}
     uses = [f'import {{ E as {it} }} from "../../a/dist/{it}"; {it}.V.length' for it in "xyz"]
     return Project(

@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from ..client import HUNG_SECONDS
-from ..git_twin.cluster import Cluster
+from ..local_cluster import Cluster
 
 Point = tuple[str, int]
 """A session and a position."""

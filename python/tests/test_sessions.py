@@ -80,6 +80,18 @@ def test_a_conflict_is_a_value(client, session):
     assert client.read(session, name) == second.encode()
 
 
+def test_a_merge_says_what_stayed_behind(client, session):
+    with client.spawn(session, 2) as forks:
+        for fork in forks:
+            (fork.path / ".gitignore").write_text("*.pt\n")
+            (fork.path / "best.pt").write_text(fork.session)
+    first, second = (client.merge(fork.session, session, preset="code") for fork in forks)
+    assert (first.left_behind, first.lost, first.notes) == ([], [], [])
+    assert [it.path for it in second.left_behind] == ["best.pt"]
+    [note] = second.notes
+    assert "--take-source '/best.pt'" in note
+
+
 def test_a_preempted_child_is_fenced_and_its_replacement_is_paused(client, session):
     with client.spawn(session, 2, hosts=["host-0"]) as forks:
         lost = forks[0]

@@ -76,6 +76,12 @@ class Merged(Model):
     position: int
     conflicts: list[Conflict]
     decided: list[Decision]
+    left_behind: list[FilePath] = []
+    """Where the preset left the source's changes behind."""
+    lost: list[FilePath] = []
+    """The ignored files and directories that the preset removed from the target."""
+    notes: list[str] = []
+    """A line for a person about each of those two, with how to bring what stayed behind."""
 
 
 class MergePolicy(Model):
