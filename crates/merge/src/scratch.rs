@@ -42,14 +42,14 @@ pub async fn leave(table: &mut Table<'_, impl Ancestry>, git: &Git) -> Result<BT
         .iter()
         .filter(|(path, row)| !row.is_excluded && scratch.matches(path, row.is_dir_on_a_side()));
     let rows = Vec::from_iter(rows);
-    let is_work = async |(path, row): &(&Path, &Row)| {
+    let is_work = async |&(path, row): &(&Path, &Row)| {
         let is_dir = row.is_dir_on_a_side();
         let top = git.repository_at(path, is_dir).await?;
         Ok(top.is_some_and(|top| scratch.matches(&top, true))
             || git.status(path, is_dir).await? <= Status::Tracked
             || table.is_asked_for(path))
     };
-    let found = in_batches(&rows, |it| is_work(it)).await?;
+    let found = in_batches(&rows, is_work).await?;
 
     // The directories on the way to a work tree merge as it does.
     let (mut kept, mut on_the_way) = (BTreeSet::new(), BTreeSet::new());
