@@ -1,0 +1,31 @@
+//! The first process of every container and sandbox, and the parent of every command.
+//!
+//! An image may have any C library or none, so [`PROGRAM`] needs nothing but the kernel. It is a
+//! few pages long, which also makes it quick to start and to fork.
+//!
+//! ```text
+//! shim ══ channel ══ init ─ supervisor ─ command       in a container
+//! enter ─ joiner ────────── supervisor ─ command       in a sandbox, beside its init
+//! ```
+//!
+//! Either way the caller has a socket to the command's *supervisor*, over which it sends a
+//! [`Request`], then [`Order`]s, and gets a [`Report`]. The modules under `program` are compiled
+//! twice: into the program, and into this library, whose [`supervise`] serves a sandbox's commands.
+
+// Only the program has a first process.
+#[allow(dead_code)]
+mod program;
+mod request;
+
+// The build script compiles it. Naming it here has `cargo fmt` find it.
+#[cfg(any())]
+mod main_static;
+
+pub use program::command::prefer_as_memory_victim;
+pub use program::sandbox::{GREETING_BYTES_MAX, NAME as SANDBOX_INIT_NAME, give_up_network_powers};
+pub use program::supervisor::{Attachment, supervise};
+pub use program::wire::{Order, Report, Step, VERSION};
+pub use request::{Ids, Request};
+
+/// A static executable for this architecture.
+pub const PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/init"));

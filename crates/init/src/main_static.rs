@@ -1,0 +1,59 @@
+//! The root of the static program, with what a C library would otherwise supply.
+
+#![no_std]
+#![no_main]
+// The library uses the other half of the protocol.
+#![allow(dead_code)]
+
+#[path = "program/mod.rs"]
+mod program;
+
+use core::ffi::CStr;
+
+#[cfg(target_arch = "x86_64")]
+core::arch::global_asm!(".globl _start", "_start:", "mov rdi, rsp", "call {}", sym start);
+#[cfg(target_arch = "aarch64")]
+core::arch::global_asm!(".globl _start", "_start:", "mov x0, sp", "bl {}", sym start);
+
+unsafe extern "C" fn start(stack: *const usize) -> ! {
+    // SAFETY: the kernel puts the number of arguments on the stack, and then a pointer to each.
+    let argument = |index: usize| unsafe {
+        (index < *stack).then(|| CStr::from_ptr(*stack.add(1 + index) as *const _))
+    };
+    program::main(argument(1), argument(2))
+}
+
+#[panic_handler]
+fn panic(_: &core::panic::PanicInfo) -> ! {
+    program::sys::exit(101)
+}
+
+// The compiler emits calls of these. Volatile accesses keep it from turning them into themselves.
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn memcpy(to: *mut u8, from: *const u8, len: usize) -> *mut u8 {
+    for at in 0..len {
+        // SAFETY: the caller vouches for both ranges.
+        unsafe { to.add(at).write_volatile(from.add(at).read_volatile()) };
+    }
+    to
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn memset(to: *mut u8, byte: i32, len: usize) -> *mut u8 {
+    for at in 0..len {
+        // SAFETY: the caller vouches for the range.
+        unsafe { to.add(at).write_volatile(byte as u8) };
+    }
+    to
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn strlen(text: *const u8) -> usize {
+    let mut len = 0;
+    // SAFETY: the caller vouches for a NUL at the end.
+    while unsafe { text.add(len).read_volatile() } != 0 {
+        len += 1;
+    }
+    len
+}

@@ -1,0 +1,409 @@
+//! The system calls that the program makes, for the two architectures that forklog runs on.
+
+use core::arch::asm;
+use core::ffi::CStr;
+use core::ptr::null;
+
+pub type Fd = i32;
+pub type Pid = i32;
+pub type Errno = i32;
+pub type Result<T = ()> = core::result::Result<T, Errno>;
+
+pub const ENOENT: Errno = 2;
+const EINTR: Errno = 4;
+pub const ENOEXEC: Errno = 8;
+pub const EAGAIN: Errno = 11;
+pub const EACCES: Errno = 13;
+pub const ENOTDIR: Errno = 20;
+pub const EINVAL: Errno = 22;
+pub const EMFILE: Errno = 24;
+const EPIPE: Errno = 32;
+
+pub const SIGKILL: i32 = 9;
+const SIGCHLD: i32 = 17;
+pub const SIGCONT: i32 = 18;
+
+pub const O_RDONLY: usize = 0;
+pub const O_WRONLY: usize = 1;
+const O_NONBLOCK: usize = 0o4000;
+const O_CLOEXEC: usize = 0o2000000;
+pub const AT_FDCWD: Fd = -100;
+
+pub const PR_SET_PDEATHSIG: usize = 1;
+pub const PR_SET_DUMPABLE: usize = 4;
+pub const PR_SET_NAME: usize = 15;
+pub const PR_SET_CHILD_SUBREAPER: usize = 36;
+
+const MSG_DONTWAIT: usize = 0x40;
+const MSG_NOSIGNAL: usize = 0x4000;
+const MSG_CMSG_CLOEXEC: usize = 0x4000_0000;
+const SIGNAL_SET_BYTES: usize = 8;
+
+/// Names each call's number on x86-64 and on AArch64.
+macro_rules! numbers {
+    ($($name:ident = $x86:literal, $arm:literal;)*) => {
+        #[allow(non_upper_case_globals)]
+        mod number {
+            $(pub const $name: usize = if cfg!(target_arch = "x86_64") { $x86 } else { $arm };)*
+
+            #[test]
+            fn they_are_the_c_librarys() {
+                $(assert_eq!($name, libc::$name as usize, stringify!($name));)*
+            }
+        }
+    };
+}
+
+numbers! {
+    SYS_read = 0, 63;
+    SYS_write = 1, 64;
+    SYS_close = 3, 57;
+    SYS_mmap = 9, 222;
+    SYS_munmap = 11, 215;
+    SYS_rt_sigaction = 13, 134;
+    SYS_rt_sigprocmask = 14, 135;
+    SYS_ioctl = 16, 29;
+    SYS_getpid = 39, 172;
+    SYS_sendto = 44, 206;
+    SYS_sendmsg = 46, 211;
+    SYS_recvmsg = 47, 212;
+    SYS_clone = 56, 220;
+    SYS_execve = 59, 221;
+    SYS_kill = 62, 129;
+    SYS_chdir = 80, 49;
+    SYS_getrusage = 98, 165;
+    SYS_setuid = 105, 146;
+    SYS_setgid = 106, 144;
+    SYS_setsid = 112, 157;
+    SYS_setgroups = 116, 159;
+    SYS_capget = 125, 90;
+    SYS_capset = 126, 91;
+    SYS_prctl = 157, 167;
+    SYS_getdents64 = 217, 61;
+    SYS_exit_group = 231, 94;
+    SYS_waitid = 247, 95;
+    SYS_openat = 257, 56;
+    SYS_faccessat = 269, 48;
+    SYS_ppoll = 271, 73;
+    SYS_unshare = 272, 97;
+    SYS_accept4 = 288, 242;
+    SYS_signalfd4 = 289, 74;
+    SYS_dup3 = 292, 24;
+    SYS_setns = 308, 268;
+    SYS_pidfd_open = 434, 434;
+}
+
+/// # Safety
+/// Each pointer among the arguments must be valid for what the call does with it.
+unsafe fn call(number: usize, given: &[usize]) -> Result<usize> {
+    let [a, b, c, d, e, f] = core::array::from_fn(|at| given.get(at).copied().unwrap_or(0));
+    loop {
+        let result: isize;
+        // SAFETY: it follows the kernel's calling convention, and the caller vouches for the rest.
+        unsafe {
+            #[cfg(target_arch = "x86_64")]
+            asm!("syscall", inlateout("rax") number => result, in("rdi") a, in("rsi") b,
+                in("rdx") c, in("r10") d, in("r8") e, in("r9") f, lateout("rcx") _,
+                lateout("r11") _, options(nostack));
+            #[cfg(target_arch = "aarch64")]
+            asm!("svc 0", in("x8") number, inlateout("x0") a => result, in("x1") b, in("x2") c,
+                in("x3") d, in("x4") e, in("x5") f, options(nostack));
+        }
+        match result {
+            -4095..0 if -result == EINTR as isize && number != number::SYS_close => {}
+            -4095..0 => return Err(-result as Errno),
+            _ => return Ok(result as usize),
+        }
+    }
+}
+
+/// Every use below passes numbers, or pointers to values that it borrows for the call.
+macro_rules! syscall {
+    ($name:ident $(, $argument:expr)*) => {{
+        let arguments = [$($argument as usize),*];
+        // SAFETY: see the macro's own comment.
+        unsafe { call(number::$name, &arguments) }
+    }};
+}
+
+pub fn exit(status: u8) -> ! {
+    loop {
+        let _ = syscall!(SYS_exit_group, status);
+    }
+}
+
+pub fn getpid() -> Pid {
+    syscall!(SYS_getpid).unwrap_or(0) as Pid
+}
+
+/// Returns 0 in the child. The kernel also stores the child's id in `told`, before either returns.
+pub fn fork(told: &core::sync::atomic::AtomicI32) -> Result<Pid> {
+    const CLONE_PARENT_SETTID: i32 = 0x10_0000;
+    syscall!(SYS_clone, CLONE_PARENT_SETTID | SIGCHLD, 0, told.as_ptr()).map(|id| id as Pid)
+}
+
+/// # Safety
+/// Both lists must hold pointers to C strings, and then a null pointer.
+pub unsafe fn execve(path: &CStr, arguments: &[usize], variables: &[usize]) -> Errno {
+    syscall!(SYS_execve, path.as_ptr(), arguments.as_ptr(), variables.as_ptr()).err().unwrap_or(0)
+}
+
+pub fn kill(process: Pid, signal: i32) {
+    if process > 0 {
+        let _ = syscall!(SYS_kill, process, signal);
+    }
+}
+
+pub fn prctl(option: usize, value: usize) -> Result {
+    syscall!(SYS_prctl, option, value).map(drop)
+}
+
+pub fn setsid() -> Result {
+    syscall!(SYS_setsid).map(drop)
+}
+
+pub fn chdir(path: &CStr) -> Result {
+    syscall!(SYS_chdir, path.as_ptr()).map(drop)
+}
+
+pub fn set_ids(uid: u32, gid: u32, groups: &[u32]) -> Result {
+    syscall!(SYS_setgroups, groups.len(), groups.as_ptr())?;
+    syscall!(SYS_setgid, gid)?;
+    syscall!(SYS_setuid, uid).map(drop)
+}
+
+/// Gives up one of the first 32 capabilities, for this process and whatever it runs.
+pub fn drop_capability(capability: usize) -> Result {
+    const PR_CAPBSET_DROP: usize = 24;
+    const VERSION_3: u32 = 0x2008_0522;
+    let (mut header, mut sets) = ([VERSION_3, 0], [0u32; 6]);
+    syscall!(SYS_capget, &raw mut header, &raw mut sets)?;
+    if sets[1] & 1 << capability == 0 {
+        return Ok(());
+    }
+    prctl(PR_CAPBSET_DROP, capability)?;
+    sets[..3].iter_mut().for_each(|set| *set &= !(1 << capability));
+    syscall!(SYS_capset, &raw mut header, &raw const sets).map(drop)
+}
+
+pub fn block_signals(blocks: bool) {
+    const SIG_SETMASK: usize = 2;
+    let set = if blocks { u64::MAX } else { 0 };
+    let _ = syscall!(SYS_rt_sigprocmask, SIG_SETMASK, &raw const set, 0, SIGNAL_SET_BYTES);
+}
+
+/// Undoes whatever a parent has had this process ignore.
+pub fn default_signals() {
+    let default = [0usize; 4];
+    for signal in 1..=64 {
+        let _ = syscall!(SYS_rt_sigaction, signal, &raw const default, 0, SIGNAL_SET_BYTES);
+    }
+}
+
+pub fn open(dir: Fd, path: &CStr, flags: usize) -> Result<Fd> {
+    syscall!(SYS_openat, dir, path.as_ptr(), flags | O_CLOEXEC).map(|fd| fd as Fd)
+}
+
+pub fn exists(dir: Fd, path: &CStr) -> bool {
+    syscall!(SYS_faccessat, dir, path.as_ptr()).is_ok()
+}
+
+pub fn close(fd: Fd) {
+    let _ = syscall!(SYS_close, fd);
+}
+
+/// The copy stays open across an `exec`.
+pub fn dup_to(fd: Fd, target: Fd) -> Result {
+    syscall!(SYS_dup3, fd, target).map(drop)
+}
+
+pub fn read(fd: Fd, buffer: &mut [u8]) -> Result<usize> {
+    syscall!(SYS_read, fd, buffer.as_mut_ptr(), buffer.len())
+}
+
+pub fn read_exact(fd: Fd, mut buffer: &mut [u8]) -> Result {
+    while !buffer.is_empty() {
+        match read(fd, buffer) {
+            Ok(0) => return Err(EPIPE),
+            Ok(len) => buffer = &mut buffer[len..],
+            // A descriptor that gVisor has imported does not block.
+            Err(EAGAIN) => poll(&mut [Polled::readable(fd)], None),
+            Err(errno) => return Err(errno),
+        }
+    }
+    Ok(())
+}
+
+pub fn write(fd: Fd, bytes: &[u8]) -> Result<usize> {
+    syscall!(SYS_write, fd, bytes.as_ptr(), bytes.len())
+}
+
+/// Fills `entries` with records of a directory, and returns their length.
+pub fn read_directory(dir: Fd, entries: &mut [u8]) -> Result<usize> {
+    syscall!(SYS_getdents64, dir, entries.as_mut_ptr(), entries.len())
+}
+
+/// For messages so few and short that a socket always has room.
+pub fn send(socket: Fd, bytes: &[u8]) {
+    let _ = syscall!(SYS_sendto, socket, bytes.as_ptr(), bytes.len(), MSG_NOSIGNAL);
+}
+
+pub fn accept(listener: Fd) -> Result<Fd> {
+    syscall!(SYS_accept4, listener, 0, 0, O_CLOEXEC).map(|fd| fd as Fd)
+}
+
+pub fn own_pidfd() -> Result<Fd> {
+    syscall!(SYS_pidfd_open, getpid()).map(|fd| fd as Fd)
+}
+
+/// Joins the user namespace that owns `namespace`, with a copy of this mount namespace.
+pub fn join_owner_of(namespace: Fd) -> Result {
+    const NS_GET_USERNS: usize = 0xb701;
+    const CLONE_NEWNS: usize = 0x2_0000;
+    syscall!(SYS_setns, syscall!(SYS_ioctl, namespace, NS_GET_USERNS)?)?;
+    syscall!(SYS_unshare, CLONE_NEWNS).map(drop)
+}
+
+const DESCRIPTORS_MAX: usize = 8;
+
+/// A `cmsghdr` of the kind `SCM_RIGHTS`, and its descriptors.
+#[repr(C)]
+#[derive(Default)]
+struct Rights {
+    len: usize,
+    level_and_kind: [i32; 2],
+    fds: [Fd; DESCRIPTORS_MAX],
+}
+
+const RIGHTS_HEADER_BYTES: usize = core::mem::offset_of!(Rights, fds);
+
+/// A `msghdr` is seven words, of which these four are the only ones in use here.
+fn message(data: &[usize; 2], rights: *mut Rights, rights_len: usize) -> [usize; 7] {
+    [0, 0, data.as_ptr() as usize, 1, rights as usize, rights_len, 0]
+}
+
+pub fn send_with(socket: Fd, bytes: &[u8], fd: Fd) -> Result {
+    let len = RIGHTS_HEADER_BYTES + size_of::<Fd>();
+    let mut rights = Rights { len, level_and_kind: [1, 1], fds: [fd; DESCRIPTORS_MAX] };
+    let data = [bytes.as_ptr() as usize, bytes.len()];
+    let message = message(&data, &raw mut rights, len.next_multiple_of(8));
+    syscall!(SYS_sendmsg, socket, &raw const message, MSG_NOSIGNAL | MSG_DONTWAIT).map(drop)
+}
+
+/// Returns the length of one message, and its descriptors followed by -1.
+pub fn receive(socket: Fd, bytes: &mut [u8]) -> Result<(usize, [Fd; DESCRIPTORS_MAX])> {
+    let (mut rights, data) = (Rights::default(), [bytes.as_mut_ptr() as usize, bytes.len()]);
+    let mut message = message(&data, &raw mut rights, size_of::<Rights>());
+    let len = syscall!(SYS_recvmsg, socket, &raw mut message, MSG_CMSG_CLOEXEC)?;
+    let count = rights.len.saturating_sub(RIGHTS_HEADER_BYTES) / size_of::<Fd>();
+    Ok((len, core::array::from_fn(|at| if at < count { rights.fds[at] } else { -1 })))
+}
+
+/// A `pollfd`. One with a negative descriptor is passed over.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Polled {
+    fd: Fd,
+    wanted: i16,
+    seen: i16,
+}
+
+impl Polled {
+    pub fn readable(fd: Fd) -> Self {
+        Self { fd, wanted: 1, seen: 0 }
+    }
+
+    /// A descriptor whose other end has closed is ready too.
+    pub fn is_ready(self) -> bool {
+        self.seen != 0
+    }
+}
+
+pub fn poll(polled: &mut [Polled], milliseconds: Option<u32>) {
+    let mut time = milliseconds.map(|it| [it as usize / 1000, it as usize % 1000 * 1_000_000]);
+    let time = time.as_mut().map_or(null(), |it| it.as_mut_ptr().cast_const());
+    let _ = syscall!(SYS_ppoll, polled.as_mut_ptr(), polled.len(), time);
+}
+
+/// Zeroed words, which take memory only once they are touched.
+pub struct Pages<T: 'static>(pub &'static mut [T]);
+
+impl<T> Pages<T> {
+    /// # Safety
+    /// Zeroes must be a valid `T`.
+    pub unsafe fn new(len: usize, is_shared_with_children: bool) -> Result<Self> {
+        const READ_WRITE: usize = 3;
+        const ANONYMOUS_UNRESERVED: usize = 0x4020;
+        let flags = ANONYMOUS_UNRESERVED | if is_shared_with_children { 1 } else { 2 };
+        let start = syscall!(SYS_mmap, 0, len * size_of::<T>(), READ_WRITE, flags, -1i32)?;
+        // SAFETY: the mapping is new, aligned to a page, and lasts until the drop.
+        Ok(Self(unsafe { core::slice::from_raw_parts_mut(start as *mut T, len) }))
+    }
+}
+
+impl<T> Drop for Pages<T> {
+    fn drop(&mut self) {
+        let _ = syscall!(SYS_munmap, self.0.as_mut_ptr(), size_of_val(self.0));
+    }
+}
+
+/// Becomes readable when a child has ended or stopped. `SIGCHLD` must be blocked.
+pub struct ChildSignals(pub Fd);
+
+impl ChildSignals {
+    pub fn new() -> Result<Self> {
+        let (set, flags) = (1u64 << (SIGCHLD - 1), O_CLOEXEC | O_NONBLOCK);
+        syscall!(SYS_signalfd4, -1i32, &raw const set, SIGNAL_SET_BYTES, flags)
+            .map(|fd| Self(fd as Fd))
+    }
+
+    pub fn clear(&self) {
+        let _ = read(self.0, &mut [0; 128]);
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Change {
+    Exited(u8),
+    Signalled(u8),
+    Stopped,
+}
+
+pub struct Child {
+    pub id: Pid,
+    pub change: Change,
+    /// Its own CPU time, and that of the children for which it has waited.
+    pub cpu_microseconds: u64,
+}
+
+pub const WSTOPPED: usize = 2;
+pub const WNOWAIT: usize = 0x100_0000;
+
+/// A child that has ended, if there is one, and it is `only` if that is given. It does not wait.
+pub fn changed_child(only: Option<Pid>, flags: usize) -> Result<Option<Child>> {
+    const WEXITED_WNOHANG_WALL: usize = 0x4000_0005;
+    let (mut info, mut usage) = ([0i32; 32], Usage::default());
+    let (kind, id, flags) = (only.is_some(), only.unwrap_or(0), flags | WEXITED_WNOHANG_WALL);
+    syscall!(SYS_waitid, kind, id, &raw mut info, flags, &raw mut usage)?;
+    let [_, _, code, _, id, _, status, ..] = info;
+    let change = match code {
+        1 => Change::Exited(status as u8),
+        2 | 3 => Change::Signalled(status as u8),
+        _ => Change::Stopped,
+    };
+    Ok((id != 0).then(|| Child { id, change, cpu_microseconds: cpu_microseconds(usage) }))
+}
+
+/// An `rusage`, which starts with the seconds and microseconds in user mode and in the kernel.
+type Usage = [u64; 18];
+
+fn cpu_microseconds(usage: Usage) -> u64 {
+    (usage[0] + usage[2]) * 1_000_000 + usage[1] + usage[3]
+}
+
+/// The CPU time of the children that have been reaped.
+pub fn reaped_cpu_microseconds() -> u64 {
+    let mut usage = Usage::default();
+    let _ = syscall!(SYS_getrusage, -1i32, &raw mut usage);
+    cpu_microseconds(usage)
+}

@@ -1,0 +1,146 @@
+//! What passes between a supervisor and its caller. Both are on one machine, so every number is a
+//! 32-bit word in its byte order.
+//!
+//! A container's init sends [`VERSION`] on its standard input once it is ready. Each message that it
+//! then gets there has four descriptors: a socket to a caller, and a command's standard streams.
+
+use super::sys::{self, Change, Errno, Fd};
+
+/// A container outlives an upgrade together with its shim, so today only equal versions meet. Both
+/// sides check, so that a mistake about that is a refusal.
+pub const VERSION: u32 = 1;
+
+/// The start of a request. The groups follow, and then C strings: the working directory, the paths
+/// to try, the arguments and the variables.
+#[repr(C)]
+#[derive(Default)]
+pub struct Header {
+    pub version: u32,
+    /// How many words follow.
+    pub words: u32,
+    /// [`KEEP_IDS`], or the user to become.
+    pub uid: u32,
+    pub gid: u32,
+    pub groups: u32,
+    pub paths: u32,
+    pub arguments: u32,
+    pub variables: u32,
+}
+
+pub const KEEP_IDS: u32 = u32::MAX;
+
+impl Header {
+    pub fn bytes(&mut self) -> &mut [u8] {
+        // SAFETY: it has no padding, and any bytes make one.
+        unsafe { core::slice::from_raw_parts_mut((&raw mut *self).cast(), size_of::<Self>()) }
+    }
+}
+
+/// What a caller may send after its request. Ending its side kills every process of the command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// For the command alone.
+    Signal(u8),
+}
+
+impl Order {
+    pub fn encode(self) -> [u8; 8] {
+        let Self::Signal(signal) = self;
+        [0, signal, 0, 0, 0, 0, 0, 0]
+    }
+
+    /// `None` if the caller has ended its side.
+    pub(super) fn receive(caller: Fd) -> Option<Self> {
+        let mut bytes = [0; 8];
+        sys::read_exact(caller, &mut bytes).ok().map(|()| Self::Signal(bytes[1]))
+    }
+}
+
+/// A step of starting a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Finding it a process, memory and descriptors.
+    Fork,
+    User,
+    Directory,
+    Exec,
+}
+
+/// How a command ended. The first report counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Report {
+    Exited {
+        status: u8,
+        cpu_microseconds: u64,
+    },
+    Signalled {
+        signal: u8,
+        cpu_microseconds: u64,
+    },
+    /// Its caller had it killed, and all of its processes are gone.
+    Killed {
+        cpu_microseconds: u64,
+    },
+    NotStarted {
+        step: Step,
+        errno: Errno,
+    },
+}
+
+impl Report {
+    pub const BYTES: usize = 16;
+
+    pub(super) fn of(change: Change, cpu_microseconds: u64) -> Self {
+        match change {
+            Change::Exited(status) => Self::Exited { status, cpu_microseconds },
+            Change::Signalled(signal) => Self::Signalled { signal, cpu_microseconds },
+            Change::Stopped => unreachable!(),
+        }
+    }
+
+    pub fn send(self, caller: Fd) {
+        sys::send(caller, &self.encode());
+    }
+
+    fn encode(self) -> [u8; Self::BYTES] {
+        let (kind, small, large) = match self {
+            Self::Exited { status, cpu_microseconds } => (0u8, status, cpu_microseconds),
+            Self::Signalled { signal, cpu_microseconds } => (1, signal, cpu_microseconds),
+            Self::Killed { cpu_microseconds } => (2, 0, cpu_microseconds),
+            Self::NotStarted { step, errno } => (3, step as u8, errno as u64),
+        };
+        (u128::from(large) << 64 | u128::from(small) << 8 | u128::from(kind)).to_le_bytes()
+    }
+
+    pub fn decode(bytes: [u8; Self::BYTES]) -> Option<Self> {
+        let ([kind, small, ..], large) = (bytes, (u128::from_le_bytes(bytes) >> 64) as u64);
+        let steps = [Step::Fork, Step::User, Step::Directory, Step::Exec];
+        Some(match kind {
+            0 => Self::Exited { status: small, cpu_microseconds: large },
+            1 => Self::Signalled { signal: small, cpu_microseconds: large },
+            2 => Self::Killed { cpu_microseconds: large },
+            3 => Self::NotStarted { step: *steps.get(usize::from(small))?, errno: large as Errno },
+            _ => return None,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_report_reads_back() {
+        let cpu_microseconds = u64::MAX - 1;
+        let failures = [Step::Fork, Step::User, Step::Directory, Step::Exec]
+            .map(|step| Report::NotStarted { step, errno: 40 });
+        let ends = [
+            Report::Exited { status: 255, cpu_microseconds },
+            Report::Signalled { signal: 9, cpu_microseconds },
+            Report::Killed { cpu_microseconds },
+        ];
+        for report in ends.into_iter().chain(failures) {
+            assert_eq!(Report::decode(report.encode()), Some(report));
+        }
+    }
+}

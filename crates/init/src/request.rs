@@ -1,0 +1,70 @@
+//! What a caller asks a supervisor to run.
+
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use crate::program::wire::{Header, KEEP_IDS, VERSION};
+
+/// Where `execvp` looks when there is no `PATH`.
+const DEFAULT_PATH: &str = "/bin:/usr/bin";
+
+/// None of its text may have a NUL in it.
+#[derive(Clone, Debug, Default)]
+pub struct Request {
+    /// The program and its arguments.
+    pub words: Vec<OsString>,
+    pub variables: BTreeMap<OsString, OsString>,
+    pub directory: PathBuf,
+    /// `None` keeps the supervisor's.
+    pub ids: Option<Ids>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ids {
+    pub uid: u32,
+    pub gid: u32,
+    pub groups: Vec<u32>,
+}
+
+impl Request {
+    pub fn program(&self) -> &OsStr {
+        self.words.first().map(OsString::as_os_str).unwrap_or_default()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let keep = Ids { uid: KEEP_IDS, ..Ids::default() };
+        let (Ids { uid, gid, groups }, paths) = (self.ids.as_ref().unwrap_or(&keep), self.paths());
+        let mut body: Vec<u8> = groups.iter().flat_map(|group| group.to_ne_bytes()).collect();
+        let places = [&self.directory].into_iter().chain(&paths).map(|path| path.as_os_str());
+        for text in places.chain(self.words.iter().map(OsString::as_os_str)) {
+            body.extend([text.as_bytes(), b"\0"].concat());
+        }
+        for (name, value) in &self.variables {
+            body.extend([name.as_bytes(), b"=", value.as_bytes(), b"\0"].concat());
+        }
+        body.resize(body.len().next_multiple_of(4), 0);
+        let mut header = Header {
+            version: VERSION,
+            words: body.len() as u32 / 4,
+            uid: *uid,
+            gid: *gid,
+            groups: groups.len() as u32,
+            paths: paths.len() as u32,
+            arguments: self.words.len() as u32,
+            variables: self.variables.len() as u32,
+        };
+        [header.bytes(), &body[..]].concat()
+    }
+
+    /// Where the program may be, in the order in which a shell would look.
+    fn paths(&self) -> Vec<PathBuf> {
+        let program = self.program();
+        if program.is_empty() || program.as_bytes().contains(&b'/') {
+            return vec![program.into()];
+        }
+        let dirs = self.variables.get(OsStr::new("PATH")).map_or(DEFAULT_PATH.as_ref(), Path::new);
+        std::env::split_paths(dirs).map(|dir| dir.join(program)).collect()
+    }
+}
