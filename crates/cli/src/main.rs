@@ -37,7 +37,6 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    forklog_sandbox::serve_if_init();
     forklog_sandbox::serve_if_shim();
     let words: Vec<OsString> = std::env::args_os().collect();
     // What follows `--` is another program's.

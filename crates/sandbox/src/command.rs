@@ -8,142 +8,196 @@
 //! Joining a PID namespace takes effect for children, hence the joiner. It stays to reap the
 //! supervisor: a sandbox cannot finish ending until that is done, and the caller may be stopped.
 
-use std::ffi::OsStr;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI32;
 
-use forklog_core::{Error, Result};
-use nix::sys::signal::{SigHandler, SigSet, Signal as NixSignal, signal};
+use forklog_core::{Error, LeaseId, Result};
+use forklog_init::{Attachment, Request, give_up_network_powers, prefer_as_memory_victim};
+use nix::sys::signal::{SigHandler, Signal as NixSignal, signal};
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use rustix::process::{
-    DumpableBehavior, Pid, Signal, set_dumpable_behavior, set_parent_process_death_signal,
+    DumpableBehavior, Pid, Signal, WaitOptions, kill_process, set_dumpable_behavior, waitpid,
 };
 use rustix::thread::{ThreadNameSpaceType, move_into_thread_name_spaces};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::clock::{Clock, Limits};
 use crate::file_systems::{FileSystem, attach, cache_of};
 use crate::process::{close_all_but, fork, fork_again, reap};
-use crate::supervisor::{report, supervise};
-use crate::{Sandbox, User};
+use crate::registry::registry_of;
+use crate::supervisor::{Ending, Supervisor};
+use crate::{LeaseMount, Sandbox, User};
 
-pub fn exit_of_signal(signal: i32) -> u8 {
-    128 + signal as u8
-}
+/// Where `/proc/PID/stat` has the start and the end of the arguments, counting from after the name.
+const ARGUMENTS_FIELD: usize = 45;
 
 pub struct Invocation {
-    /// It inherits every descriptor that an `exec` keeps.
+    /// Its words, and its changes to this process's variables. It inherits every descriptor that an
+    /// `exec` keeps.
     pub command: Command,
     pub cwd: PathBuf,
     pub user: Option<User>,
+    pub prints_to_stderr: bool,
 }
 
 impl Invocation {
     /// With no sandbox it runs in the machine's namespaces. It waits for no mount.
-    pub fn start(self, sandbox: Option<&Sandbox>) -> Result<Running> {
-        let (ours, theirs) = UnixStream::pair().map_err(cannot_start)?;
-        let joiner = fork(move || {
-            if let Err(cause) = self.join(sandbox, &theirs) {
-                report(&theirs, &Err(cannot_start(cause)));
-            }
-        });
-        let socket = ours.set_nonblocking(true).and_then(|()| ours.try_into());
-        let (joiner, socket) = (joiner.map_err(cannot_start)?, socket.map_err(cannot_start)?);
-        Ok(Running { joiner, socket, said: Vec::new() })
+    pub fn start(self, mount: &LeaseMount, sandbox: Option<&Sandbox>) -> Result<Running> {
+        let start = || {
+            let (request, registry) = (self.request(), File::open(registry_of(&mount.mount_dir))?);
+            let home = request.variables.get(std::ffi::OsStr::new("HOME")).map(PathBuf::from);
+            let (supervisor, caller) = Supervisor::new(request)?;
+            let (failure, report) = io::pipe()?;
+            let ours = supervisor.as_fd().as_raw_fd();
+            let joiner = fork(move || {
+                // SAFETY: its owner is in the parent's code. A copy would hide the parent's death.
+                unsafe { libc::close(ours) };
+                if let Err(cause) = self.join(sandbox, home.as_deref(), &caller) {
+                    let _ = (&report).write_all(cause.to_string().as_bytes());
+                }
+            })?;
+            Ok(Running {
+                supervisor,
+                joiner,
+                failure,
+                registry: registry.into(),
+                lease: mount.lease,
+            })
+        };
+        start().map_err(|cause: io::Error| cannot_start(&cause.to_string()))
     }
 
-    fn join(self, sandbox: Option<&Sandbox>, caller: &UnixStream) -> io::Result<()> {
-        let Some(sandbox) = sandbox else { return supervise(caller, || self.exec(caller)) };
+    fn request(&self) -> Request {
+        let mut variables = BTreeMap::from_iter(std::env::vars_os());
+        for (name, value) in self.command.get_envs() {
+            match value {
+                Some(value) => variables.insert(name.into(), value.into()),
+                None => variables.remove(name),
+            };
+        }
+        let words = [self.command.get_program()].into_iter().chain(self.command.get_args());
+        let ids = self.user.as_ref().and_then(User::other_ids);
+        Request {
+            words: words.map(Into::into).collect(),
+            variables,
+            directory: self.cwd.clone(),
+            ids,
+        }
+    }
+
+    fn join(
+        &self,
+        sandbox: Option<&Sandbox>,
+        home: Option<&Path>,
+        caller: &UnixStream,
+    ) -> io::Result<()> {
+        if self.prints_to_stderr {
+            nix::unistd::dup2_stdout(io::stderr())?;
+        }
+        forget_handlers();
+        hide_arguments();
+        prefer_as_memory_victim();
+        let Some(sandbox) = sandbox else { supervise(caller) };
         let namespaces = ThreadNameSpaceType::from_bits_retain(sandbox.description.namespaces);
         let registration = File::open(sandbox.mount.registration())?;
         move_into_thread_name_spaces(sandbox.init.as_fd(), namespaces)?;
-        if let Some(home) = self.home() {
-            keep_cache_private(sandbox, &home, &registration)?;
+        if let Some(home) = home {
+            keep_cache_private(sandbox, home, &registration)?;
         }
         drop(registration);
+        give_up_network_powers().map_err(io::Error::from_raw_os_error)?;
         // The supervisor's memory holds the caller's secrets. The command's `exec` undoes this.
         set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
-        let supervisor = fork_again(|| {
-            if let Err(cause) = supervise(caller, || self.exec(caller)) {
-                report(caller, &Err(cannot_start(cause)));
-            }
-        })?;
-        let _ = close_all_but(&[caller.as_fd()]);
-        reap(supervisor);
+        let supervisor = fork_again(|| supervise(caller))?;
+        let _ = close_all_but(&[]);
+        // A command may stop its supervisor, which would then keep no time limit.
+        while let Ok(Some((_, status))) = waitpid(Some(supervisor), WaitOptions::UNTRACED)
+            && status.stopped()
+        {
+            let _ = kill_process(supervisor, Signal::CONT);
+        }
         Ok(())
     }
+}
 
-    fn home(&self) -> Option<PathBuf> {
-        match self.command.get_envs().find(|(name, _)| *name == "HOME") {
-            Some((_, home)) => home.map(Into::into),
-            None => std::env::var_os("HOME").map(Into::into),
-        }
-    }
+fn supervise(caller: &UnixStream) -> ! {
+    forklog_init::supervise(caller.as_raw_fd(), Attachment::Attached, &AtomicI32::new(0), |own| {
+        // SAFETY: the supervisor keeps its descriptor open until it exits.
+        let _ = close_all_but(&[caller.as_fd(), unsafe { BorrowedFd::borrow_raw(own) }]);
+    })
+}
 
-    fn exec(mut self, caller: &UnixStream) {
-        let program = self.command.get_program().to_owned();
-        match self.prepare() {
-            Ok(()) => explain_and_exit(&program, &self.command.exec()),
-            Err(error) => report(caller, &Err(error)),
-        }
-    }
-
-    fn prepare(&self) -> Result<()> {
-        if let Some(user) = &self.user {
-            user.assume().map_err(|cause| {
-                Error::invalid(format!("cannot change the user: {cause}"))
-                    .with_hint("only root can run a command as another user")
-            })?;
-        }
-        // Nobody could tell how the command ended if it outlived the supervisor.
-        let _ = set_parent_process_death_signal(Some(Signal::KILL));
-        std::env::set_current_dir(&self.cwd).map_err(|cause| {
-            Error::invalid(format!("cannot enter {}: {cause}", self.cwd.display()))
-        })?;
+/// This program's handlers would swallow a signal until the command's `exec`. The command inherits
+/// what this program's caller has had it ignore, but not what Rust has.
+fn forget_handlers() {
+    // SAFETY: no handler is installed.
+    unsafe {
         for stop in [NixSignal::SIGTERM, NixSignal::SIGINT, NixSignal::SIGHUP] {
-            // SAFETY: no handler is installed. The caller's would swallow a signal until the `exec`.
-            unsafe {
-                if let Ok(SigHandler::SigIgn) = signal(stop, SigHandler::SigDfl) {
-                    let _ = signal(stop, SigHandler::SigIgn);
-                }
+            if let Ok(SigHandler::SigIgn) = signal(stop, SigHandler::SigDfl) {
+                let _ = signal(stop, SigHandler::SigIgn);
             }
         }
-        SigSet::empty().thread_set_mask().map_err(|errno| cannot_start(errno.into()))
+        let _ = signal(NixSignal::SIGPIPE, SigHandler::SigDfl);
+    }
+}
+
+/// They hold the command's own words, so `pgrep -f` in the sandbox would find the supervisor too.
+fn hide_arguments() {
+    let stat = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+    let mut bounds = fields.skip(ARGUMENTS_FIELD).map_while(|field| field.parse::<usize>().ok());
+    if let (Some(start), Some(end)) = (bounds.next(), bounds.next()) {
+        // SAFETY: the kernel put the arguments there, in writable memory, and they have been copied.
+        let arguments = unsafe { std::slice::from_raw_parts_mut(start as *mut u8, end - start) };
+        arguments.fill(0);
+        let _ = (&mut arguments[..]).write(b"forklog");
     }
 }
 
 /// Dropping it kills every process of a command that has not exited.
 pub struct Running {
+    supervisor: Supervisor,
     joiner: Pid,
-    socket: tokio::net::UnixStream,
-    said: Vec<u8>,
+    /// The joiner says here why it started no supervisor.
+    failure: io::PipeReader,
+    registry: Arc<File>,
+    lease: LeaseId,
 }
 
 impl Running {
     /// Sends `signal` to the command alone.
-    pub async fn signal(&mut self, signal: Signal) {
-        let _ = self.socket.write_u8(signal.as_raw() as u8).await;
+    pub fn signal(&self, signal: Signal) {
+        self.supervisor.signal(signal);
     }
 
-    /// Starts to kill every process of the command, unless it has exited.
-    pub async fn kill(&mut self) {
-        let _ = self.socket.shutdown().await;
-    }
-
-    /// The command's status, as a shell would give it, or `None` if it was killed together with its
-    /// supervisor or by [`kill`](Self::kill). It may be dropped and called again.
-    pub async fn wait(&mut self) -> Result<Option<u8>> {
-        // The socket is reset, and not closed, if a signal was left unread.
-        while self.socket.read_buf(&mut self.said).await.is_ok_and(|read| read > 0) {}
-        reap(self.joiner);
-        let first =
-            serde_json::Deserializer::from_slice(&self.said).into_iter::<Result<u8>>().next();
-        first.and_then(|report| report.ok()).transpose()
+    /// Waits for the command, and kills it at its time limit or at `stop`.
+    pub async fn wait(&self, limits: Limits, stop: impl Future<Output = ()>) -> Result<Ending> {
+        let mut clock = Clock::start(self.registry.clone(), self.lease, limits, false);
+        let mut ending = self.supervisor.wait(&mut clock, || false, stop).await?;
+        match &mut ending {
+            Ending::Exited(outcome) | Ending::Killed(outcome) | Ending::NotStarted(outcome, _) => {
+                *outcome = outcome.after_waiting(clock.waited());
+            }
+            Ending::Unknown => {
+                reap(self.joiner);
+                let why = io::read_to_string(&self.failure).unwrap_or_default();
+                if !why.is_empty() {
+                    return Err(cannot_start(&why));
+                }
+            }
+        }
+        // Until the supervisor has gone it holds the sandbox open, and so the mount.
+        if matches!(ending, Ending::Exited(_)) {
+            reap(self.joiner);
+        }
+        Ok(ending)
     }
 }
 
@@ -170,18 +224,6 @@ fn keep_cache_private(sandbox: &Sandbox, home: &Path, registration: &File) -> io
     registration.unlock().and(attached)
 }
 
-/// A program that cannot be run is the command's own failure, with the status that a shell gives.
-fn explain_and_exit(program: &OsStr, cause: &io::Error) -> ! {
-    let line = format!("error: cannot run {}: {cause}\n", program.to_string_lossy().escape_debug());
-    // Another thread may have held the lock of `stderr()` at the fork.
-    let _ = io::stderr()
-        .as_fd()
-        .try_clone_to_owned()
-        .map(|it| File::from(it).write_all(line.as_bytes()));
-    // SAFETY: it only ends the process.
-    unsafe { libc::_exit(if cause.kind() == io::ErrorKind::NotFound { 127 } else { 126 }) }
-}
-
-fn cannot_start(cause: io::Error) -> Error {
+fn cannot_start(cause: &str) -> Error {
     Error::unavailable(format!("cannot start the command: {cause}"))
 }

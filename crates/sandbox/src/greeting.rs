@@ -15,8 +15,7 @@ use rustix::process::{PidfdFlags, getpid, pidfd_open};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The kernel delivers this much from one `sendmsg` in one piece.
-const MESSAGE_BYTES_MAX: usize = 32 << 10;
+const MESSAGE_BYTES_MAX: usize = forklog_init::GREETING_BYTES_MAX;
 const DESCRIPTORS_MAX: usize = 4;
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTORS_MAX));
 

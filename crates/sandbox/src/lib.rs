@@ -13,6 +13,7 @@
 //! The host keeps no state about sandboxes but the registry, which is a directory, so an upgrade
 //! has nothing to hand over. A sandbox ends when its lease leaves the registry or its host dies.
 
+mod clock;
 mod command;
 mod file_systems;
 mod greeting;
@@ -20,7 +21,6 @@ mod init;
 mod mount;
 mod network;
 mod process;
-mod process_table;
 mod registry;
 mod remote;
 mod sandbox;
@@ -29,10 +29,12 @@ mod user;
 mod user_namespace;
 mod view;
 
-pub use command::{Invocation, Running, exit_of_signal};
-pub use init::{is_inside, serve_if_init};
+pub use clock::Limits;
+pub use command::{Invocation, Running};
+pub use init::is_inside;
 pub use mount::{LeaseMount, save};
 pub use registry::Registry;
 pub use remote::{Relay, Runtime, RuntimeArgs, serve_if_shim};
 pub use sandbox::{Sandbox, Sharing, try_out};
+pub use supervisor::Ending;
 pub use user::User;

@@ -2,12 +2,11 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use nix::sys::signal::{SigHandler, SigSet, SigmaskHow, Signal, signal};
-use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::unistd::{ForkResult, dup2_stderr, dup2_stdin, dup2_stdout};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
@@ -80,41 +79,10 @@ pub fn close_all_but(kept: &[BorrowedFd]) -> io::Result<()> {
     Ok(())
 }
 
-/// Becomes readable when a child has exited.
-pub struct ChildExits(SignalFd);
-
-impl ChildExits {
-    pub fn new() -> io::Result<Self> {
-        SigSet::from(Signal::SIGCHLD).thread_block()?;
-        let flags = SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK;
-        Ok(Self(SignalFd::with_flags(&Signal::SIGCHLD.into(), flags)?))
-    }
-
-    pub fn reap(&self) -> impl Iterator<Item = (Pid, u8)> {
-        let _ = self.0.read_signal();
-        reap_exited()
-    }
-}
-
-/// Reaps the children that have exited, and gives each one's status as a shell would.
-pub fn reap_exited() -> impl Iterator<Item = (Pid, u8)> {
-    std::iter::from_fn(|| {
-        let (child, status) = rustix::process::wait(WaitOptions::NOHANG).ok()??;
-        let own = status.exit_status().unwrap_or_default() as u8;
-        Some((child, status.terminating_signal().map_or(own, crate::exit_of_signal)))
-    })
-}
-
 pub async fn exited(pidfd: OwnedFd) -> io::Result<()> {
     // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
     let process = unsafe { AsyncFd::register_with_interest(pidfd, Interest::READABLE) }?;
     process.readable().await.map(drop)
-}
-
-impl AsFd for ChildExits {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
-    }
 }
 
 /// Waits until one of `fds` can be read or has closed, and says which.

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! <mounts>/.sandboxes/host           the host's socket
+//! <mounts>/.sandboxes/outages        the socket at which commands' clocks ask it
 //! <mounts>/.sandboxes/<lease>/<uid>  the socket of that user's init
 //! <mounts>/.sandboxes/<lease>/shim   the socket of its shim
 //! ```
@@ -21,9 +22,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use forklog_core::{Error, LeaseId, Result};
 use futures::future::join_all;
-use serde::de::IgnoredAny;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::io::Interest;
 use tokio::net::{UnixListener, UnixStream};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::greeting;
@@ -32,6 +34,9 @@ use crate::view::bare_namespace;
 
 const DIRECTORY: &str = ".sandboxes";
 const HOST_SOCKET: &str = "host";
+const ENDING: &str = ".ending";
+/// An init that has been called ends by itself, so nothing is lost if it is not waited for.
+const ORPHAN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Any user who may enter a mount may register, and none can remove another's socket.
 const LEASE_MODE: u32 = 0o1777;
 /// Keeps a host that is out of descriptors from spinning.
@@ -81,7 +86,8 @@ pub struct Registry {
 }
 
 impl Registry {
-    /// Forgets every lease but the `inherited`. No sandbox will show the `private` paths.
+    /// Ends the sandboxes of every lease but the `inherited`, since an upgrade may have come just as
+    /// the last program was ending them. No sandbox will show the `private` paths.
     pub fn open(mount_dir: &Path, inherited: &[LeaseId], private: &[PathBuf]) -> Result<Self> {
         let dir = registry_of(mount_dir);
         let real = private.iter().filter_map(|path| path.canonicalize().ok());
@@ -89,9 +95,13 @@ impl Registry {
         let start = || {
             make_dir(&dir, 0o755)?;
             for entry in fs::read_dir(&dir)?.flatten() {
-                let lease = entry.file_name().to_str().and_then(|name| name.parse().ok());
-                if !lease.is_some_and(|lease| inherited.contains(&lease)) {
-                    let _ = fs::remove_dir_all(entry.path());
+                let name = entry.file_name().to_string_lossy().into_owned();
+                match name.trim_end_matches(ENDING).parse() {
+                    Ok(lease) if name.ends_with(ENDING) || !inherited.contains(&lease) => {
+                        mark_ending(&dir, lease);
+                        tokio::spawn(timeout(ORPHAN_TIMEOUT, kill(ending(&dir, lease))));
+                    }
+                    _ => {}
                 }
             }
             let listener = listen(&address(&File::open(&dir)?, HOST_SOCKET))?;
@@ -102,34 +112,44 @@ impl Registry {
         };
         Ok(Self { _greeter: start().map_err(|cause| unusable(&dir, &cause))?, dir })
     }
-
-    fn ending(&self, lease: LeaseId) -> PathBuf {
-        self.dir.join(format!("{lease}.ending"))
-    }
 }
 
 #[async_trait]
 impl forklog_host::Sandboxes for Registry {
     fn admit(&self, lease: LeaseId) -> Result<()> {
+        if ending(&self.dir, lease).exists() {
+            return Err(Error::lease_ended(lease));
+        }
         make_dir(&self.dir.join(lease.to_string()), LEASE_MODE)
             .map_err(|cause| unusable(&self.dir, &cause))
     }
 
     fn mark_ending(&self, lease: LeaseId) {
-        let live = self.dir.join(lease.to_string());
-        // Most leases that ran no command are done with here. A full disk may refuse a new name.
-        if fs::remove_dir(&live).is_err() && fs::rename(&live, self.ending(lease)).is_err() {
-            let _ = fs::remove_dir_all(live);
-        }
+        mark_ending(&self.dir, lease);
     }
 
     async fn kill(&self, lease: LeaseId) {
-        let path = self.ending(lease);
-        let (Ok(dir), Ok(entries)) = (File::open(&path), fs::read_dir(&path)) else { return };
-        let _removal = RemoveOnDrop(path);
-        let sockets = entries.flatten().filter(|it| it.file_type().is_ok_and(|it| it.is_socket()));
-        join_all(sockets.map(|socket| end_init(address(&dir, socket.file_name())))).await;
+        kill(ending(&self.dir, lease)).await;
     }
+}
+
+fn ending(registry: &Path, lease: LeaseId) -> PathBuf {
+    registry.join(format!("{lease}{ENDING}"))
+}
+
+fn mark_ending(registry: &Path, lease: LeaseId) {
+    let live = registry.join(lease.to_string());
+    // Most leases that ran no command are done with here. A full disk may refuse a new name.
+    if fs::remove_dir(&live).is_err() && fs::rename(&live, ending(registry, lease)).is_err() {
+        let _ = fs::remove_dir_all(live);
+    }
+}
+
+async fn kill(ending: PathBuf) {
+    let (Ok(dir), Ok(entries)) = (File::open(&ending), fs::read_dir(&ending)) else { return };
+    let _removal = RemoveOnDrop(ending);
+    let sockets = entries.flatten().filter(|it| it.file_type().is_ok_and(|it| it.is_socket()));
+    join_all(sockets.map(|socket| end_init(address(&dir, socket.file_name())))).await;
 }
 
 impl Drop for Registry {
@@ -150,13 +170,14 @@ impl Drop for RemoveOnDrop {
 /// kernel lets it finish dying only once every process of its namespace is gone.
 async fn end_init(address: PathBuf) -> io::Result<()> {
     let socket = UnixStream::connect(address).await?;
-    exited(greeted(&socket).await?).await
+    let (IgnoredAny, process) = greeted(&socket).await?;
+    exited(process).await
 }
 
-/// The pidfd of whoever listens at the other end.
-pub async fn greeted(socket: &UnixStream) -> io::Result<OwnedFd> {
-    let receive = || greeting::receive::<IgnoredAny, 1>(socket);
-    socket.async_io(Interest::READABLE, receive).await.map(|(_, [process])| process)
+/// The greeting and the pidfd of whoever listens at the other end.
+pub async fn greeted<T: DeserializeOwned>(socket: &UnixStream) -> io::Result<(T, OwnedFd)> {
+    let receive = || greeting::receive::<T, 1>(socket);
+    socket.async_io(Interest::READABLE, receive).await.map(|(said, [process])| (said, process))
 }
 
 async fn greet(listener: UnixListener, fds: [OwnedFd; 2], private: Vec<Vec<u8>>) {

@@ -283,7 +283,7 @@ impl Starter<'_> {
         View::plan(self.mount, &self.wanted.fixed_path, &self.wanted.sharing, &self.host.private)
             .and_then(|view| view.enter(roots.map(|_| &self.host.bare)))
             .map_err(failed("set up its mount namespace"))?;
-        Err(("start its init", init::exec(starter)))
+        init::exec(starter, self.wanted.lease, roots.is_some()).map_err(failed("start its init"))
     }
 
     fn fail(&self, action: &str, cause: &io::Error) {

@@ -1,68 +1,161 @@
-//! The parent of one command.
+//! The caller's side of a command's supervisor, in a sandbox or a container alike.
 //!
-//! It is a subreaper, so whatever the command starts stays among its descendants, in any session or
-//! process group and through double forks. When the command exits by itself the supervisor does
-//! too, and leaves background processes to the init. When the caller hangs up first it kills them
-//! all. Each byte that the caller sends is a signal for the command.
+//! This is the one place that keeps a time limit, and that decides whose doing an ending was.
 
-use std::io::{self, Read, Write};
-use std::os::fd::AsFd;
-use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use forklog_core::Result;
-use rustix::process::{Signal, getpid, kill_process, set_child_subreaper};
+use forklog_core::{Error, Result};
+use forklog_init::{Order, Report, Request, Step};
+use forklog_protocol::api::ExecOutcome;
+use parking_lot::Mutex;
+use rustix::net::{Shutdown, shutdown};
+use rustix::process::Signal;
+use tokio::net::UnixStream;
+use tokio::time::timeout;
 
-use crate::process::{ChildExits, close_all_but, fork_again, readable};
-use crate::process_table::{ARGUMENTS_START_FIELD, kill_trees, stat_fields};
+use crate::clock::Clock;
 
-/// A killed process may wait in the kernel for as long as its host is frozen.
-const KILL_PAUSE_MAX: Duration = Duration::from_secs(1);
+/// A killed process may wait in the kernel for as long as its mount does, and its caller must not.
+const KILL_TIMEOUT: Duration = Duration::from_secs(2);
+/// As a shell has them.
+const EXIT_CANNOT_RUN: u8 = 126;
+const EXIT_NOT_FOUND: u8 = 127;
 
-/// Tells the caller how the command ended, or why it did not start. The first report counts.
-pub fn report(mut caller: &UnixStream, outcome: &Result<u8>) {
-    let _ = caller.write_all(&serde_json::to_vec(outcome).expect("an outcome has string keys"));
+/// Dropping it kills every process of a command that has not exited.
+pub struct Supervisor {
+    socket: UnixStream,
+    request: Request,
+    unsent: Mutex<Vec<u8>>,
 }
 
-pub fn supervise(mut caller: &UnixStream, exec: impl FnOnce()) -> io::Result<()> {
-    set_child_subreaper(Some(getpid()))?;
-    hide_arguments();
-    let command = fork_again(exec)?;
-    close_all_but(&[caller.as_fd()])?;
-    let exits = ChildExits::new()?;
-    loop {
-        if let Some((_, status)) = exits.reap().find(|(child, _)| *child == command) {
-            report(caller, &Ok(status));
-            return Ok(());
+pub enum Ending {
+    /// Its first process has ended by itself. Others may go on.
+    Exited(ExecOutcome),
+    /// All of its processes were killed, at its limit or its caller's word.
+    Killed(ExecOutcome),
+    /// It could not start, which is its own failure. The line belongs on its standard error.
+    NotStarted(ExecOutcome, String),
+    /// The supervisor is gone, and has said nothing.
+    Unknown,
+}
+
+impl Supervisor {
+    /// Returns the supervisor's own end too.
+    pub fn new(request: Request) -> io::Result<(Self, std::os::unix::net::UnixStream)> {
+        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+        ours.set_nonblocking(true)?;
+        let unsent = Mutex::new(request.encode());
+        let supervisor = Self { socket: ours.try_into()?, request, unsent };
+        supervisor.send_some();
+        Ok((supervisor, theirs))
+    }
+
+    /// Sends `signal` to the command alone.
+    pub fn signal(&self, signal: Signal) {
+        self.unsent.lock().extend(Order::Signal(signal.as_raw() as u8).encode());
+        self.send_some();
+    }
+
+    /// Waits for the command, and kills it when its `clock` runs out or at `stop`.
+    pub async fn wait(
+        &self,
+        clock: &mut Clock,
+        is_backed_up: impl Fn() -> bool,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Ending> {
+        let mut report = std::pin::pin!(self.report());
+        let verdict = tokio::select! {
+            biased;
+            report = &mut report => return self.interpret(report),
+            () = stop => Ok(ExecOutcome::of_signal(Signal::KILL.as_raw() as u8)),
+            limit = clock.run_out(is_backed_up) => limit.map(|()| ExecOutcome::at_time_limit()),
+        };
+        let _ = shutdown(&self.socket, Shutdown::Write);
+        match timeout(KILL_TIMEOUT, report).await {
+            Ok(Some(Report::Killed { cpu_microseconds })) => {
+                Ok(Ending::Killed(with_cpu(verdict?, cpu_microseconds)))
+            }
+            // It has ended by itself at the last moment.
+            Ok(report @ Some(Report::Exited { .. } | Report::Signalled { .. })) => {
+                self.interpret(report)
+            }
+            _ => verdict.map(Ending::Killed),
         }
-        let [has_message, has_exit] = readable([caller.as_fd(), exits.as_fd()])?;
-        if has_message && !has_exit {
-            let mut number = [0];
-            match caller
-                .read(&mut number)
-                .map(|read| (read, Signal::from_named_raw(number[0].into())))
-            {
-                Ok((1, Some(signal))) => _ = kill_process(command, signal),
-                _ => break,
+    }
+
+    fn interpret(&self, report: Option<Report>) -> Result<Ending> {
+        let (outcome, cpu_microseconds) = match report {
+            None | Some(Report::Killed { .. }) => return Ok(Ending::Unknown),
+            Some(Report::NotStarted { step, errno }) => return self.explain(step, errno),
+            Some(Report::Exited { status, cpu_microseconds }) => {
+                (ExecOutcome::of_exit(status), cpu_microseconds)
+            }
+            Some(Report::Signalled { signal, cpu_microseconds }) => {
+                (ExecOutcome::of_signal(signal), cpu_microseconds)
+            }
+        };
+        Ok(Ending::Exited(with_cpu(outcome, cpu_microseconds)))
+    }
+
+    fn explain(&self, step: Step, errno: i32) -> Result<Ending> {
+        let (cause, request) = (io::Error::from_raw_os_error(errno), &self.request);
+        let (status, cause) = match (step, errno) {
+            (Step::User, _) => {
+                return Err(Error::invalid(format!("cannot change the user: {cause}"))
+                    .with_hint("only root can run a command as another user"));
+            }
+            (Step::Directory, _) => {
+                let directory = request.directory.display();
+                return Err(Error::invalid(format!("cannot enter {directory}: {cause}")));
+            }
+            (Step::Fork, libc::EAGAIN) => (EXIT_CANNOT_RUN, "too many processes".to_owned()),
+            (Step::Exec, libc::ENOENT | libc::ENOTDIR) => (EXIT_NOT_FOUND, cause.to_string()),
+            (Step::Exec | Step::Fork, _) => (EXIT_CANNOT_RUN, cause.to_string()),
+        };
+        let program = request.program().to_string_lossy();
+        let line = format!("error: cannot run {}: {cause}\n", program.escape_debug());
+        Ok(Ending::NotStarted(with_cpu(ExecOutcome::of_exit(status), 0), line))
+    }
+
+    async fn report(&self) -> Option<Report> {
+        while !self.unsent.lock().is_empty() {
+            self.socket.writable().await.ok()?;
+            let _ = self.socket.try_io(tokio::io::Interest::WRITABLE, || {
+                self.send_some().then_some(()).ok_or(io::ErrorKind::WouldBlock.into())
+            });
+        }
+        let (mut bytes, mut len) = ([0; Report::BYTES], 0);
+        while len < bytes.len() {
+            self.socket.readable().await.ok()?;
+            match self.socket.try_read(&mut bytes[len..]) {
+                Ok(read @ 1..) => len += read,
+                Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => {}
+                _ => return None,
             }
         }
+        Report::decode(bytes)
     }
-    let mut pause = Duration::from_micros(500);
-    while kill_trees(|it| it.parent == Some(getpid()))? {
-        std::thread::sleep(pause);
-        pause = KILL_PAUSE_MAX.min(pause * 2);
-        exits.reap().for_each(drop);
+
+    /// Returns false if the socket is full. What a supervisor can no longer read is dropped.
+    fn send_some(&self) -> bool {
+        let unsent = &mut *self.unsent.lock();
+        match rustix::net::send(&self.socket, unsent, rustix::net::SendFlags::NOSIGNAL) {
+            Ok(sent) => _ = unsent.drain(..sent),
+            Err(rustix::io::Errno::AGAIN) => return false,
+            Err(_) => unsent.clear(),
+        }
+        true
     }
-    Ok(())
 }
 
-/// They hold the command's own words, so `pgrep -f` in the sandbox would find this process too.
-fn hide_arguments() {
-    if let Some([start, end]) = stat_fields(Path::new("/proc/self"), ARGUMENTS_START_FIELD) {
-        // SAFETY: the kernel put the arguments there, in writable memory, and they have been copied.
-        let arguments = unsafe { std::slice::from_raw_parts_mut(start as *mut u8, end - start) };
-        arguments.fill(0);
-        let _ = (&mut arguments[..]).write(b"forklog");
+impl AsFd for Supervisor {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
+}
+
+fn with_cpu(outcome: ExecOutcome, microseconds: u64) -> ExecOutcome {
+    ExecOutcome { cpu_seconds: Some(microseconds as f64 / 1e6), ..outcome }
 }

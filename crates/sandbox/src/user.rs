@@ -1,11 +1,11 @@
 //! Whom a command runs as.
 
 use std::ffi::{CString, OsString};
-use std::io;
 use std::path::PathBuf;
 use std::str::FromStr;
 
 use forklog_core::{Error, Result};
+use forklog_init::Ids;
 use nix::unistd::{self, Gid, Group, Uid, geteuid, getgrouplist};
 
 #[derive(Clone, Debug)]
@@ -24,13 +24,11 @@ impl User {
         [("HOME", self.home.clone().into()), ("USER", name()), ("LOGNAME", name())]
     }
 
-    pub(crate) fn assume(&self) -> io::Result<()> {
-        if (self.uid, self.gid) != (geteuid(), unistd::getegid()) {
-            unistd::setgroups(&self.groups)?;
-            unistd::setgid(self.gid)?;
-            unistd::setuid(self.uid)?;
-        }
-        Ok(())
+    /// `None` if this process is that user already, and so needs no right to change.
+    pub(crate) fn other_ids(&self) -> Option<Ids> {
+        let groups = self.groups.iter().map(|group| group.as_raw()).collect();
+        let ids = Ids { uid: self.uid.as_raw(), gid: self.gid.as_raw(), groups };
+        ((self.uid, self.gid) != (geteuid(), unistd::getegid())).then_some(ids)
     }
 }
 

@@ -6,13 +6,12 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::AsFd;
 
 use rustix::process::{Gid, Pid, Signal, Uid, kill_process};
 use rustix::thread::{UnshareFlags, move_into_link_name_space};
 
 use crate::process::{fork_into, readable, reap};
-use crate::view::leave_mount_namespace;
 
 /// Gives an ordinary user's new namespace the ids that the process had outside it.
 pub fn map_own_ids(uid: Uid, gid: Gid) -> io::Result<()> {
@@ -48,7 +47,7 @@ impl RootNamespaces {
         Ok(made)
     }
 
-    /// Joins all but the user namespace, which [`lock_mounts`] then finds by them.
+    /// Joins all but the user namespace, which the init then finds by them.
     pub fn join_owned(&self) -> io::Result<()> {
         self.owned.iter().try_for_each(|it| Ok(move_into_link_name_space(it.as_fd(), None)?))
     }
@@ -59,21 +58,6 @@ impl Drop for RootNamespaces {
         let _ = kill_process(self.holder, Signal::KILL);
         reap(self.holder);
     }
-}
-
-/// Moves root's init into its user namespace. That must follow its `exec`, since root of the
-/// namespace in which a program was started may trace it, even if it is not dumpable.
-pub fn lock_mounts() -> io::Result<()> {
-    let owned = File::open("/proc/self/ns/ipc")?;
-    // SAFETY: the call takes no argument, and returns a descriptor that nothing else owns.
-    let owner = unsafe {
-        match libc::ioctl(owned.as_raw_fd(), libc::NS_GET_USERNS) {
-            -1 => return Err(io::Error::last_os_error()),
-            fd => OwnedFd::from_raw_fd(fd),
-        }
-    };
-    move_into_link_name_space(owner.as_fd(), None)?;
-    leave_mount_namespace()
 }
 
 /// Maps each id that the `own` map has to itself. In a container that may not be all of them.

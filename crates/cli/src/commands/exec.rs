@@ -2,19 +2,21 @@
 
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use forklog_client::Client;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_protocol::api::{
-    Base64, Exec, ExecOutcome, KillCommand, PIECE_BYTES_MAX, Piece, ReadOutput, WriteInput,
+    Base64, EXEC_TIMEOUT, Exec, ExecOutcome, KillCommand, PIECE_BYTES_MAX, Piece, ReadOutput,
+    WriteInput,
 };
 use rustix::process::Signal;
 use tokio::sync::mpsc;
 
 use super::flags::{Key, pair};
 use crate::context::{Context, seconds};
-use crate::launch::{NO_GIT_HOOK, Outcome, Reporter};
+use crate::launch::{NO_GIT_HOOK, Reporter};
 use crate::report::Report;
 use crate::signals::Signals;
 
@@ -54,6 +56,7 @@ impl ExecArgs {
     pub async fn run(self, cx: &Context) -> Result<Report> {
         let Self { lease, cwd, mut env, user, time_limit, image, no_git_hook, key, command } = self;
         env.extend(no_git_hook.then(|| (NO_GIT_HOOK.into(), "1".into())));
+        let is_truncated = AtomicBool::new(false);
         let exec = async |key| {
             let call = Exec {
                 lease,
@@ -63,24 +66,34 @@ impl ExecArgs {
                 env: env.into_iter().collect(),
                 user,
                 time_limit: time_limit.map(|limit| limit.as_secs_f64()),
+                timeout: (cx.timeout != EXEC_TIMEOUT).then_some(cx.timeout.as_secs_f64()),
                 image,
                 stdin_base64: Base64::default(),
                 stdin_open: has_input(),
             };
-            Remote { client: cx.client()?, call, as_json: cx.json }.run().await
+            Remote { client: cx.client()?, call, as_json: cx.json, is_truncated: &is_truncated }
+                .run()
+                .await
         };
-        Ok(Reporter::remote(cx.json).finish(key.with(exec).await))
+        let (outcome, mut reporter) = (key.with(exec).await, Reporter::remote(cx.json));
+        if is_truncated.into_inner() {
+            reporter
+                .warn("this key has run before, and not all of its output is still kept".into());
+            reporter.add("truncated", true);
+        }
+        Ok(reporter.finish(outcome))
     }
 }
 
-struct Remote {
+struct Remote<'a> {
     client: Client,
     call: Exec,
     as_json: bool,
+    is_truncated: &'a AtomicBool,
 }
 
-impl Remote {
-    async fn run(&self) -> Result<Outcome> {
+impl Remote<'_> {
+    async fn run(&self) -> Result<ExecOutcome> {
         let mut signals = Signals::catch()?;
         let outcome = tokio::select! {
             outcome = self.follow() => outcome,
@@ -94,7 +107,7 @@ impl Remote {
         outcome
     }
 
-    async fn follow(&self) -> Result<Outcome> {
+    async fn follow(&self) -> Result<ExecOutcome> {
         let mut progress = self.client.call_long(&self.call).await?;
         while !progress.started {
             progress = self.client.call_long(&self.call).await?;
@@ -103,10 +116,15 @@ impl Remote {
             let (lease, key) = (self.call.lease, self.call.key.clone());
             let mut read = ReadOutput { lease, key, stdout_offset: 0, stderr_offset: 0 };
             loop {
+                if progress.stdout.offset > read.stdout_offset
+                    || progress.stderr.offset > read.stderr_offset
+                {
+                    self.is_truncated.store(true, Ordering::Relaxed);
+                }
                 print(&progress.stdout, &mut read.stdout_offset, self.as_json).await?;
                 print(&progress.stderr, &mut read.stderr_offset, true).await?;
-                if let Some(ExecOutcome { exit, .. }) = progress.outcome {
-                    return Ok(exit.map_or(Outcome::TimedOut, Outcome::Exit));
+                if let Some(outcome) = progress.outcome {
+                    return Ok(outcome);
                 }
                 progress = self.client.call_long(&read).await?;
             }
@@ -165,12 +183,11 @@ fn read_input() -> mpsc::Receiver<io::Result<Vec<u8>>> {
 
 /// Writes a piece out, off the runtime's thread since its reader may be slow, and moves `offset` on.
 async fn print(piece: &Piece, offset: &mut u64, to_stderr: bool) -> Result<()> {
-    if piece.offset != *offset {
-        return Err(Error::invalid("the command ran before, and its output is no longer kept")
-            .with_hint("give a new --key to run it again"));
+    let (mut data, dropped) = (piece.data_base64.bytes()?, piece.offset.saturating_sub(*offset));
+    *offset = piece.offset + data.len() as u64;
+    if dropped > 0 {
+        data = [format!("\n[forklog left out {dropped} bytes]\n").as_bytes(), &data].concat();
     }
-    let data = piece.data_base64.bytes()?;
-    *offset += data.len() as u64;
     if data.is_empty() {
         return Ok(());
     }

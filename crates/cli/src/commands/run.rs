@@ -5,12 +5,12 @@ use std::path::Path;
 
 use forklog_client::fresh_key;
 use forklog_core::{Error, ErrorKind, Result};
-use forklog_protocol::api::Resumed;
+use forklog_protocol::api::{ExecOutcome, Resumed};
 use forklog_sandbox::LeaseMount;
 
 use super::sessions::ResumeArgs;
 use crate::context::Context;
-use crate::launch::{LaunchFlags, Launcher, Outcome, Purpose, Reporter, refuse_in_sandbox};
+use crate::launch::{LaunchFlags, Launcher, Purpose, Reporter, refuse_in_sandbox};
 use crate::report::Report;
 use crate::signals::Signals;
 
@@ -32,7 +32,7 @@ impl RunArgs {
         Ok(reporter.finish(outcome))
     }
 
-    async fn resume_and_run(&self, cx: &Context, reporter: &mut Reporter) -> Result<Outcome> {
+    async fn resume_and_run(&self, cx: &Context, reporter: &mut Reporter) -> Result<ExecOutcome> {
         refuse_in_sandbox("run")?;
         let client = cx.client()?;
         // From here on a signal must not end this process, which would leave the session held.

@@ -2,35 +2,28 @@
 
 mod flags;
 mod outcome;
+mod running;
 mod secrets;
 
 use std::ffi::OsString;
-use std::io;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 use forklog_client::{LEASE_VARIABLE, WORKSPACE_VARIABLE};
 use forklog_core::retry::FOREVER;
-use forklog_core::{Error, ErrorKind, Result};
-use forklog_sandbox::{Invocation, LeaseMount, Running, Sandbox, exit_of_signal};
-use futures::future::OptionFuture;
-use rustix::process::{Signal, getpgrp};
-use rustix::termios::tcgetpgrp;
+use forklog_core::{Error, Result};
+use forklog_sandbox::{LeaseMount, Sandbox};
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 pub use self::flags::LaunchFlags;
-pub use self::outcome::{Outcome, Reporter};
+pub use self::outcome::Reporter;
 pub use self::secrets::named_secrets;
 use crate::context::Context;
-use crate::signals::Signals;
 
-/// How long the command may take to stop. Schedulers commonly kill 10 s or more after SIGTERM,
-/// and the pause has to fit in as well.
-const GRACE: Duration = Duration::from_secs(5);
-/// Past a time limit, how long to wait for the killed processes, and then for the mount's answer.
+/// Past a time limit, how long to wait for the mount's answer.
 const OVERTIME_MAX: Duration = Duration::from_secs(2);
 /// Each would lead a program round the sandbox's own directories, to one that siblings share.
 const SHARED_DIRECTORY_VARIABLES: [&str; 4] =
@@ -83,98 +76,15 @@ impl<'a> Launcher<'a> {
         Ok(json!({ "cwd": text(&self.cwd())?, "env": env, "mounts": [mount] }))
     }
 
-    pub async fn run(
-        &self,
-        words: &[OsString],
-        purpose: Purpose,
-        signals: &mut Signals,
-        reporter: &mut Reporter,
-    ) -> Result<Outcome> {
-        let outcome = self.run_unchecked(words, purpose, signals, reporter).await;
-        // The end of a lease can make a command, or its start, fail in any way at all.
-        match (self.ask(LeaseMount::check_live).await, outcome) {
-            (Err(ended), _) if ended.kind == ErrorKind::Fenced => Err(ended),
-            (Err(silent), Ok(Outcome::Exit(_))) => {
-                Err(silent.with_hint("the command has ended, but its lease may have ended first"))
-            }
-            (_, outcome) => outcome,
-        }
-    }
-
-    async fn run_unchecked(
-        &self,
-        words: &[OsString],
-        purpose: Purpose,
-        signals: &mut Signals,
-        reporter: &mut Reporter,
-    ) -> Result<Outcome> {
-        let sandbox = OptionFuture::from((!self.flags.in_place).then(|| self.open_sandbox()));
-        let sandbox = sandbox.await.transpose()?;
-        if let Some(warning) = sandbox.as_ref().and_then(Sandbox::warning) {
-            reporter.warn(warning);
-        }
-        match signals.caught() {
-            Some(signal) if is_preemption(signal, purpose) => return Err(self.preempted()),
-            Some(signal) => return Ok(Outcome::Exit(exit_of_signal(signal.as_raw()))),
-            None => {}
-        }
-        reporter.note_start();
-        let (command, user) = (self.command(words), self.flags.user.clone());
-        let running = Invocation { command, cwd: self.cwd(), user }.start(sandbox.as_ref())?;
-        if let Some(outcome) = self.wait(running, purpose, signals).await? {
-            return Ok(outcome);
-        }
-        // A command may kill its own supervisor, as `kill -9 -1` does, and then dies with it.
-        match self.ask(move |_| Ok(sandbox.is_none_or(|it| it.is_alive()))).await? {
-            true => Ok(Outcome::Exit(exit_of_signal(Signal::KILL.as_raw()))),
-            false => Err(Error::unavailable("the sandbox was killed under the command")
-                .with_hint("the lease's next command makes a new one")),
-        }
-    }
-
     async fn open_sandbox(&self) -> Result<Sandbox> {
         let (root, sharing) = (self.root.clone(), self.flags.sharing());
         let secrets = secrets::paths(self.cx);
         self.ask(move |mount| Sandbox::open(mount, &root, &sharing, &secrets)).await
     }
 
-    /// `None` if the command was killed together with its supervisor.
-    async fn wait(
-        &self,
-        mut running: Running,
-        purpose: Purpose,
-        signals: &mut Signals,
-    ) -> Result<Option<Outcome>> {
-        let (mut deadline, mut is_preempted) = (self.deadline, false);
-        let ended = loop {
-            tokio::select! {
-                status = running.wait() => break status.map(|it| it.map(Outcome::Exit)),
-                signal = signals.next() => {
-                    // A terminal sends Ctrl-C to the command too, and a second often means "hurry".
-                    if signal != Signal::INT || !is_in_foreground() {
-                        running.signal(signal).await;
-                    }
-                    if is_preemption(signal, purpose) {
-                        (deadline, is_preempted) = (deadline.min(Instant::now() + GRACE), true);
-                    }
-                }
-                () = sleep_until(deadline) => {
-                    running.kill().await;
-                    // It may have exited by itself at the last moment.
-                    let status = timeout(OVERTIME_MAX, running.wait()).await.unwrap_or(Ok(None));
-                    break status.map(|it| Some(it.map_or(Outcome::TimedOut, Outcome::Exit)));
-                }
-            }
-        };
-        if is_preempted { Err(self.preempted()) } else { ended }
-    }
-
     fn command(&self, words: &[OsString]) -> Command {
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]);
-        if self.cx.json {
-            command.stdout(Stdio::from(io::stderr()));
-        }
         secrets::withhold(&mut command, self.cx);
         if self.flags.in_place {
             secrets::pass_local_cluster(&mut command, self.cx);
@@ -221,12 +131,6 @@ impl<'a> Launcher<'a> {
             ))),
         }
     }
-
-    fn preempted(&self) -> Error {
-        let lease = self.mount.lease;
-        Error::fenced(format!("a signal ended lease {lease} under the command"))
-            .with_hint(format!("resume {} again for what it had written", lease.session))
-    }
 }
 
 pub fn refuse_in_sandbox(command: &str) -> Result<()> {
@@ -235,14 +139,4 @@ pub fn refuse_in_sandbox(command: &str) -> Result<()> {
             .with_hint("call it from outside, or start the outer command with --in-place"));
     }
     Ok(())
-}
-
-/// An interactive program may take Ctrl-C and carry on. Preemption is not a request.
-fn is_preemption(signal: Signal, purpose: Purpose) -> bool {
-    purpose == Purpose::Run && signal != Signal::INT
-}
-
-fn is_in_foreground() -> bool {
-    let terminal = std::fs::File::open("/dev/tty");
-    terminal.is_ok_and(|terminal| tcgetpgrp(terminal) == Ok(getpgrp()))
 }

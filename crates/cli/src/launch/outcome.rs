@@ -8,6 +8,7 @@ use std::io::Write;
 use std::os::fd::{FromRawFd, RawFd};
 
 use forklog_core::{Error, ErrorKind, Result};
+use forklog_protocol::api::ExecOutcome;
 use serde_json::{Value, json};
 
 use crate::report::{Report, exit_code, note, note_error};
@@ -15,13 +16,6 @@ use crate::report::{Report, exit_code, note, note_error};
 /// As `timeout` has them.
 const EXIT_TIMED_OUT: u8 = 124;
 const EXIT_NO_OUTCOME: u8 = 125;
-
-#[derive(Clone, Copy)]
-pub enum Outcome {
-    /// The command's own status, as a shell would give it.
-    Exit(u8),
-    TimedOut,
-}
 
 /// It decides which failures keep their usual exit codes.
 #[derive(Clone, Copy)]
@@ -67,19 +61,19 @@ impl Reporter {
         self.stage = Stage::Started;
     }
 
-    pub fn finish(mut self, outcome: Result<Outcome>) -> Report {
+    pub fn finish(mut self, outcome: Result<ExecOutcome>) -> Report {
         let is_plain = !self.as_json && self.outcome_file.is_none();
         let exit = match outcome {
-            Ok(Outcome::Exit(status)) => {
-                self.add("exit", status);
-                status
-            }
-            Ok(Outcome::TimedOut) => {
-                if is_plain {
+            Ok(outcome) => {
+                if is_plain && outcome.timed_out {
                     note("error: the command was killed at its time limit");
+                } else if is_plain && outcome.out_of_memory {
+                    note("error: the command ran out of memory, at its lease's limit");
                 }
-                self.add("timed_out", true);
-                EXIT_TIMED_OUT
+                for (name, value) in json!(outcome).as_object().into_iter().flatten() {
+                    self.add(name, value);
+                }
+                outcome.exit.unwrap_or(EXIT_TIMED_OUT)
             }
             Err(error) => {
                 if is_plain {

@@ -176,7 +176,7 @@ impl HostArgs {
 
         let mut router = Router::default();
         host.register(&mut router);
-        Relay::new(host.clone(), mount_dir, runtime, chunks).register(&mut router);
+        Relay::new(host.clone(), mount_dir, runtime, chunks).register(&mut router)?;
         cache.serve(&mut router);
         let routes = forklog_net::routes(router.into(), &credentials, &throttle);
         let vitals = Arc::new(HostVitals { host: host.clone(), cache });

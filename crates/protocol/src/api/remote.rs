@@ -4,6 +4,7 @@
 //! repeat through any server, and a host buffers only what its caller has yet to take.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use forklog_core::LeaseId;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,8 @@ use crate::call;
 
 /// The most bytes that one call carries of a stream or a file. In base64 they fit a JSON request.
 pub const PIECE_BYTES_MAX: usize = 512 << 10;
+/// The `timeout` of an `exec` that gives none.
+pub const EXEC_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Starts a command in the lease's container, once for each key, and waits up to 10 s for its
 /// first output or its end.
@@ -32,8 +35,12 @@ pub struct Exec {
     pub env: BTreeMap<String, String>,
     /// `USER[:GROUP]`, by name or number. By default the image's.
     pub user: Option<String>,
-    /// In seconds.
+    /// In seconds. Its clock stops while an outage keeps the command waiting.
     pub time_limit: Option<f64>,
+    /// For how many seconds in all that clock may stop, before the command is killed as
+    /// `interrupted`. By default 30.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeout: Option<f64>,
     /// The base to use as the root, if the workspace is not an image. A lease's first command
     /// fixes it.
     pub image: Option<String>,
@@ -47,7 +54,7 @@ pub struct Exec {
 // An image is outside the family, so no token for one family can name it.
 call!(Exec => ExecProgress, "exec", Json, Write, |c| c.image.is_none().then_some(c.lease.session.family));
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ExecProgress {
     /// If not, the host is still fetching the image: send `exec` again.
     pub started: bool,
@@ -64,14 +71,51 @@ pub struct Piece {
     pub data_base64: Base64,
 }
 
-/// It has one of its two fields.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// How a command ended, when that was its own doing. It has either `exit` or `timed_out`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
 pub struct ExecOutcome {
     /// The command's own status, as a shell would give it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub exit: Option<u8>,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    /// The signal that killed its first process. `exit` is then 128 more.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub signal: Option<u8>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub timed_out: bool,
+    /// It failed, and one of its processes was killed for the lease's memory.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub out_of_memory: bool,
+    /// A background process still had its streams 2 s after its exit. Later output is dropped.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub output_open: bool,
+    /// For how long an outage stopped its clock.
+    pub waited_seconds: f64,
+    /// The CPU time of its processes, apart from those that outlive it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cpu_seconds: Option<f64>,
+    /// The most memory that the lease's container has used so far, with its cached files.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub peak_memory_bytes: Option<u64>,
+}
+
+impl ExecOutcome {
+    pub fn of_exit(status: u8) -> Self {
+        Self { exit: Some(status), ..Self::default() }
+    }
+
+    pub fn of_signal(signal: u8) -> Self {
+        Self { signal: Some(signal), ..Self::of_exit(128 + signal) }
+    }
+
+    pub fn at_time_limit() -> Self {
+        Self { timed_out: true, ..Self::default() }
+    }
+
+    #[must_use]
+    pub fn after_waiting(self, waited: Duration) -> Self {
+        Self { waited_seconds: waited.as_millis() as f64 / 1e3, ..self }
+    }
 }
 
 /// Lets the host free a command's output before these offsets, and waits up to 10 s for more of it

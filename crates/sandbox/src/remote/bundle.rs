@@ -33,7 +33,7 @@ pub fn write(
     runtime: &Runtime,
     id: &str,
     layout: &Layout,
-    _init: &Path,
+    init: &Path,
 ) -> io::Result<()> {
     let limits = settings.container_limits().map_err(io::Error::other)?;
     let mut binds = name_service_files()?;
@@ -42,6 +42,7 @@ pub fn write(
         Some(_) => mount_remount(layout.root, MountFlags::BIND | MountFlags::NODEV, "")?,
         None => binds.push(spec::bind(WORKSPACE, layout.seen_at, "rw")),
     }
+    binds.push(spec::bind(init, spec::INIT, "ro"));
     let config = spec::container(runtime, &limits, id, layout.root, spec::init(), binds);
     fs::write(Path::new(BUNDLE).join("config.json"), config.to_string())
 }

@@ -1,26 +1,24 @@
 //! Hears the exits of a shim's children.
 //!
-//! The runtime leaves each command as an orphan, which the shim adopts as process 1. It may exit
+//! The runtime leaves a container as an orphan, which the shim adopts as process 1. It may exit
 //! before its id is known, so exits are logged first and claimed afterwards.
 
 use std::collections::VecDeque;
 use std::io;
 
-use rustix::process::Pid;
+use rustix::process::{Pid, WaitOptions, WaitStatus, wait};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
-use crate::process::reap_exited;
-
-/// Far more than can exit between a command's end and the runtime's report of its start.
-const LOGGED_MAX: usize = 4096;
+/// Far more than can exit between a container's end and the runtime's report of its start.
+const LOGGED_MAX: usize = 256;
 
 #[derive(Default)]
 struct Log {
     /// How many have exited in all.
     count: usize,
     /// Newest first.
-    exits: VecDeque<(Pid, u8)>,
+    exits: VecDeque<(Pid, WaitStatus)>,
 }
 
 #[derive(Clone)]
@@ -33,7 +31,7 @@ impl Children {
             (signal(SignalKind::child())?, watch::channel(Log::default()));
         tokio::spawn(async move {
             while signals.recv().await.is_some() {
-                for exit in reap_exited() {
+                while let Ok(Some(exit)) = wait(WaitOptions::NOHANG) {
                     log.send_modify(|log| {
                         log.count += 1;
                         log.exits.push_front(exit);
@@ -58,8 +56,7 @@ pub struct Exits {
 }
 
 impl Exits {
-    /// The child's status, as a shell would give it.
-    pub async fn of(mut self, child: Pid) -> u8 {
+    pub async fn of(mut self, child: Pid) -> WaitStatus {
         loop {
             {
                 let log = self.log.borrow_and_update();

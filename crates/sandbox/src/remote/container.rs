@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
-use std::io::{self, PipeWriter};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -11,15 +11,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
+use forklog_init::{Ids, Request};
 use forklog_protocol::api::{Done, Exec};
 use forklog_protocol::call;
 use forklog_tree::ImageConfig;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
 use rustix::mount::{MountFlags, mount};
-use rustix::process::{Pid, Signal, getpid, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use tokio::sync::Mutex;
 
 use super::accounts::Account;
@@ -28,10 +27,15 @@ use super::children::Children;
 use super::rooted::Root;
 use super::runtime::{Runtime, no_runtime};
 use super::shim::Settings;
+use super::tenancy::{Channel, Container, Exit};
 use super::{images, spec};
+use crate::clock::{Clock, Limits};
 use crate::process::ErrorLog;
-use crate::process_table::{Process, kill_trees};
 
+const INIT: &str = "/tmp/init";
+const LAYER: &str = "/tmp/layer";
+/// What a full layer leaves of the container's memory, for its processes and `/dev/shm`.
+const LAYER_HEADROOM_BYTES: u64 = 256 << 20;
 const OVERLAY: &str = "/tmp/root";
 /// The end of the lease kills what is left in any case. Only an empty cgroup would stay behind.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -48,11 +52,9 @@ pub struct UseImage {
 }
 call!(UseImage => Done, "use-image", Json, Admin);
 
-/// Resolves to a process's status, as a shell would give it.
-pub type Exit = Shared<BoxFuture<'static, u8>>;
-
 pub struct Containers {
     settings: Settings,
+    registry: Arc<File>,
     children: Children,
     /// The image that was named, and the lock that keeps it.
     image: OnceLock<(UseImage, File)>,
@@ -61,49 +63,22 @@ pub struct Containers {
     current: Mutex<Option<Arc<Container>>>,
 }
 
-pub struct Container {
-    id: String,
-    init: Pid,
-    exit: Exit,
-    /// The network's helper exits when this closes.
-    _network: Option<PipeWriter>,
-}
-
-impl Container {
-    /// The kernel kills a container's processes when its init begins to exit, which is well before
-    /// that init can be reaped. It has left its namespaces by then.
-    fn is_alive(&self) -> bool {
-        self.exit.clone().now_or_never().is_none()
-            && fs::read_link(format!("/proc/{}/ns/mnt", self.init.as_raw_pid())).is_ok()
-    }
-
-    /// Starts to kill the processes of the session that `leader` began, and their descendants in any
-    /// other. Returns whether there were any.
-    pub fn kill_session(&self, leader: Pid) -> bool {
-        // Under gVisor, `leader` only stands for a process of another kernel, and its death would
-        // leave that running. So the whole container has to go.
-        let namespace = |it: Pid| fs::read_link(format!("/proc/{}/ns/pid", it.as_raw_pid())).ok();
-        let is_stand_in = namespace(leader).is_some_and(|it| Some(it) == namespace(getpid()));
-        let is_root = |it: &Process| {
-            it.id == leader || it.session == Some(leader) || (is_stand_in && it.id == self.init)
-        };
-        kill_trees(is_root).unwrap_or(false)
-    }
-
-    pub fn check_alive(&self) -> Result<()> {
-        let died = || {
-            Error::internal("the container died under the command, whose outcome is unknown")
-                .with_hint("the lease's next command starts a new one")
-        };
-        self.is_alive().then_some(()).ok_or_else(died)
-    }
-}
-
 impl Containers {
-    pub fn new(settings: Settings) -> io::Result<Arc<Self>> {
+    pub fn new(settings: Settings, registry: File) -> io::Result<Arc<Self>> {
         let children = Children::watch()?;
         let (image, image_names, current) = Default::default();
-        Ok(Arc::new(Self { settings, children, image, image_names, current }))
+        Ok(Arc::new(Self {
+            settings,
+            registry: registry.into(),
+            children,
+            image,
+            image_names,
+            current,
+        }))
+    }
+
+    pub fn clock(&self, limits: Limits) -> Clock {
+        Clock::start(self.registry.clone(), self.settings.lease, limits, true)
     }
 
     pub fn use_image(&self, image: UseImage) -> Result<Done> {
@@ -116,7 +91,7 @@ impl Containers {
             }
             None => {
                 let lock = images::hold(&image.dir).map_err(failed)?;
-                overlay(&lock).map_err(failed)?;
+                overlay(&lock, self.settings.container_limits()?.memory.bytes).map_err(failed)?;
                 self.image.get_or_init(|| (image, lock));
             }
         }
@@ -129,7 +104,7 @@ impl Containers {
     }
 
     /// Works out the process that `call` asks for. Nothing has run if this fails.
-    pub async fn describe(&self, call: &Exec) -> Result<Value> {
+    pub async fn describe(&self, call: &Exec) -> Result<Request> {
         // The server then looks the name up, and sends the call again with its base.
         if let Some(name) = call.image.as_ref().filter(|it| !self.image_names.lock().contains(it)) {
             return Err(Error::not_found(format!("the lease has no image {name:?}")));
@@ -147,13 +122,18 @@ impl Containers {
         let defaults = [("PATH", spec::DEFAULT_PATH), ("HOME", &user.home)];
         let from_image = image.env.iter().filter_map(|pair| pair.split_once('='));
         let pairs = defaults.into_iter().chain(from_image);
-        let mut env: BTreeMap<_, _> =
+        let mut env: BTreeMap<String, String> =
             pairs.map(|(name, value)| (name.into(), value.into())).collect();
         env.insert("FORKLOG_LEASE".into(), lease.to_string());
         env.insert("FORKLOG_SESSION".into(), lease.session.to_string());
         env.insert("FORKLOG_WORKSPACE".into(), seen_at.display().to_string());
         env.extend(call.env.clone());
-        Ok(spec::process(&call.command, &PathBuf::from_iter(cwd.components()), &env, &user))
+        Ok(Request {
+            words: call.command.iter().map(Into::into).collect(),
+            variables: env.into_iter().map(|(name, value)| (name.into(), value.into())).collect(),
+            directory: cwd.components().collect(),
+            ids: Some(Ids { uid: user.uid, gid: user.gid, groups: user.groups }),
+        })
     }
 
     /// The container, started if need be.
@@ -163,6 +143,8 @@ impl Containers {
             return Ok(container.clone());
         }
         if let Some(dead) = current.take() {
+            // Its commands may not yet have asked why it died.
+            dead.memory.kills();
             self.delete(&dead.id).await;
         }
         let id = format!("forklog-{}-{:x}", self.settings.lease, rand::random::<u32>());
@@ -175,30 +157,11 @@ impl Containers {
         }
     }
 
-    /// Starts `process` in `container`, in a session of its own, on the given standard streams.
-    /// `None` if the runtime could not, and has said why on the last of them.
-    pub async fn exec(
-        &self,
-        container: &Container,
-        process: &Value,
-        [input, output, errors]: [OwnedFd; 3],
-    ) -> Result<Option<(Pid, Exit)>> {
-        let file = tempfile::NamedTempFile::new_in(BUNDLE).map_err(failed)?;
-        fs::write(&file, process.to_string()).map_err(failed)?;
-        let mut exec = self.runtime()?.command(Path::new(BUNDLE));
-        exec.args(["exec", "--process"])
-            .arg(file.path())
-            .stdin(input)
-            .stdout(output)
-            .stderr(errors);
-        self.detach(exec, &container.id).await.map_err(failed)
-    }
-
     pub async fn stop(&self) {
         let stop = async {
             if let Some(container) = self.current.lock().await.take() {
-                if container.is_alive() {
-                    let _ = kill_process(container.init, Signal::KILL);
+                if container.exit.peek().is_none() {
+                    let _ = kill_process(container.process, Signal::KILL);
                 }
                 container.exit.clone().await;
                 self.delete(&container.id).await;
@@ -232,13 +195,15 @@ impl Containers {
     async fn create(&self, id: &str) -> Result<Container> {
         let (runtime, layout) = (self.runtime()?, self.layout()?);
         let create = async {
-            bundle::write(&self.settings, runtime, id, &layout, &runtime.init)?;
+            write_init()?;
+            bundle::write(&self.settings, runtime, id, &layout, Path::new(INIT))?;
             let (log, mut run) = (ErrorLog::new()?, runtime.command(Path::new(BUNDLE)));
-            run.arg("run").stdin(Stdio::null()).stdout(Stdio::null()).stderr(log.stream()?);
-            let started = self.detach(run, id).await?;
-            let (init, exit) = started.ok_or_else(|| log.error())?;
-            let held = bundle::connect(&self.settings, runtime, init)?;
-            Ok(Container { id: id.to_owned(), init, exit, _network: held })
+            let (mut channel, inits_end) = Channel::new()?;
+            run.arg("run").stdin(inits_end).stdout(Stdio::null()).stderr(log.stream()?);
+            let started = self.detach(run, id).await?.ok_or_else(|| log.error())?;
+            channel.greeted().await.map_err(|_| log.error())?;
+            let network = bundle::connect(&self.settings, runtime, started.0)?;
+            Ok(Container::new(id, started, channel, network))
         };
         create.await.map_err(failed)
     }
@@ -249,7 +214,7 @@ impl Containers {
         let pid_file = tempfile::NamedTempFile::new_in(BUNDLE)?.into_temp_path();
         runtime.args(["--detach", "--pid-file"]).arg(&pid_file).arg(id);
         let exits = self.children.later_exits();
-        if self.finish(runtime).await? != 0 {
+        if !self.succeeds(runtime).await? {
             return Ok(None);
         }
         let process = fs::read_to_string(&pid_file)?.trim().parse().ok().and_then(Pid::from_raw);
@@ -264,21 +229,35 @@ impl Containers {
         if let Ok(runtime) = self.runtime() {
             let mut delete = runtime.command(Path::new(BUNDLE));
             delete.args(["delete", "--force", id]);
-            let _ = self.finish(delete).await;
+            let _ = self.succeeds(delete).await;
         }
     }
 
-    async fn finish(&self, mut command: Command) -> io::Result<u8> {
+    async fn succeeds(&self, mut command: Command) -> io::Result<bool> {
         let exits = self.children.later_exits();
         let child = Pid::from_child(&command.spawn()?);
         drop(command);
-        Ok(exits.of(child).await)
+        Ok(exits.of(child).await.exit_status() == Some(0))
     }
 }
 
-/// Puts a writable layer in memory over an image. The container's memory limit covers it.
-fn overlay(image: &File) -> io::Result<()> {
-    let [upper, work] = ["upper", "work"].map(|name| format!("{BUNDLE}/{name}"));
+/// A container that has died may still be running the last copy.
+fn write_init() -> io::Result<()> {
+    let _ = fs::remove_file(INIT);
+    fs::write(INIT, forklog_init::PROGRAM)?;
+    fs::set_permissions(INIT, fs::Permissions::from_mode(0o555))
+}
+
+/// Puts a writable layer in memory over an image. It counts towards the container's memory, but no
+/// kill would free it. So it is full, with `ENOSPC`, while there is still room to run `rm`.
+fn overlay(image: &File, memory_bytes: u64) -> io::Result<()> {
+    let bytes = memory_bytes.saturating_sub(LAYER_HEADROOM_BYTES).max(memory_bytes / 2);
+    // An inode takes about a kilobyte of the kernel's memory, beside its pages.
+    let (size, inodes) = (bytes / 8 * 7, bytes / 8 / 1024);
+    let limits = std::ffi::CString::new(format!("size={size},nr_inodes={inodes}"))?;
+    fs::create_dir_all(LAYER)?;
+    mount("tmpfs", LAYER, "tmpfs", MountFlags::NODEV, limits.as_c_str())?;
+    let [upper, work] = ["upper", "work"].map(|name| format!("{LAYER}/{name}"));
     for dir in [OVERLAY, &upper, &work] {
         fs::create_dir_all(dir)?;
         fs::set_permissions(dir, fs::Permissions::from_mode(0o755))?;

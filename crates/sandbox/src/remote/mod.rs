@@ -15,12 +15,15 @@ mod container;
 mod files;
 mod images;
 mod limits;
+mod memory;
 mod relay;
 mod rooted;
+mod running;
 mod runtime;
 mod shim;
 mod spec;
 mod streams;
+mod tenancy;
 
 use std::time::Duration;
 

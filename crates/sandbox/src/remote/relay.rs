@@ -23,8 +23,8 @@ use super::container::UseImage;
 use super::images::Images;
 use super::runtime::{Runtime, no_runtime};
 use super::{WAIT_MAX, shim};
-use crate::LeaseMount;
 use crate::registry::{address, greeted};
+use crate::{LeaseMount, clock};
 
 pub struct Relay {
     host: Host,
@@ -41,9 +41,12 @@ impl Relay {
         Self { host, mount_dir, runtime, images, chunks }
     }
 
-    pub fn register(self, router: &mut Router) {
+    pub fn register(self, router: &mut Router) -> Result<()> {
+        clock::serve(self.host.clone(), &self.mount_dir)
+            .map_err(|cause| Error::unavailable(format!("cannot listen for commands: {cause}")))?;
         let relay = Arc::new(self);
         router.on(move |call| relay.clone().answer(call));
+        Ok(())
     }
 
     async fn answer(self: Arc<Self>, call: ToShim) -> Result<Bytes> {
@@ -105,7 +108,9 @@ impl Relay {
             connected => connected,
         };
         let exchange = async {
-            let (mut socket, mut reply) = (socket?, Vec::new());
+            let ((mut socket, version), mut reply) = (socket?, Vec::new());
+            let adapted = version.is_none().then(|| for_first_shim(name, body)).flatten();
+            let body = adapted.as_deref().unwrap_or(body);
             socket.write_all(&[name.as_bytes(), b"\n", body].concat()).await?;
             socket.shutdown().await?;
             socket.read_to_end(&mut reply).await?;
@@ -113,10 +118,10 @@ impl Relay {
         };
         exchange.await.map_err(|cause: io::Error| match cause.kind() {
             // A new shim would not know which keys have run.
-            io::ErrorKind::ConnectionRefused => {
-                Error::internal(format!("the shim of {lease} was killed, and its commands with it"))
-                    .with_hint("their outcomes are unknown; pause and resume to run more")
-            }
+            io::ErrorKind::ConnectionRefused => Error::interrupted(format!(
+                "the shim of {lease} was killed, and its commands with it"
+            ))
+            .with_hint("do not score them; pause and resume to run more"),
             _ => Error::unavailable(format!("cannot reach the shim of {lease}: {cause}")),
         })?
     }
@@ -149,11 +154,18 @@ impl Relay {
     }
 }
 
-async fn connect(mount: &LeaseMount) -> io::Result<UnixStream> {
+/// A shim of the first release has no clock that could stop, and refuses a field that it does not know.
+fn for_first_shim(name: &str, body: &[u8]) -> Option<Bytes> {
+    let call = Exec::WIRE.decode(body).ok().filter(|_| name == Exec::NAME)?;
+    Some(Exec::WIRE.encode(&Exec { timeout: None, ..call }))
+}
+
+/// Returns the shim's version too.
+async fn connect(mount: &LeaseMount) -> io::Result<(UnixStream, Option<u32>)> {
     let registration = File::open(mount.registration())?;
     let socket = UnixStream::connect(address(&registration, shim::SOCKET)).await?;
     if socket.peer_cred()?.uid() != geteuid().as_raw() {
         return Err(io::Error::other("another user has taken its socket"));
     }
-    greeted(&socket).await.map(|_| socket)
+    greeted(&socket).await.map(|(version, _)| (socket, version))
 }

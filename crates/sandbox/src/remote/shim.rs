@@ -38,6 +38,8 @@ use crate::{LeaseMount, greeting};
 
 pub const NAME: &str = "forklog-shim";
 pub const SOCKET: &str = "shim";
+/// A shim greets with this, since it outlives upgrades of its host. The first release sent `null`.
+const VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub struct Settings {
@@ -134,7 +136,7 @@ impl Shim {
         let runtime = settings.runtime.as_ref().filter(|_| settings.image.is_some());
         let covered = runtime.map_or_else(Vec::new, covered_paths);
         Files::new(workspace, root.to_owned(), covered).register(&mut router);
-        let containers = Containers::new(settings)?;
+        let containers = Containers::new(settings, registry.try_clone()?)?;
         Commands::new(containers.clone()).register(&mut router);
 
         let (router, own) = (Arc::new(router), greeting::own_pidfd()?);
@@ -144,7 +146,7 @@ impl Shim {
                     tokio::time::sleep(ACCEPT_PAUSE).await;
                     continue;
                 };
-                let _ = greeting::send(&caller, &(), &[own.as_fd()]);
+                let _ = greeting::send(&caller, &Some(VERSION), &[own.as_fd()]);
                 tokio::spawn(answer(router.clone(), caller));
             }
         };

@@ -11,7 +11,7 @@ use super::limits::ContainerLimits;
 
 pub const HOSTNAME: &str = "forklog";
 /// It is in the container's own `/dev`, so it leaves no mount point in the workspace.
-const INIT: &str = "/dev/init";
+pub const INIT: &str = "/dev/init";
 pub const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 /// Docker's default set, less `MKNOD` and `NET_RAW`. It is enough for `sudo` and package managers.
 const CAPABILITIES: [&str; 12] = [
@@ -71,7 +71,7 @@ pub fn process(
 
 /// The process that keeps a container alive, and reaps its orphans.
 pub fn init() -> Value {
-    let args = [INIT, "-P"].map(String::from);
+    let args = [INIT].map(String::from);
     let mut init = process(&args, Path::new("/"), &BTreeMap::new(), &Account::default());
     init["oomScoreAdj"] = 0.into();
     init
@@ -94,8 +94,7 @@ pub fn container(
         mount("sysfs", "/sys", "nosuid,nodev,noexec,ro"),
         mount("tmpfs", "/dev", "nosuid,mode=755,size=64m"),
         mount("devpts", "/dev/pts", "nosuid,noexec,newinstance,ptmxmode=0666,mode=0620"),
-        mount("tmpfs", "/dev/shm", "nosuid,nodev,mode=1777"),
-        bind(&runtime.init, INIT, "ro"),
+        mount("tmpfs", "/dev/shm", "nosuid,nodev,mode=1777,size=64m"),
     ];
     mounts.extend(binds);
     let namespaces = ["pid", "mount", "network", "ipc", "uts"].map(|kind| json!({ "type": kind }));

@@ -1,9 +1,11 @@
 //! A remote command's standard streams, addressed by offset so that any piece can be sent twice.
 
 use std::io;
+use std::os::fd::AsFd;
 
 use forklog_core::{Error, Result};
 use forklog_protocol::api::{Base64, PIECE_BYTES_MAX, Piece};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
 
@@ -83,6 +85,13 @@ impl Input {
     pub fn close(&mut self) {
         self.pipe = None;
     }
+}
+
+/// Whether any process still has the other end of a pipe or a socket.
+pub fn has_writer(reader: &impl AsFd) -> bool {
+    let mut polled = [PollFd::new(reader, PollFlags::empty())];
+    let _ = poll(&mut polled, Some(&Timespec::default()));
+    !polled[0].revents().contains(PollFlags::HUP)
 }
 
 /// Takes what is in `pipe` now. A background process may go on filling it for ever.

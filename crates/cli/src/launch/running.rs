@@ -1,0 +1,135 @@
+//! Follows a command of `enter` or `run`, and decides what its outcome was.
+
+use std::ffi::OsString;
+use std::io::Write;
+use std::time::Duration;
+
+use forklog_core::{Error, ErrorKind, Result};
+use forklog_protocol::api::ExecOutcome;
+use forklog_sandbox::{Ending, Invocation, LeaseMount, Limits, Running, Sandbox};
+use futures::future::OptionFuture;
+use rustix::process::{Signal, getpgrp};
+use rustix::termios::tcgetpgrp;
+use tokio::sync::SetOnce;
+use tokio::time::sleep;
+
+use super::{Launcher, Purpose, Reporter};
+use crate::signals::Signals;
+
+/// How long the command may take to stop. Schedulers commonly kill 10 s or more after SIGTERM,
+/// and the pause has to fit in as well.
+const GRACE: Duration = Duration::from_secs(5);
+
+impl Launcher<'_> {
+    pub async fn run(
+        &self,
+        words: &[OsString],
+        purpose: Purpose,
+        signals: &mut Signals,
+        reporter: &mut Reporter,
+    ) -> Result<ExecOutcome> {
+        let outcome = self.run_unchecked(words, purpose, signals, reporter).await;
+        // The end of a lease can make a command, or its start, fail in any way at all.
+        match (self.ask(LeaseMount::check_live).await, outcome) {
+            (Err(ended), _) if ended.kind == ErrorKind::Fenced => Err(ended),
+            (Err(silent), Ok(ExecOutcome { exit: Some(_), .. })) => {
+                Err(silent.with_hint("the command has ended, but its lease may have ended first"))
+            }
+            (_, outcome) => outcome,
+        }
+    }
+
+    async fn run_unchecked(
+        &self,
+        words: &[OsString],
+        purpose: Purpose,
+        signals: &mut Signals,
+        reporter: &mut Reporter,
+    ) -> Result<ExecOutcome> {
+        let sandbox = OptionFuture::from((!self.flags.in_place).then(|| self.open_sandbox()));
+        let sandbox = sandbox.await.transpose()?;
+        if let Some(warning) = sandbox.as_ref().and_then(Sandbox::warning) {
+            reporter.warn(warning);
+        }
+        match signals.caught() {
+            Some(signal) if is_preemption(signal, purpose) => return Err(self.preempted()),
+            Some(signal) => return Ok(killed_by(signal)),
+            None => {}
+        }
+        reporter.note_start();
+        let invocation = Invocation {
+            command: self.command(words),
+            cwd: self.cwd(),
+            user: self.flags.user.clone(),
+            prints_to_stderr: self.cx.json,
+        };
+        let limits = Limits { time_limit: self.flags.time_limit, timeout: self.cx.timeout };
+        let running = invocation.start(&self.mount, sandbox.as_ref())?;
+        match self.wait(&running, limits, purpose, signals).await? {
+            Ending::Exited(outcome) | Ending::Killed(outcome) => Ok(outcome),
+            Ending::NotStarted(outcome, line) => {
+                let _ = std::io::stderr().write_all(line.as_bytes());
+                Ok(outcome)
+            }
+            // A command may kill its own supervisor, as `kill -9 -1` does, and then dies with it.
+            Ending::Unknown => {
+                match self.ask(move |_| Ok(sandbox.is_none_or(|it| it.is_alive()))).await? {
+                    true => Ok(killed_by(Signal::KILL)),
+                    false => Err(Error::interrupted("the sandbox was killed under the command")
+                        .with_hint("do not score it; the lease's next command makes a new one")),
+                }
+            }
+        }
+    }
+
+    async fn wait(
+        &self,
+        running: &Running,
+        limits: Limits,
+        purpose: Purpose,
+        signals: &mut Signals,
+    ) -> Result<Ending> {
+        let preempted = SetOnce::new();
+        let pass_signals_on = async {
+            loop {
+                let signal = signals.next().await;
+                // A terminal sends Ctrl-C to the command too, and a second often means "hurry".
+                if signal != Signal::INT || !is_in_foreground() {
+                    running.signal(signal);
+                }
+                if is_preemption(signal, purpose) {
+                    let _ = preempted.set(());
+                }
+            }
+        };
+        let grace_is_over = async {
+            preempted.wait().await;
+            sleep(GRACE).await;
+        };
+        let ending = tokio::select! {
+            ending = running.wait(limits, grace_is_over) => ending,
+            never = pass_signals_on => never,
+        };
+        if preempted.initialized() { Err(self.preempted()) } else { ending }
+    }
+
+    fn preempted(&self) -> Error {
+        let lease = self.mount.lease;
+        Error::fenced(format!("a signal ended lease {lease} under the command"))
+            .with_hint(format!("resume {} again for what it had written", lease.session))
+    }
+}
+
+fn killed_by(signal: Signal) -> ExecOutcome {
+    ExecOutcome::of_signal(signal.as_raw() as u8)
+}
+
+/// An interactive program may take Ctrl-C and carry on. Preemption is not a request.
+fn is_preemption(signal: Signal, purpose: Purpose) -> bool {
+    purpose == Purpose::Run && signal != Signal::INT
+}
+
+fn is_in_foreground() -> bool {
+    let terminal = std::fs::File::open("/dev/tty");
+    terminal.is_ok_and(|terminal| tcgetpgrp(terminal) == Ok(getpgrp()))
+}

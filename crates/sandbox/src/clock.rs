@@ -1,0 +1,256 @@
+//! A command's clock, which stops while forklog keeps the command waiting.
+//!
+//! That takes two things at once: the store or the servers are failing the host, and the lease is
+//! waiting for them, in its mount or with output that nobody takes. Ordinary latency counts, or a
+//! loop of `fsync`s would escape its limit. So does an outage that the lease does not feel, or the
+//! same program would get more time in one rollout than in another.
+//!
+//! The clock asks its host about both a few times a second, so a quick command asks nothing. A host
+//! that does not answer is frozen or being upgraded, and its mounts wait too.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::retry::FOREVER;
+use forklog_core::{Error, LeaseId, Result};
+use forklog_host::Host;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::registry::{ACCEPT_PAUSE, address, listen, registry_of};
+
+const SOCKET: &str = "outages";
+const TICK: Duration = Duration::from_millis(250);
+/// The host's count of an outage grows at least once in this time.
+const COUNT_INTERVAL: Duration = Duration::from_millis(150);
+/// A host that takes longer than this to answer has stood still. It may take as long again to settle.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+const MESSAGE_BYTES_MAX: u64 = 1024;
+
+/// A shim outlives an upgrade of its host, so new fields of these two need defaults.
+#[derive(Serialize, Deserialize)]
+struct Question {
+    lease: LeaseId,
+    is_backed_up: bool,
+    /// Whether to wait until a silent service has answered or counts as failing.
+    settles: bool,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Answer {
+    /// For how long this host program has been failed in all.
+    outages: Duration,
+    is_waiting: bool,
+}
+
+/// How long a command may run, and how long it may be kept waiting besides.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub time_limit: Option<Duration>,
+    /// It matters only with a time limit, which it makes certain to return.
+    pub timeout: Duration,
+}
+
+pub struct Clock {
+    registry: Arc<File>,
+    lease: LeaseId,
+    limits: Limits,
+    /// Whether a host that stands still may hold the caller past the time limit. A remote caller
+    /// could not be told anything sooner.
+    outwaits_host: bool,
+    started: Instant,
+    waited: Duration,
+    last: Option<Answer>,
+    answered: Instant,
+    asked: Option<Instant>,
+    /// How much of the lease's present wait has been charged to the command.
+    charged: Duration,
+}
+
+impl Clock {
+    pub fn start(registry: Arc<File>, lease: LeaseId, limits: Limits, outwaits_host: bool) -> Self {
+        let (started, zero) = (Instant::now(), Duration::ZERO);
+        Self {
+            registry,
+            lease,
+            limits,
+            outwaits_host,
+            started,
+            waited: zero,
+            last: None,
+            answered: started,
+            asked: None,
+            charged: zero,
+        }
+    }
+
+    /// For how long it has been stopped.
+    pub fn waited(&self) -> Duration {
+        let silence = self.asked.map(|asked| asked.elapsed()).filter(|it| *it > SILENCE_MAX);
+        self.waited + silence.unwrap_or_default()
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.started.elapsed().saturating_sub(self.waited)
+    }
+
+    /// Returns at the time limit, or fails as `interrupted`.
+    pub async fn run_out(&mut self, is_backed_up: impl Fn() -> bool) -> Result<()> {
+        self.run_until(self.limits.time_limit.unwrap_or(FOREVER), is_backed_up).await
+    }
+
+    /// Returns once it shows `end`, or fails as `interrupted`. It may be dropped and called again.
+    pub async fn run_until(
+        &mut self,
+        end: Duration,
+        is_backed_up: impl Fn() -> bool,
+    ) -> Result<()> {
+        (self.waited, self.asked) = (self.waited(), None);
+        loop {
+            sleep(TICK.min(end.saturating_sub(self.elapsed()))).await;
+            let is_waiting = self.ask(end, is_backed_up(), false).await?;
+            if self.elapsed() >= end && is_waiting {
+                // The wait may be for an outage that is too young to have been recognised.
+                sleep(COUNT_INTERVAL).await;
+                self.ask(end, is_backed_up(), true).await?;
+            }
+            if self.elapsed() >= end {
+                return Ok(());
+            }
+            if self.patience().is_zero() {
+                return Err(self.interrupted("the store or the servers kept it waiting"));
+            }
+        }
+    }
+
+    /// For how much longer it may be stopped.
+    fn patience(&self) -> Duration {
+        let Limits { time_limit, timeout } = self.limits;
+        time_limit.map_or(FOREVER, |_| timeout.max(TICK).saturating_sub(self.waited))
+    }
+
+    /// Returns whether the lease is waiting.
+    async fn ask(&mut self, end: Duration, is_backed_up: bool, settles: bool) -> Result<bool> {
+        let question = Question { lease: self.lease, is_backed_up, settles };
+        let usual = SILENCE_MAX * (1 + u32::from(settles));
+        let left = if self.outwaits_host { FOREVER } else { end.saturating_sub(self.elapsed()) };
+        let asked = *self.asked.insert(Instant::now());
+        let answer = timeout(self.patience().min(left).max(usual), ask(&self.registry, &question));
+        let answer = answer.await.map_err(|_| self.interrupted("its host did not answer"))?;
+        self.asked = None;
+        let silence = Some(asked.elapsed()).filter(|it| *it > usual).unwrap_or_default();
+        self.note(answer, silence);
+        Ok(answer.is_waiting)
+    }
+
+    fn note(&mut self, answer: Answer, silence: Duration) {
+        let interval = std::mem::replace(&mut self.answered, Instant::now()).elapsed();
+        let last = self.last.replace(answer).unwrap_or(answer);
+        self.charged = match last.is_waiting || answer.is_waiting {
+            true => self.charged + interval.saturating_sub(silence),
+            false => Duration::ZERO,
+        };
+        // An outage is recognised late, and then counted from its start. The count lags by up to a
+        // tick, and starts again with each host program.
+        let outage = answer.outages.saturating_sub(last.outages);
+        let refund = if outage.is_zero() { outage } else { self.charged.min(outage + TICK) };
+        self.charged -= refund;
+        self.waited += refund + silence;
+    }
+
+    fn interrupted(&self, cause: &str) -> Error {
+        let waited = self.waited().as_secs_f64();
+        Error::interrupted(format!("the command was killed after {cause} for {waited:.1} s"))
+            .with_hint("do not score it; part of its writes may be in the workspace")
+    }
+}
+
+async fn ask(registry: &File, question: &Question) -> Answer {
+    let exchange = async || {
+        let mut socket = UnixStream::connect(address(registry, SOCKET)).await?;
+        send(&mut socket, question).await?;
+        receive(&mut socket).await
+    };
+    loop {
+        match exchange().await {
+            Ok(answer) => return answer,
+            // The host is of a release that does not count outages.
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Answer::default(),
+            Err(_) => sleep(ACCEPT_PAUSE).await,
+        }
+    }
+}
+
+/// Answers the clocks of all the host's commands, for as long as the runtime lasts.
+pub fn serve(host: Host, mount_dir: &Path) -> io::Result<()> {
+    let listener = listen(&address(&File::open(registry_of(mount_dir))?, SOCKET))?;
+    listener.set_nonblocking(true)?;
+    let listener = UnixListener::from_std(listener)?;
+    tokio::spawn(async move {
+        loop {
+            match listener.accept().await {
+                Ok((caller, _)) => _ = tokio::spawn(answer(host.clone(), caller)),
+                Err(_) => sleep(ACCEPT_PAUSE).await,
+            }
+        }
+    });
+    Ok(())
+}
+
+async fn answer(host: Host, mut caller: UnixStream) -> io::Result<()> {
+    let Question { lease, is_backed_up, settles } =
+        timeout(SILENCE_MAX, receive(&mut caller)).await??;
+    // The end of a lease kills its commands.
+    let (mut outages, is_waiting) = host.outage_of(lease, is_backed_up).unwrap_or_default();
+    if settles {
+        outages = host.outages().settled().await;
+    }
+    send(&mut caller, &Answer { outages, is_waiting: is_waiting || is_backed_up }).await
+}
+
+async fn send(socket: &mut UnixStream, message: &impl Serialize) -> io::Result<()> {
+    socket.write_all(&serde_json::to_vec(message)?).await?;
+    socket.shutdown().await
+}
+
+async fn receive<T: serde::de::DeserializeOwned>(socket: &mut UnixStream) -> io::Result<T> {
+    let mut bytes = Vec::new();
+    socket.take(MESSAGE_BYTES_MAX).read_to_end(&mut bytes).await?;
+    Ok(serde_json::from_slice(&bytes)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a clock makes of one answer each second: the host's count, and whether the lease waits.
+    async fn waited(answers: &[(u64, bool)]) -> f64 {
+        let limits = Limits { time_limit: None, timeout: FOREVER };
+        let (registry, lease) = (File::open("/").unwrap().into(), "l-0-0-1-1".parse().unwrap());
+        let mut clock = Clock::start(registry, lease, limits, true);
+        for &(seconds, is_waiting) in answers {
+            sleep(Duration::from_secs(1)).await;
+            clock
+                .note(Answer { outages: Duration::from_secs(seconds), is_waiting }, Duration::ZERO);
+        }
+        clock.waited().as_secs_f64()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn it_stops_only_while_the_host_is_failed_and_the_lease_waits() {
+        let latency = [(5, true), (5, true), (5, true)];
+        let unfelt = [(0, false), (1, false), (2, false)];
+        assert_eq!([waited(&latency).await, waited(&unfelt).await], [0.0, 0.0]);
+        // It is recognised at the third answer, and counted from its start.
+        assert_eq!(waited(&[(0, true), (0, true), (3, true), (4, false), (4, false)]).await, 4.0);
+        // The lease began to wait long after the outage began.
+        assert_eq!(waited(&[(0, false), (0, false), (9, true)]).await, 1.0);
+        // An upgrade starts the count again.
+        assert_eq!(waited(&[(9, false), (0, false), (1, true)]).await, 1.0);
+    }
+}

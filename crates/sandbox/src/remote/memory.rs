@@ -1,0 +1,68 @@
+//! What the kernel says of a container's memory, in either version of control groups.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rustix::process::Pid;
+
+const HIERARCHY: &str = "/sys/fs/cgroup";
+
+pub struct Memory {
+    kills: Counter,
+    peak: Counter,
+}
+
+impl Memory {
+    /// The control group of `member`. What the machine does not count reads as 0.
+    pub fn of(member: Pid) -> Self {
+        let groups = fs::read_to_string(format!("/proc/{}/cgroup", member.as_raw_pid()));
+        let groups = groups.unwrap_or_default();
+        let find = |controller| groups.lines().find_map(|line| line.split_once(controller));
+        let (dir, kills, peak) = match (find(":memory:"), find("0::")) {
+            (Some((_, group)), _) => {
+                (format!("memory{group}"), "memory.oom_control", "memory.max_usage_in_bytes")
+            }
+            (None, group) => {
+                (format!(".{}", group.unwrap_or_default().1), "memory.events", "memory.peak")
+            }
+        };
+        let dir = Path::new(HIERARCHY).join(dir);
+        Self {
+            kills: Counter::open(&dir.join(kills), "oom_kill "),
+            peak: Counter::open(&dir.join(peak), ""),
+        }
+    }
+
+    /// How many of its processes have been killed for lack of memory.
+    pub fn kills(&self) -> u64 {
+        self.kills.read()
+    }
+
+    pub fn peak_bytes(&self) -> u64 {
+        self.peak.read()
+    }
+}
+
+/// A number that only grows. It keeps its last value once the group is gone.
+struct Counter {
+    file: Option<File>,
+    label: &'static str,
+    last: AtomicU64,
+}
+
+impl Counter {
+    fn open(path: &Path, label: &'static str) -> Self {
+        Self { file: File::open(path).ok(), label, last: AtomicU64::new(0) }
+    }
+
+    fn read(&self) -> u64 {
+        let mut text = [0; 256];
+        let len = self.file.as_ref().and_then(|file| file.read_at(&mut text, 0).ok());
+        let text = String::from_utf8_lossy(&text[..len.unwrap_or(0)]);
+        let now = text.lines().find_map(|line| line.strip_prefix(self.label)?.parse().ok());
+        self.last.fetch_max(now.unwrap_or(0), Relaxed).max(now.unwrap_or(0))
+    }
+}

@@ -1,0 +1,234 @@
+//! One remote command, from its start until its caller has its outcome.
+//!
+//! A task moves its output into bounded buffers, which its caller empties by offset. While they are
+//! full the command waits, as it would for a pipe.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blake3::Hash;
+use forklog_core::Result;
+use forklog_init::{Ids, Request};
+use forklog_protocol::api::{ExecOutcome, ExecProgress, PIECE_BYTES_MAX};
+use rustix::process::{Gid, Signal, Uid};
+use tokio::io::AsyncReadExt;
+use tokio::net::unix::pipe;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::streams::{Input, Output, drain, has_writer};
+use super::tenancy::{Container, Tenancy};
+use crate::clock::Clock;
+use crate::supervisor::{Ending, Supervisor};
+
+/// Output waits this long for more, or for the end, so that a quick command takes one call.
+const GATHER_TIME: Duration = Duration::from_millis(10);
+/// How long other processes may go on writing once the first has exited, as `tee` does. It is what
+/// Docker allows, quiet or not, and tasks were made under Docker.
+const LATE_OUTPUT_TIME: Duration = Duration::from_secs(2);
+/// That time does not run while the caller is behind, until this much has come late.
+const LATE_OUTPUT_BYTES: u64 = 16 << 20;
+const READ_BYTES: usize = 64 << 10;
+const STDERR: usize = 1;
+
+pub struct Command {
+    /// `None` if it was killed before its `exec` came.
+    pub request: Option<Hash>,
+    pub state: watch::Sender<State>,
+    pub input: Arc<tokio::sync::Mutex<Input>>,
+    pub killed: CancellationToken,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub outputs: [Output; 2],
+    /// It is set once all the output is in.
+    pub outcome: Option<Result<ExecOutcome>>,
+}
+
+impl State {
+    fn is_backed_up(&self) -> bool {
+        self.outputs.iter().any(|output| output.room() == 0)
+    }
+
+    fn written(&self) -> u64 {
+        self.outputs.iter().map(Output::end).sum()
+    }
+}
+
+/// A command that has been handed to its container.
+pub struct Launched {
+    tenancy: Tenancy,
+    supervisor: Supervisor,
+    clock: Clock,
+    outputs: [pipe::Receiver; 2],
+}
+
+impl Launched {
+    /// Returns the command's input too. Nothing has started if it fails.
+    pub fn new(
+        container: &Arc<Container>,
+        request: Request,
+        clock: Clock,
+    ) -> io::Result<(Self, pipe::Sender)> {
+        let [(stdin, input), (output, stdout), (errors, stderr)] =
+            [io::pipe()?, io::pipe()?, io::pipe()?];
+        let theirs: [OwnedFd; 3] = [stdin.into(), stdout.into(), stderr.into()];
+        // Another user than root could otherwise not open `/dev/stdout`.
+        if let Some(Ids { uid: uid @ 1.., gid, .. }) = request.ids {
+            let (uid, gid) = (Some(Uid::from_raw(uid)), Some(Gid::from_raw(gid)));
+            theirs.iter().try_for_each(|stream| rustix::fs::fchown(stream, uid, gid))?;
+        }
+        let receiver = |end: io::PipeReader| pipe::Receiver::from_owned_fd(end.into());
+        let (input, outputs) =
+            (pipe::Sender::from_owned_fd(input.into())?, [receiver(output)?, receiver(errors)?]);
+        let (supervisor, socket) = Supervisor::new(request)?;
+        let tenancy = container.start(socket, theirs)?;
+        Ok((Self { tenancy, supervisor, clock, outputs }, input))
+    }
+}
+
+impl Command {
+    pub fn new(request: Hash, input: pipe::Sender) -> Arc<Self> {
+        Self::with(Some(request), Some(input), State::default())
+    }
+
+    pub fn killed_early() -> Arc<Self> {
+        let outcome = Some(Ok(ExecOutcome::of_signal(Signal::KILL.as_raw() as u8)));
+        Self::with(None, None, State { outcome, ..State::default() })
+    }
+
+    fn with(request: Option<Hash>, input: Option<pipe::Sender>, state: State) -> Arc<Self> {
+        let (input, state) = (Arc::new(Input::new(input).into()), watch::Sender::new(state));
+        Arc::new(Self { request, state, input, killed: CancellationToken::new() })
+    }
+
+    /// The memory that its output takes.
+    pub fn kept_bytes(&self) -> usize {
+        self.state.borrow().outputs.iter().map(|output| output.data.len()).sum()
+    }
+
+    /// Waits up to `patience` for output past `from`, or for the end.
+    pub async fn progress(&self, from: [u64; 2], patience: Duration) -> Result<ExecProgress> {
+        let has = |bytes: usize| {
+            move |state: &State| {
+                let mut outputs = state.outputs.iter().zip(from);
+                state.outcome.is_some() || outputs.any(|(it, from)| it.end() >= from + bytes as u64)
+            }
+        };
+        if !patience.is_zero() && timeout(patience, self.until(has(1))).await.is_ok() {
+            let _ = timeout(GATHER_TIME, self.until(has(PIECE_BYTES_MAX))).await;
+        }
+        let State { outputs: [stdout, stderr], outcome } = &*self.state.borrow();
+        let outcome = outcome.clone().transpose()?;
+        let (stdout, stderr) = (stdout.piece_from(from[0]), stderr.piece_from(from[1]));
+        Ok(ExecProgress { started: true, stdout, stderr, outcome })
+    }
+
+    /// Input that comes after the command's end is dropped, though a background process has the pipe.
+    pub async fn feed(&self, input: &mut Input, at: u64, data: &[u8], closes: bool) -> Result<()> {
+        tokio::select! {
+            written = input.write(at, data, closes) => return written,
+            () = self.until(|state| state.outcome.is_some()) => input.close(),
+        }
+        input.write(at, data, closes).await
+    }
+
+    /// Calls `on_end` as soon as it has an outcome, and returns when its streams have closed.
+    pub async fn run(&self, launched: Launched, on_end: impl FnOnce()) {
+        let Launched { tenancy, supervisor, mut clock, outputs: [mut stdout, mut stderr] } =
+            launched;
+        let ending = {
+            let pumps =
+                async { tokio::join!(self.pump(0, &mut stdout), self.pump(1, &mut stderr)) };
+            let is_backed_up = || self.state.borrow().is_backed_up();
+            let waiting = supervisor.wait(&mut clock, is_backed_up, self.killed.cancelled());
+            let mut waiting = std::pin::pin!(waiting);
+            tokio::select! {
+                biased;
+                ending = &mut waiting => ending,
+                _ = pumps => waiting.await,
+            }
+        };
+        drop(supervisor);
+        let (mut outcome, mut complaint) = (tenancy.judge(&ending).await, "");
+        match (&ending, &mut outcome) {
+            (Ok(Ending::NotStarted(_, line)), _) => complaint = line,
+            (Ok(Ending::Exited(_)), Ok(exited)) => {
+                match self.await_late_output([&mut stdout, &mut stderr], &mut clock).await {
+                    Ok(()) => exited.output_open = has_writer(&stdout) || has_writer(&stderr),
+                    Err(interrupted) => outcome = Err(interrupted),
+                }
+            }
+            _ => {}
+        }
+        self.state.send_modify(|state| {
+            for (output, pipe) in state.outputs.iter_mut().zip([&stdout, &stderr]) {
+                output.push(&drain(pipe).unwrap_or_default());
+                output.data.shrink_to_fit();
+            }
+            state.outputs[STDERR].push(complaint.as_bytes());
+            state.outcome = Some(outcome.map(|it| it.after_waiting(clock.waited())));
+        });
+        on_end();
+        self.input.lock().await.close();
+        // A background process would be killed by its next write if the pipes closed.
+        let (mut nowhere, mut nor_here) = (tokio::io::sink(), tokio::io::sink());
+        let _ = tokio::join!(
+            tokio::io::copy(&mut stdout, &mut nowhere),
+            tokio::io::copy(&mut stderr, &mut nor_here)
+        );
+    }
+
+    /// Returns when no process has the streams any more, or their time is up.
+    async fn await_late_output(
+        &self,
+        [stdout, stderr]: [&mut pipe::Receiver; 2],
+        clock: &mut Clock,
+    ) -> Result<()> {
+        if !has_writer(stdout) && !has_writer(stderr) {
+            return Ok(());
+        }
+        let last_excused = self.state.borrow().written() + LATE_OUTPUT_BYTES;
+        let is_excused = |state: &State| state.is_backed_up() && state.written() < last_excused;
+        let time_is_up = async {
+            let mut left = LATE_OUTPUT_TIME;
+            loop {
+                let end = clock.elapsed() + left;
+                tokio::select! {
+                    biased;
+                    () = self.until(is_excused) => {}
+                    done = clock.run_until(end, || false) => return done,
+                }
+                left = end.saturating_sub(clock.elapsed());
+                self.until(|state| !is_excused(state)).await;
+            }
+        };
+        tokio::select! {
+            _ = async { tokio::join!(self.pump(0, stdout), self.pump(STDERR, stderr)) } => Ok(()),
+            () = self.killed.cancelled() => Ok(()),
+            done = time_is_up => done,
+        }
+    }
+
+    async fn until(&self, is_so: impl Fn(&State) -> bool) {
+        let _ = self.state.subscribe().wait_for(is_so).await;
+    }
+
+    /// Moves one stream from its pipe to its buffer, until the pipe closes.
+    async fn pump(&self, stream: usize, pipe: &mut pipe::Receiver) {
+        let mut data = Vec::with_capacity(READ_BYTES);
+        loop {
+            self.until(|state| state.outputs[stream].room() > 0).await;
+            let room = self.state.borrow().outputs[stream].room();
+            if !pipe.take(room as u64).read_buf(&mut data).await.is_ok_and(|read| read > 0) {
+                return;
+            }
+            self.state.send_modify(|state| state.outputs[stream].push(&data));
+            data.clear();
+        }
+    }
+}
