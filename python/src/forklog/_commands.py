@@ -2,7 +2,7 @@
 
 The outcome comes through a pipe of its own, because a command can exit with any code and print
 anything. The end of the output says nothing either, since a background process may keep its pipes
-open for as long as the lease lasts.
+open for as long as the lease lasts. So output is awaited for a bounded time after the outcome.
 """
 
 import array
@@ -20,11 +20,13 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from ._config import StrPath
 from ._output import CompletedCommand, Output, check_limits, conclude
-from .errors import Invalid, Unavailable
+from .errors import Interrupted, Invalid, Unavailable
 
 READ_BYTES = 1 << 16
-# `enter` keeps the time limit itself. This is for one that is stopped or stuck.
-TIME_LIMIT_GRACE = 10.0
+# `enter` keeps the time limit and the timeout itself. This is for one that is stopped or stuck.
+TIME_LIMIT_GRACE = 15.0
+# As for a remote command, and under Docker.
+LATE_OUTPUT_SECONDS = 2.0
 # A frozen host can keep even a killed process from ending.
 EXIT_TIMEOUT = 2.0
 FIRST_EXIT_PAUSE = 0.001
@@ -49,16 +51,17 @@ class _Pipe(Output):
         fcntl.ioctl(self.reader, termios.FIONREAD, waiting)
         self.read(waiting[0])
 
-    def discard_the_rest(self) -> None:
-        """Keeps SIGPIPE from a background process, which may outlive this one."""
+    def discard_the_rest(self) -> bool:
+        """Keeps SIGPIPE from a background process that may outlive this one, if there is any."""
         poll = select.poll()
         poll.register(self.reader, select.POLLHUP)
-        if not poll.poll(0):
+        if is_open := not poll.poll(0):
             sink = subprocess.DEVNULL
             script = ["/bin/sh", "-c", "exec 3<&0; cat <&3 &"]
             subprocess.call(
                 script, stdin=self.reader, stdout=sink, stderr=sink, start_new_session=True
             )
+        return is_open
 
 
 @contextlib.contextmanager
@@ -78,10 +81,11 @@ def _watching(descriptor: int, on_ready: Callable[[], bool]) -> Iterator[asyncio
         loop.remove_reader(descriptor)
 
 
-async def _wait(event: asyncio.Event, seconds: float | None) -> None:
+async def _wait(seconds: float | None, *events: asyncio.Event) -> None:
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(seconds):
-            await event.wait()
+            for event in events:
+                await event.wait()
 
 
 async def _reap(process: subprocess.Popen[bytes]) -> None:
@@ -111,6 +115,7 @@ async def run(
     env: Mapping[str, str] | None,
     time_limit: float | None,
     output_limit: int,
+    timeout: float = 30,  # noqa: ASYNC109
 ) -> CompletedCommand:
     """`enter` is the program and its flags, which this adds to."""
     check_limits(time_limit, output_limit)
@@ -122,6 +127,7 @@ async def run(
                 given.callback(os.close, pipes[-1].writer)
             stdout, stderr, outcome = pipes
             flags = [] if time_limit is None else [f"--time-limit={time_limit}"]
+            flags.append(f"--timeout={timeout}")
             process = subprocess.Popen(  # noqa: ASYNC220 (asyncio would add a thread for each)
                 [*enter, *flags, f"--outcome-fd={outcome.writer}", "--", *words],
                 stdin=_input(stdin, given),
@@ -133,24 +139,28 @@ async def run(
             )
         try:
             with (
-                _watching(stdout.reader, lambda: bool(stdout.read())),
-                _watching(stderr.reader, lambda: bool(stderr.read())),
+                _watching(stdout.reader, lambda: bool(stdout.read())) as out_closed,
+                _watching(stderr.reader, lambda: bool(stderr.read())) as err_closed,
                 _watching(outcome.reader, lambda: outcome.read()[-1:] not in b"\n") as told,
             ):
-                await _wait(told, None if time_limit is None else time_limit + TIME_LIMIT_GRACE)
+                overtime = timeout + TIME_LIMIT_GRACE
+                await _wait(None if time_limit is None else time_limit + overtime, told)
+                said = json.loads(bytes(outcome) or "{}") if told.is_set() else {}
+                if "exit" in said:
+                    await _wait(LATE_OUTPUT_SECONDS, out_closed, err_closed)
         finally:
             if not told.is_set():
                 process.kill()  # This ends every process of the command.
             await _reap(process)
         for pipe in pipes:
             pipe.finish()
-        stdout.discard_the_rest()
-        stderr.discard_the_rest()
-    said = json.loads(bytes(outcome) or "{}") if told.is_set() else {"timed_out": True}
+        are_open = [stdout.discard_the_rest(), stderr.discard_the_rest()]
+    if not told.is_set():
+        raise Interrupted("`forklog enter` was stuck past the time limit, and was killed")
     if not said:
         kind = Invalid if process.returncode == 2 else Unavailable
         text = bytes(stderr)[-1000:].decode(errors="replace").strip()
         raise kind(f"`forklog enter` ended with {process.returncode} and gave no outcome: {text}")
     if warning := said.get("warning"):
         warnings.warn(str(warning), RuntimeWarning, stacklevel=1)
-    return conclude(words, said, stdout, stderr, time_limit)
+    return conclude(words, {**said, "output_open": any(are_open)}, stdout, stderr, time_limit)

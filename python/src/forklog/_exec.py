@@ -8,6 +8,7 @@ import asyncio
 import base64
 import contextlib
 import os
+import sys
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Literal, TypedDict
 
@@ -20,6 +21,8 @@ Stream = Literal["stdout", "stderr"]
 STREAMS: tuple[Stream, Stream] = ("stdout", "stderr")
 # More input than this is sent apart, which leaves the first call room for long arguments.
 INLINE_INPUT_BYTES_MAX = 64 << 10
+# What a host takes the timeout to be. Leaving it out suits hosts that are not yet upgraded.
+HOSTS_TIMEOUT = 30
 
 
 class ExecOptions(TypedDict, total=False):
@@ -49,6 +52,8 @@ async def execute(
     check_limits(time_limit, limit)
     command = _Command(servers, lease, key_or_fresh(options.get("key")))
     request, outputs = _request(words, options), {name: Output(limit) for name in STREAMS}
+    if time_limit is not None and servers.timeout != HOSTS_TIMEOUT:
+        request["timeout"] = min(servers.timeout, sys.float_info.max)
     try:
         outcome = await command.run(request, outputs, options)
     except Unavailable as error:

@@ -2,19 +2,27 @@
 
 import subprocess
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, TypeVar
 
 from ._config import StrPath
-from .errors import Invalid, TimedOut, from_json
+from .errors import Invalid, TimedOut, Usage, from_json
 
 OUTPUT_BYTES_MAX = 16 << 20
+U = TypeVar("U", bound=Usage)
 
 
-class CompletedCommand(subprocess.CompletedProcess[bytes]):
+class CompletedCommand(subprocess.CompletedProcess[bytes], Usage):
     """A command that ran to its own end, under a lease that was not known to be lost."""
 
     truncated: bool = False
     """Whether a part of `stdout` or `stderr` was left out."""
+    signal: int | None = None
+    """The signal that killed its first process. `returncode` is then 128 more."""
+    out_of_memory: bool = False
+    """Whether it failed, and one of its processes was killed for the lease's memory."""
+    output_open: bool = False
+    """Whether a background process still had its streams 2 s after its exit. What that writes
+    later is dropped."""
 
 
 class Output:
@@ -69,7 +77,17 @@ def conclude(
         raise from_json(outcome["error"])
     if outcome.get("timed_out"):
         message = f"the command was killed after {time_limit} s"
-        raise TimedOut(message, bytes(stdout), bytes(stderr), truncated)
+        raise _measured(TimedOut(message, bytes(stdout), bytes(stderr), truncated), outcome)
     done = CompletedCommand(words, outcome["exit"], bytes(stdout), bytes(stderr))
     done.truncated = truncated
-    return done
+    done.signal = outcome.get("signal")
+    done.out_of_memory = outcome.get("out_of_memory", False)
+    done.output_open = outcome.get("output_open", False)
+    return _measured(done, outcome)
+
+
+def _measured(ending: U, outcome: Mapping[str, Any]) -> U:
+    ending.waited_seconds = outcome.get("waited_seconds", 0.0)
+    ending.cpu_seconds = outcome.get("cpu_seconds")
+    ending.peak_memory_bytes = outcome.get("peak_memory_bytes")
+    return ending

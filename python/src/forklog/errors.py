@@ -87,7 +87,18 @@ class Interrupted(ForklogError):
     kind = "interrupted"
 
 
-class TimedOut(TimeoutError):
+class Usage:
+    """What a command took, however it ended."""
+
+    waited_seconds: float = 0.0
+    """For how long an outage stopped the clock of its time limit."""
+    cpu_seconds: float | None = None
+    """The CPU time of its processes, apart from those that outlive it."""
+    peak_memory_bytes: int | None = None
+    """The most that the lease's container has used so far, with its cached files."""
+
+
+class TimedOut(TimeoutError, Usage):
     """A command reached its time limit and was killed. This holds its output so far."""
 
     def __init__(

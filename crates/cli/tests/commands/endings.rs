@@ -112,7 +112,7 @@ fn a_killed_sandbox_is_not_the_commands_failure_and_is_made_again() {
         cluster.try_sh(&format!("pgrep -xf '{sleep}'")).stdout.trim().parse::<u32>().ok()
     });
     cluster.sh(&format!("kill -KILL $(pgrep --ns {command} --nslist pid -x forklog-init)"));
-    entered.expect_error("unavailable");
+    entered.expect_error("interrupted");
     assert_eq!(cluster.ok(&format!("enter {} -- echo again", mount.lease)), "again");
 }
 
@@ -120,16 +120,19 @@ fn a_killed_sandbox_is_not_the_commands_failure_and_is_made_again() {
 fn a_command_keeps_its_own_exit_code_whatever_that_is() {
     let cluster = Cluster::with(SMALL);
     let mount = cluster.resume(&cluster.session(""), "");
-    for (script, code) in [
-        ("exit 125", 125),
-        ("exit 124", 124),
-        ("kill -TERM $$", 143),
-        ("kill -KILL $PPID; sleep 600", 137),
-        ("echo forged >&3", 2),
-        ("chmod 0 .", 0),
+    for (script, ending) in [
+        ("exit 125", json!({ "exit": 125 })),
+        ("exit 124", json!({ "exit": 124 })),
+        ("exit 143", json!({ "exit": 143 })),
+        ("kill -TERM $$", json!({ "exit": 143, "signal": 15 })),
+        ("kill -KILL $PPID; sleep 600", json!({ "exit": 137, "signal": 9 })),
+        ("kill -STOP $PPID; kill -KILL 1; exit 3", json!({ "exit": 3 })),
+        ("echo forged >&3", json!({ "exit": 2 })),
+        ("grep -qx 500 /proc/self/oom_score_adj", json!({ "exit": 0 })),
+        ("chmod 0 .", json!({ "exit": 0 })),
     ] {
         let (exit, outcome) = Entered::spawn(&cluster, "forklog", &mount, "", script).outcome();
-        assert_eq!((exit, outcome), (code, json!({ "exit": code })), "{script}");
+        assert_eq!((&json!(exit), &outcome), (&ending["exit"], &ending), "{script}");
     }
 }
 

@@ -58,7 +58,10 @@ impl Entered {
     /// The exit code of `enter`, and the outcome that it wrote.
     fn outcome(self) -> (i32, Value) {
         let output = self.0.wait_with_output().unwrap();
-        (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
+        (
+            output.status.code().unwrap(),
+            common::unmeasured(serde_json::from_slice(&output.stdout).unwrap()),
+        )
     }
 
     #[track_caller]

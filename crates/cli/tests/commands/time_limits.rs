@@ -48,5 +48,20 @@ fn a_frozen_host_holds_up_no_limit_and_vouches_for_no_exit_code() {
     let blocks = Entered::start(&cluster, "forklog", &mount, "--time-limit 10", &blocks);
     cluster.sh("forklog cluster freeze host-0; touch frozen");
     exits.expect_error("unavailable");
-    assert_eq!(blocks.outcome(), (124, json!({ "timed_out": true })));
+    blocks.expect_error("interrupted");
+}
+
+#[test]
+fn an_outage_stops_the_clock_until_the_timeout() {
+    let cluster = Cluster::with(SMALL);
+    let mount = cluster.resume(&cluster.session(""), "");
+    let saves = "touch started; until [ -e go ]; do sleep 0.05; done; sync go";
+    let start = |flags| Entered::start(&cluster, "forklog", &mount, flags, saves);
+    let patient = start("--time-limit 10 --timeout 120");
+    let impatient = start("--time-limit 120 --timeout 11");
+    cluster.ok("cluster freeze store");
+    cluster.within(&mount, "touch go");
+    impatient.expect_error("interrupted");
+    cluster.ok("cluster thaw store");
+    assert_eq!(patient.outcome(), (0, json!({ "exit": 0 })));
 }

@@ -160,3 +160,11 @@ pub fn lease_endings(mount: &Mount) -> [String; 4] {
         "forklog cluster kill host-0; forklog cluster restart host-0".to_owned(),
     ]
 }
+
+/// A command's outcome, without the measurements that differ from run to run.
+pub fn unmeasured(mut outcome: Value) -> Value {
+    for name in ["waited_seconds", "cpu_seconds", "peak_memory_bytes"] {
+        outcome.as_object_mut().unwrap().remove(name);
+    }
+    outcome
+}

@@ -57,18 +57,37 @@ fn an_upgrade_and_a_dead_server_lose_no_output_and_no_key() {
 fn a_container_or_a_shim_that_dies_gives_no_exit_code_and_runs_nothing_twice() {
     let cluster = cluster("");
     let mount = cluster.resume(&cluster.session(""), "");
-    assert_eq!(failure(&cluster, &exec(&mount, "", "kill 1; sleep 600")), "internal");
-
     let (sleep, count) = unique_sleep();
     let script = format!("echo ran >> log; touch started; exec {sleep}");
-    let running = start(&cluster, &mount, "--key once", &script);
-    eventually("it sleeps", || (cluster.sh(&count) == "1").then_some(()));
-    let cgroup =
-        cluster.sh(&format!("grep -om1 'forklog-l-[^/]*' /proc/$(pgrep -xf '{sleep}')/cgroup"));
-    cluster.sh(&format!("kill -KILL $(ps -o ppid= $(pgrep -xf '{sleep}'))"));
-    assert_eq!(outcome(running).1["error"]["kind"], "internal");
-    assert_eq!(failure(&cluster, &exec(&mount, "--key once", &script)), "internal");
-    assert_eq!(cluster.within(&mount, "cat log"), "ran");
+    let mut cgroup = String::new();
+    // Above a command stand its supervisor, the container's init and the shim.
+    for (key, generations) in [("init", 2), ("shim", 3)] {
+        let running = start(&cluster, &mount, &format!("--key {key}"), &script);
+        eventually("it sleeps", || (cluster.sh(&count) == "1").then_some(()));
+        let mut victim = cluster.sh(&format!("pgrep -xf '{sleep}'"));
+        cgroup = cluster.sh(&format!("grep -om1 'forklog-l-[^/]*' /proc/{victim}/cgroup"));
+        for _ in 0..generations {
+            victim = cluster.sh(&format!("ps -o ppid= {victim}"));
+        }
+        cluster.sh(&format!("kill -KILL {victim}"));
+        assert_eq!(outcome(running).1["error"]["kind"], "interrupted");
+        let again = exec(&mount, &format!("--key {key}"), &script);
+        assert_eq!(failure(&cluster, &again), "interrupted");
+    }
+    assert_eq!(cluster.within(&mount, "cat log"), "ran\nran");
     eventually("it is gone", || (cluster.sh(&count) == "0").then_some(()));
     cluster.try_sh(&format!("find /sys/fs/cgroup -name {cgroup} -prune -exec rmdir {{}} +"));
+}
+
+#[test]
+fn an_upgrade_ends_the_container_of_a_lease_that_was_just_ending() {
+    let cluster = cluster("");
+    let mount = cluster.resume(&cluster.session(""), "--host host-0");
+    let (sleep, count) = unique_sleep();
+    cluster.ok(&exec(&mount, "", &format!("{sleep} >/dev/null 2>&1 &")));
+    eventually("it sleeps", || (cluster.sh(&count) == "1").then_some(()));
+    // This is how a host leaves a lease that it has marked, if its program is replaced before the kill.
+    cluster.within(&mount, &format!("cd ../../.sandboxes; mv {0} {0}.ending", mount.lease));
+    cluster.forklog("cluster restart host-0 --keep-mounts");
+    eventually("it is gone", || (cluster.sh(&count) == "0").then_some(()));
 }

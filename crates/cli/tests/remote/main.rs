@@ -8,6 +8,8 @@ mod confinement;
 mod endings;
 mod files;
 mod images;
+mod outages;
+mod outcomes;
 mod running;
 
 use std::process::{Child, Stdio};
@@ -49,7 +51,10 @@ fn start(cluster: &Cluster, mount: &Mount, flags: &str, script: &str) -> Child {
 
 fn outcome(child: Child) -> (i32, Value) {
     let output = child.wait_with_output().unwrap();
-    (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
+    (
+        output.status.code().unwrap(),
+        common::unmeasured(serde_json::from_slice(&output.stdout).unwrap()),
+    )
 }
 
 /// The kind of the error with which `line` exits 125.

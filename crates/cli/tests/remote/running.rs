@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::common::{Cluster, eventually, unique_sleep};
+use crate::common::{Cluster, eventually, unique_sleep, unmeasured};
 use crate::{cluster, exec, failure, outcome, start};
 
 #[test]
@@ -21,7 +21,7 @@ fn a_command_has_its_streams_directory_user_and_variables_and_exits_as_it_did() 
     let plain = format!("exec {}", mount.lease);
     for (program, code) in [("no-such-program", 127), ("./file", 126), ("false", 1)] {
         assert_eq!(
-            cluster.forklog(&format!("--json {plain} -- {program}")).json(),
+            unmeasured(cluster.forklog(&format!("--json {plain} -- {program}")).json()),
             json!({ "exit": code })
         );
     }
