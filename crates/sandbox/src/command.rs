@@ -23,6 +23,7 @@ use forklog_init::{Attachment, Request, give_up_network_powers, prefer_as_memory
 use nix::sys::signal::{SigHandler, Signal as NixSignal, signal};
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use rustix::io::{FdFlags, fcntl_getfd};
 use rustix::process::{
     DumpableBehavior, Pid, Signal, WaitOptions, kill_process, set_dumpable_behavior, waitpid,
 };
@@ -40,7 +41,7 @@ const ARGUMENTS_FIELD: usize = 45;
 
 pub struct Invocation {
     /// Its words, and its changes to this process's variables. It inherits every descriptor that an
-    /// `exec` keeps.
+    /// `exec` keeps, and gets an empty input if that is not among them.
     pub command: Command,
     pub cwd: PathBuf,
     pub user: Option<User>,
@@ -100,6 +101,9 @@ impl Invocation {
     ) -> io::Result<()> {
         if self.prints_to_stderr {
             nix::unistd::dup2_stdout(io::stderr())?;
+        }
+        if fcntl_getfd(io::stdin()).is_ok_and(|flags| flags.contains(FdFlags::CLOEXEC)) {
+            nix::unistd::dup2_stdin(File::open("/dev/null")?)?;
         }
         forget_handlers();
         hide_arguments();

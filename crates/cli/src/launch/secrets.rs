@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use forklog_client::Endpoint;
 use forklog_cluster::LocalCluster;
@@ -44,7 +44,7 @@ pub fn withhold(command: &mut Command, cx: &Context) {
         command.env_remove(name);
         files.push(value.into());
     }
-    close_descriptors_of(&files, command);
+    close_descriptors_of(&files);
     // The user's settings may name a token's file.
     command.env("FORKLOG_CONFIG", "/dev/null").env_remove(CLUSTER_VARIABLE);
 }
@@ -66,14 +66,13 @@ fn variables() -> impl Iterator<Item = (OsString, OsString)> {
 
 /// A secret may have come through a descriptor, as with `--token-file /dev/fd/3`. The command keeps
 /// every other descriptor that this process was given.
-fn close_descriptors_of(files: &[PathBuf], command: &mut Command) {
+fn close_descriptors_of(files: &[PathBuf]) {
     let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
     let secrets: Vec<_> = files.iter().filter_map(|file| identity(file)).collect();
     for entry in std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten() {
         let is_secret = identity(&entry.path()).is_some_and(|it| secrets.contains(&it));
         match entry.file_name().to_str().and_then(|name| name.parse::<RawFd>().ok()) {
-            Some(0) if is_secret => _ = command.stdin(Stdio::null()),
-            Some(fd @ 3..) if is_secret => {
+            Some(fd @ (0 | 3..)) if is_secret => {
                 // SAFETY: it was inherited, and nothing in this program closes such a descriptor.
                 let _ = fcntl_setfd(unsafe { BorrowedFd::borrow_raw(fd) }, FdFlags::CLOEXEC);
             }

@@ -5,6 +5,7 @@ use serde_json::json;
 use crate::common::{Cluster, eventually};
 use crate::{cluster, exec, failure, outcome, start};
 
+const SAVES: &str = "echo new | dd of=log conv=fsync 2>/dev/null";
 const AWAITS_GO: &str = "touch started; until [ -e go ]; do sleep 0.05; done";
 
 #[test]
@@ -12,7 +13,7 @@ fn an_outage_of_the_store_stops_the_clock_until_the_timeout() {
     let cluster = cluster("");
     let mount = cluster.resume(&cluster.session(""), "");
     let (sleep, count) = crate::common::unique_sleep();
-    let saves = format!("{AWAITS_GO}; fsync go");
+    let saves = format!("{AWAITS_GO}; {SAVES}");
     let patient_flags = "--key patient --time-limit 10 --timeout 120";
     let patient = start(&cluster, &mount, patient_flags, &saves);
     let (flags, doomed) = ("--key k --time-limit 120", format!("{sleep} & {saves}"));
@@ -44,7 +45,7 @@ fn waiting_for_a_healthy_store_or_a_slow_caller_counts_towards_the_limit() {
     let cluster = cluster("");
     cluster.ok("cluster faults --latency-ms 100");
     let mount = cluster.resume(&cluster.session(""), "");
-    let saves = exec(&mount, "--time-limit 3", "while :; do echo >> log; fsync log; done");
+    let saves = exec(&mount, "--time-limit 3", &format!("while {SAVES}; do :; done"));
     assert_eq!(cluster.forklog(&saves).code, 124);
     // The caller takes nothing until the command is gone.
     let (sleep, count) = crate::common::unique_sleep();

@@ -18,7 +18,7 @@ fn output_that_comes_after_the_exit_is_kept_or_marked() {
     let mount = cluster.resume(&cluster.session(""), "");
     let logged = exec(&mount, "", "exec > >(tee /tmp/log); echo passed");
     assert_eq!(
-        cluster.sh(&format!("for i in $(seq 20); do forklog {logged}; done | uniq -c")),
+        cluster.sh(&format!("for i in $(seq 20); do forklog {logged}; done | uniq -c | xargs")),
         "20 passed"
     );
     // The caller is away for longer than a late writer has.
@@ -112,7 +112,7 @@ fn killing_or_stopping_every_process_is_the_commands_own_doing() {
     let (sleep, count) = unique_sleep();
     let script = format!("kill -9 $PPID; ({sleep} &); setsid {sleep} & {sleep}");
     assert_eq!(cluster.forklog(&exec(&mount, "--time-limit 2", &script)).code, 124);
-    eventually("all are gone", || (cluster.ok(&exec(&mount, "", &count)) == "0").then_some(()));
+    eventually("all are gone", || (cluster.sh(&count) == "0").then_some(()));
 }
 
 #[test]
