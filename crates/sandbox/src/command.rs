@@ -8,7 +8,6 @@
 //! Joining a PID namespace takes effect for children, hence the joiner. It stays to reap the
 //! supervisor: a sandbox cannot finish ending until that is done, and the caller may be stopped.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
@@ -40,7 +39,7 @@ use crate::{LeaseMount, Sandbox, User};
 const ARGUMENTS_FIELD: usize = 45;
 
 pub struct Invocation {
-    /// Its words, and its changes to this process's variables. It inherits every descriptor that an
+    /// Its words, and all of its variables: none is inherited. It inherits every descriptor that an
     /// `exec` keeps, and gets an empty input if that is not among them.
     pub command: Command,
     pub cwd: PathBuf,
@@ -76,13 +75,9 @@ impl Invocation {
     }
 
     fn request(&self) -> Request {
-        let mut variables = BTreeMap::from_iter(std::env::vars_os());
-        for (name, value) in self.command.get_envs() {
-            match value {
-                Some(value) => variables.insert(name.into(), value.into()),
-                None => variables.remove(name),
-            };
-        }
+        let set =
+            self.command.get_envs().filter_map(|(name, value)| Some((name.into(), value?.into())));
+        let variables = set.collect();
         let words = [self.command.get_program()].into_iter().chain(self.command.get_args());
         let ids = self.user.as_ref().and_then(User::other_ids);
         Request {

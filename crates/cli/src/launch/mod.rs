@@ -84,7 +84,7 @@ impl<'a> Launcher<'a> {
 
     fn command(&self, words: &[OsString]) -> Command {
         let mut command = Command::new(&words[0]);
-        command.args(&words[1..]);
+        command.args(&words[1..]).envs(std::env::vars_os());
         secrets::withhold(&mut command, self.cx);
         if self.flags.in_place {
             secrets::pass_local_cluster(&mut command, self.cx);
