@@ -31,7 +31,7 @@ Staging each file under no name and linking it at the end would have been atomic
 
 The shim kept the last 16,384 keys, which one `put` of 8 GiB uses up. It now keeps all, at 32 bytes each, and refuses the million-and-first.
 
-With a host frozen, 1,024 puts took a server from 44 to 3,297 MiB: it holds about four copies of each. Bodies for hosts now share 64 MiB, and the rest are refused as `unavailable`, since waiting would take the memory in question. A refused body is read and dropped, or a caller that is still sending would see a broken connection. The shim has a bound of its own, because it goes on with calls whose callers have given up and sent them again.
+With a host frozen, 1,024 puts took a server from 44 to 3,297 MiB: it holds about four copies of each. Bodies for hosts now share 64 MiB, and the rest are refused as `unavailable`, since waiting would take the memory in question. The same server then peaks at 432 to 473 MiB. A refused body is read and dropped, or a caller that is still sending would see a broken connection. The shim has a bound of its own, because it goes on with calls whose callers have given up and sent them again.
 
 ## A diff after a roll back
 
