@@ -1,7 +1,7 @@
 //! `put` and `get`: files in and out of a mounted workspace, from any machine.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -10,6 +10,7 @@ use forklog_client::Client;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_protocol::api::{Base64, FilePath, Get, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind};
 use serde_json::json;
+use tempfile::spooled_tempfile;
 
 use super::flags::{Key, owner};
 use crate::context::Context;
@@ -17,6 +18,8 @@ use crate::report::Report;
 
 /// Of JSON. A full piece of a file fits, and so does the whole in a request.
 const BATCH_BYTES_MAX: usize = 900 << 10;
+/// A larger file waits for its last piece in the temporary directory.
+const SPOOL_MEMORY_BYTES: usize = 64 << 20;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -152,26 +155,25 @@ impl Upload {
     }
 }
 
+/// Only the last piece shows that they are all of one version, so `file` gets none before then.
 async fn download(client: &Client, lease: LeaseId, path: &Path, file: &Path) -> Result<u64> {
     let path = FilePath::new(path.as_os_str().as_bytes());
     let mut call = Get { lease, path, offset: 0, version: None };
+    let (mut spool, spool_dir) = (spooled_tempfile(SPOOL_MEMORY_BYTES), std::env::temp_dir());
     let mut got = client.call_long(&call).await?;
-    let (size, mut output) = (got.size, File::create(file).map_err(unusable(file))?);
-    let copied = async {
-        loop {
-            let data = got.data_base64.bytes()?;
-            output.write_all(&data).map_err(unusable(file))?;
-            (call.offset, call.version) = (call.offset + data.len() as u64, got.version.take());
-            if call.offset >= size {
-                return Ok(call.offset);
-            } else if data.is_empty() {
-                return Err(Error::invalid(format!("{} shrank while it was read", call.path)));
-            }
-            got = client.call_long(&call).await?;
+    let size = got.size;
+    loop {
+        let data = got.data_base64.bytes()?;
+        spool.write_all(&data).map_err(unusable(&spool_dir))?;
+        (call.offset, call.version) = (call.offset + data.len() as u64, got.version);
+        if call.offset >= size {
+            let copy = spool.rewind().and_then(|()| io::copy(&mut spool, &mut File::create(file)?));
+            return copy.map_err(unusable(file));
+        } else if data.is_empty() {
+            return Err(Error::invalid(format!("{} shrank while it was read", call.path)));
         }
-    };
-    // A part of a file, or parts of two, must not be taken for a result. A pipe cannot be emptied.
-    copied.await.inspect_err(|_| drop(output.set_len(0)))
+        got = client.call_long(&call).await?;
+    }
 }
 
 fn entry(path: &Path, kind: PutKind, data: &[u8]) -> PutFile {

@@ -101,3 +101,16 @@ fn get_gives_one_version_of_a_file_that_keeps_changing() {
         done"
     ));
 }
+
+#[test]
+fn a_get_that_fails_leaves_its_file_alone() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let mount = cluster.resume(&cluster.session("truncate -s 8M file"), "");
+    let (lease, path) = (&mount.lease, mount.path.display());
+    let left = cluster.sh(&format!(
+        "while [ ! -e stop ]; do echo $((++n)) 1<>{path}/file; done & trap 'touch stop; wait' EXIT
+        for try in {{1..100}}; do echo kept >got; forklog get {lease} file got 2>why || break; done
+        grep -q changed why; cat got"
+    ));
+    assert_eq!(left, "kept");
+}
