@@ -6,15 +6,15 @@ use std::time::Duration;
 use forklog_core::{ErrorKind, LeaseId};
 use forklog_protocol::api::{KillCommand, Renew, Save};
 use forklog_protocol::{Address, Call};
+use forklog_workspace::Workspace;
 use futures::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::Lab;
 use crate::history::{Span, Use};
-use crate::world::Process;
+use crate::world::{Life, Process};
 
-/// A takeover's victim is among the leases granted last.
 const RECENT_LEASES: usize = 12;
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -23,15 +23,27 @@ pub async fn haunt(lab: Arc<Lab>, end: Instant) {
     let (caller, mut rounds) = (Process::new(&lab.fleet.world, "onlooker"), JoinSet::new());
     while Instant::now() < end {
         lab.think(Duration::from_secs(2)).await;
-        let mut leases = Vec::from_iter(
-            lab.history.lock().leases.iter().map(|(id, lease)| (lease.resumed.ended, *id)),
-        );
-        leases.sort_unstable();
-        if let Some((_, lease)) = lab.world().pick(leases.into_iter().rev().take(RECENT_LEASES)) {
+        if let Some(lease) = choose(&lab) {
             rounds.spawn(ask_every_server(lab.clone(), caller.clone(), lease));
         }
     }
     rounds.join_all().await;
+}
+
+/// Mostly a lease that has been replaced and that its host still has mounted, or else a recent one.
+fn choose(lab: &Lab) -> Option<LeaseId> {
+    let (world, leases) = (lab.world(), &lab.history.lock().leases);
+    let pairs = leases.keys().zip(leases.keys().skip(1));
+    let replaced = pairs.filter(|(id, next)| id.session == next.session).map(|(id, _)| *id);
+    let zombies = replaced.filter(|id| lab.fleet.mount_of(*id).is_some_and(is_served));
+    let mut recent = Vec::from_iter(leases.iter().map(|(id, lease)| (lease.resumed.ended, *id)));
+    recent.sort_unstable();
+    let recent = recent.into_iter().rev().take(RECENT_LEASES).map(|(_, id)| id);
+    world.pick(zombies).filter(|_| world.odds(0.7)).or_else(|| world.pick(recent))
+}
+
+fn is_served((_, host): (Workspace, Process)) -> bool {
+    host.life() == Life::Running
 }
 
 async fn ask_every_server(lab: Arc<Lab>, caller: Process, lease: LeaseId) {

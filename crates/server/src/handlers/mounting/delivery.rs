@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use forklog_core::{Error, ErrorKind, Position, Result};
-use forklog_ledger::{finish, leases, limits};
+use forklog_ledger::sessions::Session;
+use forklog_ledger::{Reader, finish, leases, limits};
 use forklog_log::Txn;
 use forklog_protocol::api::Resumed;
 use forklog_protocol::node::{HostRun, Prepare, Revoke};
@@ -117,10 +118,17 @@ impl Request<'_> {
         let may_try = cause.kind != ErrorKind::Corrupt
             && group.iter().all(|assignment| assignment.tries < TRIES_MAX);
         let base = &group[0].grant.files.base;
-        let session = group[0].grant.lease.session;
-        let demand = limits::of(&self.led.shard, session).await?.into();
-        let hosts =
-            may_try.then(|| self.choose(&demand, base, None, &indexes, failed).ok()).flatten();
+        // The sessions may have been deleted meanwhile, and even their family collected.
+        let (mut demand, view) = (None, self.led.shard.view());
+        for session in group.iter().map(|assignment| assignment.grant.lease.session) {
+            if view.row::<Session>(session).await?.is_some() {
+                demand = Some(limits::of(&view, session).await?.into());
+                break;
+            }
+        }
+        let choose = |demand| self.choose(&demand, base, None, &indexes, failed).ok();
+        let hosts = demand.filter(|_| may_try).and_then(choose);
+        drop(view);
 
         let mut txn = self.led.begin_on(placement.from.session).await?;
         let (mut assignments, mut lost) = (Vec::new(), None);
