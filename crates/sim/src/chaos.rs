@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use forklog_protocol::Address;
 use forklog_protocol::api::AddShards;
+use forklog_server::Node;
 use futures::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -140,14 +141,17 @@ async fn partition(fleet: &Fleet, victim: &Address, lasting: Duration) {
     cut(world, cuts, lasting).await;
 }
 
-/// Cuts a server and a host off from the store and the others, but not from each other. Neither can
-/// then learn that the rest have gone on without them.
+/// Cuts a lease's leader and its host off from the store and the others, but not from each other.
+/// Neither can then learn that the rest have gone on without them.
 async fn island(fleet: &Fleet, lasting: Duration) {
     let world = &fleet.world;
     world.strike("server and host cut off together");
     let address = |name: String| Address(name.into());
-    let chosen = [world.pick(fleet.server_names()), world.pick(fleet.host_names())];
-    let inside = Vec::from_iter(chosen.into_iter().flatten().map(address));
+    let Some((lease, host)) = world.pick(fleet.mounts()) else { return };
+    let leads =
+        |node: &Arc<Node>| node.led().iter().any(|led| led.shard.id() == lease.session.shard());
+    let leader = fleet.servers().into_iter().find(leads).map(|node| node.address().clone());
+    let inside = Vec::from_iter(leader.into_iter().chain([host]));
     let mut cuts = Vec::new();
     for other in fleet.names().chain(["client".to_owned()]).map(address) {
         for own in inside.iter().filter(|_| !inside.contains(&other)) {

@@ -100,6 +100,13 @@ impl Fleet {
         self.mounts.lock().get(&lease).cloned()
     }
 
+    /// Each mounted lease, with the address of its host.
+    pub fn mounts(&self) -> Vec<(LeaseId, Address)> {
+        let mounts = self.mounts.lock();
+        let served = mounts.iter().filter(|(_, (_, host))| host.life() != Life::Dead);
+        served.map(|(lease, (_, host))| (*lease, host.address.clone())).collect()
+    }
+
     /// Returns once every server is a member and every shard has its leader.
     pub async fn ready(&self) {
         let is_ready = |node: &Arc<Node>| {

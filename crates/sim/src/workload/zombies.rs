@@ -16,6 +16,7 @@ use crate::history::{Span, Use};
 use crate::world::{Life, Process};
 
 const RECENT_LEASES: usize = 12;
+const PREEMPT_AFTER: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// No partition cuts this caller off, so it hears from both sides of each.
@@ -55,7 +56,16 @@ async fn ask_every_server(lab: Arc<Lab>, caller: Process, lease: LeaseId) {
             _ => record(&lab, &caller, &to, lease, KillCommand { lease, key: "k".into() }).await,
         }
     };
+    let asked = Instant::now();
     join_all(lab.fleet.server_names().map(ask)).await;
+    // A scheduler takes a session over once its calls hang, which is when zombies are made.
+    if asked.elapsed() > PREEMPT_AFTER && !lab.history.lock().session(lease.session).is_private {
+        let is_last =
+            lab.history.lock().leases.keys().all(|it| it.session != lease.session || *it <= lease);
+        if is_last && lab.resume(lease.session, true).await.is_some() {
+            join_all(lab.fleet.server_names().map(ask)).await;
+        }
+    }
 }
 
 async fn record<C: Call>(lab: &Lab, caller: &Process, to: &Address, lease: LeaseId, call: C) {
