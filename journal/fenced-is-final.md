@@ -72,6 +72,7 @@ than those 2 s waits for the verdict.
 ## The simulation
 
 It now cuts a server and a host off together, and has a caller who reaches both sides. With the mark
-planted out, a quarter of the seeds fail. With the confirmation planted out, only 4 seeds of 800 failed
-while that caller chose among recent leases, so it now prefers those that have been replaced and are
-still mounted.
+taken out, over 30 of 200 seeds fail. With the confirmation taken out, only 4 of 800 did at first: a
+random server and a random host seldom share a lease, and nobody happened to take it over. The
+partition now picks a mounted lease's leader and host, and the caller takes a session over when its calls
+hang. Then 17 of 200 fail.
