@@ -21,7 +21,7 @@ pub fn find(words: &[OsString]) -> Option<PathBuf> {
 
 pub fn apply(command: Command, path: &Path) -> Result<Command> {
     let invalid = |cause: String| Error::invalid(format!("{}: {}", path.display(), cause.trim()));
-    let text = std::fs::read_to_string(path).map_err(|cause| invalid(cause.to_string()))?;
+    let text = forklog_core::text::read_text(path).map_err(|cause| invalid(cause.to_string()))?;
     let table = text.parse::<Table>().map_err(|cause| {
         let before = &text.as_bytes()[..cause.span().map_or(0, |span| span.start)];
         invalid(format!("line {}: {}", before.split(|&it| it == b'\n').count(), cause.message()))

@@ -125,6 +125,6 @@ fn variable(name: &str) -> Option<String> {
 }
 
 fn read(path: &Path) -> Result<String> {
-    std::fs::read_to_string(path)
+    forklog_core::text::read_text(path)
         .map_err(|cause| Error::invalid(format!("cannot read {}: {cause}", path.display())))
 }

@@ -15,6 +15,7 @@ pub mod retry;
 mod state;
 mod store;
 mod store_packs;
+pub mod text;
 mod work;
 
 pub use env::{Clock, Env, Timestamp, compute};

@@ -1,6 +1,5 @@
 //! The private keys that make tokens and certificates. No running node needs them.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use base64::Engine;
@@ -108,7 +107,7 @@ impl Authority {
 
     fn read(&self, file: &str) -> Result<String> {
         let path = self.dir.join(file);
-        fs::read_to_string(&path)
+        forklog_core::text::read_text(&path)
             .map_err(|error| Error::invalid(format!("cannot read {}: {error}", path.display())))
     }
 }

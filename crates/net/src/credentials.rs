@@ -110,7 +110,7 @@ impl Texts {
 }
 
 fn read(path: &Path) -> Result<Option<String>> {
-    match std::fs::read_to_string(path) {
+    match forklog_core::text::read_text(path) {
         Ok(text) => Ok(Some(text)),
         Err(error) if error.kind() == NotFound => Ok(None),
         Err(error) => Err(Error::invalid(format!("cannot read {}: {error}", path.display()))),
@@ -145,7 +145,7 @@ impl Loaded {
     }
 }
 
-/// Some editors start a file with a byte order mark.
+/// A token in a variable may have been taken from a file with a byte order mark.
 fn bare(token: &str) -> &str {
     token.trim_start_matches('\u{feff}').trim()
 }

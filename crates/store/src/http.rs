@@ -100,7 +100,10 @@ fn certificates(path: &Path) -> Result<Vec<reqwest::Certificate>> {
     let shown = path.display();
     let pem = std::fs::read(path)
         .map_err(|error| Error::invalid(format!("cannot read {shown}: {error}")))?;
-    let found = reqwest::Certificate::from_pem_bundle(&pem).ok().filter(|all| !all.is_empty());
+    // A system's bundle may have comments in any encoding.
+    let pem = forklog_core::text::without_marks(&String::from_utf8_lossy(&pem));
+    let found = reqwest::Certificate::from_pem_bundle(pem.as_bytes()).ok();
+    let found = found.filter(|all| !all.is_empty());
     found.ok_or_else(|| Error::invalid(format!("{shown} holds no PEM certificate")))
 }
 

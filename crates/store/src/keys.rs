@@ -1,6 +1,6 @@
 //! Access keys, from a file or the environment. A command line would show them to every user.
 
-use std::fs::{self, OpenOptions};
+use std::fs::OpenOptions;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
@@ -24,7 +24,7 @@ impl Keys {
 
     /// Reads the `[default]` profile of an AWS credentials file.
     pub fn read(path: &Path) -> Result<Self> {
-        let text = fs::read_to_string(path).map_err(|error| {
+        let text = forklog_core::text::read_text(path).map_err(|error| {
             Error::invalid(format!("cannot read the store's keys from {}: {error}", path.display()))
         })?;
         let is_bare = |value: &String| !value.contains(['"', '\'', ' ']);
@@ -53,7 +53,7 @@ impl Keys {
     fn parse(text: &str) -> Option<Self> {
         let mut in_default = true;
         let mut settings = Vec::new();
-        for line in text.trim_start_matches('\u{feff}').lines().map(str::trim) {
+        for line in text.lines().map(str::trim) {
             if line.starts_with('[') {
                 in_default = line == "[default]";
             } else if in_default {
@@ -80,6 +80,7 @@ impl Keys {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
@@ -89,7 +90,6 @@ mod tests {
         let other = "[other]\naws_access_key_id=no\naws_secret_access_key=no\n";
         assert!(Keys::parse(other).is_none());
         let both = format!("{other}[default]\naws_access_key_id = a\naws_secret_access_key = b=\n");
-        assert!(Keys::parse(&format!("\u{feff}{other}")).is_none());
         let keys = Keys::parse(&both.replace('\n', "\r\n")).unwrap();
         assert_eq!((&*keys.id, &*keys.secret, keys.session_token), ("a", "b=", None));
     }
@@ -102,6 +102,8 @@ mod tests {
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
         assert_eq!(Keys::read(&path).unwrap().secret, keys.secret);
 
+        fs::write(&path, "\u{feff}[other]\naws_access_key_id=a\naws_secret_access_key=b").unwrap();
+        assert!(Keys::read(&path).is_err());
         fs::write(&path, "aws_access_key_id = a\naws_secret_access_key = \"b\"\n").unwrap();
         assert!(Keys::read(&path).is_err_and(|error| error.hint.unwrap().contains("quotes")));
     }
