@@ -2,7 +2,7 @@
 
 ## Problem
 
-Every fork is at one path, and all shared the machine's `/tmp`, caches and loopback. Fork B's tmux shell ran in fork A, and a build cache gave one fork another's output. A host that was drained under a test run gave exit 1, so a passing candidate was scored as failing. The files were right and the rewards were wrong.
+Every fork is at one path, and all shared the machine's `/tmp`, caches and loopback. Fork B's tmux shell ran in fork A, and a build cache gave one fork another's output. A host that was drained under a test run gave exit 1, so a passing candidate was scored as failing. The files were right and the rewards were wrong. The directories that this made private were [not enough](read-only-machine.md).
 
 ## Who makes it
 

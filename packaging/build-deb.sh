@@ -43,7 +43,7 @@ Version: $version
 Architecture: $architecture
 Maintainer: forklog developers
 Installed-Size: $(du -sk "$root" | cut -f1)
-Depends: $libraries, passwd, procps
+Depends: $libraries, e2fsprogs, passwd, procps
 Recommends: ca-certificates, fuse3, git, slirp4netns
 Suggests: catatonit, runc
 Section: admin

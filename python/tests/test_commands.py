@@ -190,6 +190,35 @@ def test_the_machine_is_shared_only_on_request(client, session, tmp_path):
         assert shared.stdout == b"file\nport\n"
 
 
+def test_a_refused_write_is_explained_and_a_private_path_takes_it(client, session):
+    file = Path(__file__).with_name(f"written-{os.getpid()}")
+    with client.spawn(session, 2) as forks:
+        with pytest.warns(RuntimeWarning, match=r"private=\[PATH\]"):
+            refused = forks[0].run("touch", f"/usr/{file.name}", env={**os.environ, "LC_ALL": "C"})
+        assert b"Read-only file system" in refused.stderr
+        assert forks[1].run("touch", file, private=[file.parent]).returncode == 0
+        assert forks[1].run("test", "-e", file).returncode == 0
+        assert forks[0].run("test", "-e", file).returncode == 1
+    assert not file.exists()
+
+
+@pytest.mark.parametrize("named_by", ["FORKLOG_TOKEN_FILE", "AWS_CONFIG_FILE", "FORKLOG_CONFIG"])
+def test_what_is_hidden_does_not_depend_on_env(client, session, tmp_path, monkeypatch, named_by):
+    secret, settings = tmp_path / "secret", tmp_path / "settings"
+    secret.write_text("secret")
+    settings.write_text(f"token-file = '{secret}'")
+    monkeypatch.setenv(named_by, str(settings if named_by == "FORKLOG_CONFIG" else secret))
+    monkeypatch.setenv("INHERITED", "inherited")
+    look, env = ("/bin/sh", "-c", f"cat {secret} && echo $INHERITED $OWN"), {"OWN": "own"}
+    with client.spawn(session, 2) as forks:
+        assert forks[0].run(*look, env=env, share=[tmp_path]).stdout == b"own\n"
+        command = forks[1].command(*look, share=[tmp_path])
+        assert subprocess.check_output(command, env=env) == b"own\n"
+        assert [fork.run(*look).stdout for fork in forks] == [b"inherited\n"] * 2
+        with pytest.raises(forklog.Invalid):
+            forks[0].run("true", env={"A": "1\0B=2"})
+
+
 def test_a_command_runs_on_a_python_that_conda_built(client, session, monkeypatch):
     for name in ["memfd_create", "pidfd_open"]:
         monkeypatch.delattr(os, name, raising=False)

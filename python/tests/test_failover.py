@@ -137,7 +137,10 @@ def test_tls_trusts_only_the_given_authority(own_cluster, tmp_path, tree, monkey
     command += ["--store", store, "--store-credentials", secrets / "stand-in-keys"]
     monkeypatch.setenv("FORKLOG_URL", url)
     monkeypatch.setenv("FORKLOG_TOKEN", own_cluster.admin_token)
-    monkeypatch.setenv("FORKLOG_CA", str(secrets / "ca.pem"))
+    # It is saved as an editor might, with a byte order mark, a comment and CRLF.
+    edited = f"\ufeff# Autorit\u00e9\n\ufeff{(secrets / 'ca.pem').read_text()}"
+    (tmp_path / "edited.pem").write_text(edited, "utf-8", newline="\r\n")
+    monkeypatch.setenv("FORKLOG_CA", str(tmp_path / "edited.pem"))
     with subprocess.Popen(command, env=own_cluster.environment) as server:
         try:
             with forklog.Client(timeout=PATIENCE) as client:

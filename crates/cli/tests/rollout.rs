@@ -201,7 +201,7 @@ fn a_hang_up_does_not_stop_what_runs_under_nohup() {
     // Longer than a command is given to stop.
     let work = "touch ~/started; sleep 6; echo finished";
     let script = format!(
-        "nohup forklog run {} -- sh -c '{work}' &
+        "nohup forklog run {} --share ~ -- sh -c '{work}' &
         until [ -e started ]; do kill -0 $!; sleep 0.05; done; kill -HUP $!; wait $!",
         cluster.session("")
     );
@@ -214,7 +214,7 @@ fn run_pauses_when_it_is_preempted() {
     let session = cluster.session("");
     for (round, trap) in ["trap - TERM", "trap \"\" TERM"].into_iter().enumerate() {
         let work = format!("{trap}; echo {round} > file; touch ~/{round}; exec sleep 600");
-        let script = format!("exec forklog run {session} -- sh -c '{work}'");
+        let script = format!("exec forklog run {session} --share ~ -- sh -c '{work}'");
         let mut run = cluster.command(&script).spawn().unwrap();
         eventually("it has written", || cluster.home().join(round.to_string()).metadata().ok());
         cluster.sh(&format!("kill -TERM {}", run.id()));

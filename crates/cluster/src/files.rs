@@ -66,13 +66,16 @@ impl Drop for Lock {
 }
 
 /// Where the mounts of the cluster in `dir` go. Root's mounts are for sandboxes that run as other
-/// users, who cannot pass through root's home or a `mktemp -d`.
+/// users, who cannot pass through root's home or a `mktemp -d`. An ordinary user's stay out of the
+/// home, since that user's sandbox cannot put one layer on a directory with a mount below it.
 pub fn mount_root(dir: &Path) -> PathBuf {
     let is_open = |dir: &Path| dir.metadata().is_ok_and(|it| it.permissions().mode() & 0o001 != 0);
-    let shared = Path::new("/run");
-    let may_share = rustix::fs::access(shared, rustix::fs::Access::WRITE_OK).is_ok();
-    if dir.ancestors().all(is_open) || !may_share {
-        return dir.join("mounts");
-    }
+    let is_writable = |dir| rustix::fs::access(dir, rustix::fs::Access::WRITE_OK).is_ok();
+    let is_in_home = std::env::home_dir().is_some_and(|home| dir.starts_with(home));
+    let shared = match is_writable("/run") {
+        true if !dir.ancestors().all(is_open) => Path::new("/run"),
+        false if is_in_home && is_writable("/var/tmp") => Path::new("/var/tmp"),
+        _ => return dir.join("mounts"),
+    };
     shared.join(format!("forklog-{:012x}", rand::random::<u64>() >> 16))
 }

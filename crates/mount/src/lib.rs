@@ -22,7 +22,9 @@ mod pages;
 mod procfs;
 mod self_calls;
 
-pub use attach::{MOUNT_POINT, check, clear_dead_mounts, may_mount, mount_dir_of, mount_table};
+pub use attach::{
+    LoopDevice, MOUNT_POINT, check, clear_dead_mounts, may_mount, mount_dir_of, mount_table,
+};
 pub use context::would_save_on_syncfs;
 pub use handover::FROZEN_FORMAT;
 pub use mounter::{Fuse, MountArgs};

@@ -20,8 +20,6 @@ use std::sync::atomic::AtomicI32;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_init::{Attachment, Request, give_up_network_powers, prefer_as_memory_victim};
 use nix::sys::signal::{SigHandler, Signal as NixSignal, signal};
-use nix::sys::statfs::{TMPFS_MAGIC, statfs};
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use rustix::io::{FdFlags, fcntl_getfd};
 use rustix::process::{
     DumpableBehavior, Pid, Signal, WaitOptions, kill_process, set_dumpable_behavior, waitpid,
@@ -29,10 +27,10 @@ use rustix::process::{
 use rustix::thread::{ThreadNameSpaceType, move_into_thread_name_spaces};
 
 use crate::clock::{Clock, Limits};
-use crate::file_systems::{FileSystem, attach, cache_of};
 use crate::process::{close_all_but, fork, fork_again, reap};
 use crate::registry::registry_of;
 use crate::supervisor::{Ending, Supervisor};
+use crate::view::make_home_private;
 use crate::{LeaseMount, Sandbox, User};
 
 /// Where `/proc/PID/stat` has the start and the end of the arguments, counting from after the name.
@@ -108,7 +106,7 @@ impl Invocation {
         let registration = File::open(sandbox.mount.registration())?;
         move_into_thread_name_spaces(sandbox.init.as_fd(), namespaces)?;
         if let Some(home) = home {
-            keep_cache_private(sandbox, home, &registration)?;
+            make_home_private(home, &sandbox.description, &registration)?;
         }
         drop(registration);
         give_up_network_powers().map_err(io::Error::from_raw_os_error)?;
@@ -198,29 +196,6 @@ impl Running {
         }
         Ok(ending)
     }
-}
-
-/// The sandbox was made with the first command's `~/.cache`, and this one may have another home.
-fn keep_cache_private(sandbox: &Sandbox, home: &Path, registration: &File) -> io::Result<()> {
-    let description = &sandbox.description;
-    if home.starts_with(&description.fixed_path) {
-        return Ok(());
-    }
-    let is_private = |cache: &Path| {
-        let stat = statx(CWD, cache, AtFlags::empty(), StatxFlags::empty());
-        stat.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
-            && statfs(cache).is_ok_and(|it| it.filesystem_type() == TMPFS_MAGIC)
-    };
-    let is_shared = |cache: &PathBuf| description.sharing.paths.contains(cache);
-    let Some(cache) = cache_of(home).filter(|it| !is_shared(it) && !is_private(it)) else {
-        return Ok(());
-    };
-    registration.lock()?;
-    let attached = match is_private(&cache) {
-        true => Ok(()),
-        false => FileSystem::empty_like(&cache).and_then(|it| attach(&it.mount, &cache)),
-    };
-    registration.unlock().and(attached)
 }
 
 fn cannot_start(cause: &str) -> Error {

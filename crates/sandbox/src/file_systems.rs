@@ -1,12 +1,13 @@
-//! File systems in memory, and the calls that put mounts together.
+//! New file systems, and the calls that put mounts together.
 
-use std::fs;
+use std::fs::Metadata;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
-use std::path::{Path, PathBuf};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
-use rustix::fs::CWD;
+use rustix::fs::{AtFlags, CWD, Gid, Uid, chmodat, chownat, mkdirat};
+use rustix::io::Errno;
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, OpenTreeFlags, fsconfig_create,
     fsconfig_reconfigure, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount,
@@ -14,7 +15,9 @@ use rustix::mount::{
 };
 
 /// Of the machine's memory. With the kernel's default of a half, two full directories would take all.
-const PRIVATE_SIZE_MAX: &str = "12%";
+pub const MEMORY_MAX: &str = "12%";
+pub const NO_PRIVILEGE: MountAttrFlags =
+    MountAttrFlags::MOUNT_ATTR_NOSUID.union(MountAttrFlags::MOUNT_ATTR_NODEV);
 
 /// A new file system that is not yet attached anywhere.
 pub struct FileSystem {
@@ -23,28 +26,40 @@ pub struct FileSystem {
 }
 
 impl FileSystem {
-    pub fn new(kind: &str, options: &[(&str, String)]) -> io::Result<Self> {
+    pub fn new(kind: &str, options: &[(&str, &str)]) -> io::Result<Self> {
+        Self::of(kind, kind, options, NO_PRIVILEGE)
+    }
+
+    /// An option with an empty value is a flag.
+    pub fn of(
+        kind: &str,
+        source: &str,
+        options: &[(&str, &str)],
+        flags: MountAttrFlags,
+    ) -> io::Result<Self> {
         let settings = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
-        fsconfig_set_string(settings.as_fd(), "source", kind)?;
-        for (name, value) in options {
-            fsconfig_set_string(settings.as_fd(), *name, value)?;
+        fsconfig_set_string(settings.as_fd(), "source", source)?;
+        for &(name, value) in options {
+            match value {
+                "" => fsconfig_set_flag(settings.as_fd(), name)?,
+                _ => fsconfig_set_string(settings.as_fd(), name, value)?,
+            }
         }
         fsconfig_create(settings.as_fd())?;
-        let flags = MountAttrFlags::MOUNT_ATTR_NOSUID | MountAttrFlags::MOUNT_ATTR_NODEV;
         Ok(Self { mount: fsmount(&settings, FsMountFlags::FSMOUNT_CLOEXEC, flags)?, settings })
     }
 
     pub fn empty() -> io::Result<Self> {
-        Self::new("tmpfs", &[("mode", "755".into())])
+        Self::new("tmpfs", &[("mode", "755")])
     }
 
     /// An empty one with the mode of `dir`, and its owner where this namespace has such a user.
     pub fn empty_like(dir: &Path) -> io::Result<Self> {
         let dir = dir.metadata()?;
-        let mode = ("mode", format!("{:o}", dir.mode() & 0o7777));
-        let (uid, gid) = (("uid", dir.uid().to_string()), ("gid", dir.gid().to_string()));
-        let options = [mode, ("size", PRIVATE_SIZE_MAX.into()), uid, gid];
-        Self::new("tmpfs", &options).or_else(|_| Self::new("tmpfs", &options[..2]))
+        let mode = format!("{:o}", dir.mode() & 0o7777);
+        let empty = Self::new("tmpfs", &[("mode", &mode), ("size", MEMORY_MAX)])?;
+        give_owner(&empty.mount, Path::new("."), &dir);
+        Ok(empty)
     }
 
     /// What a program wrote here would vanish with the sandbox, so it gets an error instead.
@@ -54,27 +69,65 @@ impl FileSystem {
     }
 }
 
-/// A mount of `path` that is not yet attached anywhere.
-pub fn clone_mount(path: &Path, with_mounts_below: bool) -> rustix::io::Result<OwnedFd> {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    ReadOnly,
+    /// As writable as the original is.
+    Unchanged,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Depth {
+    /// In a user namespace this gives `EINVAL` for a directory with an inherited mount below it.
+    Alone,
+    WithMountsBelow,
+}
+
+/// A mount of `path` that is not yet attached anywhere. Nothing that is later mounted on it or on
+/// the original reaches the other.
+pub fn clone_mount(path: &Path, depth: Depth, access: Access) -> rustix::io::Result<OwnedFd> {
     let mut flags = OpenTreeFlags::OPEN_TREE_CLONE
         | OpenTreeFlags::OPEN_TREE_CLOEXEC
         | OpenTreeFlags::AT_NO_AUTOMOUNT
         | OpenTreeFlags::AT_SYMLINK_NOFOLLOW;
-    flags.set(OpenTreeFlags::AT_RECURSIVE, with_mounts_below);
-    open_tree(CWD, path, flags)
+    flags.set(OpenTreeFlags::AT_RECURSIVE, depth == Depth::WithMountsBelow);
+    let mount = open_tree(CWD, path, flags)?;
+    isolate(&mount, access).map(|()| mount)
+}
+
+/// One call serves a whole tree of mounts, however many it has.
+pub fn isolate(mount: &OwnedFd, access: Access) -> rustix::io::Result<()> {
+    let attributes = libc::mount_attr {
+        attr_set: if access == Access::ReadOnly { libc::MOUNT_ATTR_RDONLY } else { 0 },
+        attr_clr: 0,
+        propagation: libc::MS_PRIVATE as _,
+        userns_fd: 0,
+    };
+    let (fd, flags) = (mount.as_raw_fd(), libc::AT_EMPTY_PATH | libc::AT_RECURSIVE);
+    let (attributes, size) = (&raw const attributes, size_of_val(&attributes));
+    // SAFETY: the call only reads the empty path and `size` bytes of the attributes.
+    match unsafe {
+        libc::syscall(libc::SYS_mount_setattr, fd, c"".as_ptr(), flags, attributes, size)
+    } {
+        0 => Ok(()),
+        _ => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
+    }
 }
 
 pub fn attach(mount: &OwnedFd, path: &Path) -> io::Result<()> {
     Ok(move_mount(mount, "", CWD, path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
 }
 
-/// The real name of `~/.cache`. It is made if need be, or the first command to make it would make
-/// the machine's. `None` if the home has none and cannot have one.
-pub fn cache_of(home: &Path) -> Option<PathBuf> {
-    let cache = home.is_absolute().then(|| home.join(".cache"))?;
-    if let (Ok(()), Ok(home)) = (fs::DirBuilder::new().mode(0o700).create(&cache), home.metadata())
-    {
-        let _ = lchown(&cache, Some(home.uid()), Some(home.gid()));
-    }
-    cache.canonicalize().ok().filter(|cache| cache.is_dir())
+/// Makes a directory with the mode of `like`, and its owner where this namespace has such a user.
+pub fn make_dir_like(parent: impl AsFd, path: &Path, like: &Metadata) -> io::Result<()> {
+    let mode = (like.mode() & 0o7777).into();
+    mkdirat(&parent, path, mode)?;
+    give_owner(&parent, path, like);
+    Ok(chmodat(&parent, path, mode, AtFlags::empty())?)
+}
+
+/// An ordinary user's namespace has no other user, and there the file stays that user's.
+pub fn give_owner(parent: impl AsFd, path: &Path, like: &Metadata) {
+    let (uid, gid) = (Uid::from_raw(like.uid()), Gid::from_raw(like.gid()));
+    let _ = chownat(parent, path, Some(uid), Some(gid), AtFlags::SYMLINK_NOFOLLOW);
 }

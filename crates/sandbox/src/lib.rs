@@ -1,8 +1,8 @@
 //! A sandbox for each lease, in which `enter` and `run` start their commands.
 //!
 //! Every fork has its workspace at the same path, so a daemon or a cache that siblings shared would
-//! take one for another. A sandbox gives a lease its own temporary directories, loopback and
-//! processes, and leaves everything else as the machine has it.
+//! take one for another. A sandbox gives a lease its own home, temporary directories,
+//! loopback and processes, and shows the rest of the machine read-only.
 //!
 //! A lease's first command makes the namespaces, with its caller's rights, and leaves an *init*
 //! in them. Later commands find that through the host's [`Registry`] and join it. Each command
@@ -24,6 +24,7 @@ mod process;
 mod registry;
 mod remote;
 mod sandbox;
+mod sharing;
 mod supervisor;
 mod user;
 mod user_namespace;
@@ -35,6 +36,8 @@ pub use init::is_inside;
 pub use mount::{LeaseMount, save};
 pub use registry::Registry;
 pub use remote::{Relay, Runtime, RuntimeArgs, serve_if_shim};
-pub use sandbox::{Sandbox, Sharing, try_out};
+pub use sandbox::{Sandbox, try_out};
+pub use sharing::Sharing;
 pub use supervisor::Ending;
 pub use user::User;
+pub use view::{LayerDisks, LayerQuota};

@@ -1,6 +1,5 @@
 //! Finds a lease's sandbox, or makes it.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, PipeWriter, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
@@ -19,22 +18,14 @@ use serde::{Deserialize, Serialize};
 use crate::mount::LeaseMount;
 use crate::process::{close_all_but, fork, fork_into, reap};
 use crate::registry::{HostGreeting, Registry, address, ask_host, listen, registry_of};
+use crate::sharing::Sharing;
 use crate::user_namespace::{RootNamespaces, map_own_ids};
-use crate::view::{View, is_within, leave_mount_namespace};
+use crate::view::{View, leave_mount_namespace};
 use crate::{greeting, init, network};
 
 /// A host's socket is closed for a moment in an upgrade, and an init may die as it is called.
 const ATTEMPTS_MAX: u32 = 50;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-const STARTS_MAX: u32 = 5;
-
-/// What a sandbox takes from the machine that it would otherwise have its own of.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Sharing {
-    /// Each is a real name.
-    pub paths: BTreeSet<PathBuf>,
-    pub net: bool,
-}
 
 /// What an init says of its sandbox. One outlives an upgrade, so new fields need defaults.
 #[derive(Clone, Serialize, Deserialize)]
@@ -90,7 +81,12 @@ impl Sandbox {
             mount.check_live()?;
             std::thread::sleep(RETRY_PAUSE);
         };
-        sandbox.check_shares(sharing).map(|()| sandbox)
+        sandbox.description.sharing.check_gives(sharing, mount.lease).map(|()| sandbox)
+    }
+
+    /// Whether this caller made it, and so chose what is shared.
+    pub fn is_new(&self) -> bool {
+        self.is_new
     }
 
     /// What the caller who made the sandbox should be told about it.
@@ -119,10 +115,7 @@ impl Sandbox {
         let (socket, listener) = connect_or_listen(&dir).map_err(unreachable)?;
         let is_new = listener.is_some();
         if let Some(listener) = listener {
-            // The view is planned from the machine's mounts, and one may go before it is copied.
-            let start =
-                || start(mount, wanted, secrets, listener.try_clone().map_err(unreachable)?);
-            (1..STARTS_MAX).fold(start(), |outcome, _| outcome.or_else(|_| start()))?;
+            start(mount, wanted, secrets, listener)?;
         }
         let (description, init) = greet(socket).map_err(unreachable)?;
         // The host ends the sandboxes that were registered before its mark, and maybe no others.
@@ -130,19 +123,6 @@ impl Sandbox {
             mount.check_live()?;
         }
         Ok(Self { init, description, mount: mount.clone(), is_new })
-    }
-
-    fn check_shares(&self, wanted: &Sharing) -> Result<()> {
-        let Sharing { paths, net } = &self.description.sharing;
-        let lacking = match wanted.paths.iter().find(|path| !is_within(path, paths)) {
-            Some(path) => path.display().to_string(),
-            None if wanted.net && !net => "the network".to_owned(),
-            None => return Ok(()),
-        };
-        Err(Error::invalid(format!("the sandbox of {} does not share {lacking}", self.mount.lease))
-            .with_hint(
-                "a lease's first command fixes what is shared; pause and resume to change it",
-            ))
     }
 }
 

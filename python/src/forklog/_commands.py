@@ -30,6 +30,11 @@ LATE_OUTPUT_SECONDS = 2.0
 # A frozen host can keep even a killed process from ending.
 EXIT_TIMEOUT = 2.0
 FIRST_EXIT_PAUSE = 0.001
+READ_ONLY = b"Read-only file system"
+READ_ONLY_ADVICE = (
+    "a command was refused a write, and the machine is read-only in a sandbox: give the lease's "
+    "first command private=[PATH] for a writable layer, or share=[PATH] to write to the machine"
+)
 
 
 class _Pipe(Output):
@@ -96,16 +101,20 @@ async def _reap(process: subprocess.Popen[bytes]) -> None:
         pause *= 2
 
 
-def _input(data: bytes, cleanup: contextlib.ExitStack) -> int:
+def _file_of(data: bytes, mode: int, cleanup: contextlib.ExitStack) -> int:
     """A file needs nobody to feed it. Conda builds Python without `os.memfd_create`."""
-    if not data:
-        return subprocess.DEVNULL
     file = cleanup.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
-    # It has no name, and a command that runs as another user may open it as /dev/stdin.
-    os.fchmod(file.fileno(), 0o644)
+    os.fchmod(file.fileno(), mode)
     file.write(data)
     file.seek(0)
     return file.fileno()
+
+
+def _environ(env: Mapping[str, str]) -> bytes:
+    for name, value in env.items():
+        if not name or "=" in name or "\0" in name + value:
+            raise Invalid(f"no program can be given the variable {name!r} with that value")
+    return b"".join(os.fsencode(f"{name}={value}\0") for name, value in env.items())
 
 
 async def run(
@@ -128,13 +137,18 @@ async def run(
             stdout, stderr, outcome = pipes
             flags = [] if time_limit is None else [f"--time-limit={time_limit}"]
             flags.append(f"--timeout={timeout}")
+            passed = [outcome.writer]
+            if env is not None:
+                # `enter` keeps this process's variables, since they say which files are secret.
+                passed.append(_file_of(_environ(env), 0o600, given))
+                flags.append(f"--environ-fd={passed[-1]}")
             process = subprocess.Popen(  # noqa: ASYNC220 (asyncio would add a thread for each)
                 [*enter, *flags, f"--outcome-fd={outcome.writer}", "--", *words],
-                stdin=_input(stdin, given),
+                # A command that runs as another user may open it as /dev/stdin.
+                stdin=_file_of(stdin, 0o644, given) if stdin else subprocess.DEVNULL,
                 stdout=stdout.writer,
                 stderr=stderr.writer,
-                pass_fds=[outcome.writer],
-                env=env,
+                pass_fds=passed,
                 start_new_session=True,
             )
         try:
@@ -163,4 +177,6 @@ async def run(
         raise kind(f"`forklog enter` ended with {process.returncode} and gave no outcome: {text}")
     if warning := said.get("warning"):
         warnings.warn(str(warning), RuntimeWarning, stacklevel=1)
+    if said.get("exit") and READ_ONLY in bytes(stderr) and "--in-place" not in enter:
+        warnings.warn(READ_ONLY_ADVICE, RuntimeWarning, stacklevel=1)
     return conclude(words, {**said, "output_open": any(are_open)}, stdout, stderr, time_limit)

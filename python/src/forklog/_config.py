@@ -3,8 +3,10 @@
 import contextlib
 import ipaddress
 import os
+import re
 import ssl
 import time
+import tomllib
 import uuid
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -18,6 +20,11 @@ StrPath = str | os.PathLike[str]
 T = TypeVar("T")
 
 REREAD_AFTER = 1.0
+BYTE_ORDER_MARK = "\ufeff"
+SECRET_PATH = re.compile(
+    r"(?=FORKLOG_(TOKEN|AUTHORITY|STORE)|AWS_).*_(FILE|CREDENTIALS|AUTHORITY)", re.DOTALL
+)
+CLUSTER_SECRETS = ("nodes", "secrets", "token")
 
 
 class Token:
@@ -68,7 +75,7 @@ def find_endpoint(
 
 
 def _token_in(source: str | Path) -> str:
-    token = (_read(source) if isinstance(source, Path) else source).strip()
+    token = (_read(source) if isinstance(source, Path) else source.lstrip(BYTE_ORDER_MARK)).strip()
     if not token:
         raise Denied("the token is empty", "`forklog token` makes one")
     if not (token.isascii() and token.isprintable()):
@@ -76,9 +83,27 @@ def _token_in(source: str | Path) -> str:
     return token
 
 
+def secret_paths() -> list[Path]:
+    """The secrets that this process's variables lead to, as `forklog enter` would find them."""
+    named = [value for name, value in os.environ.items() if value and SECRET_PATH.fullmatch(name)]
+    settings = _user_directory("XDG_CONFIG_HOME", "~/.config") / "config.toml"
+    # `forklog enter` says what is wrong with the settings.
+    with contextlib.suppress(ForklogError, KeyError, tomllib.TOMLDecodeError):
+        text = _read(Path(os.environ.get("FORKLOG_CONFIG") or settings))
+        named.append(str(tomllib.loads(text)["token-file"]))
+    clusters = [_user_directory("XDG_STATE_HOME", "~/.local/state")]
+    clusters += [Path(given)] if (given := os.environ.get("FORKLOG_CLUSTER")) else []
+    found = [one / name for one in clusters if (one / "url").exists() for name in CLUSTER_SECRETS]
+    return [path.absolute() for path in (*map(Path, named), *found)]
+
+
+def _user_directory(variable: str, default: str) -> Path:
+    return Path(os.environ.get(variable) or default).expanduser() / "forklog"
+
+
 def _cluster_directory(given: StrPath | None) -> Path:
-    state = Path(os.environ.get("XDG_STATE_HOME") or "~/.local/state").expanduser()
-    directory = Path(given or os.environ.get("FORKLOG_CLUSTER") or state / "forklog")
+    default = _user_directory("XDG_STATE_HOME", "~/.local/state")
+    directory = Path(given or os.environ.get("FORKLOG_CLUSTER") or default)
     if not (directory / "url").exists():
         raise Unavailable(
             f"there is no cluster in {directory}",
@@ -105,14 +130,24 @@ def _is_loopback(host: str) -> bool:
 
 def _trusting(ca: StrPath) -> ssl.SSLContext:
     try:
-        return ssl.create_default_context(cafile=ca)
-    except OSError as cause:
+        return ssl.create_default_context(cadata=_certificates_in(_read(Path(ca))))
+    except (OSError, ValueError) as cause:
         raise Invalid(f"cannot read the certificate in {ca}: {cause}") from None
+
+
+def _certificates_in(text: str) -> str:
+    """`ssl` takes only ASCII, and a comment between certificates may be in any language."""
+    if "-----BEGIN" not in text:
+        raise ValueError("it holds no certificate")
+    return text.encode("ascii", "ignore").decode()
 
 
 def _read(path: Path) -> str:
     try:
-        return path.read_text("utf-8-sig", errors="replace")
+        # `cat` leaves the byte order marks of its files in the middle of a bundle.
+        return path.read_text("utf-8").replace(BYTE_ORDER_MARK, "")
+    except UnicodeError:
+        raise Invalid(f"cannot read {path}: it is not saved as UTF-8") from None
     except OSError as cause:
         raise Invalid(f"cannot read {path}: {cause.strerror}") from None
 

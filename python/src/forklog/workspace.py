@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Literal, Self, TypedDict, Unpack
 
 from . import _commands
-from ._config import StrPath, as_list, check_keywords
+from ._config import StrPath, as_list, check_keywords, secret_paths
 from ._exec import ExecOptions
 from ._files import Owner
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand
@@ -33,7 +33,9 @@ class EnterOptions(TypedDict, total=False):
     pass_env: Sequence[str]
     """Variables to pass on even though they are secrets or lead out of the sandbox."""
     share: Sequence[StrPath]
-    """Paths of the machine's that the sandbox would hide. A lease's first command fixes these."""
+    """Paths at which writes reach the machine. A lease's first command fixes these."""
+    private: Sequence[StrPath]
+    """Paths that get a writable layer, which ends with the lease. The first command fixes these."""
     share_net: bool
     """Whether to use the machine's network. A lease's first command fixes this too."""
     in_place: bool
@@ -45,6 +47,7 @@ def _flags(options: EnterOptions) -> list[str]:
     check_keywords(options, EnterOptions)
     flags = [f"--env={name}" for name in as_list(options.get("pass_env", ()))]
     flags += [f"--share={Path(path).absolute()}" for path in as_list(options.get("share", ()))]
+    flags += [f"--private={Path(path).absolute()}" for path in as_list(options.get("private", ()))]
     if (cwd := options.get("cwd")) is not None:
         flags.append(f"--cwd={os.fspath(cwd)}")
     if (user := options.get("user")) is not None:
@@ -74,7 +77,8 @@ class Mount:
         `PATH`. The exit code 125 may be the command's own or mean that the lease ended, so use
         `run` for whatever is scored.
         """
-        return [*self._enter(options), "--", *(os.fspath(word) for word in words)]
+        secrets = [f"--secret={path}" for path in secret_paths()]
+        return [*self._enter(options), *secrets, "--", *(os.fspath(word) for word in words)]
 
     def _enter(self, options: EnterOptions) -> list[str]:
         program = shutil.which(os.environ.get("FORKLOG_BIN") or "forklog")
@@ -134,7 +138,9 @@ class AsyncWorkspace(Mount, _Pausing):
         Of each stream it keeps `output_limit` bytes, from the start and the end.
 
         `env` replaces this process's variables. A secret that it only copies from `os.environ` is
-        left out unless `pass_env` names it. `EnterOptions` has the other arguments.
+        left out unless `pass_env` names it. Outside the workspace, the home and the temporary
+        directories, a command can write only to `private` and `share`. `EnterOptions` has the
+        other arguments.
         """
         named = [name for name, value in (env or {}).items() if os.environ.get(name) != value]
         passed = as_list(options.get("pass_env", ()))

@@ -1,15 +1,23 @@
 //! The flags that `enter` and `run` share.
 
+use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
+use std::fmt::Display;
+use std::io::Read;
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
+use forklog_core::{Error, Result};
 use forklog_sandbox::{Sharing, User};
 
+use super::outcome::inherited;
 use crate::context::seconds;
+
+/// The kernel takes no more for a program's arguments and variables together.
+const ENVIRONMENT_BYTES_MAX: u64 = 6 << 20;
 
 #[derive(clap::Args)]
 pub struct LaunchFlags {
@@ -25,10 +33,14 @@ pub struct LaunchFlags {
     /// Kill every process of the command after this long, and exit with 124
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub time_limit: Option<Duration>,
-    /// Show a path of the machine's that the sandbox would hide, as one in /tmp or ~/.cache; may be
-    /// repeated. A lease's first command fixes what is shared
+    /// Let commands write to this path of the machine's, which is otherwise read-only, hidden or
+    /// private; may be repeated. A lease's first command fixes what is shared
     #[arg(long, value_name = "PATH", value_parser = real_name)]
     share: Vec<PathBuf>,
+    /// Let commands write to this path, in a layer that only this lease sees and that ends with it;
+    /// may be repeated. The home has one already. A lease's first command fixes these too
+    #[arg(long, value_name = "PATH", value_parser = real_name, conflicts_with = "in_place")]
+    private: Vec<PathBuf>,
     /// Use the machine's network, with its loopback
     #[arg(long)]
     share_net: bool,
@@ -42,18 +54,50 @@ pub struct LaunchFlags {
     /// Write the outcome to this descriptor, as one line of JSON. The command does not inherit it
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(RawFd).range(3..))]
     pub outcome_fd: Option<RawFd>,
+    /// Give the command the variables in this descriptor in place of the caller's, each as
+    /// NAME=VALUE and a zero byte. The caller's still say which files are secret
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(RawFd).range(3..))]
+    environ_fd: Option<RawFd>,
+    /// A secret of the program that made this command line, which may run it with other variables.
+    #[arg(long, hide = true)]
+    pub secret: Vec<PathBuf>,
 }
 
+/// The variables that a command starts from.
+pub type Environment = BTreeMap<OsString, OsString>;
+
 impl LaunchFlags {
-    pub fn sharing(&self) -> Sharing {
-        Sharing { paths: self.share.iter().cloned().collect(), net: self.share_net }
+    /// `home` is the command's.
+    pub fn sharing(&self, home: Option<PathBuf>) -> Result<Sharing> {
+        let set = |paths: &[PathBuf]| paths.iter().cloned().collect();
+        let (paths, private) = (set(&self.share), set(&self.private));
+        let sharing = Sharing { paths, private, net: self.share_net, home };
+        sharing.check().map(|()| sharing)
     }
 
-    /// The variables that the caller named. One that has no value here either is left unset.
-    pub fn variables(&self) -> impl Iterator<Item = (OsString, OsString)> {
-        self.env.iter().filter_map(|(name, value)| {
-            Some((name.clone(), value.clone().or_else(|| std::env::var_os(name))?))
-        })
+    /// It takes the descriptor, so it can be called only once.
+    pub fn environment(&self) -> Result<Environment> {
+        let Some(fd) = self.environ_fd else { return Ok(std::env::vars_os().collect()) };
+        let invalid = |why: &dyn Display| Error::invalid(format!("--environ-fd: {why}"));
+        let mut bytes = Vec::new();
+        let read = inherited(fd)?.take(ENVIRONMENT_BYTES_MAX + 1).read_to_end(&mut bytes);
+        if read.map_err(|cause| invalid(&cause))? as u64 > ENVIRONMENT_BYTES_MAX {
+            return Err(invalid(&"no program can be given so much"));
+        }
+        let entries = bytes.split(|byte| *byte == 0).filter(|entry| !entry.is_empty());
+        let pair = |entry| match variable(OsStr::from_bytes(entry).to_owned()) {
+            Ok((name, Some(value))) => Ok((name, value)),
+            _ => Err(invalid(&"each variable needs a name, `=` and a value")),
+        };
+        entries.map(pair).collect()
+    }
+
+    /// The variables that the caller named. One that has no value in `environment` is left unset.
+    pub fn variables(&self, environment: &Environment) -> Vec<(OsString, OsString)> {
+        let with_value = |(name, value): &(OsString, Option<OsString>)| {
+            Some((name.clone(), value.as_ref().or(environment.get(name))?.clone()))
+        };
+        self.env.iter().filter_map(with_value).collect()
     }
 }
 

@@ -4,8 +4,10 @@ mod flags;
 mod outcome;
 mod running;
 mod secrets;
+mod spec;
 
 use std::ffi::OsString;
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -13,21 +15,24 @@ use std::time::Duration;
 use forklog_client::{LEASE_VARIABLE, WORKSPACE_VARIABLE};
 use forklog_core::retry::FOREVER;
 use forklog_core::{Error, Result};
-use forklog_sandbox::{LeaseMount, Sandbox};
-use serde_json::{Value, json};
+use forklog_sandbox::{LeaseMount, Sandbox, Sharing};
+use serde_json::Value;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 
+use self::flags::Environment;
 pub use self::flags::LaunchFlags;
 pub use self::outcome::Reporter;
 pub use self::secrets::named_secrets;
 use crate::context::Context;
+use crate::report::note;
 
 /// Past a time limit, how long to wait for the mount's answer.
 const OVERTIME_MAX: Duration = Duration::from_secs(2);
-/// Each would lead a program round the sandbox's own directories, to one that siblings share.
-const SHARED_DIRECTORY_VARIABLES: [&str; 4] =
-    ["TMPDIR", "TMUX_TMPDIR", "XDG_RUNTIME_DIR", "XDG_CACHE_HOME"];
+/// Each would lead a program round the sandbox's own directories, to one that is read-only or
+/// missing, or to a server of the caller's.
+const SHARED_DIRECTORY_VARIABLES: [&str; 5] =
+    ["TMPDIR", "TMUX", "TMUX_TMPDIR", "XDG_RUNTIME_DIR", "XDG_CACHE_HOME"];
 /// The mount reads this in the environment of the git that asks it.
 pub const NO_GIT_HOOK: &str = "FORKLOG_NO_GIT_HOOK";
 
@@ -42,6 +47,7 @@ pub enum Purpose {
 pub struct Launcher<'a> {
     mount: LeaseMount,
     flags: &'a LaunchFlags,
+    environment: Environment,
     /// Where the command sees the workspace.
     root: PathBuf,
     /// When the time limit passes.
@@ -52,7 +58,8 @@ pub struct Launcher<'a> {
 impl<'a> Launcher<'a> {
     pub async fn new(mount: LeaseMount, flags: &'a LaunchFlags, cx: &'a Context) -> Result<Self> {
         let deadline = Instant::now() + flags.time_limit.unwrap_or(FOREVER);
-        let mut launcher = Self { root: mount.path(), mount, flags, deadline, cx };
+        let environment = flags.environment()?;
+        let mut launcher = Self { root: mount.path(), mount, flags, environment, deadline, cx };
         launcher.ask(LeaseMount::check_live).await?;
         if !flags.in_place {
             launcher.root = launcher.ask(LeaseMount::fixed_path).await?.to_string().into();
@@ -60,32 +67,42 @@ impl<'a> Launcher<'a> {
         Ok(launcher)
     }
 
-    /// `cwd`, `env` and `mounts`, as in an OCI runtime's `config.json`.
+    /// `cwd`, `env` and `mounts`, as in an OCI runtime's `config.json`, and `share_net`.
     pub fn spec(&self) -> Result<Value> {
-        let text = |path: &Path| {
-            let text = path.to_str().map(str::to_owned);
-            text.ok_or_else(|| Error::invalid(format!("{path:?} is not UTF-8")))
-        };
-        let (source, root) = (text(&self.mount.path())?, text(&self.root)?);
-        let pair =
-            |(name, value): (OsString, OsString)| format!("{}={}", name.display(), value.display());
-        let env: Vec<_> = self.variables().into_iter().map(pair).collect();
-        let options = ["bind", "private", "nosuid", "nodev"];
-        let mount =
-            json!({ "destination": root, "type": "bind", "source": source, "options": options });
-        Ok(json!({ "cwd": text(&self.cwd())?, "env": env, "mounts": [mount] }))
+        spec::of(&self.mount.path(), &self.root, &self.cwd(), self.variables(), &self.sharing()?)
     }
 
     async fn open_sandbox(&self) -> Result<Sandbox> {
-        let (root, sharing) = (self.root.clone(), self.flags.sharing());
-        let secrets = secrets::paths(self.cx);
+        let (root, sharing) = (self.root.clone(), self.sharing()?);
+        let secrets = secrets::paths(self.cx, &self.flags.secret);
         self.ask(move |mount| Sandbox::open(mount, &root, &sharing, &secrets)).await
+    }
+
+    /// The kernel tells only the command that it refused a write. So a person whose command has
+    /// failed is reminded of the rule, once for each sandbox, unless their flags show that they know.
+    fn mention_read_only(&self, sandbox: Option<&Sandbox>) {
+        let is_default =
+            self.sharing().is_ok_and(|it| it.paths.is_empty() && it.private.is_empty());
+        if is_default && sandbox.is_some_and(Sandbox::is_new) && std::io::stderr().is_terminal() {
+            note(
+                "note: the machine is read-only in a sandbox. To write outside the workspace, the \
+                 home and /tmp, give the lease's first command --private PATH or --share PATH",
+            );
+        }
+    }
+
+    fn sharing(&self) -> Result<Sharing> {
+        let mut variables = self.environment.clone().into_iter().chain(self.variables());
+        let home = variables.rfind(|(name, _)| name == "HOME");
+        // One in the workspace is the lease's own already.
+        let home = home.map(|(_, home)| PathBuf::from(home));
+        self.flags.sharing(home.filter(|home| !home.starts_with(&self.root)))
     }
 
     fn command(&self, words: &[OsString]) -> Command {
         let mut command = Command::new(&words[0]);
-        command.args(&words[1..]).envs(std::env::vars_os());
-        secrets::withhold(&mut command, self.cx);
+        command.args(&words[1..]).envs(&self.environment);
+        secrets::withhold(&mut command, &self.environment, self.cx);
         if self.flags.in_place {
             secrets::pass_local_cluster(&mut command, self.cx);
         } else {
@@ -113,7 +130,7 @@ impl<'a> Launcher<'a> {
         variables.extend(self.flags.no_git_hook.then(|| (NO_GIT_HOOK, "1".into())));
         variables.extend(self.flags.user.iter().flat_map(|user| user.variables()));
         let own = variables.into_iter().map(|(name, value)| (name.into(), value));
-        own.chain(self.flags.variables()).collect()
+        own.chain(self.flags.variables(&self.environment)).collect()
     }
 
     /// Runs a call that blocks for as long as the lease's host is frozen.

@@ -97,7 +97,7 @@ impl Reporter {
 }
 
 /// Takes over a descriptor that this process was started with, and keeps it from the command.
-fn inherited(fd: RawFd) -> Result<File> {
+pub(super) fn inherited(fd: RawFd) -> Result<File> {
     // SAFETY: asking is harmless for any number. Whatever this program has opened itself closes on
     // `exec`, so a descriptor that does not was inherited, and has no owner yet.
     unsafe {

@@ -66,6 +66,10 @@ impl Launcher<'_> {
         let limits = Limits { time_limit: self.flags.time_limit, timeout: self.cx.timeout };
         let running = invocation.start(&self.mount, sandbox.as_ref())?;
         match self.wait(&running, limits, purpose, signals).await? {
+            Ending::Exited(outcome) if outcome.exit != Some(0) && outcome.signal.is_none() => {
+                self.mention_read_only(sandbox.as_ref());
+                Ok(outcome)
+            }
             Ending::Exited(outcome) | Ending::Killed(outcome) => Ok(outcome),
             Ending::NotStarted(outcome, line) => {
                 let _ = std::io::stderr().write_all(line.as_bytes());

@@ -1,6 +1,6 @@
 //! Keeps tokens and the bucket's keys from a workspace's code.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::os::fd::{BorrowedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -10,6 +10,7 @@ use forklog_client::Endpoint;
 use forklog_cluster::LocalCluster;
 use rustix::io::{FdFlags, fcntl_setfd};
 
+use super::flags::Environment;
 use crate::context::Context;
 
 /// A variable whose name starts with one of these holds a secret, or says where to get one.
@@ -27,8 +28,9 @@ pub fn named_secrets() -> impl Iterator<Item = PathBuf> {
 }
 
 /// The real names of the files and directories that a sandbox should not show. The host adds its own.
-pub fn paths(cx: &Context) -> Vec<PathBuf> {
+pub fn paths(cx: &Context, named: &[PathBuf]) -> Vec<PathBuf> {
     let mut paths: Vec<_> = named_secrets().chain(cx.endpoint.token_file.clone()).collect();
+    paths.extend_from_slice(named);
     paths.push(PACKAGE_SETTINGS.into());
     // The user's default cluster is as private as the one in use.
     for endpoint in [&cx.endpoint, &Endpoint::default()] {
@@ -38,13 +40,12 @@ pub fn paths(cx: &Context) -> Vec<PathBuf> {
     paths.into_iter().filter_map(|path| path.canonicalize().ok()).collect()
 }
 
-pub fn withhold(command: &mut Command, cx: &Context) {
-    let mut files = Vec::from_iter(cx.endpoint.token_file.clone());
-    for (name, value) in variables() {
+pub fn withhold(command: &mut Command, environment: &Environment, cx: &Context) {
+    for name in environment.keys().filter(|name| is_secret(name)) {
         command.env_remove(name);
-        files.push(value.into());
     }
-    close_descriptors_of(&files);
+    let files = variables().map(|(_, value)| value.into()).chain(cx.endpoint.token_file.clone());
+    close_descriptors_of(&files.collect::<Vec<_>>());
     // The user's settings may name a token's file.
     command.env("FORKLOG_CONFIG", "/dev/null").env_remove(CLUSTER_VARIABLE);
 }
@@ -60,8 +61,11 @@ pub fn pass_local_cluster(command: &mut Command, cx: &Context) {
 }
 
 fn variables() -> impl Iterator<Item = (OsString, OsString)> {
-    let is_secret = |name: &[u8]| SECRET_PREFIXES.iter().any(|it| name.starts_with(it.as_bytes()));
-    std::env::vars_os().filter(move |(name, _)| is_secret(name.as_encoded_bytes()))
+    std::env::vars_os().filter(|(name, _)| is_secret(name))
+}
+
+fn is_secret(name: &OsStr) -> bool {
+    SECRET_PREFIXES.iter().any(|it| name.as_encoded_bytes().starts_with(it.as_bytes()))
 }
 
 /// A secret may have come through a descriptor, as with `--token-file /dev/fd/3`. The command keeps

@@ -14,7 +14,7 @@ use forklog_mount::{Fuse, MountArgs};
 use forklog_net::{ListenArgs, Listener, Throttle};
 use forklog_protocol::api::Owner;
 use forklog_protocol::{Router, Servers};
-use forklog_sandbox::{Registry, Relay, RuntimeArgs};
+use forklog_sandbox::{LayerDisks, LayerQuota, Registry, Relay, RuntimeArgs};
 use forklog_store::StoreArgs;
 use forklog_tree::Chunks;
 
@@ -77,10 +77,10 @@ pub struct HostArgs {
     #[arg(long, value_name = "MIB", default_value_t = (Limits::default().memory_bytes >> 20) as u32)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     unsaved_memory_mib: u32,
-    /// How much one mount's data may grow
+    /// How much one mount's data may grow, and how much its sandbox's layers may hold
     #[arg(long, value_name = "MIB", default_value_t = (Limits::default().quota_bytes >> 20) as u32)]
     quota_mib: u32,
-    /// How much one mount's number of files may grow
+    /// The same for the number of files
     #[arg(long, value_name = "N", default_value_t = Limits::default().quota_inodes)]
     quota_inodes: u64,
     /// Cap the traffic to the store and to other nodes together, each way
@@ -142,6 +142,8 @@ impl HostArgs {
         runtime.as_ref().filter(|_| host_state.is_none()).map(|it| it.check()).transpose()?;
         let mount_dir = self.mount_dir.canonicalize().unwrap_or_else(|_| self.mount_dir.clone());
         let registry = Registry::open(&self.mount_dir, &inherited, &self.private_paths())?;
+        let quota = LayerQuota { bytes: mebibytes(self.quota_mib), inodes: self.quota_inodes };
+        let _disks = LayerDisks::serve(&mount_dir, self.cache.cache_dir.as_deref(), quota)?;
         let fuse = Arc::new(Fuse::inherit(self.mount_dir, self.mounts, &inherited)?);
         // Refusing after an upgrade would break every program in the inherited mounts.
         check_syncfs(&fuse, self.allow_unheard_syncfs || host_state.is_some())?;

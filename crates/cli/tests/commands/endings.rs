@@ -73,7 +73,7 @@ fn a_pause_saves_after_its_processes_are_gone() {
     let writer =
         "i=0; while i=$((i + 1)); echo $i >> log; do echo $i >> ~/told; touch started; done
         touch ~/failed";
-    let entered = Entered::start(&cluster, "forklog", &mount, "", writer);
+    let entered = Entered::start(&cluster, "forklog", &mount, "--share ~", writer);
     cluster.pause(&mount);
     entered.expect_error("fenced");
     let last = |script: &str| cluster.sh(&format!("{script} | tail -1")).parse::<u64>().unwrap();

@@ -3,11 +3,15 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod endings;
+mod layers;
 mod network;
+mod read_only;
+mod services;
 mod siblings;
 mod time_limits;
 mod view;
 
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Stdio};
 
 use common::{Cluster, Mount, eventually};
@@ -34,6 +38,15 @@ fn ordinary_user(cluster: &Cluster) -> (&'static str, &'static str) {
 /// As [`ordinary_user`], for this user and then for that one.
 fn both_users(cluster: &Cluster) -> [(&'static str, &'static str); 2] {
     [("forklog", ""), ordinary_user(cluster)]
+}
+
+/// A directory of the machine's that every user may write to, and that is neither in the home nor
+/// a temporary one. Only root can make one where every user can reach it.
+fn machine_dir() -> tempfile::TempDir {
+    let parent = if is_root() { "/var/lib" } else { env!("CARGO_TARGET_TMPDIR") };
+    let dir = tempfile::Builder::new().prefix("forklog-test-").tempdir_in(parent).unwrap();
+    std::fs::set_permissions(&dir, PermissionsExt::from_mode(0o777)).unwrap();
+    dir
 }
 
 /// An `enter` that is under way, and writes its outcome to a pipe.

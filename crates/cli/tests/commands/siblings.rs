@@ -104,7 +104,7 @@ fn a_command_takes_a_directory_a_user_and_variables() {
     let other =
         format!("{enter} --env HOME=$PWD/other -- sh -c 'echo a >> ~/.cache/a; cat ~/.cache/a'");
     assert_eq!([cluster.ok(&other), cluster.ok(&other)], ["a", "a\na"]);
-    assert_eq!(cluster.sh("ls -A other/.cache"), "");
+    assert_eq!(cluster.sh("ls -A other"), "");
 
     let as_nobody = format!("{enter} --user nobody:12 -- sh -c 'echo $USER $(id -u) $(id -G)'");
     match is_root() {

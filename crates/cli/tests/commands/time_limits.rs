@@ -43,7 +43,7 @@ fn a_frozen_host_holds_up_no_limit_and_vouches_for_no_exit_code() {
     let cluster = Cluster::with(SMALL);
     let mount = cluster.resume(&cluster.session(""), "--host host-0");
     let wait = "touch started; cd; until [ -e frozen ]; do sleep 0.05; done";
-    let exits = Entered::start(&cluster, "forklog", &mount, "--timeout 5", wait);
+    let exits = Entered::start(&cluster, "forklog", &mount, "--share ~ --timeout 5", wait);
     let blocks = format!("{wait}; touch /workspace/file");
     let blocks = Entered::start(&cluster, "forklog", &mount, "--time-limit 10", &blocks);
     cluster.sh("forklog cluster freeze host-0; touch frozen");

@@ -50,27 +50,6 @@ fn the_fixed_path_of_a_base_lasts_and_leaves_no_file_on_the_machine() {
     cluster.refused("import project --key once --at /elsewhere", "key_reused");
 }
 
-#[test]
-fn a_write_outside_the_workspace_reaches_the_machine_or_fails() {
-    let cluster = Cluster::with(SMALL);
-    let name = forklog_client::fresh_key();
-    let session = cluster.ok(&format!("create $(mkdir tree; forklog import tree --at /{name})"));
-    cluster.ok(&format!("run {session} -- sh -c 'echo kept > ~/outside'"));
-    assert_eq!(cluster.sh("cat outside"), "kept");
-    if is_root() {
-        let found =
-            cluster.ok(&format!("run {session} -- find / -xdev -maxdepth 2 -path /etc/passwd"));
-        cluster.ok(&format!("run {session} -- mkdir /{name}-beside"));
-        cluster.sh(&format!("rmdir /{name} /{name}-beside"));
-        assert_eq!(found, "/etc/passwd");
-    }
-    let (user, owner) = ordinary_user(&cluster);
-    let path = cluster.resume(&session, owner).path;
-    let refused =
-        cluster.try_sh(&format!("{user} enter {} -- mkdir /{name}-beside", path.display()));
-    assert!(refused.stderr.contains("Read-only file system"), "{refused}");
-}
-
 /// What a command reads and finds mounted, once a lease has been added since it started.
 fn seen_by(forklog: &str, cluster: &Cluster, owner: &str) -> (String, Vec<PathBuf>) {
     let parent = cluster.session("echo secret > file");
@@ -115,13 +94,14 @@ fn other_leases_are_out_of_sight_whenever_they_are_mounted() {
 fn a_lease_that_could_only_be_covered_is_not_kept_alive() {
     let cluster = Cluster::with(SMALL);
     let (user, owner) = ordinary_user(&cluster);
-    // A directory that the user can write to stays the real one, with all that is mounted below.
+    // A shared directory that the user can write to stays the real one, with all that is mounted below.
     cluster.sh("chmod 777 .");
     let [own, other] = [(); 2].map(|()| cluster.resume(&cluster.session(""), owner));
     let device = cluster.within(&other, "findmnt -nro MAJ:MIN .");
     let is_mounted = format!("grep -q \" {device} \" /proc/self/mountinfo");
     let wait = format!("{is_mounted} && touch covered; while {is_mounted}; do sleep 0.05; done");
-    let script = format!("{user} enter {} -- timeout 120 sh -c '{wait}'", own.path.display());
+    let path = own.path.display();
+    let script = format!("{user} enter {path} --share ~ -- timeout 120 sh -c '{wait}'");
     std::thread::scope(|scope| {
         scope.spawn(|| cluster.sh(&script));
         eventually("it is covered", || own.path.join("covered").metadata().ok());

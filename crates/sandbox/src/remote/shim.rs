@@ -32,7 +32,6 @@ use super::limits::ContainerLimits;
 use super::runtime::{Runtime, no_runtime};
 use crate::process::{close_all_but, exited, fork};
 use crate::registry::{ACCEPT_PAUSE, address, ask_host, is_listed, listen, registry_of};
-use crate::sandbox::Sharing;
 use crate::view::View;
 use crate::{LeaseMount, greeting};
 
@@ -114,8 +113,7 @@ impl Shim {
         let mut workspace = mount.path();
         if let Some(runtime) = &settings.runtime {
             workspace = WORKSPACE.into();
-            let sharing = Sharing { paths: runtime.paths().collect(), net: true };
-            View::plan(&mount, &workspace, &sharing, &[])?.enter(Some(&host.bare))?;
+            View::for_runtime(&mount, &workspace, runtime.paths())?.enter(Some(&host.bare))?;
         }
         // The socket gets its name once it listens, so one that refuses a call is a dead shim's.
         let unnamed = format!("{SOCKET}-{}", rand::random::<u64>());
