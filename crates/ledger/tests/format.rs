@@ -7,13 +7,14 @@ use forklog_ledger::bases::{self, Import};
 use forklog_ledger::history::{self, MergeRecord};
 use forklog_ledger::hosts::{Heard, Name};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
+use forklog_ledger::limits;
 use forklog_ledger::pins::{self, Run};
 use forklog_ledger::scan::{Kind, Scan};
 use forklog_ledger::uploads::{self, Purpose};
 use forklog_ledger::{Writer, families, leases, mirrors, namespaces, private, repair, sessions};
 use forklog_log::Shard;
 use forklog_protocol::Address;
-use forklog_protocol::api::{BeginImport, Labels, MergePolicy, Owner};
+use forklog_protocol::api::{BeginImport, Labels, Limits, MergePolicy, Owner};
 use forklog_protocol::node::HostRun;
 use forklog_tree::{Extent, Ino, Key};
 use proptest::prelude::*;
@@ -157,11 +158,40 @@ async fn later_rows_are_written_as_they_were_frozen() -> Result<()> {
     Ok(())
 }
 
+/// An older server reads a family's row before it forks or resumes, and refuses this version of it.
+#[tokio::test]
+async fn a_family_with_limits_has_a_row_of_version_2() -> Result<()> {
+    let shard = Shard::in_memory(ShardId(0)).await;
+    let txn = &mut shard.begin(0).await?;
+    let rows = frozen_rows(VERSION_2);
+    let is_family = |(key, _): &&(Bytes, Bytes)| matches!(key[..], [b'f', 1, _, 0]);
+    let (key, old) = rows.iter().find(is_family).unwrap();
+    txn.put(key.clone(), old.clone());
+    let family = FamilyId { shard: ShardId(0), number: key[2].into() };
+    let session = SessionId { family, number: 1 };
+    assert!(limits::of(txn, session).await?.in_force().is_empty());
+
+    let network = Some("10.0.0.0/8".parse()?);
+    let asked = Limits { cpus: Some("0.1".parse()?), network, ..Limits::default() };
+    limits::ask(txn, &[session], asked.clone()).await?;
+    assert_eq!(txn.get(key).await?.unwrap(), [&[2], &old[1..], &[0; 5]].concat());
+    let (memory, runtime) = (Some("16m".parse()?), Some("r".into()));
+    let defaults = Limits { memory, runtime, network: Some("out".parse()?), ..Limits::default() };
+    limits::add_defaults(txn, family, &defaults).await?;
+
+    let rows = txn.scan(Bytes::new()..Bytes::from_static(&[0xff]), usize::MAX).await?;
+    assert_eq!(rows[0].1[old.len()..], *b"\x00\x01\x80\x80\x80\x08\x01\x01\x01\x01r\x00");
+    assert_eq!(rows[1].0[key.len() - 1..], [4, 1, 1, 11]);
+    assert_eq!(rows[1].1, b"\x01\x01\x64\x00\x01\x02\x01\x0a\x00\x00\x00\x08\x00\x00"[..]);
+    assert_eq!(limits::of(txn, session).await?.in_force(), asked.or(&defaults));
+    Ok(())
+}
+
 #[test]
 fn old_rows_are_read_and_newer_ones_refused() {
     assert_eq!(read_all(frozen_rows(VERSION_1)), Ok(4));
     assert_eq!(read_all(frozen_rows(VERSION_2)), Ok(5));
-    let newer = |(key, row): (Bytes, Bytes)| (key, [&[2], &row[1..]].concat().into());
+    let newer = |(key, row): (Bytes, Bytes)| (key, [&[3], &row[1..]].concat().into());
     let error = read_all(frozen_rows(VERSION_2).into_iter().map(newer).collect()).unwrap_err();
     assert!(error.is_too_old(), "{error:?}");
 }

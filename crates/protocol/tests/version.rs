@@ -50,6 +50,11 @@ fn what_an_older_host_needs_to_save_and_leave_is_unchanged() {
         unsaved_bytes: 23,
         mounts: vec![mount],
     };
+    let offer = Offer { most: Default::default(), usual: Default::default() };
+    let offering =
+        Heartbeat::WIRE.encode(&Heartbeat { offer: Some(offer.clone()), ..beat.clone() });
+    assert!(offering.starts_with(&Heartbeat::WIRE.encode(&beat)));
+    assert_eq!(Heartbeat::WIRE.decode::<Heartbeat>(&offering).unwrap().offer, Some(offer));
     let edits = Change::Edits(Edits::from_iter([("k".into(), Some("v".into()))]));
     let lines = [
         line(Append { lease, after: position, change: edits }, position),

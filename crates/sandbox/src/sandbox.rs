@@ -258,7 +258,7 @@ impl Starter<'_> {
             leave_mount_namespace().map_err(failed("make a mount namespace"))?;
         }
         if !self.wanted.sharing.net {
-            network::raise_loopback().map_err(failed("set up a loopback"))?;
+            network::prepare_namespace().map_err(failed("set up its network"))?;
         }
         View::plan(self.mount, &self.wanted.fixed_path, &self.wanted.sharing, &self.host.private)
             .and_then(|view| view.enter(roots.map(|_| &self.host.bare)))

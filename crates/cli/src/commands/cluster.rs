@@ -73,7 +73,7 @@ pub struct UpArgs {
     /// Let `forklog exec` run commands through this OCI runtime. It counts as a --host-arg
     #[arg(long, value_name = "PROGRAM")]
     runtime: Option<String>,
-    /// Give its containers a way out to the network
+    /// Let its containers have a network, which is then the default
     #[arg(long, requires = "runtime")]
     container_network: bool,
     /// The latency of the stand-in store [default: none]

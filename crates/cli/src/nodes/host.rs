@@ -9,12 +9,12 @@ use forklog_cache::{CacheArgs, HostCache};
 use forklog_client::{addresses, machine_name};
 use forklog_core::retry::retry;
 use forklog_core::{Env, Error, Result};
-use forklog_host::{Config, Host, HostState, Limits, Parts};
+use forklog_host::{Config, Host, HostState, Limits, Parts, Sandboxes};
 use forklog_mount::{Fuse, MountArgs};
 use forklog_net::{ListenArgs, Listener, Throttle};
 use forklog_protocol::api::Owner;
 use forklog_protocol::{Router, Servers};
-use forklog_sandbox::{LayerDisks, LayerQuota, Registry, Relay, RuntimeArgs};
+use forklog_sandbox::{CgroupSweeper, LayerDisks, LayerQuota, Registry, Relay, RuntimeArgs};
 use forklog_store::StoreArgs;
 use forklog_tree::Chunks;
 
@@ -147,12 +147,16 @@ impl HostArgs {
         let fuse = Arc::new(Fuse::inherit(self.mount_dir, self.mounts, &inherited)?);
         // Refusing after an upgrade would break every program in the inherited mounts.
         check_syncfs(&fuse, self.allow_unheard_syncfs || host_state.is_some())?;
+        let sandboxes: Arc<dyn Sandboxes> = match runtime {
+            Some(_) => Arc::new(CgroupSweeper::new(registry, &mount_dir, &inherited)),
+            None => Arc::new(registry),
+        };
         let parts = Parts {
             env: Env::real(),
             servers: Servers::new(net, seeds).with_outages(cache.outages()),
             chunks: chunk_cache(&cache, self.chunk_memory_mib),
             mounter: fuse,
-            sandboxes: vec![Arc::new(registry)],
+            sandboxes: vec![sandboxes],
             peers: Some(Arc::new(cache.clone())),
         };
         let config = Config {

@@ -13,20 +13,9 @@ const MACHINE: &str = r#"
     until [ $(ss -Hltun | wc -l) = 2 ]; do kill -0 $web; kill -0 $dns; sleep 0.05; done
     get() { forklog enter "${@:2}" -- $(command -v busybox) wget -qO- $1:8000/page || echo refused; }"#;
 
-/// It gives the machine's address for every name.
-const NAME_SERVER: &str = r#"
-import socket
-server = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-server.bind(("127.0.0.53", 53))
-while True:
-    query, caller = server.recvfrom(512)
-    question = query[12 : query.index(0, 12) + 5]
-    answer = bytes.fromhex("c00c 0001 0001 00000000 0004") + socket.inet_aton("198.51.100.1")
-    server.sendto(query[:2] + bytes.fromhex("8180 0001 0001 0000 0000") + question + answer, caller)
-"#;
-
 fn on_machine(cluster: &Cluster, script: &str) -> Output {
-    std::fs::write(cluster.home().join("name_server.py"), NAME_SERVER).unwrap();
+    std::fs::write(cluster.home().join("name_server.py"), include_str!("../common/name_server.py"))
+        .unwrap();
     let unshare = "unshare --user --map-root-user --net --mount";
     let output = cluster.try_sh(&format!("{unshare} bash -ec '{MACHINE}\n{script}'"));
     assert_eq!(output.code, 0, "{output}");
@@ -38,7 +27,7 @@ fn the_network_leads_out_but_not_to_the_machines_loopback_unless_shared() {
     let cluster = Cluster::with(SMALL);
     let [own, shared] = [(); 2].map(|()| cluster.resume(&cluster.session(""), "").lease);
     let script = format!(
-        "get 198.51.100.1 {own}; get 127.0.0.1 {own}; get 169.254.77.2 {own}
+        "get 198.51.100.1 {own}; get 127.0.0.1 {own}; get 192.88.99.2 {own}
         forklog enter {own} -- getent ahostsv4 service.test | grep -om1 198.51.100.1
         forklog enter {own} -- ls /sys/class/net | grep -x tap0
         get 127.0.0.1 {shared} --share-net"
@@ -63,4 +52,20 @@ fn with_no_helper_there_is_a_loopback_and_a_warning_and_nothing_is_shared() {
     for said in ["slirp4netns is not installed", "--share-net"] {
         assert_eq!(output.stderr.matches(said).count(), 1, "{output}");
     }
+}
+
+#[test]
+fn a_sandbox_has_no_route_to_link_local_addresses_and_its_root_cannot_make_one() {
+    let cluster = Cluster::with(SMALL);
+    let lease = cluster.resume(&cluster.session(""), "").lease;
+    let script = format!(
+        "for change in \"del 169.254.0.0/16\" \"add 169.254.1.0/24 dev tap0\"; do
+            forklog enter {lease} -- ip route $change 2>&1 | grep -o \"not permitted\"
+        done
+        forklog enter {lease} -- ip route show match 169.254.1.1 | cut -d\" \" -f1,2
+        forklog enter {lease} -- ip -6 route"
+    );
+    let output = on_machine(&cluster, &script);
+    let expected = "not permitted\nnot permitted\ndefault via\nunreachable 169.254.0.0/16\n";
+    assert_eq!(output.stdout, expected, "{output}");
 }

@@ -18,7 +18,7 @@ fn a_command_reaches_no_credential_no_other_lease_and_no_network() {
         "ip route | grep .".into(),
         "mount -t tmpfs none /tmp".into(),
         "unshare --user true".into(),
-        "mknod /tmp/null c 1 3".into(),
+        "{ mknod /tmp/null c 1 3 && echo > /tmp/null; } || { mknod /dev/fuse c 10 229 && true < /dev/fuse; }".into(),
         "echo > /dev/init".into(),
         "cat /proc/keys | grep .".into(),
     ] {

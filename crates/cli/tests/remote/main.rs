@@ -8,6 +8,8 @@ mod confinement;
 mod endings;
 mod files;
 mod images;
+mod limits;
+mod network;
 mod outages;
 mod outcomes;
 mod running;

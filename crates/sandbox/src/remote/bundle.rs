@@ -1,23 +1,39 @@
-//! What the runtime is given to make a lease's container from, and the container's network.
+//! What the runtime is given to make a lease's container from: its `config.json`, its files in
+//! `/etc`, and its network.
 
-use std::fs;
-use std::io::{self, PipeWriter};
-use std::path::Path;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
 
 use forklog_protocol::api::Network;
 use forklog_tree::ImageConfig;
+use oci_spec::runtime::Mount;
+use rustix::fs::{Mode, OFlags};
 use rustix::mount::{MountFlags, mount_remount};
-use rustix::process::Pid;
-use serde_json::Value;
 
+use super::limits::ContainerLimits;
+use super::rooted::Root;
 use super::runtime::Runtime;
 use super::shim::Settings;
-use super::spec;
-use crate::network;
+use super::spec::{self, HOSTNAME, Plan};
+use crate::network::{ContainerNetwork, OWN_ADDRESS, RESOLVER_SETTINGS};
 
 /// These are in the shim's own `/tmp`.
 pub const BUNDLE: &str = "/tmp";
 pub const WORKSPACE: &str = "/tmp/workspace";
+const NETWORK: &str = "/tmp/network";
+/// It is in the container's own `/dev`, so it leaves no mount point in the workspace.
+const INIT: &str = "/dev/init";
+/// Where a container has files of its own, on top of its root.
+pub const COVERED_PATHS: [&str; 6] =
+    ["/dev", "/proc", "/sys", "/etc/hostname", "/etc/hosts", RESOLVER_SETTINGS];
+const STANDARD_HOSTS: &str = "127.0.0.1\tlocalhost
+::1\tlocalhost ip6-localhost ip6-loopback
+fe00::\tip6-localnet
+ff00::\tip6-mcastprefix
+ff02::1\tip6-allnodes
+ff02::2\tip6-allrouters
+";
 
 pub struct Layout<'a> {
     /// The container's root, as the shim sees it.
@@ -27,50 +43,63 @@ pub struct Layout<'a> {
     pub seen_at: &'a Path,
 }
 
-/// Writes `config.json` and the files that it names. `init` is the container's first program.
-pub fn write(
+/// Writes the bundle, and gives the container's way out if it has one. `init` is its first program.
+pub async fn prepare(
     settings: &Settings,
     runtime: &Runtime,
+    limits: ContainerLimits,
     id: &str,
-    layout: &Layout,
+    layout: &Layout<'_>,
     init: &Path,
-) -> io::Result<()> {
-    let limits = settings.container_limits().map_err(io::Error::other)?;
-    let mut binds = name_service_files()?;
+) -> io::Result<Option<ContainerNetwork>> {
+    let mut binds = name_service_files(&limits.network)?;
+    binds.push(spec::bind(init, INIT, "ro"));
     match settings.image {
         // Only this bind of the workspace honours set-id bits, which `sudo` needs.
         Some(_) => mount_remount(layout.root, MountFlags::BIND | MountFlags::NODEV, "")?,
         None => binds.push(spec::bind(WORKSPACE, layout.seen_at, "rw")),
     }
-    binds.push(spec::bind(init, spec::INIT, "ro"));
-    let config = spec::container(runtime, &limits, id, layout.root, spec::init(), binds);
-    fs::write(Path::new(BUNDLE).join("config.json"), config.to_string())
+    let (id, root, processes) = (id.to_owned(), layout.root, runtime.processes);
+    let working_dir = Path::new("/").join(&layout.image.working_dir);
+    let finish = move || {
+        let network = ContainerNetwork::open(&limits.network, NETWORK.as_ref())?;
+        let plan = Plan {
+            id: &id,
+            root,
+            args: &[INIT],
+            cwd: &first_directory(root, working_dir)?,
+            binds,
+            limits: &limits,
+            processes,
+            network: network.is_some().then_some(NETWORK.as_ref()),
+        };
+        plan.write_to(BUNDLE.as_ref()).map(|()| network)
+    };
+    tokio::task::spawn_blocking(finish).await?
 }
 
-/// Gives the container of `init` its way out, which lasts until the result is dropped.
-pub fn connect(settings: &Settings, _: &Runtime, init: Pid) -> io::Result<Option<PipeWriter>> {
-    if settings.container_limits().map_err(io::Error::other)?.network != Network::Out {
-        return Ok(None);
-    }
-    let (lifeline, held) = io::pipe()?;
-    network::connect(init, lifeline).map_err(io::Error::other)?;
-    Ok(Some(held))
+/// An image may name a working directory that no layer has, and a runtime makes the one in which the
+/// first process starts. If a command has put a file in its way, the container must still start.
+fn first_directory(root: &Path, working_dir: PathBuf) -> io::Result<PathBuf> {
+    let found = Root(File::open(root)?).open(&working_dir, OFlags::PATH, Mode::empty());
+    let is_missing = found.is_err_and(|cause| cause.kind() == io::ErrorKind::NotFound);
+    Ok(if is_missing { working_dir } else { "/".into() })
 }
 
-/// Where a container has files of its own, on top of its root.
-pub fn covered_paths(_: &Runtime) -> Vec<&'static str> {
-    vec!["/dev", "/proc", "/sys", "/etc/hosts", network::RESOLVER_SETTINGS]
-}
-
-/// Images leave `/etc/hosts` and `/etc/resolv.conf` to whoever runs them.
-fn name_service_files() -> io::Result<Vec<Value>> {
-    let mut files =
-        vec![("hosts", format!("127.0.0.1 localhost {}\n::1 localhost\n", spec::HOSTNAME))];
-    let machines = fs::read_to_string(network::RESOLVER_SETTINGS).unwrap_or_default();
-    files.push(("resolv.conf", network::resolver_settings(&machines).unwrap_or(machines)));
+/// Images leave these to whoever runs them.
+fn name_service_files(network: &Network) -> io::Result<Vec<Mount>> {
+    let own = if *network == Network::None { [127, 0, 1, 1].into() } else { OWN_ADDRESS };
+    let files = [
+        ("hostname", format!("{HOSTNAME}\n")),
+        ("hosts", format!("{STANDARD_HOSTS}{own}\t{HOSTNAME}\n")),
+        ("resolv.conf", ContainerNetwork::resolver_settings(network)),
+    ];
     let bind = |(name, text)| {
         let source = Path::new(BUNDLE).join(name);
-        fs::write(&source, text).map(|()| spec::bind(source, Path::new("/etc").join(name), "rw"))
+        fs::write(&source, text)?;
+        // The host's umask must not hide them from a container's users.
+        fs::set_permissions(&source, std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
+        Ok(spec::bind(source, Path::new("/etc").join(name), "rw"))
     };
     files.into_iter().map(bind).collect()
 }

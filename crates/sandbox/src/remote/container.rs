@@ -28,7 +28,7 @@ use super::rooted::Root;
 use super::runtime::{Runtime, no_runtime};
 use super::shim::Settings;
 use super::tenancy::{Channel, Container, Exit};
-use super::{images, spec};
+use super::{cgroups, images, spec};
 use crate::clock::{Clock, Limits};
 use crate::process::ErrorLog;
 
@@ -119,7 +119,8 @@ impl Containers {
         let mut cwd = seen_at.to_owned();
         cwd.extend(self.settings.image.as_ref().map(|own| &own.working_dir));
         cwd.extend(&call.cwd);
-        let defaults = [("PATH", spec::DEFAULT_PATH), ("HOME", &user.home)];
+        let defaults =
+            [("PATH", spec::DEFAULT_PATH), ("HOSTNAME", spec::HOSTNAME), ("HOME", &user.home)];
         let from_image = image.env.iter().filter_map(|pair| pair.split_once('='));
         let pairs = defaults.into_iter().chain(from_image);
         let mut env: BTreeMap<String, String> =
@@ -147,7 +148,7 @@ impl Containers {
             dead.memory.kills();
             self.delete(&dead.id).await;
         }
-        let id = format!("forklog-{}-{:x}", self.settings.lease, rand::random::<u32>());
+        let id = cgroups::container_id(&self.settings.mount_dir, self.settings.lease);
         match self.create(&id).await {
             Ok(container) => Ok(current.insert(Arc::new(container)).clone()),
             Err(error) => {
@@ -194,15 +195,17 @@ impl Containers {
 
     async fn create(&self, id: &str) -> Result<Container> {
         let (runtime, layout) = (self.runtime()?, self.layout()?);
+        let limits = self.settings.container_limits()?;
         let create = async {
             write_init()?;
-            bundle::write(&self.settings, runtime, id, &layout, Path::new(INIT))?;
+            let network =
+                bundle::prepare(&self.settings, runtime, limits, id, &layout, INIT.as_ref())
+                    .await?;
             let (log, mut run) = (ErrorLog::new()?, runtime.command(Path::new(BUNDLE)));
             let (mut channel, inits_end) = Channel::new()?;
             run.arg("run").stdin(inits_end).stdout(Stdio::null()).stderr(log.stream()?);
             let started = self.detach(run, id).await?.ok_or_else(|| log.error())?;
             channel.greeted().await.map_err(|_| log.error())?;
-            let network = bundle::connect(&self.settings, runtime, started.0)?;
             Ok(Container::new(id, started, channel, network))
         };
         create.await.map_err(failed)

@@ -6,6 +6,7 @@ use std::path::Path;
 use forklog_core::{Error, Result};
 use forklog_protocol::api::{Cpus, Limits, Memory, Network};
 use forklog_protocol::node::Offer;
+use rustix::thread::{CpuSet, sched_setaffinity};
 
 /// These are the same on any host that is large enough, so a task does not depend on its host's size.
 const USUAL_CPUS: Cpus = Cpus::whole(4);
@@ -26,10 +27,9 @@ pub struct OfferArgs {
 
 impl OfferArgs {
     pub fn offer(&self, runtime: &Path) -> Offer {
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let machine = rustix::system::sysinfo();
         let mebibytes = (machine.totalram * u64::from(machine.mem_unit)) >> 20;
-        let (all_cpus, all_memory) = (Cpus::whole(cores as u32), Memory::mebibytes(mebibytes as _));
+        let (all_cpus, all_memory) = (all_cpus(), Memory::mebibytes(mebibytes as _));
         let given = Limits {
             cpus: self.container_cpus,
             memory: self.container_memory_mib.map(Memory::mebibytes),
@@ -43,6 +43,17 @@ impl OfferArgs {
         let usual = or(all_cpus.min(USUAL_CPUS), all_memory.min(USUAL_MEMORY));
         Offer { most: or(all_cpus, all_memory), usual }
     }
+}
+
+/// What the host's cgroup allows. The cores to which the host itself is pinned do not count.
+fn all_cpus() -> Cpus {
+    let unpinned = || {
+        let mut all = CpuSet::new();
+        (0..CpuSet::MAX_CPU).for_each(|core| all.set(core));
+        let _ = sched_setaffinity(None, &all);
+        std::thread::available_parallelism().map_or(1, NonZero::get)
+    };
+    Cpus::whole(std::thread::spawn(unpinned).join().unwrap_or(1) as u32)
 }
 
 /// The limits of one lease's container.

@@ -9,6 +9,7 @@
 
 mod accounts;
 mod bundle;
+mod cgroups;
 mod children;
 mod commands;
 mod container;
@@ -20,6 +21,7 @@ mod relay;
 mod rooted;
 mod running;
 mod runtime;
+mod seccomp;
 mod shim;
 mod spec;
 mod streams;
@@ -27,6 +29,7 @@ mod tenancy;
 
 use std::time::Duration;
 
+pub use cgroups::CgroupSweeper;
 pub use relay::Relay;
 pub use runtime::{Runtime, RuntimeArgs};
 pub use shim::serve_if_shim;

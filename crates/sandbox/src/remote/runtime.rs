@@ -1,6 +1,5 @@
-//! The OCI runtime that a host's operator names, and the limits of its containers.
+//! The OCI runtime that a host's operator names.
 
-use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -11,18 +10,16 @@ use forklog_core::{Error, Result};
 use forklog_protocol::node::Offer;
 use serde::{Deserialize, Serialize};
 
-use super::accounts::Account;
 use super::limits::{ContainerLimits, OfferArgs};
-use super::spec;
+use super::spec::{self, Plan};
 
-const INIT: &str = "catatonit";
 /// Where a trial finds the machine's shell and its libraries.
 const SYSTEM_DIRECTORIES: [&str; 4] = ["/bin", "/lib", "/lib64", "/usr"];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RuntimeArgs {
     /// Let callers run commands here with `forklog exec`, through this OCI runtime: runc, crun or
-    /// runsc. It needs root, and catatonit
+    /// runsc. It needs root
     #[arg(long, value_name = "PROGRAM")]
     runtime: Option<PathBuf>,
     /// An argument for the runtime, before its command; may be repeated
@@ -39,7 +36,6 @@ pub struct RuntimeArgs {
 pub struct Runtime {
     program: PathBuf,
     arguments: Vec<String>,
-    pub(crate) init: PathBuf,
     pub offer: Offer,
     pub(crate) processes: u32,
     pub(crate) image_dir: Option<PathBuf>,
@@ -63,7 +59,6 @@ impl RuntimeArgs {
         Ok(Some(Runtime {
             program: find(program)?,
             arguments: self.runtime_arg.clone(),
-            init: find(Path::new(INIT))?,
             offer: self.offer.offer(program),
             processes: self.container_processes,
             image_dir,
@@ -83,11 +78,17 @@ impl Runtime {
             fs::create_dir(&root)?;
             let system = SYSTEM_DIRECTORIES.into_iter().filter(|dir| Path::new(dir).exists());
             let binds = system.map(|dir| spec::bind(dir, dir, "ro")).collect();
-            let write = ["/bin/sh", "-c", "echo > /trial"].map(String::from);
-            let env = BTreeMap::from([("PATH".into(), spec::DEFAULT_PATH.into())]);
-            let write = spec::process(&write, Path::new("/"), &env, &Account::default());
-            let config = spec::container(self, &limits, &id, &root, write, binds);
-            fs::write(bundle.path().join("config.json"), config.to_string())?;
+            let plan = Plan {
+                id: &id,
+                root: &root,
+                args: &["/bin/sh", "-c", "echo > /trial"],
+                cwd: Path::new("/"),
+                binds,
+                limits: &limits,
+                processes: self.processes,
+                network: None,
+            };
+            plan.write_to(bundle.path())?;
             let output =
                 self.command(bundle.path()).args(["run", &id]).stdin(Stdio::null()).output()?;
             match output.status.success() {
@@ -116,7 +117,7 @@ impl Runtime {
 
     /// What it needs of the machine, wherever that lies.
     pub(crate) fn paths(&self) -> impl Iterator<Item = PathBuf> {
-        [&self.program, &self.init].into_iter().chain(&self.image_dir).cloned()
+        [&self.program].into_iter().chain(&self.image_dir).cloned()
     }
 }
 
@@ -134,6 +135,6 @@ fn find(program: &Path) -> Result<PathBuf> {
     };
     found.and_then(|path| path.canonicalize().ok()).ok_or_else(|| {
         Error::invalid(format!("{} is not installed", program.display()))
-            .with_hint("Debian and Ubuntu have packages of runc, crun, catatonit and slirp4netns")
+            .with_hint("Debian and Ubuntu have packages of runc, crun and slirp4netns")
     })
 }

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
-use super::bundle::{WORKSPACE, covered_paths};
+use super::bundle::{COVERED_PATHS, WORKSPACE};
 use super::commands::Commands;
 use super::container::Containers;
 use super::files::Files;
@@ -132,7 +132,7 @@ impl Shim {
         let mut router = Router::default();
         let root = if settings.image.is_some() { Path::new("/") } else { &settings.fixed_path };
         let runtime = settings.runtime.as_ref().filter(|_| settings.image.is_some());
-        let covered = runtime.map_or_else(Vec::new, covered_paths);
+        let covered = runtime.map_or_else(Vec::new, |_| COVERED_PATHS.to_vec());
         Files::new(workspace, root.to_owned(), covered).register(&mut router);
         let containers = Containers::new(settings, registry.try_clone()?)?;
         Commands::new(containers.clone()).register(&mut router);

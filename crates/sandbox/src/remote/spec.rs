@@ -1,142 +1,193 @@
-//! What the OCI runtime is asked for: a container's `config.json`, and each command's process.
+//! A container's `config.json`. Tasks and their rewards were made under Docker, so this is what
+//! `docker run` gives by default, apart from the differences that `docs/containers.md` lists.
 
-use std::collections::BTreeMap;
-use std::path::Path;
+use std::collections::HashMap;
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
 
-use serde_json::{Value, json};
+use oci_spec::Result;
+use oci_spec::runtime::*;
+use rustix::process::{Resource, getrlimit};
 
-use super::Runtime;
-use super::accounts::Account;
 use super::limits::ContainerLimits;
+use super::{cgroups, seccomp};
 
 pub const HOSTNAME: &str = "forklog";
-/// It is in the container's own `/dev`, so it leaves no mount point in the workspace.
-pub const INIT: &str = "/dev/init";
 pub const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
-/// Docker's default set, less `MKNOD` and `NET_RAW`. It is enough for `sudo` and package managers.
-const CAPABILITIES: [&str; 12] = [
-    "CAP_AUDIT_WRITE",
-    "CAP_CHOWN",
-    "CAP_DAC_OVERRIDE",
-    "CAP_FOWNER",
-    "CAP_FSETID",
-    "CAP_KILL",
-    "CAP_NET_BIND_SERVICE",
-    "CAP_SETFCAP",
-    "CAP_SETGID",
-    "CAP_SETPCAP",
-    "CAP_SETUID",
-    "CAP_SYS_CHROOT",
+const CAPABILITIES: [Capability; 14] = [
+    Capability::AuditWrite,
+    Capability::Chown,
+    Capability::DacOverride,
+    Capability::Fowner,
+    Capability::Fsetid,
+    Capability::Kill,
+    Capability::Mknod,
+    Capability::NetBindService,
+    Capability::NetRaw,
+    Capability::Setfcap,
+    Capability::Setgid,
+    Capability::Setpcap,
+    Capability::Setuid,
+    Capability::SysChroot,
 ];
-/// No namespace separates the kernel's keyrings, and the rest need no capability and expose much.
-const REFUSED_CALLS: [&str; 7] =
-    ["add_key", "keyctl", "request_key", "bpf", "perf_event_open", "userfaultfd", "io_uring_setup"];
-const MASKED: [&str; 9] = [
+/// Each one's mount point, type, source and options.
+const FILE_SYSTEMS: [[&str; 4]; 7] = [
+    ["/proc", "proc", "proc", "nosuid,noexec,nodev"],
+    ["/dev", "tmpfs", "tmpfs", "nosuid,strictatime,mode=755,size=65536k"],
+    ["/dev/pts", "devpts", "devpts", "nosuid,noexec,newinstance,ptmxmode=0666,mode=0620,gid=5"],
+    ["/sys", "sysfs", "sysfs", "nosuid,noexec,nodev,ro"],
+    ["/sys/fs/cgroup", "cgroup", "cgroup", "ro,nosuid,noexec,nodev"],
+    ["/dev/mqueue", "mqueue", "mqueue", "nosuid,noexec,nodev"],
+    ["/dev/shm", "tmpfs", "shm", "nosuid,noexec,nodev,mode=1777,size=65536k"],
+];
+const MASKED: [&str; 12] = [
     "/proc/acpi",
+    "/proc/asound",
+    "/proc/interrupts",
     "/proc/kcore",
     "/proc/keys",
     "/proc/latency_stats",
     "/proc/sched_debug",
     "/proc/scsi",
     "/proc/timer_list",
+    "/proc/timer_stats",
     "/sys/devices/virtual/powercap",
     "/sys/firmware",
 ];
 const READ_ONLY: [&str; 5] =
     ["/proc/bus", "/proc/fs", "/proc/irq", "/proc/sys", "/proc/sysrq-trigger"];
+/// They let any user ping, and listen on any port.
+const SYSCTLS: [(&str, &str); 2] =
+    [("net.ipv4.ping_group_range", "0 2147483647"), ("net.ipv4.ip_unprivileged_port_start", "0")];
+const UNLIMITED: u64 = u64::MAX;
+/// Docker's containers inherit their daemon's, and these are what its systemd unit gives that. They
+/// are set here, soft and hard, so that they do not depend on how a host was started.
+const RLIMITS: [(PosixRlimitType, Resource, u64, u64); 5] = [
+    (PosixRlimitType::RlimitNofile, Resource::Nofile, 1 << 20, 1 << 20),
+    (PosixRlimitType::RlimitNproc, Resource::Nproc, UNLIMITED, UNLIMITED),
+    (PosixRlimitType::RlimitStack, Resource::Stack, 8 << 20, UNLIMITED),
+    (PosixRlimitType::RlimitMemlock, Resource::Memlock, 8 << 20, 8 << 20),
+    // A core dump would be saved with the workspace, so a command has to ask for one.
+    (PosixRlimitType::RlimitCore, Resource::Core, 0, UNLIMITED),
+];
+const CPU_PERIOD_MICROS: u32 = 100_000;
 
-pub fn bind(source: impl AsRef<Path>, destination: impl AsRef<Path>, access: &str) -> Value {
-    let (source, destination) = (source.as_ref(), destination.as_ref());
-    let options = ["bind", "private", "nosuid", "nodev", access];
-    json!({ "type": "bind", "source": source, "destination": destination, "options": options })
+pub struct Plan<'a> {
+    /// It names the container's cgroup too.
+    pub id: &'a str,
+    pub root: &'a Path,
+    /// The first process, which runs as root.
+    pub args: &'a [&'a str],
+    pub cwd: &'a Path,
+    pub binds: Vec<Mount>,
+    pub limits: &'a ContainerLimits,
+    pub processes: u32,
+    /// The network namespace to join. Without one it gets a new one, with only a loopback.
+    pub network: Option<&'a Path>,
 }
 
-pub fn process(
-    args: &[String],
-    cwd: &Path,
-    env: &BTreeMap<String, String>,
-    user: &Account,
-) -> Value {
-    let held: &[&str] = if user.uid == 0 { &CAPABILITIES } else { &[] };
-    json!({
-        "args": args,
-        "cwd": cwd,
-        "env": Vec::from_iter(env.iter().map(|(name, value)| format!("{name}={value}"))),
-        "user": { "uid": user.uid, "gid": user.gid, "additionalGids": user.groups, "umask": 0o022 },
-        "capabilities": { "bounding": CAPABILITIES, "effective": held, "permitted": held },
-        // Short of memory, the kernel should kill a command before the host or an init.
-        "oomScoreAdj": 500,
-    })
+pub fn bind(source: impl AsRef<Path>, destination: impl AsRef<Path>, access: &str) -> Mount {
+    let options = format!("bind,private,nosuid,nodev,{access}");
+    mount(destination.as_ref(), "bind", source.as_ref(), &options)
 }
 
-/// The process that keeps a container alive, and reaps its orphans.
-pub fn init() -> Value {
-    let args = [INIT].map(String::from);
-    let mut init = process(&args, Path::new("/"), &BTreeMap::new(), &Account::default());
-    init["oomScoreAdj"] = 0.into();
-    init
+fn mount(destination: &Path, kind: &str, source: &Path, options: &str) -> Mount {
+    let mut mount = Mount::default();
+    mount.set_destination(destination.into()).set_typ(Some(kind.into()));
+    mount.set_source(Some(source.into())).set_options(Some(strings(options.split(','))));
+    mount
 }
 
-pub fn container(
-    runtime: &Runtime,
-    limits: &ContainerLimits,
-    id: &str,
-    root: &Path,
-    process: Value,
-    binds: Vec<Value>,
-) -> Value {
-    let mount = |kind: &str, destination: &str, options: &str| {
-        let options: Vec<_> = options.split(',').collect();
-        json!({ "type": kind, "source": kind, "destination": destination, "options": options })
-    };
-    let mut mounts = vec![
-        mount("proc", "/proc", "nosuid,nodev,noexec"),
-        mount("sysfs", "/sys", "nosuid,nodev,noexec,ro"),
-        mount("tmpfs", "/dev", "nosuid,mode=755,size=64m"),
-        mount("devpts", "/dev/pts", "nosuid,noexec,newinstance,ptmxmode=0666,mode=0620"),
-        mount("tmpfs", "/dev/shm", "nosuid,nodev,mode=1777,size=64m"),
-    ];
-    mounts.extend(binds);
-    let namespaces = ["pid", "mount", "network", "ipc", "uts"].map(|kind| json!({ "type": kind }));
-    json!({
-        "ociVersion": "1.0.2",
-        "root": { "path": root },
-        "hostname": HOSTNAME,
-        "process": process,
-        "mounts": mounts,
-        "linux": {
-            "namespaces": namespaces,
-            "cgroupsPath": id,
-            "resources": {
-                "memory": { "limit": limits.memory.bytes },
-                "cpu": { "quota": u64::from(limits.cpus.thousandths) * 100, "period": 100_000 },
-                "pids": { "limit": runtime.processes },
-                "devices": [{ "allow": false, "access": "rwm" }],
-            },
-            "seccomp": seccomp(),
-            "maskedPaths": MASKED,
-            "readonlyPaths": READ_ONLY,
-        },
-    })
+impl Plan<'_> {
+    pub fn write_to(self, bundle: &Path) -> io::Result<()> {
+        let spec = self.spec().map_err(io::Error::other)?;
+        fs::write(bundle.join("config.json"), serde_json::to_vec(&spec)?)
+    }
+
+    fn spec(self) -> Result<Spec> {
+        let own = FILE_SYSTEMS
+            .map(|[at, kind, source, options]| mount(at.as_ref(), kind, source.as_ref(), options));
+        SpecBuilder::default()
+            .version("1.0.2")
+            .root(RootBuilder::default().path(self.root).readonly(false).build()?)
+            .hostname(HOSTNAME)
+            .process(self.process()?)
+            .linux(self.linux()?)
+            .mounts(Vec::from_iter(own.into_iter().chain(self.binds)))
+            .build()
+    }
+
+    fn process(&self) -> Result<Process> {
+        let capabilities = LinuxCapabilitiesBuilder::default()
+            .bounding(CAPABILITIES)
+            .effective(CAPABILITIES)
+            .permitted(CAPABILITIES)
+            .inheritable([])
+            .ambient([]);
+        // Raising a hard limit takes a capability that even a host's root may lack.
+        let rlimits = RLIMITS.into_iter().map(|(kind, resource, soft, hard)| {
+            let hard = hard.min(getrlimit(resource).maximum.unwrap_or(UNLIMITED));
+            PosixRlimitBuilder::default().typ(kind).soft(soft.min(hard)).hard(hard).build()
+        });
+        ProcessBuilder::default()
+            .args(strings(self.args.iter().copied()))
+            .cwd(self.cwd)
+            .env([format!("PATH={DEFAULT_PATH}")])
+            .user(UserBuilder::default().umask(0o022u32).build()?)
+            .capabilities(capabilities.build()?)
+            .rlimits(rlimits.collect::<Result<Vec<_>>>()?)
+            .no_new_privileges(false)
+            .build()
+    }
+
+    fn linux(&self) -> Result<Linux> {
+        use LinuxNamespaceType::{Cgroup, Ipc, Mount, Network, Pid, Uts};
+        let cgroup = cgroups::are_version_2().then_some(Cgroup);
+        let namespaces = [Mount, Network, Uts, Pid, Ipc].into_iter().chain(cgroup).map(|kind| {
+            let path = self.network.filter(|_| kind == Network).map(PathBuf::from);
+            LinuxNamespace::default().set_typ(kind).set_path(path).clone()
+        });
+        let sysctls = SYSCTLS.map(|(name, value)| (name.to_owned(), value.to_owned()));
+        LinuxBuilder::default()
+            .namespaces(Vec::from_iter(namespaces))
+            .cgroups_path(self.id)
+            .resources(self.resources()?)
+            .sysctl(HashMap::from(sysctls))
+            .seccomp(seccomp::profile()?)
+            .masked_paths([strings(MASKED), thermal_counters()].concat())
+            .readonly_paths(strings(READ_ONLY))
+            .build()
+    }
+
+    fn resources(&self) -> Result<LinuxResources> {
+        let (ContainerLimits { cpus, memory, .. }, period) = (self.limits, CPU_PERIOD_MICROS);
+        let quota = i64::from(cpus.thousandths) * i64::from(period) / 1000;
+        let bytes = memory.bytes as i64;
+        let mut memory = LinuxMemoryBuilder::default().limit(bytes);
+        // This is the limit on memory and swap together. With swap, whether a command is killed would
+        // depend on whether its host has any.
+        if cgroups::can_limit_swap() {
+            memory = memory.swap(bytes);
+        }
+        // The runtime allows the usual few devices after this.
+        let no_devices = LinuxDeviceCgroupBuilder::default().allow(false).access("rwm");
+        LinuxResourcesBuilder::default()
+            .cpu(LinuxCpuBuilder::default().quota(quota).period(period).build()?)
+            .memory(memory.build()?)
+            .pids(LinuxPidsBuilder::default().limit(self.processes).build()?)
+            .devices([no_devices.build()?])
+            .build()
+    }
 }
 
-/// A user namespace would give its maker every capability in it, and much of the kernel to try them
-/// on. A filter cannot read the flags of `clone3`, but programs fall back on `clone` without it.
-fn seccomp() -> Value {
-    let architectures: &[&str] = match std::env::consts::ARCH {
-        "x86_64" => &["SCMP_ARCH_X86_64", "SCMP_ARCH_X86"],
-        _ => &[],
-    };
-    let (flag, refuse) = (libc::CLONE_NEWUSER, "SCMP_ACT_ERRNO");
-    let has_flag =
-        json!({ "index": 0, "op": "SCMP_CMP_MASKED_EQ", "value": flag, "valueTwo": flag });
-    json!({
-        "defaultAction": "SCMP_ACT_ALLOW",
-        "architectures": architectures,
-        "syscalls": [
-            { "names": REFUSED_CALLS, "action": refuse },
-            { "names": ["clone", "unshare"], "action": refuse, "args": [has_flag] },
-            { "names": ["clone3"], "action": refuse, "errnoRet": libc::ENOSYS },
-        ],
-    })
+/// They would tell a container what its neighbours are doing.
+fn thermal_counters() -> Vec<String> {
+    let cores = fs::read_dir("/sys/devices/system/cpu").into_iter().flatten().flatten();
+    let paths = cores.map(|core| core.path().join("thermal_throttle")).filter(|it| it.exists());
+    paths.map(|path| path.display().to_string()).collect()
+}
+
+fn strings<'a>(texts: impl IntoIterator<Item = &'a str>) -> Vec<String> {
+    texts.into_iter().map(String::from).collect()
 }

@@ -1,6 +1,6 @@
 //! A running container, and what it adds to the outcomes of its commands.
 
-use std::io::{self, PipeWriter};
+use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use super::memory::Memory;
 use super::streams::has_writer;
 use crate::greeting;
+use crate::network::ContainerNetwork;
 use crate::supervisor::Ending;
 
 /// A first process can be reaped only once all the others are gone, and one may wait for the mount.
@@ -61,8 +62,7 @@ pub struct Container {
     /// How many commands have started, and how many have ended.
     started: AtomicU64,
     ended: AtomicU64,
-    /// The network's helper exits when this closes.
-    _network: Option<PipeWriter>,
+    _network: Option<ContainerNetwork>,
 }
 
 impl Container {
@@ -70,7 +70,7 @@ impl Container {
         id: &str,
         (process, exit): (Pid, Exit),
         channel: Channel,
-        network: Option<PipeWriter>,
+        network: Option<ContainerNetwork>,
     ) -> Self {
         Self {
             id: id.to_owned(),

@@ -10,6 +10,7 @@ mod hosts;
 mod keys;
 mod leases;
 mod lifetimes;
+mod limits;
 mod listings;
 mod merges;
 mod mirrors;

@@ -42,6 +42,7 @@ pub enum Health {
 pub struct FakeHost {
     pub health: Health,
     pub run: u64,
+    pub offer: Option<Offer>,
     /// Each with the position that a flush reports.
     pub grants: BTreeMap<LeaseId, Grant>,
     pub mount_calls: usize,
@@ -89,8 +90,16 @@ impl Rig {
         for name in ["a", "b"] {
             let (grants, mount_calls, flushes, flush_time, mount_time) = Default::default();
             let (health, run) = (Health::Well, 1);
-            let host =
-                FakeHost { health, run, grants, mount_calls, flushes, flush_time, mount_time };
+            let host = FakeHost {
+                health,
+                run,
+                offer: None,
+                grants,
+                mount_calls,
+                flushes,
+                flush_time,
+                mount_time,
+            };
             rig.wires.hosts.lock().insert(name.into(), host);
         }
         rig.restart_server().await;
@@ -241,7 +250,7 @@ impl Rig {
 impl FakeHost {
     fn heartbeat(&self, name: &str) -> Heartbeat {
         Heartbeat {
-            offer: None,
+            offer: self.offer.clone(),
             host: HostRun { name: name.into(), run: self.run, address: Address(name.into()) },
             sequence: 0,
             machine: format!("machine-{name}"),

@@ -1,0 +1,75 @@
+//! A container's network. It is whole before the runtime starts, so no process of the container sees
+//! it unfiltered, and gVisor, which copies it once, finds it.
+
+use std::fs::{self, File};
+use std::io::{self, PipeWriter};
+use std::path::Path;
+
+use forklog_protocol::api::{LINK_LOCAL, Network};
+use ipnet::Ipv4Net;
+use rustix::mount::{UnmountFlags, mount_bind, unmount};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+
+use super::routes::Routes;
+use super::{GATEWAY, RESOLVER, RESOLVER_SETTINGS, filter};
+use super::{name_server_in, prepare_namespace, resolver_settings, start_helper, through_helper};
+
+const INTERFACE: &str = "eth0";
+
+/// The way out lasts until this is dropped.
+pub struct ContainerNetwork {
+    _lifeline: PipeWriter,
+}
+
+impl ContainerNetwork {
+    /// Makes a namespace that reaches `network`, and mounts it at `path` in place of any earlier one.
+    /// `None` if it would reach nothing. Blocks.
+    pub fn open(network: &Network, path: &Path) -> io::Result<Option<Self>> {
+        let allowed = match network {
+            Network::None => return Ok(None),
+            Network::Only(list) => Ipv4Net::aggregate(list),
+            Network::Out => vec![Ipv4Net::default()],
+        };
+        let routes = make_namespace(path)?;
+        let (lifeline, held) = io::pipe()?;
+        let target = ["--netns-type=path".as_ref(), path.as_os_str(), INTERFACE.as_ref()];
+        let helper = start_helper(&target, lifeline).map_err(io::Error::other)?;
+        filter::attach(helper, &allowed)?;
+        // With these a refused connection fails at once, where the filter would let it time out.
+        routes.remove_default(GATEWAY)?;
+        for network in allowed.into_iter().filter(|it| !LINK_LOCAL.contains(it)) {
+            routes.add(network, GATEWAY)?;
+        }
+        Ok(Some(Self { _lifeline: held }))
+    }
+
+    /// The container's `resolv.conf`. A query can carry data to anywhere, so under a list of networks
+    /// it names a server only if the list has the helper's.
+    pub fn resolver_settings(network: &Network) -> String {
+        let machines = fs::read_to_string(RESOLVER_SETTINGS).unwrap_or_default();
+        match network {
+            Network::Out => resolver_settings(&machines).unwrap_or(machines),
+            Network::Only(list) if list.iter().any(|it| it.contains(&RESOLVER)) => {
+                through_helper(&machines, |line| name_server_in(line).is_some())
+            }
+            Network::Only(_) | Network::None => String::new(),
+        }
+    }
+}
+
+fn make_namespace(path: &Path) -> io::Result<Routes> {
+    let _ = unmount(path, UnmountFlags::DETACH);
+    File::create(path)?;
+    let make = || {
+        // SAFETY: the flag does not take the thread's descriptors away.
+        unsafe { unshare_unsafe(UnshareFlags::NEWNET) }?;
+        mount_bind("/proc/thread-self/ns/net", path)?;
+        prepare_namespace()?;
+        Routes::of_this_thread()
+    };
+    // The thread cannot come back from the namespace, so it must be a new one.
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, make)?;
+        thread.join().map_err(|_| io::Error::other("making a network panicked"))?
+    })
+}

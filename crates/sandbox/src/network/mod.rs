@@ -1,0 +1,128 @@
+//! The network of a sandbox or a container: a loopback, and a way out through slirp4netns.
+//!
+//! Routes say where a command may connect, and no command has the capability to change them. A
+//! container's root has raw sockets, which ignore routes, so its packets also pass a [`filter`].
+
+mod container;
+mod filter;
+mod routes;
+
+use std::ffi::OsStr;
+use std::io::{self, PipeReader, Read};
+use std::net::{IpAddr, Ipv4Addr};
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+pub use container::ContainerNetwork;
+use forklog_protocol::api::LINK_LOCAL;
+use ipnet::Ipv4Net;
+use nix::sys::signal::SigSet;
+use routes::Routes;
+use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::Pid;
+
+use crate::process::ErrorLog;
+
+pub const HELPER: &str = "slirp4netns";
+/// A real network with the same addresses would be out of reach, and the helper's default,
+/// 10.0.2.0/24, is common in clouds. These belonged to 6to4 relays, which RFC 7526 retired.
+const SUBNET: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(192, 88, 99, 0), 25);
+const GATEWAY: Ipv4Addr = Ipv4Addr::new(192, 88, 99, 2);
+/// The helper passes what is sent to port 53 of this address on to the machine's resolver.
+const RESOLVER: Ipv4Addr = Ipv4Addr::new(192, 88, 99, 3);
+pub const OWN_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 88, 99, 100);
+pub const RESOLVER_SETTINGS: &str = "/etc/resolv.conf";
+const SANDBOX_INTERFACE: &str = "tap0";
+
+/// Sets up the new network namespace that this thread is in, before or after the helper joins it.
+pub fn prepare_namespace() -> io::Result<()> {
+    // The helper carries no IPv6, but its interface would still get a link-local route. A kernel may
+    // have no IPv6, and the interface may not exist yet.
+    for interface in ["default", SANDBOX_INTERFACE] {
+        let _ = std::fs::write(format!("/proc/sys/net/ipv6/conf/{interface}/disable_ipv6"), "1");
+    }
+    let routes = Routes::of_this_thread()?;
+    routes.raise_loopback()?;
+    routes.refuse(LINK_LOCAL)
+}
+
+/// Connects the network of `member` to the machine's, apart from its loopback, until the other end
+/// of `lifeline` closes. The error says why it could not.
+pub fn connect(member: Pid, lifeline: PipeReader) -> Result<(), String> {
+    let member = member.as_raw_pid().to_string();
+    start_helper(&[member.as_ref(), SANDBOX_INTERFACE.as_ref()], lifeline).map(drop)
+}
+
+/// `target` names a namespace, and the interface to make in it.
+fn start_helper(target: &[&OsStr], lifeline: PipeReader) -> Result<Pid, String> {
+    let start = || {
+        let (mut ready, tell_ready) = io::pipe()?;
+        let log = ErrorLog::new()?;
+        let inherited = [tell_ready.as_raw_fd(), lifeline.as_raw_fd()];
+        let mut helper = Command::new(HELPER);
+        helper.args(["--configure", "--mtu=65520", "--disable-host-loopback", "--enable-seccomp"]);
+        helper.arg(format!("--cidr={SUBNET}"));
+        helper.arg(format!("--ready-fd={}", inherited[0]));
+        helper.arg(format!("--exit-fd={}", inherited[1]));
+        helper.args(target);
+        helper.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        let prepare = move || {
+            for fd in [tell_ready.as_fd(), lifeline.as_fd()] {
+                fcntl_setfd(fd, FdFlags::empty())?;
+            }
+            Ok(SigSet::empty().thread_set_mask()?)
+        };
+        // SAFETY: it only makes system calls.
+        unsafe { helper.pre_exec(prepare) };
+        let mut child = helper.current_dir("/").stderr(log.stream()?).spawn()?;
+        drop(helper);
+        if ready.read(&mut [0])? == 1 {
+            return Ok(Pid::from_child(&child));
+        }
+        // In a shim, another thread may have reaped it.
+        let _ = child.wait();
+        Err(log.error())
+    };
+    start().map_err(|cause| match cause.kind() {
+        io::ErrorKind::NotFound => format!("{HELPER} is not installed"),
+        _ => format!("{HELPER} failed: {cause}"),
+    })
+}
+
+/// The settings that a sandbox needs in place of the machine's, if those name a server that it cannot
+/// reach: one on the machine's loopback, as systemd's is, or a link-local one, as some clouds' are.
+pub fn resolver_settings(machines: &str) -> Option<String> {
+    let is_out_of_reach = |server: IpAddr| match server {
+        IpAddr::V4(server) => server.is_loopback() || server.is_link_local(),
+        IpAddr::V6(server) => server.is_loopback(),
+    };
+    let is_replaced = |line: &str| name_server_in(line).is_some_and(is_out_of_reach);
+    machines.lines().any(is_replaced).then(|| through_helper(machines, is_replaced))
+}
+
+fn through_helper(machines: &str, is_replaced: impl Fn(&str) -> bool) -> String {
+    let rest = Vec::from_iter(machines.lines().filter(|line| !is_replaced(line)));
+    format!("nameserver {RESOLVER}\n{}\n", rest.join("\n"))
+}
+
+fn name_server_in(line: &str) -> Option<IpAddr> {
+    let mut words = line.split_whitespace();
+    words.next().filter(|it| *it == "nameserver").and(words.next())?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_resolver_that_is_out_of_reach_is_replaced() {
+        assert_eq!(resolver_settings("nameserver 192.0.2.1\n# nameserver 127.0.0.1\n"), None);
+        for servers in ["nameserver\t127.0.0.53\r\nnameserver ::1", "nameserver 169.254.20.10"] {
+            assert_eq!(
+                resolver_settings(&format!("{servers}\nsearch lab\n")).unwrap(),
+                "nameserver 192.88.99.3\nsearch lab\n"
+            );
+        }
+    }
+}

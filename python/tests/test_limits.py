@@ -1,0 +1,47 @@
+"""A session's limits, through both clients and over plain HTTP."""
+
+import asyncio
+
+import pytest
+from rig import kind_of, running
+
+import forklog
+
+MEMORY = "cd /sys/fs/cgroup; cat memory.max || cat memory/memory.limit_in_bytes"
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with running("--runtime", "runc", "--host-arg=--container-memory-mib=512") as started:
+        yield started
+
+
+def test_children_run_with_their_parents_limits_or_those_of_their_fork(client, busybox):
+    parent = client.create(client.import_image(busybox), cpus=0.5, memory="128m", network=[])
+    limits = client.show(parent).limits
+    assert (limits.cpus, limits.memory, limits.network) == (0.5, 128 << 20, "none")
+    assert client.show(client.fork(parent).children[0]).limits == limits
+    assert {host.containers.memory for host in client.hosts()} == {512 << 20}
+
+    with client.spawn(parent, 2, memory=64 << 20) as children:
+        children.roll_back(0, children[0].sync())
+        for child in children:
+            assert int(child.exec("sh", "-c", MEMORY).stdout) == 64 << 20
+    with pytest.raises(forklog.Invalid, match=r"lacks memory=1GiB network=10.0.0.0/8,10.0.0.1/32"):
+        client.spawn(parent, 2, memory="1g", network=["10.0.0.0/8", "10.0.0.1"])
+    with pytest.raises(TypeError, match="cores"):
+        client.fork(parent, cores=1)
+
+
+def test_a_malformed_limit_is_invalid(cluster, client, busybox):
+    base = client.import_image(busybox)
+    for limits in {"cpus": 0}, {"memory": "much"}, {"network": "all"}, {"runtime": "/bin/runc"}:
+        body = {"base": base, "limits": limits, "key": str(limits)}
+        assert kind_of(cluster.post("create", json=body)) == "invalid"
+
+    async def create():
+        async with forklog.AsyncClient(cluster=cluster.directory) as other:
+            return (await other.show(await other.create(base, cpus=1))).limits
+
+    limits = asyncio.run(create())
+    assert (limits.cpus, limits.memory, limits.runtime) == (1, 512 << 20, "runc")
