@@ -58,5 +58,6 @@ The kernel tells only the command, whose streams `enter` does not read. Python h
 ## Wrong guesses
 
 - We took `mkfs.ext4` on a file in memory to touch nothing else. It looks at every mount point, so an upgraded host waited for ever on the mounts that it was about to serve. A test of upgrades found that. It is now told not to look, and runs beside the host's start.
+- We put all block groups in one flex group (`-G 4096`), to have fewer blocks to copy, and did not measure it. The first `mkdir` then took 13 ms. With 64 groups in each it takes 1.9 ms, and the blocks are as few. With the default of 16 it takes 0.9 ms, but making and ending the disk take 5 ms more.
 - We gave `~/.cache` a mount only where the machine had one, as a layer would hide the rest. Programs that had always found the directory there then failed.
 - Tests told each other of progress through files in the home. Under a layer one side never saw them, and waited for ever. Users' scripts will do the same, so the upgrade step names the home.

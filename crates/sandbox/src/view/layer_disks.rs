@@ -42,7 +42,7 @@ const INODE_BYTES: u64 = 256;
 const BYTES_RANGE: (u64, u64) = (4 << 20, 256 << 30);
 const INODES_MIN: u64 = 1024;
 /// Nothing on a disk is needed after a crash, so it has no journal and no spare superblocks.
-const FORMAT: &str = "-q -F -F -m 0 -G 4096 -E num_backup_sb=0,lazy_itable_init=1,nodiscard \
+const FORMAT: &str = "-q -F -F -m 0 -G 64 -E num_backup_sb=0,lazy_itable_init=1,nodiscard \
     -O none,extent,filetype,dir_index,dir_nlink,ext_attr,extra_isize,large_file,huge_file \
     -O flex_bg,uninit_bg,sparse_super,sparse_super2";
 /// `discard` gives the host back the space of deleted files. The rest save work in the background.
