@@ -12,7 +12,7 @@ Memory and network were flags of a host, and cores had no limit. On three hosts 
 | the least that any host offers | one small or misconfigured host would change every new session |
 | **server flags, or else the commonest kind of host** | chosen. Released flags keep their effect, and the default is one that some host can give. Odd hosts are passed over |
 
-Cores default to 4, not to the host's count. With the count, a session made on 64 cores could never resume on a fleet of 32, and a time limit would mean something else on each size of host.
+Cores default to 4, not to the host's count. With the count, a session made on 64 cores could never resume on a fleet of 32, and a time limit would mean something else on each size of host. A host's maximum first came from its own affinity, and pinning the host process to one core then refused the sessions that it already had.
 
 ## Where they are stored
 
