@@ -6,7 +6,7 @@ import shutil
 import sys
 import traceback
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, nullcontext
 from multiprocessing import Process
 from pathlib import Path
 from random import Random
@@ -175,8 +175,7 @@ def _under_outages(options: Options, client: Client, cluster: Path, servers: lis
         def play_all() -> None:
             # Partitions and outages each take turns between two kinds.
             for scene in random.sample(scenes * 2, 2 * len(scenes)):
-                with suppress(Refused):
-                    scene.play()
+                repeat(scene.play, 0, 0)
 
         repeat(play_all, options.seconds, 0)
 

@@ -51,6 +51,8 @@ def _output() -> list[Command]:
 def _signals() -> list[Command]:
     # These signal every process in sight, so they first make sure that they are in a container.
     inside = f"[ $(readlink /proc/self/ns/pid) != '{os.readlink('/proc/self/ns/pid')}' ] || exit 99"
+    # Bash would report each death with a process id.
+    inside += "; exec 2>/dev/null"
     names = ("HUP", "INT", "QUIT", "ABRT", "KILL", "SEGV", "PIPE", "TERM", "USR2", "RTMIN")
     return [
         *(
