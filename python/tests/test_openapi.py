@@ -60,6 +60,7 @@ def test_every_call_answers_as_described(own_cluster_with_runtime, tree, busybox
         pass
     call("exec/write", {**command, "offset": 0, "data_base64": "YQ=="})
     call("exec/read", {**command, "stdout_offset": 0, "stderr_offset": 0})
+    call("exec/control", {**command, "id": "1", "signal": 18})
     call("exec/kill", command)
     call("put", {**lease, "key": "p", "files": [{"path": "new", "data_base64": "YQ=="}]})
     call("get", {**lease, "path": "new"})

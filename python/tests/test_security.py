@@ -17,7 +17,7 @@ READS = """list show log graph list-bases show-base ls cat diff check export hos
 WRITES = """create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish
     import/share import/index commit renew renew-many
-    exec exec/read exec/write exec/kill put"""
+    exec exec/read exec/write exec/control exec/kill put"""
 BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
 STILL_VERSION_2 = """host/append host/confirm-lease host/fold host/heartbeat host/release
     mount/drain mount/flush mount/probe mount/revoke mount/status server/heartbeats server/ping"""
@@ -114,6 +114,7 @@ def calls_on(session, lease, base):
         "exec": {"lease": lease, "key": "k", "command": ["true"]},
         "exec/read": {"lease": lease, "key": "k", "stdout_offset": 0, "stderr_offset": 0},
         "exec/write": {"lease": lease, "key": "k", "offset": 0},
+        "exec/control": {"lease": lease, "key": "k", "id": "1"},
         "exec/kill": {"lease": lease, "key": "k"},
         "put": {"lease": lease, "key": "k", "files": [{"path": "file"}]},
         "get": {"lease": lease, "path": "file"},

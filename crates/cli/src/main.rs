@@ -9,6 +9,7 @@ mod nodes;
 mod progress;
 mod report;
 mod signals;
+mod terminal;
 
 use std::ffi::OsString;
 use std::process::ExitCode;

@@ -24,7 +24,7 @@ mod main_static;
 pub use program::command::prefer_as_memory_victim;
 pub use program::sandbox::{GREETING_BYTES_MAX, NAME as SANDBOX_INIT_NAME, give_up_network_powers};
 pub use program::supervisor::{Attachment, supervise};
-pub use program::wire::{Order, Report, Step, VERSION};
+pub use program::wire::{Order, Report, Size, Step, VERSION};
 pub use request::{Ids, Request};
 
 /// A static executable for this architecture.

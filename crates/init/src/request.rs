@@ -5,7 +5,7 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use crate::program::wire::{Header, KEEP_IDS, VERSION};
+use crate::program::wire::{Header, KEEP_IDS, Size, VERSION};
 
 /// Where `execvp` looks when there is no `PATH`.
 const DEFAULT_PATH: &str = "/bin:/usr/bin";
@@ -19,6 +19,8 @@ pub struct Request {
     pub directory: PathBuf,
     /// `None` keeps the supervisor's.
     pub ids: Option<Ids>,
+    /// Puts a terminal of this size between a detached command and its input and output.
+    pub terminal: Option<Size>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -54,6 +56,8 @@ impl Request {
             paths: paths.len() as u32,
             arguments: self.words.len() as u32,
             variables: self.variables.len() as u32,
+            rows: self.terminal.map_or(0, |size| size.rows.max(1)),
+            columns: self.terminal.map_or(0, |size| size.columns),
         };
         [header.bytes(), &body[..]].concat()
     }

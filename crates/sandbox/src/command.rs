@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicI32;
 
 use forklog_core::{Error, LeaseId, Result};
-use forklog_init::{Attachment, Request, give_up_network_powers, prefer_as_memory_victim};
+use forklog_init::{Attachment, Order, Request, give_up_network_powers, prefer_as_memory_victim};
 use nix::sys::signal::{SigHandler, Signal as NixSignal, signal};
 use rustix::io::{FdFlags, fcntl_getfd};
 use rustix::process::{
@@ -83,6 +83,7 @@ impl Invocation {
             variables,
             directory: self.cwd.clone(),
             ids,
+            terminal: None,
         }
     }
 
@@ -171,7 +172,7 @@ pub struct Running {
 impl Running {
     /// Sends `signal` to the command alone.
     pub fn signal(&self, signal: Signal) {
-        self.supervisor.signal(signal);
+        self.supervisor.order(Order::Signal(signal.as_raw() as u8));
     }
 
     /// Waits for the command, and kills it at its time limit or at `stop`.

@@ -19,6 +19,8 @@ use crate::clock::Clock;
 
 /// A killed process may wait in the kernel for as long as its mount does, and its caller must not.
 const KILL_TIMEOUT: Duration = Duration::from_secs(2);
+/// More than any request that the kernel would run.
+const UNSENT_BYTES_MAX: usize = 8 << 20;
 /// As a shell has them.
 const EXIT_CANNOT_RUN: u8 = 126;
 const EXIT_NOT_FOUND: u8 = 127;
@@ -52,9 +54,13 @@ impl Supervisor {
         Ok((supervisor, theirs))
     }
 
-    /// Sends `signal` to the command alone.
-    pub fn signal(&self, signal: Signal) {
-        self.unsent.lock().extend(Order::Signal(signal.as_raw() as u8).encode());
+    /// It is dropped if the supervisor has stopped taking orders.
+    pub fn order(&self, order: Order) {
+        let mut unsent = self.unsent.lock();
+        if unsent.len() < UNSENT_BYTES_MAX {
+            unsent.extend(order.encode());
+        }
+        drop(unsent);
         self.send_some();
     }
 
@@ -112,7 +118,12 @@ impl Supervisor {
             }
             (Step::Fork, libc::EAGAIN) => (EXIT_CANNOT_RUN, "too many processes".to_owned()),
             (Step::Exec, libc::ENOENT | libc::ENOTDIR) => (EXIT_NOT_FOUND, cause.to_string()),
-            (Step::Exec | Step::Fork, _) => (EXIT_CANNOT_RUN, cause.to_string()),
+            (Step::Exec, _) | (Step::Fork, libc::ENOMEM | libc::EMFILE | libc::ENOSPC) => {
+                (EXIT_CANNOT_RUN, cause.to_string())
+            }
+            (Step::Fork, _) => {
+                return Err(Error::interrupted(format!("cannot start the command: {cause}")));
+            }
         };
         let program = request.program().to_string_lossy();
         let line = format!("error: cannot run {}: {cause}\n", program.escape_debug());

@@ -34,6 +34,7 @@ fn document() -> Value {
     api.call::<ListFiles>().call::<ReadFile>().call::<DiffFiles>().call::<Check>();
     api.call::<ClusterStatus>().call::<ListHosts>().call::<AddShards>().call::<DrainHost>();
     api.call::<Exec>().call::<ReadOutput>().call::<WriteInput>().call::<KillCommand>();
+    api.call::<ControlCommand>();
     api.call::<Put>().call::<Get>();
     api.archives();
     let failure = json!({

@@ -4,8 +4,9 @@
 """
 
 from . import models
+from ._exec import AsyncProcess, Printed
 from ._output import CompletedCommand
-from .blocking import Client, Workspace, Workspaces
+from .blocking import Client, Process, Workspace, Workspaces
 from .client import AsyncClient
 from .errors import (
     Corrupt,
@@ -26,6 +27,7 @@ from .workspace import AsyncWorkspace, AsyncWorkspaces
 
 __all__ = [
     "AsyncClient",
+    "AsyncProcess",
     "AsyncWorkspace",
     "AsyncWorkspaces",
     "Client",
@@ -40,6 +42,8 @@ __all__ = [
     "Invalid",
     "KeyReused",
     "NotFound",
+    "Printed",
+    "Process",
     "TimedOut",
     "Trimmed",
     "Unavailable",

@@ -124,7 +124,7 @@ async def run(
     env: Mapping[str, str] | None,
     time_limit: float | None,
     output_limit: int,
-    timeout: float = 30,
+    timeout: float,
 ) -> CompletedCommand:
     """`enter` is the program and its flags, which this adds to."""
     check_limits(time_limit, output_limit)

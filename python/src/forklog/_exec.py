@@ -9,13 +9,13 @@ import base64
 import contextlib
 import os
 import sys
-from collections.abc import Callable, Mapping, Sequence
-from typing import Any, Literal, TypedDict
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from typing import Any, Literal, NamedTuple, Self, TypedDict
 
 from ._config import StrPath, check_keywords, key_or_fresh
-from ._output import OUTPUT_BYTES_MAX, CompletedCommand, Output, check_limits, conclude
+from ._output import OUTPUT_BYTES_MAX, CompletedCommand, Output, check_limits, conclude, gap
 from ._servers import PIECE_BYTES_MAX, Servers, encoded
-from .errors import ForklogError, Invalid, Unavailable
+from .errors import ForklogError, Invalid
 
 Stream = Literal["stdout", "stderr"]
 STREAMS: tuple[Stream, Stream] = ("stdout", "stderr")
@@ -23,12 +23,12 @@ STREAMS: tuple[Stream, Stream] = ("stdout", "stderr")
 INLINE_INPUT_BYTES_MAX = 64 << 10
 # What a host takes the timeout to be. Leaving it out suits hosts that are not yet upgraded.
 HOSTS_TIMEOUT = 30
+DEFAULT_TERMINAL = (24, 80)
 
 
-class ExecOptions(TypedDict, total=False):
+class StartOptions(TypedDict, total=False):
     """How a command runs in its lease's container. The defaults are the image's."""
 
-    stdin: bytes
     env: Mapping[str, str] | None
     """Variables to add to the image's. None of this process's are passed on."""
     cwd: StrPath | None
@@ -39,113 +39,244 @@ class ExecOptions(TypedDict, total=False):
     time_limit: float | None
     output_limit: int
     """The bytes to keep of each stream, from its start and its end."""
+    tty: bool | tuple[int, int]
+    """Whether it gets a terminal, or that terminal's rows and columns. All output is `stdout`."""
+    key: str | None
+
+
+class ExecOptions(StartOptions, total=False):
+    """As `StartOptions`, for a command that is waited for."""
+
+    stdin: bytes
     on_output: Callable[[Stream, bytes], object] | None
     """Gets all output as it arrives. It runs on the client's event loop, so it must not block."""
-    key: str | None
+
+
+class Printed(NamedTuple):
+    """What a command has written since the last read."""
+
+    stdout: bytes = b""
+    stderr: bytes = b""
+
+
+class AsyncProcess:
+    """A command that is running in a lease's container. Leaving its `with` block kills it.
+
+    The host holds 512 KiB of each stream, and then the command waits until some is read. After
+    `Unavailable`, `read` and `wait` can be called again, and `write(b"")` sends what was left.
+    """
+
+    def __init__(
+        self, servers: Servers, lease: str, words: Sequence[StrPath], options: StartOptions
+    ) -> None:
+        self._time_limit = options.get("time_limit")
+        limit = options.get("output_limit", OUTPUT_BYTES_MAX)
+        check_limits(self._time_limit, limit)
+        self.key = key_or_fresh(options.get("key"))
+        """With it, `start` finds this command again, from any process."""
+        self._servers, self._words = servers, words
+        self._names = {"lease": lease, "key": self.key}
+        self._outputs = {name: Output(limit) for name in STREAMS}
+        self._outcome: Mapping[str, Any] | None = None
+        # The answer to `exec`, until it is read, and then a read that its caller gave up on.
+        self._first: Any = None
+        self._polling: asyncio.Task[Any] | None = None
+        self._reading, self._writing = asyncio.Lock(), asyncio.Lock()
+        self._unsent, self._sent = bytearray(), 0
+        self._is_closed = False
+
+    @property
+    def ended(self) -> bool:
+        """Whether all of its output has been read, so that `wait` returns at once."""
+        return self._outcome is not None
+
+    async def read(self, timeout: float | None = None) -> Printed:
+        """Waits for output. There is none if it has `ended`, or after `timeout` seconds."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout), self._reading:
+                while not self.ended:
+                    if any(printed := self._take(await self._poll())):
+                        return printed
+        return Printed()
+
+    async def __aiter__(self) -> AsyncIterator[Printed]:
+        while any(printed := await self.read()):
+            yield printed
+
+    async def write(self, data: bytes, *, close: bool = False) -> None:
+        """Returns once it has taken `data`, or can no longer read. `close` then ends its input."""
+        async with self._writing:
+            if data and self._is_closed:
+                raise Invalid("the command's input is closed")
+            self._unsent += data
+            self._is_closed |= close
+            while True:
+                piece = bytes(self._unsent[:PIECE_BYTES_MAX])
+                is_last = self._is_closed and len(piece) == len(self._unsent)
+                body = {"offset": self._sent, "data_base64": encoded(piece), "close": is_last}
+                offset = (await self._call("exec/write", body))["offset"]
+                taken = min(offset - self._sent, len(self._unsent))
+                del self._unsent[:taken]
+                self._sent += taken
+                if not self._unsent and (is_last or not self._is_closed):
+                    return
+
+    async def send_signal(self, signal: int) -> None:
+        """Signals its first process. With a terminal, writing `b"\\x03"` is Ctrl-C."""
+        await self._call("exec/control", {"id": key_or_fresh(None), "signal": int(signal)})
+
+    async def resize(self, rows: int, columns: int) -> None:
+        """Changes the size of its terminal."""
+        size = {"rows": rows, "columns": columns}
+        await self._call("exec/control", {"id": key_or_fresh(None), "terminal": size})
+
+    async def kill(self) -> None:
+        """Kills every process that it has started, unless it has exited."""
+        await self._servers.call("exec/kill", self._names)
+
+    async def wait(self) -> CompletedCommand:
+        """Reads to the end, and returns or raises as `exec` does, with all of the output."""
+        while self._outcome is None:
+            await self.read()
+        stdout, stderr = self._outputs.values()
+        return conclude(self._words, self._outcome, stdout, stderr, self._time_limit)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self._stop_polling()
+        if not self.ended:
+            await self._servers.finish(self._kill_if_possible())
+
+    async def _start(self, options: StartOptions, stdin: bytes | None) -> None:
+        """`stdin` is all of its input, or `None` if that comes later."""
+        request = _request(self._words, options, stdin)
+        if self._time_limit is not None and self._servers.timeout != HOSTS_TIMEOUT:
+            request["timeout"] = min(self._servers.timeout, sys.float_info.max)
+        while not (progress := await self._call("exec", request))["started"]:
+            pass  # The host waits before it answers, and is still fetching the image.
+        self._first = progress
+
+    @contextlib.asynccontextmanager
+    async def _killed_if_abandoned(self) -> AsyncIterator[None]:
+        """After one of our own errors the caller may carry on, or the key may be another's."""
+        try:
+            yield
+        except ForklogError:
+            raise
+        except BaseException:
+            await self.__aexit__()
+            raise
+
+    async def _poll(self) -> Any:
+        if (first := self._first) is not None:
+            self._first = None
+            return first
+        offsets = {f"{name}_offset": len(output) for name, output in self._outputs.items()}
+        polling = self._polling or asyncio.create_task(self._call("exec/read", offsets))
+        self._polling = polling
+        await asyncio.wait([polling])
+        self._polling = None
+        return polling.result()
+
+    def _stop_polling(self) -> None:
+        if polling := self._polling:
+            self._polling = None
+            polling.cancel()
+            polling.add_done_callback(lambda task: task.cancelled() or task.exception())
+
+    def _take(self, progress: Any) -> Printed:
+        parts = []
+        for name, output in self._outputs.items():
+            data = base64.b64decode(progress[name]["data_base64"])
+            dropped = progress[name]["offset"] - len(output)
+            output.skip_to(progress[name]["offset"])
+            output.add(data)
+            parts.append(gap(dropped) + data)
+        self._outcome = progress["outcome"]
+        return Printed(*parts)
+
+    async def _kill_if_possible(self) -> None:
+        with contextlib.suppress(ForklogError):
+            await self.kill()
+
+    async def _call(self, name: str, body: Mapping[str, Any]) -> Any:
+        return await self._servers.call(name, {**self._names, **body}, long=True)
+
+
+async def start(
+    servers: Servers, lease: str, words: Sequence[StrPath], options: StartOptions
+) -> AsyncProcess:
+    check_keywords(options, StartOptions)
+    process = AsyncProcess(servers, lease, words, options)
+    async with process._killed_if_abandoned():
+        await process._start(options, None)
+        if options.get("key"):
+            # Another handle may have written some input already.
+            process._sent = (await process._call("exec/write", {"offset": 0}))["offset"]
+    return process
 
 
 async def execute(
     servers: Servers, lease: str, words: Sequence[StrPath], options: ExecOptions
 ) -> CompletedCommand:
     check_keywords(options, ExecOptions)
-    time_limit, limit = options.get("time_limit"), options.get("output_limit", OUTPUT_BYTES_MAX)
-    check_limits(time_limit, limit)
-    command = _Command(servers, lease, key_or_fresh(options.get("key")))
-    request, outputs = _request(words, options), {name: Output(limit) for name in STREAMS}
-    if time_limit is not None and servers.timeout != HOSTS_TIMEOUT:
-        request["timeout"] = min(servers.timeout, sys.float_info.max)
+    process, stdin = AsyncProcess(servers, lease, words, options), options.get("stdin", b"")
+    is_inline = len(stdin) <= INLINE_INPUT_BYTES_MAX
+    async with process._killed_if_abandoned():
+        await process._start(options, stdin if is_inline else None)
+        if is_inline:
+            await _follow(process, options)
+        else:
+            await _follow_and_feed(process, options)
+    return await process.wait()
+
+
+async def _follow(process: AsyncProcess, options: ExecOptions) -> None:
+    on_output = options.get("on_output")
+    async for printed in process:
+        for name, data in zip(STREAMS, printed, strict=True):
+            if data and on_output:
+                on_output(name, data)
+
+
+async def _follow_and_feed(process: AsyncProcess, options: ExecOptions) -> None:
+    reader = asyncio.create_task(_follow(process, options))
+    writer = asyncio.create_task(process.write(options["stdin"], close=True))
     try:
-        outcome = await command.run(request, outputs, options)
-    except Unavailable as error:
-        error.key = command.names["key"]
-        raise
-    except ForklogError:
-        # The key may be another command's, which must be left alone.
-        raise
-    except BaseException:
-        await servers.finish(command.kill())
-        raise
-    return conclude(words, outcome, outputs["stdout"], outputs["stderr"], time_limit)
+        await asyncio.wait([reader, writer], return_when=asyncio.FIRST_COMPLETED)
+        if not reader.done():
+            writer.result()
+        await reader
+    finally:
+        reader.cancel()
+        writer.cancel()
+        process._stop_polling()
+        await asyncio.gather(reader, writer, return_exceptions=True)
 
 
-def _request(words: Sequence[StrPath], options: ExecOptions) -> dict[str, Any]:
-    stdin, cwd, user = options.get("stdin", b""), options.get("cwd"), options.get("user")
+def _request(
+    words: Sequence[StrPath], options: StartOptions, stdin: bytes | None
+) -> dict[str, Any]:
+    cwd, user = options.get("cwd"), options.get("user")
     command, env = [os.fspath(word) for word in words], dict(options.get("env") or {})
     for text in [*command, *env, *env.values()]:
         try:
             text.encode()
         except UnicodeEncodeError:
             raise Invalid(f"{text!a} is not UTF-8", "send such bytes as `stdin`") from None
-    is_inline = len(stdin) <= INLINE_INPUT_BYTES_MAX
-    return {
+    request: dict[str, Any] = {
         "command": command,
         "env": env,
         "cwd": None if cwd is None else os.fspath(cwd),
         "user": None if user is None else str(user),
         "image": options.get("image"),
         "time_limit": options.get("time_limit"),
-        "stdin_base64": encoded(stdin if is_inline else b""),
-        "stdin_open": not is_inline,
+        "stdin_base64": encoded(stdin or b""),
+        "stdin_open": stdin is None,
     }
-
-
-class _Command:
-    def __init__(self, servers: Servers, lease: str, key: str) -> None:
-        self._servers = servers
-        self.names = {"lease": lease, "key": key}
-
-    async def run(
-        self, request: dict[str, Any], outputs: dict[Stream, Output], options: ExecOptions
-    ) -> Any:
-        while not (progress := await self._call("exec", request))["started"]:
-            pass  # The host waits before it answers, and is still fetching the image.
-        reading = self._read(progress, outputs, options.get("on_output"))
-        if not request["stdin_open"]:
-            return await reading
-        reader = asyncio.create_task(reading)
-        writer = asyncio.create_task(self._write(options["stdin"]))
-        try:
-            await asyncio.wait([reader, writer], return_when=asyncio.FIRST_COMPLETED)
-            if not reader.done():
-                writer.result()
-            return await reader
-        finally:
-            reader.cancel()
-            writer.cancel()
-            await asyncio.gather(reader, writer, return_exceptions=True)
-
-    async def kill(self) -> None:
-        with contextlib.suppress(ForklogError):
-            await self._servers.call("exec/kill", self.names)
-
-    async def _read(
-        self,
-        progress: Any,
-        outputs: dict[Stream, Output],
-        on_output: Callable[[Stream, bytes], object] | None,
-    ) -> Any:
-        while True:
-            for name, output in outputs.items():
-                data = base64.b64decode(progress[name]["data_base64"])
-                output.skip_to(progress[name]["offset"])
-                output.add(data)
-                if data and on_output:
-                    on_output(name, data)
-            if progress["outcome"] is not None:
-                return progress["outcome"]
-            offsets = {f"{name}_offset": len(output) for name, output in outputs.items()}
-            progress = await self._call("exec/read", offsets)
-
-    async def _write(self, data: bytes) -> None:
-        offset = 0
-        while True:
-            end = min(offset + PIECE_BYTES_MAX, len(data))
-            piece = {"offset": offset, "data_base64": encoded(data[offset:end])}
-            offset = (await self._call("exec/write", {**piece, "close": end == len(data)}))[
-                "offset"
-            ]
-            if offset == end == len(data):
-                return
-
-    async def _call(self, name: str, body: Mapping[str, Any]) -> Any:
-        return await self._servers.call(name, {**self.names, **body}, long=True)
+    if tty := options.get("tty"):
+        rows, columns = DEFAULT_TERMINAL if tty is True else tty
+        request["terminal"] = {"rows": rows, "columns": columns}
+    return request

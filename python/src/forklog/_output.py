@@ -25,6 +25,11 @@ class CompletedCommand(subprocess.CompletedProcess[bytes], Usage):
     later is dropped."""
 
 
+def gap(dropped: int) -> bytes:
+    """What stands in a stream for bytes that are left out."""
+    return b"\n[forklog left out %d bytes]\n" % dropped if dropped else b""
+
+
 class Output:
     """A stream, of which the first and the last bytes are kept."""
 
@@ -37,8 +42,7 @@ class Output:
         return len(self._head) + self.dropped + len(self._tail)
 
     def __bytes__(self) -> bytes:
-        gap = b"\n[forklog left out %d bytes]\n" % self.dropped if self.dropped else b""
-        return b"".join((self._head, gap, self._tail))
+        return b"".join((self._head, gap(self.dropped), self._tail))
 
     def add(self, part: bytes) -> None:
         room = self._head_max - len(self._head)

@@ -26,7 +26,7 @@ SILENCE_MAX = 3.0
 # Leaves room under the usual limit of 1,024 open files.
 CALLS_AT_ONCE = 512
 # These do not queue behind the others, which may all be waiting for commands' output.
-URGENT = ("/v1/renew", "/v1/renew-many", "/v1/exec/kill")
+URGENT = ("/v1/renew", "/v1/renew-many", "/v1/exec/kill", "/v1/exec/control")
 URGENT_CALLS_AT_ONCE = 64
 # The most bytes that one call carries of a stream or a file.
 PIECE_BYTES_MAX = 512 << 10

@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequen
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
 
 from ._config import StrPath
+from ._exec import AsyncProcess, Printed
 from .client import AsyncClient
 from .errors import Invalid
 from .workspace import AsyncWorkspace, AsyncWorkspaces, Mount
@@ -77,6 +78,32 @@ def _iterating(
     return call
 
 
+class Process(_Facade[AsyncProcess]):
+    """As `AsyncProcess`, but each method blocks. One thread may read while another writes."""
+
+    def __init__(self, inner: AsyncProcess, maker: _Facade[Any]) -> None:
+        super().__init__(inner, maker)
+        self.key = inner.key
+
+    read = _blocking(AsyncProcess.read)
+    write = _blocking(AsyncProcess.write)
+    send_signal = _blocking(AsyncProcess.send_signal)
+    resize = _blocking(AsyncProcess.resize)
+    kill = _blocking(AsyncProcess.kill)
+    wait = _blocking(AsyncProcess.wait)
+    __exit__ = _blocking(AsyncProcess.__aexit__)
+
+    @property
+    def ended(self) -> bool:
+        return self._inner.ended
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __iter__(self) -> Iterator[Printed]:
+        return iter(self.read, Printed())
+
+
 class Workspace(Mount, _Facade[AsyncWorkspace]):
     """A mounted session, which pauses when its `with` block ends."""
 
@@ -86,6 +113,7 @@ class Workspace(Mount, _Facade[AsyncWorkspace]):
 
     run = _blocking(AsyncWorkspace.run)
     exec = _blocking(AsyncWorkspace.exec)
+    start = _making(Process, AsyncWorkspace.start)
     write_file = _blocking(AsyncWorkspace.write_file)
     put = _blocking(AsyncWorkspace.put)
     read_file = _blocking(AsyncWorkspace.read_file)
@@ -153,6 +181,7 @@ class Client(_Facade[AsyncClient]):
     pause = _blocking(AsyncClient.pause)
     renew = _blocking(AsyncClient.renew)
     exec = _blocking(AsyncClient.exec)
+    start = _making(Process, AsyncClient.start)
     write_file = _blocking(AsyncClient.write_file)
     put = _blocking(AsyncClient.put)
     read_file = _blocking(AsyncClient.read_file)

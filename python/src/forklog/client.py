@@ -237,6 +237,12 @@ class AsyncClient:
         """As `AsyncWorkspace.exec`, for a caller that has only the lease's id."""
         return await _exec.execute(self._servers, lease, words, options)
 
+    async def start(
+        self, lease: str, *words: StrPath, **options: Unpack[_exec.StartOptions]
+    ) -> _exec.AsyncProcess:
+        """As `AsyncWorkspace.start`, for a caller that has only the lease's id."""
+        return await _exec.start(self._servers, lease, words, options)
+
     async def write_file(
         self,
         lease: str,

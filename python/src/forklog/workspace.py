@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Literal, Self, TypedDict, Unpack
 
 from . import _commands
 from ._config import StrPath, as_list, check_keywords, secret_paths
-from ._exec import ExecOptions
+from ._exec import AsyncProcess, ExecOptions, StartOptions
 from ._files import Owner
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand
 from .errors import ForklogError, Invalid, Trimmed
@@ -148,7 +148,9 @@ class AsyncWorkspace(Mount, _Pausing):
             env = {**{name: os.environ[name] for name in passed if name in os.environ}, **env}
         options["pass_env"] = passed + named
         enter = self._enter(options)
-        return await _commands.run(enter, words, stdin, env, time_limit, output_limit)
+        return await _commands.run(
+            enter, words, stdin, env, time_limit, output_limit, self._client._servers.timeout
+        )
 
     async def exec(self, *words: StrPath, **options: Unpack[ExecOptions]) -> CompletedCommand:
         """Runs a command in this lease's container, from any machine. It ends as `run` does.
@@ -157,6 +159,10 @@ class AsyncWorkspace(Mount, _Pausing):
         on with it, and never starts it again. `ExecOptions` has the arguments.
         """
         return await self._client.exec(self.lease, *words, **options)
+
+    async def start(self, *words: StrPath, **options: Unpack[StartOptions]) -> AsyncProcess:
+        """As `exec`, but returns a handle at once, for input and output as they come."""
+        return await self._client.start(self.lease, *words, **options)
 
     async def write_file(
         self,

@@ -5,13 +5,14 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use forklog_client::Client;
+use forklog_client::{Client, fresh_key};
 use forklog_core::{Error, LeaseId, Result};
 use forklog_protocol::api::{
-    Base64, EXEC_TIMEOUT, Exec, ExecOutcome, KillCommand, PIECE_BYTES_MAX, Piece, ReadOutput,
-    WriteInput,
+    Base64, ControlCommand, EXEC_TIMEOUT, Exec, ExecOutcome, KillCommand, PIECE_BYTES_MAX, Piece,
+    ReadOutput, WriteInput,
 };
 use rustix::process::Signal;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use super::flags::{Key, pair};
@@ -19,6 +20,7 @@ use crate::context::{Context, seconds};
 use crate::launch::{NO_GIT_HOOK, Reporter};
 use crate::report::Report;
 use crate::signals::Signals;
+use crate::terminal::{self, RawMode};
 
 #[derive(clap::Args)]
 #[command(
@@ -42,6 +44,9 @@ pub struct ExecArgs {
     /// The root, if the workspace is not an image. A lease's first command fixes it
     #[arg(long, value_name = "BASE")]
     image: Option<String>,
+    /// Give the command a terminal, and pass this one's keys and size on to it
+    #[arg(long, short)]
+    tty: bool,
     /// Have git look at every file, as it does outside forklog
     #[arg(long)]
     no_git_hook: bool,
@@ -54,7 +59,8 @@ pub struct ExecArgs {
 
 impl ExecArgs {
     pub async fn run(self, cx: &Context) -> Result<Report> {
-        let Self { lease, cwd, mut env, user, time_limit, image, no_git_hook, key, command } = self;
+        let Self { lease, cwd, mut env, user, time_limit, image, tty, no_git_hook, key, command } =
+            self;
         env.extend(no_git_hook.then(|| (NO_GIT_HOOK.into(), "1".into())));
         let is_truncated = AtomicBool::new(false);
         let exec = async |key| {
@@ -70,6 +76,7 @@ impl ExecArgs {
                 image,
                 stdin_base64: Base64::default(),
                 stdin_open: has_input(),
+                terminal: tty.then(terminal::size),
             };
             Remote { client: cx.client()?, call, as_json: cx.json, is_truncated: &is_truncated }
                 .run()
@@ -95,10 +102,12 @@ struct Remote<'a> {
 impl Remote<'_> {
     async fn run(&self) -> Result<ExecOutcome> {
         let mut signals = Signals::catch()?;
+        let raw_mode = self.call.terminal.and_then(|_| RawMode::enter());
         let outcome = tokio::select! {
             outcome = self.follow() => outcome,
             signal = signals.next() => Err(interrupted(signal)),
         };
+        drop(raw_mode);
         // After `unavailable` the caller may repeat the key, to carry on with the command.
         if outcome.as_ref().is_err_and(|error| error.kind == forklog_core::ErrorKind::Internal) {
             let kill = KillCommand { lease: self.call.lease, key: self.call.key.clone() };
@@ -133,6 +142,21 @@ impl Remote<'_> {
             biased;
             outcome = receive => outcome,
             Err(error) = self.send_input(), if self.call.stdin_open => Err(error),
+            Err(error) = self.send_sizes(), if self.call.terminal.is_some() => Err(error),
+        }
+    }
+
+    async fn send_sizes(&self) -> Result<()> {
+        let mut changes = signal(SignalKind::window_change()).map_err(|it| broken("watch", &it))?;
+        let mut told = self.call.terminal;
+        loop {
+            let terminal = Some(terminal::size());
+            if std::mem::replace(&mut told, terminal) != terminal {
+                let (lease, key) = (self.call.lease, self.call.key.clone());
+                let resize = ControlCommand { lease, key, id: fresh_key(), signal: None, terminal };
+                self.client.call_long(&resize).await?;
+            }
+            changes.recv().await;
         }
     }
 

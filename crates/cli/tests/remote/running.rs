@@ -175,3 +175,28 @@ fn a_host_runs_nothing_without_a_runtime_and_refuses_one_that_loses_writes() {
         assert!(refusal.contains(said), "{refusal}");
     }
 }
+
+#[test]
+fn a_terminal_gets_this_ones_keys_and_sizes_and_gives_it_back() {
+    let cluster = cluster("");
+    let mount = cluster.resume(&cluster.session(""), "");
+    let tmux = |line: &str| cluster.sh(&format!("tmux -S tmux {line}"));
+    let shows =
+        |text: &str| eventually(text, || tmux("capture-pane -p").contains(text).then_some(()));
+    let remote = format!("forklog exec {} --image image --tty -- sh", mount.lease);
+    tmux(&format!(
+        "new -d -x 90 -y 30 'stty -g > before; {remote}; echo $? > code; stty -g > after'"
+    ));
+    tmux("send-keys 'stty size' Enter");
+    shows("30 90");
+    tmux("resize-window -x 100 -y 40");
+    tmux(
+        "send-keys 'until stty size | grep 100; do sleep 0.1; done; sh -c \"echo 1\"\"2; exec sleep 600\"' Enter",
+    );
+    shows("40 100\n12");
+    tmux("send-keys C-c");
+    shows("^C");
+    tmux("send-keys 'exit $?' Enter");
+    eventually("it has ended", || cluster.try_sh("cmp before after").code.eq(&0).then_some(()));
+    assert_eq!(cluster.sh("cat code"), "130");
+}

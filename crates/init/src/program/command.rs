@@ -4,7 +4,7 @@ use core::ffi::CStr;
 
 use super::supervisor::Attachment;
 use super::sys::{self, EACCES, EINVAL, ENOENT, ENOEXEC, ENOTDIR, Errno, Fd, Pages, Result};
-use super::wire::{Header, KEEP_IDS, Step, VERSION};
+use super::wire::{Header, KEEP_IDS, Size, Step, VERSION};
 
 /// Short of memory, the kernel should kill a command before the host, an init or a supervisor.
 const OOM_SCORE_ADJ: &[u8] = b"500";
@@ -28,9 +28,15 @@ impl Command {
         Ok(Self { header, body })
     }
 
+    /// The size and the owner of its terminal, if it is to have one.
+    pub fn terminal(&self) -> Option<(Size, u32)> {
+        let Header { rows, columns, uid, .. } = self.header;
+        (rows > 0).then_some((Size { rows, columns }, uid))
+    }
+
     /// Returns only if the command could not start.
     pub fn exec(self, attachment: Attachment) -> (Step, Errno) {
-        let Header { uid, gid, groups, paths, arguments, variables, .. } = self.header;
+        let Header { uid, gid, groups, paths, arguments, variables, rows, .. } = self.header;
         let (groups, text) = self.body.0.split_at_mut(groups as usize);
         let mut strings = as_bytes(text)
             .split_inclusive(|byte| *byte == 0)
@@ -46,6 +52,9 @@ impl Command {
             Attachment::Detached => {
                 prefer_as_memory_victim();
                 let _ = sys::setsid();
+                if rows > 0 {
+                    sys::take_control_of_terminal(0);
+                }
                 enter().and_then(|()| assume())
             }
             // Nobody could tell how the command ended if it outlived its supervisor.

@@ -57,6 +57,10 @@ pub fn serve() -> Result {
     // No command may trace it or a supervisor, or use their descriptors through `/proc`.
     sys::prctl(sys::PR_SET_DUMPABLE, 0)?;
     sys::default_signals();
+    // gVisor lets commands open these two all the same, and the runtime's log is no place for them.
+    let nowhere = sys::open(sys::AT_FDCWD, c"/dev/null", sys::O_WRONLY)?;
+    (1..3).try_for_each(|stream| sys::dup_to(nowhere, stream))?;
+    sys::close(nowhere);
     // SAFETY: zeroes are valid numbers.
     let commands = unsafe { Pages::new(SLOTS, true) }?;
     let mut init = Init { slots: [Slot::Free; SLOTS], commands, signals: ChildSignals::new()? };
@@ -165,7 +169,7 @@ impl Init {
         let command = self.commands.0[index].load(SeqCst);
         if let Slot::Adopted { caller } = self.slots[index]
             && has_order
-            && !obey(caller, command)
+            && !obey(caller, command, None)
         {
             self.slots[index] = Slot::Dying { caller };
         }

@@ -6,6 +6,7 @@ mod process_tree;
 pub mod sandbox;
 pub mod supervisor;
 pub mod sys;
+mod terminal;
 pub mod wire;
 
 use core::ffi::CStr;

@@ -11,6 +11,7 @@ use core::sync::atomic::Ordering::SeqCst;
 use super::command::Command;
 use super::process_tree::kill_trees;
 use super::sys::{self, ChildSignals, Fd, Pid, Polled, Result};
+use super::terminal::Terminal;
 use super::wire::{Order, Report, Step};
 
 /// A killed process may wait in the kernel for as long as its host is frozen.
@@ -36,7 +37,10 @@ pub fn supervise(
 ) -> ! {
     let run = || {
         let command = Command::receive(caller)?;
-        sys::prctl(sys::PR_SET_CHILD_SUBREAPER, 1)?;
+        // Older releases of gVisor have no subreapers. Orphans are then known only by their session.
+        let _ = sys::prctl(sys::PR_SET_CHILD_SUBREAPER, 1);
+        let terminal = command.terminal().map(|(size, owner)| Terminal::open(size, owner, caller));
+        let terminal = terminal.transpose()?;
         let signals = ChildSignals::new()?;
         // The command may wait for the mount before its `exec`, and must be killable meanwhile.
         let id = sys::fork(told)?;
@@ -47,7 +51,7 @@ pub fn supervise(
         }
         drop(command);
         let_go(signals.0);
-        Ok(watch(caller, id, &signals))
+        Ok(watch(caller, id, terminal, &signals))
     };
     let outcome: Result<Report> = run();
     outcome.unwrap_or_else(|errno| Report::NotStarted { step: Step::Fork, errno }).send(caller);
@@ -55,7 +59,7 @@ pub fn supervise(
     sys::exit(0)
 }
 
-fn watch(caller: Fd, command: Pid, signals: &ChildSignals) -> Report {
+fn watch(caller: Fd, command: Pid, terminal: Option<Terminal>, signals: &ChildSignals) -> Report {
     let mut has_hung_up = false;
     loop {
         signals.clear();
@@ -69,34 +73,31 @@ fn watch(caller: Fd, command: Pid, signals: &ChildSignals) -> Report {
             let _ = sys::changed_child(Some(child.id), 0);
         }
         if has_hung_up {
-            return kill_descendants(signals);
+            return kill_descendants(command, signals);
         }
         let mut polled = [Polled::readable(caller), Polled::readable(signals.0)];
         sys::poll(&mut polled, None);
-        has_hung_up = polled[0].is_ready() && !obey(caller, command);
+        has_hung_up = polled[0].is_ready() && !obey(caller, command, terminal);
     }
 }
 
 /// Carries out one order. Returns false if the caller has hung up.
-pub(super) fn obey(caller: Fd, command: Pid) -> bool {
-    Order::receive(caller).map(|Order::Signal(signal)| sys::kill(command, signal.into())).is_some()
+pub(super) fn obey(caller: Fd, command: Pid, terminal: Option<Terminal>) -> bool {
+    match Order::receive(caller) {
+        Some(Order::Signal(signal)) => sys::kill(command, signal.into()),
+        Some(Order::Resize(size)) => terminal.into_iter().for_each(|it| it.resize(size)),
+        None => return false,
+    }
+    true
 }
 
-fn kill_descendants(signals: &ChildSignals) -> Report {
+fn kill_descendants(command: Pid, signals: &ChildSignals) -> Report {
     let (own, mut pause) = (sys::getpid(), 1);
-    loop {
-        kill_trees(|process| process.parent == own);
+    while kill_trees(|process| process.parent == own || process.session == command) {
         sys::poll(&mut [], Some(pause));
         pause = KILL_PAUSE_MAX_MS.min(pause * 2);
         signals.clear();
-        loop {
-            match sys::changed_child(None, 0) {
-                Ok(Some(_)) => {}
-                Ok(None) => break,
-                Err(_) => {
-                    return Report::Killed { cpu_microseconds: sys::reaped_cpu_microseconds() };
-                }
-            }
-        }
+        while let Ok(Some(_)) = sys::changed_child(None, 0) {}
     }
+    Report::Killed { cpu_microseconds: sys::reaped_cpu_microseconds() }
 }

@@ -25,7 +25,8 @@ pub const SIGCONT: i32 = 18;
 
 pub const O_RDONLY: usize = 0;
 pub const O_WRONLY: usize = 1;
-const O_NONBLOCK: usize = 0o4000;
+pub const O_RDWR_NOCTTY: usize = 0o402;
+pub const O_NONBLOCK: usize = 0o4000;
 const O_CLOEXEC: usize = 0o2000000;
 pub const AT_FDCWD: Fd = -100;
 
@@ -70,7 +71,9 @@ numbers! {
     SYS_clone = 56, 220;
     SYS_execve = 59, 221;
     SYS_kill = 62, 129;
+    SYS_fcntl = 72, 25;
     SYS_chdir = 80, 49;
+    SYS_fchown = 93, 55;
     SYS_getrusage = 98, 165;
     SYS_setuid = 105, 146;
     SYS_setgid = 106, 144;
@@ -89,6 +92,7 @@ numbers! {
     SYS_accept4 = 288, 242;
     SYS_signalfd4 = 289, 74;
     SYS_dup3 = 292, 24;
+    SYS_pipe2 = 293, 59;
     SYS_setns = 308, 268;
     SYS_pidfd_open = 434, 434;
 }
@@ -208,6 +212,12 @@ pub fn exists(dir: Fd, path: &CStr) -> bool {
     syscall!(SYS_faccessat, dir, path.as_ptr()).is_ok()
 }
 
+/// The ends for reading and for writing.
+pub fn pipe() -> Result<[Fd; 2]> {
+    let mut ends = [0; 2];
+    syscall!(SYS_pipe2, &raw mut ends, O_CLOEXEC).map(|_| ends)
+}
+
 pub fn close(fd: Fd) {
     let _ = syscall!(SYS_close, fd);
 }
@@ -264,6 +274,35 @@ pub fn join_owner_of(namespace: Fd) -> Result {
     syscall!(SYS_unshare, CLONE_NEWNS).map(drop)
 }
 
+/// Unlocks the replica of a pseudo-terminal, and returns its number.
+pub fn unlock_terminal(master: Fd) -> Result<u32> {
+    const TIOCSPTLCK: usize = 0x4004_5431;
+    const TIOCGPTN: usize = 0x8004_5430;
+    let mut number = 0u32;
+    syscall!(SYS_ioctl, master, TIOCSPTLCK, &raw const number)?;
+    syscall!(SYS_ioctl, master, TIOCGPTN, &raw mut number).map(|_| number)
+}
+
+pub fn resize_terminal(master: Fd, rows: u16, columns: u16) {
+    const TIOCSWINSZ: usize = 0x5414;
+    let size = [rows, columns, 0, 0];
+    let _ = syscall!(SYS_ioctl, master, TIOCSWINSZ, &raw const size);
+}
+
+pub fn take_control_of_terminal(terminal: Fd) {
+    const TIOCSCTTY: usize = 0x540e;
+    let _ = syscall!(SYS_ioctl, terminal, TIOCSCTTY);
+}
+
+pub fn set_owner(file: Fd, uid: u32) {
+    let _ = syscall!(SYS_fchown, file, uid, u32::MAX);
+}
+
+pub fn stop_blocking(fd: Fd) {
+    const F_SETFL: usize = 4;
+    let _ = syscall!(SYS_fcntl, fd, F_SETFL, O_NONBLOCK);
+}
+
 const DESCRIPTORS_MAX: usize = 8;
 
 /// A `cmsghdr` of the kind `SCM_RIGHTS`, and its descriptors.
@@ -311,6 +350,10 @@ pub struct Polled {
 impl Polled {
     pub fn readable(fd: Fd) -> Self {
         Self { fd, wanted: 1, seen: 0 }
+    }
+
+    pub fn writable(fd: Fd) -> Self {
+        Self { fd, wanted: 4, seen: 0 }
     }
 
     /// A descriptor whose other end has closed is ready too.
@@ -388,7 +431,8 @@ pub fn changed_child(only: Option<Pid>, flags: usize) -> Result<Option<Child>> {
     let [_, _, code, _, id, _, status, ..] = info;
     let change = match code {
         1 => Change::Exited(status as u8),
-        2 | 3 => Change::Signalled(status as u8),
+        // Older releases of gVisor report a stop as a kill, by a signal that cannot kill.
+        2 | 3 if !matches!(status, 19..=22 | 0x7f) => Change::Signalled(status as u8),
         _ => Change::Stopped,
     };
     Ok((id != 0).then(|| Child { id, change, cpu_microseconds: cpu_microseconds(usage) }))

@@ -1,5 +1,5 @@
-//! What passes between a supervisor and its caller. Both are on one machine, so every number is a
-//! 32-bit word in its byte order.
+//! What passes between a supervisor and its caller. Both are on one machine, so a request has its
+//! numbers in that machine's byte order.
 //!
 //! A container's init sends [`VERSION`] on its standard input once it is ready. Each message that it
 //! then gets there has four descriptors: a socket to a caller, and a command's standard streams.
@@ -25,6 +25,16 @@ pub struct Header {
     pub paths: u32,
     pub arguments: u32,
     pub variables: u32,
+    /// With no rows it has no terminal.
+    pub rows: u16,
+    pub columns: u16,
+}
+
+/// Of a terminal, in characters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Size {
+    pub rows: u16,
+    pub columns: u16,
 }
 
 pub const KEEP_IDS: u32 = u32::MAX;
@@ -41,18 +51,27 @@ impl Header {
 pub enum Order {
     /// For the command alone.
     Signal(u8),
+    Resize(Size),
 }
 
 impl Order {
-    pub fn encode(self) -> [u8; 8] {
-        let Self::Signal(signal) = self;
-        [0, signal, 0, 0, 0, 0, 0, 0]
+    pub fn encode(self) -> [u8; 5] {
+        match self {
+            Self::Signal(signal) => [0, signal, 0, 0, 0],
+            Self::Resize(Size { rows, columns }) => {
+                let ([a, b], [c, d]) = (rows.to_le_bytes(), columns.to_le_bytes());
+                [1, a, b, c, d]
+            }
+        }
     }
 
     /// `None` if the caller has ended its side.
     pub(super) fn receive(caller: Fd) -> Option<Self> {
-        let mut bytes = [0; 8];
-        sys::read_exact(caller, &mut bytes).ok().map(|()| Self::Signal(bytes[1]))
+        let mut bytes = [0; 5];
+        sys::read_exact(caller, &mut bytes).ok()?;
+        let [kind, a, b, c, d] = bytes;
+        let size = Size { rows: u16::from_le_bytes([a, b]), columns: u16::from_le_bytes([c, d]) };
+        Some(if kind == 0 { Self::Signal(a) } else { Self::Resize(size) })
     }
 }
 

@@ -50,9 +50,20 @@ pub struct Exec {
     /// Whether `exec/write` brings more input. The call then answers without waiting.
     #[serde(default)]
     pub stdin_open: bool,
+    /// Gives it a terminal of this size, whose output all comes as `stdout`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terminal: Option<TerminalSize>,
 }
 // An image is outside the family, so no token for one family can name it.
 call!(Exec => ExecProgress, "exec", Json, Write, |c| c.image.is_none().then_some(c.lease.session.family));
+
+/// In characters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TerminalSize {
+    pub rows: u16,
+    pub columns: u16,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ExecProgress {
@@ -150,6 +161,20 @@ pub struct InputWritten {
     /// How much of the input has been taken. Send the rest from here.
     pub offset: u64,
 }
+
+/// Signals a command's first process, or resizes its terminal. It does nothing once that has exited.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ControlCommand {
+    pub lease: LeaseId,
+    pub key: String,
+    /// Of the caller's choosing. A call with the id of one of the command's last 64 does nothing.
+    pub id: String,
+    /// Its number on Linux.
+    pub signal: Option<u8>,
+    pub terminal: Option<TerminalSize>,
+}
+call!(ControlCommand => Done, "exec/control", Json, Write, |c| [c.lease.session.family]);
 
 /// Kills a command's processes. If its `exec` has not arrived, it will never start.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

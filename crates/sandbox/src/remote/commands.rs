@@ -13,8 +13,8 @@ use forklog_core::retry::FOREVER;
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_init::Request;
 use forklog_protocol::api::{
-    Done, EXEC_TIMEOUT, Exec, ExecProgress, InputWritten, KillCommand, PIECE_BYTES_MAX, ReadOutput,
-    WriteInput,
+    ControlCommand, Done, EXEC_TIMEOUT, Exec, ExecProgress, InputWritten, KillCommand,
+    PIECE_BYTES_MAX, ReadOutput, TerminalSize, WriteInput,
 };
 use forklog_protocol::{Call, Router};
 use parking_lot::Mutex;
@@ -35,6 +35,7 @@ const UNSENT_BYTES_MAX: usize = 64 << 20;
 /// Enough for every command of a lease to lose its last answer at once, with two full buffers and
 /// what their pipes held.
 const SENT_BYTES_MAX: usize = RUNNING_MAX * 2 * (PIECE_BYTES_MAX + (64 << 10));
+const SIGNAL_MAX: u8 = 64;
 const KEY_BYTES_MAX: usize = 1024;
 
 pub struct Commands {
@@ -69,14 +70,17 @@ impl Commands {
         router.on(move |call| this.clone().write(call));
         let this = commands.clone();
         router.on(move |call| std::future::ready(this.kill(&call)));
+        let this = commands.clone();
+        router.on(move |call| std::future::ready(this.control(&call)));
         router.on(move |call| std::future::ready(commands.containers.use_image(call)));
     }
 
-    async fn exec(self: Arc<Self>, mut call: Exec) -> Result<ExecProgress> {
+    async fn exec(self: Arc<Self>, call: Exec) -> Result<ExecProgress> {
         let limits = check(&call)?;
-        // A caller may carry on with its command under another timeout.
-        call.timeout = None;
-        let (key, asked) = fingerprints(&call.key, &call)?;
+        // A caller may carry on with its command under another timeout, or in another window.
+        let (timeout, terminal) =
+            (None, call.terminal.map(|_| TerminalSize { rows: 0, columns: 0 }));
+        let (key, asked) = fingerprints(&call.key, &Exec { timeout, terminal, ..call.clone() })?;
         let command = match self.find(&call.key) {
             Ok((_, command)) => command,
             Err(_) => {
@@ -130,6 +134,14 @@ impl Commands {
         Ok(InputWritten { offset: input.offset })
     }
 
+    fn control(&self, call: &ControlCommand) -> Result<Done> {
+        if call.signal.is_some_and(|signal| !(1..=SIGNAL_MAX).contains(&signal)) {
+            return Err(Error::invalid(format!("a signal has a number from 1 to {SIGNAL_MAX}")));
+        }
+        self.find(&call.key)?.1.control(call);
+        Ok(Done {})
+    }
+
     fn kill(&self, call: &KillCommand) -> Result<Done> {
         let (key, _) = fingerprints(&call.key, call)?;
         let mut table = self.table.lock();
@@ -163,7 +175,7 @@ impl Commands {
         table.check_room()?;
         let (launched, input) = Launched::new(container, request, self.containers.clock(limits))
             .map_err(|cause| Error::unavailable(format!("cannot start the command: {cause}")))?;
-        let command = Command::new(asked, input);
+        let command = Command::new(asked, &launched, input);
         table.by_key.insert(key, command.clone());
         table.running += 1;
 

@@ -25,6 +25,7 @@ use super::accounts::Account;
 use super::bundle::{self, BUNDLE, Layout, WORKSPACE};
 use super::children::Children;
 use super::rooted::Root;
+use super::running::terminal_size;
 use super::runtime::{Runtime, no_runtime};
 use super::shim::Settings;
 use super::tenancy::{Channel, Container, Exit};
@@ -128,12 +129,16 @@ impl Containers {
         env.insert("FORKLOG_LEASE".into(), lease.to_string());
         env.insert("FORKLOG_SESSION".into(), lease.session.to_string());
         env.insert("FORKLOG_WORKSPACE".into(), seen_at.display().to_string());
+        if call.terminal.is_some() {
+            env.entry("TERM".into()).or_insert("xterm".into());
+        }
         env.extend(call.env.clone());
         Ok(Request {
             words: call.command.iter().map(Into::into).collect(),
             variables: env.into_iter().map(|(name, value)| (name.into(), value.into())).collect(),
             directory: cwd.components().collect(),
             ids: Some(Ids { uid: user.uid, gid: user.gid, groups: user.groups }),
+            terminal: call.terminal.map(terminal_size),
         })
     }
 

@@ -3,15 +3,19 @@
 //! A task moves its output into bounded buffers, which its caller empties by offset. While they are
 //! full the command waits, as it would for a pipe.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use blake3::Hash;
 use forklog_core::Result;
-use forklog_init::{Ids, Request};
-use forklog_protocol::api::{ExecOutcome, ExecProgress, PIECE_BYTES_MAX};
+use forklog_init::{Ids, Order, Request, Size};
+use forklog_protocol::api::{
+    ControlCommand, ExecOutcome, ExecProgress, PIECE_BYTES_MAX, TerminalSize,
+};
+use parking_lot::Mutex;
 use rustix::process::{Gid, Signal, Uid};
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
@@ -32,14 +36,20 @@ const LATE_OUTPUT_TIME: Duration = Duration::from_secs(2);
 /// That time does not run while the caller is behind, until this much has come late.
 const LATE_OUTPUT_BYTES: u64 = 16 << 20;
 const READ_BYTES: usize = 64 << 10;
+const CONTROLS_MAX: usize = 64;
 const STDERR: usize = 1;
 
+#[derive(Default)]
 pub struct Command {
     /// `None` if it was killed before its `exec` came.
     pub request: Option<Hash>,
     pub state: watch::Sender<State>,
     pub input: Arc<tokio::sync::Mutex<Input>>,
     pub killed: CancellationToken,
+    /// It is gone once the command's first process is.
+    supervisor: Weak<Supervisor>,
+    /// Hashes of the ids of its latest `exec/control` calls.
+    controls: Mutex<VecDeque<Hash>>,
 }
 
 #[derive(Default)]
@@ -62,7 +72,7 @@ impl State {
 /// A command that has been handed to its container.
 pub struct Launched {
     tenancy: Tenancy,
-    supervisor: Supervisor,
+    supervisor: Arc<Supervisor>,
     clock: Clock,
     outputs: [pipe::Receiver; 2],
 }
@@ -77,33 +87,48 @@ impl Launched {
         let [(stdin, input), (output, stdout), (errors, stderr)] =
             [io::pipe()?, io::pipe()?, io::pipe()?];
         let theirs: [OwnedFd; 3] = [stdin.into(), stdout.into(), stderr.into()];
-        // Another user than root could otherwise not open `/dev/stdout`.
+        // Another user than root could otherwise not open `/dev/stdout`. Under gVisor only the mode
+        // shows, and nobody but that user and root has a path to the pipes.
         if let Some(Ids { uid: uid @ 1.., gid, .. }) = request.ids {
             let (uid, gid) = (Some(Uid::from_raw(uid)), Some(Gid::from_raw(gid)));
-            theirs.iter().try_for_each(|stream| rustix::fs::fchown(stream, uid, gid))?;
+            for stream in &theirs {
+                rustix::fs::fchown(stream, uid, gid)?;
+                rustix::fs::fchmod(stream, 0o666.into())?;
+            }
         }
         let receiver = |end: io::PipeReader| pipe::Receiver::from_owned_fd(end.into());
         let (input, outputs) =
             (pipe::Sender::from_owned_fd(input.into())?, [receiver(output)?, receiver(errors)?]);
         let (supervisor, socket) = Supervisor::new(request)?;
         let tenancy = container.start(socket, theirs)?;
-        Ok((Self { tenancy, supervisor, clock, outputs }, input))
+        Ok((Self { tenancy, supervisor: supervisor.into(), clock, outputs }, input))
     }
 }
 
 impl Command {
-    pub fn new(request: Hash, input: pipe::Sender) -> Arc<Self> {
-        Self::with(Some(request), Some(input), State::default())
+    pub fn new(request: Hash, launched: &Launched, input: pipe::Sender) -> Arc<Self> {
+        let (request, supervisor) = (Some(request), Arc::downgrade(&launched.supervisor));
+        let input = Arc::new(Input::new(Some(input)).into());
+        Arc::new(Self { request, input, supervisor, ..Self::default() })
     }
 
     pub fn killed_early() -> Arc<Self> {
         let outcome = Some(Ok(ExecOutcome::of_signal(Signal::KILL.as_raw() as u8)));
-        Self::with(None, None, State { outcome, ..State::default() })
+        let state = watch::Sender::new(State { outcome, ..State::default() });
+        Arc::new(Self { state, ..Self::default() })
     }
 
-    fn with(request: Option<Hash>, input: Option<pipe::Sender>, state: State) -> Arc<Self> {
-        let (input, state) = (Arc::new(Input::new(input).into()), watch::Sender::new(state));
-        Arc::new(Self { request, state, input, killed: CancellationToken::new() })
+    pub fn control(&self, call: &ControlCommand) {
+        let (id, controls) = (blake3::hash(call.id.as_bytes()), &mut *self.controls.lock());
+        let Some(supervisor) = self.supervisor.upgrade().filter(|_| !controls.contains(&id)) else {
+            return;
+        };
+        controls.truncate(CONTROLS_MAX - 1);
+        controls.push_front(id);
+        let resize = call.terminal.map(|size| Order::Resize(terminal_size(size)));
+        for order in resize.into_iter().chain(call.signal.map(Order::Signal)) {
+            supervisor.order(order);
+        }
     }
 
     /// The memory that its output takes.
@@ -154,6 +179,7 @@ impl Command {
             }
         };
         drop(supervisor);
+        *self.controls.lock() = VecDeque::new();
         let (mut outcome, mut complaint) = (tenancy.judge(&ending).await, "");
         match (&ending, &mut outcome) {
             (Ok(Ending::NotStarted(_, line)), _) => complaint = line,
@@ -231,4 +257,8 @@ impl Command {
             data.clear();
         }
     }
+}
+
+pub fn terminal_size(TerminalSize { rows, columns }: TerminalSize) -> Size {
+    Size { rows, columns }
 }

@@ -52,6 +52,7 @@ impl Output {
     }
 }
 
+#[derive(Default)]
 pub struct Input {
     /// `None` once the input has ended, or nobody can read it.
     pipe: Option<pipe::Sender>,

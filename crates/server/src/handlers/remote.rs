@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use forklog_core::{Error, ErrorKind, LeaseId, Result, Snapshot};
 use forklog_ledger::{leases, limits};
-use forklog_protocol::api::{Exec, Get, KillCommand, Put, ReadOutput, WriteInput};
+use forklog_protocol::api::{ControlCommand, Exec, Get, KillCommand, Put, ReadOutput, WriteInput};
 use forklog_protocol::node::{AfterFlush, ToShim};
 use forklog_protocol::{Call, namespace, while_wanted};
 
@@ -15,6 +15,7 @@ pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, call: &Exec| Ok(call.lease.session.shard()), exec);
     routes.on_leader(|led, call: ReadOutput| pass_on(led, call.lease, call, None));
     routes.on_leader(|led, call: WriteInput| pass_on(led, call.lease, call, None));
+    routes.on_leader(|led, call: ControlCommand| pass_on(led, call.lease, call, None));
     routes.on_leader(|led, call: KillCommand| pass_on(led, call.lease, call, None));
     routes.on_leader(|led, call: Put| pass_on(led, call.lease, call, None));
     routes.on_leader(|led, call: Get| pass_on(led, call.lease, call, None));
