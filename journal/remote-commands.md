@@ -23,6 +23,8 @@ A shim that is killed is not replaced within its lease, since the new one could 
 
 ## Exit codes
 
+This section and the next describe the first version. [A program of our own](init.md) has since replaced both.
+
 `runc exec` exits with its own code when it cannot start a process, which a command could give too. With `--detach` its code says only whether the process started, and the shim, as process 1, adopts the orphan and gets its true status. Why a start failed is still told only in words, which we match to tell 126 and 127 from a bad directory.
 
 We assumed that the process named by `--pid-file` is the command. Under gVisor it is a stand-in, and killing it at a time limit left the command running. There the whole container is killed.
