@@ -1,4 +1,6 @@
 //! Siblings that install packages and start servers as a task would, with no settings of ours.
+//!
+//! `FORKLOG_TEST_SIBLINGS=16` runs it with more than the default of three.
 
 use crate::common::Cluster;
 use crate::{both_users, is_root};
