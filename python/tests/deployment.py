@@ -64,6 +64,9 @@ class Deployment:
         node.kill()
         node.wait()
 
+    def signal(self, name: str, number: int) -> None:
+        self._nodes[name].send_signal(number)
+
     def train(self, *words: object, **options) -> subprocess.Popen:
         """Starts a program in the trainer's home, which knows only the URL, a token and the CA."""
         env = {

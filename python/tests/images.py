@@ -10,7 +10,7 @@ from rig import sh
 OCI = "application/vnd.oci.image"
 
 
-def write_image(layout: Path, layers: list[Path], config: dict) -> Path:
+def write_image(layout: Path, layers: list[Path], config: dict, **platform_fields: str) -> Path:
     blobs = layout / "blobs/sha256"
     blobs.mkdir(parents=True)
 
@@ -23,6 +23,7 @@ def write_image(layout: Path, layers: list[Path], config: dict) -> Path:
     settings = {
         "os": "linux",
         "architecture": {"x86_64": "amd64", "aarch64": "arm64"}[platform.machine()],
+        **platform_fields,
         "config": config,
         "rootfs": {"type": "layers", "diff_ids": [layer["digest"] for layer in described]},
     }

@@ -7,9 +7,11 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import textwrap
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -36,6 +38,9 @@ TASK_FILES = r"""umask 022; mkdir -p root/{etc/sudoers.d,home/agent,opt} package
     git init -q repo; echo 0 > repo/answer; git -C repo add answer
     git -C repo -c user.name=A -c user.email=a@example.com commit -qm Start
     chown -R 1000:1000 repo home/agent; tar cf ../task-layer.tar --numeric-owner ."""
+VERIFIER_FILES = r"""umask 022; mkdir -p verifier/tests; cd verifier
+    printf '#!/bin/sh\necho 1 > /logs/verifier/reward.txt\n' > tests/test.sh
+    chmod +x tests/test.sh; tar cf ../tests.tar tests"""
 # Each is what the agent does, and what the verifier then checks as root.
 SCENARIOS = {
     "commit": ("echo 9 > answer; git commit -qam Fix", 'test "$(git show HEAD:answer)" = 9'),
@@ -47,6 +52,12 @@ SCENARIOS = {
     "owner": ("touch new", "test $(stat -c %U new) = agent"),
     "variables": ("cd && echo $FROM $OLDPWD > /tmp/seen", "grep -x 'image /repo' /tmp/seen"),
 }
+# Its entrypoint takes a while, and leaves a daemon that takes longer still.
+START = 'sleep 2; echo $FROM $(id -un) > /tmp/started; (sleep 2; touch /tmp/up) & exec "$@"'
+SERVICE = {
+    "Entrypoint": ["sh", "-c", START, "sh"],
+    "Healthcheck": {"Test": ["CMD-SHELL", "test -e /tmp/up"]},
+}
 USERS = {"root": "0:0", "agent": "1000:1000"}
 
 
@@ -57,10 +68,23 @@ def lab():
         sh(TASK_FILES, deployment.home)
         layers = [LABS / "debian.tar", deployment.home / "task-layer.tar"]
         config = {"Env": ENV, "WorkingDir": "/repo", "User": "agent"}
-        write_image(deployment.home / "layout", layers, config)
-        sh("tar cf task.tar -C layout .; rm -r layout", deployment.home)
-        ask(deployment, "client.import_image('task.tar', name='task:1', refresh_git_index=True)")
+        import_image(deployment, "task:1", layers, config)
+        # The README's example imports this.
+        (deployment.home / "image.tar").rename(deployment.home / "task.tar")
+        import_image(deployment, "service", layers, config | SERVICE)
+        import_image(deployment, "crashing", layers, config | {"Entrypoint": ["false"]})
+        import_image(deployment, "foreign", layers[1:], config, architecture="s390x")
+        sh(VERIFIER_FILES, deployment.home)
+        import_image(deployment, "verifier", [*layers, deployment.home / "tests.tar"], config)
+        # It claims this machine's architecture, and has no program.
+        import_image(deployment, "empty", layers[1:], config)
         yield deployment
+
+
+def import_image(lab, name, layers, config, **platform):
+    write_image(lab.home / "layout", layers, config, **platform)
+    sh("tar cf image.tar -C layout .; rm -r layout", lab.home)
+    ask(lab, f"client.import_image('image.tar', name={name!r}, refresh_git_index=True)")
 
 
 def ask(lab, expression):
@@ -114,7 +138,8 @@ def test_the_readmes_example_loses_a_host_and_finds_the_fix(lab):
     assert sh(apply, lab.home) == b"9\n"
 
 
-def write_task(directory, user, solution, check, network="no-network"):
+def write_task(directory, user, solution, check, network="no-network", image="task:1", more=""):
+    """`more` goes on in the table of the environment."""
     files = {
         "instruction.md": "Do as the solution does.",
         "task.toml": f"""\
@@ -123,8 +148,9 @@ def write_task(directory, user, solution, check, network="no-network"):
             [verifier]
             user = "root"
             [environment]
-            docker_image = "task:1"
+            docker_image = "{image}"
             network_mode = "{network}"
+            {more}
             """,
         "solution/solve.sh": f"#!/bin/bash\n{solution}\ntrue\n",
         "tests/test.sh": f"#!/bin/bash\n! ({check}); echo $? > /logs/verifier/reward.txt\n",
@@ -195,7 +221,52 @@ def test_harbor_scores_no_task_that_lacks_the_network_it_asks_for(lab):
     write_task(lab.home / "online/task", "root", "true", "true", network="public")
     (trial,) = run_harbor(lab, "online")
     assert trial["verifier_result"] is None
-    assert "--container-network" in trial["exception_info"]["exception_message"]
+    assert "network" in trial["exception_info"]["exception_message"]
+
+
+def outcomes(trials):
+    """Each task's reward, or else the message of its failure."""
+    return {
+        it["task_name"]: it["verifier_result"]["rewards"]["reward"]
+        if it["verifier_result"]
+        else it["exception_info"]["exception_message"]
+        for it in trials
+    }
+
+
+def test_harbor_gives_a_task_what_it_asks_for_or_no_score(lab):
+    limits = (
+        "cat /sys/fs/cgroup/{memory.max,cpu.max,memory/memory.limit_in_bytes,cpu/cpu.cfs_quota_us}"
+        " > /tmp/limits; grep -x 314572800 /tmp/limits && grep -w 50000 /tmp/limits"
+    )
+    started = "grep -x 'task agent' /tmp/started && test -e /tmp/up"
+    tasks = {
+        "sized": (limits, {"more": "cpus = 0.5\nmemory_mb = 300\nstorage_mb = 1000"}, 1),
+        "started": (started, {"image": "service", "more": 'env = { FROM = "task" }'}, 1),
+        "huge": ("true", {"more": "memory_mb = 100_000_000"}, "memory"),
+        "roomy": ("true", {"more": "storage_mb = 100_000_000"}, "--quota-mib"),
+        "crashing": ("true", {"image": "crashing"}, "exited with 1"),
+        "foreign": ("true", {"image": "foreign"}, "s390x"),
+        "empty": ("true", {"image": "empty"}, "cannot run"),
+        "stranger": ("true", {}, "cannot run"),
+    }
+    for name, (check, options, _) in tasks.items():
+        user = "nobody-here" if name == "stranger" else "root"
+        write_task(lab.home / "asking" / name, user, "true", check, **options)
+    found = outcomes(run_harbor(lab, "asking"))
+    for name, (*_, expected) in tasks.items():
+        assert found[name] == 1 if expected == 1 else expected in found[name], name
+
+
+def write_separate_task(directory, solution):
+    """Its verifier has an image of its own, whose tests always pass."""
+    verifier = '[verifier.environment]\ndocker_image = "verifier"\nnetwork_mode = "no-network"'
+    write_task(directory, "root", solution, "false", image="unknown", more=verifier)
+
+
+def test_harbor_verifies_in_the_verifiers_own_image(lab):
+    write_separate_task(lab.home / "separate/task", "true")
+    assert outcomes(run_harbor(lab, "separate", "--ek", "base=task:1")) == {"task": 1}
 
 
 def test_harbor_scores_no_trial_whose_host_dies_under_it(lab):
@@ -211,6 +282,49 @@ def test_harbor_scores_no_trial_whose_host_dies_under_it(lab):
     assert (trial["verifier_result"], trial["exception_info"]["exception_type"]) == (None, "Fenced")
 
 
+def test_a_separate_verifier_scores_no_agent_that_was_cut_short(lab):
+    write_separate_task(lab.home / "cut/task", "touch /tmp/waiting; sleep 999")
+    with ThreadPoolExecutor() as pool:
+        harbor = pool.submit(run_harbor, lab, "cut", "--ek", "base=task:1")
+        eventually(lambda: harbor.done() or waiting(lab, HOSTS))
+        session = ask(lab, "next(client.sessions({'framework': 'harbor'})).session")
+        ask(lab, f"client.resume({session!r}, host='any', takeover=True).pause().position")
+    (trial,) = harbor.result()
+    assert (trial["verifier_result"], trial["exception_info"]["exception_type"]) == (None, "Fenced")
+
+
+CANCELLING = """
+import asyncio, forklog
+from forklog._disposable import Container, DisposableSession
+
+async def main():
+    session = await DisposableSession.start(Container("task:1"), {})
+    script = "touch /tmp/waiting; while :; do echo >> log; sync log; done"
+    work = asyncio.create_task(session.exec("sh", "-c", script))
+    await asyncio.to_thread(input)
+    work.cancel()
+    await asyncio.wait([work])
+    try:
+        print((await session.exec("true")).returncode)
+    except forklog.Interrupted:
+        print("interrupted")
+    await session.end()
+
+asyncio.run(main())
+"""
+
+
+@pytest.mark.parametrize(("outage", "expected"), [(0, "0"), (5, "interrupted")])
+def test_a_frameworks_time_limit_is_the_agents_unless_an_outage_used_it_up(lab, outage, expected):
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with lab.train(TOOLS / "python", "-c", CANCELLING, **pipes) as trainer:
+        eventually(lambda: trainer.poll() is not None or waiting(lab, HOSTS))
+        lab.signal("store", signal.SIGSTOP)
+        time.sleep(outage)
+        lab.signal("store", signal.SIGCONT)
+        assert trainer.communicate("\n")[0].strip() == expected
+
+
 def test_inspect_passes_its_own_checks_and_scores_a_task(lab):
     shutil.copy(REPOSITORY / "python/tests/inspect_checks.py", lab.home)
     flags = ["-q", "-p", "no:cacheprovider"]
@@ -221,5 +335,5 @@ def test_inspect_passes_its_own_checks_and_scores_a_task(lab):
 
 def test_the_adapters_have_their_frameworks_types():
     flags = f"--python-executable {TOOLS}/python --python-version 3.12"
-    adapters = "src/forklog/{harbor,inspect_ai}.py"
+    adapters = "src/forklog/{harbor,inspect_ai,_compose}.py"
     sh(f"{sys.executable} -m mypy {flags} {adapters} >&2", REPOSITORY / "python")

@@ -1,6 +1,6 @@
-"""An Inspect sandbox provider: `Task(..., sandbox=("forklog", BASE))`.
+"""An Inspect sandbox provider: `Task(..., sandbox=("forklog", BASE_OR_COMPOSE_FILE))`.
 
-Each sample is a session of that base. Files move through commands, and not through `put` and `get`,
+Each sample is a session of its image. Files move through commands, and not through `put` and `get`,
 because Inspect wants them read and written with one user's permissions.
 """
 
@@ -8,20 +8,26 @@ import errno
 import json
 import os
 import shlex
+from pathlib import Path, PurePosixPath
 from typing import Literal, Unpack, overload
 
 import anyio
+from inspect_ai.log._samples import sample_active
 from inspect_ai.util import (
+    ComposeConfig,
     ExecResult,
     OutputLimitExceededError,
     SandboxEnvironment,
     SandboxEnvironmentConfigType,
     SandboxEnvironmentLimits,
     SandboxUserUnsupportedError,
+    is_compose_yaml,
+    is_dockerfile,
     sandboxenv,
 )
 
-from ._disposable import DisposableSession
+from . import _compose
+from ._disposable import Container, DisposableSession
 from ._exec import ExecOptions
 from ._output import CompletedCommand
 from .errors import Invalid
@@ -33,6 +39,14 @@ COMMAND_JSON_BYTES_MAX = 512 << 10
 # Reading a FIFO that the agent left would otherwise never end.
 FILE_TIME_LIMIT = 600
 CANNOT_RUN = 126
+# Inspect looks for these beside a task. A Dockerfile is listed so that it is not ignored.
+CONFIG_FILES = [
+    "compose.yaml",
+    "compose.yml",
+    "docker-compose.yaml",
+    "docker-compose.yml",
+    "Dockerfile",
+]
 FILE_ERRORS = {
     errno.ENOENT: ("No such file", "Not a directory", "Directory nonexistent"),
     errno.EACCES: ("Permission denied",),
@@ -42,26 +56,27 @@ FILE_ERRORS = {
 
 @sandboxenv(name="forklog")
 class ForklogSandbox(SandboxEnvironment):
-    def __init__(self, session: DisposableSession) -> None:
+    def __init__(self, session: DisposableSession, container: Container) -> None:
         super().__init__()
-        self._session = session
+        self._session, self._container = session, container
         self.workspace = session.workspace
+
+    @classmethod
+    def config_files(cls) -> list[str]:
+        return CONFIG_FILES
 
     @classmethod
     async def sample_init(
         cls, task_name: str, config: SandboxEnvironmentConfigType | None, metadata: dict[str, str]
     ) -> dict[str, SandboxEnvironment]:
-        if not isinstance(config, str):
-            raise ValueError('name the base to start from: sandbox=("forklog", "NAME")')
-        session = await DisposableSession.start(config, {"framework": "inspect", "task": task_name})
-        sandbox = cls(session)
-        try:
-            # A host that can run nothing fails here, where no model takes it for its own failure.
-            await sandbox._shell("true")
-        except BaseException:
-            await sandbox._end()
-            raise
-        return {"default": sandbox}
+        """A sandbox that can run nothing fails here, and so is not taken for a failing model."""
+        name, container = _container(config, metadata)
+        labels = {"framework": "inspect", "task": task_name}
+        session = await DisposableSession.start(container, labels)
+        if (sample := sample_active()) is not None:
+            # This ends the sample with the error, even if its solver catches that.
+            session.on_failure = sample.sentinel_failed
+        return {name: cls(session, container)}
 
     @classmethod
     async def sample_cleanup(
@@ -72,7 +87,9 @@ class ForklogSandbox(SandboxEnvironment):
         interrupted: bool,
     ) -> None:
         for environment in environments.values():
-            await environment.as_type(cls)._end()
+            session = environment.as_type(cls)._session
+            with anyio.CancelScope(shield=True):
+                await session.end()
 
     async def exec(
         self,
@@ -85,11 +102,11 @@ class ForklogSandbox(SandboxEnvironment):
         timeout_retry: bool = True,
         concurrency: bool = True,
     ) -> ExecResult[str]:
-        """`Fenced` passes through and fails the sample, which must not be scored."""
+        """A failure of forklog's passes through and fails the sample, which must not be scored."""
         if len(json.dumps(cmd)) > COMMAND_JSON_BYTES_MAX:
             cmd = await self._as_script(cmd, user)
         try:
-            done = await self.workspace.exec(
+            done = await self._exec(
                 *cmd,
                 stdin=_as_bytes(input or b""),
                 cwd=cwd,
@@ -105,7 +122,11 @@ class ForklogSandbox(SandboxEnvironment):
         if done.truncated:
             limit = SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE_STR
             raise OutputLimitExceededError(limit, stdout + stderr)
-        if done.returncode == CANNOT_RUN and "permission denied" in stderr and cmd[0] in stderr:
+        if (
+            done.returncode == CANNOT_RUN
+            and "permission denied" in stderr.lower()
+            and cmd[0] in stderr
+        ):
             raise PermissionError(errno.EACCES, stderr.strip(), cmd[0])
         return ExecResult(done.returncode == 0, done.returncode, stdout, stderr)
 
@@ -150,15 +171,33 @@ class ForklogSandbox(SandboxEnvironment):
     ) -> CompletedCommand:
         options |= {"env": SYSTEM_ENV, "time_limit": FILE_TIME_LIMIT}
         try:
-            return await self.workspace.exec("/bin/sh", "-c", script, "sh", *arguments, **options)
+            return await self._exec("/bin/sh", "-c", script, "sh", *arguments, **options)
         except Invalid as refusal:
             if options.get("user") is None:
                 raise
             raise SandboxUserUnsupportedError(str(refusal)) from refusal
 
-    async def _end(self) -> None:
-        with anyio.CancelScope(shield=True):
-            await self._session.end()
+    async def _exec(self, *words: str, **options: Unpack[ExecOptions]) -> CompletedCommand:
+        """The service's variables, user and directory hold for every command, as under Docker."""
+        own, cwd = self._container, options.get("cwd")
+        options["env"] = {**own.env, **(options.get("env") or {})}
+        options["user"] = options.get("user") or own.user
+        options["cwd"] = PurePosixPath(own.workdir, cwd or "") if own.workdir else cwd
+        return await self._session.exec(*words, **options)
+
+
+def _container(
+    config: SandboxEnvironmentConfigType | None, metadata: dict[str, str]
+) -> tuple[str, Container]:
+    if isinstance(config, ComposeConfig):
+        return _compose.container(config, Path.cwd())
+    if not isinstance(config, str):
+        raise ValueError('name a base or a Compose file: sandbox=("forklog", "NAME")')
+    if is_dockerfile(config):
+        raise ValueError("forklog builds no Dockerfile: build it, and name its image instead")
+    if is_compose_yaml(config) or config.endswith((".yaml", ".yml")):
+        return _compose.container(_compose.read(Path(config), metadata), Path(config).parent)
+    return "default", Container(config)
 
 
 def _as_bytes(data: str | bytes) -> bytes:
