@@ -132,7 +132,8 @@ def _users() -> list[Command]:
         _bash("the hosts can be edited", "echo 127.0.0.9 db >>/etc/hosts; getent hosts db"),
         _bash("umask and priority", "umask; nice; chrt -p $$ | cut -d: -f2"),
         _bash("the priority for the memory killer", "cat /proc/self/oom_score_adj"),
-        _bash("resource limits", "ulimit -s -c -f -l -v; test $(ulimit -Hn) -ge 1024", "agent"),
+        _bash("core dumps", "ulimit -c"),
+        _bash("resource limits", "ulimit -s -f -l -v; test $(ulimit -Hn) -ge 1024", "agent"),
     ]
 
 
