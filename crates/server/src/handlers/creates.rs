@@ -6,22 +6,25 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use forklog_core::{Error, Result, ShardId};
 use forklog_ledger::families::ShardCount;
 use forklog_ledger::keys::{Digest, IdempotencyKey, Scope};
 use forklog_ledger::{Reader, Writer, finish, mirrors, sessions};
 use forklog_protocol::api::{Create, Created};
-use forklog_protocol::{Attempt, call, namespace};
+use forklog_protocol::{Attempt, Call, call, namespace};
 use serde::{Deserialize, Serialize};
 
 use super::attempts::unless_refused;
+use super::defaults::as_stored;
 use super::namespaces::spelling;
 use super::{NO_FAMILY_LOCK, limits};
 use crate::{Node, Routes, ShardLeader};
 
+/// The `create` stays in JSON, since postcard cannot read a request that leaves out a field.
 #[derive(Serialize, Deserialize)]
-struct CreateIn(ShardId, Create, Attempt);
-call!(CreateIn => Created, "server/create-in", Json, Admin);
+struct CreateIn(ShardId, Bytes, Attempt);
+call!(CreateIn => Created, "server/create-in", Binary, Admin);
 
 pub fn register(routes: &mut Routes) {
     let home = |node: &Node, call: &Create| node.home_shard(call.key.as_bytes());
@@ -34,13 +37,13 @@ async fn create_passed_on(
     led: Arc<ShardLeader>,
     CreateIn(_, call, attempt): CreateIn,
 ) -> Result<Created> {
+    let call = Create::WIRE.decode(&call)?;
     let attempt = Attempt { number: attempt.number.max(1), ..attempt };
     unless_refused(&led, Scope::Shard, attempt, create(led.clone(), call, attempt)).await
 }
 
 async fn create(led: Arc<ShardLeader>, call: Create, attempt: Attempt) -> Result<Created> {
     limits::check_labels(&call.labels)?;
-    call.limits.check()?;
     let keyed = IdempotencyKey::new(Scope::Shard, &call.key, &call)?.within(namespace()?);
     let _flight = led.in_flight.enter(&keyed).await?;
     if let Some(first) = keyed.lookup(&led.shard).await.transpose() {
@@ -49,7 +52,7 @@ async fn create(led: Arc<ShardLeader>, call: Create, attempt: Attempt) -> Result
     match next_shard(&led, keyed.key).await? {
         Some(shard) => {
             led.shard.confirm().await?;
-            led.node.call(shard, &CreateIn(shard, call, attempt)).await
+            led.node.call(shard, &CreateIn(shard, Create::WIRE.encode(&call), attempt)).await
         }
         None => create_here(&led, call, keyed).await,
     }
@@ -102,7 +105,7 @@ async fn create_here(led: &ShardLeader, call: Create, keyed: IdempotencyKey) -> 
         let mirror = mirrors::find(&txn, &base).await?.ok_or_else(changed)?;
         let now = led.node.env.now();
         let session = sessions::create(&mut txn, mirror, &call.labels, keyed.key, now).await?;
-        forklog_ledger::limits::ask(&mut txn, &[session], call.limits.clone()).await?;
+        forklog_ledger::limits::ask(&mut txn, &[session], as_stored(&call.limits)?).await?;
         led.settle_limits(&mut txn, session).await?;
         keyed.record(&mut txn, &session);
         Ok(Created { session })

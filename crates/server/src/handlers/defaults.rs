@@ -5,10 +5,17 @@ use forklog_core::{Result, SessionId, Snapshot};
 use forklog_ledger::{families, limits};
 use forklog_log::Txn;
 use forklog_protocol::api::Limits;
-use forklog_tree::Tree;
+use forklog_tree::{Tree, oci_architecture};
 
 use crate::ShardLeader;
 use crate::soft_state::Demand;
+
+/// Checks what a caller asks for. An architecture may have the name that `uname` gives it.
+pub(super) fn as_stored(asked: &Limits) -> Result<Limits> {
+    asked.check()?;
+    let architecture = asked.architecture.as_deref().map(|name| oci_architecture(name).to_owned());
+    Ok(Limits { architecture, ..asked.clone() })
+}
 
 impl ShardLeader {
     /// Gives what the session needs of a host. A `create` usually records the defaults. A resume does

@@ -107,9 +107,9 @@ impl ShardLeader {
         let (from, now) = (parent.resolve(from.when)?, self.node.env.now());
         let labels = Labels::from_iter(parent.labels.clone().into_iter().chain(labels.clone()));
         limits::check_fork(count, &labels)?;
-        changes.check()?;
+        let changes = super::defaults::as_stored(changes)?;
         let children = sessions::fork(txn, &mut parent, from, count, &labels, now).await?;
-        let asked = changes.clone().or(&forklog_ledger::limits::of(txn, parent.id).await?.asked);
+        let asked = changes.or(&forklog_ledger::limits::of(txn, parent.id).await?.asked);
         let ids = Vec::from_iter(children.iter().map(|child| child.id));
         forklog_ledger::limits::ask(txn, &ids, asked).await?;
         Ok((from, children))

@@ -46,7 +46,7 @@ async fn hosts_of(rig: &Rig, spawn: Spawn) -> Vec<String> {
 async fn forks_inherit_limits_and_may_change_them() {
     let rig = Rig::start().await;
     set_hosts(&rig, None).await;
-    let parent = create(&rig, json!({ "cpus": 1.5 })).await;
+    let parent = create(&rig, json!({ "cpus": 1.5, "architecture": "x86_64" })).await;
     let rest = "network=none runtime=runc architecture=amd64";
     assert_eq!(shown(&rig, parent).await, format!("cpus=1.5 memory=8GiB {rest}"));
 
