@@ -24,7 +24,7 @@ from .history import History
 from .lapsing import Lapsing
 from .lifetimes import Lifetimes
 from .likeness import Likeness, odd_host
-from .network import EVERYWHERE, Network
+from .network import EVERYWHERE, Network, runc_in_roots_group
 from .outages import Outages
 from .partitions import Partitions
 from .racing import Racing
@@ -116,7 +116,7 @@ def _all_finish(workers: list[Process]) -> bool:
 
 @contextmanager
 def _cluster(options: Options, client: Client, *flags: str) -> Iterator[None]:
-    flags += (f"--servers={options.servers}", "--runtime=runc", "--server-arg=--gc-delay=1s")
+    flags += (f"--servers={options.servers}", "--server-arg=--gc-delay=1s")
     try:
         up = client.attempt("cluster", "up", *flags, *options.up_arg, timeout=120)
         if up.exit != 0:
@@ -135,7 +135,7 @@ def _under_faults(options: Options, client: Client, cluster: Path, servers: list
         return Faults(client, cluster, options.seed, hosts, servers, lasting)
 
     faults, flags = faults_of(client), soak.NODE_FLAGS if options.soak else ()
-    with _cluster(options, client, f"--hosts={len(every_host)}", *flags):
+    with _cluster(options, client, f"--hosts={len(every_host)}", "--runtime=runc", *flags):
         workers = _start_workers(options, hosts) + _start_local_workers(options, faults_of)
         with soak.sampling(client, cluster, options.seconds) if options.soak else nullcontext():
             faults.inject(options.seconds, options.overload)
@@ -179,7 +179,8 @@ def _under_outages(options: Options, client: Client, cluster: Path, servers: lis
 
         repeat(play_all, options.seconds, 0)
 
-    with _cluster(options, client, f"--hosts={len(hosts)}"), odd_host(client, cluster):
+    flags = [f"--hosts={len(hosts)}", f"--runtime={runc_in_roots_group(cluster.parent)}"]
+    with _cluster(options, client, *flags), odd_host(client, cluster):
         for node in network.groups:
             faults_of(client).restart(node)
         workers = [_start(options, host, "0", work) for host in hosts] + [

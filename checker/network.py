@@ -8,6 +8,7 @@ import ctypes
 import os
 import re
 import subprocess
+from pathlib import Path
 from urllib.parse import urlsplit
 
 EVERYWHERE = 61_000
@@ -42,6 +43,14 @@ class Network:
         listed = _nft("list table inet checker")
         _nft("delete table inet checker")
         return sum(map(int, re.findall(r"packets (\d+)", listed)))
+
+
+def runc_in_roots_group(directory: Path) -> Path:
+    """Under another group, runc needs `CAP_SYS_RESOURCE` even to lower a container's limits."""
+    wrapper = directory / "runc"
+    wrapper.write_text('#!/bin/sh\nexec setpriv --regid=0 --keep-groups runc "$@"\n')
+    wrapper.chmod(0o755)
+    return wrapper
 
 
 def _nft(rules: str) -> str:
