@@ -35,7 +35,7 @@ pub use command::{Invocation, Running};
 pub use init::is_inside;
 pub use mount::{LeaseMount, save};
 pub use registry::Registry;
-pub use remote::{CgroupSweeper, Relay, Runtime, RuntimeArgs, serve_if_shim};
+pub use remote::{CgroupSweeper, ContainerMetrics, Relay, Runtime, RuntimeArgs, serve_if_shim};
 pub use sandbox::{Sandbox, try_out};
 pub use sharing::Sharing;
 pub use supervisor::Ending;

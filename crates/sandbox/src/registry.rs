@@ -3,6 +3,7 @@
 //! ```text
 //! <mounts>/.sandboxes/host           the host's socket
 //! <mounts>/.sandboxes/outages        the socket at which commands' clocks ask it
+//! <mounts>/.sandboxes/events         the socket at which it counts what shims report
 //! <mounts>/.sandboxes/<lease>/<uid>  the socket of that user's init
 //! <mounts>/.sandboxes/<lease>/shim   the socket of its shim
 //! ```

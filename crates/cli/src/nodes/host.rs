@@ -14,7 +14,9 @@ use forklog_mount::{Fuse, MountArgs};
 use forklog_net::{ListenArgs, Listener, Throttle};
 use forklog_protocol::api::Owner;
 use forklog_protocol::{Router, Servers};
-use forklog_sandbox::{CgroupSweeper, LayerDisks, LayerQuota, Registry, Relay, RuntimeArgs};
+use forklog_sandbox::{
+    CgroupSweeper, ContainerMetrics, LayerDisks, LayerQuota, Registry, Relay, RuntimeArgs,
+};
 use forklog_store::StoreArgs;
 use forklog_tree::Chunks;
 
@@ -182,10 +184,11 @@ impl HostArgs {
 
         let mut router = Router::default();
         host.register(&mut router);
-        Relay::new(host.clone(), mount_dir, runtime, chunks).register(&mut router)?;
+        let containers =
+            Relay::new(host.clone(), mount_dir, runtime, chunks).register(&mut router)?;
         cache.serve(&mut router);
         let routes = forklog_net::routes(router.into(), &credentials, &throttle);
-        let vitals = Arc::new(HostVitals { host: host.clone(), cache });
+        let vitals = Arc::new(HostVitals { host: host.clone(), cache, containers });
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
         signals.unless_stopped(upgrade.serve(&host, patience)).await;
         tracing::info!("saving and releasing every mount");
@@ -262,6 +265,7 @@ fn gigabits(text: &str) -> Result<f64, &'static str> {
 struct HostVitals {
     host: Host,
     cache: HostCache,
+    containers: ContainerMetrics,
 }
 
 #[async_trait::async_trait]
@@ -277,5 +281,6 @@ impl Vitals for HostVitals {
         gauges.set("draining", "Whether it takes no new sessions", status.draining);
         gauges.set("unsaved_bytes", "Memory taken by unsaved changes", status.unsaved_bytes);
         gauges.set_cache(&self.cache.stats());
+        gauges.set_containers(&self.containers).await;
     }
 }

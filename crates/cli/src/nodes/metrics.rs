@@ -7,6 +7,7 @@ use bytes::Bytes;
 use forklog_cache::CacheStats;
 use forklog_core::flow::{FlowStats, Link};
 use forklog_core::{Condition, ErrorKind, Listed, Object, PutOutcome, Result, Store};
+use forklog_sandbox::ContainerMetrics;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -140,6 +141,35 @@ impl Gauges {
         ] {
             self.set_total(name, help, total);
         }
+    }
+
+    pub async fn set_containers(&mut self, containers: &ContainerMetrics) {
+        let (usage, totals) = (containers.usage().await, containers.totals());
+        self.set("containers", "Containers that are running", usage.containers);
+        self.set("container_memory_bytes", "Memory charged to them", usage.memory_bytes);
+        self.set("commands_running", "Remote commands that have not ended", usage.commands);
+        self.set_total("container_starts", "Containers started", totals.starts);
+        self.set_total("container_failures", "Containers that did not start", totals.failed_starts);
+        for (name, help, seconds) in [
+            (
+                "container_start_seconds",
+                "Time taken by those starts",
+                totals.start_time.as_secs_f64(),
+            ),
+            ("command_cpu_seconds", "CPU time of commands that have ended", totals.cpu_seconds),
+            (
+                "command_waited_seconds",
+                "Time for which outages stopped them",
+                totals.waited_seconds,
+            ),
+        ] {
+            self.0.register(name, help, ConstCounter::new(seconds));
+        }
+        let outcomes = Family::<[(&str, &str); 1], Counter>::default();
+        for (outcome, count) in totals.outcomes {
+            outcomes.get_or_create(&[("outcome", outcome)]).inc_by(count);
+        }
+        self.0.register("commands", "Remote commands that have ended", outcomes);
     }
 
     pub fn encode(&self) -> String {

@@ -22,6 +22,7 @@ use tokio::time::timeout;
 
 use super::WAIT_MAX;
 use super::container::Containers;
+use super::metrics::{Event, ShowUsage, Usage};
 use super::running::{Command, Launched};
 use super::tenancy::Container;
 use crate::clock::Limits;
@@ -72,6 +73,8 @@ impl Commands {
         router.on(move |call| std::future::ready(this.kill(&call)));
         let this = commands.clone();
         router.on(move |call| std::future::ready(this.control(&call)));
+        let this = commands.clone();
+        router.on(move |ShowUsage {}| std::future::ready(Ok(this.usage())));
         router.on(move |call| std::future::ready(commands.containers.use_image(call)));
     }
 
@@ -183,8 +186,23 @@ impl Commands {
         let (fed, closes) = (command.clone(), !call.stdin_open);
         tokio::spawn(async move { fed.feed(&mut input, 0, &data, closes).await });
         let (this, run) = (self.clone(), command.clone());
-        tokio::spawn(async move { run.run(launched, || this.table.lock().retire(key)).await });
+        tokio::spawn(async move { run.run(launched, || this.retire(key, &run)).await });
         Ok(command)
+    }
+
+    fn retire(&self, key: Hash, command: &Command) {
+        self.table.lock().retire(key);
+        let outcome = command.state.borrow().outcome.clone();
+        self.containers.report(&Event::CommandEnded(outcome.and_then(Result::ok)));
+    }
+
+    fn usage(&self) -> Usage {
+        let container = self.containers.current();
+        Usage {
+            containers: container.is_some().into(),
+            commands: self.table.lock().running as u64,
+            memory_bytes: container.map_or(0, |it| it.memory.current_bytes()),
+        }
     }
 }
 

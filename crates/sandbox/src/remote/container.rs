@@ -8,11 +8,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use forklog_core::{Error, Result};
 use forklog_init::{Ids, Request};
-use forklog_protocol::api::{Done, Exec};
+use forklog_protocol::api::{Done, Exec, Network};
 use forklog_protocol::call;
 use forklog_tree::ImageConfig;
 use futures::FutureExt;
@@ -24,6 +24,7 @@ use tokio::sync::Mutex;
 use super::accounts::Account;
 use super::bundle::{self, BUNDLE, Layout, WORKSPACE};
 use super::children::Children;
+use super::metrics::Event;
 use super::rooted::Root;
 use super::running::terminal_size;
 use super::runtime::{Runtime, no_runtime};
@@ -80,6 +81,15 @@ impl Containers {
 
     pub fn clock(&self, limits: Limits) -> Clock {
         Clock::start(self.registry.clone(), self.settings.lease, limits, true)
+    }
+
+    pub fn report(&self, event: &Event) {
+        event.send(&self.registry);
+    }
+
+    /// The container, if it is running, and not still being started.
+    pub fn current(&self) -> Option<Arc<Container>> {
+        self.current.try_lock().ok()?.clone().filter(|container| container.is_alive())
     }
 
     pub fn use_image(&self, image: UseImage) -> Result<Done> {
@@ -154,9 +164,14 @@ impl Containers {
             self.delete(&dead.id).await;
         }
         let id = cgroups::container_id(&self.settings.mount_dir, self.settings.lease);
+        let began = Instant::now();
         match self.create(&id).await {
-            Ok(container) => Ok(current.insert(Arc::new(container)).clone()),
+            Ok(container) => {
+                self.report(&Event::ContainerStarted(began.elapsed()));
+                Ok(current.insert(Arc::new(container)).clone())
+            }
             Err(error) => {
+                self.report(&Event::ContainerFailed);
                 self.delete(&id).await;
                 Err(error)
             }
@@ -201,12 +216,14 @@ impl Containers {
     async fn create(&self, id: &str) -> Result<Container> {
         let (runtime, layout) = (self.runtime()?, self.layout()?);
         let limits = self.settings.container_limits()?;
+        let has_network = limits.network != Network::None;
         let create = async {
             write_init()?;
             let network =
                 bundle::prepare(&self.settings, runtime, limits, id, &layout, INIT.as_ref())
                     .await?;
-            let (log, mut run) = (ErrorLog::new()?, runtime.command(Path::new(BUNDLE)));
+            let (log, mut run) =
+                (ErrorLog::new()?, runtime.command(Path::new(BUNDLE), has_network));
             let (mut channel, inits_end) = Channel::new()?;
             run.arg("run").stdin(inits_end).stdout(Stdio::null()).stderr(log.stream()?);
             let started = self.detach(run, id).await?.ok_or_else(|| log.error())?;
@@ -235,7 +252,7 @@ impl Containers {
 
     async fn delete(&self, id: &str) {
         if let Ok(runtime) = self.runtime() {
-            let mut delete = runtime.command(Path::new(BUNDLE));
+            let mut delete = runtime.command(Path::new(BUNDLE), false);
             delete.args(["delete", "--force", id]);
             let _ = self.succeeds(delete).await;
         }

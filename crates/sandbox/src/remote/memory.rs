@@ -2,17 +2,21 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::process::Pid;
 
 const HIERARCHY: &str = "/sys/fs/cgroup";
+const VERSION_1_FILES: [&str; 3] =
+    ["memory.oom_control", "memory.max_usage_in_bytes", "memory.usage_in_bytes"];
+const VERSION_2_FILES: [&str; 3] = ["memory.events", "memory.peak", "memory.current"];
 
 pub struct Memory {
     kills: Counter,
     peak: Counter,
+    current: PathBuf,
 }
 
 impl Memory {
@@ -21,24 +25,25 @@ impl Memory {
         let groups = fs::read_to_string(format!("/proc/{}/cgroup", member.as_raw_pid()));
         let groups = groups.unwrap_or_default();
         let find = |controller| groups.lines().find_map(|line| line.split_once(controller));
-        let (dir, kills, peak) = match (find(":memory:"), find("0::")) {
-            (Some((_, group)), _) => {
-                (format!("memory{group}"), "memory.oom_control", "memory.max_usage_in_bytes")
-            }
-            (None, group) => {
-                (format!(".{}", group.unwrap_or_default().1), "memory.events", "memory.peak")
-            }
+        let (dir, [kills, peak, current]) = match (find(":memory:"), find("0::")) {
+            (Some((_, group)), _) => (format!("memory{group}"), VERSION_1_FILES),
+            (None, group) => (format!(".{}", group.unwrap_or_default().1), VERSION_2_FILES),
         };
         let dir = Path::new(HIERARCHY).join(dir);
         Self {
             kills: Counter::open(&dir.join(kills), "oom_kill "),
             peak: Counter::open(&dir.join(peak), ""),
+            current: dir.join(current),
         }
     }
 
     /// How many of its processes have been killed for lack of memory.
     pub fn kills(&self) -> u64 {
         self.kills.read()
+    }
+
+    pub fn current_bytes(&self) -> u64 {
+        Counter::open(&self.current, "").read()
     }
 
     pub fn peak_bytes(&self) -> u64 {

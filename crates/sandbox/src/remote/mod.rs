@@ -17,6 +17,7 @@ mod files;
 mod images;
 mod limits;
 mod memory;
+mod metrics;
 mod relay;
 mod rooted;
 mod running;
@@ -30,6 +31,7 @@ mod tenancy;
 use std::time::Duration;
 
 pub use cgroups::CgroupSweeper;
+pub use metrics::ContainerMetrics;
 pub use relay::Relay;
 pub use runtime::{Runtime, RuntimeArgs};
 pub use shim::serve_if_shim;

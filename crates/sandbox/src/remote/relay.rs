@@ -21,6 +21,7 @@ use tokio::time::timeout;
 
 use super::container::UseImage;
 use super::images::Images;
+use super::metrics::ContainerMetrics;
 use super::runtime::{Runtime, no_runtime};
 use super::{WAIT_MAX, shim};
 use crate::registry::{address, greeted};
@@ -41,12 +42,13 @@ impl Relay {
         Self { host, mount_dir, runtime, images, chunks }
     }
 
-    pub fn register(self, router: &mut Router) -> Result<()> {
-        clock::serve(self.host.clone(), &self.mount_dir)
+    pub fn register(self, router: &mut Router) -> Result<ContainerMetrics> {
+        let metrics = clock::serve(self.host.clone(), &self.mount_dir)
+            .and_then(|()| ContainerMetrics::listen(&self.mount_dir))
             .map_err(|cause| Error::unavailable(format!("cannot listen for commands: {cause}")))?;
         let relay = Arc::new(self);
         router.on(move |call| relay.clone().answer(call));
-        Ok(())
+        Ok(metrics)
     }
 
     async fn answer(self: Arc<Self>, call: ToShim) -> Result<Bytes> {
@@ -100,23 +102,14 @@ impl Relay {
         body: &[u8],
     ) -> Result<Bytes> {
         let mount = LeaseMount { lease, mount_dir: self.mount_dir.clone() };
-        let socket = match connect(&mount).await {
+        let answer = match ask_running_shim(&mount, name, body).await {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
                 self.start_shim(&mount, tree, limits).await?;
-                connect(&mount).await
+                ask_running_shim(&mount, name, body).await
             }
-            connected => connected,
+            answer => answer,
         };
-        let exchange = async {
-            let ((mut socket, version), mut reply) = (socket?, Vec::new());
-            let adapted = version.is_none().then(|| for_first_shim(name, body)).flatten();
-            let body = adapted.as_deref().unwrap_or(body);
-            socket.write_all(&[name.as_bytes(), b"\n", body].concat()).await?;
-            socket.shutdown().await?;
-            socket.read_to_end(&mut reply).await?;
-            postcard::from_bytes::<Result<Bytes>>(&reply).map_err(io::Error::other)
-        };
-        exchange.await.map_err(|cause: io::Error| match cause.kind() {
+        answer.map_err(|cause| match cause.kind() {
             // A new shim would not know which keys have run.
             io::ErrorKind::ConnectionRefused => Error::interrupted(format!(
                 "the shim of {lease} was killed, and its commands with it"
@@ -152,6 +145,22 @@ impl Relay {
         };
         Err(Error::unavailable(format!("cannot start a shim for {}: {why}", mount.lease)))
     }
+}
+
+/// Fails with `NotFound` if the lease has no shim.
+pub async fn ask_running_shim(
+    mount: &LeaseMount,
+    name: &str,
+    body: &[u8],
+) -> io::Result<Result<Bytes>> {
+    let ((mut socket, version), mut reply) = (connect(mount).await?, Vec::new());
+    let adapted = version.is_none().then(|| for_first_shim(name, body)).flatten();
+    socket
+        .write_all(&[name.as_bytes(), b"\n", adapted.as_deref().unwrap_or(body)].concat())
+        .await?;
+    socket.shutdown().await?;
+    socket.read_to_end(&mut reply).await?;
+    postcard::from_bytes(&reply).map_err(io::Error::other)
 }
 
 /// A shim of the first release has no clock that could stop, and refuses a field that it does not know.

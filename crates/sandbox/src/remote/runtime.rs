@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use forklog_core::{Error, Result};
+use forklog_protocol::api::Network;
 use forklog_protocol::node::Offer;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,10 @@ use super::spec::{self, Plan};
 
 /// Where a trial finds the machine's shell and its libraries.
 const SYSTEM_DIRECTORIES: [&str; 4] = ["/bin", "/lib", "/lib64", "/usr"];
+const GVISOR: &str = "runsc";
+/// By default gVisor keeps writes to the root in an overlay, and takes the root for its own, so that
+/// its caches would hide what `put` writes.
+const GVISOR_ARGUMENTS: [&str; 2] = ["--overlay2=none", "--file-access=shared"];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RuntimeArgs {
@@ -68,7 +73,7 @@ impl RuntimeArgs {
 
 impl Runtime {
     /// Refuses a runtime that cannot start a container, or that keeps a container's writes to
-    /// itself, as gVisor does by default. Blocks.
+    /// itself. Blocks.
     pub fn check(&self) -> Result<()> {
         let limits = ContainerLimits::new(&self.offer.usual, &self.offer)?;
         let trial = || {
@@ -89,8 +94,11 @@ impl Runtime {
                 network: None,
             };
             plan.write_to(bundle.path())?;
-            let output =
-                self.command(bundle.path()).args(["run", &id]).stdin(Stdio::null()).output()?;
+            let output = self
+                .command(bundle.path(), self.offer.usual.network != Some(Network::None))
+                .args(["run", &id])
+                .stdin(Stdio::null())
+                .output()?;
             match output.status.success() {
                 true => Ok(root.join("trial").exists()),
                 false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim())),
@@ -108,10 +116,15 @@ impl Runtime {
     }
 
     /// The runtime, working in `bundle` and keeping its state there.
-    pub(crate) fn command(&self, bundle: &Path) -> Command {
+    pub(crate) fn command(&self, bundle: &Path, has_network: bool) -> Command {
         let mut command = Command::new(&self.program);
         command.env_clear().env("PATH", spec::DEFAULT_PATH).current_dir(bundle);
-        command.arg("--root").arg(bundle.join("state")).args(&self.arguments);
+        command.arg("--root").arg(bundle.join("state"));
+        if self.program.ends_with(GVISOR) {
+            command.args(GVISOR_ARGUMENTS).args((!has_network).then_some("--network=none"));
+        }
+        // The operator's come last, and so have the last word.
+        command.args(&self.arguments);
         command
     }
 
