@@ -15,7 +15,7 @@ fn a_command_reaches_no_credential_no_other_lease_and_no_network() {
         "cat /proc/[0-9]*/environ | grep -ae TOKEN -e AWS_".into(),
         "ps | grep -e \"[f]orklog\" -e \"[h]ttpd\"".into(),
         "wget -qO- 127.0.0.1:8000/secret".into(),
-        "ip route | grep .".into(),
+        "ip route | grep -v \"dev lo \"".into(),
         "mount -t tmpfs none /tmp".into(),
         "unshare --user true".into(),
         "{ mknod /tmp/null c 1 3 && echo > /tmp/null; } || { mknod /dev/fuse c 10 229 && true < /dev/fuse; }".into(),

@@ -1,14 +1,17 @@
 //! `exec`, `put` and `get`, on a real OCI runtime. They need root.
 //!
-//! `FORKLOG_TEST_RUNTIME` names another runtime than runc.
+//! `FORKLOG_TEST_RUNTIME` names another runtime than runc. `scripts/test-runtimes` says which tests
+//! hold under gVisor.
 
 #[path = "../common/mod.rs"]
 mod common;
 mod confinement;
 mod endings;
 mod files;
+mod gvisor;
 mod images;
 mod limits;
+mod metrics;
 mod network;
 mod outages;
 mod outcomes;
@@ -33,6 +36,19 @@ const ROOT_FILES: &str = r#"
 /// A cluster whose hosts run commands, and a base named `image` for their root.
 fn cluster(flags: &str) -> Cluster {
     let runtime = std::env::var("FORKLOG_TEST_RUNTIME").unwrap_or("runc".into());
+    cluster_on(&runtime, flags)
+}
+
+/// The user that `set-id` runs as for `ann`. gVisor honours no set-id bit.
+fn set_id_user() -> u32 {
+    if std::env::var("FORKLOG_TEST_RUNTIME").is_ok_and(|it| it.ends_with("runsc")) {
+        1000
+    } else {
+        0
+    }
+}
+
+fn cluster_on(runtime: &str, flags: &str) -> Cluster {
     let cluster = Cluster::with(&format!("--servers 2 --hosts 2 --runtime {runtime} {flags}"));
     cluster.sh(&format!("mkdir image; cd image; {ROOT_FILES}; forklog import . --name image"));
     cluster
@@ -41,6 +57,13 @@ fn cluster(flags: &str) -> Cluster {
 /// What follows `forklog` to run `script` under the lease.
 fn exec(mount: &Mount, flags: &str, script: &str) -> String {
     format!("exec {} --image image {flags} -- sh -c '{script}'", mount.lease)
+}
+
+/// As [`common::unique_sleep`], but it counts in the container, whose processes the machine may not see.
+fn sleep_in(mount: &Mount) -> (String, String) {
+    let (sleep, _) = common::unique_sleep();
+    let count = format!("forklog {} | grep -cx '{sleep}' || true", exec(mount, "", "ps -o args"));
+    (sleep, count)
 }
 
 /// Returns once `script` has made the file `started`.

@@ -2,8 +2,8 @@
 
 use serde_json::json;
 
-use crate::common::{Cluster, eventually};
-use crate::{cluster, exec, failure, outcome, start};
+use crate::common::{Cluster, eventually, unique_sleep};
+use crate::{cluster, exec, failure, outcome, sleep_in, start};
 
 const SAVES: &str = "echo new | dd of=log conv=fsync 2>/dev/null";
 const AWAITS_GO: &str = "touch started; until [ -e go ]; do sleep 0.05; done";
@@ -12,7 +12,7 @@ const AWAITS_GO: &str = "touch started; until [ -e go ]; do sleep 0.05; done";
 fn an_outage_of_the_store_stops_the_clock_until_the_timeout() {
     let cluster = cluster("");
     let mount = cluster.resume(&cluster.session(""), "");
-    let (sleep, count) = crate::common::unique_sleep();
+    let (sleep, count) = unique_sleep();
     let saves = format!("{AWAITS_GO}; {SAVES}");
     let patient_flags = "--key patient --time-limit 10 --timeout 120";
     let patient = start(&cluster, &mount, patient_flags, &saves);
@@ -48,7 +48,7 @@ fn waiting_for_a_healthy_store_or_a_slow_caller_counts_towards_the_limit() {
     let saves = exec(&mount, "--time-limit 3", &format!("while {SAVES}; do :; done"));
     assert_eq!(cluster.forklog(&saves).code, 124);
     // The caller takes nothing until the command is gone.
-    let (sleep, count) = crate::common::unique_sleep();
+    let (sleep, count) = sleep_in(&mount);
     let prints = exec(&mount, "--time-limit 3", &format!("{sleep} & yes"));
     let reads = format!("head -c1; until [ $({count}) = 0 ]; do sleep 0.1; done; cat");
     let line = format!("(forklog {prints} || echo $? > code) | ({reads}) > /dev/null; cat code");

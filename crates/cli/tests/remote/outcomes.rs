@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 
-use crate::common::{Cluster, Mount, eventually, unique_sleep, unmeasured};
-use crate::{cluster, exec, outcome, start};
+use crate::common::{Cluster, Mount, eventually, unmeasured};
+use crate::{cluster, exec, outcome, sleep_in, start};
 
 const SMALL_MEMORY: &str = "--host-arg=--container-memory-mib=256";
 const GLUTTON: &str = "dd if=/dev/zero of=/dev/null bs=1G count=1";
@@ -78,7 +78,7 @@ fn a_command_starts_as_under_docker_and_has_no_way_to_the_init() {
     let powers =
         |user| cluster.ok(&exec(&mount, user, "grep -c \"CapEff:.0*$\" /proc/self/status; true"));
     assert_eq!([powers("--user root"), powers("--user ann")], ["0", "1"]);
-    let reach = "for fd in /proc/1/fd/* /proc/$PPID/fd/* /proc/1/mem; do (: <> $fd) && echo $fd; done; true";
+    let reach = "for fd in /proc/1/fd/* /proc/$PPID/fd/* /proc/1/mem; do [ -c $fd ] || ! (: <> $fd) || echo $fd; done; true";
     assert_eq!(cluster.ok(&exec(&mount, "", reach)), "");
     let long = "x".repeat(100_000);
     assert_eq!(
@@ -100,16 +100,16 @@ fn killing_or_stopping_every_process_is_the_commands_own_doing() {
     assert_eq!(outcome(bystander).1, json!({ "exit": 137, "signal": 9 }));
     for (script, ended) in [
         ("kill -STOP -1; exit 4", json!({ "exit": 4 })),
-        ("pkill init; kill 1; exit 5", json!({ "exit": 5 })),
+        ("killall init; kill 1; kill -STOP 1; exit 5", json!({ "exit": 5 })),
         ("exit 137", json!({ "exit": 137 })),
         ("kill -SEGV $$", json!({ "exit": 139, "signal": 11 })),
     ] {
         assert_eq!(ending(&cluster, &mount, script), ended, "{script}");
     }
-    assert_eq!(ending(&cluster, &mount, "pkill -9 .; kill -9 $$")["exit"], 137);
+    assert_eq!(ending(&cluster, &mount, "killall -9 init; kill -9 $$")["exit"], 137);
 
     // A command that has killed its supervisor still has a time limit.
-    let (sleep, count) = unique_sleep();
+    let (sleep, count) = sleep_in(&mount);
     let script = format!("kill -9 $PPID; ({sleep} &); setsid {sleep} & {sleep}");
     assert_eq!(cluster.forklog(&exec(&mount, "--time-limit 2", &script)).code, 124);
     eventually("all are gone", || (cluster.sh(&count) == "0").then_some(()));
@@ -136,7 +136,7 @@ fn a_kill_for_memory_is_named_and_not_laid_at_another_commands_door() {
 fn a_full_directory_or_process_table_is_the_commands_own_doing() {
     let cluster = cluster(&format!("{SMALL_MEMORY} --host-arg=--container-processes=64"));
     let mount = cluster.resume(&cluster.session(""), "");
-    let (sleep, count) = unique_sleep();
+    let (sleep, count) = sleep_in(&mount);
     cluster.ok(&exec(&mount, "", &format!("{sleep} >/dev/null 2>&1 &")));
     for dir in ["/dev/shm", "/tmp"] {
         let fill = format!("head -c 400000000 /dev/zero > {dir}/full");

@@ -2,8 +2,8 @@
 
 use serde_json::json;
 
-use crate::common::{Cluster, eventually, unique_sleep, unmeasured};
-use crate::{cluster, exec, failure, outcome, start};
+use crate::common::{Cluster, eventually, unmeasured};
+use crate::{cluster, exec, failure, outcome, set_id_user, sleep_in, start};
 
 #[test]
 fn a_command_has_its_streams_directory_user_and_variables_and_exits_as_it_did() {
@@ -16,7 +16,7 @@ fn a_command_has_its_streams_directory_user_and_variables_and_exits_as_it_did() 
     );
     let look = "echo $PWD $HOME $A $(id -u) $(id -G) $(set-id -u) > /dev/stdout";
     let seen = cluster.ok(&exec(&mount, "--cwd dir --user ann --env A=b=c", look));
-    assert_eq!(seen, "/workspace/dir /home/ann b=c 1000 100 50 0");
+    assert_eq!(seen, format!("/workspace/dir /home/ann b=c 1000 100 50 {}", set_id_user()));
 
     let plain = format!("exec {}", mount.lease);
     for (program, code) in [("no-such-program", 127), ("./file", 126), ("false", 1)] {
@@ -78,7 +78,7 @@ fn a_key_runs_once_however_often_it_is_sent() {
 fn a_limit_or_a_signal_kills_what_the_command_started_and_nothing_else() {
     let cluster = cluster("");
     let mount = cluster.resume(&cluster.session(""), "");
-    let [(spared, count_spared), (sleep, count)] = [(); 2].map(|()| unique_sleep());
+    let [(spared, count_spared), (sleep, count)] = [(); 2].map(|()| sleep_in(&mount));
     cluster.ok(&exec(&mount, "", &format!("{spared} &")));
     let script =
         format!("trap \"\" TERM; ({sleep} &); setsid {sleep} & touch started; yes >/dev/null");
@@ -131,7 +131,8 @@ fn a_workspace_that_is_an_image_is_the_root_and_all_of_it_is_saved() {
         "",
         "echo $PWD $A $(id -u) $(set-id -u) | tee /tmp/seen; rm -f /tests/one",
     );
-    assert_eq!((seen.code, &*seen.stdout), (1, "/home/ann b 1000 0\n"), "{seen}");
+    let expected = format!("/home/ann b 1000 {}\n", set_id_user());
+    assert_eq!((seen.code, &seen.stdout), (1, &expected), "{seen}");
     assert_eq!(failure(&cluster, &exec(&parent, "", "true")), "invalid");
     for path in ["/dev/shm/file", "./etc/hosts"] {
         cluster.refused(&format!("put {} test {path}", parent.lease), "invalid");
@@ -145,7 +146,7 @@ fn a_workspace_that_is_an_image_is_the_root_and_all_of_it_is_saved() {
     let child = &cluster.fork(&parent.session, 1)[0];
     cluster.refused(&format!("resume {child} --owner 7:7"), "invalid");
     let seen = run(&cluster.resume(child, "").lease, "--user root", "cat /tests/one /tmp/seen");
-    assert_eq!(seen.stdout, "test\n/home/ann b 1000 0\n", "{seen}");
+    assert_eq!(seen.stdout, format!("test\n{expected}"), "{seen}");
 }
 
 #[test]

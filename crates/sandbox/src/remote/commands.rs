@@ -201,7 +201,7 @@ impl Commands {
         Usage {
             containers: container.is_some().into(),
             commands: self.table.lock().running as u64,
-            memory_bytes: container.map_or(0, |it| it.memory.current_bytes()),
+            memory_bytes: container.map_or(0, |it| it.counters.current_bytes()),
         }
     }
 }

@@ -160,7 +160,8 @@ impl Containers {
         }
         if let Some(dead) = current.take() {
             // Its commands may not yet have asked why it died.
-            dead.memory.kills();
+            dead.counters.kills();
+            dead.counters.refused_forks();
             self.delete(&dead.id).await;
         }
         let id = cgroups::container_id(&self.settings.mount_dir, self.settings.lease);

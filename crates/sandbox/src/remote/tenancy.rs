@@ -16,7 +16,7 @@ use rustix::process::{Pid, Signal, WaitStatus};
 use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
 
-use super::memory::Memory;
+use super::counters::Counters;
 use super::streams::has_writer;
 use crate::greeting;
 use crate::network::ContainerNetwork;
@@ -57,7 +57,7 @@ pub struct Container {
     /// Under gVisor it only stands for the init, which is a process of another kernel.
     pub process: Pid,
     pub exit: Exit,
-    pub memory: Memory,
+    pub counters: Counters,
     channel: Channel,
     /// How many commands have started, and how many have ended.
     started: AtomicU64,
@@ -76,7 +76,7 @@ impl Container {
             id: id.to_owned(),
             process,
             exit,
-            memory: Memory::of(process),
+            counters: Counters::of(process),
             channel,
             started: AtomicU64::new(0),
             ended: AtomicU64::new(0),
@@ -95,10 +95,15 @@ impl Container {
         streams: [OwnedFd; 3],
     ) -> io::Result<Tenancy> {
         let ([input, output, errors], kills) =
-            (streams.each_ref().map(AsFd::as_fd), self.memory.kills());
+            (streams.each_ref().map(AsFd::as_fd), self.counters.kills());
         greeting::send(&self.channel.0, &(), &[socket.as_fd(), input, output, errors])?;
         self.started.fetch_add(1, Relaxed);
-        Ok(Tenancy { container: self.clone(), kills, ended: self.ended.load(Relaxed) })
+        Ok(Tenancy {
+            container: self.clone(),
+            kills,
+            refused_forks: self.counters.refused_forks(),
+            ended: self.ended.load(Relaxed),
+        })
     }
 }
 
@@ -106,16 +111,17 @@ impl Container {
 pub struct Tenancy {
     container: Arc<Container>,
     kills: u64,
+    refused_forks: u64,
     ended: u64,
 }
 
 impl Tenancy {
     /// Completes the outcome that the supervisor gave, or finds out why it gave none.
     pub async fn judge(self, ending: &Result<Ending>) -> Result<ExecOutcome> {
-        let Container { memory, started, ended, .. } = &*self.container;
+        let Container { counters, started, ended, .. } = &*self.container;
         let was_alone = started.load(Relaxed) == self.ended + 1;
         ended.fetch_add(1, Relaxed);
-        let has_killed = || memory.kills() > self.kills;
+        let has_killed = || counters.kills() > self.kills;
         let mut outcome = match ending.as_ref().map_err(Error::clone)? {
             Ending::Killed(outcome) | Ending::NotStarted(outcome, _) => *outcome,
             // The kernel does not say whom it killed. A shell passes a child's kill on as 137, and
@@ -128,6 +134,10 @@ impl Tenancy {
             Ending::Unknown if has_killed() => {
                 ExecOutcome { out_of_memory: true, ..ExecOutcome::of_signal(KILLED) }
             }
+            // The limit on processes applies to gVisor's own threads, and it dies for want of one.
+            Ending::Unknown if counters.refused_forks() > self.refused_forks => {
+                ExecOutcome::of_signal(KILLED)
+            }
             Ending::Unknown if self.was_killed_from_inside().await => {
                 ExecOutcome::of_signal(KILLED)
             }
@@ -138,7 +148,7 @@ impl Tenancy {
                     ));
             }
         };
-        outcome.peak_memory_bytes = Some(memory.peak_bytes()).filter(|bytes| *bytes > 0);
+        outcome.peak_memory_bytes = Some(counters.peak_bytes()).filter(|bytes| *bytes > 0);
         Ok(outcome)
     }
 

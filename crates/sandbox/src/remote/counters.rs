@@ -1,4 +1,4 @@
-//! What the kernel says of a container's memory, in either version of control groups.
+//! What the kernel says of a container's memory and processes, in either version of control groups.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -13,24 +13,27 @@ const VERSION_1_FILES: [&str; 3] =
     ["memory.oom_control", "memory.max_usage_in_bytes", "memory.usage_in_bytes"];
 const VERSION_2_FILES: [&str; 3] = ["memory.events", "memory.peak", "memory.current"];
 
-pub struct Memory {
+pub struct Counters {
+    refused_forks: Counter,
     kills: Counter,
     peak: Counter,
     current: PathBuf,
 }
 
-impl Memory {
+impl Counters {
     /// The control group of `member`. What the machine does not count reads as 0.
     pub fn of(member: Pid) -> Self {
         let groups = fs::read_to_string(format!("/proc/{}/cgroup", member.as_raw_pid()));
         let groups = groups.unwrap_or_default();
-        let find = |controller| groups.lines().find_map(|line| line.split_once(controller));
-        let (dir, [kills, peak, current]) = match (find(":memory:"), find("0::")) {
-            (Some((_, group)), _) => (format!("memory{group}"), VERSION_1_FILES),
-            (None, group) => (format!(".{}", group.unwrap_or_default().1), VERSION_2_FILES),
+        let find = |mark: &str| groups.lines().find_map(|line| Some(line.split_once(mark)?.1));
+        let dir_of = |controller| match find(&format!(":{controller}:")) {
+            Some(group) => PathBuf::from(format!("{HIERARCHY}/{controller}{group}")),
+            None => PathBuf::from(format!("{HIERARCHY}{}", find("0::").unwrap_or_default())),
         };
-        let dir = Path::new(HIERARCHY).join(dir);
+        let dir = dir_of("memory");
+        let [kills, peak, current] = find(":memory:").map_or(VERSION_2_FILES, |_| VERSION_1_FILES);
         Self {
+            refused_forks: Counter::open(&dir_of("pids").join("pids.events"), "max "),
             kills: Counter::open(&dir.join(kills), "oom_kill "),
             peak: Counter::open(&dir.join(peak), ""),
             current: dir.join(current),
@@ -40,6 +43,10 @@ impl Memory {
     /// How many of its processes have been killed for lack of memory.
     pub fn kills(&self) -> u64 {
         self.kills.read()
+    }
+
+    pub fn refused_forks(&self) -> u64 {
+        self.refused_forks.read()
     }
 
     pub fn current_bytes(&self) -> u64 {
