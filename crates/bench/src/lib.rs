@@ -6,6 +6,7 @@ mod cost;
 mod crew;
 mod data;
 mod density;
+mod exec;
 mod fairness;
 mod growth;
 mod import;
@@ -43,6 +44,8 @@ enum Benchmark {
     Storm(storm::Args),
     /// The rollout step on task images, through `exec`, beside the same commands on overlayfs
     Rollout(rollout::Args),
+    /// The CPU for a container or a sandbox with its first command, and for each later one
+    Exec(exec::Args),
     /// 80,000 resumes beside 40,000 live sessions, on simulated hosts that mount nothing
     Scale(scale::Args),
     /// What 30,000 idle simulated hosts cost each server, while some come and go
@@ -119,6 +122,7 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
     let mut report = match benchmark {
         Benchmark::Storm(args) => storm::run(&args, &common).await?,
         Benchmark::Rollout(args) => rollout::run(&args, &common).await?,
+        Benchmark::Exec(args) => exec::run(&args, &common).await?,
         Benchmark::Scale(args) => scale::run(&args, &common).await?,
         Benchmark::Idle(args) => scale::idle::run(&args, &common).await?,
         Benchmark::IdleWorker(args) => match scale::idle::work(&args).await? {},

@@ -15,6 +15,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
+pub use tasks::write_layout;
 
 use clap::ValueEnum;
 use forklog_cluster::Options;

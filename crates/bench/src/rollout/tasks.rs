@@ -64,7 +64,7 @@ impl Task {
 }
 
 /// Writes an OCI layout whose one layer is the compressed archive `layer`.
-fn write_layout(layer: &Path, layout: &Path) -> std::io::Result<()> {
+pub fn write_layout(layer: &Path, layout: &Path) -> std::io::Result<()> {
     let blobs = layout.join("blobs/sha256");
     fs::create_dir_all(&blobs)?;
     let blob = |kind: &str, bytes: &[u8]| -> std::io::Result<Value> {
