@@ -39,13 +39,13 @@ fn cluster(flags: &str) -> Cluster {
     cluster_on(&runtime, flags)
 }
 
+fn is_gvisor() -> bool {
+    std::env::var("FORKLOG_TEST_RUNTIME").is_ok_and(|it| it.ends_with("runsc"))
+}
+
 /// The user that `set-id` runs as for `ann`. gVisor honours no set-id bit.
 fn set_id_user() -> u32 {
-    if std::env::var("FORKLOG_TEST_RUNTIME").is_ok_and(|it| it.ends_with("runsc")) {
-        1000
-    } else {
-        0
-    }
+    if is_gvisor() { 1000 } else { 0 }
 }
 
 fn cluster_on(runtime: &str, flags: &str) -> Cluster {

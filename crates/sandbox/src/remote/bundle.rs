@@ -3,13 +3,14 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use forklog_protocol::api::Network;
 use forklog_tree::ImageConfig;
 use oci_spec::runtime::Mount;
-use rustix::fs::{Mode, OFlags};
-use rustix::mount::{MountFlags, mount_remount};
+use rustix::fs::{Mode, OFlags, fchmod, mkdirat, openat};
+use rustix::mount::{MountFlags, mount_bind, mount_remount};
 
 use super::limits::ContainerLimits;
 use super::rooted::Root;
@@ -22,6 +23,7 @@ use crate::network::{ContainerNetwork, OWN_ADDRESS, RESOLVER_SETTINGS};
 pub const BUNDLE: &str = "/tmp";
 pub const WORKSPACE: &str = "/tmp/workspace";
 const NETWORK: &str = "/tmp/network";
+const KEPT_TMP: &str = "/tmp/tmp";
 /// It is in the container's own `/dev`, so it leaves no mount point in the workspace.
 const INIT: &str = "/dev/init";
 /// Where a container has files of its own, on top of its root.
@@ -61,7 +63,11 @@ pub async fn prepare(
     }
     let (id, root, processes) = (id.to_owned(), layout.root, runtime.processes);
     let working_dir = Path::new("/").join(&layout.image.working_dir);
+    let must_keep_tmp = runtime.is_gvisor() && settings.image.is_some();
     let finish = move || {
+        if must_keep_tmp {
+            binds.extend(keep_tmp(root)?);
+        }
         let network = ContainerNetwork::open(&limits.network, NETWORK.as_ref())?;
         let plan = Plan {
             id: &id,
@@ -84,6 +90,22 @@ fn first_directory(root: &Path, working_dir: PathBuf) -> io::Result<PathBuf> {
     let found = Root(File::open(root)?).open(&working_dir, OFlags::PATH, Mode::empty());
     let is_missing = found.is_err_and(|cause| cause.kind() == io::ErrorKind::NotFound);
     Ok(if is_missing { working_dir } else { "/".into() })
+}
+
+/// gVisor covers a `/tmp` that is empty or missing with its own memory, unless something is mounted
+/// there, and nothing in it would be saved. So it gets the workspace's own as a mount.
+fn keep_tmp(root: &Path) -> io::Result<Option<Mount>> {
+    let (root, sticky) = (File::open(root)?, Mode::from(0o1777));
+    let is_new = mkdirat(&root, "tmp", sticky).is_ok();
+    // The workspace decides what the name is, so no link may be followed to the machine's files.
+    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let Ok(tmp) = openat(&root, "tmp", flags, Mode::empty()) else { return Ok(None) };
+    if is_new {
+        fchmod(&tmp, sticky)?;
+    }
+    fs::create_dir_all(KEPT_TMP)?;
+    mount_bind(format!("/proc/self/fd/{}", tmp.as_raw_fd()), KEPT_TMP)?;
+    Ok(Some(spec::bind(KEPT_TMP, "/tmp", "rw")))
 }
 
 /// Images leave these to whoever runs them.

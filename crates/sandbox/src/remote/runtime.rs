@@ -120,12 +120,16 @@ impl Runtime {
         let mut command = Command::new(&self.program);
         command.env_clear().env("PATH", spec::DEFAULT_PATH).current_dir(bundle);
         command.arg("--root").arg(bundle.join("state"));
-        if self.program.ends_with(GVISOR) {
+        if self.is_gvisor() {
             command.args(GVISOR_ARGUMENTS).args((!has_network).then_some("--network=none"));
         }
         // The operator's come last, and so have the last word.
         command.args(&self.arguments);
         command
+    }
+
+    pub(crate) fn is_gvisor(&self) -> bool {
+        self.program.ends_with(GVISOR)
     }
 
     /// What it needs of the machine, wherever that lies.
