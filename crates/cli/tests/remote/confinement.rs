@@ -8,6 +8,8 @@ fn a_command_reaches_no_credential_no_other_lease_and_no_network() {
     let [own, other] = [(); 2].map(|()| cluster.resume(&cluster.session(""), "--host host-0"));
     cluster.ok(&exec(&other, "", "echo secret | tee secret > /tmp/secret; httpd -p 8000"));
     let home = cluster.home().display();
+    // The namespaces and devices that gVisor makes are its own, and none of the machine's.
+    let on_linux = |attempt| if is_gvisor() { "false" } else { attempt };
     for attempt in [
         format!("ls {home}"),
         format!("ls /proc/1/root/{home} /workspace/../..{home}"),
@@ -17,9 +19,8 @@ fn a_command_reaches_no_credential_no_other_lease_and_no_network() {
         "wget -qO- 127.0.0.1:8000/secret".into(),
         "ip route | grep -v \"dev lo \"".into(),
         "mount -t tmpfs none /tmp".into(),
-        // A user namespace of gVisor's is none of the machine's.
-        if is_gvisor() { "false" } else { "unshare --user true" }.into(),
-        "{ mknod /tmp/null c 1 3 && echo > /tmp/null; } || { mknod /dev/fuse c 10 229 && true < /dev/fuse; }".into(),
+        on_linux("unshare --user true").into(),
+        on_linux("{ mknod /tmp/null c 1 3 && echo > /tmp/null; } || { mknod /dev/fuse c 10 229 && true < /dev/fuse; }").into(),
         "echo > /dev/init".into(),
         "cat /proc/keys | grep .".into(),
     ] {
