@@ -1,5 +1,8 @@
 # Merging builds without guessing
 
+Outdated by [merge-one-side](merge-one-side.md), but for "Recording what stays behind" and the judgements on
+git's index.
+
 ## The problem
 
 A merge knew outputs by a list of names, by their first bytes and by reading makefiles

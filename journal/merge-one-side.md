@@ -1,0 +1,71 @@
+# A merge leaves what git's would
+
+## The problem
+
+[merge-without-guessing](merge-without-guessing.md) took each ignored directory from one side, and gave
+every touched tracked file one time. Real tools found five wrong results:
+
+| history | result |
+|---|---|
+| The source changes a type in package `a`, and the target later uses the old one in `b`. | `a/dist` came from the source and `b/dist` from the target, so `tsc -b` passed code that does not compile. |
+| The target deletes a file that a build script lists, and the source builds. | The directory kept its old time, and cargo compiled the file in. |
+| The target edits `package.json`, and the source adds `node_modules/.cache`. | The ignored directory got the stamp, so `make` took it for up to date. |
+| The target regenerates a tracked `gen.h`, and the source edits `gen.in` and adds any untracked file. | Both got one time, which hid the edit. |
+| The source runs `git clean -fdx`. | The target's `.env` went, and nothing said so. |
+
+Each of the earlier rules had been a list of cases, checked against the histories that we had thought of.
+
+## Options
+
+| | the five | costs |
+|---|---|---|
+| one more case for each, such as grouping directories by `tsconfig.json` references | mended | the next tool; policy read from files that the agent writes |
+| never bring an ignored file | mended | every build and package of a winner, even into an idle target |
+| **all of a work tree's ignored files from one side, dated as `git merge` would in that side's directory** | mended | a checkpoint stays behind if the target has written any ignored file, even a `.pyc` |
+
+The third needs no knowledge of any tool: builds are written to be right after `git merge`. It removed
+the search for a path's outermost ignored directory and the probe for `dist/*`. Its cost is why the
+answer now has `left_behind`, `lost` and `notes`. The command line used to print a line for each file,
+which for a cargo build buried the one that mattered.
+
+Git brings no untracked file, and we do, so those need a rank of their own: after the ignored outputs,
+which they may feed, and before the tracked inputs, from which they may have been built. That forces the
+touched tracked files up as well. They keep their order and stay below the ones that really differ,
+which is the order that `git merge` would leave.
+
+## The comparison
+
+`checker/build_twin` plays seeded histories with `make`, `ninja`, `cargo` and `tsc -b`. Inputs carry
+tokens that builds copy, so a stale build shows with no clean one beside it. A clean build and git's
+replay run only after a mismatch, so a history costs about 5 CPU-seconds.
+
+RESULTS
+
+Its first report against the new rule was its own fault. Forks shared uncommitted work, so git merged
+against an older ancestor and ended with other bytes. Git's side now commits before each fork.
+
+The histories that are stale under both all track a generated file. One side regenerates it, the other
+edits an input, and git gives the two the same time or the wrong order.
+
+## Judgements
+
+- **Ranks are relative to the side, and not always to the target.** If the source builds everything and
+  the target only edits an input of a tracked output, `git merge` in the target's directory is stale and
+  in the source's it is right. The mirror case needs a target that regenerates a file without writing
+  any ignored one, which is rarer.
+- **Ignored files take their side's times even where the bytes are equal.** Cargo keeps empty files
+  whose only content is their time.
+- **Ranks lie a whole millisecond apart,** since JavaScript's dates end there. That makes 4 ms in all, and
+  a pause and a merge can be closer than that on a fast store, so the stamp waits until 4 ms after the
+  target was seen idle. Planning mostly takes longer.
+- **An untracked input whose output git does not ignore stays a limit.** A brought file must be older
+  than the target's if it is the output, and newer if it is the input, and nothing tells which.
+- **In no repository, the outermost `.gitignore` marks a project.** One group for all would let a tool's
+  cache in an image's home decide the side of an unrelated `/opt/venv`.
+- **An image's homes come from the base's `/etc/passwd`.** The workspace's is the agent's. Taking every
+  `.cache` would have been simpler, but drops data that only has that name.
+- **`/workspace/secret` is understood, and not refused,** since `exec`, `put` and `get` all take such
+  paths. Whether the tree has a real `workspace` is asked of the base: asking a side would let an agent
+  undo an exclusion with `mkdir`.
+- **The record needs no new format.** What stays behind was among its exclusions already, and what the
+  target loses goes among the globs that the source wins.
