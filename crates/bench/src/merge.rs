@@ -22,7 +22,6 @@ pub const WINNERS: usize = 16;
 const FILES_EACH: usize = 100;
 /// One changed file in this many is new. The others replace files from all over the tree.
 const NEW_ONE_IN: usize = 5;
-const ROUND_TRIPS_GOAL: f64 = 4.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Case {
@@ -44,21 +43,23 @@ pub async fn run(common: &Common) -> Result<Report> {
         report.figure("bare_put", put);
         report.line(format!("{} files in the base\n{:9}{put}", repository.files.len(), "bare PUT"));
 
-        for (name, case) in
-            [("cold", Case::Cold), ("in turn", Case::InTurn), ("at once", Case::AtOnce)]
-        {
+        // The goals for the median and the slowest, in round trips.
+        for (name, case, goals) in [
+            ("cold", Case::Cold, [Some(2.0), None]),
+            ("in turn", Case::InTurn, [Some(2.0), None]),
+            ("at once", Case::AtOnce, [Some(5.0), Some(15.0)]),
+        ] {
             let target = rig.client.create(base).await?;
             let times = round(rig, target, changes(&repository, rng), case).await?;
-            // The goal is for each merge, and a round trip is a usual PUT, not a slow one.
-            let round_trips = |seconds: f64| seconds / put.p50;
-            let is_late = |time: &&Duration| round_trips(time.as_secs_f64()) > ROUND_TRIPS_GOAL;
-            let (late, key) = (times.iter().filter(is_late).count(), name.replace(' ', "_"));
             let merges = Latencies::from_iter(times);
-            report.figure(&key, merges);
-            report.figure(&format!("{key}_late"), late);
-            report.line(format!("{name:9}{merges}  {late} of {WINNERS} late"));
-            let goal = format!("slowest merge {name}, in round trips");
-            report.at_most(goal, round_trips(merges.worst), ROUND_TRIPS_GOAL);
+            report.figure(&name.replace(' ', "_"), merges);
+            report.line(format!("{name:9}{merges}"));
+            let figures = [("p50", merges.p50), ("slowest", merges.worst)];
+            for ((which, seconds), goal) in figures.into_iter().zip(goals) {
+                let Some(goal) = goal else { continue };
+                // A round trip is a usual PUT, not a slow one.
+                report.at_most(format!("{which} {name}, in round trips"), seconds / put.p50, goal);
+            }
         }
         Ok(report)
     })

@@ -8,7 +8,8 @@
 //! inputs than the result has, even from an edit that was since undone. So a merge that brings one
 //! also dates whatever either side has touched, in two [`Rank`]s below the stamp. Untracked files
 //! may be inputs of ignored ones or outputs of tracked ones, so they come in between. Each rank
-//! keeps its order, since git may track a generated file as well as its input.
+//! keeps its order, since git may track a generated file as well as its input. What an earlier
+//! merge of a [`Series`] has dated stays as it is.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +21,7 @@ use crate::git::{Git, Status};
 use crate::ignored::Origins;
 use crate::path::{Path, parents};
 use crate::row::{Outcome, Row, Side};
-use crate::stamp::{Rank, with_room};
+use crate::series::{Ancestors, Rank, Series, names_of};
 use crate::table::Table;
 use crate::{Ancestry, in_batches};
 
@@ -46,6 +47,27 @@ pub struct Dates {
     pub unchanged: BTreeMap<Ino, (Inode, Date)>,
     /// The whole seconds in which a cache may have seen other bytes of the same size.
     pub seconds_to_avoid: BTreeSet<i64>,
+    /// Set if the merge dates all that was touched.
+    renewal: Option<Renewal>,
+}
+
+struct Renewal {
+    ancestors: Ancestors,
+    /// The time of the newest file that the source touched.
+    source_time: Timestamp,
+    /// Whether the middle rank takes the source's order, which no earlier merge has given it.
+    reorders: bool,
+    /// Whether it knows the target's changes. If not, it needs a series that has dated them all.
+    has_looked: bool,
+}
+
+/// Turns the dates of one merge into times.
+pub struct Times {
+    earlier: Option<Series>,
+    reorders: bool,
+    ranked: BTreeMap<Date, Timestamp>,
+    /// With this merge.
+    pub series: Series,
 }
 
 /// A path that a side has written, touched or removed.
@@ -68,26 +90,67 @@ impl Dates {
         table: &mut Table<'_, impl Ancestry>,
         git: &Git,
         origins: &Origins,
+        series: Option<&Series>,
     ) -> Result<Self> {
         let mut dates = Self::default();
         let brings_untracked = dates.date_changes(&Facts { table, git, origins }).await?;
-        let renews = brings_untracked || origins.has_source();
         let is_brought_index = |(path, row): &(&Path, &Row)| {
             git.is_index(path) && row.changes_target() && row.result().is_some()
         };
         let indexes =
             Vec::from_iter(table.rows.iter().filter(is_brought_index).map(|it| it.0.clone()));
-        if !renews && indexes.is_empty() {
+        let (reorders, ancestors) = (origins.has_source(), names_of(table.usual_states()));
+        let (renews, must_look) = (brings_untracked || reorders, reorders || !indexes.is_empty());
+        if renews {
+            let touched = touched_in_source(table).await?;
+            dates.renew(&Facts { table, git, origins }, &touched).await?;
+            let sources = table.rows.values().filter_map(|row| row.source.as_ref());
+            let source_time = sources.map(|it| it.inode.mtime).max().unwrap_or_default();
+            dates.renewal = Some(Renewal { ancestors, source_time, reorders, has_looked: false });
+        }
+        if !must_look && (!renews || series.is_some_and(|it| dates.can_continue(it))) {
             return Ok(dates);
         }
-        let mut touched = touched_in_target(table, git, origins, renews).await?;
+
+        let reads = (!must_look).then(|| table.sides.target.reads());
+        let touched = touched_in_target(table, git, origins, renews).await?;
         let facts = Facts { table, git, origins };
         dates.date_indexes(&facts, indexes, &touched).await?;
-        if renews {
-            touched.extend(touched_in_source(table).await?);
+        if let Some(renewal) = &mut dates.renewal {
+            renewal.has_looked = true;
             dates.renew(&facts, &touched).await?;
         }
+        // A plan that follows its target drops what it found here, so it does not rest on it.
+        if let Some(reads) = reads {
+            table.sides.target.forget_reads_after(reads);
+        }
         Ok(dates)
+    }
+
+    /// Keeps only what is known of these inodes, since the target's other changes may be outdated.
+    pub fn forget_target(&mut self, is_kept: impl Fn(Ino) -> bool) {
+        self.unchanged.retain(|ino, _| is_kept(*ino));
+        if let Some(renewal) = &mut self.renewal {
+            renewal.has_looked = false;
+        }
+    }
+
+    pub fn needs_series(&self) -> bool {
+        self.renewal.as_ref().is_some_and(|it| !it.has_looked)
+    }
+
+    pub fn can_continue(&self, series: &Series) -> bool {
+        let has_room = |(rank, dates): (Rank, Vec<Date>)| series.has_room_for(rank, dates.len());
+        let is_late_enough = |it: &Renewal| {
+            it.source_time < series.start()
+                && (it.has_looked || series.is_complete_since(&it.ancestors))
+        };
+        self.renewal.as_ref().is_none_or(is_late_enough)
+            && self.ranks(Some(series)).into_iter().all(has_room)
+    }
+
+    pub fn renews(&self) -> bool {
+        self.renewal.is_some()
     }
 
     /// Of a changed file's several names, the one that is most likely an input decides.
@@ -96,26 +159,37 @@ impl Dates {
         paths.iter().map(date).max().unwrap_or(Date::Stamp)
     }
 
-    /// Turns each date into a time, given the one that the target has.
-    pub fn times(&self, stamp: Timestamp) -> impl Fn(Date, Timestamp) -> Timestamp + use<> {
-        let all = self.changed.values().chain(self.unchanged.values().map(|(_, date)| date));
-        let mut ranks = BTreeMap::<Rank, Vec<Timestamp>>::new();
-        for date in BTreeSet::from_iter(all) {
-            if let Date::Ranked(rank, time) = *date {
-                ranks.entry(rank).or_default().push(time);
+    /// `earlier` is a series that it [can continue](Self::can_continue).
+    pub fn times(&self, stamp: Timestamp, earlier: Option<Series>) -> Times {
+        let mut series = earlier.as_ref().map_or(Series::new(stamp), |it| it.continued(stamp));
+        let mut ranked = BTreeMap::new();
+        for (rank, dates) in self.ranks(earlier.as_ref()) {
+            let times = series.take(rank, dates.len());
+            ranked.extend(dates.into_iter().zip(times));
+        }
+        if let Some(renewal) = &self.renewal {
+            series.complete(renewal.ancestors.clone());
+        }
+        Times { earlier, reorders: self.reorders(), ranked, series }
+    }
+
+    /// The dates that each rank needs times for, in order.
+    fn ranks(&self, earlier: Option<&Series>) -> BTreeMap<Rank, Vec<Date>> {
+        let is_due = |(inode, date): &&(Inode, Date)| {
+            !is_dated(earlier, self.reorders(), *date, inode.mtime)
+        };
+        let due = self.unchanged.values().filter(is_due).map(|(_, date)| date);
+        let mut ranks = BTreeMap::<Rank, Vec<Date>>::new();
+        for date in BTreeSet::from_iter(self.changed.values().chain(due)) {
+            if let Date::Ranked(rank, _) = date {
+                ranks.entry(*rank).or_default().push(*date);
             }
         }
-        let stamp = if ranks.is_empty() { stamp } else { with_room(stamp) };
-        move |date, own| match date {
-            Date::Unchanged => own,
-            Date::At(time) => time,
-            Date::Ranked(rank, time) => {
-                let times = &ranks[&rank];
-                let later = times.len() - times.partition_point(|it| *it <= time);
-                rank.time(stamp, later, times.len())
-            }
-            Date::Stamp => stamp,
-        }
+        ranks
+    }
+
+    fn reorders(&self) -> bool {
+        self.renewal.as_ref().is_some_and(|it| it.reorders)
     }
 
     /// Says whether the merge brings a file that git does not track.
@@ -250,6 +324,33 @@ impl Dates {
         let look_alike = seen.filter(|it| it.kind != Kind::Directory && it.size == result.size);
         self.seconds_to_avoid.extend(look_alike.map(|it| it.mtime.seconds));
     }
+}
+
+impl Times {
+    /// `own` is the time that the target has.
+    pub fn of(&self, date: Date, own: Timestamp) -> Timestamp {
+        match date {
+            Date::Unchanged => own,
+            Date::At(time) => time,
+            Date::Ranked(..) => self.ranked[&date],
+            Date::Stamp => self.series.stamp(),
+        }
+    }
+
+    /// For a file that stays as it is. It is `None` if an earlier merge has dated it.
+    pub fn renewed(&self, date: Date, own: Timestamp) -> Option<Timestamp> {
+        let is_due = !is_dated(self.earlier.as_ref(), self.reorders, date, own);
+        is_due.then(|| self.of(date, own))
+    }
+}
+
+fn is_dated(earlier: Option<&Series>, reorders: bool, date: Date, own: Timestamp) -> bool {
+    earlier.is_some_and(|series| match date {
+        Date::Unchanged | Date::At(_) => false,
+        Date::Ranked(Rank::Kept, _) if reorders => false,
+        Date::Ranked(rank, _) => series.has_given(own, Some(rank)),
+        Date::Stamp => series.has_given(own, None),
+    })
 }
 
 /// What is known of a touched path.

@@ -30,6 +30,7 @@ mod read_set;
 mod resolve;
 mod row;
 mod scratch;
+mod series;
 mod stamp;
 mod structure;
 mod table;
@@ -52,6 +53,7 @@ pub use left_behind::LeftBehind;
 pub use lineage::{Ancestry, State};
 pub use lines::merge_lines;
 pub use policy::{Exclusion, Policy};
+pub use series::Series;
 pub use stamp::choose_stamp;
 pub use write::Rewrite;
 
@@ -75,6 +77,8 @@ pub struct Inputs<'a, A> {
     pub source_session: SessionId,
     /// False if the target is about to move, so that the plan can follow it.
     pub may_fast_forward: bool,
+    /// What the merge that made the target's head gave, if nothing has run there or shares it.
+    pub series: Option<&'a Series>,
 }
 
 pub struct Plan {
@@ -108,7 +112,12 @@ impl Plan {
 
     /// The plan for a later state of its target, if the records since then changed nothing that it
     /// read. That is the plan that would be made anew, at a small part of the cost.
-    pub async fn follow(self, target: &State, ancestry: &impl Ancestry) -> Result<Option<Self>> {
+    pub async fn follow(
+        self,
+        target: &State,
+        series: Option<&Series>,
+        ancestry: &impl Ancestry,
+    ) -> Result<Option<Self>> {
         let (Action::Rewrite(rewrite), Some(basis)) = (self.action, &self.basis) else {
             return Ok(None);
         };
@@ -123,7 +132,7 @@ impl Plan {
         {
             return Ok(None);
         }
-        let rewrite = rewrite.after(records).await?;
+        let rewrite = rewrite.after(records).await?.and_then(|it| it.within(series));
         Ok(rewrite.map(|it| Self { action: Action::Rewrite(Box::new(it)), basis: None, ..self }))
     }
 
@@ -135,23 +144,31 @@ impl Plan {
 
 /// Works out a merge. It writes nothing, and the same inputs always give the same plan.
 pub fn plan(inputs: Inputs<'_, impl Ancestry>) -> BoxFuture<'_, Result<Plan>> {
-    Box::pin(run_passes(inputs))
+    Box::pin(async move {
+        match run_passes(&inputs, inputs.series).await? {
+            Some(plan) => Ok(plan),
+            None => Ok(run_passes(&inputs, None).await?.expect("it counted on no series")),
+        }
+    })
 }
 
-async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
-    let Inputs { chunks, job, source, target, ancestry, policy, source_session, may_fast_forward } =
-        inputs;
+/// It is `None` if the plan counted on `series`, and in the end cannot continue it.
+async fn run_passes(
+    inputs: &Inputs<'_, impl Ancestry>,
+    series: Option<&Series>,
+) -> Result<Option<Plan>> {
+    let Inputs { chunks, job, source, target, ancestry, policy, source_session, .. } = *inputs;
     let fast_forward = Plan::new(Action::FastForward, Vec::new());
     let lineage = Lineage::new(chunks, job, ancestry).await?;
     let (source_is_ancestor, target_is_ancestor) =
         futures::try_join!(lineage.ends_at(source), lineage.ends_at(target))?;
     if source_is_ancestor && lineage.is_at(source.position) && !lineage.has_exclusions() {
-        return Ok(Plan::new(Action::Nothing, Vec::new()));
+        return Ok(Some(Plan::new(Action::Nothing, Vec::new())));
     }
-    let target_is_ancestor = target_is_ancestor && may_fast_forward;
+    let target_is_ancestor = target_is_ancestor && inputs.may_fast_forward;
     let is_plain = policy.exclusion().is_empty() && !policy.is_for_code();
     if target_is_ancestor && !lineage.has_exclusions() && is_plain {
-        return Ok(fast_forward);
+        return Ok(Some(fast_forward));
     }
 
     let basis =
@@ -169,7 +186,8 @@ async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
     }
     let ends_as_source = |row: &Row| row.rule.is_none() && row.ends_as(Side::Source);
     if target_is_ancestor && table.rows.values().all(ends_as_source) {
-        return Ok(Plan { left_behind: left_behind(&table, &git, &kept).await?, ..fast_forward });
+        let left_behind = left_behind(&table, &git, &kept).await?;
+        return Ok(Some(Plan { left_behind, ..fast_forward }));
     }
 
     let (mut refused, mut origins) = (Vec::new(), Origins::default());
@@ -188,12 +206,13 @@ async fn run_passes(inputs: Inputs<'_, impl Ancestry>) -> Result<Plan> {
 
     let (conflicts, decided) = report(&table.rows);
     if !conflicts.is_empty() {
-        return Ok(Plan::new(Action::Refuse(conflicts), decided));
+        return Ok(Some(Plan::new(Action::Refuse(conflicts), decided)));
     }
     let left_behind = left_behind(&table, &git, &kept).await?;
-    let dates = Dates::choose(&mut table, &git, &origins).await?;
+    let dates = Dates::choose(&mut table, &git, &origins, series).await?;
     let rewrite = Rewrite::new(&table.sides.target, table.rows, dates).await?;
-    Ok(Plan { action: Action::Rewrite(Box::new(rewrite)), decided, left_behind, basis })
+    let action = rewrite.within(series).map(|it| Action::Rewrite(Box::new(it)));
+    Ok(action.map(|action| Plan { action, decided, left_behind, basis }))
 }
 
 async fn left_behind(

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use forklog_core::limits::TAIL_BYTES_MAX;
-use forklog_core::{Error, Position, Reservation, Result, Snapshot};
+use forklog_core::{Error, Position, Reservation, Result, SessionId, Snapshot};
 use forklog_tree::{Chunks, Tree};
 
 use crate::Exclusion;
@@ -19,6 +19,8 @@ use crate::globs::Matcher;
 /// A session's files, and its position when it had them. A base is at position 0.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct State {
+    /// A base has none.
+    pub session: Option<SessionId>,
     pub position: Position,
     pub snapshot: Snapshot,
 }

@@ -1,4 +1,4 @@
-//! The time that a merge gives to the files that it changes, and the times of the ranks below it.
+//! The time that a merge gives to the files that it changes.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -6,48 +6,22 @@ use std::time::Duration;
 use forklog_core::{Env, Timestamp};
 use tokio::time::Instant;
 
-/// Each rank has this much room, and lies as far below the next. JavaScript's dates end there.
-const RANK_NANOS: u32 = 1_000_000;
-/// The lower ranks lie within this much of their stamp, and in its second.
-const LEAD_NANOS: u32 = 4 * RANK_NANOS;
+use crate::series::LEAD_NANOS;
 
 /// Only files that are dated in the future can use up more than one.
 const WAITS_MAX: usize = 2;
 
-/// The ranks below the stamp, earliest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Rank {
-    /// Neither tracked nor ignored, so it may be an input or an output.
-    Untracked,
-    /// Tracked, and as the side has it whose ignored files the result has.
-    Kept,
-}
-
-impl Rank {
-    /// The time of the file that has `later` of this rank's `count` after it.
-    pub fn time(self, stamp: Timestamp, later: usize, count: usize) -> Timestamp {
-        let gap = if self == Self::Kept { RANK_NANOS } else { 3 * RANK_NANOS };
-        let nanos = stamp.nanos - gap - later as u32 * (RANK_NANOS / count as u32);
-        Timestamp { nanos, ..stamp }
-    }
-}
-
-/// Makes room for the lower ranks in a stamp's second.
-pub fn with_room(stamp: Timestamp) -> Timestamp {
-    Timestamp { nanos: stamp.nanos.max(LEAD_NANOS), ..stamp }
-}
-
 /// The time of day, once it is in none of these seconds. Git may compare only sizes and whole
 /// seconds. Waiting is better than going back, which could predate the target's last build. For
 /// the same reason it waits until the lower ranks come after `idle_since`, when both sides were at
-/// rest.
+/// rest. A merge that continues a series has none, since its lower ranks go with the first's.
 pub async fn choose_stamp(
     env: &Env,
     seconds_to_avoid: &BTreeSet<i64>,
-    idle_since: Instant,
+    idle_since: Option<Instant>,
 ) -> Timestamp {
-    let earliest = idle_since + Duration::from_nanos(LEAD_NANOS.into());
-    if Instant::now() < earliest {
+    let earliest = idle_since.map(|it| it + Duration::from_nanos(LEAD_NANOS.into()));
+    if let Some(earliest) = earliest.filter(|it| Instant::now() < *it) {
         tokio::time::sleep_until(earliest).await;
     }
     let mut stamp = env.now();

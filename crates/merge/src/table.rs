@@ -15,7 +15,7 @@ use crate::lineage::Lineage;
 use crate::path::{Path, check_count, parents, split};
 use crate::row::{Outcome, Row, Rows, Side};
 use crate::verdict::Sides;
-use crate::{Ancestry, Policy, in_batches, resolve};
+use crate::{Ancestry, Policy, State, in_batches, resolve};
 
 const ROWS_AT_ONCE: usize = 512;
 /// What a path costs until the merge is stored: its row, its files and the edits of its keys.
@@ -52,6 +52,10 @@ impl<'a, A: Ancestry> Table<'a, A> {
     /// The ancestors of a path that no merge has excluded.
     pub fn usual_ancestors(&self) -> Arc<[Files]> {
         self.lineage.usual()
+    }
+
+    pub fn usual_states(&self) -> &[State] {
+        self.lineage.usual_states()
     }
 
     /// Adds every path that the source changed since an ancestor of that path.

@@ -8,13 +8,14 @@ use bytes::Bytes;
 use forklog_core::{Edits, Error, Result, Timestamp, compute};
 use forklog_tree::{Entry, Ino, Inode, Key, Kind, Numbering, Tree};
 
-use crate::dates::{Date, Dates};
+use crate::dates::Dates;
 use crate::file::File;
 use crate::files::Files;
 use crate::inodes::{Placed, UNNUMBERED, place};
 use crate::path::split;
 use crate::read_set::ReadSet;
 use crate::row::Rows;
+use crate::series::Series;
 
 /// A merge with no conflict, which lacks only its time.
 pub struct Rewrite {
@@ -25,6 +26,8 @@ pub struct Rewrite {
     numbering: Numbering,
     target: Tree,
     reads: ReadSet,
+    /// The merges before it whose times it shares.
+    series: Option<Series>,
 }
 
 /// Keys with their values, as one tree has them.
@@ -39,7 +42,21 @@ impl Rewrite {
         target.job().charge(written.map(|it| 2 * it.file.weight()).sum()).await?;
         let (reads, target) = target.finish();
         let numbering = give_ids(&mut placed, &target).await?;
-        Ok(Self { rows, placed, dates, numbering, target, reads })
+        Ok(Self { rows, placed, dates, numbering, target, reads, series: None })
+    }
+
+    /// Continues the target's series if it can. It is `None` if it cannot, and was counting on that.
+    pub(crate) fn within(mut self, series: Option<&Series>) -> Option<Self> {
+        let is_in_the_clear = |series: &Series| {
+            !self.dates.renews() || !self.seconds_to_avoid().contains(&series.start().seconds)
+        };
+        self.series =
+            series.filter(|it| self.dates.can_continue(it) && is_in_the_clear(it)).cloned();
+        (self.series.is_some() || !self.dates.needs_series()).then_some(self)
+    }
+
+    pub fn continues_series(&self) -> bool {
+        self.series.is_some()
     }
 
     /// The same merge into the target after these later records, unless they change what it read.
@@ -54,7 +71,12 @@ impl Rewrite {
                 return Ok(None);
             }
             Arc::make_mut(dir).inode = inode;
+            self.dates.unchanged.entry(dir.ino).and_modify(|(old, _)| *old = inode);
         }
+        let rows = HashSet::<Ino>::from_iter(
+            self.rows.values().flat_map(|it| &it.target).map(|it| it.ino),
+        );
+        self.dates.forget_target(|ino| rows.contains(&ino));
         self.target = records.iter().fold(self.target, |tree, edits| tree.with(edits));
         self.placed = place(&self.rows);
         self.numbering = give_ids(&mut self.placed, &self.target).await?;
@@ -72,19 +94,23 @@ impl Rewrite {
         seconds
     }
 
-    /// In key order.
-    pub fn edits(self, stamp: Timestamp) -> Result<Edits> {
-        let Self { rows, placed, dates, mut numbering, .. } = self;
+    /// The edits in key order, and the series that the target's next merge may continue.
+    pub fn edits(self, stamp: Timestamp) -> Result<(Edits, Series)> {
+        let Self { rows, placed, dates, mut numbering, series, .. } = self;
         let mut edits = Vec::new();
         let directories = Directories::write(&rows, &placed, &mut edits)?;
         let targets = rows.into_values().filter_map(|row| row.target);
         let mut old_files: HashMap<Ino, Arc<File>> = targets.map(|it| (it.ino, it)).collect();
 
-        let (time_of, unused) = (dates.times(stamp), numbering);
-        let stamp = time_of(Date::Stamp, stamp);
-        for (ino, (inode, date)) in &dates.unchanged {
-            if !old_files.contains_key(ino) {
-                let inode = Inode { mtime: time_of(*date, inode.mtime), ctime: stamp, ..*inode };
+        let (times, unused) = (dates.times(stamp, series), numbering);
+        let stamp = times.series.stamp();
+        let renewed = |ino| {
+            let (inode, date) = dates.unchanged.get(&ino)?;
+            times.renewed(*date, inode.mtime)
+        };
+        for (ino, (inode, _)) in &dates.unchanged {
+            if let Some(mtime) = renewed(*ino).filter(|_| !old_files.contains_key(ino)) {
+                let inode = Inode { mtime, ctime: stamp, ..*inode };
                 edits.push((Key::Inode(*ino).encode(), Some(inode.encode())));
             }
         }
@@ -103,9 +129,9 @@ impl Rewrite {
             };
             if is_changed || directories.edited.contains(&ino) {
                 let own = before.map_or(inode.mtime, |before| before.inode.mtime);
-                (inode.mtime, inode.ctime) = (time_of(dates.of(&paths), own), stamp);
-            } else if let Some((_, date)) = dates.unchanged.get(&file.ino) {
-                (inode.mtime, inode.ctime) = (time_of(*date, inode.mtime), stamp);
+                (inode.mtime, inode.ctime) = (times.of(dates.of(&paths), own), stamp);
+            } else if let Some(mtime) = renewed(file.ino) {
+                (inode.mtime, inode.ctime) = (mtime, stamp);
             } else if before.is_none_or(|before| before.inode != inode) {
                 inode.ctime = stamp;
             }
@@ -119,7 +145,7 @@ impl Rewrite {
             edits.push((Key::NextNumber.encode(), Some(numbering.encode())));
         }
         edits.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        Ok(edits.into_iter().collect())
+        Ok((edits.into_iter().collect(), times.series))
     }
 }
 

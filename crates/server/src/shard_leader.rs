@@ -11,7 +11,7 @@ use forklog_log::{Locks, Shard, Txn};
 use futures::future::try_join;
 
 use crate::handlers::{lifetimes, liveness};
-use crate::soft_state::{Holders, InFlightCalls, Work, Workers};
+use crate::soft_state::{Holders, InFlightCalls, MergeSeries, Work, Workers};
 use crate::{Node, collector};
 
 /// A shard that this server leads. It is dropped when the term ends.
@@ -23,6 +23,7 @@ pub struct ShardLeader {
     pub(crate) in_flight: InFlightCalls,
     /// One lock for each session that is being merged into.
     pub(crate) merge_turns: Locks,
+    pub(crate) merge_series: MergeSeries,
     pub(crate) collector: Collector,
     /// Keeps passes over one family apart.
     pub(crate) passes: Locks,
@@ -43,6 +44,7 @@ impl ShardLeader {
             workers: Workers::new(),
             in_flight: InFlightCalls::default(),
             merge_turns: Locks::default(),
+            merge_series: MergeSeries::default(),
         });
         led.shard.spawn(collector::run(led.clone(), led.node.collection));
         let timed = led.clone();

@@ -4,6 +4,7 @@ mod builds;
 #[path = "../common/mod.rs"]
 mod common;
 mod git_files;
+mod in_a_row;
 mod left_behind;
 mod refs;
 

@@ -34,7 +34,7 @@ async fn with_modes_changed(base: &Tree, paths: &[String], writer: &PackWriter) 
     }
     let root = base.with(&Edits::from_iter(edits)).fold(writer).await.unwrap();
     writer.flush().await.unwrap();
-    State { position: Position(1), snapshot: Snapshot::of_root(root) }
+    State { session: None, position: Position(1), snapshot: Snapshot::of_root(root) }
 }
 
 /// With an empty cache, when the source changed one file and the target all the others.
@@ -51,10 +51,11 @@ async fn chunks_read(files: usize) -> usize {
         job: &Reservation::unlimited().into(),
         source: &with_modes_changed(&base, last, &writer).await,
         target: &with_modes_changed(&base, others, &writer).await,
-        ancestry: &Ancestor(State { position: Position(0), snapshot }),
+        ancestry: &Ancestor(State { session: None, position: Position(0), snapshot }),
         policy: &Policy::new(&MergePolicy::default()).unwrap(),
         source_session: "s-0-1-2".parse().unwrap(),
         may_fast_forward: true,
+        series: None,
     };
     packs.reads.store(0, Ordering::SeqCst);
     assert!(matches!(forklog_merge::plan(inputs).await.unwrap().action, Action::Rewrite(_)));

@@ -58,7 +58,7 @@ async fn cost(shape: Shape, size: usize, job: Reservation) -> Result<Cost> {
     let mut states = Vec::new();
     for (position, fs) in [(0, base), (1, source), (1, target)] {
         let snapshot = stored::store(&writer, rng, None, &fs).await;
-        states.push(State { position: Position(position), snapshot });
+        states.push(State { session: None, position: Position(position), snapshot });
     }
     writer.flush().await?;
     drop(writer);
@@ -79,6 +79,7 @@ async fn cost(shape: Shape, size: usize, job: Reservation) -> Result<Cost> {
         policy: &Policy::new(&policy)?,
         source_session: "s-0-1-2".parse().unwrap(),
         may_fast_forward: true,
+        series: None,
     })
     .await?;
     let is_refused = matches!(plan.action, Action::Refuse(_));

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use forklog_core::{Edits, Position, Reservation, Result, SessionId, Snapshot};
-use forklog_merge::{Action, Ancestry, Exclusion, Graph, Inputs, Link, Plan, Policy, State};
+use forklog_merge::{
+    Action, Ancestry, Exclusion, Graph, Inputs, Link, Plan, Policy, Series, State,
+};
 use forklog_protocol::api::{MergePolicy, Point};
 use forklog_tree::testing::{MemoryPacks, upload};
 use forklog_tree::{PackWriter, Tree};
@@ -20,6 +22,8 @@ pub struct Record {
     pub fs: Fs,
     snapshot: Snapshot,
     is_fork: bool,
+    /// What the merge that made it left for the next.
+    series: Option<Series>,
 }
 
 impl Record {
@@ -50,6 +54,8 @@ pub struct Answer {
     /// Whether a plan for an earlier state of the target still held.
     pub has_followed: bool,
     pub seconds_to_avoid: BTreeSet<i64>,
+    /// How many keys it changed.
+    pub edits: usize,
 }
 
 /// The first session, and the two that [`World::diverged`] forks from it.
@@ -69,7 +75,8 @@ impl World {
         let snapshot = stored::store(&writer, &mut rng, None, &fs).await;
         let point = Point { session: session_id(MAIN), position: Position(0) };
         let clock = fs.clock;
-        let records = vec![Record { point, parents: Vec::new(), fs, snapshot, is_fork: false }];
+        let records =
+            vec![Record { point, parents: Vec::new(), fs, snapshot, is_fork: false, series: None }];
         Self { records, heads: vec![0], clock, writer, rng }
     }
 
@@ -104,7 +111,7 @@ impl World {
         let point = Point { session: session_id(self.heads.len()), ..*point };
         let (parents, fs, snapshot) = (vec![(index, None)], fs.clone(), snapshot.clone());
         self.heads.push(self.records.len());
-        self.records.push(Record { point, parents, fs, snapshot, is_fork: true });
+        self.records.push(Record { point, parents, fs, snapshot, is_fork: true, series: None });
         self.heads.len() - 1
     }
 
@@ -154,6 +161,7 @@ impl World {
         let exclusion = MergePolicy { exclude: recorded.exclude, ..MergePolicy::default() };
         let exclusion = plan.excludes().then_some(exclusion);
         answer.left_behind.clone_from(&plan.left_behind.globs);
+        let mut series = None;
         let snapshot = match plan.action {
             Action::Refuse(conflicts) => {
                 for it in &conflicts {
@@ -176,15 +184,17 @@ impl World {
             }
             Action::Rewrite(rewrite) => {
                 answer.seconds_to_avoid = rewrite.seconds_to_avoid();
-                let edits = rewrite.edits(stored::at(self.clock));
+                let (edits, next) = rewrite.edits(stored::at(self.clock)).unwrap();
+                (answer.edits, series) = (edits.0.len(), Some(next));
                 let mut snapshot = target.snapshot.clone();
-                snapshot.tail.push(edits.unwrap());
+                snapshot.tail.push(edits);
                 snapshot
             }
         };
         let fs = stored::load(&Tree::open(self.writer.chunks().clone(), &snapshot)).await;
         reference::check(&self.records, [from, self.heads[into]], policy, Ok(&fs));
         self.append(into, Some((from, exclusion)), fs, snapshot);
+        self.records[self.heads[into]].series = series;
         answer
     }
 
@@ -204,6 +214,7 @@ impl World {
             policy: &Policy::new(policy).unwrap(),
             source_session: source.point.session,
             may_fast_forward,
+            series: target.series.as_ref(),
         };
         forklog_merge::plan(inputs).await.unwrap()
     }
@@ -220,7 +231,9 @@ impl World {
         let tips = Tips { world: self, tips: [source.point, target.point] };
         for earlier in earlier.into_iter().rev() {
             let plan = self.plan(source, earlier, policy, false).await;
-            if let Some(plan) = plan.follow(&state(target), &tips).await.unwrap() {
+            if let Some(plan) =
+                plan.follow(&state(target), target.series.as_ref(), &tips).await.unwrap()
+            {
                 return Some(plan);
             }
         }
@@ -238,13 +251,13 @@ impl World {
         let before = self.records[last].point;
         let point = Point { position: before.position.next(), ..before };
         let parents = [(last, None)].into_iter().chain(merged).collect();
-        self.records.push(Record { point, parents, fs, snapshot, is_fork: false });
+        self.records.push(Record { point, parents, fs, snapshot, is_fork: false, series: None });
     }
 }
 
 fn edits_of(plan: Plan) -> Option<Edits> {
     let Action::Rewrite(rewrite) = plan.action else { return None };
-    Some(rewrite.edits(stored::at(1 << 30)).unwrap())
+    Some(rewrite.edits(stored::at(1 << 30)).unwrap().0)
 }
 
 fn session_id(session: usize) -> SessionId {
@@ -252,7 +265,8 @@ fn session_id(session: usize) -> SessionId {
 }
 
 fn state(record: &Record) -> State {
-    State { position: record.point.position, snapshot: record.snapshot.clone() }
+    let Point { session, position } = record.point;
+    State { session: Some(session), position, snapshot: record.snapshot.clone() }
 }
 
 impl Graph for World {

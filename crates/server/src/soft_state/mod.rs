@@ -3,11 +3,13 @@
 mod holders;
 mod hosts;
 mod in_flight;
+mod merge_series;
 mod mounts;
 mod workers;
 
 pub use holders::Holders;
 pub use hosts::{ANY_HOST, Demand, GRANT_IN_TRANSIT, Hosts, Need, Wanted};
 pub use in_flight::{InFlightCalls, InFlightKey};
+pub use merge_series::MergeSeries;
 pub use mounts::Mounts;
 pub use workers::{Work, Workers};

@@ -9,7 +9,7 @@ use std::task::Poll;
 use bytes::Bytes;
 use forklog_core::{Change, ChunkRef, Edits, Reservation, Result, Snapshot, compute, offload};
 use forklog_ledger::pins::Held;
-use forklog_merge::{Action, Inputs, LeftBehind, Plan, choose_stamp};
+use forklog_merge::{Action, Inputs, LeftBehind, Plan, Series, choose_stamp};
 use forklog_protocol::api::{FilePath, Merged, Point};
 use forklog_tree::Tree;
 use tokio::time::Instant;
@@ -39,6 +39,7 @@ pub struct Draft {
     pub target: Held,
     /// Nothing has run in the target since then, and the source's files are older.
     pub idle_since: Instant,
+    pub series: Option<Series>,
 }
 
 /// A plan, and the memory that it holds.
@@ -64,6 +65,9 @@ pub struct Prepared {
     pub change: Option<Change>,
     pub excludes: bool,
     pub left_behind: LeftBehind,
+    /// What the next merge may continue, and whether this one continues the last.
+    pub series: Option<Series>,
+    pub continues_series: bool,
 }
 
 impl Draft {
@@ -87,8 +91,10 @@ impl Draft {
             if let Some(Planned { plan, job, .. }) =
                 early.take_if(|it| it.target != self.target.point)
             {
-                let (plan, target) =
-                    (plan.follow(&state(&self.target), &self).await?, self.target.point);
+                let (plan, target) = (
+                    plan.follow(&state(&self.target), self.series.as_ref(), &self).await?,
+                    self.target.point,
+                );
                 tracing::debug!(%target, is_kept = plan.is_some(), "a plan followed its target");
                 early = plan.map(|plan| Planned { plan, job, target, may_fast_forward: true });
             }
@@ -120,6 +126,7 @@ impl Draft {
             policy,
             source_session: source.point.session,
             may_fast_forward,
+            series: self.series.as_ref(),
         })
         .await?;
         let (source, target, took) = (source.point, self.target.point, started.elapsed());
@@ -155,16 +162,30 @@ impl Draft {
         let (encoded, merged) = compute(move || (answer::encode(&merged), merged)).await;
         let encoded = encoded?;
 
+        let (mut series, mut continues_series) = (None, false);
         let change = match action {
             Action::FastForward if applied => self.fast_forward(job).await?,
             Action::Rewrite(rewrite) if applied => {
                 let (env, seconds) = (&self.shared.led.node.env, rewrite.seconds_to_avoid());
-                let stamp = choose_stamp(env, &seconds, self.idle_since).await;
-                self.change_by(compute(move || rewrite.edits(stamp)).await?, job).await?
+                continues_series = rewrite.continues_series();
+                let idle_since = Some(self.idle_since).filter(|_| !continues_series);
+                let stamp = choose_stamp(env, &seconds, idle_since).await;
+                let (edits, next) = compute(move || rewrite.edits(stamp)).await?;
+                series = Some(next);
+                self.change_by(edits, job).await?
             }
             _ => None,
         };
-        Ok(Prepared { merged, encoded, is_recorded, change, excludes, left_behind })
+        Ok(Prepared {
+            merged,
+            encoded,
+            is_recorded,
+            change,
+            excludes,
+            left_behind,
+            series,
+            continues_series,
+        })
     }
 
     async fn fast_forward(&self, job: &Reservation) -> Result<Option<Change>> {

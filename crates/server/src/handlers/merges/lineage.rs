@@ -125,7 +125,7 @@ impl Ancestry for Draft {
         }
         if states.is_empty() {
             let snapshot = Snapshot::of_root(self.target.base_root);
-            states.push(State { position: Position(0), snapshot });
+            states.push(State { session: None, position: Position(0), snapshot });
         }
         Ok(states)
     }
@@ -150,5 +150,6 @@ async fn on_own_task(work: impl Future<Output = Result<State>> + Send + 'static)
 }
 
 pub fn state(held: &Held) -> State {
-    State { position: held.point.position, snapshot: held.snapshot.clone() }
+    let Point { session, position } = held.point;
+    State { session: Some(session), position, snapshot: held.snapshot.clone() }
 }
