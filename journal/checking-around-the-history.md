@@ -27,7 +27,7 @@ An allowed difference is an exact other result, tied to words in the manual. Ski
 
 About half of the old differences are in one seed, whose image names a missing working directory. The rest include output lost after a parent's exit, cgroup files, unnamed memory kills and repeated keys after large output.
 
-Two commands were not deterministic at first: `sed -i` names its temporary file in an error, and bash names a killed job's process id. The old binary's flood of real differences hid the second.
+Five kinds of command were not deterministic at first, on either side. `sed -i` names its temporary file in an error, and a failed `ln -f` leaves one. Bash names a killed job's process id. `rm -r` complains in the order of a listing. A pipeline with a stage that ends early, as `tail -c 0` or one that cannot open its file does, races with SIGPIPE. That showed in 5 of 32 seeds, in both directions.
 
 ## Partitions on one machine
 

@@ -18,7 +18,7 @@ _FILTERS = (
     "gzip -1n | gzip -d",
     "base64",
     "sha256sum",
-    "tail -c {size}",
+    "tail -c {block}",
     "dd bs={block} status=none",
 )
 _SINKS = ("", "", "", ">&2", ">{file}", ">>{file}", ">/dev/stdout", ">/dev/stderr", ">/dev/null")
@@ -26,9 +26,9 @@ _CHANGES = (
     "mkdir -p {file}.d/a/b && mv {file}.d/a {file}.d/{number}",
     "cp -p {file} {other}",
     "mv {file} {other}",
-    "ln -f {file} {other}",
-    "ln -sfn {file} {other}.link",
-    "rm -rf {file} {file}.d",
+    "rm -f {other} && ln {file} {other}",
+    "rm -f {other}.link && ln -s {file} {other}.link",
+    "rm -rf {file} {file}.d 2>&1 | sort",
     "truncate -s {size} {file}",
     "chmod {mode} {file}",
     "chown agent:team {file}",
@@ -96,12 +96,12 @@ def _pipeline(random: Random) -> str:
     )
     own = f"/tmp/piped-{random.getrandbits(32)}"
     stages = [source, *random.choices(_FILTERS, k=random.randint(0, 3))]
-    stages[-1] += f" {random.choice(_SINKS)}"
     named = (
         stage.replace("{file}", f"{own}-{at}", 1).replace("{other}", f"{own}-{at}b")
         for at, stage in enumerate(stages)
     )
-    return _fill(random, " | ".join(named))
+    # If the sink cannot be opened, then no stage starts.
+    return _fill(random, f"( {' | '.join(named)} ) {random.choice(_SINKS)}")
 
 
 def generate(random: Random) -> Command:
