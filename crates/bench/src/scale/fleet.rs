@@ -15,6 +15,7 @@ use forklog_tree::Chunks;
 use forklog_workspace::{Mounted, Mounter, Workspace};
 use parking_lot::Mutex;
 
+use super::commands::Shims;
 use crate::system::Context;
 
 /// Small, since one machine holds thousands, but large enough for the working set.
@@ -95,6 +96,7 @@ impl Fleet {
             let (name, mut router) = (host.status().name, Router::default());
             host.register(&mut router);
             cache.serve(&mut router);
+            Shims::register(host.clone(), &mut router);
             let routes = routes(Arc::new(router), &machine.credentials, &Throttle::default());
             all_routes = all_routes.nest_service(&format!("/{name}"), routes);
             hosts.push(host);

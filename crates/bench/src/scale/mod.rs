@@ -1,11 +1,12 @@
 //! `scale`: a whole lab, at the protocol level. Nothing is mounted.
 
+mod commands;
 pub(crate) mod fleet;
 pub mod idle;
 mod resident;
 mod working_set;
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -26,6 +27,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use self::commands::{Kind, Sample};
 use self::fleet::{Fleet, Machine};
 use self::resident::Resident;
 use self::working_set::WorkingSet;
@@ -42,6 +44,8 @@ const FORKS: usize = 16;
 /// The cluster's own placement could choose hosts of another process, which this one cannot check.
 const HOSTS_PER_FORK: usize = 4;
 const SECONDS_BETWEEN_SYNCS: f64 = 20.0;
+/// A command that ends this shortly before the storm may have its answer caught in it.
+const BEFORE_STORM: Duration = Duration::from_millis(500);
 const SET_UP_IN_FLIGHT: usize = 1000;
 
 #[derive(Debug, clap::Args)]
@@ -53,6 +57,9 @@ pub struct Args {
     servers: u32,
     #[arg(long)]
     shards: Option<u16>,
+    /// How many commands the whole lab starts in a second
+    #[arg(long, value_name = "N", default_value_t = 6000)]
+    commands: u32,
     /// Store this many more sessions first
     #[arg(long, default_value_t = 0)]
     stored: u32,
@@ -120,6 +127,11 @@ async fn measure(
         None => Instant::now() + 2 * calm_for,
     };
     let over = CancellationToken::new();
+    let leases = residents.iter().map(|resident| resident.lease).collect();
+    let rate = f64::from(args.commands) / share as f64;
+    let commanding =
+        commands::keep_running(client.clone(), leases, rate, rng.random(), over.clone());
+    let commanding = tokio::spawn(commanding);
     let syncing = tokio::spawn(keep_syncing(residents, rng.random(), over.clone()));
     sleep_until(storm_at).await;
     let before = Usage::now()?;
@@ -127,6 +139,7 @@ async fn measure(
     let (took, cpu_seconds) = (storm_at.elapsed(), Usage::now()?.cpu_seconds - before.cpu_seconds);
     over.cancel();
     let syncs = syncing.await.doing("syncing")??;
+    let commands = commanding.await.doing("running commands")??;
     stream::iter(&families)
         .map(|family| family.verify(&fleet))
         .buffer_unordered(SET_UP_IN_FLIGHT)
@@ -158,7 +171,41 @@ async fn measure(
     report.latencies("storm_sync", stormy);
     report.at_most("seconds to serve the storm", seconds, 2.0);
     report.at_most("sync p99 in the storm over calm", stormy.p99 / calm.p99, 2.0);
+    if !commands.is_empty() {
+        report_commands(
+            &mut report,
+            &commands,
+            storm_at - calm_for..storm_at - BEFORE_STORM,
+            storm_at..storm_at + took,
+        );
+    }
     Ok(report)
+}
+
+/// Reports the time that forklog added to the commands that were due to end in each period.
+fn report_commands(
+    report: &mut Report,
+    all: &[Sample],
+    calm: Range<Instant>,
+    storm: Range<Instant>,
+) {
+    let added = |when: &Range<Instant>, kind: Option<Kind>| -> Latencies {
+        let is_wanted =
+            |it: &&Sample| when.contains(&it.due) && kind.is_none_or(|kind| it.kind == kind);
+        all.iter().filter(is_wanted).map(|it| it.added).collect()
+    };
+    let (calm_exec, storm_exec) = (added(&calm, None), added(&storm, None));
+    report.figure("commands", all.len());
+    report.latencies("calm_exec_added", calm_exec);
+    for (kind, _) in Kind::SHARES {
+        report.latencies(
+            &format!("calm_exec_added_{kind:?}").to_lowercase(),
+            added(&calm, Some(kind)),
+        );
+    }
+    report.latencies("storm_exec_added", storm_exec);
+    report.at_most("seconds added to a command at p99, in calm", calm_exec.p99, 0.15);
+    report.at_most("seconds added to a command at p99, in the storm", storm_exec.p99, 0.15);
 }
 
 async fn store_sessions(client: &Client, base: BaseId, count: u32) -> Result<()> {

@@ -1,7 +1,7 @@
 //! A live session that keeps rewriting one file with a growing number.
 
 use forklog_client::Client;
-use forklog_core::{BaseId, Result, SessionId};
+use forklog_core::{BaseId, LeaseId, Result, SessionId};
 use forklog_tree::Ino;
 use forklog_workspace::{NewFile, Workspace};
 use tokio::sync::Mutex;
@@ -14,6 +14,7 @@ const WRITE_BYTES: usize = 4096;
 
 pub struct Resident {
     pub session: SessionId,
+    pub lease: LeaseId,
     pub workspace: Workspace,
     file: u64,
     turn: Mutex<u64>,
@@ -22,10 +23,11 @@ pub struct Resident {
 impl Resident {
     pub async fn start(client: &Client, fleet: &Fleet, base: BaseId, host: &str) -> Result<Self> {
         let session = client.create(base).await?;
-        let workspace = fleet.workspace(client.resume(session, Some(host)).await?.lease)?;
+        let lease = client.resume(session, Some(host)).await?.lease;
+        let workspace = fleet.workspace(lease)?;
         let regular = NewFile::new(0o100_644, OWNER);
         let file = workspace.make(Ino::ROOT.0, FILE, regular).await.doing("creating a file")?.ino;
-        let resident = Self { session, workspace, file, turn: Mutex::new(0) };
+        let resident = Self { session, lease, workspace, file, turn: Mutex::new(0) };
         resident.write_and_sync().await.map(|()| resident)
     }
 
