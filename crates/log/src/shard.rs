@@ -1,7 +1,6 @@
 //! One term of leading a shard.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -180,15 +179,18 @@ impl Shard {
         // The write of `last` began too early to be the proof, but that of any later slot will do.
         self.patiently(async {
             self.reached(last).await;
-            let mut probe = pin!(self.0.probes.prove());
-            let is_proved = timeout(overdue_after(0), &mut probe).await;
-            if is_proved != Ok(true) {
+            let (probes, first) = (&self.0.probes, self.0.probes.ask());
+            let write = async {
+                let _ = timeout(overdue_after(0), probes.failed(first)).await;
                 self.staging().ensure_slot_after(last);
-                tokio::select! {
-                    biased;
-                    () = self.reached(last.next()) => {}
-                    true = probe, if is_proved.is_err() => {}
-                }
+                self.send();
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = probes.proved(first) => {}
+                () = self.reached(last.next()) => {}
+                () = write => {}
             }
             Ok(())
         })
