@@ -8,6 +8,7 @@ use crate::{LeaseId, Position};
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 const UPGRADE: &str = "upgrade forklog";
+const NOT_LISTENING: &str = "check that the node is running";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -135,6 +136,16 @@ impl Error {
 
     pub fn is_too_old(&self) -> bool {
         self.is_retryable() && self.hint.as_deref() == Some(UPGRADE)
+    }
+
+    /// For a connection that the other machine refused, which shows that it is up and that nothing
+    /// listens on the port.
+    pub fn refused(message: impl Into<String>) -> Self {
+        Self::unavailable(message).with_hint(NOT_LISTENING)
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.is_retryable() && self.hint.as_deref() == Some(NOT_LISTENING)
     }
 
     /// For a command, or a call about its files, that met the end of its lease.

@@ -151,7 +151,10 @@ async fn dial(to: &Address, credentials: &Credentials) -> Result<Sender> {
         _ => return Err(bad_url(to, "it must start with https://, or http:// on loopback")),
     };
     let port = url.port_u16().unwrap_or(if tls.is_some() { 443 } else { 80 });
-    let stream = TcpStream::connect((host, port)).await.map_err(|e| out_of_reach(to, e))?;
+    let stream = TcpStream::connect((host, port)).await.map_err(|error| match error.kind() {
+        std::io::ErrorKind::ConnectionRefused => Error::refused(out_of_reach(to, error).message),
+        _ => out_of_reach(to, error),
+    })?;
     stream.set_nodelay(true).map_err(|error| out_of_reach(to, error))?;
     let liveness = Liveness::default();
     let stream = liveness.watch(stream).map_err(|error| out_of_reach(to, error))?;

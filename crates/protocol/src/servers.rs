@@ -14,6 +14,8 @@ use crate::{Address, Call, Net, Series};
 
 /// Far above a commit's usual time, and low enough to get round a frozen server in one failover.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
+/// A leader that only this caller cannot reach stays the leader, and would cost each call a hedge.
+const PASS_OVER_FOR: Duration = Duration::from_secs(10);
 /// When a server freezes, every call that waits for it needs a hedge to reach another.
 const FREE_HEDGES_PER_SECOND: u32 = 100;
 
@@ -34,13 +36,15 @@ struct Known {
     addresses: Vec<Address>,
     leaders: BTreeMap<ShardId, Address>,
     last_answers: BTreeMap<Address, Instant>,
+    /// When each server was last silent on a call that another then answered.
+    overtaken: BTreeMap<Address, Instant>,
 }
 
 impl Servers {
     pub fn new(net: Net, seeds: Vec<Address>) -> Self {
         assert!(!seeds.is_empty(), "no server to call");
-        let (leaders, last_answers) = Default::default();
-        let known = Known { addresses: seeds.clone(), leaders, last_answers };
+        let (leaders, last_answers, overtaken) = Default::default();
+        let known = Known { addresses: seeds.clone(), leaders, last_answers, overtaken };
         let (known, budget) =
             (RwLock::new(known).into(), Budget::new(FREE_HEDGES_PER_SECOND).into());
         Self {
@@ -79,8 +83,9 @@ impl Servers {
 
     /// Replaces the list of servers. The seeds always stay on it.
     pub fn learn_members(&self, members: &[Address]) {
-        let Known { addresses, last_answers, .. } = &mut *self.known.write();
+        let Known { addresses, last_answers, overtaken, .. } = &mut *self.known.write();
         last_answers.retain(|address, _| addresses.contains(address));
+        overtaken.retain(|address, _| addresses.contains(address));
         addresses.retain(|address| members.contains(address) || self.seeds.contains(address));
         for member in members {
             if !addresses.contains(member) {
@@ -119,12 +124,15 @@ impl Servers {
                 while let Some(until) = self.trusted_until(waiting_for) {
                     sleep_until(until).await;
                 }
-                *waiting_for.lock() = Some(to.clone());
+                let silent = waiting_for.lock().replace(to.clone()).filter(|it| *it != to);
                 let send = series.send(|body| self.net.0.send(&to, C::NAME, body));
                 let reply = self.outages.watch(Service::Leader(shard), send).await;
                 waiting_for.lock().take_if(|server| *server == to);
                 let reply = reply?;
-                self.known.write().last_answers.insert(to.clone(), Instant::now());
+                let (mut known, now) = (self.known.write(), Instant::now());
+                known.last_answers.insert(to.clone(), now);
+                known.overtaken.extend(silent.map(|server| (server, now)));
+                drop(known);
                 if !is_first {
                     self.prefer(shard, to);
                 }
@@ -145,6 +153,9 @@ impl Servers {
         let first = known.addresses.iter().position(|address| Some(address) == leader);
         // With no leader known, each server gets its share of the calls to pass on.
         let first = first.or(shard.map(|shard| shard.0.into())).unwrap_or(0);
+        let overtaken = known.overtaken.get(&known.addresses[first % known.addresses.len()]);
+        let first =
+            if overtaken.is_some_and(|at| at.elapsed() < PASS_OVER_FOR) { 0 } else { first };
         known.addresses[(first + attempt) % known.addresses.len()].clone()
     }
 

@@ -7,6 +7,7 @@
 mod cluster;
 mod collector;
 mod handlers;
+mod host_calls;
 mod inspect;
 mod node;
 mod routes;

@@ -10,6 +10,7 @@ use forklog_tree::Chunks;
 
 use crate::cluster::Cluster;
 use crate::handlers::relay::Relay;
+use crate::host_calls::HostLinks;
 use crate::routes::{self, LeaderHandler};
 use crate::soft_state::{Hosts, Mounts};
 use crate::{Collection, ShardLeader};
@@ -24,6 +25,7 @@ pub struct Node {
     pub(crate) collection: Collection,
     pub(crate) default_limits: Limits,
     pub(crate) hosts: Hosts,
+    pub(crate) host_links: HostLinks,
     pub(crate) relay: Relay,
     pub(crate) mounts: Mounts,
     /// The time for which renewals have been held up here, which no time to live counts.

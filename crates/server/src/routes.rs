@@ -208,6 +208,7 @@ async fn reach_leader<C: Call>(
         if let Some(led) = cluster.term_of(shard).await? {
             return Ok(Reached::Here(led));
         }
+        cluster.check_is_not_left_behind()?;
         let roster = cluster.roster();
         let leader = roster
             .leader_of(shard)

@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{self, Cluster};
 use crate::soft_state::Hosts;
-use crate::{Collection, LogBucket, Node, Routes, collector, handlers, inspect};
+use crate::{Collection, LogBucket, Node, Routes, collector, handlers, host_calls, inspect};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -75,6 +75,7 @@ impl Server {
             collection: config.collection,
             default_limits: config.default_limits,
             hosts: Hosts::new(config.siblings_per_host),
+            host_links: Default::default(),
             relay: Default::default(),
             mounts: Default::default(),
             stalled_renewals: Outages::after_silence(handlers::lifetimes::STALL_MIN),
@@ -87,6 +88,7 @@ impl Server {
         let mut routes = Routes::new(node.clone());
         cluster::register(&mut routes);
         handlers::register(&mut routes);
+        host_calls::register(&mut routes);
         inspect::register(&mut routes);
         collector::register(&mut routes);
         let router = Arc::new(routes.finish());

@@ -96,6 +96,7 @@ impl ShardLeader {
     pub(crate) async fn check_unheld(&self, session: &Session) -> Result<()> {
         match &session.holder {
             Some(holder) if !self.has_lapsed(session.lease(), &holder.host).await => {
+                self.look_for(&holder.host);
                 let (id, host, lease) = (session.id, &holder.host.name, session.lease());
                 Err(Error::held(format!("session {id} is mounted on {host}"))
                     .with_hint(format!("`forklog pause {lease}` releases it")))

@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use fleet::{Fleet, Shape};
+use forklog_core::BaseId;
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 use workload::Lab;
@@ -83,6 +84,11 @@ pub fn run(seed: u64) -> Outcome {
             fingerprint: world.fingerprint(),
         }
     })
+}
+
+/// Imports a small base, for a scenario of one's own.
+pub async fn some_base(fleet: &Arc<Fleet>) -> BaseId {
+    workload::import(&Lab::new(fleet)).await.expect("nothing is in the way of a first import")
 }
 
 /// Runs trainers under faults, heals everything, and waits for their last calls.

@@ -15,6 +15,8 @@ pub(crate) mod store_check;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use departures::Departures;
@@ -52,6 +54,8 @@ pub struct Cluster {
     pub terms: watch::Sender<BTreeMap<ShardId, Result<Arc<ShardLeader>>>>,
     detector: Mutex<FailureDetector>,
     departures: Mutex<Departures>,
+    /// It has lost the store, and the others have changed the roster since, probably to drop it.
+    is_left_behind: AtomicBool,
 }
 
 pub fn register(routes: &mut Routes) {
@@ -75,6 +79,7 @@ impl Cluster {
             listing_started: Default::default(),
             terms: Default::default(),
             departures: Default::default(),
+            is_left_behind: Default::default(),
         };
         // Reading first means that a damaged store, or one in a newer format, is not written to.
         retry(START_TIMEOUT, || cluster.inspect_store()).await?;
@@ -111,6 +116,9 @@ impl Cluster {
         if !is_behind() {
             return;
         }
+        if self.detector.lock().has_lost_store() {
+            self.set_left_behind(true);
+        }
         let fetch = async {
             let _turn = self.catching_up.lock().await;
             if is_behind() {
@@ -118,6 +126,19 @@ impl Cluster {
             }
         };
         let _ = timeout(STORE_TIMEOUT, fetch).await;
+    }
+
+    /// Callers would otherwise wait here for the store, while other servers could answer them.
+    pub fn check_is_not_left_behind(&self) -> Result<()> {
+        match self.is_left_behind.load(SeqCst) {
+            true => Err(Error::unavailable(format!("{} cannot reach the store", self.name))),
+            false => Ok(()),
+        }
+    }
+
+    fn set_left_behind(&self, is_so: bool) {
+        // Those who watch the roster also wait for a shard to come or go for this reason.
+        self.roster.send_if_modified(|_| self.is_left_behind.swap(is_so, SeqCst) != is_so);
     }
 
     pub async fn until(&self, is_wanted: impl Fn(&Roster) -> bool) {
@@ -181,7 +202,7 @@ impl Cluster {
     }
 
     fn is_assigned(&self, roster: &Roster, shard: ShardId) -> bool {
-        roster.leader_of(shard) == Some(&self.me)
+        roster.leader_of(shard) == Some(&self.me) && !self.is_left_behind.load(SeqCst)
     }
 
     async fn read(&self) -> Result<Option<(Roster, Version)>> {
@@ -189,6 +210,7 @@ impl Cluster {
         if let Some((roster, _)) = &found {
             roster.require_log_bucket(self.roster().log_bucket.as_deref())?;
             self.adopt(roster);
+            self.set_left_behind(false);
         }
         Ok(found)
     }

@@ -3,40 +3,79 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_core::limits::LEASE_TERM;
 use forklog_core::{ErrorKind, LeaseId};
 use forklog_ledger::leases;
 use forklog_protocol::Address;
-use forklog_protocol::node::{HostRun, Probe, Revoke};
+use forklog_protocol::node::{Heartbeat, HostRun, Revoke};
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::heartbeats;
 use crate::ShardLeader;
+use crate::host_calls::Finding;
 
-/// With the lease's term, this bounds how long a dead host's sessions stay `held`.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long one check of a host stands for all of its leases.
+const FINDING_LASTS: Duration = Duration::from_secs(1);
+/// A holder whose lease has lapsed is still given this long to answer, since it may have just woken.
+const LAST_CHANCE: Duration = Duration::from_millis(300);
 const REVOKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A new leader must look up every lease of its shard, and should leave room for saves meanwhile.
 const CHECKS_AT_ONCE: usize = 128;
 
 impl ShardLeader {
     /// Heartbeats come through other servers and through queues, so silence alone proves little.
-    /// A lease has lapsed only if its host does not claim it when asked directly, either.
+    /// A lease has lapsed only if its host does not claim it when asked, either. It lapses before
+    /// the end of its term if its run of the host is known to be gone.
     pub(crate) async fn has_lapsed(&self, lease: LeaseId, host: &HostRun) -> bool {
-        if self.holders.is_live(lease) {
+        let node = &self.node;
+        let is_gone =
+            || node.gone_since(host).is_some_and(|since| self.holders.last_heard(lease) <= since);
+        if !is_gone() && node.hosts.has_other_run(host) {
+            // Two live hosts may have been given one name, so only the old address can tell.
+            node.check_host(&host.address, Duration::ZERO).await;
+        }
+        if is_gone() {
+            return true;
+        } else if self.holders.is_live(lease) {
             return false;
         }
-        let node = &self.node;
-        let probe = async {
-            match timeout(PROBE_TIMEOUT, node.net.call(&host.address, &Probe {})).await {
-                Ok(Ok(beat)) => drop(heartbeats::hear(node, &node.led(), beat)),
-                Ok(Err(_)) => {}
-                // The answer may be stuck in this server's own queues.
-                Err(_) => return !node.mounts.is_heavy(),
+        match node.check_host(&host.address, FINDING_LASTS).await {
+            Finding::Answered(beat) if beat.leases.contains(&lease) => {
+                heartbeats::hear(node, &node.led(), Heartbeat::clone(&beat));
             }
-            true
-        };
-        node.hosts.probe_once(host, probe).await && !self.holders.is_live(lease)
+            // The answer may be stuck in this server's own queues.
+            Finding::Silent if node.mounts.is_heavy() => return false,
+            _ => {}
+        }
+        !self.holders.is_live(lease)
+    }
+
+    /// As [`Self::has_lapsed`], after a call to the host has failed. If its port refuses
+    /// connections, a second will tell, and that is sooner than the caller would ask again.
+    pub(crate) async fn has_lapsed_on_failure(&self, lease: LeaseId, host: &HostRun) -> bool {
+        self.node.wait_out_refusals(host).await;
+        self.has_lapsed(lease, host).await
+    }
+
+    /// Returns once the lease has lapsed, for a call that a silent host would keep waiting longer.
+    pub(crate) async fn lapse_of(&self, lease: LeaseId, host: &HostRun) {
+        loop {
+            let due = self.holders.last_heard(lease) + LEASE_TERM;
+            sleep_until(due.max(Instant::now() + LAST_CHANCE)).await;
+            if self.has_lapsed(lease, host).await {
+                return;
+            }
+        }
+    }
+
+    /// Finds out in the background whether a holder that somebody is waiting for is still there.
+    pub(crate) fn look_for(&self, host: &HostRun) {
+        let (node, host) = (self.node.clone(), host.clone());
+        tokio::spawn(async move {
+            node.check_host(&host.address, FINDING_LASTS / 4).await;
+            node.wait_out_refusals(&host).await;
+        });
     }
 }
 
@@ -70,5 +109,5 @@ pub async fn revoke_ended_leases(led: Arc<ShardLeader>) {
 }
 
 pub(super) async fn revoke(led: Arc<ShardLeader>, lease: LeaseId, host: Address) {
-    let _ = timeout(REVOKE_TIMEOUT, led.node.net.call(&host, &Revoke { lease })).await;
+    let _ = timeout(REVOKE_TIMEOUT, led.node.call_host(&host, &Revoke { lease })).await;
 }

@@ -24,7 +24,7 @@ async fn drain(node: Arc<Node>, DrainHost { host, draining }: DrainHost) -> Resu
         }
         Err(error) => return Err(error),
     };
-    let report = node.net.call(&address, &Drain { draining }).await?;
+    let report = node.call_host(&address, &Drain { draining }).await?;
     let leases = report.mounts.iter().map(|mount| mount.lease).collect();
     Ok(Draining { host, draining: report.draining, leases })
 }
@@ -35,7 +35,7 @@ async fn show_unsaved(
 ) -> Result<Unsaved> {
     let session = led.confirmed(sessions::get(&led.shard, session).await).await?;
     let Some(holder) = &session.holder else { return Ok(Unsaved::default()) };
-    let mounts = led.node.net.call(&holder.host.address, &HostStatus {}).await?.mounts;
+    let mounts = led.node.call_host(&holder.host.address, &HostStatus {}).await?.mounts;
     let own = mounts.iter().find(|mount| mount.lease == session.lease());
     Ok(own.map_or_else(Unsaved::default, |mount| Unsaved {
         bytes: mount.unsaved_bytes,

@@ -53,7 +53,14 @@ async fn pass_on<C: Call>(
     let limits = limits::of(&view, lease.session).await?.in_force();
     drop(view);
     let call = ToShim { lease, name: C::NAME.into(), body: C::WIRE.encode(&call), image, limits };
-    let answer = while_wanted(led.confirming(led.node.net.call(&holder.host.address, &call))).await;
+    let ask = async {
+        tokio::select! {
+            biased;
+            answer = led.node.call_host(&holder.host.address, &call) => answer,
+            () = led.lapse_of(lease, &holder.host) => Err(leases::fenced(lease)),
+        }
+    };
+    let answer = while_wanted(led.confirming(ask)).await;
     // The host may not yet have heard of a takeover.
     if let Err(error) = leases::current(&led.shard, lease).await {
         return led.confirmed(Err(error)).await;
@@ -63,7 +70,7 @@ async fn pass_on<C: Call>(
         Err(error) => error,
     };
     let is_lost = error.kind == ErrorKind::Fenced
-        || error.is_retryable() && led.has_lapsed(lease, &holder.host).await;
+        || error.is_retryable() && led.has_lapsed_on_failure(lease, &holder.host).await;
     if !is_lost {
         return Err(error);
     }

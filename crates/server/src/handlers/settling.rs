@@ -4,21 +4,14 @@
 //! because the saved head would look right and be old. For the same reason it is refused after a lease
 //! has ended without its final save, whichever call ended it, until somebody resumes the session.
 
-use std::time::Duration;
-
 use forklog_core::{Error, ErrorKind, Position, Result, SessionId};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, leases};
 use forklog_protocol::api::{At, When};
 use forklog_protocol::node::{AfterFlush, Flush, HostRun};
-use futures::future::join;
-use tokio::time::sleep;
 
 use crate::ShardLeader;
-
-/// A holder whose lease has lapsed is still asked to save, since it may only be late.
-const LAPSED_HOLDER_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl ShardLeader {
     /// A key is checked before anything else, so a repeat does not depend on the holder.
@@ -85,12 +78,11 @@ impl ShardLeader {
         host: &HostRun,
         flush: Flush,
     ) -> Result<Option<Position>> {
-        let is_gone = || self.has_lapsed(flush.lease, host);
-        let given_up = async { while !join(sleep(LAPSED_HOLDER_TIMEOUT), is_gone()).await.1 {} };
+        let is_gone = || self.has_lapsed_on_failure(flush.lease, host);
         let answer = tokio::select! {
             biased;
-            answer = self.node.net.call(&host.address, &flush) => answer,
-            () = given_up => return Ok(None),
+            answer = self.node.call_host(&host.address, &flush) => answer,
+            () = self.lapse_of(flush.lease, host) => return Ok(None),
         };
         match answer {
             Err(error) if error.kind == ErrorKind::Fenced || is_gone().await => Ok(None),

@@ -228,9 +228,13 @@ impl Holders {
     }
 
     /// A leader that is new, or has just woken, gives every holder a fresh term.
-    pub fn is_live(&self, lease: LeaseId) -> bool {
+    pub fn last_heard(&self, lease: LeaseId) -> Instant {
         let since = self.state.lock().listening_since();
-        self.with(lease, |entry| entry.seen.max(since)).unwrap_or(since).elapsed() < LEASE_TERM
+        self.with(lease, |entry| entry.seen.max(since)).unwrap_or(since)
+    }
+
+    pub fn is_live(&self, lease: LeaseId) -> bool {
+        self.last_heard(lease).elapsed() < LEASE_TERM
     }
 
     pub fn is_mounting(&self, lease: LeaseId) -> bool {

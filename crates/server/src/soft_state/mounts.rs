@@ -6,11 +6,12 @@
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
-use forklog_protocol::Net;
 use forklog_protocol::node::{HostRun, Mount};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::Node;
 
 /// A session is on its way for a commit and a call, so this allows some 30,000 resumes a second.
 const SESSIONS_MAX: u32 = 3072;
@@ -57,7 +58,7 @@ impl Mounts {
     }
 
     /// Returns if the host seems dead, sooner than the connection to it would time out.
-    pub async fn falls_silent(&self, net: &Net, host: &HostRun) {
+    pub async fn falls_silent(&self, node: &Node, host: &HostRun) {
         loop {
             sleep(PING_INTERVAL).await;
             if self.is_heavy() {
@@ -66,7 +67,7 @@ impl Mounts {
             // An error is an answer too, and the mount itself will bring the same if it matters.
             tokio::select! {
                 biased;
-                _ = self.time(ping(net, host)) => {}
+                _ = self.time(ping(node, host)) => {}
                 () = self.ping_is_overdue() => if !self.is_heavy() {
                     return;
                 }
@@ -100,8 +101,8 @@ impl Mounts {
 }
 
 /// Succeeds if this run of the host still takes calls.
-async fn ping(net: &Net, host: &HostRun) -> Result<()> {
-    net.call(&host.address, &Mount { host: host.clone(), grants: Vec::new() }).await.map(drop)
+async fn ping(node: &Node, host: &HostRun) -> Result<()> {
+    node.call_host(&host.address, &Mount { host: host.clone(), grants: Vec::new() }).await.map(drop)
 }
 
 #[cfg(test)]

@@ -63,17 +63,29 @@ async fn expiry_revokes_nothing_and_only_lets_another_acquire() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_leader_gives_a_fresh_term_and_a_restarted_host_keeps_nothing_alive() {
+async fn a_new_leader_gives_a_fresh_term() {
     let rig = Rig::start().await;
     let session = rig.session().await;
     rig.mount(session).await;
-    rig.host("a", |host| (host.run, host.grants) = (2, Default::default()));
+    rig.host("a", |host| host.grants.clear());
     sleep(LEASE_TERM / 2).await;
     rig.restart_server().await;
     sleep(LEASE_TERM * 2 / 3).await;
     assert_eq!(rig.refused(rig.resume(session, None)).await, Held);
     sleep(LEASE_TERM / 2).await;
     assert_eq!(rig.ok(rig.resume(session, None)).await.epoch, Epoch(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_host_keeps_nothing_alive() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.mount(session).await;
+    rig.host("a", |host| (host.run, host.grants) = (2, Default::default()));
+    rig.restart_server().await;
+    assert_eq!(rig.refused(rig.fork(session, 1)).await, Held);
+    assert_eq!(rig.ok(rig.resume(session, Some("a"))).await.epoch, Epoch(2));
+    assert_eq!(rig.refused(rig.resume(session, None)).await, Held, "the new run's lease is live");
 }
 
 #[tokio::test(start_paused = true)]
@@ -429,4 +441,53 @@ async fn a_resume_that_no_host_could_mount_holds_nothing() {
     }
     assert_eq!(rig.refused(rig.resume(session, None)).await, Internal);
     rig.child(session).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_lapses_after_a_second_of_refusals_and_no_sooner() {
+    const SECOND: Duration = Duration::from_secs(1);
+    let rig = Rig::start().await;
+    let (called, idle) = (rig.session().await, rig.session().await);
+    let lease = rig.mount(called).await.lease;
+    rig.mount(idle).await;
+    let exec = || rig.call(KillCommand { lease, key: rig.key() });
+    for _ in 0..5 {
+        rig.set_health("a", Health::Refusing);
+        let restart = async {
+            sleep(SECOND * 9 / 10).await;
+            rig.set_health("a", Health::Well);
+        };
+        assert_eq!(tokio::join!(exec(), restart).0.unwrap_err().kind, Unavailable);
+        exec().await.unwrap();
+    }
+
+    rig.set_health("a", Health::Refusing);
+    let killed = Instant::now();
+    assert_eq!(exec().await.unwrap_err().kind, Fenced);
+    assert!((SECOND..SECOND * 5 / 4).contains(&killed.elapsed()), "{:?}", killed.elapsed());
+    assert_eq!(rig.ok(rig.resume(idle, None)).await.host, "b");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resume_that_waits_finds_out_that_the_holder_is_gone() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.mount(session).await;
+    rig.set_health("a", Health::Refusing);
+    let killed = Instant::now();
+    rig.client().resume_when_free(session, Some("any")).await.unwrap();
+    assert!(killed.elapsed() < LEASE_TERM / 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_that_refuses_connections_keeps_a_lease_under_which_it_saves() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let mut mount = rig.mount(session).await;
+    rig.set_health("a", Health::Refusing);
+    for _ in 0..30 {
+        mount.write("file", 10).await;
+        assert_eq!(rig.refused(rig.resume(session, Some("b"))).await, Held);
+        sleep(Duration::from_millis(500)).await;
+    }
 }

@@ -29,8 +29,10 @@ const NEVER: Duration = Duration::from_secs(1 << 28);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Health {
     Well,
-    /// Connections are refused.
+    /// Calls fail at once, as when its machine is gone.
     Killed,
+    /// Its machine is up, and refuses connections.
+    Refusing,
     /// Calls are never answered.
     Frozen,
     /// It answers, but its heartbeats do not arrive.
@@ -334,7 +336,8 @@ impl Transport for Wires {
                     () = self.crashed.notified() => Err(Error::unavailable("connection reset")),
                 }
             }
-            (Some(Health::Killed), _) => Err(Error::unavailable("connection refused")),
+            (Some(Health::Killed), _) => Err(Error::unavailable("no route to host")),
+            (Some(Health::Refusing), _) => Err(Error::refused("connection refused")),
             (Some(Health::Frozen), _) => {
                 sleep(Duration::from_secs(4)).await;
                 Err(Error::unavailable("no answer"))

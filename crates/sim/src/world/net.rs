@@ -111,6 +111,11 @@ impl Transport for Process {
         world.note(format_args!("{} calls {name} on {to} {}", self.address, digest(&body)));
         let failed = || Err(Error::unavailable(format!("cannot reach {to}")));
         let Some(listener) = world.listeners.lock().get(to).cloned() else { return failed() };
+        let other = &listener.process;
+        if other.life() == Life::Dead && !self.is_cut_from(other) && !other.is_cut_from(self) {
+            sleep(2 * world.latency(LATENCY)).await;
+            return Err(Error::refused(format!("nothing listens at {to}")));
+        }
         let launch = |delay| {
             let delivery =
                 self.clone().deliver(listener.clone(), name.to_owned(), body.clone(), delay);

@@ -59,8 +59,8 @@ pub async fn mount(
     let call = Mount { host: host.clone(), grants };
     let answer = tokio::select! {
         biased;
-        answer = node.mounts.time(node.net.call(&host.address, &call)) => answer,
-        () = node.mounts.falls_silent(&node.net, host), if !is_fixed => {
+        answer = node.mounts.time(node.call_host(&host.address, &call)) => answer,
+        () = node.mounts.falls_silent(node, host), if !is_fixed => {
             Err(Error::unavailable("it does not answer"))
         }
     };

@@ -181,7 +181,7 @@ impl Request<'_> {
 
     /// Sends a hint, which nothing depends on.
     fn tell<C: Call>(&self, to: &Address, hint: C) {
-        let (net, to) = (self.led.node.net.clone(), to.clone());
-        tokio::spawn(async move { drop(timeout(HINT_TIMEOUT, net.call(&to, &hint)).await) });
+        let (node, to) = (self.led.node.clone(), to.clone());
+        tokio::spawn(async move { drop(timeout(HINT_TIMEOUT, node.call_host(&to, &hint)).await) });
     }
 }

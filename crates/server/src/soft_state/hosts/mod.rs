@@ -15,7 +15,6 @@ use std::time::Duration;
 use cells::Cell;
 use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::{Error, Result};
-use forklog_log::Locks;
 use forklog_protocol::Address;
 use forklog_protocol::api::{HostInfo, Limits};
 use forklog_protocol::node::{BaseHint, Heartbeat, HostRun};
@@ -30,16 +29,11 @@ const FORGET_AFTER: Duration = Duration::from_secs(600);
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 /// A heartbeat may not list the sessions that were granted this shortly before it arrived.
 pub const GRANT_IN_TRANSIT: Duration = Duration::from_millis(300);
-/// How long the failure of a probe stands for all the leases of its host.
-const PROBE_LASTS: Duration = Duration::from_secs(1);
 
 pub struct Hosts {
     siblings_per_host: usize,
     state: Mutex<State>,
     has_unannounced: Notify,
-    /// One lock for each run of a host that is being probed.
-    probing: Locks,
-    probed: Mutex<BTreeMap<u64, Instant>>,
 }
 
 struct State {
@@ -112,8 +106,6 @@ impl Hosts {
             siblings_per_host: siblings_per_host.into(),
             state: Mutex::new(state),
             has_unannounced: Notify::new(),
-            probing: Locks::default(),
-            probed: Mutex::default(),
         }
     }
 
@@ -143,19 +135,18 @@ impl Hosts {
         state.by_name.values().filter(is_recent).map(|host| host.beat.clone()).collect()
     }
 
-    /// Runs `probe`, unless another caller has just asked this host. Returns whether the host has
-    /// had a fair chance to answer, which `probe` says.
-    pub async fn probe_once(&self, host: &HostRun, probe: impl Future<Output = bool>) -> bool {
-        let Ok(_turn) = self.probing.acquire(host.run).await else { return false };
-        self.probed.lock().retain(|_, ended| ended.elapsed() < PROBE_LASTS);
-        if self.probed.lock().contains_key(&host.run) {
-            return true;
-        }
-        let was_fair = probe.await;
-        if was_fair {
-            self.probed.lock().insert(host.run, Instant::now());
-        }
-        was_fair
+    /// When this run's last heartbeat arrived, unless another run has taken its name since.
+    pub fn last_heard(&self, host: &HostRun) -> Option<Instant> {
+        let state = self.state.lock();
+        state.by_name.get(host.name.as_str()).filter(|it| it.beat.host == *host).map(|it| it.heard)
+    }
+
+    pub fn has_other_run(&self, host: &HostRun) -> bool {
+        self.state.lock().by_name.get(host.name.as_str()).is_some_and(|it| it.beat.host != *host)
+    }
+
+    pub fn has_address(&self, address: &Address) -> bool {
+        self.state.lock().by_address.0.contains_key(address)
     }
 
     /// A server that has lost its peers asks these whether it is the one that is cut off.

@@ -1,0 +1,206 @@
+//! Finds out by which route a host answers, if it does.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::Result;
+use forklog_protocol::node::{Heartbeat, Probe};
+use forklog_protocol::{Address, Call, Net};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+
+/// How long a detour makes a server suspect its other routes too.
+const WARY_FOR: Duration = Duration::from_secs(10);
+/// With the lease's term, this bounds how long a frozen host's sessions stay `held`.
+const CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A port that refuses for this long has no process. One refusal may be a restart or an upgrade.
+const REFUSALS_UNTIL_GONE: Duration = Duration::from_secs(1);
+/// Refusals further apart than this say nothing of the time between them.
+const REFUSAL_GAP_MAX: Duration = Duration::from_millis(400);
+
+/// When this server last found that it needed a detour to any host.
+#[derive(Clone, Default)]
+pub struct LastDetour(Arc<Mutex<Option<Instant>>>);
+
+#[derive(Clone)]
+pub enum Finding {
+    Answered(Arc<Heartbeat>),
+    /// Its machine says that nothing listens on its port, and no other server had an answer.
+    Refused,
+    /// Every route failed in some other way.
+    Failed,
+    /// Some route was still silent when the time was up.
+    Silent,
+}
+
+pub struct Link {
+    host: Address,
+    last_detour: LastDetour,
+    /// The server that passes calls on, if they do not go directly.
+    route: watch::Sender<Option<Address>>,
+    /// The last check, with the time at which it ended.
+    checked: watch::Sender<Option<(Finding, Instant)>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    is_checking: bool,
+    answered: Option<Instant>,
+    /// When the present series of refusals began, and when the last of them was seen.
+    refusals: Option<(Instant, Instant)>,
+    /// Since when no process has had the port, and since when the one with this run has had it.
+    vacant: Option<Instant>,
+    run: Option<(u64, Instant)>,
+}
+
+impl Link {
+    pub fn new(host: Address, last_detour: LastDetour) -> Arc<Self> {
+        let (route, checked, state) = Default::default();
+        Arc::new(Self { host, last_detour, route, checked, state })
+    }
+
+    /// Many times a healthy host's round trip. A call waits this long before it causes a check, and the
+    /// direct route is then tried alone for as long, so that a healthy host costs other servers nothing.
+    /// A server that is cut off from one host is probably cut off from the next, and waits less.
+    pub fn patience(&self) -> Duration {
+        let is_wary = self.last_detour.0.lock().is_some_and(|at| at.elapsed() < WARY_FOR);
+        Duration::from_millis(if is_wary { 75 } else { 250 })
+    }
+
+    pub fn route(&self) -> watch::Receiver<Option<Address>> {
+        self.route.subscribe()
+    }
+
+    pub fn note_answer(&self) {
+        self.state.lock().answered = Some(Instant::now());
+    }
+
+    /// When a call was last answered, or a check ended.
+    pub fn last_news(&self) -> Option<Instant> {
+        let checked = self.checked.borrow().as_ref().map(|(_, ended)| *ended);
+        self.state.lock().answered.max(checked)
+    }
+
+    pub fn has_news_within(&self, age: Duration) -> bool {
+        self.last_news().is_some_and(|news| news.elapsed() < age)
+    }
+
+    pub fn was_checked_within(&self, age: Duration) -> bool {
+        self.finding_within(age).is_some()
+    }
+
+    pub fn is_refused(&self) -> bool {
+        matches!(*self.checked.borrow(), Some((Finding::Refused, _)))
+    }
+
+    /// Since when the port has had no process, or one with another run.
+    pub fn gone_since(&self, run: u64) -> Option<Instant> {
+        let state = self.state.lock();
+        state.vacant.or(state.run.filter(|(found, _)| *found != run).map(|(_, since)| since))
+    }
+
+    /// Gives the finding of a check that ended within `age`, or else of the next one to end.
+    pub async fn check(
+        self: &Arc<Self>,
+        age: Duration,
+        net: &Net,
+        witnesses: impl FnOnce() -> Vec<Address>,
+    ) -> Finding {
+        if let Some(finding) = self.finding_within(age) {
+            return finding;
+        }
+        let mut checked = self.checked.subscribe();
+        self.start_check(net, witnesses);
+        checked.changed().await.expect("the link holds the sender");
+        checked.borrow().clone().expect("a check has ended").0
+    }
+
+    /// The check runs on a task of its own, since those who wait for it come and go.
+    pub fn start_check(self: &Arc<Self>, net: &Net, witnesses: impl FnOnce() -> Vec<Address>) {
+        if std::mem::replace(&mut self.state.lock().is_checking, true) {
+            return;
+        }
+        let (link, net, witnesses) = (self.clone(), net.clone(), witnesses());
+        tokio::spawn(async move {
+            let began = Instant::now();
+            let (route, finding) = link.try_routes(&net, witnesses, began).await;
+            if route.is_some() {
+                *link.last_detour.0.lock() = Some(Instant::now());
+            }
+            link.route.send_if_modified(|old| std::mem::replace(old, route.clone()) != route);
+            link.state.lock().note(&finding, began);
+            link.checked.send_replace(Some((finding, Instant::now())));
+        });
+    }
+
+    fn finding_within(&self, age: Duration) -> Option<Finding> {
+        let checked = self.checked.borrow();
+        checked.as_ref().filter(|(_, ended)| ended.elapsed() < age).map(|it| it.0.clone())
+    }
+
+    /// Prefers the direct route, and then the one in use, since a change sends every call again.
+    async fn try_routes(
+        &self,
+        net: &Net,
+        mut witnesses: Vec<Address>,
+        began: Instant,
+    ) -> (Option<Address>, Finding) {
+        let ask = |via: Option<Address>| async move {
+            let body = Probe::WIRE.encode(&Probe {});
+            let reply = super::send(net, via.as_ref(), &self.host, Probe::NAME, body).await;
+            let beat: Result<Heartbeat> = reply.and_then(|reply| Probe::WIRE.decode(&reply));
+            (via, beat)
+        };
+        let mut asked = FuturesUnordered::from_iter([ask(None)]);
+        let (in_use, mut route, mut finding) = (self.route.borrow().clone(), None, None);
+        let head_start = self.patience();
+        loop {
+            let patience = match finding {
+                None if !witnesses.is_empty() => head_start,
+                None => CHECK_TIMEOUT,
+                // A better route gets as long again.
+                Some(_) => 2 * head_start,
+            };
+            match timeout_at(began + patience, asked.next()).await {
+                Ok(Some((None, Ok(beat)))) => return (None, Finding::Answered(beat.into())),
+                Ok(Some((via, Ok(beat)))) if route.is_none() || via == in_use => {
+                    (route, finding) = (via, Some(Finding::Answered(beat.into())));
+                }
+                Ok(Some((None, Err(error)))) if error.is_refused() => {
+                    finding.get_or_insert(Finding::Refused);
+                }
+                Ok(None) => return (route, finding.unwrap_or(Finding::Failed)),
+                Err(_) if witnesses.is_empty() => {
+                    return (route, finding.unwrap_or(Finding::Silent));
+                }
+                Ok(Some(_)) | Err(_) => {}
+            }
+            asked.extend(witnesses.drain(..).map(Some).map(ask));
+        }
+    }
+}
+
+impl State {
+    fn note(&mut self, finding: &Finding, began: Instant) {
+        let (now, refusals) = (Instant::now(), self.refusals.take());
+        self.is_checking = false;
+        match finding {
+            Finding::Answered(beat) => {
+                (self.vacant, self.run) = (None, Some((beat.host.run, began)))
+            }
+            Finding::Refused => {
+                let refusals = refusals.filter(|(_, last)| began - *last < REFUSAL_GAP_MAX);
+                let first = refusals.map_or(began, |(first, _)| first);
+                self.refusals = Some((first, now));
+                if began - first >= REFUSALS_UNTIL_GONE {
+                    self.vacant = Some(began - REFUSALS_UNTIL_GONE);
+                }
+            }
+            Finding::Failed | Finding::Silent => {}
+        }
+    }
+}

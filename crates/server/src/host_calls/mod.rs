@@ -1,0 +1,172 @@
+//! Calls to hosts, by whichever route works.
+//!
+//! A call can wait for many seconds on a healthy host, so its own silence shows nothing. Instead,
+//! when a call fails or a host has answered nothing for a while, one [check](check) is made for all
+//! who wait. It asks the host directly, and through other servers. If only another server gets an
+//! answer, every call to that host is sent again through it, which is safe since any call may be
+//! repeated. Checks also find the hosts that are gone. All of this is advice, and decides only how
+//! soon things happen.
+
+mod check;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use check::Finding;
+use check::{LastDetour, Link};
+use forklog_core::{Error, Result};
+use forklog_protocol::node::HostRun;
+use forklog_protocol::{Address, Call, Net, call, while_wanted};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{Node, Routes};
+
+/// A call that waits causes a check once its host has been quiet for this long.
+const QUIET_BEFORE_CHECK: Duration = Duration::from_millis(800);
+/// How often a detour that is in use is checked, so that it ends soon after its partition.
+const DETOUR_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const REFUSAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A host that goes on refusing for this long, and is not gone, must be sending heartbeats.
+const REFUSALS_TIMEOUT: Duration = Duration::from_millis(1600);
+const ROUTES_PER_CALL_MAX: usize = 4;
+const WITNESSES_MAX: usize = 3;
+/// A link that nothing has used for this long is forgotten.
+const IDLE_MAX: Duration = Duration::from_secs(60);
+
+/// A call for a host that its sender cannot reach. It is never passed on again, so it cannot loop.
+#[derive(Serialize, Deserialize)]
+struct ToHost {
+    host: Address,
+    name: String,
+    body: Bytes,
+}
+call!(ToHost => Bytes, "server/to-host", Binary, Admin);
+
+pub fn register(routes: &mut Routes) {
+    routes.on_any(|node, ToHost { host, name, body }| async move {
+        if !name.starts_with("mount/") || !node.hosts.has_address(&host) {
+            return Err(Error::unavailable(format!("{} knows no host at {host}", node.name())));
+        }
+        while_wanted(node.net.0.send(&host, &name, body)).await
+    });
+}
+
+/// What this server knows of its way to each host that it has called lately.
+#[derive(Default)]
+pub struct HostLinks {
+    links: Mutex<BTreeMap<Address, Arc<Link>>>,
+    tidied: Mutex<Option<Instant>>,
+    last_detour: LastDetour,
+}
+
+impl HostLinks {
+    fn to(&self, host: &Address) -> Arc<Link> {
+        let (mut links, mut tidied) = (self.links.lock(), self.tidied.lock());
+        if tidied.is_none_or(|at| at.elapsed() > IDLE_MAX) {
+            *tidied = Some(Instant::now());
+            links.retain(|_, link| Arc::strong_count(link) > 1 || link.has_news_within(IDLE_MAX));
+        }
+        let new = || Link::new(host.clone(), self.last_detour.clone());
+        links.entry(host.clone()).or_insert_with(new).clone()
+    }
+}
+
+impl Node {
+    /// Makes one attempt at a call to a host, through another server if this one cannot reach it.
+    pub(crate) async fn call_host<C: Call>(&self, host: &Address, call: &C) -> Result<C::Reply> {
+        let (link, body) = (self.host_links.to(host), C::WIRE.encode(call));
+        let mut route = link.route();
+        for _ in 0..ROUTES_PER_CALL_MAX {
+            let via = route.borrow_and_update().clone();
+            if via.is_some() && !link.was_checked_within(DETOUR_CHECK_INTERVAL) {
+                link.start_check(&self.net, || self.witnesses(via.as_ref()));
+            }
+            let reply = tokio::select! {
+                biased;
+                reply = send(&self.net, via.as_ref(), host, C::NAME, body.clone()) => reply,
+                _ = route.changed() => continue,
+                never = self.check_while_quiet(&link) => never,
+            };
+            if !reply.as_ref().is_err_and(Error::is_retryable) {
+                link.note_answer();
+                return C::WIRE.decode(&reply?);
+            }
+            self.check(&link, Duration::ZERO).await;
+            if *route.borrow() == via {
+                return C::WIRE.decode(&reply?);
+            }
+        }
+        Err(Error::unavailable(format!("no route to {host} lasts")))
+    }
+
+    /// Asks a host for its heartbeat by every route, unless a check has ended within `age`.
+    pub(crate) async fn check_host(&self, host: &Address, age: Duration) -> Finding {
+        self.check(&self.host_links.to(host), age).await
+    }
+
+    /// If the host's port has just refused a connection, keeps trying it until that run of the host
+    /// answers or counts as gone.
+    pub(crate) async fn wait_out_refusals(&self, host: &HostRun) {
+        let (link, started) = (self.host_links.to(&host.address), Instant::now());
+        while link.is_refused()
+            && self.gone_since(host).is_none()
+            && started.elapsed() < REFUSALS_TIMEOUT
+        {
+            self.hosts.suspect(host);
+            sleep(REFUSAL_CHECK_INTERVAL).await;
+            self.check(&link, REFUSAL_CHECK_INTERVAL / 2).await;
+        }
+    }
+
+    /// Since when checks have shown that this run of the host has ended, if no heartbeat says
+    /// otherwise.
+    pub(crate) fn gone_since(&self, host: &HostRun) -> Option<Instant> {
+        let since = self.host_links.to(&host.address).gone_since(host.run)?;
+        self.hosts.last_heard(host).is_none_or(|heard| heard <= since).then_some(since)
+    }
+
+    async fn check_while_quiet<T>(&self, link: &Arc<Link>) -> T {
+        sleep(link.patience()).await;
+        loop {
+            match link.last_news().map(|news| news + QUIET_BEFORE_CHECK) {
+                Some(due) if due > Instant::now() => sleep_until(due).await,
+                _ => drop(self.check(link, Duration::ZERO).await),
+            }
+        }
+    }
+
+    async fn check(&self, link: &Arc<Link>, age: Duration) -> Finding {
+        let via = link.route().borrow().clone();
+        link.check(age, &self.net, || self.witnesses(via.as_ref())).await
+    }
+
+    /// A few other servers: the one in use, and then from a random one on, which spreads the detours.
+    fn witnesses(&self, in_use: Option<&Address>) -> Vec<Address> {
+        let mut others = self.servers();
+        others.retain(|server| server != self.address());
+        let start = self.env.random() as usize % others.len().max(1);
+        others.rotate_left(start);
+        others.sort_by_key(|server| Some(server) != in_use);
+        others.truncate(WITNESSES_MAX);
+        others
+    }
+}
+
+async fn send(
+    net: &Net,
+    via: Option<&Address>,
+    host: &Address,
+    name: &str,
+    body: Bytes,
+) -> Result<Bytes> {
+    match via {
+        None => net.0.send(host, name, body).await,
+        Some(server) => {
+            net.call(server, &ToHost { host: host.clone(), name: name.into(), body }).await
+        }
+    }
+}

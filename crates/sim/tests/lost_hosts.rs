@@ -1,0 +1,150 @@
+//! How soon callers get on when a host is lost, or one server cannot reach it. Times here are
+//! simulated, and so exact.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_client::Client;
+use forklog_core::{ErrorKind, LeaseId, Result};
+use forklog_protocol::api::{KillCommand, Resumed, Save, Spawn};
+use forklog_protocol::{Address, Call};
+use forklog_sim::fleet::{Fleet, OWNER, Shape};
+use forklog_sim::world::{Life, Process, World};
+use forklog_workspace::NewFile;
+use tokio::time::{Instant, sleep};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Rig {
+    fleet: Arc<Fleet>,
+    client: Client,
+    mount: Resumed,
+    leader: Address,
+}
+
+impl Rig {
+    async fn start(world: &Arc<World>, servers: usize) -> Self {
+        let fleet =
+            Fleet::start(world, Shape { servers, hosts: 4, shards: 4, cache_bytes: 8 << 20 });
+        fleet.ready().await;
+        sleep(5 * SECOND).await;
+        let client = Client::new(fleet.connect(&Process::new(world, "client")));
+        let session = client.create(forklog_sim::some_base(&fleet).await).await.unwrap();
+        let mount = client.resume(session, Some("any")).await.unwrap();
+        let servers = fleet.servers();
+        let leader =
+            servers.iter().find(|it| it.led().iter().any(|led| led.shard.id() == session.shard()));
+        let leader = leader.unwrap().address().clone();
+        sleep(world.below(3000) as u32 * SECOND / 1000).await;
+        Self { fleet, client, mount, leader }
+    }
+
+    async fn exec(&self, lease: LeaseId) -> Result<()> {
+        self.client.call(&KillCommand { lease, key: "key".into() }).await.map(drop)
+    }
+
+    async fn write(&self, lease: LeaseId, name: &str) {
+        let (workspace, _) = self.fleet.mount_of(lease).unwrap();
+        workspace.make(1, name.as_bytes(), NewFile::new(0o100_644, OWNER)).await.unwrap();
+    }
+
+    fn cut(&self, pairs: impl IntoIterator<Item = (Address, Address)>) {
+        self.fleet.world.net_weather.lock().cuts.extend(pairs);
+    }
+}
+
+fn for_many_seeds(what: &str, limit: Duration, scenario: impl AsyncFn(Rig) -> Duration) {
+    let time = |seed| {
+        let servers = 2 + seed as usize % 3;
+        (World::run(seed, async |world| scenario(Rig::start(&world, servers).await).await), seed)
+    };
+    let mut times = Vec::from_iter((0..30).map(time));
+    times.sort();
+    let ((median, _), (worst, seed)) = (times[times.len() / 2], times[times.len() - 1]);
+    println!("{what}: {median:.2?} in the median run, {worst:.2?} at worst");
+    assert!(worst < limit, "seed {seed}");
+}
+
+/// The time until a command is fenced, and the next one has run on another host.
+async fn recover(rig: &Rig) -> Duration {
+    let lost = Instant::now();
+    assert_eq!(rig.exec(rig.mount.lease).await.unwrap_err().kind, ErrorKind::Fenced);
+    let again = rig.client.resume(rig.mount.session, Some("any")).await.unwrap();
+    rig.exec(again.lease).await.unwrap();
+    lost.elapsed()
+}
+
+#[test]
+fn a_killed_host() {
+    for_many_seeds("killed", 2 * SECOND, async |rig| {
+        rig.fleet.kill(&rig.mount.host);
+        recover(&rig).await
+    });
+}
+
+#[test]
+fn a_restarted_host() {
+    for_many_seeds("restarted", SECOND, async |rig| {
+        rig.fleet.restart(&rig.mount.host);
+        sleep(SECOND).await;
+        let started = Instant::now();
+        rig.client.resume(rig.mount.session, Some("any")).await.unwrap();
+        started.elapsed()
+    });
+}
+
+#[test]
+fn a_frozen_host() {
+    for_many_seeds("frozen", 10 * SECOND, async |rig| {
+        rig.fleet.process(&rig.mount.host).set_life(Life::Frozen);
+        recover(&rig).await
+    });
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_every_host() {
+    for_many_seeds("cut off from the hosts", 3 * SECOND, async |rig| {
+        let (lease, mut longest) = (rig.mount.lease, Duration::ZERO);
+        rig.exec(lease).await.unwrap();
+        let hosts = Vec::from_iter(rig.fleet.host_names().map(|name| Address(name.into())));
+        rig.cut(hosts.iter().map(|host| (rig.leader.clone(), host.clone())));
+        for round in 0..10 {
+            rig.write(lease, &format!("file-{round}")).await;
+            let mut marks = vec![Instant::now()];
+            if rig.fleet.world.odds(0.5) {
+                rig.client.call(&Save { lease }).await.unwrap();
+                marks.push(Instant::now());
+            }
+            let spawn = format!(r#"{{"from": "{}", "count": 4, "key": "{round}"}}"#, lease.session);
+            let spawn: Spawn = Spawn::WIRE.decode(spawn.as_bytes()).unwrap();
+            let children = rig.client.call(&spawn).await.unwrap().children;
+            for child in children {
+                marks.push(Instant::now());
+                rig.exec(child.lease).await.unwrap();
+                marks.push(Instant::now());
+                rig.client.pause(child.lease).await.unwrap();
+            }
+            marks.push(Instant::now());
+            longest = marks.windows(2).map(|pair| pair[1] - pair[0]).fold(longest, Ord::max);
+            sleep(2 * SECOND).await;
+        }
+        let refusal = rig.client.resume(lease.session, Some("any")).await.unwrap_err();
+        assert_eq!(refusal.kind, ErrorKind::Held, "a host that others reach keeps its lease");
+        longest
+    });
+}
+
+/// A caller that sends no rival of a call, as the Python client does not, needs a prompt refusal.
+#[test]
+fn a_leader_that_is_cut_off_from_the_store() {
+    for_many_seeds("cut off from the store", 3 * SECOND, async |rig| {
+        let (world, call) = (&rig.fleet.world, Save { lease: rig.mount.lease });
+        world.store_weather.lock().cut_off.insert(rig.leader.clone());
+        let (net, started) = (Process::new(world, "patient").net(), Instant::now());
+        assert!(net.call(&rig.leader, &call).await.unwrap_err().is_retryable());
+        let servers = rig.fleet.server_names().map(|name| Address(name.into()));
+        let other = servers.into_iter().find(|it| *it != rig.leader).unwrap();
+        net.call(&other, &call).await.unwrap();
+        started.elapsed()
+    });
+}
