@@ -1,16 +1,31 @@
 //! `check`, `du` and `gc`, which go over what is stored and take as long as that does.
 
+use std::convert::Infallible;
+use std::time::Duration;
+
+use forklog_client::Client;
 use forklog_core::{ErrorKind, Result, SessionId};
-use forklog_protocol::api::{Check, Checked, DiskUsage, FilePath, Gc, Problem, UsageGroup};
-use indicatif::HumanBytes;
+use forklog_protocol::api::{
+    Check, CheckProgress, Checked, DiskUsage, FilePath, Gc, Problem, UsageGroup,
+};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use indicatif::{HumanBytes, ProgressBar};
+use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
 use crate::progress::progress_bar;
 use crate::report::{Report, exit_code};
 
+const PROGRESS_EVERY: Duration = Duration::from_secs(1);
+
 pub async fn check(cx: &Context, session: Option<SessionId>) -> Result<Report> {
-    let _bar = progress_bar("{spinner} checking, {elapsed}");
-    let checked = cx.client()?.call_long(&Check { session }).await?;
+    let (bar, client) = (progress_bar("{spinner} checking, {elapsed}{msg}"), cx.client()?);
+    let call = Check { session };
+    let checked = tokio::select! {
+        checked = client.call_long(&call) => checked?,
+        never = show_check(&client, &bar), if session.is_none() && !bar.is_hidden() => match never {},
+    };
     let Checked { families, chunks, bytes, problems } = &checked;
     if problems.is_empty() {
         let bytes = HumanBytes(*bytes);
@@ -22,6 +37,24 @@ pub async fn check(cx: &Context, session: Option<SessionId>) -> Result<Report> {
         None => format!("damaged: {at}: {message}"),
     };
     Ok(Report::lines(&checked, problems.iter().map(line)).with_exit(exit_code(ErrorKind::Corrupt)))
+}
+
+/// Any of the servers may be the one that runs the check.
+async fn show_check(client: &Client, bar: &ProgressBar) -> Infallible {
+    let servers = client.servers();
+    loop {
+        sleep(PROGRESS_EVERY).await;
+        let ask = async |server| servers.net().call(&server, &CheckProgress).await;
+        let mut answers = FuturesUnordered::from_iter(servers.addresses().into_iter().map(ask));
+        while let Ok(Some(answer)) = timeout(PROGRESS_EVERY, answers.next()).await {
+            if let Ok(Some((families, bytes))) = answer {
+                bar.set_message(format!(
+                    ": {} in {families} bases and families",
+                    HumanBytes(bytes)
+                ));
+            }
+        }
+    }
 }
 
 pub async fn du(cx: &Context, by: String) -> Result<Report> {

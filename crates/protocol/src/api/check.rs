@@ -16,6 +16,11 @@ pub struct Check {
 }
 call!(Check => Checked, "check", Json, Read, |c| c.session.map(|session| session.family));
 
+/// The families and the bytes that a server has checked, if it is checking everything for this caller.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckProgress;
+call!(CheckProgress => Option<(u64, u64)>, "check/progress", Binary, Read);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Checked {
     /// A base counts as a family.

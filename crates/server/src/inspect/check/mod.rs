@@ -5,16 +5,19 @@
 
 mod needs;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use forklog_core::{
-    ChunkRef, Error, ErrorKind, FamilyId, Reservation, Result, SessionId, Snapshot,
+    ChunkRef, Error, ErrorKind, FamilyId, Namespace, Reservation, Result, SessionId, Snapshot,
 };
 use forklog_protocol::api::*;
+use forklog_protocol::namespace;
 use forklog_tree::{Chunks, Key, KeyRange, Reached, Tree, batches, read_verified};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -23,7 +26,13 @@ use crate::handlers::{limits, listings};
 use crate::{Node, Routes};
 
 const PROBLEMS_MAX: usize = 100;
-const TREES_AT_ONCE: usize = 4;
+/// Most of a check is small trees, each of which takes a few round trips to the store in turn.
+const TREES_AT_ONCE: usize = 128;
+const FAMILIES_AT_ONCE: usize = 16;
+/// Pages are examined together until they have this many needs.
+const GROUP_NEEDS: usize = 8 * TREES_AT_ONCE;
+const BATCHES_AT_ONCE: u32 = 4;
+const PERMITS_PER_BATCH: u32 = 1024;
 // The parts of a job's limit that one batch of reads, the cache of nodes, and the memory of sound
 // chunks may take. With that memory full, shared chunks may be read again.
 const BATCH_SHARE: u64 = 24;
@@ -36,40 +45,58 @@ const FIRST_RESERVATION_BYTES: u64 = 8 << 20;
 struct Turns {
     everything: Semaphore,
     one_family: Semaphore,
+    /// What the check of everything has found so far.
+    running: Mutex<Option<(Namespace, Weak<Mutex<Checked>>)>>,
 }
 
 pub fn register(routes: &mut Routes) {
-    let turns = Arc::new(Turns { everything: Semaphore::new(1), one_family: Semaphore::new(2) });
+    let turns = Arc::new(Turns {
+        everything: Semaphore::new(1),
+        one_family: Semaphore::new(2),
+        running: Mutex::default(),
+    });
+    let watched = turns.clone();
+    routes.on_any(move |_, CheckProgress| watched.clone().progress());
     routes.on_work(move |node, call| check(node, turns.clone(), call)).on_leader(needs::list);
 }
 
+impl Turns {
+    async fn progress(self: Arc<Self>) -> Result<Option<(u64, u64)>> {
+        let (namespace, running) = (namespace()?, self.running.lock());
+        let own = running.as_ref().filter(|(whose, _)| *whose == namespace);
+        Ok(own.and_then(|(_, found)| found.upgrade()).map(|found| {
+            let found = found.lock();
+            (found.families, found.bytes)
+        }))
+    }
+}
+
 async fn check(node: Arc<Node>, turns: Arc<Turns>, call: Check) -> Result<Checked> {
-    let turns = if call.session.is_some() { &turns.one_family } else { &turns.everything };
-    let _turn = turns.acquire().await.expect("it is never closed");
+    let turn = if call.session.is_some() { &turns.one_family } else { &turns.everything };
+    let _turn = turn.acquire().await.expect("it is never closed");
     // A cache of its own, so that every node is read from the store. Nodes get half of it.
     let chunks = Chunks::new(node.packs.clone(), 2 * node.work.job_bytes_max() / CACHE_SHARE);
+    let reading = Semaphore::new((BATCHES_AT_ONCE * PERMITS_PER_BATCH) as usize);
     let checker =
-        Checker { node: &node, chunks, intact: Mutex::default(), found: Mutex::default() };
+        Checker { node: &node, chunks, reading, intact: Mutex::default(), found: Arc::default() };
     if let Some(session) = call.session {
         node.call(session.shard(), &Show { session }).await?;
-        checker.family(session.family).await?;
+        checker.families(vec![session.family]).await?;
         return Ok(checker.finish());
     }
+    *turns.running.lock() = Some((namespace()?, Arc::downgrade(&checker.found)));
     // Bases go first, so that damage to one is reported under its own name.
     let mut bases = Some(ListBases::default());
     while let Some(call) = bases {
         let page = node.call(BASES_SHARD, &call).await?;
-        for base in page.bases {
-            checker.family(base.base.0).await?;
-        }
+        checker.families(page.bases.iter().map(|base| base.base.0).collect()).await?;
         bases = page.next.map(|after| ListBases { after: Some(after), ..call });
     }
     let mut sessions = Some(ListSessions::default());
     while let Some(call) = sessions {
         let page = listings::list(node.clone(), call.clone()).await?;
-        for family in BTreeSet::from_iter(page.sessions.iter().map(|info| info.session.family)) {
-            checker.family(family).await?;
-        }
+        let families = BTreeSet::from_iter(page.sessions.iter().map(|info| info.session.family));
+        checker.families(Vec::from_iter(families)).await?;
         let past_family = page.next.map(|last| SessionId { number: u64::MAX, ..last });
         sessions = past_family.map(|after| ListSessions { after: Some(after), ..call });
     }
@@ -81,7 +108,15 @@ struct Checker<'a> {
     chunks: Chunks,
     /// Sound chunks, and nodes under which all is sound.
     intact: Mutex<Reached>,
-    found: Mutex<Checked>,
+    found: Arc<Mutex<Checked>>,
+    /// Bounds the bytes that all the trees read at once.
+    reading: Semaphore,
+}
+
+/// Some of a family's needs, and the call that lists exactly those again.
+struct Page {
+    list: ListNeeds,
+    needs: BTreeMap<Need, String>,
 }
 
 /// What is wrong, and with which file if that can be told.
@@ -89,56 +124,89 @@ type Damage = (Option<FilePath>, Error);
 
 impl Checker<'_> {
     fn finish(self) -> Checked {
-        let mut checked = self.found.into_inner();
+        let mut checked = std::mem::take(&mut *self.found.lock());
         checked.problems.truncate(PROBLEMS_MAX);
         checked
     }
 
-    async fn family(&self, family: FamilyId) -> Result<()> {
-        let has_enough = || self.found.lock().problems.len() >= PROBLEMS_MAX;
-        let mut next = Some(0);
-        while let Some(first) = next.filter(|_| !has_enough()) {
-            next = self.page(ListNeeds { family, first, last: None }).await?.checked_add(1);
-            self.found.lock().families += u64::from(first == 0);
+    async fn families(&self, families: Vec<FamilyId>) -> Result<()> {
+        let first_page = |family| ListNeeds { family, first: 0, last: None };
+        let mut unlisted = VecDeque::from_iter(families.into_iter().map(first_page));
+        while !unlisted.is_empty() && self.found.lock().problems.len() < PROBLEMS_MAX {
+            let (mut group, mut count) = (Vec::new(), 0);
+            while !unlisted.is_empty() && count < GROUP_NEEDS {
+                let some = unlisted.drain(..FAMILIES_AT_ONCE.min(unlisted.len()));
+                for page in try_join_all(some.map(|list| self.list(list))).await? {
+                    let next = page.list.last.and_then(|last| last.checked_add(1));
+                    unlisted.extend(next.map(|first| ListNeeds { first, last: None, ..page.list }));
+                    count += page.needs.len();
+                    group.push(page);
+                }
+            }
+            // Trees that fit in a job's memory one by one may not fit together.
+            let damaged = match self.damaged(&group, TREES_AT_ONCE).await {
+                Err(error) if error.kind == ErrorKind::Invalid => self.damaged(&group, 1).await,
+                damaged => damaged,
+            };
+            self.report(&group, damaged?).await?;
+            let begun = group.iter().filter(|page| page.list.first == 0).count();
+            self.found.lock().families += begun as u64;
         }
         Ok(())
     }
 
-    /// Returns the last session number that the page covered.
-    async fn page(&self, list: ListNeeds) -> Result<u64> {
-        // The leader reserves memory to answer, so this must hold none while it asks.
+    /// The leader reserves memory to answer, so the check must hold none while it asks.
+    async fn list(&self, list: ListNeeds) -> Result<Page> {
         let Needs { needs, last } = self.node.call(list.family.shard, &list).await?;
-        let damaged = self.damaged(needs).await?;
-        if damaged.is_empty() {
-            return Ok(last);
-        }
-        // What the ledger has let go meanwhile was the collector's to delete.
-        let again = ListNeeds { last: Some(last), ..list };
-        let still_needed = self.node.call(list.family.shard, &again).await?.needs;
-        for (need, damage) in damaged {
-            let Some(at) = still_needed.get(&need) else { continue };
-            let problem =
-                |(file, error): Damage| Problem { at: at.clone(), file, message: error.message };
-            self.found.lock().problems.extend(damage.into_iter().map(problem));
-        }
-        Ok(last)
+        Ok(Page { list: ListNeeds { last: Some(last), ..list }, needs })
     }
 
-    async fn damaged(&self, needs: BTreeMap<Need, String>) -> Result<Vec<(Need, Vec<Damage>)>> {
+    async fn report(&self, group: &[Page], damaged: BTreeMap<&Need, Vec<Damage>>) -> Result<()> {
+        let is_harmed = |page: &&Page| page.needs.keys().any(|need| damaged.contains_key(need));
+        for page in group.iter().filter(is_harmed) {
+            // What the ledger has let go meanwhile was the collector's to delete.
+            for (need, at) in self.list(page.list).await?.needs {
+                let problem = |(file, error): &Damage| Problem {
+                    at: at.clone(),
+                    file: file.clone(),
+                    message: error.message.clone(),
+                };
+                let mut found = self.found.lock();
+                let room = PROBLEMS_MAX.saturating_sub(found.problems.len());
+                let damage = damaged.get(&need).into_iter().flatten();
+                found.problems.extend(damage.take(room).map(problem));
+            }
+        }
+        Ok(())
+    }
+
+    async fn damaged<'p>(
+        &self,
+        group: &'p [Page],
+        at_once: usize,
+    ) -> Result<BTreeMap<&'p Need, Vec<Damage>>> {
         let job = &self.node.work.reserve(FIRST_RESERVATION_BYTES).await?;
         let remembered = self.intact.lock().memory_bytes();
         job.charge(remembered + self.node.work.job_bytes_max() / CACHE_SHARE).await?;
-        let examine =
-            |need: Need| async { self.examine(&need, job).await.map(|damage| (need, damage)) };
-        // One goes alone, since the rest share most of their chunks with it.
-        let (mut needs, mut examined) = (needs.into_keys(), Vec::new());
-        if let Some(first) = needs.next() {
-            examined.push(examine(first).await?);
+        // The first of each page goes ahead, since the rest share most of their chunks with it.
+        let firsts = BTreeSet::from_iter(group.iter().filter_map(|page| page.needs.keys().next()));
+        let all = BTreeSet::from_iter(group.iter().flat_map(|page| page.needs.keys()));
+        let mut damaged = BTreeMap::new();
+        for (needs, at_once) in
+            [(&firsts, at_once.min(FAMILIES_AT_ONCE)), (&(&all - &firsts), at_once)]
+        {
+            let (mut waiting, mut running) = (needs.iter(), FuturesUnordered::new());
+            loop {
+                for &need in waiting.by_ref().take(at_once - running.len()) {
+                    running.push(self.examine(need, job).map_ok(move |damage| (need, damage)));
+                }
+                let Some((need, damage)) = running.try_next().await? else { break };
+                if !damage.is_empty() {
+                    damaged.insert(need, damage);
+                }
+            }
         }
-        let rest = stream::iter(needs).map(examine).buffered(TREES_AT_ONCE);
-        examined.extend(rest.try_collect::<Vec<_>>().await?);
-        examined.retain(|(_, damage)| !damage.is_empty());
-        Ok(examined)
+        Ok(damaged)
     }
 
     async fn examine(&self, need: &Need, job: &Reservation) -> Result<Vec<Damage>> {
@@ -201,7 +269,12 @@ impl Checker<'_> {
         chunks.dedup();
         let (mut bad, batch_bytes) =
             (BTreeMap::new(), self.node.work.job_bytes_max() / BATCH_SHARE);
-        for batch in batches(chunks, batch_bytes, |chunk| chunk.stored_len.into()) {
+        for mut batch in batches(chunks, batch_bytes, |chunk| chunk.stored_len.into()) {
+            let share = limits::stored_bytes(&batch) * u64::from(PERMITS_PER_BATCH) / batch_bytes;
+            let permits = share.min(PERMITS_PER_BATCH.into()) as u32;
+            let _reading = self.reading.acquire_many(permits).await.expect("it is never closed");
+            // Another tree may have read some of them while this one waited.
+            batch.retain(|chunk| !self.intact.lock().data.contains(chunk));
             let (bytes, mut sound) = (limits::stored_bytes(&batch), Vec::new());
             job.charge(bytes).await?;
             let outcomes = read_verified(&*self.node.packs, &batch).await;
