@@ -2,9 +2,10 @@
 //! metadata.
 //!
 //! The unit of work is one directory, and what was found in one is shared through a [`Reference`].
-//! A question costs a step for each directory, and a listing of those that differ from that.
+//! A question costs a step for each directory, and a listing of those that differ from that. Siblings
+//! that have changed nothing have the same tree, and share the whole answer.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use forklog_core::Result;
 use forklog_git::index::{Directory, Stat, UntrackedCache};
@@ -13,13 +14,20 @@ use tokio::task::coop::consume_budget;
 
 use crate::edited;
 use crate::reference::{Reference, Slots};
-use crate::shared::Key;
+use crate::shared::{Key, SharedCache, shared_cache};
 use crate::summary::{Summary, Tracked, TrackedFile};
 use crate::user::Viewer;
 
 const LISTING_PAGE: usize = 1024;
 /// Git lists a directory again when it hears of a name in it. Any name will do.
 const ANY_NAME: &[u8] = b"-";
+/// A tree with more edits than a fork inherits has been written to, and so is like no other.
+const SHARED_EDITS_MAX: usize = 4096;
+/// This is room for the answers of some hundreds of groups of siblings.
+const ANSWERS_BYTES: u64 = 8 << 20;
+
+static ANSWERS: LazyLock<SharedCache<Option<Arc<Doubts>>>> =
+    LazyLock::new(|| shared_cache(ANSWERS_BYTES));
 
 pub struct Check<'a> {
     pub tree: &'a Tree,
@@ -54,7 +62,19 @@ pub struct Doubts {
 
 impl Check<'_> {
     /// It is `None` if git would pass over one of the paths.
-    pub async fn doubts(&self) -> Result<Option<Doubts>> {
+    pub async fn doubts(&self) -> Result<Option<Arc<Doubts>>> {
+        let work_out = async {
+            let doubts = self.work_out_doubts().await?;
+            let bytes = doubts.as_ref().map_or(0, |it| it.paths.capacity());
+            Result::Ok((doubts.map(Arc::new), bytes as u64))
+        };
+        Ok(match self.key_with_tree() {
+            Some(key) => ANSWERS.get_or_insert_async(&key, work_out).await?.0,
+            None => work_out.await?.0,
+        })
+    }
+
+    async fn work_out_doubts(&self) -> Result<Option<Doubts>> {
         let found = self.walk().await?;
         let mut paths = Vec::new();
         for (directory, found) in self.tracked.directories.iter().zip(&found) {
@@ -156,6 +176,20 @@ impl Check<'_> {
         let mut hasher = blake3::Hasher::new();
         self.viewer.hash_into(hasher.update(&self.summary.key).update(&self.written.to_le_bytes()));
         hasher.finalize().into()
+    }
+
+    /// All that an answer depends on. It is `None` for a tree that no other mount is likely to have.
+    fn key_with_tree(&self) -> Option<Key> {
+        let map = self.tree.raw();
+        let root = map.map().root().filter(|_| map.edit_count() <= SHARED_EDITS_MAX)?;
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.key()).update(&self.top.0.to_le_bytes()).update(&root.hash.0);
+        for part in map.edits().flat_map(|(key, value)| [Some(key), value.as_ref()]) {
+            // The lengths keep one part from passing for two, and an empty value for a removal.
+            hasher.update(&part.map_or(u64::MAX, |it| it.len() as u64).to_le_bytes());
+            hasher.update(part.map_or(&[], |it| it));
+        }
+        Some(hasher.finalize().into())
     }
 
     async fn compare(&self, directory: &Directory<TrackedFile>, dir: Ino) -> Result<Findings> {

@@ -49,6 +49,8 @@ pub enum Command {
     /// It may edit `.gitmodules` and then stage it, so nothing can be vouched for. It looks at few
     /// files anyway, and has the hook only so that the index keeps the hook's extensions.
     EditsFiles,
+    /// It reads every file, and gains nothing from the hook.
+    Searches,
 }
 
 impl Command {
@@ -76,6 +78,7 @@ impl Command {
                 "diff" | "diff-index" | "describe" | "checkout" | "switch" | "restore"
                 | "reset" | "stash" => Self::ReadsCommit,
                 "rm" | "mv" => Self::EditsFiles,
+                "grep" => Self::Searches,
                 _ => return None,
             });
         }

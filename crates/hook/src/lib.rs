@@ -62,6 +62,17 @@ pub enum Settings {
     /// As [`Self::Hook`], and the question carries [`NO_PROGRAMS`] if git will run none of the
     /// user's before it looks at the files again.
     HookUnlessPrograms,
+    /// As [`Self::Hook`], and git starts no threads for the few files that it will look at.
+    HookWithoutThreads,
+    /// As [`Self::Plain`], and a search starts no threads. Where no core is idle, they would only
+    /// wake each other.
+    PlainWithoutThreads,
+}
+
+impl Settings {
+    pub fn has_hook(self) -> bool {
+        !matches!(self, Self::Plain | Self::PlainWithoutThreads)
+    }
 }
 
 /// A git that is reading its settings.
@@ -70,6 +81,8 @@ pub struct Git {
     /// It is `None` if it may not use the hook.
     pub command: Option<Command>,
     pub working_directory: Vec<u8>,
+    /// Whether its machine has more threads that want to run than it has cores.
+    pub is_crowded: bool,
 }
 
 /// What the hook's command asks for a git.
@@ -187,10 +200,17 @@ impl Hook {
         let is_untouched = *self.first_position.get_or_init(|| position) == position
             && workspace.unsaved_bytes() == 0;
         let (settings, saving) = match command {
-            Command::Status if has_cache && is_untouched => (Settings::Hook, Saving::OnlyToRefresh),
+            Command::Searches if git.is_crowded => {
+                return Ok((Settings::PlainWithoutThreads, None));
+            }
+            Command::Searches => return Ok((Settings::Plain, None)),
+            Command::Status if has_cache && is_untouched => {
+                (Settings::HookWithoutThreads, Saving::OnlyToRefresh)
+            }
             Command::Status if !has_cache || has_newer_rules => {
                 (Settings::HookSavingCache, Saving::Maybe)
             }
+            Command::Status => (Settings::HookWithoutThreads, Saving::Maybe),
             // It would warn of a cache that was made at another path.
             Command::Commit if !has_cache && summary.cache.is_some() => {
                 return Ok((Settings::Plain, None));
@@ -221,7 +241,7 @@ impl Hook {
         };
         let is_safe = match command {
             Command::Status | Command::ReadsIndex => true,
-            Command::EditsFiles => false,
+            Command::EditsFiles | Command::Searches => false,
             Command::Commit => question.detail == NO_PROGRAMS,
             Command::ReadsCommit => command::reads_commits_rightly(question.detail),
         };
@@ -257,7 +277,7 @@ impl Hook {
             }
         });
         let token = format!("{TOKEN_START}{:.16}\0", blake3::Hash::from(key).to_hex());
-        Ok([token.into_bytes(), doubts.paths].concat().into())
+        Ok([token.as_bytes(), &doubts.paths].concat().into())
     }
 
     /// Whether this git should be told that the index is locked. `git status` then does without

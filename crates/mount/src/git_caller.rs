@@ -5,12 +5,13 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use forklog_hook::{Command, Git, IdMap, User};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::attach::mount_table;
-use crate::procfs::proc_number;
+use crate::procfs::{has_idle_cores, proc_number};
 
 /// A git with longer arguments or a longer environment than this gets no hook.
 const TEXT_BYTES_MAX: u64 = 2 << 20;
@@ -30,7 +31,8 @@ impl Caller {
         let command = Command::of(&self.read("cmdline")?, &self.read("environ")?)
             .filter(|_| self.parent_if_alone_in(number).is_some());
         let working_directory = self.working_directory()?.into_os_string().into_vec();
-        Some(Git { pid: self.0, command, working_directory })
+        let is_crowded = !has_idle_cores(Instant::now());
+        Some(Git { pid: self.0, command, working_directory, is_crowded })
     }
 
     /// `uid` is its user, as the host knows it.

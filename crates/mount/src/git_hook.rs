@@ -39,8 +39,8 @@ const INOS: u64 = 1 << 24;
 const ANSWERS_KEPT: usize = 16;
 
 /// The text of each [`Settings`], in their order.
-static SETTINGS: LazyLock<[Bytes; 5]> = LazyLock::new(|| {
-    let plain = "[core]\n\tuntrackedCache = false\n".into();
+static SETTINGS: LazyLock<[Bytes; 7]> = LazyLock::new(|| {
+    let plain: Bytes = "[core]\n\tuntrackedCache = false\n".into();
     let version = "$(/proc/$PPID/exe version)";
     let no_programs = format!(
         "$(/proc/$PPID/exe config --get-regexp '^core.hookspath|^hook[.]' >/dev/null; test $? = 1 \
@@ -48,7 +48,9 @@ static SETTINGS: LazyLock<[Bytes; 5]> = LazyLock::new(|| {
     );
     let hooks = [("keep", ""), ("true", ""), ("keep", version), ("keep", &no_programs)];
     let [usual, saving_cache, with_version, unless_programs] = hooks.map(hook_settings);
-    [plain, usual, saving_cache, with_version, unless_programs]
+    let no_preload = [&usual[..], b"[core]\n\tpreloadIndex = false\n"].concat().into();
+    let one_searcher = [&plain[..], b"[grep]\n\tthreads = 1\n"].concat().into();
+    [plain, usual, saving_cache, with_version, unless_programs, no_preload, one_searcher]
 });
 
 /// The shell's process id makes each question a new name. Git adds its two arguments again at the
@@ -227,7 +229,7 @@ impl Call {
         // Git would stop if it could not read the file, and plain git is always right.
         let (settings, mended) = found.unwrap_or((Settings::Plain, None));
         self.drop_pages(mended).await;
-        if settings == Settings::Plain {
+        if !settings.has_hook() {
             // This git asks no question, and would miss a file whose times a store has yet to move.
             let _ = self.files.take_in_mmap_writes().await;
         }
@@ -313,7 +315,7 @@ impl GitHook {
         let (ino, unread) = (ino_of(request.node), &mut *self.unread.lock());
         let at = unread.iter().position(|(answer, _)| answer.ino == ino);
         let settings = SETTINGS.get((ino - FIRST_INO) as usize);
-        let contents = settings.or(at.map(|at| &unread[at].0.contents)).ok_or(Errno::IO)?.clone();
+        let contents = at.map(|at| &unread[at].0.contents).or(settings).ok_or(Errno::IO)?.clone();
         match request.opcode {
             opcode::GETATTR => {
                 let (valid, attr) = (FOREVER_SECONDS, attributes(ino, &contents));

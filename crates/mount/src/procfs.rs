@@ -4,6 +4,20 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process;
 use std::sync::LazyLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Instant;
+
+/// Of `/proc/loadavg`.
+const RUNNABLE_THREADS_FIELD: usize = 3;
+
+static LOAD: LazyLock<Load> = LazyLock::new(|| Load {
+    file: File::open("/proc/loadavg").ok(),
+    cores: std::thread::available_parallelism().map_or(1, usize::from),
+    started: Instant::now(),
+    read_at_millis: AtomicU64::new(u64::MAX),
+    had_idle_cores: AtomicBool::default(),
+});
 
 /// One field of a file under `/proc` that is a line of numbers, counted from its last `)` if any.
 pub fn proc_number(file: &File, field: usize) -> Option<usize> {
@@ -36,4 +50,30 @@ fn read_of_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
         fs::read_link("/proc/self").is_ok_and(|it| it.as_os_str() == &*process::id().to_string())
     });
     (*HAS_OUR_IDS).then(|| fs::read(format!("/proc/{thread}/{file}")).ok())?
+}
+
+/// Whether the machine has fewer threads that want to run than it has cores.
+pub fn has_idle_cores(now: Instant) -> bool {
+    LOAD.has_idle_cores(now)
+}
+
+struct Load {
+    file: Option<File>,
+    cores: usize,
+    started: Instant,
+    /// Counted from `started`. The file is read at most once in a millisecond.
+    read_at_millis: AtomicU64,
+    had_idle_cores: AtomicBool,
+}
+
+impl Load {
+    fn has_idle_cores(&self, now: Instant) -> bool {
+        let millis = now.saturating_duration_since(self.started).as_millis() as u64;
+        if self.read_at_millis.load(Relaxed) != millis {
+            self.read_at_millis.store(millis, Relaxed);
+            let busy = self.file.as_ref().and_then(|it| proc_number(it, RUNNABLE_THREADS_FIELD));
+            self.had_idle_cores.store(busy.is_some_and(|busy| busy < self.cores), Relaxed);
+        }
+        self.had_idle_cores.load(Relaxed)
+    }
 }

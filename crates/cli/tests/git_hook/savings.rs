@@ -101,3 +101,23 @@ fn a_git_keeps_the_hook_through_upgrades_of_its_host() {
     let seen = repository.output(&format!("cd {};", mount.path.display()), script);
     assert_eq!(seen, "0 files, 0 directories");
 }
+
+#[test]
+fn only_a_status_with_the_hook_is_told_to_start_no_threads() {
+    let script = "told() { GIT_TRACE2_CONFIG_PARAMS=core.preloadindex GIT_TRACE2=/dev/fd/3 \\
+            git $1 3>&1 >/dev/null | grep -c preloadindex=false || true; }
+        told status; echo x >>f; told status; told diff; FORKLOG_NO_GIT_HOOK=1 told status";
+    assert_eq!(Repository::new().in_fork(script), "1|1|0|0");
+}
+
+/// A program spins for each core, so the machine is full whatever else it runs.
+#[test]
+fn a_search_on_a_full_machine_has_one_thread_and_finds_the_same() {
+    let script = "echo d/e/f >>g; for n in $(seq $(nproc)); do
+            timeout 60 sh -c 'echo; exec >&-; while :; do :; done' &
+        done > >(head -n $(nproc) >/dev/null; echo >/tmp/spinning)
+        until [ -e /tmp/spinning ]; do sleep 0.01; done
+        GIT_TRACE2_CONFIG_PARAMS=grep.threads GIT_TRACE2=/tmp/trace git grep d/e/f
+        git config grep.threads || grep -o 'grep.threads=.*' /tmp/trace | uniq; kill $(jobs -p)";
+    assert_eq!(Repository::new().in_fork(script), "d/e/f:d/e/f|g:d/e/f|grep.threads=1");
+}
