@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::future::ready;
 use std::iter::from_fn;
-use std::ops::{Bound, ControlFlow};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,8 +11,8 @@ use forklog_core::{ChunkRef, Result};
 use futures::future::{try_join, try_join_all};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use imbl::OrdMap;
 
+use super::edits::EditMap;
 use super::{Difference, KeyRange, Map, Node, push_up_to};
 use crate::PackWriter;
 
@@ -20,7 +20,7 @@ use crate::PackWriter;
 #[derive(Clone)]
 pub struct Layered {
     map: Map,
-    edits: OrdMap<Bytes, Option<Bytes>>,
+    edits: EditMap,
 }
 
 /// The leaf of the last lookup, where the next one in a run of nearby keys is likely to end.
@@ -29,7 +29,7 @@ pub(crate) struct Finger(Option<Arc<Node>>);
 
 impl Layered {
     pub fn new(map: Map) -> Self {
-        Self { map, edits: OrdMap::new() }
+        Self { map, edits: EditMap::default() }
     }
 
     /// The stored map under the edits.
@@ -46,8 +46,7 @@ impl Layered {
         &'a self,
         range: &KeyRange,
     ) -> impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)> + use<'a> {
-        let end = range.end.clone().map_or(Bound::Unbounded, Bound::Excluded);
-        self.edits.range((Bound::Included(range.start.clone()), end))
+        self.edits.range(range)
     }
 
     pub fn edit_count(&self) -> usize {
@@ -88,9 +87,7 @@ impl Layered {
         if limit == 0 || range.ends_before(&range.start) {
             return Ok(items);
         }
-        let end = range.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-        let mut edits =
-            self.edits.range::<_, [u8]>((Bound::Included(&*range.start), end)).peekable();
+        let mut edits = self.edits.range(range).peekable();
         let merge = |key: Bytes, value: Bytes| {
             while let Some((edited_key, edited)) = edits.next_if(|(edited, _)| **edited <= key) {
                 if let Some(edited) = edited {
@@ -140,7 +137,7 @@ impl Layered {
     /// Whether they hold the same. Maps that differ mostly show it at one of two keys, however much
     /// they differ.
     pub async fn same_as(&self, other: &Self) -> Result<bool> {
-        let edited = other.edits().find(|(key, value)| self.edits.get(*key) != Some(value));
+        let edited = other.edits().find(|(key, value)| self.edits.get(key) != Some(value));
         let differs_at = async |key: Option<Bytes>| match key {
             Some(key) => try_join(self.get(&key), other.get(&key)).await.map(|(a, b)| a != b),
             None => Ok(false),
@@ -155,7 +152,8 @@ impl Layered {
 
     /// Both values of each key that either side has edited, even if they are equal.
     async fn at_edited_keys(&self, new: &Self) -> Result<Vec<Difference>> {
-        let edited: BTreeSet<&Bytes> = self.edits.keys().chain(new.edits.keys()).collect();
+        let edited: BTreeSet<&Bytes> =
+            self.edits().chain(new.edits()).map(|(key, _)| key).collect();
         let mut lookups = Vec::with_capacity(edited.len());
         for key in edited {
             lookups.push(async move {
@@ -168,12 +166,15 @@ impl Layered {
 
     /// The root of a stored map with the same contents. It is durable after `writer.flush()`.
     pub async fn fold(&self, writer: &PackWriter) -> Result<ChunkRef> {
-        self.map.apply(self.edits.clone(), writer).await
+        let edits = Vec::from_iter(self.edits().map(|(key, value)| (key.clone(), value.clone())));
+        self.map.apply(edits, writer).await
     }
 }
 
 impl Extend<(Bytes, Option<Bytes>)> for Layered {
     fn extend<I: IntoIterator<Item = (Bytes, Option<Bytes>)>>(&mut self, edits: I) {
-        self.edits.extend(edits);
+        for (key, value) in edits {
+            self.set(key, value);
+        }
     }
 }

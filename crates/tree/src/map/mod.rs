@@ -4,6 +4,7 @@ mod apply;
 mod branches;
 mod build;
 mod diff;
+mod edits;
 mod layered;
 mod node;
 
@@ -240,10 +241,16 @@ impl Map {
     }
 
     async fn child(&self, branch: &Node, index: usize) -> Result<Arc<Node>> {
+        if let Some(node) = branch.linked_child(index) {
+            return Ok(node);
+        }
         let chunk = &branch.children[index];
         let node = self.chunks.node(chunk).await?;
         match node.level == branch.level - 1 && node.len() > 0 && node.key(0) == branch.key(index) {
-            true => Ok(node),
+            true => {
+                branch.link_child(index, &node);
+                Ok(node)
+            }
             false => Err(Error::corrupt(format!("a node in {} is out of place", chunk.pack))),
         }
     }
