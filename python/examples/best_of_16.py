@@ -87,9 +87,8 @@ async def search(client: forklog.AsyncClient, project: Path) -> None:
 
     async with await client.resume(parent) as workspace:
         print(f"{parent} starts with {await failures(workspace)} failing tests")
-        checkpoint = await workspace.sync()
+        forks = await client.spawn(parent, len(CANDIDATES), hosts=hosts)  # It saves first.
 
-    forks = await client.spawn(checkpoint, len(CANDIDATES), hosts=hosts)
     async with forks, asyncio.TaskGroup() as group:
         attempts = [
             group.create_task(attempt(client, forks, it, hosts)) for it in range(len(forks))
@@ -103,7 +102,7 @@ async def search(client: forklog.AsyncClient, project: Path) -> None:
     if merged.conflicts:
         sys.exit(f"the merge was refused: {merged.conflicts}")
     print(f"merged candidate {best}:")
-    async for change in client.diff(parent, since=checkpoint, patch=True):
+    async for change in client.diff(parent, since=forks.parent, patch=True):
         print(change.patch)
     async with await client.resume(parent) as workspace:
         print(f"{parent} ends with {await failures(workspace)} failing tests")

@@ -19,6 +19,7 @@ mod rig;
 mod rollout;
 mod scale;
 mod search;
+mod spawn;
 mod storm;
 mod sync;
 mod system;
@@ -54,6 +55,8 @@ enum Benchmark {
     Search(search::Args),
     /// Small and large saves, beside a bare PUT and beside tar.zst
     Sync,
+    /// From a parent with unsaved writes to sixteen mounted children, beside bare PUTs
+    Spawn,
     /// Getting back to work after a host or a server is killed
     Preempt,
     /// Time and memory as a directory, a tree or a file grows very large
@@ -128,6 +131,7 @@ pub async fn run(Args { benchmark, common }: Args) -> Result<Report> {
         Benchmark::IdleWorker(args) => match scale::idle::work(&args).await? {},
         Benchmark::Search(args) => search::run(&args, &common).await?,
         Benchmark::Sync => sync::run(&common).await?,
+        Benchmark::Spawn => spawn::run(&common).await?,
         Benchmark::Preempt => preempt::run(&common).await?,
         Benchmark::Growth(args) => growth::run(&args, &common).await?,
         Benchmark::Merge => merge::run(&common).await?,

@@ -142,6 +142,7 @@ pub async fn prepare(host: &Shared, patience: Duration) -> Result<(HostState, St
 
         host.mounter.prepare_exec().await;
         let _calls = host.calls.clone().write_owned().await;
+        host.mounter.expect_none().await;
         let (leases, is_sealed) = (host.table.leases(), host.is_sealed.clone());
         let standstill = Standstill { leases, is_sealed, _calls };
         let mut held = Vec::new();

@@ -221,7 +221,8 @@ impl Host {
     pub async fn shutdown(&self, patience: Duration) -> Result<()> {
         self.set_draining(true);
         let leases = self.0.table.close();
-        let pauses = leases.iter().map(|lease| timeout(patience, lease.flush(AfterFlush::Pause)));
+        let pauses =
+            leases.iter().map(|lease| timeout(patience, lease.flush(AfterFlush::Pause, None)));
         let outcomes = join_all(pauses).await;
         let mut unsaved = Vec::new();
         for (lease, outcome) in leases.iter().zip(outcomes) {
@@ -230,6 +231,7 @@ impl Host {
                 unsaved.push(lease.id.to_string());
             }
         }
+        self.0.mounter.expect_none().await;
         self.0.stopped.cancel();
         self.0.tenures.close();
         self.0.tenures.wait().await;
@@ -239,7 +241,11 @@ impl Host {
         }
     }
 
-    async fn prepare(self, Prepare { files }: Prepare) -> Result<()> {
+    async fn prepare(self, Prepare { files, mounts }: Prepare) -> Result<()> {
+        let _call = self.0.admit()?;
+        if !*self.0.draining.borrow() {
+            self.0.mounter.expect(mounts as usize);
+        }
         self.0.hints.prepared(&files);
         Ok(())
     }
@@ -257,12 +263,12 @@ impl Host {
         join_all(mounts).await.into_iter().collect()
     }
 
-    async fn flush(self, Flush { lease, then }: Flush) -> Result<Position> {
+    async fn flush(self, Flush { lease, then, ticket }: Flush) -> Result<Position> {
         let (table, _call) = (&self.0.table, self.0.admit()?);
         let _ = timeout(MOUNT_IN_TRANSIT, table.heard_of(lease)).await;
         let never_held = || Error::fenced(format!("this host does not hold lease {lease}"));
         match table.get_or_end(lease, never_held) {
-            Ok(lease) => lease.flush(then).await,
+            Ok(lease) => lease.flush(then, ticket.0).await,
             Err(ending) => answer_after(lease, ending, then),
         }
     }

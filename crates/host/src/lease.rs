@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use forklog_core::retry::FOREVER;
 use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
-use forklog_protocol::node::{AfterFlush, ConfirmLease, Grant, MountReport, Release};
+use forklog_protocol::node::{AfterFlush, ConfirmLease, Grant, MountReport, Release, Ticket};
 use forklog_workspace::{Mounted, Workspace};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -125,13 +125,13 @@ impl Lease {
         }
     }
 
-    pub async fn flush(&self, then: AfterFlush) -> Result<Position> {
+    pub async fn flush(&self, then: AfterFlush, ticket: Option<Ticket>) -> Result<Position> {
         let saved = match (self.opened().await, then) {
             (Err(_), _) => None,
             // A command may have reported `fenced` already, and no sync may succeed after that.
             (Ok(_), AfterFlush::CarryOn) if !self.is_live() => None,
             (Ok(open), AfterFlush::CarryOn) => open.workspace.save().await.ok(),
-            (Ok(open), AfterFlush::Fork) => open.workspace.save_for_fork().await.ok(),
+            (Ok(open), AfterFlush::Fork) => open.workspace.save_for_fork(ticket).await.ok(),
             (Ok(_), AfterFlush::Pause) => {
                 self.life.send_modify(|life| {
                     if let Life::Open(open) = life {

@@ -283,6 +283,11 @@ impl Shard {
 
     pub(crate) async fn reached(&self, slot: Slot) {
         self.send();
+        self.watch_for(slot).await;
+    }
+
+    /// As [`Self::reached`], but it sends nothing.
+    pub(crate) async fn watch_for(&self, slot: Slot) {
         // It cannot fail while `self` holds the sender.
         let _ = self.0.durable.subscribe().wait_for(|durable| *durable >= slot).await;
     }

@@ -11,10 +11,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::Result;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use crate::Shard;
 use crate::fencing::Slot;
@@ -129,15 +131,27 @@ impl Txn {
     /// Returns once the edits are durable, and a request to the store that began after this call
     /// has shown that this server leads. After `Unavailable` the edits may or may not take effect.
     pub async fn commit(self) -> Result<()> {
+        self.stage_in_turn().await?.durable().await
+    }
+
+    /// As [`Self::stage_unsent`], once the group has room in a slot.
+    pub async fn stage_in_turn(self) -> Result<Staged> {
         // Any number of a group's members may have begun while it still had room.
         if !self.edits.is_empty() {
             self.shard.wait_for_share(self.group).await?;
         }
-        self.stage()?.durable().await
+        self.stage_unsent()
     }
 }
 
 impl Staged {
+    /// Leaves it to another transaction to send the slot, for at most `patience`.
+    pub async fn hold(&self, patience: Duration) {
+        if let Some(slot) = self.slot {
+            let _ = timeout(patience, self.shard.watch_for(slot)).await;
+        }
+    }
+
     pub async fn durable(self) -> Result<()> {
         match self.slot {
             Some(slot) => self.shard.wait_for(slot).await,

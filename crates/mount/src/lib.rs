@@ -2,7 +2,7 @@
 //!
 //! | module | its job |
 //! |---|---|
-//! | `mounter`, `mount`, `handover` | making a mount, carrying it through an upgrade, and removing it |
+//! | `mounter`, `mount`, `blanks`, `handover` | making a mount, carrying it through an upgrade, and removing it |
 //! | `attach` | a mount's place in the machine: its directory, its loop device and the mount table |
 //! | `fuse` | the kernel's messages, and the device that carries them |
 //! | `connection` | serving one mount's requests |
@@ -10,6 +10,7 @@
 //! | `self_calls` | the host's own calls into its mounts |
 
 mod attach;
+mod blanks;
 mod connection;
 mod context;
 mod fuse;

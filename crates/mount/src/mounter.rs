@@ -11,13 +11,12 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::attach::check;
+use crate::blanks::Blanks;
 use crate::context::{Kind, MountContext};
 use crate::mount::{Mount, blocking, poll_until};
 use crate::pages::queue_limit;
 
-/// The kernel makes and removes mounts under a few locks, so more at once would only take the
-/// threads for blocking calls, which every save needs too.
-const MOUNTS_AT_ONCE: usize = 8;
+/// More would only take the threads for blocking calls, which every save needs too.
 const UNMOUNTS_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -33,7 +32,7 @@ pub struct MountArgs {
 /// Mounts workspaces through FUSE.
 pub struct Fuse {
     context: Arc<MountContext>,
-    mounting: Semaphore,
+    blanks: Arc<Blanks>,
     unmounting: Arc<Semaphore>,
 }
 
@@ -54,9 +53,8 @@ impl Fuse {
             kinds,
             args.queue_limit.unwrap_or_else(queue_limit),
         )?;
-        let (mounting, unmounting) =
-            (Semaphore::new(MOUNTS_AT_ONCE), Semaphore::new(UNMOUNTS_AT_ONCE));
-        Ok(Self { context, mounting, unmounting: unmounting.into() })
+        let (blanks, unmounting) = (Blanks::new(context.clone()), Semaphore::new(UNMOUNTS_AT_ONCE));
+        Ok(Self { context, blanks, unmounting: unmounting.into() })
     }
 
     /// Whether `syncfs` reaches the mounts. That takes root, and loop devices.
@@ -83,11 +81,20 @@ impl Fuse {
 #[async_trait]
 impl Mounter for Fuse {
     async fn mount(&self, lease: LeaseId, workspace: Workspace) -> Result<Arc<dyn Mounted>> {
-        let _permit = self.mounting.acquire().await;
-        self.publish(lease, |context| {
-            Mount::new(context).inspect(|it| it.connection.show(workspace))
+        let mount = self.blanks.take().await?;
+        self.publish(lease, |_| {
+            mount.connection.show(workspace);
+            Ok(mount)
         })
         .await
+    }
+
+    fn expect(&self, mounts: usize) {
+        self.blanks.order(mounts);
+    }
+
+    async fn expect_none(&self) {
+        self.blanks.clear().await;
     }
 
     async fn prepare_exec(&self) {

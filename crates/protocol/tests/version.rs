@@ -57,17 +57,33 @@ fn what_an_older_host_needs_to_save_and_leave_is_unchanged() {
     assert_eq!(Heartbeat::WIRE.decode::<Heartbeat>(&offering).unwrap().offer, Some(offer));
     let edits = Change::Edits(Edits::from_iter([("k".into(), Some("v".into()))]));
     let lines = [
-        line(Append { lease, after: position, change: edits }, position),
-        line(Append { lease, after: position, change: Change::Root(root) }, position),
+        line(Append::new(lease, position, edits), position),
+        line(Append::new(lease, position, Change::Root(root)), position),
         line(ConfirmLease { lease }, ()),
         line(Fold { lease, position, root }, ()),
         line(beat.clone(), reply),
         line(Release { lease }, position),
         line(Drain { draining: true }, report.clone()),
-        line(Flush { lease, then: AfterFlush::Pause }, position),
+        line(Flush::new(lease, AfterFlush::Pause), position),
         line(Probe {}, beat),
         line(Revoke { lease }, ()),
         line(HostStatus {}, report),
     ];
     assert_eq!(lines.concat(), include_str!("calls-v2.txt"));
+}
+
+#[test]
+fn an_older_node_reads_a_call_that_has_tickets_as_one_without() {
+    let (lease, ticket): (LeaseId, _) = ("l-1-2-3-4".parse().unwrap(), Ticket(5));
+    let flush = Flush { ticket: Trailing(Some(ticket)), ..Flush::new(lease, AfterFlush::Fork) };
+    let (wire, old) = (Flush::WIRE, (lease, AfterFlush::Fork));
+    assert_eq!(wire.decode(&wire.encode(&flush)), Ok(old));
+    assert_eq!(wire.decode::<Flush>(&wire.encode(&flush)).unwrap().ticket.0, Some(ticket));
+    assert_eq!(wire.decode::<Flush>(&wire.encode(&old)).unwrap().ticket.0, None);
+
+    let old = (lease, Position(6), Change::Edits(Edits::default()));
+    let tickets = Trailing(Some(vec![ticket]));
+    let append = Append { tickets, ..Append::new(old.0, old.1, old.2.clone()) };
+    assert_eq!(wire.decode::<Append>(&wire.encode(&old)).unwrap().tickets.0, None);
+    assert_eq!(wire.decode(&wire.encode(&append)), Ok(old));
 }

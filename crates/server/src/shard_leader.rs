@@ -11,7 +11,7 @@ use forklog_log::{Locks, Shard, Txn};
 use futures::future::try_join;
 
 use crate::handlers::{lifetimes, liveness};
-use crate::soft_state::{Holders, InFlightCalls, MergeSeries, Work, Workers};
+use crate::soft_state::{Holders, InFlightCalls, MergeSeries, WaitingForks, Work, Workers};
 use crate::{Node, collector};
 
 /// A shard that this server leads. It is dropped when the term ends.
@@ -19,6 +19,7 @@ pub struct ShardLeader {
     pub node: Arc<Node>,
     pub shard: Shard,
     pub(crate) holders: Holders,
+    pub(crate) waiting_forks: WaitingForks,
     pub(crate) workers: Workers,
     pub(crate) in_flight: InFlightCalls,
     /// One lock for each session that is being merged into.
@@ -41,6 +42,7 @@ impl ShardLeader {
             holders: Holders::new(node.stalled_renewals.clone()),
             node,
             shard,
+            waiting_forks: WaitingForks::default(),
             workers: Workers::new(),
             in_flight: InFlightCalls::default(),
             merge_turns: Locks::default(),

@@ -13,6 +13,12 @@ pub trait Mounter: Send + Sync + 'static {
     /// Shows `workspace` at a path that has the lease id as one component.
     async fn mount(&self, lease: LeaseId, workspace: Workspace) -> Result<Arc<dyn Mounted>>;
 
+    /// This many calls to [`mount`](Self::mount) will probably come within a commit's time.
+    fn expect(&self, _mounts: usize) {}
+
+    /// Undoes whatever was done for expected calls that have not come.
+    async fn expect_none(&self) {}
+
     /// Does now, while mounts are still served, whatever would hold up an `exec`.
     async fn prepare_exec(&self) {}
 

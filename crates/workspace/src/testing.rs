@@ -9,7 +9,9 @@ use forklog_core::{
     Change, ChunkRef, Env, Epoch, Error, LeaseId, Position, Result, SessionId, Snapshot, UploadId,
 };
 use forklog_protocol::api::{Fsync, Owner};
-use forklog_protocol::node::{Append, ConfirmLease, Files, Fold, Grant, Release, RotateUpload};
+use forklog_protocol::node::{
+    Append, ConfirmLease, Files, Fold, Grant, Release, RotateUpload, Ticket,
+};
 use forklog_protocol::{Address, Call, Net, Servers, Transport};
 use forklog_tree::testing::{MemoryPacks, store_files, upload};
 use forklog_tree::{Chunks, PackWriter, Reached, Tree};
@@ -26,6 +28,8 @@ pub struct FakeSession {
     base: ChunkRef,
     log: Mutex<Log>,
     stalled: watch::Sender<bool>,
+    /// Each that a record has brought, with that record's position.
+    pub tickets: Mutex<Vec<(Ticket, Position)>>,
 }
 
 struct Log {
@@ -49,7 +53,13 @@ impl FakeSession {
         let (epoch, records, holds) = (Epoch(0), Vec::new(), Vec::new());
         let log =
             Mutex::new(Log { epoch, is_held: false, states, records, upload: upload(1), holds });
-        Arc::new(Self { packs, base, log, stalled: watch::Sender::new(false) })
+        Arc::new(Self {
+            packs,
+            base,
+            log,
+            stalled: watch::Sender::new(false),
+            tickets: Mutex::default(),
+        })
     }
 
     pub fn base(&self) -> ChunkRef {
@@ -151,7 +161,7 @@ impl FakeSession {
         Ok(self.log.lock().open_upload(holds))
     }
 
-    async fn append(&self, Append { lease, after, change }: Append) -> Result<Position> {
+    async fn append(&self, Append { lease, after, change, tickets }: Append) -> Result<Position> {
         let mut next = self.log.lock().states[after.0 as usize].clone();
         let fits = !matches!(&change, Change::Edits(edits) if !next.has_room_for(edits));
         next.apply(change.clone());
@@ -166,6 +176,9 @@ impl FakeSession {
                 next.apply(change.clone());
                 log.states.push(next);
                 log.records.push(change);
+                self.tickets
+                    .lock()
+                    .extend(tickets.0.into_iter().flatten().map(|it| (it, after.next())));
             }
         }
         Ok(after.next())

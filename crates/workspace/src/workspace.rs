@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_core::{Error, ErrorKind, LeaseId, Position, Result, UploadId};
 use forklog_protocol::api::{Fsync, Owner};
-use forklog_protocol::node::Grant;
+use forklog_protocol::node::{Grant, Ticket};
 use forklog_tree::{Ino, Tree};
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
@@ -159,9 +159,10 @@ impl Workspace {
         self.save_as_shown(Purpose::Sync).await
     }
 
-    /// As [`save`](Self::save), and leaves a state that is cheap to send to many hosts.
-    pub async fn save_for_fork(&self) -> Result<Position> {
-        self.save_as_shown(Purpose::Fork).await
+    /// As [`save`](Self::save), and leaves a state that is cheap to send to many hosts. If it
+    /// makes a record, that is appended with the fork's `ticket`.
+    pub async fn save_for_fork(&self, ticket: Option<Ticket>) -> Result<Position> {
+        self.save_as_shown(Purpose::Fork(ticket)).await
     }
 
     /// Saves for a program. The kernel holds locks meanwhile, so stale pages are left to the mount.

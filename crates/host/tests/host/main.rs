@@ -211,7 +211,7 @@ impl Rig {
     }
 
     async fn flush(&self, grant: &Grant, then: AfterFlush) -> Result<Position> {
-        self.call(Flush { lease: grant.lease, then }).await
+        self.call(Flush::new(grant.lease, then)).await
     }
 
     async fn assert_gone(&self, grant: &Grant) {

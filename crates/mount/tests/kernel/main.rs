@@ -1,6 +1,7 @@
 //! Tests through real mounts. They need `/dev/fuse`, and root or `fusermount3`. Those in `syncfs`
 //! need root and loop devices.
 
+mod blanks;
 mod coherence;
 mod failures;
 mod files;

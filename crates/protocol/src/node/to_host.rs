@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use forklog_core::{ChunkRef, LeaseId, Position, Snapshot, UploadId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Heartbeat, HostRun};
+use super::{Heartbeat, HostRun, Trailing};
 use crate::api::{Fsync, Limits, Owner};
 use crate::{Address, call};
 
@@ -19,7 +19,7 @@ pub struct Grant {
 }
 
 /// The files of a mount, with hints for getting them quickly.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Files {
     pub snapshot: Snapshot,
     pub owner: Option<Owner>,
@@ -30,10 +30,13 @@ pub struct Files {
     pub fsync: Fsync,
 }
 
-/// Sent while an acquire commits, so that the host can fetch ahead. It grants nothing.
+/// Sent while an acquire commits, so that the host can fetch ahead and start on its mounts. It grants
+/// nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prepare {
+    /// Without their tail, which comes with the grants.
     pub files: Files,
+    pub mounts: u32,
 }
 call!(Prepare => (), "mount/prepare", Binary, Host);
 
@@ -42,9 +45,30 @@ call!(Prepare => (), "mount/prepare", Binary, Host);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Mount {
     pub host: HostRun,
+    #[serde(serialize_with = "write_siblings", deserialize_with = "read_siblings")]
     pub grants: Vec<Grant>,
 }
 call!(Mount => Vec<String>, "mount/open", Binary, Host);
+
+/// Siblings have the same files, whose tail would be most of a storm's bytes. So a grant leaves them
+/// out if the one before it has them.
+fn write_siblings<S: Serializer>(grants: &[Grant], to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(grants.iter().enumerate().map(|(index, grant)| {
+        let is_repeat = index > 0 && grants[index - 1].files == grant.files;
+        (grant.lease, grant.upload, grant.position, (!is_repeat).then_some(&grant.files))
+    }))
+}
+
+fn read_siblings<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Grant>, D::Error> {
+    let mut grants = Vec::<Grant>::new();
+    for (lease, upload, position, files) in Vec::<(_, _, _, Option<Files>)>::deserialize(from)? {
+        let files = files.or_else(|| grants.last().map(|last| last.files.clone()));
+        let files =
+            files.ok_or_else(|| serde::de::Error::custom("the first grant has no files"))?;
+        grants.push(Grant { lease, upload, position, files });
+    }
+    Ok(grants)
+}
 
 /// Saves a mount's finished writes. `Fenced` if the host lost the lease or never had it, and
 /// then it will never mount that lease.
@@ -52,8 +76,20 @@ call!(Mount => Vec<String>, "mount/open", Binary, Host);
 pub struct Flush {
     pub lease: LeaseId,
     pub then: AfterFlush,
+    /// A fork's. If the flush makes a record, its [`Append`](super::Append) brings this back.
+    pub ticket: Trailing<Ticket>,
 }
 call!(Flush => Position, "mount/flush", Binary, Host);
+
+impl Flush {
+    pub fn new(lease: LeaseId, then: AfterFlush) -> Self {
+        Self { lease, then, ticket: Trailing(None) }
+    }
+}
+
+/// Names one flush. It is random, so no record from before that flush can have it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AfterFlush {

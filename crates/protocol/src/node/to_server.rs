@@ -3,6 +3,7 @@
 use forklog_core::{Change, ChunkRef, LeaseId, Position, ShardId, UploadId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::Ticket;
 use crate::api::Limits;
 use crate::{Address, call};
 
@@ -60,6 +61,7 @@ pub struct Offer {
 pub struct BareHeartbeat(#[serde(with = "Heartbeat")] pub Heartbeat);
 
 /// The last field of a message, which an older node neither writes nor reads.
+#[derive(Clone, Debug)]
 pub struct Trailing<T>(pub Option<T>);
 
 impl<T: Serialize> Serialize for Trailing<T> {
@@ -128,8 +130,16 @@ pub struct Append {
     pub lease: LeaseId,
     pub after: Position,
     pub change: Change,
+    /// Of the forks for which this record has every write, so that they can share its slot.
+    pub tickets: Trailing<Vec<Ticket>>,
 }
 call!(Append => Position, "host/append", Binary, Host, |c| [c.lease.session.family]);
+
+impl Append {
+    pub fn new(lease: LeaseId, after: Position, change: Change) -> Self {
+        Self { lease, after, change, tickets: Trailing(None) }
+    }
+}
 
 /// Compaction: says that `root` holds the same files as the session did at `position`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

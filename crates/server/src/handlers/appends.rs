@@ -1,12 +1,16 @@
 //! What a host writes under a lease.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::{Position, Result, UploadId};
 use forklog_ledger::{finish, leases, rotation};
 use forklog_protocol::node::{Append, ConfirmLease, Fold, Release, RotateUpload};
 
 use crate::{Routes, ShardLeader};
+
+/// A fork sends the slot as soon as it is staged. This is for one that is held up, or has gone.
+const FORK_FOLLOWS_WITHIN: Duration = Duration::from_millis(10);
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader(append).on_leader(fold).on_leader(confirm_lease).on_leader(release);
@@ -15,12 +19,19 @@ pub fn register(routes: &mut Routes) {
 
 async fn append(
     led: Arc<ShardLeader>,
-    Append { lease, after, change }: Append,
+    Append { lease, after, change, tickets }: Append,
 ) -> Result<Position> {
     let mut txn = led.begin_on(lease.session).await?;
     let outcome = leases::append(&mut txn, lease, after, change, led.node.env.now()).await;
     led.holders.renew(lease);
-    finish(txn, outcome).await
+    let (Ok(position), Some(tickets)) = (&outcome, tickets.0) else {
+        return finish(txn, outcome).await;
+    };
+    let staged = txn.stage_in_turn().await?;
+    if led.waiting_forks.release(lease, &tickets, *position) {
+        staged.hold(FORK_FOLLOWS_WITHIN).await;
+    }
+    staged.durable().await.and(outcome)
 }
 
 async fn fold(led: Arc<ShardLeader>, Fold { lease, position, root }: Fold) -> Result<()> {

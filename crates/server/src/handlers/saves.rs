@@ -26,7 +26,7 @@ pub(super) async fn flush(
             return Err(Error::unavailable(format!("lease {lease} is still being mounted")));
         }
         Ok((_, holder)) => {
-            let flush = led.flush_holder(&holder.host, Flush { lease, then });
+            let flush = led.flush_holder(&holder.host, Flush::new(lease, then));
             if let Some(position) = led.confirming(flush).await? {
                 return Ok(saved(position));
             }

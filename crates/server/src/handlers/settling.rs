@@ -4,14 +4,20 @@
 //! because the saved head would look right and be old. For the same reason it is refused after a lease
 //! has ended without its final save, whichever call ended it, until somebody resumes the session.
 
+use std::time::Duration;
+
 use forklog_core::{Error, ErrorKind, Position, Result, SessionId};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, leases};
 use forklog_protocol::api::{At, When};
-use forklog_protocol::node::{AfterFlush, Flush, HostRun};
+use forklog_protocol::node::{AfterFlush, Flush, HostRun, Ticket, Trailing};
+use tokio::time::timeout;
 
 use crate::ShardLeader;
+
+/// How long a flush runs on after its fork has stopped waiting for it.
+const NEEDLESS_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl ShardLeader {
     /// A key is checked before anything else, so a repeat does not depend on the holder.
@@ -45,7 +51,7 @@ impl ShardLeader {
         // Asking a host to flush a lease that has not reached it would end that lease.
         if let Some(holder) = session.holder.clone().filter(|_| !self.holders.is_mounting(lease)) {
             let host = &holder.host.name;
-            match self.flush_holder(&holder.host, Flush { lease, then }).await {
+            match self.flush_holder(&holder.host, Flush::new(lease, then)).await {
                 Ok(Some(_)) => return Ok(None),
                 Ok(None) => {}
                 Err(error) => {
@@ -81,12 +87,33 @@ impl ShardLeader {
         let is_gone = || self.has_lapsed_on_failure(flush.lease, host);
         let answer = tokio::select! {
             biased;
-            answer = self.node.call_host(&host.address, &flush) => answer,
+            answer = self.send_flush(host, &flush) => answer,
             () = self.lapse_of(flush.lease, host) => return Ok(None),
         };
         match answer {
             Err(error) if error.kind == ErrorKind::Fenced || is_gone().await => Ok(None),
             answer => answer.map(Some),
+        }
+    }
+
+    /// A fork has a commit of its own to come, so it goes on once the holder's record is staged.
+    async fn send_flush(&self, host: &HostRun, flush: &Flush) -> Result<Position> {
+        if flush.then != AfterFlush::Fork {
+            return self.node.call_host(&host.address, flush).await;
+        }
+        let ticket = Ticket(self.node.env.random());
+        let mut waiting = self.waiting_forks.wait(flush.lease, ticket);
+        let flush = Flush { ticket: Trailing(Some(ticket)), ..*flush };
+        let (node, to) = (self.node.clone(), host.address.clone());
+        let mut saved = Box::pin(async move { node.call_host(&to, &flush).await });
+        tokio::select! {
+            biased;
+            Ok(position) = &mut waiting.staged => {
+                // Its answer is a PUT away, and a storm of cancelled calls would look like a flood.
+                self.shard.spawn(async { drop(timeout(NEEDLESS_ANSWER_TIMEOUT, saved).await) });
+                Ok(position)
+            }
+            saved = &mut saved => saved,
         }
     }
 }

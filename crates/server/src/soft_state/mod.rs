@@ -5,6 +5,7 @@ mod hosts;
 mod in_flight;
 mod merge_series;
 mod mounts;
+mod waiting_forks;
 mod workers;
 
 pub use holders::Holders;
@@ -12,4 +13,5 @@ pub use hosts::{ANY_HOST, Demand, GRANT_IN_TRANSIT, Hosts, Need, Wanted};
 pub use in_flight::{InFlightCalls, InFlightKey};
 pub use merge_series::MergeSeries;
 pub use mounts::Mounts;
+pub use waiting_forks::WaitingForks;
 pub use workers::{Work, Workers};

@@ -112,7 +112,7 @@ async fn a_zombies_packs_go_even_if_they_land_after_the_family() {
     let successor = rig.ok(Resume { takeover: true, ..rig.resume(session, Some("b")) }).await;
     rig.ok(Gc {}).await;
     assert_eq!(rig.store.pack_bytes().await, bytes);
-    let condemned = Append { lease: successor.lease, after: Position(0), change: orphaned };
+    let condemned = Append::new(successor.lease, Position(0), orphaned);
     assert_eq!(rig.refused(condemned).await, Invalid);
 
     rig.ok(Pause { lease: successor.lease }).await;

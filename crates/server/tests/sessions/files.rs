@@ -75,7 +75,7 @@ impl Mounted<'_> {
     pub async fn upload(&mut self, name: &str, size: usize) -> Append {
         let edits = self.editor.set(name, Some(size)).await;
         self.editor.writer.flush().await.unwrap();
-        Append { lease: self.lease, after: self.position, change: Change::Edits(edits) }
+        Append::new(self.lease, self.position, Change::Edits(edits))
     }
 
     pub async fn write(&mut self, name: &str, size: usize) {
@@ -102,8 +102,7 @@ impl Mounted<'_> {
     }
 
     pub async fn append(&mut self, change: Change) {
-        self.position =
-            self.rig.ok(Append { lease: self.lease, after: self.position, change }).await;
+        self.position = self.rig.ok(Append::new(self.lease, self.position, change)).await;
         self.rig.host(&self.host, |host| {
             host.grants.entry(self.lease).and_modify(|grant| grant.position = self.position);
         });

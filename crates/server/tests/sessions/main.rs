@@ -16,5 +16,6 @@ mod merges;
 mod mirrors;
 mod reading;
 mod rig;
+mod spawns;
 mod store;
 mod versions;

@@ -52,6 +52,11 @@ pub struct FakeHost {
     pub flushes: usize,
     pub flush_time: Duration,
     pub mount_time: Duration,
+    /// The records that the next flush appends.
+    pub unsaved: Vec<Append>,
+    /// It is of a release that knows no tickets.
+    pub drops_tickets: bool,
+    pub prepared: Vec<Prepare>,
 }
 
 #[derive(Default)]
@@ -101,6 +106,9 @@ impl Rig {
                 flushes,
                 flush_time,
                 mount_time,
+                unsaved: Vec::new(),
+                drops_tickets: false,
+                prepared: Vec::new(),
             };
             rig.wires.hosts.lock().insert(name.into(), host);
         }
@@ -250,7 +258,7 @@ impl Rig {
 }
 
 impl FakeHost {
-    fn heartbeat(&self, name: &str) -> Heartbeat {
+    pub fn heartbeat(&self, name: &str) -> Heartbeat {
         Heartbeat {
             offer: self.offer.clone(),
             host: HostRun { name: name.into(), run: self.run, address: Address(name.into()) },
@@ -300,9 +308,22 @@ impl Wires {
         Ok(paths)
     }
 
-    async fn flush(&self, name: &str, Flush { lease, then }: Flush) -> Result<Position> {
-        let flush_time = self.hosts.lock()[name].flush_time;
+    async fn flush(&self, name: &str, Flush { lease, then, ticket }: Flush) -> Result<Position> {
+        let (flush_time, mut unsaved, ticket) = {
+            let mut hosts = self.hosts.lock();
+            let host = hosts.get_mut(name).unwrap();
+            let ticket = ticket.0.filter(|_| !host.drops_tickets);
+            (host.flush_time, std::mem::take(&mut host.unsaved), ticket)
+        };
         take(flush_time).await;
+        if let Some(last) = unsaved.last_mut() {
+            last.tickets = Trailing(ticket.map(|ticket| vec![ticket]));
+        }
+        for append in unsaved {
+            let position = Box::pin(self.ask(&append)).await?;
+            let mut hosts = self.hosts.lock();
+            hosts.get_mut(name).unwrap().grants.get_mut(&lease).unwrap().position = position;
+        }
         let saved = self.hosts.lock().get_mut(name).and_then(|host| {
             host.flushes += 1;
             let position = host.grants.get(&lease)?.position;
@@ -350,6 +371,10 @@ impl Transport for Wires {
                     true => Ok(wire.encode(&Bytes::from_static(b"{}"))),
                     false => Err(Error::fenced("no such mount")),
                 }
+            }
+            (_, Prepare::NAME) => {
+                self.hosts.lock().get_mut(&*to.0).unwrap().prepared.push(wire.decode(&body)?);
+                Ok(wire.encode(&()))
             }
             (_, Probe::NAME) => Ok(wire.encode(&self.hosts.lock()[&*to.0].heartbeat(&to.0))),
             (_, Revoke::NAME) => {

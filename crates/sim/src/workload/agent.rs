@@ -112,13 +112,25 @@ impl<'a> Agent<'a> {
         Ok(self.saved(saved.position))
     }
 
-    /// Forks its own session, which must save every finished write if the lease is still its own.
+    /// Forks or spawns its own session, which must save every finished write if the lease is still its own.
     pub async fn fork(&self) {
         let at = At { session: self.lease.session, when: When::Latest };
-        if let Some(forked) = self.lab.fork(at, 1, false).await
+        let position = match self.lab.world().odds(0.5) {
+            true => self.lab.fork(at, 1, false).await.map(|forked| forked.position),
+            false => {
+                let children = self.lab.spawn(at, 3).await;
+                for child in &children {
+                    if let Ok(child) = Agent::enter(self.lab, child).await {
+                        let _ = child.pause().await;
+                    }
+                }
+                children.first().map(|child| child.position)
+            }
+        };
+        if let Some(position) = position
             && !self.lab.is_over(self.lease).await
         {
-            self.saved(forked.position);
+            self.saved(position);
         }
     }
 

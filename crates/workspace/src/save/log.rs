@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_core::limits::{TAIL_BYTES_MAX, TAIL_RECORDS_MAX};
 use forklog_core::{Change, ChunkRef, Error, LeaseId, Position, Result, Snapshot, compute};
 use forklog_protocol::Servers;
-use forklog_protocol::node::{Append, Fold, RotateUpload};
+use forklog_protocol::node::{Append, Fold, RotateUpload, Ticket, Trailing};
 use forklog_tree::Tree;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -72,14 +72,15 @@ impl Log {
         }
     }
 
-    /// Saves the live files of `cut` as one record, or as none if nothing differs.
-    pub async fn commit(&mut self, cut: Arc<View>, for_fork: bool) -> Result<()> {
+    /// Saves the live files of `cut` as one record, or as none if nothing differs. `forks` has an
+    /// entry for each fork that asked for a save before the cut began.
+    pub async fn commit(&mut self, cut: Arc<View>, forks: &[Option<Ticket>]) -> Result<()> {
         let (saved, started) = (&cut.live.saved, Instant::now());
-        let saved = match self.store_change(&cut, for_fork).await? {
+        let saved = match self.store_change(&cut, !forks.is_empty()).await? {
             None => saved.clone(),
             Some(change) => {
                 let storing = started.elapsed();
-                self.append(change.clone()).await?;
+                self.append(change.clone(), forks.iter().flatten().copied().collect()).await?;
                 let (lease, position, appending) =
                     (self.lease, self.position, started.elapsed() - storing);
                 tracing::debug!(%lease, %position, ?storing, ?appending, "saved");
@@ -196,8 +197,9 @@ impl Log {
         Ok(Rewritten::new())
     }
 
-    async fn append(&mut self, change: Change) -> Result<()> {
-        let append = Append { lease: self.lease, after: self.position, change };
+    async fn append(&mut self, change: Change, tickets: Vec<Ticket>) -> Result<()> {
+        let tickets = Trailing((!tickets.is_empty()).then_some(tickets));
+        let append = Append { lease: self.lease, after: self.position, change, tickets };
         self.position = persist(|| self.servers.call(&append, CALL_TIMEOUT)).await?;
         if let Change::Root(_) = append.change {
             self.folding = None;

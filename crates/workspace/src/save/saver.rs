@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use forklog_core::{Error, LeaseId, PackId, Position, Result, Snapshot, UploadId};
 use forklog_protocol::api::Fsync;
-use forklog_protocol::node::{ConfirmLease, Grant};
+use forklog_protocol::node::{ConfirmLease, Grant, Ticket};
 use forklog_tree::{Ino, PackWriter};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, oneshot, watch};
@@ -43,7 +43,7 @@ const ORPHAN_OVERDRAFT_BYTES: u64 = 64 << 20;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Sync,
-    Fork,
+    Fork(Option<Ticket>),
     Close,
     HandOver,
 }
@@ -191,7 +191,8 @@ impl Saver {
         let (answer, answered) = oneshot::channel();
         if self.shared.failure.get().is_none() {
             // The data need not wait for an earlier save, or for mapped pages.
-            let may_fit = if purpose == Purpose::Fork { data_fits_inline } else { may_fit };
+            let may_fit =
+                if matches!(purpose, Purpose::Fork(_)) { data_fits_inline } else { may_fit };
             if !may_fit(&self.shared.view().live) {
                 self.uploader.hurry();
             }
@@ -424,6 +425,10 @@ impl Saver {
             mem::take(&mut agenda.waiters)
         };
         let is_for = |purpose| waiters.iter().any(|waiter| waiter.0 == purpose);
+        let forks = Vec::from_iter(waiters.iter().filter_map(|waiter| match waiter.0 {
+            Purpose::Fork(ticket) => Some(ticket),
+            _ => None,
+        }));
         if self.shared.view().closed {
             return self.answer_after_close(waiters, log).await;
         }
@@ -433,11 +438,11 @@ impl Saver {
             self.cut_within(SAVE_INTERVAL);
         }
         if let Some(cut) = cut {
-            log.commit(cut, is_for(Purpose::Fork)).await?;
+            log.commit(cut, &forks).await?;
         }
         self.charge_metadata();
         self.agenda.lock().position = log.position;
-        if is_for(Purpose::Fork) {
+        if !forks.is_empty() {
             log.shorten_for_fork().await?;
         } else {
             // A `trim` and a `gc` that follow this save then find little that they cannot free.
@@ -459,7 +464,7 @@ impl Saver {
     async fn answer_after_close(&self, waiters: Waiters, log: &Log) -> Result<()> {
         for (purpose, answer) in waiters {
             let vouch = async {
-                if matches!(purpose, Purpose::Sync | Purpose::Fork) {
+                if matches!(purpose, Purpose::Sync | Purpose::Fork(_)) {
                     self.flush_mapped_pages().await?;
                     if self.lost_mmap_writes.load(SeqCst) {
                         return Err(Error::fenced("a mapped file changed after the last save"));

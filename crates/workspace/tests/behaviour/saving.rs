@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use async_trait::async_trait;
 use forklog_core::{Change, ErrorKind, Position, Result};
+use forklog_protocol::node::Ticket;
 use forklog_workspace::testing::FakeSession;
 use forklog_workspace::{Errno, Mounted, RenameMode, SetAttr};
 use futures::future::join_all;
@@ -161,8 +162,30 @@ async fn a_fork_gets_a_short_tail() {
         workspace.save().await.unwrap();
     }
     assert_eq!(session.snapshot().tail.len(), 3);
-    assert_eq!(workspace.save_for_fork().await, Ok(Position(3)));
+    assert_eq!(workspace.save_for_fork(None).await, Ok(Position(3)));
     assert_eq!(session.snapshot().tail.len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ticket_goes_only_with_a_record_that_has_every_earlier_write() {
+    let session = FakeSession::new(&[]).await;
+    let workspace = session.resume();
+    let fork = |ticket| workspace.save_for_fork(Some(Ticket(ticket)));
+    put(&workspace, "a", b"a").await;
+    session.stall(true);
+    let later = async {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        put(&workspace, "b", b"b").await;
+        tokio::join!(fork(2), fork(3), async { session.stall(false) })
+    };
+    let (first, (second, third, ())) = tokio::join!(fork(1), later);
+    assert_eq!([first, second, third], [1, 2, 2].map(|it| Ok(Position(it))));
+    // A fork that finds nothing to save leaves no ticket behind.
+    fork(4).await.unwrap();
+    put(&workspace, "c", b"c").await;
+    workspace.save().await.unwrap();
+    let expected = [(1, 1), (2, 2), (3, 2)].map(|(ticket, at)| (Ticket(ticket), Position(at)));
+    assert_eq!(*session.tickets.lock(), expected);
 }
 
 #[tokio::test(start_paused = true)]

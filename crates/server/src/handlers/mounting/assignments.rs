@@ -34,7 +34,11 @@ pub fn by_host(mut assignments: Vec<Assignment>) -> Vec<Vec<Assignment>> {
     assignments.sort_by(|a, b| a.host.cmp(&b.host));
     let (mut groups, mut bytes) = (Vec::<Vec<Assignment>>::new(), 0);
     for assignment in assignments {
-        bytes += assignment.grant.files.snapshot.tail_bytes();
+        // The call carries the files of siblings once.
+        let (files, last) = (&assignment.grant.files, groups.last().and_then(|it| it.last()));
+        if last.is_none_or(|last| last.grant.files != *files) {
+            bytes += files.snapshot.tail_bytes();
+        }
         match groups.last_mut() {
             Some(group) if group[0].host == assignment.host && bytes < CALL_TAIL_BYTES_MAX => {
                 group.push(assignment)

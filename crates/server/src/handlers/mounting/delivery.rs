@@ -24,7 +24,7 @@ const TRIES_MAX: u32 = 3;
 const HINT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Request<'_> {
-    /// Commits the plan while its hosts fetch ahead, and then mounts. Hold the key's flight.
+    /// Commits the plan while its hosts get ready, and then mounts. Hold the key's flight.
     pub async fn carry_out(
         &self,
         txn: Txn,
@@ -37,7 +37,9 @@ impl Request<'_> {
         let staged = txn.stage()?;
         let groups = by_host(assignments);
         for group in groups.iter().filter(|_| !self.led.node.mounts.is_heavy()) {
-            self.tell(&group[0].host.address, Prepare { files: group[0].grant.files.clone() });
+            let mut files = group[0].grant.files.clone();
+            files.snapshot.tail.clear();
+            self.tell(&group[0].host.address, Prepare { files, mounts: group.len() as u32 });
         }
         staged.durable().await?;
         for (address, lease) in revoked {
