@@ -10,7 +10,7 @@ use forklog_core::{Env, Error, Result, ShardId, Store, StorePacks, overdue_after
 use forklog_tree::{Chunks, Map};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::checkpoints::{Checkpointer, Demand};
@@ -28,6 +28,11 @@ use crate::{format, segments};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How often a busy leader looks for a challenger. It adds to a failover.
 const CHALLENGE_INTERVAL: Duration = Duration::from_millis(250);
+/// A caller that has just been answered often has its next commit ready within this time. If the next
+/// slot left at once, that commit would wait for two whole PUTs.
+const LINGER: Duration = Duration::from_millis(1);
+/// After a quicker PUT than this, lingering would cost those who already wait too large a share.
+const LINGER_AFTER: Duration = Duration::from_millis(12);
 /// The lock, of no member, behind which a group waits for its share of a slot.
 const SHARE_QUEUE: u64 = WHOLE_GROUP + 1;
 
@@ -326,10 +331,15 @@ impl Shard {
                 continue;
             };
             self.0.sent.notify_waiters();
+            let started = Instant::now();
             if let Err(error) = driver.append(slot, nonce, edits).await {
                 return error;
             }
             self.0.durable.send_replace(slot);
+            // If more than one slot waits, the next is full already.
+            if started.elapsed() >= LINGER_AFTER && self.staging().last == slot.next() {
+                sleep(LINGER).await;
+            }
         }
     }
 
