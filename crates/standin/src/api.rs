@@ -53,18 +53,12 @@ impl Api {
     ) -> S3Result<T> {
         fail_early(&fate).await?;
         let bucket = self.bucket.clone();
-        let apply = compute(move || change(&bucket));
+        let landed = fate.land(move || change(&bucket));
+        let landed = async { landed.await.map_err(io::Error::other)? };
         let outcome = match fate.fault {
-            None => apply.await.map_err(S3Error::internal_error),
-            Some(fault @ (Fault::Late | Fault::ErrorThenApplied)) => {
-                let lands = fate.lands;
-                tokio::spawn(async move {
-                    tokio::time::sleep_until(lands).await;
-                    apply.await
-                });
-                Err(failure(fault))
-            }
-            Some(fault) => apply.await.map_err(S3Error::internal_error).and(Err(failure(fault))),
+            None => landed.await.map_err(S3Error::internal_error),
+            Some(fault @ (Fault::Late | Fault::ErrorThenApplied)) => Err(failure(fault)),
+            Some(fault) => landed.await.map_err(S3Error::internal_error).and(Err(failure(fault))),
         };
         fate.pace(bytes).await;
         outcome

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::ValueEnum;
+use forklog_core::compute;
 use forklog_core::flow::Bandwidth;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
 use crate::faults::Operation;
@@ -19,6 +21,8 @@ use crate::{Fault, Faults, Profile, Stats};
 /// Well past the client's timeout of 5 s.
 const LATE_SECONDS: std::ops::Range<f64> = 7.0..20.0;
 const AFTER_ERROR_SECONDS: std::ops::Range<f64> = 0.0..2.0;
+/// A write lands within this share of its latency. The rest hides the stand-in's own work.
+const LANDS_WITHIN: f64 = 0.85;
 /// The runtime's timers fire about this much after the moment that they are set for.
 const TIMER_LAG: Duration = Duration::from_millis(1);
 /// A quiet bucket saves up this much of its request budget for a burst.
@@ -42,7 +46,7 @@ pub struct FaultInjector {
 
 pub struct Fate {
     pub fault: Option<Fault>,
-    /// When a write that is put off takes effect.
+    /// When a write takes effect. Unless a fault puts it off, that is within its latency.
     pub lands: Instant,
     /// Picks the byte of a read to damage.
     pub damage: Option<u64>,
@@ -60,6 +64,20 @@ impl Fate {
         if due > Instant::now() {
             sleep_until(due).await;
         }
+    }
+
+    /// Runs `change` when the write lands, even if its caller has gone by then.
+    pub fn land<T: Send + 'static>(
+        &self,
+        change: impl FnOnce() -> T + Send + 'static,
+    ) -> JoinHandle<T> {
+        let due = self.lands - TIMER_LAG;
+        tokio::spawn(async move {
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            compute(change).await
+        })
     }
 
     pub fn piece_bytes(&self) -> u64 {
@@ -137,9 +155,12 @@ impl FaultInjector {
         let profile = self.faults.profile.at(key);
         let is_late = fault == Some(Fault::Late);
         let wait = self.rng.random_range(if is_late { LATE_SECONDS } else { AFTER_ERROR_SECONDS });
-        let lands = now + Duration::from_secs_f64(wait);
         let latency = profile.first_byte(direction, &mut self.rng)
             + Duration::from_secs_f64(latency_ms / 1e3);
+        let lands = match fault {
+            Some(Fault::Late | Fault::ErrorThenApplied) => now + Duration::from_secs_f64(wait),
+            _ => now + latency.mul_f64(LANDS_WITHIN * wait / AFTER_ERROR_SECONDS.end),
+        };
         let damage = self.rng.random_bool(corrupt_rate).then(|| self.rng.random());
         let first_byte = if is_late { lands } else { now + latency };
         let link = match direction {
@@ -205,6 +226,21 @@ mod tests {
         assert_eq!(fault(Operation::Put, "calm/more"), None);
         tokio::time::advance(Duration::from_secs(1)).await;
         assert_eq!(fault(Operation::Put, "busy/more"), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_lands_anywhere_within_its_latency() {
+        let faults = Faults { profile: Profile::S3, ..Faults::default() };
+        let (mut injector, now) =
+            (FaultInjector::new(faults, StdRng::seed_from_u64(1)), Instant::now());
+        let share = |_| {
+            let fate = injector.admit(Operation::ConditionalPut, "key");
+            (fate.lands - now).div_duration_f64(fate.first_byte - now)
+        };
+        let mut shares = Vec::from_iter((0..1000).map(share));
+        shares.sort_by(f64::total_cmp);
+        assert!(shares[0] < 0.05 && (0.35..0.5).contains(&shares[500]));
+        assert!((0.8..1.0).contains(&shares[999]));
     }
 
     #[tokio::test(start_paused = true)]
