@@ -128,7 +128,7 @@ async fn measure<'a, I: 'a, T>(
 }
 
 async fn exec(rig: &Rig, mount: &Resumed) -> Result<()> {
-    let call = json!({ "lease": mount.lease, "key": fresh_key(), "command": ["/busybox", "true"] });
+    let call = json!({ "lease": mount.lease, "key": fresh_key(), "command": ["/busybox", "true"], "cwd": "/" });
     let call: Exec = serde_json::from_value(call).doing("writing a call")?;
     loop {
         if let Some(outcome) = rig.client.call_long(&call).await?.outcome {

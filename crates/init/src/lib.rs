@@ -9,10 +9,9 @@
 //! ```
 //!
 //! Either way the caller has a socket to the command's *supervisor*, over which it sends a
-//! [`Request`], then [`Order`]s, and gets a [`Report`]. The modules under `program` are compiled
-//! twice: into the program, and into this library, whose [`supervise`] serves a sandbox's commands.
+//! [`Request`], then [`Order`]s, and gets a [`Report`].
 
-// Only the program has a first process.
+// The library needs only the protocol. Having the rest here gets it linted and tested.
 #[allow(dead_code)]
 mod program;
 mod request;
@@ -21,9 +20,7 @@ mod request;
 #[cfg(any())]
 mod main_static;
 
-pub use program::command::prefer_as_memory_victim;
-pub use program::sandbox::{GREETING_BYTES_MAX, NAME as SANDBOX_INIT_NAME, give_up_network_powers};
-pub use program::supervisor::{Attachment, supervise};
+pub use program::sandbox::{GREETING_BYTES_MAX, NAME as SANDBOX_INIT_NAME};
 pub use program::wire::{Order, Report, Size, Step, VERSION};
 pub use request::{Ids, Request};
 

@@ -8,19 +8,14 @@
 #[path = "program/mod.rs"]
 mod program;
 
-use core::ffi::CStr;
-
 #[cfg(target_arch = "x86_64")]
 core::arch::global_asm!(".globl _start", "_start:", "mov rdi, rsp", "call {}", sym start);
 #[cfg(target_arch = "aarch64")]
 core::arch::global_asm!(".globl _start", "_start:", "mov x0, sp", "bl {}", sym start);
 
 unsafe extern "C" fn start(stack: *const usize) -> ! {
-    // SAFETY: the kernel puts the number of arguments on the stack, and then a pointer to each.
-    let argument = |index: usize| unsafe {
-        (index < *stack).then(|| CStr::from_ptr(*stack.add(1 + index) as *const _))
-    };
-    program::main(argument(1), argument(2))
+    // SAFETY: the kernel puts the number of arguments on the stack, a pointer to each, and a null one.
+    unsafe { program::main(core::slice::from_raw_parts(stack.add(1), *stack + 1)) }
 }
 
 #[panic_handler]
@@ -56,4 +51,12 @@ unsafe extern "C" fn strlen(text: *const u8) -> usize {
         len += 1;
     }
     len
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn bcmp(one: *const u8, other: *const u8, len: usize) -> i32 {
+    // SAFETY: the caller vouches for both ranges.
+    (0..len)
+        .any(|at| unsafe { one.add(at).read_volatile() != other.add(at).read_volatile() })
+        .into()
 }

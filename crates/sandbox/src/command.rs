@@ -4,37 +4,28 @@
 //! caller ─ joiner ─┬─ supervisor ─ command
 //!  machine's PIDs  │  sandbox's PIDs
 //! ```
-//!
-//! Joining a PID namespace takes effect for children, hence the joiner. It stays to reap the
-//! supervisor: a sandbox cannot finish ending until that is done, and the caller may be stopped.
 
+use std::ffi::OsStr;
 use std::fs::File;
-use std::io::{self, Write};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::sync::atomic::AtomicI32;
 
 use forklog_core::{Error, LeaseId, Result};
-use forklog_init::{Attachment, Order, Request, give_up_network_powers, prefer_as_memory_victim};
-use nix::sys::signal::{SigHandler, Signal as NixSignal, signal};
-use rustix::io::{FdFlags, fcntl_getfd};
-use rustix::process::{
-    DumpableBehavior, Pid, Signal, WaitOptions, kill_process, set_dumpable_behavior, waitpid,
-};
+use forklog_init::{Order, Request};
+use rustix::io::{FdFlags, dup, fcntl_getfd, fcntl_setfd};
+use rustix::process::{Pid, Signal};
 use rustix::thread::{ThreadNameSpaceType, move_into_thread_name_spaces};
 
 use crate::clock::{Clock, Limits};
-use crate::process::{close_all_but, fork, fork_again, reap};
+use crate::process::{fork, reap};
 use crate::registry::registry_of;
 use crate::supervisor::{Ending, Supervisor};
 use crate::view::make_home_private;
-use crate::{LeaseMount, Sandbox, User};
-
-/// Where `/proc/PID/stat` has the start and the end of the arguments, counting from after the name.
-const ARGUMENTS_FIELD: usize = 45;
+use crate::{LeaseMount, Sandbox, User, init};
 
 pub struct Invocation {
     /// Its words, and all of its variables: none is inherited. It inherits every descriptor that an
@@ -50,26 +41,16 @@ impl Invocation {
     pub fn start(self, mount: &LeaseMount, sandbox: Option<&Sandbox>) -> Result<Running> {
         let start = || {
             let (request, registry) = (self.request(), File::open(registry_of(&mount.mount_dir))?);
-            let home = request.variables.get(std::ffi::OsStr::new("HOME")).map(PathBuf::from);
+            if let Some((sandbox, home)) = sandbox.zip(request.variables.get(OsStr::new("HOME"))) {
+                prepare_home(sandbox, Path::new(home))?;
+            }
             let (supervisor, caller) = Supervisor::new(request)?;
-            let (failure, report) = io::pipe()?;
-            let ours = supervisor.as_fd().as_raw_fd();
-            let joiner = fork(move || {
-                // SAFETY: its owner is in the parent's code. A copy would hide the parent's death.
-                unsafe { libc::close(ours) };
-                if let Err(cause) = self.join(sandbox, home.as_deref(), &caller) {
-                    let _ = (&report).write_all(cause.to_string().as_bytes());
-                }
-            })?;
-            Ok(Running {
-                supervisor,
-                joiner,
-                failure,
-                registry: registry.into(),
-                lease: mount.lease,
-            })
+            let joiner = self.start_joiner(sandbox, &caller)?;
+            Ok(Running { supervisor, joiner, registry: registry.into(), lease: mount.lease })
         };
-        start().map_err(|cause: io::Error| cannot_start(&cause.to_string()))
+        start().map_err(|cause: io::Error| {
+            Error::unavailable(format!("cannot start the command: {cause}"))
+        })
     }
 
     fn request(&self) -> Request {
@@ -87,84 +68,46 @@ impl Invocation {
         }
     }
 
-    fn join(
-        &self,
-        sandbox: Option<&Sandbox>,
-        home: Option<&Path>,
-        caller: &UnixStream,
-    ) -> io::Result<()> {
+    /// No other thread may start a program meanwhile, which would inherit the descriptors too.
+    fn start_joiner(&self, sandbox: Option<&Sandbox>, caller: &UnixStream) -> io::Result<Pid> {
+        let (mut joiner, _program) = init::command("join")?;
+        fcntl_setfd(caller, FdFlags::empty())?;
+        joiner.arg(caller.as_raw_fd().to_string());
+        let inherited = sandbox.map(|it| dup(&it.init)).transpose()?;
+        if let Some((sandbox, init)) = sandbox.zip(inherited.as_ref()) {
+            joiner.args([init.as_raw_fd().to_string(), sandbox.description.namespaces.to_string()]);
+        }
         if self.prints_to_stderr {
-            nix::unistd::dup2_stdout(io::stderr())?;
+            joiner.stdout(io::stderr());
         }
         if fcntl_getfd(io::stdin()).is_ok_and(|flags| flags.contains(FdFlags::CLOEXEC)) {
-            nix::unistd::dup2_stdin(File::open("/dev/null")?)?;
+            joiner.stdin(Stdio::null());
         }
-        forget_handlers();
-        hide_arguments();
-        prefer_as_memory_victim();
-        let Some(sandbox) = sandbox else { supervise(caller) };
-        let namespaces = ThreadNameSpaceType::from_bits_retain(sandbox.description.namespaces);
-        let registration = File::open(sandbox.mount.registration())?;
-        move_into_thread_name_spaces(sandbox.init.as_fd(), namespaces)?;
-        if let Some(home) = home {
-            make_home_private(home, &sandbox.description, &registration)?;
-        }
-        drop(registration);
-        give_up_network_powers().map_err(io::Error::from_raw_os_error)?;
-        // The supervisor's memory holds the caller's secrets. The command's `exec` undoes this.
-        set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
-        let supervisor = fork_again(|| supervise(caller))?;
-        let _ = close_all_but(&[]);
-        // A command may stop its supervisor, which would then keep no time limit.
-        while let Ok(Some((_, status))) = waitpid(Some(supervisor), WaitOptions::UNTRACED)
-            && status.stopped()
-        {
-            let _ = kill_process(supervisor, Signal::CONT);
-        }
-        Ok(())
+        joiner.spawn().map(|child| Pid::from_child(&child))
     }
 }
 
-fn supervise(caller: &UnixStream) -> ! {
-    forklog_init::supervise(caller.as_raw_fd(), Attachment::Attached, &AtomicI32::new(0), |own| {
-        // SAFETY: the supervisor keeps its descriptor open until it exits.
-        let _ = close_all_but(&[caller.as_fd(), unsafe { BorrowedFd::borrow_raw(own) }]);
-    })
-}
-
-/// This program's handlers would swallow a signal until the command's `exec`. The command inherits
-/// what this program's caller has had it ignore, but not what Rust has.
-fn forget_handlers() {
-    // SAFETY: no handler is installed.
-    unsafe {
-        for stop in [NixSignal::SIGTERM, NixSignal::SIGINT, NixSignal::SIGHUP] {
-            if let Ok(SigHandler::SigIgn) = signal(stop, SigHandler::SigDfl) {
-                let _ = signal(stop, SigHandler::SigIgn);
-            }
+/// A sandbox is made with its first command's home. Only another takes a fork of this large program.
+fn prepare_home(sandbox: &Sandbox, home: &Path) -> io::Result<()> {
+    let description = &sandbox.description;
+    if description.home.as_ref().is_some_and(|first| home == Path::new(first)) {
+        return Ok(());
+    }
+    let namespaces = ThreadNameSpaceType::from_bits_retain(description.namespaces);
+    let registration = File::open(sandbox.mount.registration())?;
+    // If this fails, so does the joiner, or else the home stays read-only.
+    let prepare = || {
+        if move_into_thread_name_spaces(sandbox.init.as_fd(), namespaces).is_ok() {
+            let _ = make_home_private(home, description, &registration);
         }
-        let _ = signal(NixSignal::SIGPIPE, SigHandler::SigDfl);
-    }
-}
-
-/// They hold the command's own words, so `pgrep -f` in the sandbox would find the supervisor too.
-fn hide_arguments() {
-    let stat = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
-    let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-    let mut bounds = fields.skip(ARGUMENTS_FIELD).map_while(|field| field.parse::<usize>().ok());
-    if let (Some(start), Some(end)) = (bounds.next(), bounds.next()) {
-        // SAFETY: the kernel put the arguments there, in writable memory, and they have been copied.
-        let arguments = unsafe { std::slice::from_raw_parts_mut(start as *mut u8, end - start) };
-        arguments.fill(0);
-        let _ = (&mut arguments[..]).write(b"forklog");
-    }
+    };
+    fork(prepare).map(reap)
 }
 
 /// Dropping it kills every process of a command that has not exited.
 pub struct Running {
     supervisor: Supervisor,
     joiner: Pid,
-    /// The joiner says here why it started no supervisor.
-    failure: io::PipeReader,
     registry: Arc<File>,
     lease: LeaseId,
 }
@@ -183,13 +126,7 @@ impl Running {
             Ending::Exited(outcome) | Ending::Killed(outcome) | Ending::NotStarted(outcome, _) => {
                 *outcome = outcome.after_waiting(clock.waited());
             }
-            Ending::Unknown => {
-                reap(self.joiner);
-                let why = io::read_to_string(&self.failure).unwrap_or_default();
-                if !why.is_empty() {
-                    return Err(cannot_start(&why));
-                }
-            }
+            Ending::Unknown => {}
         }
         // Until the supervisor has gone it holds the sandbox open, and so the mount.
         if matches!(ending, Ending::Exited(_)) {
@@ -197,8 +134,4 @@ impl Running {
         }
         Ok(ending)
     }
-}
-
-fn cannot_start(cause: &str) -> Error {
-    Error::unavailable(format!("cannot start the command: {cause}"))
 }

@@ -8,7 +8,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use nix::sys::signal::{SigHandler, SigSet, SigmaskHow, Signal, signal};
 use nix::unistd::{ForkResult, dup2_stderr, dup2_stdin, dup2_stdout};
-use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::process::{Pid, WaitOptions, waitpid};
 use rustix::thread::UnshareFlags;
@@ -32,13 +31,8 @@ pub fn fork(work: impl FnOnce()) -> io::Result<Pid> {
     Ok(Pid::from_raw(child.as_raw()).expect("a child's id is positive"))
 }
 
-/// As [`fork`], without the allocator's handlers, which would copy some fifty pages. Only a child of
-/// [`fork`] may call it.
-pub fn fork_again(work: impl FnOnce()) -> io::Result<Pid> {
-    fork_into(UnshareFlags::empty(), work)
-}
-
-/// As [`fork`], with the child in new `namespaces`. Only a child of [`fork`] may call it.
+/// As [`fork`], with the child in new `namespaces`, and without the allocator's handlers, which would
+/// copy some fifty pages. Only a child of [`fork`] may call it.
 pub fn fork_into(namespaces: UnshareFlags, work: impl FnOnce()) -> io::Result<Pid> {
     let flags = libc::c_ulong::from(namespaces.bits() | libc::SIGCHLD as u32);
     // SAFETY: with no stack given it acts as `fork`, and the caller's one thread holds no lock.
@@ -83,13 +77,6 @@ pub async fn exited(pidfd: OwnedFd) -> io::Result<()> {
     // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
     let process = unsafe { AsyncFd::register_with_interest(pidfd, Interest::READABLE) }?;
     process.readable().await.map(drop)
-}
-
-/// Waits until one of `fds` can be read or has closed, and says which.
-pub fn readable<const N: usize>(fds: [BorrowedFd; N]) -> io::Result<[bool; N]> {
-    let mut polled = fds.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
-    rustix::io::retry_on_intr(|| poll(&mut polled, None))?;
-    Ok(polled.map(|it| !it.revents().is_empty()))
 }
 
 /// Keeps the start of what a long-lived helper writes to its standard error, for when it fails.

@@ -16,6 +16,7 @@ use rustix::thread::UnshareFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::mount::LeaseMount;
+use crate::network::Link;
 use crate::process::{close_all_but, fork, fork_into, reap};
 use crate::registry::{HostGreeting, Registry, address, ask_host, listen, registry_of};
 use crate::sharing::Sharing;
@@ -40,6 +41,9 @@ pub(crate) struct Description {
     pub is_roots: bool,
     /// Why its network has a loopback and nothing more.
     pub offline: Option<String>,
+    /// The `HOME` of its first command, for which it has been prepared.
+    #[serde(default)]
+    pub home: Option<String>,
 }
 
 pub struct Sandbox {
@@ -70,6 +74,7 @@ impl Sandbox {
             namespaces: namespaces.bits(),
             is_roots: may_mount(),
             offline: None,
+            home: sharing.home.as_ref().and_then(|home| home.to_str()).map(Into::into),
         };
         let mut attempts = 1;
         let sandbox = loop {
@@ -230,15 +235,22 @@ impl Starter<'_> {
             Some(_) => UnshareFlags::NEWPID,
             None => UnshareFlags::from_bits_retain(wanted.namespaces) - UnshareFlags::NEWNS,
         };
-        let init = fork_into(namespaces, move || {
-            let Err((action, cause)) = self.become_init(roots, ids, from_starter);
+        let helper = (!wanted.sharing.net).then(network::find_helper);
+        let needs_link = matches!(helper, Some(Ok(_)));
+        fork_into(namespaces, move || {
+            let Err((action, cause)) = self.become_init(roots, ids, needs_link, from_starter);
             self.fail(action, &cause);
         })?;
         let (lifeline, held) = io::pipe()?;
-        // Root's init may not have joined its network yet.
-        let member = roots.map_or(init, |it| it.holder);
-        let offline =
-            if wanted.sharing.net { None } else { network::connect(member, lifeline).err() };
+        let connect = |helper: Result<PathBuf, String>| {
+            let helper = helper?;
+            let (made, link) = greeting::receive::<Result<(), String>, 3>(&to_init)
+                .map_err(|cause| format!("its interface did not come: {cause}"))?;
+            made?;
+            let connected = Link(link).connect(helper, wanted.is_roots, lifeline);
+            connected.map_err(|cause| format!("its helper cannot start: {cause}"))
+        };
+        let offline = helper.and_then(|helper| connect(helper).err());
         let fds = [listener.as_fd(), host, registry.as_fd(), held.as_fd()];
         greeting::send(to_init, &Description { offline, ..(*wanted).clone() }, &fds)
     }
@@ -247,6 +259,7 @@ impl Starter<'_> {
         &self,
         roots: Option<&RootNamespaces>,
         (uid, gid): (Uid, Gid),
+        needs_link: bool,
         starter: UnixStream,
     ) -> Result<std::convert::Infallible, (&'static str, io::Error)> {
         let failed = |action| move |cause| (action, cause);
@@ -259,6 +272,15 @@ impl Starter<'_> {
         }
         if !self.wanted.sharing.net {
             network::prepare_namespace().map_err(failed("set up its network"))?;
+        }
+        if needs_link {
+            let link =
+                Link::make().map_err(|cause| format!("it cannot have an interface: {cause}"));
+            // A greeting has a fixed number of descriptors, so the socket stands in for a link.
+            let fds =
+                link.as_ref().map_or([starter.as_fd(); 3], |it| it.0.each_ref().map(AsFd::as_fd));
+            greeting::send(&starter, &link.as_ref().map(drop), &fds)
+                .map_err(failed("set up its network"))?;
         }
         View::plan(self.mount, &self.wanted.fixed_path, &self.wanted.sharing, &self.host.private)
             .and_then(|view| view.enter(roots.map(|_| &self.host.bare)))

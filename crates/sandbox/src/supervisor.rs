@@ -3,7 +3,6 @@
 //! This is the one place that keeps a time limit, and that decides whose doing an ending was.
 
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
@@ -158,12 +157,6 @@ impl Supervisor {
             Err(_) => unsent.clear(),
         }
         true
-    }
-}
-
-impl AsFd for Supervisor {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
     }
 }
 

@@ -4,14 +4,19 @@
 //! id as it is, and the init enters it last, with a copy of the finished mount namespace. The kernel
 //! locks the mounts of such a copy together: root can add to them, but cannot uncover anything.
 
+use std::ffi::{c_int, c_void};
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsFd;
 
-use rustix::process::{Gid, Pid, Signal, Uid, kill_process};
+use rustix::process::{
+    Gid, Pid, Signal, Uid, getpid, getppid, kill_process, set_parent_process_death_signal,
+};
 use rustix::thread::{UnshareFlags, move_into_link_name_space};
 
-use crate::process::{fork_into, readable, reap};
+use crate::process::reap;
+
+const HOLDER_STACK_WORDS: usize = 1024;
 
 /// Gives an ordinary user's new namespace the ids that the process had outside it.
 pub fn map_own_ids(uid: Uid, gid: Gid) -> io::Result<()> {
@@ -24,7 +29,8 @@ pub fn map_own_ids(uid: Uid, gid: Gid) -> io::Result<()> {
 /// Root's user namespace, and those that must belong to it for root to have its rights in them. Only
 /// a new process can make them without leaving its parent's, so one waits there until the drop.
 pub struct RootNamespaces {
-    pub holder: Pid,
+    holder: Pid,
+    _stack: Box<[u128]>,
     owned: Vec<File>,
 }
 
@@ -33,9 +39,14 @@ impl RootNamespaces {
     pub fn new(has_own_network: bool) -> io::Result<Self> {
         let mut namespaces = UnshareFlags::NEWUSER | UnshareFlags::NEWIPC;
         namespaces.set(UnshareFlags::NEWNET, has_own_network);
-        let parent = crate::greeting::own_pidfd()?;
-        let holder = fork_into(namespaces, || _ = readable([parent.as_fd()]))?;
-        let mut made = Self { holder, owned: Vec::new() };
+        // Sharing this process's memory saves copying its page tables, and taking them down again.
+        let mut stack = vec![0; HOLDER_STACK_WORDS].into_boxed_slice();
+        let flags = namespaces.bits() as i32 | libc::CLONE_VM | libc::CLONE_FILES | libc::SIGCHLD;
+        let (top, parent) = (stack.as_mut_ptr_range().end.cast(), getpid().as_raw_pid() as usize);
+        // SAFETY: the child touches only its own stack, which is freed after it has been reaped.
+        let holder = unsafe { libc::clone(hold, top, flags, parent as *mut c_void) };
+        let holder = Pid::from_raw(holder.max(0)).ok_or_else(io::Error::last_os_error)?;
+        let mut made = Self { holder, _stack: stack, owned: Vec::new() };
         let holder = holder.as_raw_pid();
         for name in ["uid_map", "gid_map"] {
             let own = fs::read_to_string(format!("/proc/self/{name}"))?;
@@ -51,6 +62,15 @@ impl RootNamespaces {
     pub fn join_owned(&self) -> io::Result<()> {
         self.owned.iter().try_for_each(|it| Ok(move_into_link_name_space(it.as_fd(), None)?))
     }
+}
+
+/// Waits to be killed. Its calls do not go through the C library, whose `errno` is its parent's.
+extern "C" fn hold(parent: *mut c_void) -> c_int {
+    let _ = set_parent_process_death_signal(Some(Signal::KILL));
+    while Pid::as_raw(getppid()) as usize == parent as usize {
+        let _ = rustix::event::poll(&mut [], None);
+    }
+    0
 }
 
 impl Drop for RootNamespaces {

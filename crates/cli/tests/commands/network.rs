@@ -69,3 +69,18 @@ fn a_sandbox_has_no_route_to_link_local_addresses_and_its_root_cannot_make_one()
     let expected = "not permitted\nnot permitted\ndefault via\nunreachable 169.254.0.0/16\n";
     assert_eq!(output.stdout, expected, "{output}");
 }
+
+#[test]
+fn the_helper_starts_at_the_first_packet_and_none_is_lost() {
+    let cluster = Cluster::with(SMALL);
+    let lease = cluster.resume(&cluster.session(""), "").lease;
+    // One query with no repeat, as a resolver's would wait 5 s for its second.
+    let script = format!(
+        "forklog enter {lease} -- cat /sys/class/net/tap0/carrier
+        forklog enter {lease} --env RES_OPTIONS=\"attempts:1 timeout:30\" -- getent ahostsv4 service.test |
+            grep -om1 198.51.100.1
+        forklog enter {lease} -- cat /sys/class/net/tap0/carrier"
+    );
+    let output = on_machine(&cluster, &script);
+    assert_eq!(output.stdout, "1\n198.51.100.1\n1\n", "{output}");
+}

@@ -78,3 +78,13 @@ fn only_a_token_that_may_write_to_the_lease_runs_a_command_or_puts_a_file() {
     );
     assert_eq!(cluster.ok(&format!("{} exec {lease} -- ls", with(&family))), "file");
 }
+
+#[test]
+fn crun_gives_every_container_the_filter_that_it_compiled_once() {
+    let cluster = crate::cluster_on("crun", "");
+    for _ in 0..2 {
+        let mount = cluster.resume(&cluster.session(""), "--host host-0");
+        let look = "grep -c \"^Seccomp:.2\" /proc/self/status; unshare --user true || echo refused";
+        assert_eq!(cluster.ok(&exec(&mount, "", look)), "1\nrefused");
+    }
+}

@@ -56,7 +56,7 @@ struct Init {
 pub fn serve() -> Result {
     // No command may trace it or a supervisor, or use their descriptors through `/proc`.
     sys::prctl(sys::PR_SET_DUMPABLE, 0)?;
-    sys::default_signals();
+    (1..=64).for_each(sys::default_signal);
     // gVisor lets commands open these two all the same, and the runtime's log is no place for them.
     let nowhere = sys::open(sys::AT_FDCWD, c"/dev/null", sys::O_WRONLY)?;
     (1..3).try_for_each(|stream| sys::dup_to(nowhere, stream))?;

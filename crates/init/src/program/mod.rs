@@ -1,24 +1,49 @@
 //! The program itself. It uses `core` alone, and allocates only by mapping pages.
 
-pub mod command;
+mod command;
 mod container;
+mod joiner;
 mod process_tree;
 pub mod sandbox;
-pub mod supervisor;
+mod standby;
+mod supervisor;
 pub mod sys;
 mod terminal;
 pub mod wire;
 
 use core::ffi::CStr;
 
-/// With no argument it is a container's first process, and with a lease a sandbox's.
-pub fn main(lease: Option<&CStr>, as_root: Option<&CStr>) -> ! {
+/// The first argument says which part it plays:
+///
+/// ```text
+/// (none)                                   a container's first process
+/// sandbox LEASE [root]                     a sandbox's
+/// join CALLER [INIT NAMESPACES]            the parent of a command of `enter`
+/// standby INTERFACE LIFELINE HELPER ...    a sandbox's network helper, until it is needed
+/// ```
+///
+/// # Safety
+/// `words` must hold pointers to C strings, and then a null pointer.
+pub unsafe fn main(words: &[usize]) -> ! {
     // Some kernels, such as gVisor, let signals from inside reach a first process.
     sys::block_signals(true);
-    let served = match lease {
-        _ if sys::getpid() != 1 => Err(sys::EINVAL),
-        None => container::serve(),
-        Some(lease) => sandbox::serve(lease, as_root.is_some()),
+    // SAFETY: the caller vouches for the words.
+    let word = |at: usize| {
+        words.get(at).filter(|it| **it != 0).map(|it| unsafe { CStr::from_ptr(*it as _) })
     };
-    sys::exit(served.is_err().into())
+    let number = |at| word(at).and_then(|it| process_tree::number(it.to_bytes()));
+    let played = || match word(1).map(CStr::to_bytes) {
+        Some(b"join") => {
+            Some(joiner::join(number(2)?, number(3).zip(number(4).map(|it| it as usize))))
+        }
+        Some(b"standby") => {
+            // SAFETY: as above.
+            Some(unsafe { standby::stand_by(number(2)?, number(3)?, word(4)?, &words[4..]) })
+        }
+        _ if sys::getpid() != 1 => None,
+        Some(b"sandbox") => Some(sandbox::serve(word(2)?, word(3).is_some())),
+        Some(_) => None,
+        None => Some(container::serve()),
+    };
+    sys::exit((played() != Some(Ok(()))).into())
 }

@@ -72,9 +72,10 @@ fn parse(id: Pid, stat: &[u8]) -> Option<Process> {
     Some(Process { id, parent: number(fields.nth(2)?)?, session: number(fields.nth(1)?)? })
 }
 
-fn number(digits: &[u8]) -> Option<Pid> {
-    let add =
-        |sum: Pid, digit: &u8| digit.is_ascii_digit().then(|| sum * 10 + Pid::from(digit - b'0'));
+pub fn number(digits: &[u8]) -> Option<Pid> {
+    let add = |sum: Pid, digit: &u8| {
+        sum.checked_mul(10)?.checked_add(char::from(*digit).to_digit(10)? as Pid)
+    };
     digits.iter().try_fold(0, add)
 }
 

@@ -20,7 +20,7 @@ pub const EMFILE: Errno = 24;
 const EPIPE: Errno = 32;
 
 pub const SIGKILL: i32 = 9;
-const SIGCHLD: i32 = 17;
+pub const SIGCHLD: i32 = 17;
 pub const SIGCONT: i32 = 18;
 
 pub const O_RDONLY: usize = 0;
@@ -95,6 +95,7 @@ numbers! {
     SYS_pipe2 = 293, 59;
     SYS_setns = 308, 268;
     SYS_pidfd_open = 434, 434;
+    SYS_close_range = 436, 436;
 }
 
 /// # Safety
@@ -197,11 +198,9 @@ pub fn block_signals(blocks: bool) {
 }
 
 /// Undoes whatever a parent has had this process ignore.
-pub fn default_signals() {
+pub fn default_signal(signal: i32) {
     let default = [0usize; 4];
-    for signal in 1..=64 {
-        let _ = syscall!(SYS_rt_sigaction, signal, &raw const default, 0, SIGNAL_SET_BYTES);
-    }
+    let _ = syscall!(SYS_rt_sigaction, signal, &raw const default, 0, SIGNAL_SET_BYTES);
 }
 
 pub fn open(dir: Fd, path: &CStr, flags: usize) -> Result<Fd> {
@@ -220,6 +219,21 @@ pub fn pipe() -> Result<[Fd; 2]> {
 
 pub fn close(fd: Fd) {
     let _ = syscall!(SYS_close, fd);
+}
+
+/// Lets go of every other descriptor, so that no caller waits for a pipe that this process holds.
+pub fn close_all_but(one: Fd, other: Fd) {
+    let (low, high) = (one.min(other), one.max(other));
+    for (first, last) in [(0, low - 1), (low + 1, high - 1), (high + 1, Fd::MAX)] {
+        if first <= last {
+            let _ = syscall!(SYS_close_range, first, last);
+        }
+    }
+}
+
+pub fn close_on_exec(fd: Fd) -> Result {
+    const F_SETFD: usize = 2;
+    syscall!(SYS_fcntl, fd, F_SETFD, 1).map(drop)
 }
 
 /// The copy stays open across an `exec`.
@@ -264,6 +278,10 @@ pub fn accept(listener: Fd) -> Result<Fd> {
 
 pub fn own_pidfd() -> Result<Fd> {
     syscall!(SYS_pidfd_open, getpid()).map(|fd| fd as Fd)
+}
+
+pub fn setns(process: Fd, namespaces: usize) -> Result {
+    syscall!(SYS_setns, process, namespaces).map(drop)
 }
 
 /// Joins the user namespace that owns `namespace`, with a copy of this mount namespace.

@@ -22,6 +22,10 @@ impl Base64 {
         Self(STANDARD.encode(bytes))
     }
 
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
     pub fn bytes(&self) -> Result<Vec<u8>> {
         STANDARD.decode(&self.0).map_err(|error| Error::invalid(format!("bad base64: {error}")))
     }

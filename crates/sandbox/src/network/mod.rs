@@ -6,6 +6,7 @@
 mod container;
 mod filter;
 mod routes;
+mod sandbox;
 
 use std::ffi::OsStr;
 use std::io::{self, PipeReader, Read};
@@ -21,6 +22,7 @@ use nix::sys::signal::SigSet;
 use routes::Routes;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::Pid;
+pub use sandbox::{Link, find_helper};
 
 use crate::process::ErrorLog;
 
@@ -34,24 +36,28 @@ const RESOLVER: Ipv4Addr = Ipv4Addr::new(192, 88, 99, 3);
 pub const OWN_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 88, 99, 100);
 pub const RESOLVER_SETTINGS: &str = "/etc/resolv.conf";
 const SANDBOX_INTERFACE: &str = "tap0";
+const MTU: u16 = 65520;
 
-/// Sets up the new network namespace that this thread is in, before or after the helper joins it.
+/// Sets up the new network namespace that this thread is in, before it has an interface.
 pub fn prepare_namespace() -> io::Result<()> {
     // The helper carries no IPv6, but its interface would still get a link-local route. A kernel may
-    // have no IPv6, and the interface may not exist yet.
-    for interface in ["default", SANDBOX_INTERFACE] {
-        let _ = std::fs::write(format!("/proc/sys/net/ipv6/conf/{interface}/disable_ipv6"), "1");
-    }
+    // have no IPv6.
+    let _ = std::fs::write("/proc/sys/net/ipv6/conf/default/disable_ipv6", "1");
     let routes = Routes::of_this_thread()?;
     routes.raise_loopback()?;
     routes.refuse(LINK_LOCAL)
 }
 
-/// Connects the network of `member` to the machine's, apart from its loopback, until the other end
-/// of `lifeline` closes. The error says why it could not.
-pub fn connect(member: Pid, lifeline: PipeReader) -> Result<(), String> {
-    let member = member.as_raw_pid().to_string();
-    start_helper(&[member.as_ref(), SANDBOX_INTERFACE.as_ref()], lifeline).map(drop)
+/// The helper connects a network to the machine's, apart from its loopback, until the other end of
+/// `lifeline` closes.
+fn helper_arguments(lifeline: &PipeReader) -> [String; 5] {
+    [
+        "--disable-host-loopback".into(),
+        "--enable-seccomp".into(),
+        format!("--mtu={MTU}"),
+        format!("--cidr={SUBNET}"),
+        format!("--exit-fd={}", lifeline.as_raw_fd()),
+    ]
 }
 
 /// `target` names a namespace, and the interface to make in it.
@@ -59,13 +65,9 @@ fn start_helper(target: &[&OsStr], lifeline: PipeReader) -> Result<Pid, String> 
     let start = || {
         let (mut ready, tell_ready) = io::pipe()?;
         let log = ErrorLog::new()?;
-        let inherited = [tell_ready.as_raw_fd(), lifeline.as_raw_fd()];
         let mut helper = Command::new(HELPER);
-        helper.args(["--configure", "--mtu=65520", "--disable-host-loopback", "--enable-seccomp"]);
-        helper.arg(format!("--cidr={SUBNET}"));
-        helper.arg(format!("--ready-fd={}", inherited[0]));
-        helper.arg(format!("--exit-fd={}", inherited[1]));
-        helper.args(target);
+        helper.arg("--configure").arg(format!("--ready-fd={}", tell_ready.as_raw_fd()));
+        helper.args(helper_arguments(&lifeline)).args(target);
         helper.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         let prepare = move || {
             for fd in [tell_ready.as_fd(), lifeline.as_fd()] {

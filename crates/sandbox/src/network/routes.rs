@@ -1,10 +1,12 @@
-//! The routing table of one network namespace.
+//! The interfaces and the routing table of one network namespace.
 
+use std::fs::File;
 use std::io;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use ipnet::Ipv4Net;
+use libc::__c_anonymous_ifr_ifru as Setting;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
 
 /// A socket stays in the namespace in which it was made, so any thread can use this.
@@ -16,12 +18,37 @@ impl Routes {
     }
 
     pub fn raise_loopback(&self) -> io::Result<()> {
-        // SAFETY: zeroes are a valid `ifreq`.
-        let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
-        request.ifr_name[..2].copy_from_slice(&[b'l' as _, b'o' as _]);
-        request.ifr_ifru.ifru_flags = libc::IFF_UP as _;
-        // SAFETY: the call takes an `ifreq`.
-        unsafe { self.call(libc::SIOCSIFFLAGS as _, &request) }
+        self.set(libc::SIOCSIFFLAGS, "lo", Setting { ifru_flags: libc::IFF_UP as _ })
+    }
+
+    /// Makes an interface in this thread's namespace, which outlasts the descriptor that it returns.
+    pub fn add_tap(
+        &self,
+        name: &str,
+        address: Ipv4Addr,
+        mask: Ipv4Addr,
+        mtu: u16,
+    ) -> io::Result<OwnedFd> {
+        let tap = File::options().read(true).write(true).open("/dev/net/tun")?;
+        let mut kind =
+            request(name, Setting { ifru_flags: (libc::IFF_TAP | libc::IFF_NO_PI) as _ });
+        // SAFETY: the first call takes an `ifreq`, and the second a number.
+        if unsafe {
+            libc::ioctl(tap.as_raw_fd(), libc::TUNSETIFF, &raw mut kind) != 0
+                || libc::ioctl(tap.as_raw_fd(), libc::TUNSETPERSIST, 1usize) != 0
+        } {
+            return Err(io::Error::last_os_error());
+        }
+        self.set(libc::SIOCSIFMTU, name, Setting { ifru_mtu: mtu.into() })?;
+        self.set(libc::SIOCSIFADDR, name, Setting { ifru_addr: socket_address(address) })?;
+        self.set(libc::SIOCSIFNETMASK, name, Setting { ifru_addr: socket_address(mask) })?;
+        self.set(libc::SIOCSIFFLAGS, name, Setting { ifru_flags: libc::IFF_UP as _ })?;
+        Ok(tap.into())
+    }
+
+    fn set(&self, call: libc::c_ulong, interface: &str, setting: Setting) -> io::Result<()> {
+        // SAFETY: every call that is passed here takes an `ifreq`.
+        unsafe { self.call(call as _, &request(interface, setting)) }
     }
 
     /// Makes `network` unreachable, whatever wider route there is.
@@ -58,6 +85,11 @@ impl Routes {
             _ => Err(io::Error::last_os_error()),
         }
     }
+}
+
+fn request(interface: &str, setting: Setting) -> libc::ifreq {
+    let byte = |at| interface.as_bytes().get(at).map_or(0, |byte: &u8| *byte as _);
+    libc::ifreq { ifr_name: std::array::from_fn(byte), ifr_ifru: setting }
 }
 
 fn socket_address(address: Ipv4Addr) -> libc::sockaddr {

@@ -63,6 +63,7 @@ pub async fn prepare(
     }
     let (id, root, processes) = (id.to_owned(), layout.root, runtime.processes);
     let working_dir = Path::new("/").join(&layout.image.working_dir);
+    let filter = settings.filter.clone();
     let must_keep_tmp = runtime.is_gvisor() && settings.image.is_some();
     let finish = move || {
         if must_keep_tmp {
@@ -78,6 +79,7 @@ pub async fn prepare(
             limits: &limits,
             processes,
             network: network.is_some().then_some(NETWORK.as_ref()),
+            filter: filter.as_ref(),
         };
         plan.write_to(BUNDLE.as_ref()).map(|()| network)
     };

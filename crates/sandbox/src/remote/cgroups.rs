@@ -21,6 +21,9 @@ const MOUNT_POINT: &str = "/sys/fs/cgroup";
 const PAUSES_MAX: u32 = 500;
 const PAUSE: Duration = Duration::from_millis(20);
 
+/// Where a machine with version 1 may have version 2 as well, with no controller in it.
+pub const HYBRID_MOUNT_POINT: &str = "/sys/fs/cgroup/unified";
+
 pub fn are_version_2() -> bool {
     Path::new(MOUNT_POINT).join("cgroup.controllers").exists()
 }
@@ -34,6 +37,15 @@ pub fn can_limit_swap() -> bool {
 /// same ids, so it says which host's it is. `mount_dir` is a real name.
 pub fn container_id(mount_dir: &Path, lease: LeaseId) -> String {
     format!("forklog-{lease}-{}{:08x}", tag_of(mount_dir), rand::random::<u32>())
+}
+
+/// Returns whether the container had cgroups, and all of them have gone.
+pub fn remove_those_of(id: &str) -> bool {
+    let outcomes = parents().into_iter().map(|parent| fs::remove_dir(parent.join(id)));
+    let is_absent =
+        |it: &io::Result<()>| it.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
+    let found = Vec::from_iter(outcomes.filter(|it| !is_absent(it)));
+    !found.is_empty() && found.iter().all(io::Result::is_ok)
 }
 
 fn tag_of(mount_dir: &Path) -> String {

@@ -186,7 +186,11 @@ impl Containers {
                     let _ = kill_process(container.process, Signal::KILL);
                 }
                 container.exit.clone().await;
-                self.delete(&container.id).await;
+                // All else that such a runtime has made goes with this process.
+                let is_plain = self.runtime().is_ok_and(Runtime::leaves_only_cgroups);
+                if !(is_plain && cgroups::remove_those_of(&container.id)) {
+                    self.delete(&container.id).await;
+                }
             }
         };
         let _ = tokio::time::timeout(STOP_TIMEOUT, stop).await;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result, Snapshot};
 use forklog_host::Host;
-use forklog_protocol::api::{Exec, ExecProgress, Limits};
+use forklog_protocol::api::{Base64, Exec, ExecProgress, Limits};
 use forklog_protocol::node::ToShim;
 use forklog_protocol::{Call, Router, Wire, while_wanted};
 use forklog_tree::{Chunks, Tree};
@@ -17,6 +17,7 @@ use rustix::process::geteuid;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::process::Command;
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use super::container::UseImage;
@@ -33,13 +34,15 @@ pub struct Relay {
     runtime: Option<Runtime>,
     images: Option<Arc<Images>>,
     chunks: Chunks,
+    /// The first shim waits for it, so that an upgrade need not.
+    filter: OnceCell<Option<Base64>>,
 }
 
 impl Relay {
     /// With no `runtime` it runs no command, and still reads and writes files.
     pub fn new(host: Host, mount_dir: PathBuf, runtime: Option<Runtime>, chunks: Chunks) -> Self {
         let images = runtime.as_ref().and_then(|it| it.image_dir.clone()).map(Images::new);
-        Self { host, mount_dir, runtime, images, chunks }
+        Self { host, mount_dir, runtime, images, chunks, filter: OnceCell::new() }
     }
 
     pub fn register(self, router: &mut Router) -> Result<ContainerMetrics> {
@@ -120,7 +123,12 @@ impl Relay {
     }
 
     async fn start_shim(&self, mount: &LeaseMount, tree: &Tree, limits: &Limits) -> Result<()> {
+        let compile = async || {
+            let runtime = self.runtime.clone()?;
+            tokio::task::spawn_blocking(move || runtime.compile_filter()).await.ok()?
+        };
         let settings = shim::Settings {
+            filter: self.filter.get_or_init(compile).await.clone(),
             lease: mount.lease,
             mount_dir: mount.mount_dir.clone(),
             fixed_path: tree.fixed_path().await?.to_string().into(),

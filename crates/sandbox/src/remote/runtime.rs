@@ -7,15 +7,19 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use forklog_core::{Error, Result};
-use forklog_protocol::api::Network;
+use forklog_protocol::api::{Base64, Network};
 use forklog_protocol::node::Offer;
+use rustix::mount::{UnmountFlags, unmount};
 use serde::{Deserialize, Serialize};
 
+use super::cgroups;
 use super::limits::{ContainerLimits, OfferArgs};
 use super::spec::{self, Plan};
+use crate::view::isolate_mounts;
 
 /// Where a trial finds the machine's shell and its libraries.
 const SYSTEM_DIRECTORIES: [&str; 4] = ["/bin", "/lib", "/lib64", "/usr"];
+const CRUN: &str = "crun";
 const GVISOR: &str = "runsc";
 /// By default gVisor keeps writes to the root in an overlay, and takes the root for its own, so that
 /// its caches would hide what `put` writes.
@@ -75,34 +79,14 @@ impl Runtime {
     /// Refuses a runtime that cannot start a container, or that keeps a container's writes to
     /// itself. Blocks.
     pub fn check(&self) -> Result<()> {
-        let limits = ContainerLimits::new(&self.offer.usual, &self.offer)?;
         let trial = || {
-            let (bundle, id) =
-                (tempfile::tempdir()?, format!("forklog-trial-{}", rand::random::<u64>()));
-            let root = bundle.path().join("root");
-            fs::create_dir(&root)?;
-            let system = SYSTEM_DIRECTORIES.into_iter().filter(|dir| Path::new(dir).exists());
-            let binds = system.map(|dir| spec::bind(dir, dir, "ro")).collect();
-            let plan = Plan {
-                id: &id,
-                root: &root,
-                args: &["/bin/sh", "-c", "echo > /trial"],
-                cwd: Path::new("/"),
-                binds,
-                limits: &limits,
-                processes: self.processes,
-                network: None,
-            };
-            plan.write_to(bundle.path())?;
-            let output = self
-                .command(bundle.path(), self.offer.usual.network != Some(Network::None))
-                .args(["run", &id])
-                .stdin(Stdio::null())
-                .output()?;
-            match output.status.success() {
-                true => Ok(root.join("trial").exists()),
-                false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim())),
-            }
+            self.try_out(|bundle, id| {
+                let output = self.trial_command(bundle).args(["run", id]).output()?;
+                match output.status.success() {
+                    true => Ok(bundle.join("root/trial").exists()),
+                    false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim())),
+                }
+            })
         };
         let program = self.program.display();
         match trial() {
@@ -113,6 +97,77 @@ impl Runtime {
             .with_hint("for gVisor, pass --runtime-arg=--overlay2=none")),
             Err(cause) => Err(Error::invalid(format!("{program} cannot run a container: {cause}"))),
         }
+    }
+
+    /// The seccomp filter as crun compiles it. That takes a third of a container's start, and crun
+    /// can be given the result. `None` for any other runtime, which then compiles its own. Blocks.
+    pub(crate) fn compile_filter(&self) -> Option<Base64> {
+        let compile = |bundle: &Path, id: &str| {
+            let run = |words: &[&str]| {
+                let mut command = self.trial_command(bundle);
+                command.args(words).arg(id).stdout(Stdio::null()).stderr(Stdio::null()).status()
+            };
+            let is_made = run(&["create"])?.success();
+            let filter = fs::read(bundle.join("state").join(id).join("seccomp.bpf"));
+            run(&["delete", "--force"])?;
+            Ok(filter.ok().filter(|it| is_made && !it.is_empty()))
+        };
+        let filter = self.program.ends_with(CRUN).then(|| self.try_out(compile));
+        Some(Base64::new(&filter?.ok()??))
+    }
+
+    /// Gives `work` a bundle and an id for a container that writes `/trial` in its root.
+    fn try_out<T: Send>(
+        &self,
+        work: impl FnOnce(&Path, &str) -> io::Result<T> + Send,
+    ) -> io::Result<T> {
+        let limits =
+            ContainerLimits::new(&self.offer.usual, &self.offer).map_err(io::Error::other)?;
+        let (bundle, id) =
+            (tempfile::tempdir()?, format!("forklog-trial-{}", rand::random::<u64>()));
+        let root = bundle.path().join("root");
+        fs::create_dir(&root)?;
+        let system = SYSTEM_DIRECTORIES.into_iter().filter(|dir| Path::new(dir).exists());
+        let plan = Plan {
+            id: &id,
+            root: &root,
+            args: &["/bin/sh", "-c", "echo > /trial"],
+            cwd: Path::new("/"),
+            binds: system.map(|dir| spec::bind(dir, dir, "ro")).collect(),
+            limits: &limits,
+            processes: self.processes,
+            network: None,
+            filter: None,
+        };
+        plan.write_to(bundle.path())?;
+        let adapted = || {
+            if self.program.ends_with(CRUN) {
+                isolate_mounts()?;
+                self.adapt_mounts();
+            }
+            work(bundle.path(), &id)
+        };
+        // The thread cannot come back from its mount namespace, so it must be a new one.
+        std::thread::scope(|scope| scope.spawn(adapted).join()).expect("the trial does not panic")
+    }
+
+    fn trial_command(&self, bundle: &Path) -> Command {
+        let mut command = self.command(bundle, self.offer.usual.network != Some(Network::None));
+        command.stdin(Stdio::null());
+        command
+    }
+
+    /// crun refuses a machine that has both versions of cgroups, although the second has no
+    /// controller there. The thread must have a mount namespace of its own.
+    pub(crate) fn adapt_mounts(&self) {
+        if self.program.ends_with(CRUN) && !cgroups::are_version_2() {
+            let _ = unmount(cgroups::HYBRID_MOUNT_POINT, UnmountFlags::DETACH);
+        }
+    }
+
+    /// Whether deleting a container that has exited only removes its cgroups and its state.
+    pub(crate) fn leaves_only_cgroups(&self) -> bool {
+        self.arguments.is_empty() && ["runc", CRUN].iter().any(|it| self.program.ends_with(it))
     }
 
     /// The runtime, working in `bundle` and keeping its state there.

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use forklog_core::{LeaseId, Result};
-use forklog_protocol::api::Limits;
+use forklog_protocol::api::{Base64, Limits};
 use forklog_protocol::{Caller, Incoming, Router};
 use forklog_tree::ImageConfig;
 use nix::sys::signal::SigSet;
@@ -48,6 +48,8 @@ pub struct Settings {
     /// The workspace's own, if it is an image.
     pub image: Option<ImageConfig>,
     pub runtime: Option<Runtime>,
+    /// See [`Runtime::compile_filter`].
+    pub filter: Option<Base64>,
     /// The session's.
     pub limits: Limits,
 }
@@ -114,6 +116,7 @@ impl Shim {
         if let Some(runtime) = &settings.runtime {
             workspace = WORKSPACE.into();
             View::for_runtime(&mount, &workspace, runtime.paths())?.enter(Some(&host.bare))?;
+            runtime.adapt_mounts();
         }
         // The socket gets its name once it listens, so one that refuses a call is a dead shim's.
         let unnamed = format!("{SOCKET}-{}", rand::random::<u64>());

@@ -6,6 +6,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use forklog_protocol::api::Base64;
 use oci_spec::Result;
 use oci_spec::runtime::*;
 use rustix::process::{Resource, getrlimit};
@@ -71,6 +72,7 @@ const RLIMITS: [(PosixRlimitType, Resource, u64, u64); 5] = [
     // A core dump would be saved with the workspace, so a command has to ask for one.
     (PosixRlimitType::RlimitCore, Resource::Core, 0, UNLIMITED),
 ];
+const COMPILED_FILTER: &str = "run.oci.seccomp_bpf_data";
 const CPU_PERIOD_MICROS: u32 = 100_000;
 
 pub struct Plan<'a> {
@@ -85,6 +87,8 @@ pub struct Plan<'a> {
     pub processes: u32,
     /// The network namespace to join. Without one it gets a new one, with only a loopback.
     pub network: Option<&'a Path>,
+    /// The seccomp profile, already compiled by crun.
+    pub filter: Option<&'a Base64>,
 }
 
 pub fn bind(source: impl AsRef<Path>, destination: impl AsRef<Path>, access: &str) -> Mount {
@@ -112,6 +116,9 @@ impl Plan<'_> {
             .version("1.0.2")
             .root(RootBuilder::default().path(self.root).readonly(false).build()?)
             .hostname(HOSTNAME)
+            .annotations(HashMap::from_iter(
+                self.filter.map(|it| (COMPILED_FILTER.into(), it.as_str().into())),
+            ))
             .process(self.process()?)
             .linux(self.linux()?)
             .mounts(Vec::from_iter(own.into_iter().chain(self.binds)))

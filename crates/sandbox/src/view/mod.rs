@@ -47,12 +47,17 @@ pub fn leave_mount_namespace() -> io::Result<()> {
     Ok(unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?)
 }
 
+/// Gives this thread a copy of its mount namespace, in which it can change what it likes.
+pub fn isolate_mounts() -> io::Result<()> {
+    leave_mount_namespace()?;
+    Ok(mount_change("/", ISOLATED)?)
+}
+
 /// A mount namespace with nothing in it, or else this process's own. A new namespace can only start
 /// as a copy of another, and copying thousands of leases would be most of the cost of a sandbox.
 pub fn bare_namespace() -> io::Result<OwnedFd> {
     let make = || {
-        leave_mount_namespace()?;
-        mount_change("/", ISOLATED)?;
+        isolate_mounts()?;
         let namespace = File::open("/proc/thread-self/ns/mnt")?;
         replace_root(&FileSystem::empty()?.mount).map(|()| namespace)
     };
