@@ -84,7 +84,9 @@ pub async fn run(args: &Args, common: &Common) -> Result<Report> {
         report.line(format!("{name:16} CPU {:6.2} ms {rounds:5.1?}  {latencies}", cpu(name)));
         report.figure(name, json!({ "cpu_ms": rounds, "latency": latencies }));
     }
-    report.at_most("ms of CPU for a container and its first command", cpu("exec 2: first"), 25.0);
+    // A container starts with its mount, so what that adds to a plain mount counts too.
+    let container = cpu("exec 1: resume") - cpu("enter 1: resume") + cpu("exec 2: first");
+    report.at_most("ms of CPU for a container and its first command", container, 25.0);
     report.at_most("ms of CPU for a later command", cpu("exec 3: later"), 3.0);
     report.at_most("ms of CPU for a sandbox and its first command", cpu("enter 2: first"), 15.0);
     Ok(report)

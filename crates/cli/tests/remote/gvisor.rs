@@ -54,9 +54,7 @@ fn every_end_of_a_lease_is_fenced_and_leaves_no_process() {
 #[test]
 fn a_root_that_is_the_workspace_is_not_hidden_behind_a_cache() {
     let cluster = cluster_on("runsc", "");
-    cluster.sh("tar -C image -cf layer.tar .; umoci init --layout oci; umoci new --image oci:v
-        umoci raw add-layer --image oci:v layer.tar");
-    let mount = cluster.resume(&cluster.ok("create $(forklog import --oci oci:v)"), "");
+    let mount = cluster.resume(&crate::image_session(&cluster), "");
     let run = |script: &str| cluster.ok(&format!("exec {} -- sh -c '{script}'", mount.lease));
     run(
         "echo old > /file; cat /file /new || true; exec 3> /open; echo written >&3; sleep 600 >&3 2>&3 &",

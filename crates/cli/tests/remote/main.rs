@@ -54,6 +54,13 @@ fn cluster_on(runtime: &str, flags: &str) -> Cluster {
     cluster
 }
 
+/// A session whose workspace is an image of the same files.
+fn image_session(cluster: &Cluster) -> String {
+    cluster.sh("tar -C image -cf layer.tar .; umoci init --layout oci; umoci new --image oci:v
+        umoci raw add-layer --image oci:v layer.tar");
+    cluster.ok("create $(forklog import --oci oci:v)")
+}
+
 /// What follows `forklog` to run `script` under the lease.
 fn exec(mount: &Mount, flags: &str, script: &str) -> String {
     format!("exec {} --image image {flags} -- sh -c '{script}'", mount.lease)

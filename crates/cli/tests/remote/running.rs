@@ -201,3 +201,18 @@ fn a_terminal_gets_this_ones_keys_and_sizes_and_gives_it_back() {
     eventually("it has ended", || cluster.try_sh("cmp before after").code.eq(&0).then_some(()));
     assert_eq!(cluster.sh("cat code"), "130");
 }
+
+#[test]
+fn a_container_starts_with_its_mount_unless_that_would_change_the_workspace() {
+    let cluster = cluster("");
+    let session = crate::image_session(&cluster);
+    let fresh = cluster.resume(&session, "");
+    assert_eq!(cluster.pause(&fresh), fresh.position);
+    let used = cluster.resume(&session, "");
+    cluster.ok(&format!("exec {} -- true", used.lease));
+    let child = cluster.resume(&cluster.fork(&session, 1)[0], "--host host-0");
+    let registry = child.path.ancestors().nth(2).unwrap().join(".sandboxes");
+    eventually("it has a shim", || registry.join(&child.lease).join("shim").exists().then_some(()));
+    cluster.ok(&format!("exec {} -- true", child.lease));
+    assert_eq!(cluster.pause(&child), child.position);
+}

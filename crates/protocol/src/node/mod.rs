@@ -1,7 +1,9 @@
 //! The calls between servers and hosts.
 
+mod containers;
 mod to_host;
 mod to_server;
 
+pub use containers::*;
 pub use to_host::*;
 pub use to_server::*;

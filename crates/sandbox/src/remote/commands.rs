@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::WAIT_MAX;
-use super::container::Containers;
+use super::container::{Containers, StartContainer};
 use super::metrics::{Event, ShowUsage, Usage};
 use super::running::{Command, Launched};
 use super::tenancy::Container;
@@ -75,6 +75,11 @@ impl Commands {
         router.on(move |call| std::future::ready(this.control(&call)));
         let this = commands.clone();
         router.on(move |ShowUsage {}| std::future::ready(Ok(this.usage())));
+        let containers = commands.containers.clone();
+        router.on(move |StartContainer {}| {
+            let containers = containers.clone();
+            async move { containers.running().await.map(|_| Done {}) }
+        });
         router.on(move |call| std::future::ready(commands.containers.use_image(call)));
     }
 

@@ -1,4 +1,5 @@
-//! A lease's container. Its first command starts it, and the next starts it again if it has died.
+//! A lease's container. It starts with the mount or with the first command, and the next command
+//! starts it again if it has died.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
@@ -53,6 +54,10 @@ pub struct UseImage {
     pub config: ImageConfig,
 }
 call!(UseImage => Done, "use-image", Json, Admin);
+
+#[derive(Serialize, Deserialize)]
+pub struct StartContainer {}
+call!(StartContainer => Done, "start-container", Json, Admin);
 
 pub struct Containers {
     settings: Settings,

@@ -1,5 +1,6 @@
 //! The host's side: it starts shims, and passes calls to them.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
@@ -10,9 +11,10 @@ use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result, Snapshot};
 use forklog_host::Host;
 use forklog_protocol::api::{Base64, Exec, ExecProgress, Limits};
-use forklog_protocol::node::ToShim;
+use forklog_protocol::node::{StartContainers, ToShim};
 use forklog_protocol::{Call, Router, Wire, while_wanted};
-use forklog_tree::{Chunks, Tree};
+use forklog_tree::{Chunks, Kind, Tree};
+use parking_lot::Mutex;
 use rustix::process::geteuid;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -20,7 +22,8 @@ use tokio::process::Command;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use super::container::UseImage;
+use super::bundle::COVERED_PATHS;
+use super::container::{StartContainer, UseImage};
 use super::images::Images;
 use super::metrics::ContainerMetrics;
 use super::runtime::{Runtime, no_runtime};
@@ -36,13 +39,23 @@ pub struct Relay {
     chunks: Chunks,
     /// The first shim waits for it, so that an upgrade need not.
     filter: OnceCell<Option<Base64>>,
+    /// The shims that are being started.
+    starts: Mutex<HashMap<LeaseId, Arc<OnceCell<()>>>>,
 }
 
 impl Relay {
     /// With no `runtime` it runs no command, and still reads and writes files.
     pub fn new(host: Host, mount_dir: PathBuf, runtime: Option<Runtime>, chunks: Chunks) -> Self {
         let images = runtime.as_ref().and_then(|it| it.image_dir.clone()).map(Images::new);
-        Self { host, mount_dir, runtime, images, chunks, filter: OnceCell::new() }
+        Self {
+            host,
+            mount_dir,
+            runtime,
+            images,
+            chunks,
+            filter: OnceCell::new(),
+            starts: Mutex::default(),
+        }
     }
 
     pub fn register(self, router: &mut Router) -> Result<ContainerMetrics> {
@@ -50,6 +63,13 @@ impl Relay {
             .and_then(|()| ContainerMetrics::listen(&self.mount_dir))
             .map_err(|cause| Error::unavailable(format!("cannot listen for commands: {cause}")))?;
         let relay = Arc::new(self);
+        let this = relay.clone();
+        router.on(move |StartContainers { leases, limits }| {
+            for lease in leases {
+                tokio::spawn(this.clone().start_container(lease, limits.clone()));
+            }
+            std::future::ready(Ok(()))
+        });
         router.on(move |call| relay.clone().answer(call));
         Ok(metrics)
     }
@@ -68,6 +88,21 @@ impl Relay {
         let answer = answer.await;
         // The end of a lease can make a command, or the shim, fail in any way at all.
         self.host.live_workspace(lease).await.and(answer)
+    }
+
+    /// If this fails, the lease's first command tries again, and is told why.
+    async fn start_container(self: Arc<Self>, lease: LeaseId, limits: Limits) -> Result<()> {
+        let runtime = self.runtime.as_ref().ok_or_else(no_runtime)?;
+        let tree = self.host.live_workspace(lease).await?.tree();
+        let Some(image) = tree.image().await? else { return Ok(()) };
+        // A runtime makes whichever of these is missing, and a mere resume must change nothing.
+        let tmp = runtime.is_gvisor().then_some("/tmp");
+        for path in COVERED_PATHS.into_iter().chain(tmp).chain([&*image.working_dir]) {
+            if tree.resolve(path.as_bytes()).await?.is_none_or(|it| it.kind == Kind::Symlink) {
+                return Ok(());
+            }
+        }
+        self.send(lease, &tree, &limits, StartContainer::NAME, b"{}").await.map(drop)
     }
 
     /// Returns false if the image has not yet arrived.
@@ -107,7 +142,7 @@ impl Relay {
         let mount = LeaseMount { lease, mount_dir: self.mount_dir.clone() };
         let answer = match ask_running_shim(&mount, name, body).await {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
-                self.start_shim(&mount, tree, limits).await?;
+                self.start_shim_once(&mount, tree, limits).await?;
                 ask_running_shim(&mount, name, body).await
             }
             answer => answer,
@@ -120,6 +155,22 @@ impl Relay {
             .with_hint("do not score them; pause and resume to run more"),
             _ => Error::unavailable(format!("cannot reach the shim of {lease}: {cause}")),
         })?
+    }
+
+    /// A second shim would only find the first, and exit, but a lease's first command often comes just
+    /// as its container is being started.
+    async fn start_shim_once(
+        &self,
+        mount: &LeaseMount,
+        tree: &Tree,
+        limits: &Limits,
+    ) -> Result<()> {
+        let start = {
+            let starts = &mut *self.starts.lock();
+            starts.retain(|_, start| Arc::strong_count(start) > 1);
+            starts.entry(mount.lease).or_default().clone()
+        };
+        start.get_or_try_init(|| self.start_shim(mount, tree, limits)).await.copied()
     }
 
     async fn start_shim(&self, mount: &LeaseMount, tree: &Tree, limits: &Limits) -> Result<()> {

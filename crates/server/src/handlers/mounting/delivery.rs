@@ -7,7 +7,7 @@ use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, finish, leases, limits};
 use forklog_log::Txn;
 use forklog_protocol::api::Resumed;
-use forklog_protocol::node::{HostRun, Prepare, Revoke};
+use forklog_protocol::node::{HostRun, Prepare, Revoke, StartContainers};
 use forklog_protocol::{Address, Call};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -71,6 +71,7 @@ impl Request<'_> {
             }
             let cause = match answer {
                 Ok(paths) => {
+                    self.start_containers(&group).await;
                     mounts.extend(
                         group.into_iter().zip(paths).map(|(assignment, at)| assignment.mounted(at)),
                     );
@@ -179,6 +180,17 @@ impl Request<'_> {
             self.keyed.record(&mut txn, placement);
         }
         txn.commit().await
+    }
+
+    /// The sessions of one request have the same limits.
+    async fn start_containers(&self, group: &[Assignment]) {
+        let leases = Vec::from_iter(group.iter().map(|assignment| assignment.grant.lease));
+        let recorded = limits::of(&self.led.shard.view(), leases[0].session).await;
+        if let Some(limits) =
+            recorded.ok().map(|it| it.in_force()).filter(|it| it.runtime.is_some())
+        {
+            self.tell(&group[0].host.address, StartContainers { leases, limits });
+        }
     }
 
     /// Sends a hint, which nothing depends on.
