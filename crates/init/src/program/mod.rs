@@ -27,9 +27,10 @@ use core::ffi::CStr;
 pub unsafe fn main(words: &[usize]) -> ! {
     // Some kernels, such as gVisor, let signals from inside reach a first process.
     sys::block_signals(true);
-    // SAFETY: the caller vouches for the words.
     let word = |at: usize| {
-        words.get(at).filter(|it| **it != 0).map(|it| unsafe { CStr::from_ptr(*it as _) })
+        let pointer = *words.get(at).filter(|it| **it != 0)?;
+        // SAFETY: the caller vouches for the words.
+        Some(unsafe { CStr::from_ptr(pointer as _) })
     };
     let number = |at| word(at).and_then(|it| process_tree::number(it.to_bytes()));
     let played = || match word(1).map(CStr::to_bytes) {

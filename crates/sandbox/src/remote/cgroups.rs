@@ -67,7 +67,7 @@ struct Places {
 impl<S> CgroupSweeper<S> {
     /// It starts to remove those of this host's earlier runs, but for the `inherited` leases.
     pub fn new(sandboxes: S, mount_dir: &Path, inherited: &[LeaseId]) -> Self {
-        let places = Arc::new(Places { tag: tag_of(mount_dir), parents: parents() });
+        let places = Arc::new(Places { tag: tag_of(mount_dir), parents: real_parents() });
         let left = places.find(|lease| !inherited.contains(&lease));
         tokio::task::spawn_blocking(move || remove(left));
         Self { sandboxes, places }
@@ -115,6 +115,10 @@ fn remove(mut cgroups: Vec<PathBuf>) {
     }
 }
 
+fn real_parents() -> BTreeSet<PathBuf> {
+    parents().into_iter().filter_map(|dir| dir.canonicalize().ok()).collect()
+}
+
 /// Runtimes differ on where a relative path starts: at their own cgroup, its parent, or the root.
 fn parents() -> BTreeSet<PathBuf> {
     let top = Path::new(MOUNT_POINT);
@@ -126,5 +130,5 @@ fn parents() -> BTreeSet<PathBuf> {
     let own = table.lines().filter_map(|line| line.splitn(3, ':').nth(2)?.strip_prefix('/'));
     let starts = own.flat_map(|path| Path::new(path).ancestors());
     let all = starts.flat_map(|start| roots.iter().map(move |root| root.join(start)));
-    all.filter_map(|dir| dir.canonicalize().ok()).collect()
+    all.collect()
 }

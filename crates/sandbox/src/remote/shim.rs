@@ -69,7 +69,7 @@ pub fn serve_if_shim() {
         return;
     }
     let start = || {
-        let settings: Settings = serde_json::from_reader(io::stdin())?;
+        let settings: Settings = serde_json::from_str(&io::read_to_string(io::stdin())?)?;
         let mut report = File::from(io::stdout().as_fd().try_clone_to_owned()?);
         if settings.runtime.is_some() {
             // SAFETY: the flag does not take the process's descriptors away.
