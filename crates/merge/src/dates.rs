@@ -36,6 +36,8 @@ pub enum Date {
     At(Timestamp),
     /// Just before the stamp, in the order of these times.
     Ranked(Rank, Timestamp),
+    /// A nanosecond before the next that git would write, and the last one before the stamp.
+    Written(u32),
     Stamp,
 }
 
@@ -49,13 +51,16 @@ pub struct Dates {
     pub seconds_to_avoid: BTreeSet<i64>,
     /// Set if the merge dates all that was touched.
     renewal: Option<Renewal>,
+    /// Under the preset, the tracked files that differ from the side's. Those that stay as the
+    /// target has them come with their inodes.
+    written: BTreeMap<Path, Option<Ino>>,
 }
 
 struct Renewal {
     ancestors: Ancestors,
     /// The time of the newest file that the source touched.
     source_time: Timestamp,
-    /// Whether the middle rank takes the source's order, which no earlier merge has given it.
+    /// Whether the source is the side of some work tree.
     reorders: bool,
     /// Whether it knows the target's changes. If not, it needs a series that has dated them all.
     has_looked: bool,
@@ -66,6 +71,7 @@ pub struct Times {
     earlier: Option<Series>,
     reorders: bool,
     ranked: BTreeMap<Date, Timestamp>,
+    written: u32,
     /// With this merge.
     pub series: Series,
 }
@@ -109,7 +115,7 @@ impl Dates {
             dates.renewal = Some(Renewal { ancestors, source_time, reorders, has_looked: false });
         }
         if !must_look && (!renews || series.is_some_and(|it| dates.can_continue(it))) {
-            return Ok(dates);
+            return Ok(dates.in_gits_order());
         }
 
         let reads = (!must_look).then(|| table.sides.target.reads());
@@ -124,7 +130,20 @@ impl Dates {
         if let Some(reads) = reads {
             table.sides.target.forget_reads_after(reads);
         }
-        Ok(dates)
+        Ok(dates.in_gits_order())
+    }
+
+    /// Git writes files in the order of their paths, and a directory changes after the files in it.
+    /// When its clock ticks in between, `make` regenerates a tracked output, so one time for all
+    /// would be stale where git is not.
+    fn in_gits_order(mut self) -> Self {
+        for (index, (path, ino)) in (0..).zip(&self.written) {
+            match ino.and_then(|ino| self.unchanged.get_mut(&ino)) {
+                Some((_, date)) => *date = Date::Written(index),
+                None => _ = self.changed.insert(path.clone(), Date::Written(index)),
+            }
+        }
+        self
     }
 
     /// Keeps only what is known of these inodes, since the target's other changes may be outdated.
@@ -161,7 +180,9 @@ impl Dates {
 
     /// `earlier` is a series that it [can continue](Self::can_continue).
     pub fn times(&self, stamp: Timestamp, earlier: Option<Series>) -> Times {
-        let mut series = earlier.as_ref().map_or(Series::new(stamp), |it| it.continued(stamp));
+        let written = self.written.len() as u32;
+        let mut series =
+            earlier.as_ref().map_or(Series::new(stamp), |it| it.continued(stamp, written));
         let mut ranked = BTreeMap::new();
         for (rank, dates) in self.ranks(earlier.as_ref()) {
             let times = series.take(rank, dates.len());
@@ -170,7 +191,7 @@ impl Dates {
         if let Some(renewal) = &self.renewal {
             series.complete(renewal.ancestors.clone());
         }
-        Times { earlier, reorders: self.reorders(), ranked, series }
+        Times { earlier, reorders: self.reorders(), ranked, written, series }
     }
 
     /// The dates that each rank needs times for, in order.
@@ -236,6 +257,10 @@ impl Dates {
                 }
                 Status::Tracked if side == Side::Source && row.ends_as(side) => {
                     Date::Ranked(Rank::Kept, time)
+                }
+                Status::Tracked if facts.table.policy.is_for_code() && row.changes_target() => {
+                    self.written.insert(path.clone(), None);
+                    continue;
                 }
                 Status::Tracked | Status::Internal => continue,
             };
@@ -308,7 +333,11 @@ impl Dates {
                     Date::Ranked(Rank::Untracked, touched.time)
                 }
                 (Status::Tracked, Some(time)) => Date::Ranked(Rank::Kept, time),
-                (Status::Tracked, None) => Date::Stamp,
+                (Status::Tracked, None) => {
+                    self.written
+                        .extend((!touched.is_dir()).then(|| (touched.path.clone(), Some(ino))));
+                    Date::Stamp
+                }
             };
             let (_, latest) = self.unchanged.entry(ino).or_insert((inode, date));
             *latest = date.max(*latest);
@@ -333,6 +362,10 @@ impl Times {
             Date::Unchanged => own,
             Date::At(time) => time,
             Date::Ranked(..) => self.ranked[&date],
+            Date::Written(index) => {
+                let stamp = self.series.stamp();
+                Timestamp { nanos: stamp.nanos - (self.written - index), ..stamp }
+            }
             Date::Stamp => self.series.stamp(),
         }
     }
@@ -344,12 +377,13 @@ impl Times {
     }
 }
 
+/// Taking the source's outputs puts the tracked files in a new order, which no earlier merge knew.
 fn is_dated(earlier: Option<&Series>, reorders: bool, date: Date, own: Timestamp) -> bool {
     earlier.is_some_and(|series| match date {
-        Date::Unchanged | Date::At(_) => false,
-        Date::Ranked(Rank::Kept, _) if reorders => false,
-        Date::Ranked(rank, _) => series.has_given(own, Some(rank)),
-        Date::Stamp => series.has_given(own, None),
+        Date::Ranked(rank, _) if rank == Rank::Untracked || !reorders => {
+            series.has_given(own, rank)
+        }
+        _ => false,
     })
 }
 

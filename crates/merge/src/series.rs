@@ -50,17 +50,18 @@ pub struct Series {
 
 impl Series {
     pub(crate) fn new(stamp: Timestamp) -> Self {
-        let first = Timestamp { nanos: stamp.nanos.max(LEAD_NANOS), ..stamp };
+        let first = with_room(stamp);
         Self { first, last: first, room: [RANK_NANOS; 2], complete_since: None }
     }
 
-    /// A clock that was set back must not undo the order of the stamps.
-    pub(crate) fn continued(&self, stamp: Timestamp) -> Self {
-        let next = match self.last.nanos + STEP_NANOS {
+    /// The stamp leaves a nanosecond after the last one for each of `files`, even if the clock was
+    /// set back.
+    pub(crate) fn continued(&self, stamp: Timestamp, files: u32) -> Self {
+        let next = match self.last.nanos + files + STEP_NANOS {
             nanos @ ..1_000_000_000 => Timestamp { nanos, ..self.last },
             _ => Timestamp { seconds: self.last.seconds + 1, nanos: 0 },
         };
-        Self { last: stamp.max(next), ..self.clone() }
+        Self { last: with_room(stamp.max(next)), ..self.clone() }
     }
 
     pub(crate) fn stamp(&self) -> Timestamp {
@@ -72,10 +73,9 @@ impl Series {
         self.floor(Rank::Untracked)
     }
 
-    /// Whether the series gave this time, to a file of that rank or a later one. `None` stands for
-    /// the rank of the stamps.
-    pub(crate) fn has_given(&self, time: Timestamp, rank: Option<Rank>) -> bool {
-        (rank.map_or(self.first, |rank| self.floor(rank))..=self.last).contains(&time)
+    /// Whether the series gave this time, to a file of that rank or a later one.
+    pub(crate) fn has_given(&self, time: Timestamp, rank: Rank) -> bool {
+        (self.floor(rank)..=self.last).contains(&time)
     }
 
     pub(crate) fn has_room_for(&self, rank: Rank, count: usize) -> bool {
@@ -104,6 +104,11 @@ impl Series {
         let below = if rank == Rank::Kept { LEAD_NANOS / 2 } else { LEAD_NANOS };
         Timestamp { nanos: self.first.nanos - below, ..self.first }
     }
+}
+
+/// Whatever is dated just before a stamp lies in its second.
+fn with_room(stamp: Timestamp) -> Timestamp {
+    Timestamp { nanos: stamp.nanos.max(LEAD_NANOS), ..stamp }
 }
 
 pub(crate) fn names_of(ancestors: &[State]) -> Ancestors {

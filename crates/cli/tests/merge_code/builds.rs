@@ -241,6 +241,20 @@ fn a_tracked_output_is_made_again_when_the_other_side_edits_its_input() {
 }
 
 #[test]
+fn the_preset_dates_files_in_the_order_in_which_git_writes_them() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(C_PROJECT);
+    let edits = "mkdir d; touch d/z d/a; git add d; echo >> b.c; echo >> a.c";
+    let built = "touch new; git add new; touch own.o";
+    // `ls` puts files of one time in the reverse order.
+    for (source, target) in [(edits, built), (built, edits)] {
+        let merged = pair(&cluster, &parent, source, target, CODE).unwrap();
+        let order = cluster.edit(&merged, "ls -drt a.c b.c d d/* | xargs");
+        assert_eq!(order, "a.c b.c d/a d/z d", "{source}");
+    }
+}
+
+#[test]
 fn a_watched_directory_is_newer_than_the_outputs_and_an_ignored_one_is_not() {
     let cluster = Cluster::start();
     let parent = cluster.session(
