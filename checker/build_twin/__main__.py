@@ -63,7 +63,8 @@ def _compare(options: argparse.Namespace, home: Path) -> Counter[tuple[str, str]
         (home / "empty").mkdir()
         base = cluster.call("import", home / "empty")["base"]
         seeds = range(options.first, options.first + options.seeds)
-        return sum(workers.map(play, seeds), Counter())
+        chosen = [it for it in seeds if options.only in PROJECTS[it % len(PROJECTS)].name]
+        return sum(workers.map(play, chosen), Counter())
     finally:
         workers.shutdown(cancel_futures=True)
         cluster.down()
@@ -81,6 +82,7 @@ def main() -> None:
     parser.add_argument("--tsc", type=_program, default="tsc")
     parser.add_argument("--first", type=int, default=1, help="the first seed")
     parser.add_argument("--seeds", type=int, default=20)
+    parser.add_argument("--only", default="", help="skip projects that lack this in their names")
     parser.add_argument("--jobs", type=int, default=4, help="histories at once")
     parser.add_argument("--out", type=Path, help="where to log the histories that fail")
     options = parser.parse_args()
@@ -98,7 +100,7 @@ def main() -> None:
     if any(options.out.iterdir()):
         sys.exit(f"\neach history that failed is in {options.out}")
     options.out.rmdir()
-    if totals[BUILDS] < BUILDS_PER_SEED_MIN * options.seeds:
+    if totals[BUILDS] < BUILDS_PER_SEED_MIN * max(totals["histories"], 1):
         sys.exit("few merges were compared, so this run shows little")
 
 

@@ -18,14 +18,26 @@ STALE = "FAULT: stale where git's merge is not"
 MIXED = "FAULT: ignored files of both sides"
 BUILDS = "builds after a merge"
 
-_IGNORED = "git ls-files -z -oi --exclude-standard | xargs -0r md5sum | md5sum"
+_HASHES = """hash() { git ls-files -z "$@" --exclude-standard | sort -zu | xargs -0r stat -c '%n %s %y' 2>&1 | md5sum; }
+echo $(hash -oi) $(hash -co)"""  # noqa: E501
 _TOKENS = "grep -o 'v[0-9]\\{6\\}' | sort -u | xargs"
 
 
 @dataclass(frozen=True)
-class Build:
+class Files:
+    """Hashes of a work tree's names, sizes and times."""
+
     ignored: str
-    """A hash of the ignored files before it."""
+    others: str
+
+    @classmethod
+    def parse(cls, line: str) -> "Files":
+        return cls(*line.split()[::2])
+
+
+@dataclass(frozen=True)
+class Build:
+    before: Files
     wanted: str
     built: str
 
@@ -40,13 +52,14 @@ def _build_steps(project: Project) -> list[str]:
     built = f"{project.build} >&2; {{ {project.outputs}; }} | {_TOKENS}"
     clean = f"git clean -qfdX; rm -f {' '.join(project.generated)}"
     return [
-        f'{_IGNORED}; wanted=$({wanted}); built=$({built}); echo "$wanted"; echo "$built"',
+        f'{_HASHES}; wanted=$({wanted}); built=$({built}); echo "$wanted"; echo "$built"',
         f'[ "$built" = "$wanted" ] || {{ {clean}; [ "$({built})" = "$wanted" ]; }}',
     ]
 
 
 def _parse(output: str) -> Build:
-    return Build(*output.splitlines()[-3:])
+    files, wanted, built = output.splitlines()[-3:]
+    return Build(Files.parse(files), wanted, built)
 
 
 class Comparison:
@@ -57,34 +70,43 @@ class Comparison:
         self.log: list[str] = []
         self._project, self._events, self._variables = project, events, variables
         self._in_source: dict[int, bool] = {}
-        """For each merge that applied, by its index, whether it kept the source's ignored files."""
+        """For each merge that applied, by its index, whether its side is the source."""
 
     def run(self, sessions: Sessions, base: str) -> None:
         hashes, merges = self._play(sessions, base)
-        ignored = [""]
+        files = [Files("", "")]
         for index, event in enumerate(self._events):
             self.log.append(str(event))
             if isinstance(event, Fork):
-                ignored.append(ignored[event.parent])
+                files.append(files[event.parent])
             elif isinstance(event, Work):
-                ignored[event.session] = hashes[index]
+                files[event.session] = hashes[index]
             elif (point := merges[index]) is None:
                 self._count("merges with conflicts")
             else:
                 build = _parse(sessions.run_in_copy(point, _build_steps(self._project)))
                 self.counts[BUILDS] += 1
-                own, other = ignored[event.target], ignored[event.source]
-                self._in_source[index] = own != build.ignored == other
-                if self._in_source[index]:
-                    self._count("merges that took the source's ignored files")
-                elif own != build.ignored:
-                    self._count(MIXED)
-                ignored[event.target] = build.ignored
+                self._in_source[index] = self._is_from_source(
+                    build.before, files[event.source], files[event.target]
+                )
+                files[event.target] = build.before
                 if build.is_stale:
                     self.log.append(f"  wanted {build.wanted}\n  built  {build.built}")
                     self._count(self._ask_git(index))
                     # What follows would only inherit this.
                     return
+
+    def _is_from_source(self, merged: Files, source: Files, target: Files) -> bool:
+        """Whether the result is the source's directory with the target's changes."""
+        if merged == source != target:
+            self._count("fast-forwards")
+        elif merged.ignored == source.ignored != target.ignored:
+            self._count("other merges that took the source's ignored files")
+        else:
+            if merged.ignored != target.ignored:
+                self._count(MIXED)
+            return False
+        return True
 
     def _count(self, what: str) -> None:
         self.counts[what] += 1
@@ -92,18 +114,18 @@ class Comparison:
 
     def _play(
         self, sessions: Sessions, base: str
-    ) -> tuple[dict[int, str], dict[int, Point | None]]:
-        """By each event's index: the hash of the ignored files after work, and a merge's result."""
+    ) -> tuple[dict[int, Files], dict[int, Point | None]]:
+        """By each event's index: the files after work, and a merge's result."""
         ids = [sessions.create(base)]
-        hashes: dict[int, str] = {}
+        hashes: dict[int, Files] = {}
         merges: dict[int, Point | None] = {}
         sessions.run(ids[0], first_steps(self._project))
         for index, event in enumerate(self._events):
             if isinstance(event, Fork):
                 ids.append(sessions.fork(ids[event.parent]))
             elif isinstance(event, Work):
-                output = sessions.run(ids[event.session], [*event.steps, _IGNORED])
-                hashes[index] = output.splitlines()[-1]
+                output = sessions.run(ids[event.session], [*event.steps, _HASHES])
+                hashes[index] = Files.parse(output.splitlines()[-1])
             else:
                 merges[index] = sessions.merge(ids[event.source], ids[event.target])
         return hashes, merges
