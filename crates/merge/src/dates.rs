@@ -108,7 +108,7 @@ impl Dates {
         let (reorders, ancestors) = (origins.has_source(), names_of(table.usual_states()));
         let (renews, must_look) = (brings_untracked || reorders, reorders || !indexes.is_empty());
         if renews {
-            let touched = touched_in_source(table).await?;
+            let touched = touched_in_source(table);
             dates.renew(&Facts { table, git, origins }, &touched).await?;
             let sources = table.rows.values().filter_map(|row| row.source.as_ref());
             let source_time = sources.map(|it| it.inode.mtime).max().unwrap_or_default();
@@ -215,13 +215,17 @@ impl Dates {
 
     /// Says whether the merge brings a file that git does not track.
     async fn date_changes(&mut self, facts: &Facts<'_, '_, impl Ancestry>) -> Result<bool> {
-        // A new name changes a file or a directory, so those that may get one have a say too.
-        let files = facts.table.rows.iter().filter_map(|(path, row)| {
-            let file = row.result()?;
+        // A new name changes a file and its directory, so its old names have a say in their dates.
+        let (mut files, mut dirs) = (Vec::new(), BTreeSet::new());
+        for (path, row) in facts.table.rows.iter().rev() {
             let is_linked = row.source.iter().chain(&row.target).any(|it| it.has_other_names());
-            (row.changes_target() || is_linked || file.is_dir()).then_some((path, row, file))
-        });
-        let files = Vec::from_iter(files);
+            let may_change = row.changes_target() || is_linked;
+            dirs.extend(parents(path).next().filter(|_| may_change));
+            if may_change || dirs.contains(&path[..]) {
+                files.extend(row.result().map(|file| (path, row, file)));
+            }
+        }
+        files.reverse();
         let looks =
             in_batches(&files, |(path, _, file)| facts.look_at(path, file.is_dir())).await?;
         // With no repository nothing tells inputs from outputs, and all get the stamp.
@@ -408,8 +412,12 @@ impl<A: Ancestry> Facts<'_, '_, A> {
     async fn look_again(&self, touched: &Touched) -> Result<Look> {
         let (path, sides) = (&touched.path, &self.table.sides);
         let (status, side) = self.look_at(path, touched.is_dir()).await?;
-        let source = sides.source.inode_at(path).await?.map(|(_, inode)| inode);
-        let is_alike = match self.table.rows.get(path) {
+        let row = self.table.rows.get(path);
+        let source = match row {
+            Some(row) => row.source.as_ref().map(|file| file.inode),
+            None => sides.source.inode_at(path).await?.map(|(_, inode)| inode),
+        };
+        let is_alike = match row {
             Some(row) => !row.differs,
             None if side == Side::Source => {
                 let (source, target) = Box::pin(sides.versions(path)).await?;
@@ -459,20 +467,12 @@ async fn touched_in_target(
     Ok(paths.into_iter().zip(inodes).map(touched).collect())
 }
 
-/// Each path that the source touched has a row, but so do some others.
-async fn touched_in_source(table: &Table<'_, impl Ancestry>) -> Result<Vec<Touched>> {
-    let kept = table.rows.iter().filter(|(_, row)| !row.changes_target());
-    let kept =
-        Vec::from_iter(kept.filter_map(|(path, row)| Some((path, row, row.source.as_ref()?))));
-    let mut touched = Vec::new();
-    for ancestor in table.usual_ancestors().iter() {
-        let inodes = in_batches(&kept, |(path, ..)| ancestor.inode_at(path)).await?;
-        for ((path, row, source), old) in kept.iter().zip(inodes) {
-            if old != Some((source.ino, source.inode)) {
-                let target = row.target.as_ref().map(|it| (it.ino, it.inode));
-                touched.push(Touched { path: (*path).clone(), target, time: source.inode.mtime });
-            }
-        }
-    }
-    Ok(touched)
+/// Only those that stay as the target has them.
+fn touched_in_source(table: &Table<'_, impl Ancestry>) -> Vec<Touched> {
+    let touched = table.touched_in_source.iter().filter_map(|path| {
+        let row = Some(&table.rows[path]).filter(|row| !row.changes_target())?;
+        let target = row.target.as_ref().map(|it| (it.ino, it.inode));
+        Some(Touched { path: path.clone(), target, time: row.source.as_ref()?.inode.mtime })
+    });
+    touched.collect()
 }

@@ -43,7 +43,7 @@ use std::sync::Arc;
 
 use forklog_core::{Reservation, Result, SessionId, Snapshot};
 use forklog_protocol::api::{Conflict, Decision, FilePath, Rule};
-use forklog_tree::Chunks;
+use forklog_tree::{Chunks, Tree};
 use futures::future::BoxFuture;
 
 pub use ancestors::{Graph, Link, last_links_among, newest_common_ancestors};
@@ -59,6 +59,7 @@ pub use write::Rewrite;
 
 use crate::batches::in_batches;
 use crate::dates::Dates;
+use crate::files::Files;
 use crate::git::Git;
 use crate::ignored::Origins;
 use crate::lineage::Lineage;
@@ -160,8 +161,12 @@ async fn run_passes(
     let Inputs { chunks, job, source, target, ancestry, policy, source_session, .. } = *inputs;
     let fast_forward = Plan::new(Action::FastForward, Vec::new());
     let lineage = Lineage::new(chunks, job, ancestry).await?;
-    let (source_is_ancestor, target_is_ancestor) =
-        futures::try_join!(lineage.ends_at(source), lineage.ends_at(target))?;
+    let [source_tree, target_tree] =
+        [source, target].map(|state| Tree::open(chunks.clone(), &state.snapshot));
+    let (source_is_ancestor, target_is_ancestor) = futures::try_join!(
+        lineage.ends_at(source, &source_tree),
+        lineage.ends_at(target, &target_tree)
+    )?;
     if source_is_ancestor && lineage.is_at(source.position) && !lineage.has_exclusions() {
         return Ok(Some(Plan::new(Action::Nothing, Vec::new())));
     }
@@ -174,10 +179,11 @@ async fn run_passes(
     let basis =
         Basis { target: target.snapshot.clone(), ancestors: lineage.usual_states().to_vec() };
     let basis = Some(basis).filter(|_| !lineage.has_exclusions());
-    let (source, target) = (lineage.open(&source.snapshot), lineage.open(&target.snapshot));
+    let [source, target] = [source_tree, target_tree].map(|tree| Files::new(tree, job.clone()));
     let mut table = Table::new(source, target, lineage, policy);
-    table.add_changes().await?;
-    let git = Git::find(&table).await?;
+    let mut git = Git::new(&table.sides);
+    futures::try_join!(git.read_ahead(), table.add_changes())?;
+    git.find_repositories(&table).await?;
     git.compare_indexes(&mut table).await?;
     let mut kept = BTreeSet::new();
     if policy.is_for_code() {

@@ -78,7 +78,7 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         Ok(lineage)
     }
 
-    pub fn open(&self, snapshot: &Snapshot) -> Files {
+    fn open(&self, snapshot: &Snapshot) -> Files {
         Files::new(Tree::open(self.chunks.clone(), snapshot), self.job.clone())
     }
 
@@ -92,12 +92,12 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
 
     /// Whether `state` has the usual ancestor's very files, times and all. Compaction gives equal
     /// trees different snapshots, so those cannot tell.
-    pub async fn ends_at(&self, state: &State) -> Result<bool> {
+    pub async fn ends_at(&self, state: &State, tree: &Tree) -> Result<bool> {
         let [ancestor] = &self.usual[..] else { return Ok(false) };
         if ancestor.snapshot == state.snapshot {
             return Ok(true);
         }
-        self.usual()[0].tree().raw().same_as(self.open(&state.snapshot).tree().raw()).await
+        self.usual()[0].tree().raw().same_as(tree.raw()).await
     }
 
     pub fn is_at(&self, position: Position) -> bool {

@@ -23,7 +23,7 @@ pub struct Row {
     pub is_excluded: bool,
     /// The trees that this path is merged against.
     pub ancestors: Arc<[Files]>,
-    /// What the path named in those of them that have it.
+    /// What the path named in those of them that have it. Only files need this.
     pub ancestor_inos: Vec<Ino>,
     pub outcome: Outcome,
     /// Set if the policy decided the outcome.

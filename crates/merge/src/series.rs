@@ -114,3 +114,29 @@ fn with_room(stamp: Timestamp) -> Timestamp {
 pub(crate) fn names_of(ancestors: &[State]) -> Ancestors {
     ancestors.iter().map(|it| (it.session, it.position)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rank_gives_ever_earlier_times_of_its_own_until_it_is_full() {
+        let mut series = Series::new(Timestamp { seconds: 100, nanos: 0 });
+        let (mut earliest, mut merges) = (series.floor(Rank::Kept), 0);
+        while series.has_room_for(Rank::Untracked, 300) {
+            let times = series.take(Rank::Untracked, 300);
+            assert!(times.is_sorted_by(|a, b| a < b) && times[299] < earliest);
+            assert!(series.has_given(times[0], Rank::Untracked));
+            assert!(!series.has_given(times[299], Rank::Kept));
+            (earliest, merges) = (times[0], merges + 1);
+        }
+        assert!(merges > 100, "{merges}");
+    }
+
+    #[test]
+    fn stamps_grow_although_the_clock_is_set_back() {
+        let first = Series::new(Timestamp { seconds: 100, nanos: 999_999_990 });
+        let stamp = first.continued(Timestamp { seconds: 50, nanos: 0 }, 7).stamp();
+        assert_eq!(stamp, Timestamp { seconds: 101, nanos: LEAD_NANOS });
+    }
+}

@@ -20,12 +20,14 @@ use crate::{Ancestry, Policy, State, in_batches, resolve};
 const ROWS_AT_ONCE: usize = 512;
 /// What a path costs until the merge is stored: its row, its files and the edits of its keys.
 const ROW_BYTES: u64 = 1000;
-const PATH_COPIES: u64 = 5;
+const PATH_COPIES: u64 = 6;
 
 pub struct Table<'a, A> {
     pub sides: Sides,
     pub policy: &'a Policy,
     pub rows: Rows,
+    /// The paths that the source wrote or touched since a usual ancestor.
+    pub touched_in_source: BTreeSet<Path>,
     lineage: Lineage<'a, A>,
     /// The inodes whose names all have rows, or are about to.
     named: HashSet<(Side, Ino)>,
@@ -42,6 +44,7 @@ impl<'a, A: Ancestry> Table<'a, A> {
             sides,
             policy,
             rows: Rows::new(),
+            touched_in_source: BTreeSet::new(),
             lineage,
             named: HashSet::new(),
             listed: HashSet::new(),
@@ -65,6 +68,7 @@ impl<'a, A: Ancestry> Table<'a, A> {
         for ancestor in self.lineage.usual().iter() {
             paths.extend(changed_paths(ancestor, source, excluded).await?);
         }
+        self.touched_in_source.clone_from(&paths);
         for ancestor in &self.lineage.find_older().await? {
             let changed = changed_paths(ancestor, source, excluded).await?.into_iter();
             paths.extend(changed.filter(|path| self.lineage.may_be_excluded(path)));

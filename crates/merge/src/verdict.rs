@@ -55,6 +55,10 @@ impl Sides {
             outcome: Outcome::Take(Side::Target),
             rule: None,
         };
+        // Most rows are directories on the way to a change, which no ancestor can tell more about.
+        if !differs && row.is_dir_on_a_side() {
+            return Ok(row);
+        }
         let mut outcomes = Vec::new();
         for ancestor in ancestors.iter() {
             let base = ancestor.at(path).await?;

@@ -77,8 +77,12 @@ impl Rewrite {
             self.rows.values().flat_map(|it| &it.target).map(|it| it.ino),
         );
         self.dates.forget_target(|ino| rows.contains(&ino));
-        self.target = records.iter().fold(self.target, |tree, edits| tree.with(edits));
         self.placed = place(&self.rows);
+        // This runs in the merge's turn. Unless it must find unused ids, it needs only one key.
+        let (needs_ids, next) =
+            (self.placed.iter().any(|it| it.ino.is_none()), Key::NextNumber.encode());
+        let edits = records.iter().flat_map(|edits| edits.0.iter());
+        self.target.raw_mut().extend(edits.filter(|(key, _)| needs_ids || *key == next).cloned());
         self.numbering = give_ids(&mut self.placed, &self.target).await?;
         Ok(Some(self))
     }

@@ -33,6 +33,7 @@ use crate::files::Files;
 use crate::path::{Path, join, parents, relative, split};
 use crate::row::{Rows, Side};
 use crate::table::Table;
+use crate::verdict::Sides;
 use crate::{Ancestry, in_batches};
 
 pub struct Git {
@@ -47,16 +48,25 @@ pub struct Git {
 }
 
 impl Git {
-    /// Finds the repositories among the rows by what they hold, so a bare one counts too.
-    pub async fn find(table: &Table<'_, impl Ancestry>) -> Result<Self> {
-        let (source, target) = (&table.sides.source, &table.sides.target);
-        let mut git = Self {
-            source: WorkTrees::of(source.clone()),
-            target: WorkTrees::of(target.clone()),
+    pub fn new(sides: &Sides) -> Self {
+        Self {
+            source: WorkTrees::of(sides.source.clone()),
+            target: WorkTrees::of(sides.target.clone()),
             dirs: BTreeSet::new(),
             outermost: BTreeSet::new(),
             repositories: Vec::new(),
-        };
+        }
+    }
+
+    /// Reads the index and the rules of a repository at the root. Nearly every merge needs them, and
+    /// on a cold server they take as long as the trees do.
+    pub async fn read_ahead(&self) -> Result<()> {
+        self.target.status(b"\0", false).await.map(drop)
+    }
+
+    /// Finds the repositories among the rows by what they hold, so a bare one counts too.
+    pub async fn find_repositories(&mut self, table: &Table<'_, impl Ancestry>) -> Result<()> {
+        let source = &table.sides.source;
         let dirs = table.rows.iter().filter_map(|(path, row)| {
             Some((path, row.source.as_ref().filter(|it| it.is_dir())?.ino))
         });
@@ -64,16 +74,16 @@ impl Git {
         let names = in_batches(&dirs, |(_, ino)| git_dir_names(source, *ino)).await?;
         for ((path, _), names) in dirs.iter().zip(names).filter(|(_, names)| names.is_git_dir()) {
             // One that another repository tracks is test data, and merges as any files do.
-            if git.status(&join(path, HEAD), false).await? == Status::Tracked {
+            if self.status(&join(path, HEAD), false).await? == Status::Tracked {
                 continue;
             }
-            if git.dir_above(path).is_none() {
-                git.outermost.insert(join(path, b""));
+            if self.dir_above(path).is_none() {
+                self.outermost.insert(join(path, b""));
             }
-            git.dirs.insert((*path).clone());
-            git.repositories.extend(names.is_repository().then(|| (*path).clone()));
+            self.dirs.insert((*path).clone());
+            self.repositories.extend(names.is_repository().then(|| (*path).clone()));
         }
-        Ok(git)
+        Ok(())
     }
 
     /// A path is tracked if either index has it, and ignored only if both sides' rules say so.
