@@ -40,7 +40,7 @@ A time limit should kill whatever the command started, and `kill -9 -1` should d
 
 The supervisor's `clone` stores the command's id in a page that it shares with the init. It waits with `WNOWAIT`, and reaps only after it has reported. So if it is killed at any moment, the init inherits the command or its zombie, and reports the true status. The init also continues a supervisor that was stopped. Reaping the orphans gives the command's CPU time for nothing.
 
-`enter` cannot have its init start commands: they must keep their caller's terminal, process group, cgroup and descriptors. So it calls the same supervisor from the library, and the caller's side (`supervisor.rs`, `clock.rs`) is shared too. There a command that kills its supervisor dies with it, as before.
+`enter` cannot have its init start commands: they must keep their caller's terminal, process group, cgroup and descriptors. So it runs the same program as the command's supervisor, and the caller's side (`supervisor.rs`, `clock.rs`) is shared too. There a command that kills its supervisor dies with it, as before.
 
 ## Wrong guesses about gVisor
 

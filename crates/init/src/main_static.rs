@@ -23,11 +23,18 @@ fn panic(_: &core::panic::PanicInfo) -> ! {
     program::sys::exit(101)
 }
 
-// The compiler emits calls of these. Volatile accesses keep it from turning them into themselves.
+// The compiler may emit calls of these. Volatile accesses keep it from turning them into themselves.
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn memcpy(to: *mut u8, from: *const u8, len: usize) -> *mut u8 {
-    for at in 0..len {
+    // SAFETY: that function asks less of the ranges.
+    unsafe { memmove(to, from, len) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn memmove(to: *mut u8, from: *const u8, len: usize) -> *mut u8 {
+    for step in 0..len {
+        let at = if to.addr() < from.addr() { step } else { len - 1 - step };
         // SAFETY: the caller vouches for both ranges.
         unsafe { to.add(at).write_volatile(from.add(at).read_volatile()) };
     }
@@ -54,9 +61,14 @@ unsafe extern "C" fn strlen(text: *const u8) -> usize {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn bcmp(one: *const u8, other: *const u8, len: usize) -> i32 {
+unsafe extern "C" fn memcmp(one: *const u8, other: *const u8, len: usize) -> i32 {
     // SAFETY: the caller vouches for both ranges.
-    (0..len)
-        .any(|at| unsafe { one.add(at).read_volatile() != other.add(at).read_volatile() })
-        .into()
+    let byte = |of: *const u8, at| i32::from(unsafe { of.add(at).read_volatile() });
+    (0..len).map(|at| byte(one, at) - byte(other, at)).find(|it| *it != 0).unwrap_or(0)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn bcmp(one: *const u8, other: *const u8, len: usize) -> i32 {
+    // SAFETY: that function asks the same.
+    unsafe { memcmp(one, other, len) }
 }

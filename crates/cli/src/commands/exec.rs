@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use forklog_client::{Client, fresh_key};
-use forklog_core::{Error, LeaseId, Result};
+use forklog_core::{Error, ErrorKind, LeaseId, Result};
 use forklog_protocol::api::{
     Base64, ControlCommand, EXEC_TIMEOUT, Exec, ExecOutcome, KillCommand, PIECE_BYTES_MAX, Piece,
     ReadOutput, WriteInput,
@@ -109,7 +109,10 @@ impl Remote<'_> {
         };
         drop(raw_mode);
         // After `unavailable` the caller may repeat the key, to carry on with the command.
-        if outcome.as_ref().is_err_and(|error| error.kind == forklog_core::ErrorKind::Internal) {
+        if outcome
+            .as_ref()
+            .is_err_and(|it| matches!(it.kind, ErrorKind::Interrupted | ErrorKind::Internal))
+        {
             let kill = KillCommand { lease: self.call.lease, key: self.call.key.clone() };
             signals.unless_stopped(self.client.call(&kill)).await;
         }
@@ -224,9 +227,9 @@ async fn print(piece: &Piece, offset: &mut u64, to_stderr: bool) -> Result<()> {
 }
 
 fn broken(verb: &str, cause: &io::Error) -> Error {
-    Error::internal(format!("cannot {verb} a stream, so the command was killed: {cause}"))
+    Error::interrupted(format!("cannot {verb} a stream, so the command was killed: {cause}"))
 }
 
 fn interrupted(signal: Signal) -> Error {
-    Error::internal(format!("the command was killed on signal {}", signal.as_raw()))
+    Error::interrupted(format!("the command was killed on signal {}", signal.as_raw()))
 }

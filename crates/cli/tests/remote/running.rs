@@ -90,7 +90,8 @@ fn a_limit_or_a_signal_kills_what_the_command_started_and_nothing_else() {
     let interrupted = start(&cluster, &mount, "", &script);
     eventually("both sleep", || (cluster.sh(&count) == "2").then_some(()));
     cluster.sh(&format!("kill -TERM {}", interrupted.id()));
-    assert_eq!(outcome(interrupted).0, 125);
+    let (code, ended) = outcome(interrupted);
+    assert_eq!((code, &ended["error"]["kind"]), (125, &json!("interrupted")));
     eventually("both are gone", is_gone);
     assert_eq!(cluster.sh(&count_spared), "1");
 }

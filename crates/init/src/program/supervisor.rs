@@ -55,7 +55,9 @@ pub fn supervise(
     };
     let outcome: Result<Report> = run();
     outcome.unwrap_or_else(|errno| Report::NotStarted { step: Step::Fork, errno }).send(caller);
-    let _ = sys::changed_child(Some(told.swap(0, SeqCst)), 0);
+    let command = told.load(SeqCst);
+    told.store(0, SeqCst);
+    let _ = sys::changed_child(Some(command), 0);
     if attachment == Attachment::Detached {
         // gVisor lets a command stop the init, which would then start no other.
         sys::kill(1, sys::SIGCONT);
