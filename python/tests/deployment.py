@@ -17,14 +17,15 @@ from rig import BINARY, REPOSITORY, eventually, sh
 
 NODES_IP, TRAINER_IP = "198.18.0.1", "198.18.0.2"
 URL = f"https://{NODES_IP}:7400"
+STORE = "http://127.0.0.1:7300/forklog"
 HOSTS = ["host-0", "host-1", "host-2"]
 NOBODY = 65534
 
 
 class Deployment:
-    def __init__(self, top: Path, cleanup: contextlib.ExitStack) -> None:
+    def __init__(self, top: Path, cleanup: contextlib.ExitStack, flags: dict[str, str]) -> None:
         self.private, self.home = top / "nodes", top / "trainer"
-        self._cleanup = cleanup
+        self._cleanup, self._flags = cleanup, flags
         self._nodes: dict[str, subprocess.Popen] = {}
         self._networks = {side: self._new_network() for side in ("nodes", "trainer")}
         nodes, trainer = self._networks.values()
@@ -40,11 +41,14 @@ class Deployment:
             chown -R {NOBODY} ../trainer"""
         sh(script, top)
 
-    def start(self) -> None:
+    def start_store(self) -> None:
         self._start("store", "store --listen 127.0.0.1:7300 --data data --credentials keys")
-        eventually(lambda: self._answers("http://127.0.0.1:7300"))
+        eventually(lambda: self.answers("http://127.0.0.1:7300"))
+
+    def start(self) -> None:
+        self.start_store()
         self._start("server", f"server {self._node_flags('server', 7400)}")
-        eventually(lambda: self._answers(f"{URL}/readyz", "--fail"))
+        eventually(lambda: self.answers(f"{URL}/readyz", "--fail"))
         self.start_hosts()
 
     def start_hosts(self) -> None:
@@ -57,7 +61,7 @@ class Deployment:
         flags = f"--name {name} --servers {URL} --runtime runc --cache-disk-mib 1024"
         places = f"--mount-dir {self.private / name} --cache-dir {self.private / name}-cache"
         self._start(name, f"host {self._node_flags('host', port)} {flags} {places}")
-        eventually(lambda: self._answers(f"https://{NODES_IP}:{port}/readyz", "--fail"))
+        eventually(lambda: self.answers(f"https://{NODES_IP}:{port}/readyz", "--fail"))
 
     def kill(self, name: str) -> None:
         node = self._nodes.pop(name)
@@ -80,7 +84,7 @@ class Deployment:
             "LITELLM_LOCAL_MODEL_COST_MAP": "True",
         }
         user = [f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
-        command = [*self._inside("trainer"), "setpriv", *user, "--pdeathsig=KILL", *map(str, words)]
+        command = [*self.inside("trainer"), "setpriv", *user, "--pdeathsig=KILL", *map(str, words)]
         return subprocess.Popen(command, cwd=self.home, env=env, text=True, **options)
 
     def output_of(self, *words: object) -> str:
@@ -97,33 +101,41 @@ class Deployment:
         assert keeper.stdout.readline(), "these tests need root"
         return keeper.pid
 
-    def _inside(self, side: str) -> list[str]:
+    def inside(self, side: str) -> list[str]:
         return ["nsenter", "--net", f"--target={self._networks[side]}"]
 
     def _node_flags(self, role: str, port: int) -> str:
-        store = "--store http://127.0.0.1:7300/forklog --store-credentials keys"
-        return f"--listen {NODES_IP}:{port} --credentials {role} {store}"
+        store = f"--store {STORE} --store-credentials keys"
+        return (
+            f"--listen {NODES_IP}:{port} --credentials {role} {store} {self._flags.get(role, '')}"
+        )
 
     def _start(self, name: str, line: str) -> None:
-        command = [*self._inside("nodes"), "setpriv", "--pdeathsig=TERM", BINARY, *line.split()]
+        command = [*self.inside("nodes"), "setpriv", "--pdeathsig=TERM", BINARY, *line.split()]
         env = {"PATH": os.environ["PATH"], "HOME": str(self.private), "FORKLOG_LOG": "warn,s3s=off"}
         node = subprocess.Popen(command, cwd=self.private, env=env, stdout=subprocess.DEVNULL)
         self._cleanup.callback(node.wait)
         self._cleanup.callback(node.terminate)
         self._nodes[name] = node
 
-    def _answers(self, url: str, *flags: str) -> bool:
+    def answers(self, url: str, *flags: str) -> bool:
         curl = ["curl", "--silent", "--noproxy", "*", "--cacert", "authority/ca.pem", *flags, url]
-        command = [*self._inside("nodes"), *curl]
+        command = [*self.inside("nodes"), *curl]
         return subprocess.call(command, cwd=self.private, stdout=subprocess.DEVNULL) == 0
 
 
 @contextlib.contextmanager
-def deployed() -> Iterator[Deployment]:
+def networks(**flags: str) -> Iterator[tuple[Deployment, contextlib.ExitStack]]:
+    """It starts no node. `server` and `host` give more flags for those."""
     with contextlib.ExitStack() as cleanup:
         top = Path(tempfile.mkdtemp(prefix="forklog-test-", dir="/tmp"))
         cleanup.callback(shutil.rmtree, top)
         top.chmod(0o755)
-        deployment = Deployment(top, cleanup)
+        yield Deployment(top, cleanup, flags), cleanup
+
+
+@contextlib.contextmanager
+def deployed(**flags: str) -> Iterator[Deployment]:
+    with networks(**flags) as (deployment, _):
         deployment.start()
         yield deployment

@@ -17,8 +17,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
-from deployment import HOSTS, deployed
+from deployment import HOSTS, NODES_IP, deployed
 from images import write_image
+from registry import log_in, serving
 from rig import REPOSITORY, eventually, sh
 
 LABS = Path("/opt/forklog-labs")
@@ -221,7 +222,7 @@ def test_harbor_scores_no_task_that_lacks_the_network_it_asks_for(lab):
     write_task(lab.home / "online/task", "root", "true", "true", network="public")
     (trial,) = run_harbor(lab, "online")
     assert trial["verifier_result"] is None
-    assert "network" in trial["exception_info"]["exception_message"]
+    assert "lacks network=out" in trial["exception_info"]["exception_message"]
 
 
 def outcomes(trials):
@@ -234,16 +235,22 @@ def outcomes(trials):
     }
 
 
+def has_limits(cpus, mebibytes):
+    """A check for either version of cgroups."""
+    files = "/sys/fs/cgroup/{memory.max,cpu.max,memory/memory.limit_in_bytes,cpu/cpu.cfs_quota_us}"
+    return f"grep -qsx {mebibytes << 20} {files} && grep -qs '^{int(cpus * 100_000)}\\b' {files}"
+
+
 def test_harbor_gives_a_task_what_it_asks_for_or_no_score(lab):
-    limits = (
-        "cat /sys/fs/cgroup/{memory.max,cpu.max,memory/memory.limit_in_bytes,cpu/cpu.cfs_quota_us}"
-        " > /tmp/limits; grep -x 314572800 /tmp/limits && grep -w 50000 /tmp/limits"
-    )
     started = "grep -x 'task agent' /tmp/started && test -e /tmp/up"
     tasks = {
-        "sized": (limits, {"more": "cpus = 0.5\nmemory_mb = 300\nstorage_mb = 1000"}, 1),
+        "sized": (
+            has_limits(0.5, 300),
+            {"more": "cpus = 0.5\nmemory_mb = 300\nstorage_mb = 1000"},
+            1,
+        ),
         "started": (started, {"image": "service", "more": 'env = { FROM = "task" }'}, 1),
-        "huge": ("true", {"more": "memory_mb = 100_000_000"}, "memory"),
+        "huge": ("true", {"more": "memory_mb = 100_000_000"}, "lacks memory"),
         "roomy": ("true", {"more": "storage_mb = 100_000_000"}, "--quota-mib"),
         "crashing": ("true", {"image": "crashing"}, "exited with 1"),
         "foreign": ("true", {"image": "foreign"}, "s390x"),
@@ -256,6 +263,38 @@ def test_harbor_gives_a_task_what_it_asks_for_or_no_score(lab):
     found = outcomes(run_harbor(lab, "asking"))
     for name, (*_, expected) in tasks.items():
         assert found[name] == 1 if expected == 1 else expected in found[name], name
+
+
+def test_harbor_pulls_every_image_of_a_job_into_an_empty_cluster(tmp_path):
+    count, address = int(os.environ.get("FORKLOG_TEST_IMAGES", "6")), "127.0.0.1:5000"
+    flags = {"server": f"--allow-registry http://{address}", "host": "--container-network"}
+    with deployed(**flags) as lab, serving(tmp_path, 5000, lab.inside("nodes")) as registry:
+        log_in(lab.home / ".docker", address)
+        sh("chmod -R a+rX .docker", lab.home)
+        script = f"umoci raw add-layer --image oci:it {LABS}/debian.tar"
+        sh(f"umoci init --layout oci; umoci new --image oci:it; {script}", tmp_path)
+        for number in range(count):
+            script = f"""cp -al oci own; echo {number} > which; tar cf layer.tar which
+                umoci raw add-layer --image own:it layer.tar"""
+            sh(f"rm -rf own; {script}", tmp_path)
+            registry.push(tmp_path / "own", f"task-{number}")
+            is_online, cpus, mebibytes = number % 2, (0.5, 1, 2)[number % 3], 256 + 64 * number
+            reaches = f"{'' if is_online else '!'} (: < /dev/tcp/{NODES_IP}/7400)"
+            check = f"grep -x {number} /solved && {reaches} && {has_limits(cpus, mebibytes)}"
+            options = {
+                "network": "public" if is_online else "no-network",
+                "image": f"{address}/task-{number}",
+                "more": f"cpus = {cpus}\nmemory_mb = {mebibytes}",
+            }
+            write_task(lab.home / f"job/{number}", "root", "cp /which /solved", check, **options)
+        # This name is of the default registry, which is not allowed.
+        write_task(lab.home / "job/elsewhere", "root", "true", "true", image="task")
+
+        found = outcomes(run_harbor(lab, "job"))
+        assert "--allow-registry" in found.pop("elsewhere")
+        assert found == {str(number): 1 for number in range(count)}
+        sizes = sorted(ask(lab, "[group.bytes for group in client.du().groups]"))
+        assert sum(sizes) < 1.5 * sizes[-1], "the shared layer was stored more than once"
 
 
 def write_separate_task(directory, solution):

@@ -2,10 +2,13 @@
 
 import inspect
 import json
+import shutil
 
 import jsonschema
 import openapi_spec_validator
-from rig import REPOSITORY, kind_of, sh
+import pytest
+from registry import LOGIN, serving
+from rig import REPOSITORY, kind_of, running, sh
 
 from forklog import _servers, errors, models
 
@@ -27,8 +30,18 @@ def test_the_server_has_exactly_the_calls_that_it_describes(cluster):
     assert described == {**served, "/v1/import": "write", "/v1/export": "read"}
 
 
-def test_every_call_answers_as_described(own_cluster_with_runtime, tree, busybox):
-    own_cluster, made = own_cluster_with_runtime, set()
+@pytest.fixture
+def pulling(tmp_path, busybox, monkeypatch):
+    """A cluster with a runtime, and an image that it may pull."""
+    monkeypatch.setenv("no_proxy", "*")
+    with serving(tmp_path) as registry:
+        registry.push(shutil.copytree(busybox, tmp_path / "layout"), "busybox")
+        with running("--runtime=runc", f"--allow-registry=http://{registry.address}") as cluster:
+            yield cluster, f"{registry.address}/busybox"
+
+
+def test_every_call_answers_as_described(pulling, tree):
+    (own_cluster, reference), made = pulling, set()
 
     def call(name, body):
         operation = DOCUMENT["paths"][f"/v1/{name}"]["post"]
@@ -51,8 +64,9 @@ def test_every_call_answers_as_described(own_cluster_with_runtime, tree, busybox
     parent = call("create", {"base": base, "labels": {"a": "b"}, "key": "c"})["session"]
     mounts = call("spawn", {"from": parent, "count": 1, "key": "s"})["children"]
     mounts.append(call("resume", {"session": parent, "key": "r"}))
-    with own_cluster.client() as client:
-        image = client.import_image(busybox)
+    login = dict(zip(("username", "password"), LOGIN, strict=True))
+    image = call("pull", {"reference": reference, "login": login})["base"]
+    call("show-base", {"base": image})
     lease = {"lease": mounts[1]["lease"]}
     command = {**lease, "key": "x"}
     start = {**command, "command": ["cat"], "image": image, "stdin_open": True}

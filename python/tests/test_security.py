@@ -16,7 +16,7 @@ READS = """list show log graph list-bases show-base ls cat diff check export hos
     cluster/status files/open files/chunks pack/read du get"""
 WRITES = """create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish
-    import/share import/index commit renew renew-many
+    import/share import/index pull commit renew renew-many
     exec exec/read exec/write exec/control exec/kill put"""
 BETWEEN_NODES = ("server/", "host/", "mount/", "cache/")
 STILL_VERSION_2 = """host/append host/confirm-lease host/fold host/heartbeat host/release

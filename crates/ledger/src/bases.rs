@@ -1,4 +1,7 @@
 //! Bases. Each is a family of its own, and all live in one shard so that names change atomically.
+//!
+//! A name is read as a reference to an image, so `x`, `x:latest` and `docker.io/library/x` are one name.
+//! Its row is under the shortest spelling, but earlier releases stored names as they were typed.
 
 use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Namespace, Result, Timestamp, UploadId};
 use forklog_log::Txn;
@@ -11,6 +14,8 @@ use crate::layout::{BASES, Key};
 use crate::pins::{self, Use};
 use crate::uploads::{self, Hold, Purpose, Upload};
 use crate::{Reader, Row, Writer, families, mirrors};
+
+const DEFAULT_TAG: &str = ":latest";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Base {
@@ -68,13 +73,76 @@ fn qualified(namespace: Namespace, name: &str) -> String {
     if namespace == Namespace::ROOT { name.to_owned() } else { format!("{} {name}", namespace.0) }
 }
 
+/// The row of a name.
+struct Named {
+    key: String,
+    base: BaseId,
+    is_live: bool,
+}
+
+/// A base that still exists comes before one that was deleted.
+async fn find_name(from: &impl Reader, namespace: Namespace, name: &str) -> Result<Option<Named>> {
+    let (short, mut deleted) = (shortest(name), None);
+    let mut spellings = vec![name.to_owned(), short.to_owned(), format!("{short}{DEFAULT_TAG}")];
+    spellings.dedup();
+    for key in spellings.iter().map(|it| qualified(namespace, it)) {
+        if let Some(BaseName(base)) = from.row(key.clone()).await? {
+            if from.row::<Base>(base).await?.is_some() {
+                return Ok(Some(Named { key, base, is_live: true }));
+            }
+            deleted = deleted.or(Some(Named { key, base, is_live: false }));
+        }
+    }
+    Ok(deleted)
+}
+
+/// Leaves out the registry, the path and the tag that Docker would fill in.
+fn shortest(name: &str) -> &str {
+    let starts_with_host = |rest: &&str| {
+        rest.split_once('/').is_some_and(|(it, _)| it.contains(['.', ':']) || it == "localhost")
+    };
+    let on_hub = name.strip_prefix("docker.io/").or(name.strip_prefix("index.docker.io/"));
+    let name = on_hub.filter(|it| !starts_with_host(it)).unwrap_or(name);
+    let name = name.strip_prefix("library/").filter(|it| !it.contains('/')).unwrap_or(name);
+    name.strip_suffix(DEFAULT_TAG).unwrap_or(name)
+}
+
+/// The base that has a name, unless that has been deleted.
+pub async fn holder_of(
+    from: &impl Reader,
+    namespace: Namespace,
+    name: &str,
+) -> Result<Option<BaseId>> {
+    Ok(find_name(from, namespace, name).await?.filter(|it| it.is_live).map(|it| it.base))
+}
+
+/// Gives a base one more name. The mirrors of a base that has it now must have been revoked, and no
+/// other base may be made or deleted beside this.
+pub async fn give_name(txn: &mut Txn, id: BaseId, name: &str) -> Result<()> {
+    let deleted = || Error::unavailable(format!("base {id} was deleted before it could be named"));
+    let mut base: Base = txn.row(id).await?.ok_or_else(deleted)?;
+    // Listings show one name for each base.
+    if name_of(txn, &base).await?.is_none() {
+        base.import.name = Some(name.to_owned());
+        txn.set(id, &base);
+    }
+    set_name(txn, name, id).await
+}
+
+async fn set_name(txn: &mut Txn, name: &str, id: BaseId) -> Result<()> {
+    let namespace = id.0.namespace();
+    let held = find_name(txn, namespace, name).await?.filter(|it| it.is_live).map(|it| it.key);
+    txn.set(held.unwrap_or_else(|| qualified(namespace, shortest(name))), &BaseName(id));
+    Ok(())
+}
+
 /// The base that an id or a name stands for, which may have been deleted.
 pub async fn identify(from: &impl Reader, base: &Spelling) -> Result<BaseId> {
     let found = match base.text.parse::<BaseId>() {
         Ok(id) if id.0.shard != BASES_SHARD => None,
         Ok(id) if from.row::<families::Family>(id.0).await?.is_some() => None,
         Ok(id) => families::was_allocated(from, id.0).await?.then_some(id),
-        Err(_) => from.row::<BaseName>(base.qualified()).await?.map(|name| name.0),
+        Err(_) => find_name(from, base.namespace, &base.text).await?.map(|it| it.base),
     };
     found.ok_or_else(|| base.no_such())
 }
@@ -173,7 +241,7 @@ async fn publish(
     let (id, namespace) = (BaseId(upload.family), upload.family.namespace());
     if let Some(name) = &import.name {
         check_name_is_free(txn, namespace, &import).await?;
-        txn.set(qualified(namespace, name), &BaseName(id));
+        set_name(txn, name, id).await?;
     }
     uploads::close(txn, upload).await?;
     import.keyed.record(txn, &id);
@@ -197,8 +265,8 @@ async fn check_name_is_free(
     import: &Import,
 ) -> Result<()> {
     let Some(name) = &import.name else { return Ok(()) };
-    let Some(BaseName(id)) = from.row(qualified(namespace, name)).await? else { return Ok(()) };
-    if import.from != Some(id) && from.row::<Base>(id).await?.is_some() {
+    if let Some(id) = holder_of(from, namespace, name).await?.filter(|it| import.from != Some(*it))
+    {
         return Err(Error::invalid(format!("base {id} already has the name {name:?}"))
             .with_hint(format!("choose another name, or move it with `import --from {name}`")));
     }
@@ -208,8 +276,8 @@ async fn check_name_is_free(
 /// The name that a base was given, unless that has moved on.
 pub async fn name_of(from: &impl Reader, base: &Base) -> Result<Option<String>> {
     let Some(name) = &base.import.name else { return Ok(None) };
-    let holder = from.row(qualified(base.id.0.namespace(), name)).await?;
-    Ok((holder == Some(BaseName(base.id))).then(|| name.clone()))
+    let holder = holder_of(from, base.id.0.namespace(), name).await?;
+    Ok((holder == Some(base.id)).then(|| name.clone()))
 }
 
 /// Its data stays for as long as it is pinned.

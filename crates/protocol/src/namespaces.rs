@@ -8,7 +8,7 @@ use forklog_core::{Error, Namespace, Result};
 use crate::api::*;
 use crate::{Call, not_allowed};
 
-const SELF_CONFINING: [&str; 18] = [
+const SELF_CONFINING: [&str; 19] = [
     BeginImport::NAME,
     Check::NAME,
     ClusterStatus::NAME,
@@ -23,6 +23,7 @@ const SELF_CONFINING: [&str; 18] = [
     ListHosts::NAME,
     ListSessions::NAME,
     OpenFiles::NAME,
+    Pull::NAME,
     ReadChunks::NAME,
     ReadFile::NAME,
     ReadPack::NAME,

@@ -95,14 +95,20 @@ impl Router {
 
     /// The handler runs to its end even if the caller goes away, so none is cut off halfway. It can
     /// mark the parts that may be cut off with [`while_wanted`].
-    pub async fn answer(&self, Incoming { caller, name, body }: Incoming<'_>) -> Result<Bytes> {
-        let unknown = || Error::invalid(format!("this node has no call named {name:?}"));
-        let (_, handler) = self.handlers.get(name).ok_or_else(unknown)?;
-        let namespace = match (caller, &self.resolver) {
+    pub async fn answer(&self, incoming: Incoming<'_>) -> Result<Bytes> {
+        let namespace = match (incoming.caller, &self.resolver) {
             (Caller::Team { namespace, .. }, Some(resolve)) => resolve(namespace).await?,
-            (Caller::Team { .. }, None) => return Err(not_allowed(name)),
+            (Caller::Team { .. }, None) => return Err(not_allowed(incoming.name)),
             _ => Namespace::ROOT,
         };
+        self.answer_in(namespace, incoming).await
+    }
+
+    /// As [`Self::answer`], for the calls that a handler makes in its own caller's namespace.
+    pub async fn answer_in(&self, namespace: Namespace, incoming: Incoming<'_>) -> Result<Bytes> {
+        let Incoming { caller, name, body } = incoming;
+        let unknown = || Error::invalid(format!("this node has no call named {name:?}"));
+        let (_, handler) = self.handlers.get(name).ok_or_else(unknown)?;
         let answer = in_namespace(Some(namespace), handler(caller, namespace, body)?);
         let gone = CancellationToken::new();
         let _on_drop = gone.clone().drop_guard();

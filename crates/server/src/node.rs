@@ -9,6 +9,7 @@ use forklog_protocol::{Address, Call, Net};
 use forklog_tree::Chunks;
 
 use crate::cluster::Cluster;
+use crate::handlers::pulls::Puller;
 use crate::handlers::relay::Relay;
 use crate::host_calls::HostLinks;
 use crate::routes::{self, LeaderHandler};
@@ -22,6 +23,8 @@ pub struct Node {
     pub chunks: Chunks,
     pub net: Net,
     pub work: WorkBudget,
+    /// Set it before the server takes calls.
+    pub puller: std::sync::OnceLock<Puller>,
     pub(crate) collection: Collection,
     pub(crate) default_limits: Limits,
     pub(crate) hosts: Hosts,

@@ -79,6 +79,7 @@ impl Server {
             relay: Default::default(),
             mounts: Default::default(),
             stalled_renewals: Outages::after_silence(handlers::lifetimes::STALL_MIN),
+            puller: Default::default(),
             leader_handlers: Default::default(),
             env,
             store,

@@ -1,8 +1,6 @@
 //! `import` and `export` for any HTTP client. The server does the work on the caller's behalf and
 //! with the caller's rights, and moves the files as a tar stream.
 
-use std::sync::Arc;
-
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
@@ -10,9 +8,8 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
-use bytes::Bytes;
 use forklog_client::Client;
-use forklog_core::{Error, ErrorKind, Result, Snapshot, WorkBudget, offload};
+use forklog_core::{Error, ErrorKind, Result, Snapshot, offload};
 
 use forklog_disk::{ArchiveOptions, ArchivePlan, GitOwner, ImportOptions, Selection};
 use forklog_disk::{import_archive, import_image_archive};
@@ -20,7 +17,7 @@ use forklog_net::{Credentials, Refusal, authorize};
 use forklog_protocol::api::{
     BeginImport, FilePath, Imported, OpenFiles, OpenedFiles, Owner, Subject,
 };
-use forklog_protocol::{Access, Address, Caller, Incoming, Net, Router, Servers, Transport, Wire};
+use forklog_protocol::{Access, Wire};
 use forklog_tree::{Chunks, FixedPath};
 use forklog_tree::{Kind, Tree};
 use futures::StreamExt;
@@ -28,13 +25,10 @@ use serde::Deserialize;
 use tokio_util::io::StreamReader;
 use utoipa::{IntoParams, ToSchema};
 
-use crate::turns::Turns;
+use crate::Transfers;
 
-/// What an import holds of its file data: the batches being cut, and the packs not yet stored.
-const IMPORT_BUFFER_BYTES: u64 = 96 << 20;
 /// Enough to plan the export of most workspaces without waiting a second time.
 const PLAN_BYTES: u64 = 8 << 20;
-const BYTES_PER_SECOND_MIN: u32 = 256 << 10;
 const EXPORT_REQUEST_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Deserialize, IntoParams)]
@@ -83,23 +77,13 @@ pub struct Export {
 
 #[derive(Clone)]
 struct Archives {
-    calls: Arc<Router>,
+    transfers: Transfers,
     credentials: Credentials,
     chunks: Chunks,
-    work: WorkBudget,
-    turns: Turns,
 }
 
-pub fn routes(
-    calls: Arc<Router>,
-    credentials: &Credentials,
-    chunks: Chunks,
-    work: WorkBudget,
-) -> axum::Router {
-    // A transfer lasts as long as its caller likes, so together they leave room for merges.
-    let count = (work.job_bytes_max() / 2 / IMPORT_BUFFER_BYTES).max(1);
-    let turns = Turns::new(count as usize, BYTES_PER_SECOND_MIN).drawing_on(work.clone());
-    let archives = Archives { calls, credentials: credentials.clone(), chunks, work, turns };
+pub fn routes(transfers: Transfers, credentials: &Credentials, chunks: Chunks) -> axum::Router {
+    let archives = Archives { transfers, credentials: credentials.clone(), chunks };
     let routes = axum::Router::new().route("/v1/import", post(import));
     routes.route("/v1/export", post(export)).with_state(archives)
 }
@@ -146,13 +130,11 @@ impl Archives {
         if no_share {
             begin.source += " unshared";
         }
-        let Self { work, turns, .. } = self.clone();
-        // The reservation ends with the archive, before the server reserves to check the tree.
+        let transfers = self.transfers.clone();
         let build = |writer, options| {
             offload(async move {
-                let input = StreamReader::new(turns.wait().await?.receive(body));
-                let job = work.reserve(IMPORT_BUFFER_BYTES).await?;
-                job.charge(IMPORT_BUFFER_BYTES).await?;
+                let input = StreamReader::new(transfers.turns.wait().await?.receive(body));
+                let job = transfers.reserve_for_import().await?;
                 let options = ImportOptions { no_share, refresh_git_index, ..options };
                 match oci {
                     true => import_image_archive(input, &selection, &writer, options, &job).await,
@@ -167,7 +149,7 @@ impl Archives {
         let body = axum::body::to_bytes(body, EXPORT_REQUEST_BYTES_MAX).await;
         let body = body.map_err(|cause| Error::invalid(format!("bad request: {cause}")))?;
         let export: Export = Wire::Json.decode(&body)?;
-        let turn = self.turns.wait().await?;
+        let turn = self.transfers.turns.wait().await?;
         let OpenedFiles { at, snapshot } = client.call(&OpenFiles { at: export.at }).await?;
         let plan = self.clone().plan(Export { at: at.clone(), ..export }, snapshot.clone());
         let plan = match offload(plan).await {
@@ -178,7 +160,7 @@ impl Archives {
         };
         let headers =
             [("forklog-at", at.to_string()), ("forklog-restricted", plan.restricted.to_string())];
-        let job = self.work.reserve(plan.memory_bytes).await?;
+        let job = self.transfers.work.reserve(plan.memory_bytes).await?;
 
         // The stream owns the reservation, so that both end together.
         let body = turn.send(plan.write().inspect(move |_| _ = job.used()));
@@ -187,7 +169,7 @@ impl Archives {
 
     async fn plan(self, export: Export, snapshot: Snapshot) -> Result<ArchivePlan> {
         let Export { at, path, owner, privileged } = export;
-        let job = self.work.reserve(PLAN_BYTES).await?;
+        let job = self.transfers.work.reserve(PLAN_BYTES).await?;
         let tree = Tree::open(self.chunks, &snapshot);
         let top = tree.resolve(&path.bytes()?).await?.filter(|it| it.kind == Kind::Directory);
         let top = top.ok_or_else(|| Error::not_found(format!("{at} has no directory {path}")))?;
@@ -197,8 +179,7 @@ impl Archives {
 
     fn client(&self, headers: &HeaderMap, access: Access, name: &str) -> Result<Client, Refusal> {
         let caller = authorize(&self.credentials, headers, access, name)?;
-        let net = Net(Arc::new(InProcess { calls: self.calls.clone(), caller }));
-        Ok(Client::new(Servers::new(net, vec![Address("this server".into())])))
+        Ok(self.transfers.client(caller, None))
     }
 }
 
@@ -206,16 +187,4 @@ fn git_owner(text: &str) -> Result<GitOwner> {
     let ids = text.split_once(':').and_then(|(uid, gid)| uid.parse().ok().zip(gid.parse().ok()));
     let (uid, gid) = ids.ok_or_else(|| Error::invalid("`refresh_git_index` is not UID:GID"))?;
     Ok(GitOwner { uid, gid })
-}
-
-struct InProcess {
-    calls: Arc<Router>,
-    caller: Caller,
-}
-
-#[async_trait::async_trait]
-impl Transport for InProcess {
-    async fn send(&self, _: &Address, name: &str, body: Bytes) -> Result<Bytes> {
-        self.calls.answer(Incoming { caller: self.caller, name, body: &body }).await
-    }
 }

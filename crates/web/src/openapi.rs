@@ -30,7 +30,7 @@ fn document() -> Value {
     api.call::<RenewMany>();
     api.call::<Delete>().call::<DeleteBase>().call::<Trim>().call::<Gc>();
     api.call::<ListSessions>().call::<Show>().call::<Log>().call::<Graph>();
-    api.call::<ListBases>().call::<ShowBase>().call::<DiskUsage>();
+    api.call::<Pull>().call::<ListBases>().call::<ShowBase>().call::<DiskUsage>();
     api.call::<ListFiles>().call::<ReadFile>().call::<DiffFiles>().call::<Check>();
     api.call::<ClusterStatus>().call::<ListHosts>().call::<AddShards>().call::<DrainHost>();
     api.call::<Exec>().call::<ReadOutput>().call::<WriteInput>().call::<KillCommand>();

@@ -25,10 +25,11 @@ from .errors import (
     Interrupted,
     Invalid,
     KeyReused,
+    NotFound,
     TimedOut,
     Unavailable,
 )
-from .models import Healthcheck, ImageInfo
+from .models import BaseInfo, Healthcheck, ImageInfo
 from .workspace import AsyncWorkspace
 
 # Both frameworks may block their event loop for a while, and with it the renewals.
@@ -85,7 +86,7 @@ class DisposableSession:
             for name, value in labels.items()
         }
         try:
-            found = await client.show_base(wanted.base)
+            found = await _find_or_pull(client, wanted)
             if found.image is None:
                 raise CannotStart(f"the base {wanted.base} is not a container image")
             if wanted.architecture and found.image.architecture not in (None, wanted.architecture):
@@ -229,6 +230,15 @@ class DisposableSession:
             if tries >= check.retries and time.monotonic() > deadline:
                 raise CannotStart(f"the container is not healthy: {outcome}")
             await asyncio.sleep(HEALTH_POLL_INTERVAL)
+
+
+async def _find_or_pull(client: AsyncClient, wanted: Container) -> BaseInfo:
+    """As under Docker, a name that the cluster has is not looked up in its registry again."""
+    try:
+        return await client.show_base(wanted.base)
+    except NotFound:
+        pulled = await client.pull(wanted.base, platform=wanted.architecture)
+        return await client.show_base(pulled.base)
 
 
 def _describe(done: CompletedCommand) -> str:

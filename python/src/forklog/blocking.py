@@ -173,6 +173,7 @@ class Client(_Facade[AsyncClient]):
 
     import_dir = _blocking(AsyncClient.import_dir)
     import_image = _blocking(AsyncClient.import_image)
+    pull = _blocking(AsyncClient.pull)
     commit = _blocking(AsyncClient.commit)
     export = _blocking(AsyncClient.export)
     create = _blocking(AsyncClient.create)

@@ -13,7 +13,7 @@ from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self, TypedDict, Unpack
 
-from . import _archives, _exec, _files, models
+from . import _archives, _exec, _files, _logins, models
 from ._config import StrPath, as_list, check_keywords, find_endpoint, key_or_fresh
 from ._files import Owner, owner_field, path_fields
 from ._output import CompletedCommand
@@ -135,6 +135,27 @@ class AsyncClient:
         query["no_share"] = None if share else "true"
         query["refresh_git_index"] = "0:0" if refresh_git_index else None
         return await self._import(Path.cwd() / image, _archives.pack_image, query, key)
+
+    async def pull(
+        self,
+        reference: str,
+        *,
+        name: str | None = None,
+        platform: str | None = None,
+        refresh_git_index: bool = False,
+        share: bool = True,
+        login: tuple[str, str] | None = None,
+    ) -> models.Pulled:
+        """Has a server make a base of an image in a registry, named `name` or else `reference`.
+
+        The same image gives the same base. `login` is a user and a password: the default is from
+        this machine's `docker login`, or else from the server's.
+        """
+        login = login or await asyncio.to_thread(_logins.docker_login, reference)
+        body: dict[str, Any] = {"reference": reference, "name": name, "platform": platform}
+        body |= {"refresh_git_index": refresh_git_index, "no_share": not share}
+        body["login"] = login and {"username": login[0], "password": login[1]}
+        return models.Pulled(**await self._servers.call("pull", body, long=True))
 
     async def commit(self, at: At, *, name: str, key: str | None = None) -> str:
         """Makes a base of a position, copying no data. With no position, the holder saves first."""

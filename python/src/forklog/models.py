@@ -123,6 +123,12 @@ class SessionInfo(Model):
     touched: int
 
 
+class Pulled(Model):
+    base: str
+    digest: str
+    """That of the manifest or the index that the reference stood for."""
+
+
 class Healthcheck(Model):
     """Its times are in seconds, and its defaults are Docker's."""
 

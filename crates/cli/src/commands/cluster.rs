@@ -76,6 +76,9 @@ pub struct UpArgs {
     /// Let its containers have a network, which is then the default
     #[arg(long, requires = "runtime")]
     container_network: bool,
+    /// Let `forklog pull` fetch from this registry; may be repeated. It counts as a --server-arg
+    #[arg(long, value_name = "[http://]HOST[:PORT][/PATH]")]
+    allow_registry: Vec<String>,
     /// The latency of the stand-in store [default: none]
     #[arg(long, value_name = "P")]
     profile: Option<Profile>,
@@ -137,6 +140,10 @@ impl UpArgs {
             let host_args = self.host_arg.get_or_insert_default();
             host_args.push(format!("--runtime={program}"));
             host_args.extend(self.container_network.then(|| "--container-network".to_owned()));
+        }
+        for registry in self.allow_registry {
+            registry.parse::<forklog_registry::Allowed>()?;
+            self.server_arg.get_or_insert_default().push(format!("--allow-registry={registry}"));
         }
         let options = Options {
             hosts: self.hosts,

@@ -15,6 +15,7 @@ mod graph;
 mod import;
 mod inspect;
 mod merge;
+mod pull;
 mod run;
 mod sessions;
 mod status;
@@ -36,6 +37,8 @@ pub enum Command {
     Demo(demo::DemoArgs),
     /// Snapshot a directory as a base
     Import(import::ImportArgs),
+    /// Make a base of an image in a registry
+    Pull(pull::PullArgs),
     #[command(flatten)]
     Session(sessions::Command),
     /// Merge one session into another, three-way
@@ -107,6 +110,7 @@ impl Command {
             Self::Transfer(command) => command.run(cx).await,
             Self::Run(args) => args.run(cx).await,
             Self::Import(args) => args.run(cx).await,
+            Self::Pull(args) => args.run(cx).await,
             Self::Inspect(command) => command.run(cx).await,
             Self::Files(command) => command.run(cx).await,
             Self::Export(args) => args.run(cx).await,

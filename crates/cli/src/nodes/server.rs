@@ -10,8 +10,11 @@ use forklog_core::{Env, Result, WorkBudget};
 use forklog_net::{ListenArgs, Listener, Throttle};
 use forklog_protocol::api::{ClusterStatus, Cpus, Limits, ListHosts, Memory, Network};
 use forklog_protocol::{Call, Caller, Incoming, Router};
+use forklog_registry::Allowed;
 use forklog_server::{Collection, Config, LogBucket, Server};
 use forklog_store::StoreArgs;
+use forklog_web::{Pulls, Transfers};
+use futures::FutureExt;
 
 use super::mebibytes;
 use super::metrics::{Gauges, Metrics};
@@ -52,6 +55,9 @@ pub struct ServerArgs {
     /// Delete sessions that nobody has used for this long, such as 30d [default: keep them]
     #[arg(long, value_name = "DURATION", value_parser = at_least_a_second)]
     retention: Option<Duration>,
+    /// Let `pull` fetch from this registry, or from a path in it; may be repeated [default: none]
+    #[arg(long, value_name = "[http://]HOST[:PORT][/PATH]")]
+    allow_registry: Vec<Allowed>,
     /// The cores of a new session's containers [default: as most hosts have it]
     #[arg(long, value_name = "N")]
     default_cpus: Option<Cpus>,
@@ -113,8 +119,12 @@ impl ServerArgs {
 
         let routes = forklog_net::routes(server.router(), &credentials, &throttle);
         let routes = forklog_web::bound_buffers(routes);
-        let (chunks, work) = (server.node().chunks.clone(), server.node().work.clone());
-        let routes = routes.merge(forklog_web::routes(server.router(), &credentials, chunks, work));
+        let transfers = Transfers::new(server.router(), server.node().work.clone());
+        let pulls = Pulls::new(transfers.clone(), self.allow_registry);
+        let puller = move |namespace, call| pulls.clone().pull(namespace, call).boxed();
+        server.node().puller.get_or_init(|| Box::new(puller));
+        let chunks = server.node().chunks.clone();
+        let routes = routes.merge(forklog_web::routes(transfers, &credentials, chunks));
         let vitals = Arc::new(ServerVitals(server.router(), server.node().work.clone()));
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
         signals.next().await;

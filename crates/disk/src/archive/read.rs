@@ -358,6 +358,10 @@ fn bad<E>(what: &str) -> impl Fn(E) -> Error {
 }
 
 pub(crate) fn unreadable(cause: io::Error) -> Error {
+    // A registry's own failure comes through the readers that are stacked on it.
+    if let Some(own) = cause.get_ref().and_then(|it| it.downcast_ref::<Error>()) {
+        return own.clone();
+    }
     match cause.kind() {
         UnexpectedEof => malformed("it is cut short"),
         // A decompressor gives these.

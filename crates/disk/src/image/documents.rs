@@ -160,15 +160,22 @@ impl<'a, S: Source> Documents<'a, S> {
     }
 
     pub async fn optional<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        let Some(json) = self.source.document(name).await? else { return Ok(None) };
+        self.source.document(name).await?.map(|json| self.parse(name, &json)).transpose()
+    }
+
+    pub async fn configuration(&self, name: &str) -> Result<Configuration> {
+        self.optional(name).await?.ok_or_else(|| missing(name))
+    }
+
+    pub async fn manifest(&self, name: &str) -> Result<Option<Manifest>> {
+        self.source.manifest(name).await?.map(|json| self.parse(name, &json)).transpose()
+    }
+
+    fn parse<T: DeserializeOwned>(&self, name: &str, json: &[u8]) -> Result<T> {
         if self.bytes_read.fetch_add(json.len(), Relaxed) > BYTES_MAX {
             return Err(damaged(format!("its documents have over {BYTES_MAX} bytes")));
         }
-        parse(name, &json).map(Some)
-    }
-
-    pub async fn required<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
-        self.optional(name).await?.ok_or_else(|| missing(name))
+        parse(name, json)
     }
 }
 

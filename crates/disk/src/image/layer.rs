@@ -50,11 +50,16 @@ impl<'a> Layers<'a> {
 
     /// Looks for bases that have the layers with these digests, of either kind.
     pub async fn find(&mut self, digests: &[Digest]) -> Result<()> {
+        let new = self.not_found(digests).await?;
+        self.shared.find(&new, BASES_MAX).await
+    }
+
+    /// Those of the digests that no base which has been found lists.
+    pub async fn not_found(&mut self, digests: &[Digest]) -> Result<Vec<Digest>> {
         self.read_contents().await?;
         let is_new =
             |digest: &&Digest| self.contents.iter().all(|it| it.position(digest).is_none());
-        let new = Vec::from_iter(digests.iter().filter(is_new).copied());
-        self.shared.find(&new, BASES_MAX).await
+        Ok(digests.iter().filter(is_new).copied().collect())
     }
 
     /// The layer with this digest, if a base that was found has all of it.

@@ -11,7 +11,7 @@ use forklog_tree::{ImageConfig, ImageDetails};
 use super::documents::{Configuration, Descriptor, Documents, Manifest, Run, Saved};
 use super::documents::{digest_in, parse_digest};
 use super::platform::Platform;
-use super::{Source, damaged};
+use super::{Source, damaged, missing};
 use crate::sharing::Digest;
 
 /// Docker stops at 127, and overlayfs at 500.
@@ -31,6 +31,7 @@ pub struct Selection {
 }
 
 pub struct Image {
+    pub config_name: String,
     pub config: ImageConfig,
     pub details: ImageDetails,
     /// The lowest comes first.
@@ -70,16 +71,17 @@ enum Location {
 pub async fn read(source: &impl Source, selection: &Selection) -> Result<Image> {
     let documents = &Documents::of(source);
     let offers = offers(documents, selection.tag.as_deref()).await?;
-    let Files { config, layers: names } = match choose(offers, selection)?.location {
+    let Files { config: config_name, layers: names } = match choose(offers, selection)?.location {
         Location::Files(files) => files,
         Location::Manifest(name) => {
-            let manifest = documents.required(&name).await.map_err(|error| {
-                error.with_hint("if it was saved for another platform, name that with --platform")
+            let manifest = documents.manifest(&name).await?.ok_or_else(|| {
+                missing(&name)
+                    .with_hint("if it was saved for another platform, name that with --platform")
             })?;
             files_of(&manifest)?.ok_or_else(|| damaged(format!("{name:?} is not an image")))?
         }
     };
-    let Configuration { platform, config, rootfs } = documents.required(&config).await?;
+    let Configuration { platform, config, rootfs } = documents.configuration(&config_name).await?;
     // Configurations often leave out the variant that their index gives.
     let is_other = |asked: &&Platform| {
         platform.architecture().is_some_and(|own| Some(own) != asked.architecture())
@@ -98,7 +100,7 @@ pub async fn read(source: &impl Source, selection: &Selection) -> Result<Image> 
     let layers = names.into_iter().zip(&rootfs.diff_ids).map(named).collect::<Option<_>>();
     let layers = layers.ok_or_else(|| damaged("a layer's digest is not a SHA-256"))?;
     let (config, details) = settings(config, &platform)?;
-    Ok(Image { config, details, layers })
+    Ok(Image { config_name, config, details, layers })
 }
 
 fn settings(run: Run, platform: &Platform) -> Result<(ImageConfig, ImageDetails)> {
@@ -185,7 +187,7 @@ async fn offers_under(
             offers.push(Offer { tags, platform, is_declared: true, location });
             continue;
         }
-        let mut manifest: Manifest = documents.required(&name).await?;
+        let mut manifest = documents.manifest(&name).await?.ok_or_else(|| missing(&name))?;
         if let Some(files) = files_of(&manifest)? {
             offers.push(undeclared(documents, tags.clone(), files).await?);
         }
@@ -201,7 +203,7 @@ async fn undeclared(
     tags: Vec<String>,
     files: Files,
 ) -> Result<Offer> {
-    let Configuration { platform, .. } = documents.required(&files.config).await?;
+    let Configuration { platform, .. } = documents.configuration(&files.config).await?;
     Ok(Offer { tags, platform, is_declared: false, location: Location::Files(files) })
 }
 
@@ -223,7 +225,7 @@ async fn has_configuration(
         let is_same = match &offer.location {
             Location::Files(files) => files.config == config,
             Location::Manifest(name) => {
-                let manifest = documents.optional(name).await?;
+                let manifest = documents.manifest(name).await?;
                 let files = manifest.as_ref().map(files_of).transpose()?.flatten();
                 files.is_some_and(|files| files.config == config)
             }

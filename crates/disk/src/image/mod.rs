@@ -9,6 +9,7 @@ mod layer;
 mod layout;
 mod manifest;
 mod platform;
+mod remote;
 mod stored;
 mod stream;
 
@@ -20,11 +21,13 @@ use forklog_tree::PackWriter;
 use forklog_tree::bulk::store_map;
 use tokio::io::AsyncRead;
 
+pub use self::documents::{INDEX_TYPES, MANIFEST_TYPES};
 use self::layer::{Layer, Layers};
 use self::layout::Layout;
 pub use self::manifest::Selection;
 use self::manifest::{Image, Named};
 pub use self::platform::Platform;
+pub use self::remote::{Claims, RemoteImage, Repository};
 use self::stream::Received;
 use crate::archive::Unpacked;
 use crate::{ImportOptions, Progress};
@@ -36,6 +39,11 @@ const DOCUMENT_BYTES_MAX: u64 = 4 << 20;
 trait Source {
     /// It is `None` if there is no such file.
     async fn document(&self, name: &str) -> Result<Option<Bytes>>;
+
+    /// A registry keeps indexes and manifests apart from its other blobs.
+    async fn manifest(&self, name: &str) -> Result<Option<Bytes>> {
+        self.document(name).await
+    }
 
     async fn layer(&mut self, name: &str, layers: &mut Layers<'_>) -> Result<Layer>;
 }
@@ -51,7 +59,8 @@ pub async fn import_image(
     let (writer, job) = (&writer.in_bulk(), &Reservation::unlimited());
     match Layout::open(path).await? {
         Ok(layout) => {
-            build(layout, selection, Layers::new(&options, writer, job).await?, &options).await
+            let image = manifest::read(&layout, selection).await?;
+            build(layout, image, Layers::new(&options, writer, job).await?, &options).await
         }
         Err(stream) => import_image_archive(stream, selection, writer, options, job).await,
     }
@@ -67,16 +76,17 @@ pub async fn import_image_archive(
 ) -> Result<ChunkRef> {
     let mut layers = Layers::new(&options, writer, job).await?;
     let received = Received::from(input, &mut layers).await?;
-    build(received, selection, layers, &options).await
+    let image = manifest::read(&received, selection).await?;
+    build(received, image, layers, &options).await
 }
 
 async fn build(
     mut source: impl Source,
-    selection: &Selection,
+    image: Image,
     mut layers: Layers<'_>,
     options: &ImportOptions,
 ) -> Result<ChunkRef> {
-    let Image { config, details, layers: named } = manifest::read(&source, selection).await?;
+    let Image { config, details, layers: named, .. } = image;
     layers.find(&Vec::from_iter(named.iter().map(|it| it.diff_id))).await?;
     let (mut unpacked, mut all) = (Unpacked::for_image(), Vec::<Layer>::new());
     for Named { name, digest, diff_id } in &named {

@@ -93,6 +93,49 @@ pub struct Imported {
     pub base: BaseId,
 }
 
+/// Makes a base of an image in a registry that the servers may pull from. The same image gives the
+/// same base, so a repeat needs no key. It answers when the base is made, however long that takes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Pull {
+    /// As `docker pull` takes it.
+    pub reference: String,
+    /// By default the reference. It is taken from any other base that has it.
+    pub name: Option<String>,
+    /// Such as `linux/arm64`. By default the server's.
+    pub platform: Option<String>,
+    /// Updates the index of each git repository, so that git need not reread every file.
+    #[serde(default)]
+    pub refresh_git_index: bool,
+    /// Makes a new base, and stores every byte afresh.
+    #[serde(default)]
+    pub no_share: bool,
+    /// By default the server's own for that registry, if it has one.
+    pub login: Option<Login>,
+}
+call!(Pull => Pulled, "pull", Json, Write);
+
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Login {
+    pub username: String,
+    pub password: String,
+}
+
+/// It leaves the password out.
+impl std::fmt::Debug for Login {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.debug_struct("Login").field("username", &self.username).finish_non_exhaustive()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Pulled {
+    pub base: BaseId,
+    /// That of the manifest or the index that the reference stood for.
+    pub digest: String,
+}
+
 /// Makes a base of a session's files, copying no data. The base outlives the session.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

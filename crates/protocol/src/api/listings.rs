@@ -122,6 +122,7 @@ pub struct ImageInfo {
 
 /// An image's `HEALTHCHECK`, with Docker's defaults filled in. Its times are in seconds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = Healthcheck)]
 pub struct HealthcheckInfo {
     /// `CMD` and a command, `CMD-SHELL` and a script, or `NONE`.
     pub test: Vec<String>,

@@ -10,7 +10,8 @@ const LABELS_MAX: usize = 16;
 const LABEL_BYTES_MAX: usize = 1024;
 /// Keeps the largest fork within what one commit can take.
 const FORK_LABEL_BYTES_MAX: usize = 2 << 20;
-const NAME_BYTES_MAX: usize = 128;
+/// The longest reference to an image fits, with its tag and its digest.
+const NAME_BYTES_MAX: usize = 512;
 const READ_CHUNKS_MAX: usize = 1 << 16;
 /// A client could hardly renew a shorter one in time.
 const TTL_MS_MIN: u64 = 1000;

@@ -17,6 +17,7 @@ mod mirrors;
 pub(crate) mod mounting;
 pub(crate) mod namespaces;
 pub(crate) mod pins;
+pub(crate) mod pulls;
 pub(crate) mod relay;
 mod relayed;
 mod remote;
@@ -47,6 +48,7 @@ pub fn register(routes: &mut Routes) {
     mirrors::register(routes);
     namespaces::register(routes);
     pins::register(routes);
+    pulls::register(routes);
     relayed::register(routes);
     remote::register(routes);
     routes.on_any(mounting::grants::receive);

@@ -1,0 +1,61 @@
+//! What the imports, exports and pulls that a server makes for its callers have in common.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_client::Client;
+use forklog_core::{Namespace, Reservation, Result, WorkBudget};
+use forklog_protocol::{Address, Caller, Incoming, Net, Router, Servers, Transport};
+
+use crate::turns::Turns;
+
+/// What an import holds of its file data: the batches being cut, and the packs not yet stored.
+const IMPORT_BUFFER_BYTES: u64 = 96 << 20;
+const BYTES_PER_SECOND_MIN: u32 = 256 << 10;
+
+/// A server's own calls and memory, as imports, exports and pulls use them.
+#[derive(Clone)]
+pub struct Transfers {
+    calls: Arc<Router>,
+    pub(crate) work: WorkBudget,
+    pub(crate) turns: Turns,
+}
+
+impl Transfers {
+    pub fn new(calls: Arc<Router>, work: WorkBudget) -> Self {
+        // A transfer lasts as long as its other end likes, so together they leave room for merges.
+        let count = (work.job_bytes_max() / 2 / IMPORT_BUFFER_BYTES).max(1);
+        let turns = Turns::new(count as usize, BYTES_PER_SECOND_MIN).drawing_on(work.clone());
+        Self { calls, work, turns }
+    }
+
+    /// The reservation must end with the import's reading, before the server reserves to check the tree.
+    pub(crate) async fn reserve_for_import(&self) -> Result<Reservation> {
+        let job = self.work.reserve(IMPORT_BUFFER_BYTES).await?;
+        job.charge(IMPORT_BUFFER_BYTES).await?;
+        Ok(job)
+    }
+
+    /// A client of this server. Its namespace is that of `caller`'s token, unless one is given.
+    pub(crate) fn client(&self, caller: Caller, namespace: Option<Namespace>) -> Client {
+        let net = Net(Arc::new(InProcess { calls: self.calls.clone(), caller, namespace }));
+        Client::new(Servers::new(net, vec![Address("this server".into())]))
+    }
+}
+
+struct InProcess {
+    calls: Arc<Router>,
+    caller: Caller,
+    namespace: Option<Namespace>,
+}
+
+#[async_trait::async_trait]
+impl Transport for InProcess {
+    async fn send(&self, _: &Address, name: &str, body: Bytes) -> Result<Bytes> {
+        let incoming = Incoming { caller: self.caller, name, body: &body };
+        match self.namespace {
+            Some(namespace) => self.calls.answer_in(namespace, incoming).await,
+            None => self.calls.answer(incoming).await,
+        }
+    }
+}
