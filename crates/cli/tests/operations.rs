@@ -127,7 +127,7 @@ fn a_client_past_its_rate_waits_while_hosts_keep_saving() {
 fn a_server_without_its_store_is_healthy_but_not_ready() {
     let cluster = Cluster::on_stand_in("--servers 1 --hosts 1");
     let answers = |page, status| (get(&cluster, "server-0", page, "").0 == status).then_some(());
-    assert!(cluster.forklog("doctor").code == 0);
+    assert!(cluster.ok("doctor").contains("WARN  commands: no host runs remote commands"));
     cluster.ok("cluster kill store");
     eventually("it is not ready", || answers("/readyz", 503));
     assert!(answers("/healthz", 200).is_some());

@@ -4,7 +4,7 @@ use forklog_client::machine_name;
 use forklog_cluster::LocalCluster;
 use forklog_core::retry::retry;
 use forklog_core::{Env, Error, Result};
-use forklog_protocol::api::{ClusterStatus, ListHosts};
+use forklog_protocol::api::{ClusterStatus, HostInfo, ListHosts};
 use forklog_store::StoreArgs;
 use futures::future::OptionFuture;
 use rustix::process::{Resource, getrlimit};
@@ -39,8 +39,13 @@ impl DoctorArgs {
         let (store, servers, hosts) = tokio::join!(
             OptionFuture::from(store.map(|store| check_store(store, patience))),
             OptionFuture::from(has_cluster.then(|| check_servers(cx, patience))),
-            OptionFuture::from(has_cluster.then(|| check_hosts(cx, patience))),
+            OptionFuture::from(has_cluster.then(|| list_hosts(cx, patience))),
         );
+        let (hosts, commands) = match hosts {
+            Some(Ok(hosts)) => (Some(check_hosts(&hosts)), Some(Ok(check_commands(&hosts)))),
+            other => (other.and_then(Result::err).map(Err), None),
+        };
+        let found = |outcome: Result<String>| outcome.map(Finding::Fine);
         let checks = [
             ("mounting", Some(check_mounting())),
             ("sandbox", Some(check_sandbox().await)),
@@ -49,22 +54,32 @@ impl DoctorArgs {
             ("servers", servers),
             ("hosts", hosts),
         ];
-        Ok(report(
-            &checks.into_iter().filter_map(|(name, it)| Some((name, it?))).collect::<Vec<_>>(),
-        ))
+        let checks = checks.into_iter().map(|(name, it)| (name, it.map(found)));
+        let checks = checks.chain([("commands", commands)]);
+        Ok(report(&Vec::from_iter(checks.filter_map(|(name, it)| Some((name, it?))))))
     }
 }
 
-fn report(checks: &[(&str, Result<String>)]) -> Report {
-    let line = |(name, outcome): &(&str, Result<String>)| match outcome {
-        Ok(found) => format!("ok    {name}: {found}"),
+enum Finding {
+    Fine(String),
+    /// It is right for some uses, so it does not fail the command.
+    Warning(String),
+}
+
+fn report(checks: &[(&str, Result<Finding>)]) -> Report {
+    let line = |(name, outcome): &(&str, Result<Finding>)| match outcome {
+        Ok(Finding::Fine(found)) => format!("ok    {name}: {found}"),
+        Ok(Finding::Warning(found)) => format!("WARN  {name}: {found}"),
         Err(Error { message, hint: None, .. }) => format!("FAIL  {name}: {message}"),
         Err(Error { message, hint: Some(hint), .. }) => {
             format!("FAIL  {name}: {message}\n      hint: {hint}")
         }
     };
-    let entry = |(name, outcome): &(&str, Result<String>)| match outcome {
-        Ok(found) => json!({ "name": name, "ok": true, "found": found }),
+    let entry = |(name, outcome): &(&str, Result<Finding>)| match outcome {
+        Ok(Finding::Fine(found)) => json!({ "name": name, "ok": true, "found": found }),
+        Ok(Finding::Warning(found)) => {
+            json!({ "name": name, "ok": true, "found": found, "warning": true })
+        }
         Err(error) => json!({ "name": name, "ok": false, "error": error }),
     };
     let failure = checks.iter().find_map(|(_, outcome)| outcome.as_ref().err());
@@ -126,9 +141,34 @@ async fn check_servers(cx: &Context, patience: Duration) -> Result<String> {
     Ok(format!("{} lead {} shards", state.servers.len(), state.shards.len()))
 }
 
-async fn check_hosts(cx: &Context, patience: Duration) -> Result<String> {
-    let hosts = cx.client()?.with_timeout(patience).call(&ListHosts {}).await?.hosts;
-    let open = || hosts.iter().filter(|host| host.live && !host.draining);
+async fn list_hosts(cx: &Context, patience: Duration) -> Result<Vec<HostInfo>> {
+    Ok(cx.client()?.with_timeout(patience).call(&ListHosts {}).await?.hosts)
+}
+
+fn takes_sessions(host: &&HostInfo) -> bool {
+    host.live && !host.draining
+}
+
+fn check_commands(hosts: &[HostInfo]) -> Finding {
+    let open = || hosts.iter().filter(takes_sessions);
+    let offers = || open().filter_map(|host| host.containers.as_ref());
+    let online =
+        offers().filter(|it| it.network.as_ref().is_some_and(|it| it.to_string() != "none"));
+    let (count, all) = (offers().count(), open().count());
+    let found =
+        format!("{count} of {all} hosts run remote commands, {} with a network", online.count());
+    match count {
+        0 => Finding::Warning(
+            "no host runs remote commands: `exec`, Harbor and Inspect need hosts with --runtime"
+                .into(),
+        ),
+        _ if count < all => Finding::Warning(format!("{found}; the others lack --runtime")),
+        _ => Finding::Fine(found),
+    }
+}
+
+fn check_hosts(hosts: &[HostInfo]) -> Result<String> {
+    let open = || hosts.iter().filter(takes_sessions);
     let here = open().filter(|host| host.machine == machine_name()).count();
     match open().count() {
         0 => Err(Error::unavailable("no host takes sessions")
