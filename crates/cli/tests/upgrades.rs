@@ -30,6 +30,19 @@ fn an_upgrade_that_would_end_a_mount_is_refused() {
 }
 
 #[test]
+fn a_port_never_refuses_during_an_upgrade_and_does_once_its_host_is_killed() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let url = cluster.local().address("host-0").unwrap().to_string();
+    let connect = || std::net::TcpStream::connect(url.trim_start_matches("http://"));
+    through_upgrades(&cluster, || {
+        connect().unwrap();
+        thread::sleep(Duration::from_millis(1));
+    });
+    cluster.ok("cluster kill host-0");
+    common::eventually("a refusal", || connect().err());
+}
+
+#[test]
 fn a_host_keeps_its_mounts_and_starts_again_without_its_cache_directory() {
     let cluster = Cluster::with("--servers 1 --hosts 1");
     let mount = cluster.resume(&cluster.session("echo old >file"), "");

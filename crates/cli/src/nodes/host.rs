@@ -1,6 +1,7 @@
 //! `forklog host`.
 
 use std::fs::File;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -128,13 +129,20 @@ impl HostArgs {
     }
 
     pub async fn run(self, signals: &mut Signals, patience: Duration) -> Result<()> {
-        let (upgrade, host_state) =
-            (LiveUpgrade::listen(self.identity())?, LiveUpgrade::host_state()?);
+        let (upgrade, host_state, socket) = (
+            LiveUpgrade::listen(self.identity())?,
+            LiveUpgrade::host_state()?,
+            LiveUpgrade::socket()?,
+        );
         let inherited = host_state.as_ref().map(HostState::leases).unwrap_or_default();
         let (metrics, throttle) = (Metrics::default(), Throttle::new(self.gbit_max));
         let store = throttle.store(metrics.measure(self.store.open()?));
         let seeds = addresses(&self.servers.join(","))?;
-        let listener = Listener::bind(&self.listen)?;
+        let listener = Listener::adopt(&self.listen, socket)?;
+        let socket = listener.socket().try_clone_to_owned();
+        let socket = socket.map_err(|cause| {
+            Error::internal(format!("cannot keep the listening socket: {cause}"))
+        })?;
         let _claim = claim(&self.mount_dir).await?;
         let (address, credentials) = (listener.address().clone(), listener.credentials().clone());
         let net = forklog_net::connect(&credentials, &throttle);
@@ -190,7 +198,7 @@ impl HostArgs {
         let routes = forklog_net::routes(router.into(), &credentials, &throttle);
         let vitals = Arc::new(HostVitals { host: host.clone(), cache, containers });
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
-        signals.unless_stopped(upgrade.serve(&host, patience)).await;
+        signals.unless_stopped(upgrade.serve(&host, socket.as_fd(), patience)).await;
         tracing::info!("saving and releasing every mount");
         host.shutdown(patience).await
     }

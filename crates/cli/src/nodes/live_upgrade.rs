@@ -1,9 +1,12 @@
 //! Replaces a host's program in place, keeping its process id and its mounts.
+//!
+//! It keeps its listening socket too. Servers take a port that refuses connections for a dead host,
+//! so callers must wait in the socket's backlog however long the new program takes to start.
 
 use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};
@@ -13,11 +16,16 @@ use forklog_core::{Error, Result};
 use forklog_host::{Host, HostState, LEGACY_FORMAT};
 use forklog_mount::FROZEN_FORMAT;
 use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::io::{FdFlags, fcntl_setfd};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
 
 /// Holds the id of the process whose standard input is a [`HostState`].
 const HEIR: &str = "FORKLOG_HEIR";
+/// Set with it, to the descriptor of the listening socket.
+const HEIRS_SOCKET: &str = "FORKLOG_HEIRS_SOCKET";
+/// A program that does not say this in its trial would find its own port taken.
+const ADOPTS_SOCKET: &str = "adopts the listening socket";
 /// Set for the trial of a new program, to the format in which the running one would hand over.
 const OFFERED_FORMAT: &str = "FORKLOG_HAND_OVER_FORMAT";
 /// Set with it, to the settings that must not change under the mounts.
@@ -40,7 +48,7 @@ impl LiveUpgrade {
 
     /// What this process held before its `exec`, if it has had one.
     pub fn host_state() -> Result<Option<HostState>> {
-        if std::env::var(HEIR) != Ok(std::process::id().to_string()) {
+        if !is_heir() {
             return Ok(None);
         }
         let mut bytes = Vec::new();
@@ -53,32 +61,52 @@ impl LiveUpgrade {
         HostState::decode(&bytes).map(Some)
     }
 
+    /// The socket on which this process listened before its `exec`. Call it only once.
+    pub fn socket() -> Result<Option<OwnedFd>> {
+        let number = std::env::var(HEIRS_SOCKET).ok().filter(|_| is_heir());
+        let Some(number) = number.and_then(|number| number.parse().ok()) else { return Ok(None) };
+        // SAFETY: the last program left this descriptor open, and nothing in this one owns it.
+        let socket = unsafe { OwnedFd::from_raw_fd(number) };
+        fcntl_setfd(&socket, FdFlags::CLOEXEC)
+            .map_err(|cause| failed("keep the listening socket")(cause.into()))?;
+        Ok(Some(socket))
+    }
+
     /// Hands over when asked to. If that fails, the host carries on.
-    pub async fn serve(mut self, host: &Host, patience: Duration) {
+    pub async fn serve(mut self, host: &Host, socket: BorrowedFd<'_>, patience: Duration) {
         while self.requests.recv().await.is_some() {
             tracing::info!(program = %self.program.display(), "handing over");
-            let Err(cause) = self.hand_over(host, patience).await;
+            let Err(cause) = self.hand_over(host, socket, patience).await;
             tracing::error!(%cause, "could not hand over; carrying on");
             host.note_failed_hand_over(cause);
         }
     }
 
-    async fn hand_over(&self, host: &Host, patience: Duration) -> Result<std::convert::Infallible> {
-        self.try_successor(patience).await?;
+    async fn hand_over(
+        &self,
+        host: &Host,
+        socket: BorrowedFd<'_>,
+        patience: Duration,
+    ) -> Result<std::convert::Infallible> {
+        let adopts_socket = self.try_successor(patience).await?;
         let (host_state, _standstill) = host.hand_over(patience).await?;
         let exec = || {
             let mut file = File::from(memfd_create("legacy", MemfdFlags::CLOEXEC)?);
             file.write_all(&host_state.encode())?;
             file.rewind()?;
             let mut heir = self.command();
-            heir.env(HEIR, std::process::id().to_string()).stdin(file);
+            heir.env(HEIR, std::process::id().to_string()).env_remove(HEIRS_SOCKET).stdin(file);
+            // Unlike the original, the copy stays open in an `exec`.
+            let copy = adopts_socket.then(|| rustix::io::dup(socket)).transpose()?;
+            heir.envs(copy.as_ref().map(|copy| (HEIRS_SOCKET, copy.as_raw_fd().to_string())));
             Err(ignoring_requests(|| heir.exec()))
         };
         exec().map_err(failed("start the new program"))
     }
 
-    /// Once this program is gone, a new one that stops would take every mount with it.
-    async fn try_successor(&self, patience: Duration) -> Result<()> {
+    /// Once this program is gone, a new one that stops would take every mount with it. Returns
+    /// whether it adopts the listening socket.
+    async fn try_successor(&self, patience: Duration) -> Result<bool> {
         let mut trial = tokio::process::Command::from(self.command());
         trial.arg("--check").env(OFFERED_FORMAT, format()).env(OFFERED_IDENTITY, &self.identity);
         trial.stdin(Stdio::null()).kill_on_drop(true);
@@ -92,11 +120,11 @@ impl LiveUpgrade {
             return Err(Error::invalid(format!("{program} would not start: {}", why.trim())));
         }
         // A program that knows nothing of the offer passes the check, and says nothing.
-        let acceptance = acceptance();
-        if !String::from_utf8_lossy(&stdout).lines().any(|line| line == acceptance) {
+        let says = |words: &str| String::from_utf8_lossy(&stdout).lines().any(|line| line == words);
+        if !says(&acceptance()) {
             return Err(incompatible(program));
         }
-        Ok(())
+        Ok(says(ADOPTS_SOCKET))
     }
 
     /// The new program's side of [`Self::try_successor`]. Returns whether this is such a trial.
@@ -108,7 +136,8 @@ impl LiveUpgrade {
                     let message = format!("an upgrade cannot change {running} to {identity}");
                     return Err(Error::invalid(message).with_hint(RESTART_HINT));
                 }
-                writeln!(io::stdout(), "{}", acceptance()).map_err(failed("answer the host"))?;
+                writeln!(io::stdout(), "{}\n{ADOPTS_SOCKET}", acceptance())
+                    .map_err(failed("answer the host"))?;
                 Ok(true)
             }
             Ok(_) => Err(incompatible("the new program")),
@@ -121,6 +150,10 @@ impl LiveUpgrade {
         command.args(std::env::args_os().skip(1));
         command
     }
+}
+
+fn is_heir() -> bool {
+    std::env::var(HEIR) == Ok(std::process::id().to_string())
 }
 
 fn format() -> String {

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
@@ -88,14 +89,24 @@ pub struct Listener {
 impl Listener {
     /// Uses TLS if the credentials include a certificate.
     pub fn bind(args: &ListenArgs) -> Result<Self> {
+        Self::adopt(args, None)
+    }
+
+    /// As [`Self::bind`], but takes over the socket of an earlier program, if there is one.
+    pub fn adopt(args: &ListenArgs, socket: Option<OwnedFd>) -> Result<Self> {
         let (credentials, listen) = (args.check()?, args.listen);
         let cannot = |error| Error::invalid(format!("cannot listen on {listen}: {error}"));
-        let socket = listen_on(listen).map_err(cannot)?;
+        let adopt = |socket: OwnedFd| TcpListener::from_std(socket.into());
+        let socket = socket.map_or_else(|| listen_on(listen), adopt).map_err(cannot)?;
         let own_url =
             format!("{}{}", scheme_of(&credentials), socket.local_addr().map_err(cannot)?);
         let address =
             Address(args.advertise.as_ref().unwrap_or(&own_url).trim_end_matches('/').into());
         Ok(Self { socket, uses_tls: credentials.has_certificate(), credentials, address })
+    }
+
+    pub fn socket(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 
     pub fn address(&self) -> &Address {
