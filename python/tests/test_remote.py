@@ -10,7 +10,7 @@ import pytest
 from rig import PATIENCE, eventually, running, sh
 
 import forklog
-from forklog import _servers
+from forklog import _multiplexing, _servers
 
 BIG = random.Random(0).randbytes((3 << 20) + 1)
 
@@ -38,6 +38,35 @@ def test_a_command_has_the_images_defaults_unless_told_otherwise(workspace):
         workspace.exec("cat", os.fsdecode(b"\xff"))
     with pytest.raises(TypeError, match="timeout"):
         workspace.exec("true", timeout=1)
+
+
+def test_commands_past_those_that_have_a_connection_each_share_one(cluster, workspace, monkeypatch):
+    monkeypatch.setattr(_servers, "WAITING_CALLS_APART", 1)
+    monkeypatch.setattr(_servers, "CALLS_AT_ONCE", 2)
+    monkeypatch.setattr(_multiplexing, "CALLS_PER_CONNECTION", 8)
+
+    async def main():
+        async with forklog.AsyncClient(cluster=cluster.directory, timeout=PATIENCE) as client:
+            # None can end until all have started.
+            script = "touch /tmp/n$0; until [ -e /tmp/go ]; do sleep 0.1; done; cat; exit $0"
+            inputs = [BIG if n % 10 == 1 else b"%d" % n for n in range(30)]
+            commands = [
+                asyncio.create_task(
+                    client.exec(workspace.lease, "sh", "-c", script, str(n), stdin=it)
+                )
+                for n, it in enumerate(inputs)
+            ]
+            count = "until [ $(ls /tmp/n* | wc -l) = 30 ]; do sleep 0.1; done"
+            await client.exec(workspace.lease, "sh", "-c", count)
+            await client.sync(workspace.lease)
+            commands.pop().cancel()
+            with pytest.raises(forklog.Invalid, match="no program"):
+                await client.exec(workspace.lease, "")
+            await client.exec(workspace.lease, "touch", "/tmp/go")
+            for n, done in enumerate(await asyncio.gather(*commands)):
+                assert (done.returncode, done.stdout) == (n, inputs[n])
+
+    asyncio.run(main())
 
 
 def test_an_image_may_be_a_tar_and_the_root_of_another_workspace(client, busybox, tree, tmp_path):

@@ -8,12 +8,15 @@ import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Mapping
 from contextlib import asynccontextmanager
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import aiohttp
 
 from ._config import Endpoint
 from .errors import ForklogError, Internal, Unavailable, from_json
+
+if TYPE_CHECKING:
+    from ._multiplexing import Multiplexer
 
 T = TypeVar("T")
 
@@ -28,6 +31,10 @@ CALLS_AT_ONCE = 512
 # These do not queue behind the others, which may all be waiting for commands' output.
 URGENT = ("/v1/renew", "/v1/renew-many", "/v1/exec/kill", "/v1/exec/control")
 URGENT_CALLS_AT_ONCE = 64
+# Each of these may wait for seconds. Past this many, they share HTTP/2 connections, so that they
+# take neither a descriptor each nor every turn.
+WAITING = ("exec", "exec/read", "exec/write")
+WAITING_CALLS_APART = 448
 # The most bytes that one call carries of a stream or a file.
 PIECE_BYTES_MAX = 512 << 10
 # Well short of the 90 s after which a server closes an idle connection.
@@ -66,7 +73,11 @@ class Servers:
         self._pool: _Pool | None = None
         self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
         self._urgent_turns = asyncio.Semaphore(URGENT_CALLS_AT_ONCE)
-        self._probes: dict[str, asyncio.Task[bool]] = {}
+        self._waiting_apart = 0
+        self._multiplexer: Multiplexer | None = None
+        # By server: the attempts that it has kept waiting, and the task that watches it for them.
+        self._suspended: dict[str, set[asyncio.Timeout]] = {url: set() for url in self._urls}
+        self._probes: dict[str, asyncio.Task[None]] = {}
         self._finishing: set[asyncio.Task[None]] = set()
 
     async def finish(self, work: Coroutine[Any, Any, None]) -> None:
@@ -81,6 +92,9 @@ class Servers:
         for probe in self._probes.values():
             probe.cancel()
         await asyncio.gather(*self._probes.values(), return_exceptions=True)
+        if multiplexer := self._multiplexer:
+            self._multiplexer = None
+            await multiplexer.close()
         if pool := self._pool:
             self._pool = None
             await pool.close()
@@ -106,8 +120,26 @@ class Servers:
         return await self._ask(self._endpoint.urls[server], name, body)
 
     async def _ask(self, url: str, name: str, body: Mapping[str, Any]) -> Any:
-        async with self.post(f"{url}/v1/{name}", data=json.dumps(body).encode()) as response:
-            return json.loads(await response.read())
+        content, waits = json.dumps(body).encode(), name in WAITING
+        if waits and self._waiting_apart >= WAITING_CALLS_APART:
+            status, reply = await self._multiplexed().post(url, f"/v1/{name}", content)
+            if status != 200:
+                raise _error_of(f"{url}/v1/{name}", status, reply)
+            return json.loads(reply)
+        self._waiting_apart += waits
+        try:
+            async with self.post(f"{url}/v1/{name}", data=content) as response:
+                return json.loads(await response.read())
+        finally:
+            self._waiting_apart -= waits
+
+    def _multiplexed(self) -> "Multiplexer":
+        if self._multiplexer is None:
+            # Few programs come this far, and the others need not wait for the import.
+            from ._multiplexing import Multiplexer
+
+            self._multiplexer = Multiplexer(self._endpoint, IDLE_MAX)
+        return self._multiplexer
 
     @asynccontextmanager
     async def post(self, url: str, **request: Any) -> AsyncIterator[aiohttp.ClientResponse]:
@@ -155,30 +187,33 @@ class Servers:
             backoff = min(2 * backoff, BACKOFF_MAX)
 
     async def _while_alive(self, url: str, attempt: Awaitable[T], deadline: float | None) -> T:
-        async def watch(limit: asyncio.Timeout) -> None:
-            await self._until_silent(url)
-            if not limit.expired():
-                limit.reschedule(0)
-
         patience = None if deadline is None else deadline - time.monotonic()
         try:
             async with asyncio.timeout(patience) as limit:
-                watching = asyncio.create_task(watch(limit))
+                loop = asyncio.get_running_loop()
+                suspicion = loop.call_later(SUSPECT_AFTER, self._suspect, url, limit)
                 try:
                     return await attempt
                 finally:
-                    watching.cancel()
+                    suspicion.cancel()
+                    self._suspended[url].discard(limit)
         except TimeoutError:
             raise Unavailable(f"no answer from {url}") from None
 
-    async def _until_silent(self, url: str) -> None:
-        """All the calls that wait for one server share a probe."""
-        await asyncio.sleep(SUSPECT_AFTER)
-        while True:
-            if url not in self._probes or self._probes[url].done():
-                self._probes[url] = asyncio.create_task(self._is_alive(url))
-            if not await asyncio.shield(self._probes[url]):
-                return
+    def _suspect(self, url: str, limit: asyncio.Timeout) -> None:
+        """All the attempts that wait for one server share a probe."""
+        self._suspended[url].add(limit)
+        if url not in self._probes or self._probes[url].done():
+            self._probes[url] = asyncio.create_task(self._probe(url))
+
+    async def _probe(self, url: str) -> None:
+        while self._suspended[url] and await self._is_alive(url):
+            pass
+        if self._suspended[url] and self._multiplexer:
+            self._multiplexer.forget(url)
+        for limit in self._suspended[url]:
+            if not limit.expired():
+                limit.reschedule(0)
 
     async def _is_alive(self, url: str) -> bool:
         try:
