@@ -491,3 +491,26 @@ async fn a_host_that_refuses_connections_keeps_a_lease_under_which_it_saves() {
         sleep(Duration::from_millis(500)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_waits_for_the_store_and_then_has_the_output_that_came_meanwhile() {
+    let rig = Rig::start().await;
+    let lease = rig.mount(rig.session().await).await.lease;
+    let progress = |output: &[u8], outcome| {
+        let stdout = Piece { offset: 0, data_base64: Base64::new(output) };
+        ExecProgress { started: true, stdout, stderr: Piece::default(), outcome }
+    };
+    let ended = progress(b"begun, done", Some(ExecOutcome::of_exit(3)));
+    for (first, expected) in
+        [(progress(b"begun", None), &ended), (progress(b"", None), &progress(b"", None))]
+    {
+        *rig.wires.shim_replies.lock() = [&ended, &first].map(|it| Exec::WIRE.encode(it)).into();
+        let outage = rig.store.outage.write().await;
+        let read = rig.ok(ReadOutput { lease, key: rig.key(), stdout_offset: 0, stderr_offset: 0 });
+        let recover = async {
+            sleep(Duration::from_millis(100)).await;
+            drop(outage);
+        };
+        assert_eq!(tokio::join!(read, recover).0, *expected);
+    }
+}

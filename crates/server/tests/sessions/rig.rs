@@ -65,6 +65,8 @@ pub struct Wires {
     /// Breaks the connections to the server.
     crashed: Notify,
     pub hosts: Mutex<BTreeMap<String, FakeHost>>,
+    /// What shims will answer, from the last to the first.
+    pub shim_replies: Mutex<Vec<Bytes>>,
 }
 
 pub struct Rig {
@@ -367,8 +369,9 @@ impl Transport for Wires {
             (_, Flush::NAME) => Ok(wire.encode(&self.flush(&to.0, wire.decode(&body)?).await?)),
             (_, ToShim::NAME) => {
                 let ToShim { lease, .. } = wire.decode(&body)?;
+                let reply = self.shim_replies.lock().pop().unwrap_or(Bytes::from_static(b"{}"));
                 match self.hosts.lock()[&*to.0].grants.contains_key(&lease) {
-                    true => Ok(wire.encode(&Bytes::from_static(b"{}"))),
+                    true => Ok(wire.encode(&reply)),
                     false => Err(Error::fenced("no such mount")),
                 }
             }
