@@ -44,8 +44,10 @@ impl ShardLeader {
             Finding::Answered(beat) if beat.leases.contains(&lease) => {
                 heartbeats::hear(node, &node.led(), Heartbeat::clone(&beat));
             }
-            // The answer may be stuck in this server's own queues.
-            Finding::Silent if node.mounts.is_heavy() => return false,
+            // The answer may be stuck in this server's own queues, or in those of a busy host.
+            Finding::Silent if node.mounts.is_heavy() || node.is_answering(&host.address) => {
+                return false;
+            }
             _ => {}
         }
         !self.holders.is_live(lease)

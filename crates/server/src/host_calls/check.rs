@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::Result;
+use forklog_core::limits::LEASE_TERM;
+use forklog_core::{Error, Result};
 use forklog_protocol::node::{Heartbeat, Probe};
 use forklog_protocol::{Address, Call, Net};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// How long a detour makes a server suspect its other routes too.
 const WARY_FOR: Duration = Duration::from_secs(10);
@@ -85,6 +86,10 @@ impl Link {
         self.state.lock().answered.max(checked)
     }
 
+    pub fn has_answered_within(&self, age: Duration) -> bool {
+        self.state.lock().answered.is_some_and(|at| at.elapsed() < age)
+    }
+
     pub fn has_news_within(&self, age: Duration) -> bool {
         self.last_news().is_some_and(|news| news.elapsed() < age)
     }
@@ -142,18 +147,26 @@ impl Link {
         checked.as_ref().filter(|(_, ended)| ended.elapsed() < age).map(|it| it.0.clone())
     }
 
+    /// It outlasts its check, since a late answer still tells an overloaded host from a frozen one.
+    async fn probe(self: Arc<Self>, net: Net, via: Option<Address>) -> Result<Heartbeat> {
+        let body = Probe::WIRE.encode(&Probe {});
+        let reply = super::send(&net, via.as_ref(), &self.host, Probe::NAME, body);
+        let reply =
+            timeout(LEASE_TERM, reply).await.map_err(|_| Error::unavailable("no answer"))??;
+        self.note_answer();
+        Probe::WIRE.decode(&reply)
+    }
+
     /// Prefers the direct route, and then the one in use, since a change sends every call again.
     async fn try_routes(
-        &self,
+        self: &Arc<Self>,
         net: &Net,
         mut witnesses: Vec<Address>,
         began: Instant,
     ) -> (Option<Address>, Finding) {
         let ask = |via: Option<Address>| async move {
-            let body = Probe::WIRE.encode(&Probe {});
-            let reply = super::send(net, via.as_ref(), &self.host, Probe::NAME, body).await;
-            let beat: Result<Heartbeat> = reply.and_then(|reply| Probe::WIRE.decode(&reply));
-            (via, beat)
+            let beat = tokio::spawn(self.clone().probe(net.clone(), via.clone())).await;
+            (via, beat.unwrap_or_else(|_| Err(Error::unavailable("the server is shutting down"))))
         };
         let mut asked = FuturesUnordered::from_iter([ask(None)]);
         let (in_use, mut route, mut finding) = (self.route.borrow().clone(), None, None);

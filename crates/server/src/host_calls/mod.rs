@@ -29,6 +29,8 @@ use crate::{Node, Routes};
 const QUIET_BEFORE_CHECK: Duration = Duration::from_millis(800);
 /// How often a detour that is in use is checked, so that it ends soon after its partition.
 const DETOUR_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// Longer than the time from one check of a silent host to the next.
+const ANSWER_LASTS: Duration = Duration::from_secs(3);
 const REFUSAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A host that goes on refusing for this long, and is not gone, must be sending heartbeats.
 const REFUSALS_TIMEOUT: Duration = Duration::from_millis(1600);
@@ -120,6 +122,11 @@ impl Node {
             sleep(REFUSAL_CHECK_INTERVAL).await;
             self.check(&link, REFUSAL_CHECK_INTERVAL / 2).await;
         }
+    }
+
+    /// Whether the host has lately answered any call, however long that took.
+    pub(crate) fn is_answering(&self, host: &Address) -> bool {
+        self.host_links.to(host).has_answered_within(ANSWER_LASTS)
     }
 
     /// Since when checks have shown that this run of the host has ended, if no heartbeat says

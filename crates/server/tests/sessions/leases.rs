@@ -514,3 +514,14 @@ async fn an_answer_waits_for_the_store_and_then_has_the_output_that_came_meanwhi
         assert_eq!(tokio::join!(read, recover).0, *expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_host_that_answers_too_slowly_for_any_probe_keeps_its_leases() {
+    let rig = Rig::start().await;
+    let lease = rig.mount(rig.session().await).await.lease;
+    rig.host("a", |host| (host.health, host.flush_time) = (Health::Overloaded, 3 * LEASE_TERM));
+    for _ in 0..5 {
+        rig.ok(KillCommand { lease, key: rig.key() }).await;
+    }
+    rig.ok(Save { lease }).await;
+}

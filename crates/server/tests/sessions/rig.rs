@@ -37,6 +37,8 @@ pub enum Health {
     Frozen,
     /// It answers, but its heartbeats do not arrive.
     Late,
+    /// The same, and each answer takes seconds.
+    Overloaded,
     /// It heartbeats, but cannot mount.
     Broken,
 }
@@ -351,6 +353,9 @@ impl Transport for Wires {
     async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes> {
         assert!(body.len() <= MESSAGE_BYTES_MAX);
         let (health, wire) = (self.hosts.lock().get(&*to.0).map(|host| host.health), Mount::WIRE);
+        if health == Some(Health::Overloaded) {
+            sleep(Duration::from_secs(3)).await;
+        }
         match (health, name) {
             (None, _) => {
                 let router = self.server.lock().clone().ok_or(Error::unavailable("no server"))?;
