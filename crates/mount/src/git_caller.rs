@@ -16,10 +16,25 @@ use crate::procfs::{has_idle_cores, proc_number};
 /// A git with longer arguments or a longer environment than this gets no hook.
 const TEXT_BYTES_MAX: u64 = 2 << 20;
 
+/// These count the fields of `/proc/PID/stat` that follow the name.
+const PARENT_FIELD: usize = 1;
+const START_TIME_FIELD: usize = 19;
+
 #[derive(Clone, Copy)]
 pub struct Caller(pub u32);
 
+/// Tells a caller from a later one that is given the same id.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Process {
+    id: u32,
+    start_time: usize,
+}
+
 impl Caller {
+    pub fn process(self) -> Option<Process> {
+        Some(Process { id: self.0, start_time: self.stat_field(START_TIME_FIELD)? })
+    }
+
     pub fn is_git(self) -> Option<bool> {
         let name = self.read("comm")?;
         Some(name == b"git\n" || name.starts_with(b"git-"))
@@ -50,13 +65,16 @@ impl Caller {
         let wanted = StatxFlags::INO | StatxFlags::MNT_ID;
         // The kernel then does not ask the directory's file system, which could be slow to answer.
         let cwd = statx(CWD, self.path("cwd"), AtFlags::STATX_DONT_SYNC, wanted).ok()?;
+        (cwd.stx_ino == number).then_some(())?;
         let top = self.working_directory()?;
         let mounts = mount_table(self.path("")).ok()?;
-        let is_alone = cwd.stx_ino == number
-            && mounts.iter().any(|it| it.id == cwd.stx_mnt_id && it.is_workspace)
+        let is_alone = mounts.iter().any(|it| it.id == cwd.stx_mnt_id && it.is_workspace)
             && !mounts.iter().any(|it| it.parent == cwd.stx_mnt_id && it.path.starts_with(&top));
-        let parent = proc_number(&File::open(self.path("stat")).ok()?, 1)?;
-        is_alone.then_some(parent as u32)
+        is_alone.then_some(self.stat_field(PARENT_FIELD)? as u32)
+    }
+
+    fn stat_field(self, field: usize) -> Option<usize> {
+        proc_number(&File::open(self.path("stat")).ok()?, field)
     }
 
     /// As the caller itself would name it.

@@ -10,6 +10,7 @@
 //! works directly in the mount and so cannot have come through an overlay.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
@@ -26,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use crate::connection::Connection;
 use crate::fuse::abi::{self, Args, InHeader, opcode};
 use crate::fuse::{Answer, FOREVER_SECONDS, answer_with, entry_out, ino_of, node_of};
-use crate::git_caller::Caller;
+use crate::git_caller::{Caller, Process};
 use crate::mount::blocking;
 
 /// Every git looks for this in its git directory before it reads the index.
@@ -74,6 +75,10 @@ pub struct GitHook {
     working: Arc<tokio::sync::Mutex<()>>,
     /// The latest answers that git has yet to read.
     unread: Mutex<VecDeque<(Unread, Charge)>>,
+    /// The last thread that listed a directory and was git, or 0.
+    listing_git: AtomicU32,
+    /// The last plain git for which mapped pages were written back.
+    flushed_for: Mutex<Option<Process>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -220,20 +225,32 @@ impl Call {
 
     async fn settings(&self, top_number: u64) -> Outcome {
         let caller = Caller(self.header.thread);
-        let look = move || (caller.is_git() != Some(false)).then(|| caller.as_git_in(top_number));
-        let found = match blocking(look).await {
-            Some(Some(git)) => self.hook().settings(&self.files, self.dir, &git).await.ok(),
-            Some(None) => None,
-            None => return Outcome::Stored,
+        let look = move || {
+            let may_be_git = caller.is_git() != Some(false);
+            may_be_git.then(|| (caller.process(), caller.as_git_in(top_number)))
+        };
+        let Some((process, git)) = blocking(look).await else { return Outcome::Stored };
+        let found = match git {
+            Some(git) => self.hook().settings(&self.files, self.dir, &git).await.ok(),
+            None => None,
         };
         // Git would stop if it could not read the file, and plain git is always right.
         let (settings, mended) = found.unwrap_or((Settings::Plain, None));
         self.drop_pages(mended).await;
         if !settings.has_hook() {
-            // This git asks no question, and would miss a file whose times a store has yet to move.
-            let _ = self.files.take_in_mmap_writes().await;
+            self.flush_for(process).await;
         }
         Outcome::Answer(entry_of(settings))
+    }
+
+    /// A plain git asks no question, and would miss a file whose times an mmap write has yet to move.
+    /// It looks its settings up five times or more as it starts, and the first of those is enough.
+    async fn flush_for(&self, process: Option<Process>) {
+        let flushed_for = &self.connection.git_hook.flushed_for;
+        let is_done = process.is_some() && *flushed_for.lock() == process;
+        if !is_done && self.files.take_in_mmap_writes().await.is_ok() {
+            *flushed_for.lock() = process;
+        }
     }
 
     async fn ask(&self, top_number: u64, question: &[u8]) -> Answer {
@@ -299,6 +316,19 @@ enum Outcome {
 }
 
 impl GitHook {
+    /// Whether a thread that lists a directory is git. Only speed may depend on it, since the answer
+    /// outlasts an `exec`.
+    pub fn is_lister_git(&self, thread: u32) -> bool {
+        if thread != 0 && self.listing_git.load(Ordering::Relaxed) == thread {
+            return true;
+        }
+        let is_git = Caller(thread).is_git() == Some(true);
+        if is_git {
+            self.listing_git.store(thread, Ordering::Relaxed);
+        }
+        is_git
+    }
+
     /// The mount must be quiesced.
     pub fn freeze(&self) -> FrozenGitHook {
         let unread = self.unread.lock().iter().map(|(answer, _)| answer.clone()).collect();

@@ -19,7 +19,6 @@ use crate::fuse::{
     Answer, FOREVER_SECONDS, answer_with, attributes, change, entry_out, extended_attributes,
     ino_of, node_of,
 };
-use crate::git_caller::Caller;
 use crate::git_hook::needs_lookup;
 
 const BLOCK_BYTES: u32 = 4096;
@@ -203,7 +202,7 @@ impl Operation<'_> {
         let abi::TransferIn { offset, size, .. } = self.args.take()?;
         // Other walkers go on to open or `stat` what they list. Git wants only the names, and making
         // the kernel's inodes for the files would be most of the cost of its `status`.
-        let wants_only_names = Caller(self.header.thread).is_git() == Some(true);
+        let wants_only_names = self.connection.git_hook.is_lister_git(self.header.thread);
         let (mut listing, mut listed) = (Vec::with_capacity(4 << 10), Vec::new());
         let take = |DirEntry { name, cookie, attr }: DirEntry<'_>| {
             let end = listing.len() + size_of::<abi::DirentPlus>() + name.len().next_multiple_of(8);
