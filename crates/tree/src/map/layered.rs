@@ -74,11 +74,18 @@ impl Layered {
         if let Some(edited) = self.edits.get(key) {
             return Ok(edited.as_deref());
         }
-        let leaf = match finger.0.take() {
-            Some(leaf) if leaf.spans(key) => leaf,
-            _ => self.map.leaf_for(key).await?,
-        };
-        Ok(finger.0.insert(leaf).get(key))
+        if let Some(leaf) = finger.0.take() {
+            match leaf.search(key) {
+                Ok(index) => return Ok(Some(finger.0.insert(leaf).value(index))),
+                // No other leaf can hold a key that lies between two of this one's.
+                Err(index) if (1..leaf.len()).contains(&index) => {
+                    finger.0 = Some(leaf);
+                    return Ok(None);
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(finger.0.insert(self.map.leaf_for(key).await?).get(key))
     }
 
     /// The first `limit` keys in `range`, in order, with their values.

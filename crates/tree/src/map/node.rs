@@ -164,11 +164,6 @@ impl Node {
         self.search(key).ok().map(|index| self.value(index))
     }
 
-    /// Whether no other leaf of its map can hold `key`.
-    pub fn spans(&self, key: &[u8]) -> bool {
-        self.len() > 0 && self.key(0) <= key && key <= self.key(self.len() - 1)
-    }
-
     /// The child of a branch that `key` belongs under.
     pub fn child_for(&self, key: &[u8]) -> usize {
         self.search(key).unwrap_or_else(|after| after.saturating_sub(1))
