@@ -47,7 +47,8 @@ impl EditMap {
         range: &KeyRange,
     ) -> impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)> + use<'a> {
         let start = Bound::Included(Headed::new(&range.start[..]));
-        let end = range.end.as_deref().map_or(Bound::Unbounded, |it| Bound::Excluded(Headed::new(it)));
+        let end =
+            range.end.as_deref().map_or(Bound::Unbounded, |it| Bound::Excluded(Headed::new(it)));
         self.0.range((start, end)).map(|(headed, value)| (&headed.key, value))
     }
 }
