@@ -11,7 +11,7 @@ use crate::Client;
 /// Two renewals in a row may be lost or late.
 const RENEWALS_PER_TTL: u32 = 3;
 /// Enough for many deletions to share each commit.
-const DELETES_AT_ONCE: usize = 512;
+const DELETES_AT_ONCE: usize = 384;
 
 impl Client {
     pub async fn renew(&self, lease: LeaseId) -> Result<Renewed> {

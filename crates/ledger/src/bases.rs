@@ -2,6 +2,9 @@
 //!
 //! A name is read as a reference to an image, so `x`, `x:latest` and `docker.io/library/x` are one name.
 //! Its row is under the shortest spelling, but earlier releases stored names as they were typed.
+//!
+//! No lock covers the names. A transaction reads each name and key that it depends on, and staging
+//! refuses it if one has changed, so of two that race for a name only one commits.
 
 use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Namespace, Result, Timestamp, UploadId};
 use forklog_log::Txn;
@@ -116,8 +119,7 @@ pub async fn holder_of(
     Ok(find_name(from, namespace, name).await?.filter(|it| it.is_live).map(|it| it.base))
 }
 
-/// Gives a base one more name. The mirrors of a base that has it now must have been revoked, and no
-/// other base may be made or deleted beside this.
+/// Gives a base one more name.
 pub async fn give_name(txn: &mut Txn, id: BaseId, name: &str) -> Result<()> {
     let deleted = || Error::unavailable(format!("base {id} was deleted before it could be named"));
     let mut base: Base = txn.row(id).await?.ok_or_else(deleted)?;
@@ -191,8 +193,7 @@ pub async fn begin_import(
     Ok(upload)
 }
 
-/// Turns an upload into a base, unless another with the same key got there first. No other import
-/// may finish, and no base be deleted, beside this one.
+/// Turns an upload into a base, unless another with the same key got there first.
 pub async fn finish_import(
     txn: &mut Txn,
     upload: UploadId,
@@ -214,8 +215,7 @@ pub async fn finish_import(
     publish(txn, upload, import, root, now).await
 }
 
-/// Makes a base of `root`, which the family `owner` has pinned for `upload`. As for
-/// [`finish_import`], no other base may be made or deleted beside it.
+/// Makes a base of `root`, which the family `owner` has pinned for `upload`.
 pub async fn commit(
     txn: &mut Txn,
     upload: UploadId,

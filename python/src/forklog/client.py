@@ -29,7 +29,7 @@ Labels = Mapping[str, str]
 
 HELD_POLL = 0.1
 # Enough for many deletions to share each commit.
-DELETES_AT_ONCE = 64
+DELETES_AT_ONCE = 384
 # Long enough for a slow link to finish a pack.
 PROGRESS_LOOK = 5.0
 LOOKS_PER_TIMEOUT = 5

@@ -18,7 +18,6 @@ use futures::future::try_join_all;
 use super::limits;
 use super::namespaces::spelling;
 use super::pins::AskPin;
-use crate::soft_state::InFlightKey;
 use crate::{Node, Routes, ShardLeader};
 
 const NANOS: u64 = 1_000_000_000;
@@ -126,7 +125,6 @@ async fn delete_base(led: Arc<ShardLeader>, call: DeleteBase) -> Result<Deleted>
     if led.shard.row::<Base>(id).await?.is_some() {
         check_unused(&led, id).await?;
     }
-    let _catalog = led.in_flight.enter(InFlightKey::Catalog).await?;
     let mut txn = led.begin_unmirrored(id).await?;
     let outcome = async {
         if let Some(base) = txn.row::<Base>(id).await? {

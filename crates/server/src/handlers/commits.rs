@@ -13,7 +13,6 @@ use forklog_protocol::api::{Commit, Imported};
 use forklog_protocol::namespace;
 
 use super::{NO_FAMILY_LOCK, limits};
-use crate::soft_state::InFlightKey;
 use crate::{Routes, ShardLeader};
 
 pub fn register(routes: &mut Routes) {
@@ -42,7 +41,6 @@ async fn commit(led: Arc<ShardLeader>, call: Commit) -> Result<Imported> {
         Err(refusal) => return led.confirmed(Err(refusal)).await,
     };
 
-    let _catalog = led.in_flight.enter(InFlightKey::Catalog).await?;
     let (mut txn, now) = (led.begin(work.id.family).await?, led.node.env.now());
     let outcome = bases::commit(&mut txn, work.id, import, (source, root), now).await;
     finish(txn, outcome).await

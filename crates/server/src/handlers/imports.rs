@@ -18,7 +18,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::namespaces::spelling;
 use super::{NO_FAMILY_LOCK, limits};
-use crate::soft_state::InFlightKey;
 use crate::{Node, Routes, ShardLeader};
 
 const READS_AT_ONCE: usize = 64;
@@ -103,17 +102,21 @@ async fn finish_import(led: Arc<ShardLeader>, call: FinishImport) -> Result<Impo
             return led.confirmed(Err(refusal)).await;
         }
     }
-    let _catalog = led.in_flight.enter(InFlightKey::Catalog).await?;
     let mut txn = led.begin_to_finish_import(upload).await?;
     let outcome = bases::finish_import(&mut txn, upload, root, led.node.env.now()).await;
-    led.workers.forget(upload);
-    if outcome.as_ref().is_err_and(|error| !error.is_retryable()) {
+    let outcome = if outcome.as_ref().is_err_and(|error| !error.is_retryable()) {
         // The name that it found taken may become free before a late copy of the call arrives.
         txn.discard();
         uploads::close(&mut txn, upload).await?;
-        return txn.commit().await.and(outcome);
+        txn.commit().await.and(outcome)
+    } else {
+        finish(txn, outcome).await
+    };
+    // One that lost a race for its name or key is tried again, so it must not look abandoned.
+    if !outcome.as_ref().is_err_and(Error::is_retryable) {
+        led.workers.forget(upload);
     }
-    finish(txn, outcome).await
+    outcome
 }
 
 /// The client built the tree. Nothing would keep a chunk of any other family alive for it, and

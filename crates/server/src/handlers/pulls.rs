@@ -9,7 +9,6 @@ use forklog_protocol::{namespace, while_wanted};
 use futures::future::BoxFuture;
 
 use super::limits;
-use crate::soft_state::InFlightKey;
 use crate::{Routes, ShardLeader};
 
 /// This crate reaches the network only through what it is given, and that goes for registries too.
@@ -30,16 +29,19 @@ async fn pull(led: Arc<ShardLeader>, call: Pull) -> Result<Pulled> {
 
 /// Takes the name from any other base, as a tag moves. That base stays, for the sessions that it has.
 async fn give_name(led: &ShardLeader, namespace: Namespace, name: &str, id: BaseId) -> Result<()> {
-    // The many callers of one pull need not take turns to find that the first has named it.
-    if bases::holder_of(&led.shard, namespace, name).await? == Some(id) {
-        return led.confirmed(Ok(())).await;
-    }
-    let _catalog = led.in_flight.enter(InFlightKey::Catalog).await?;
-    let mut txn = match bases::holder_of(&led.shard, namespace, name).await? {
+    // The many callers of one pull take turns only until the first has named it.
+    let holder = bases::holder_of(&led.shard, namespace, name).await?;
+    let mut txn = match holder {
         Some(holder) if holder == id => return led.confirmed(Ok(())).await,
         Some(holder) => led.begin_unmirrored(holder).await?,
         None => led.begin(id.0).await?,
     };
+    match bases::holder_of(&txn, namespace, name).await? {
+        now if now == Some(id) => return txn.commit().await,
+        // Another base has taken the name meanwhile, and its mirrors were not revoked.
+        now if now != holder => return Err(Error::unavailable(format!("{name} has just moved"))),
+        _ => {}
+    }
     let outcome = bases::give_name(&mut txn, id, name).await;
     finish(txn, outcome).await
 }

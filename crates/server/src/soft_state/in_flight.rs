@@ -15,8 +15,6 @@ pub enum InFlightKey {
     Key(Scope, Digest),
     /// Making the mirror of this spelling of a base.
     Mirror(Digest),
-    /// Changing which bases there are.
-    Catalog,
     Repair,
 }
 

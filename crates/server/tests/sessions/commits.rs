@@ -1,8 +1,12 @@
 //! Bases that are made of sessions.
 
+use std::time::Duration;
+
 use forklog_core::ErrorKind::*;
 use forklog_core::{BaseId, SessionId};
 use forklog_protocol::api::*;
+use futures::future::join_all;
+use tokio::time::Instant;
 
 use crate::files::LARGE;
 use crate::rig::{Health, Rig, SHARDS};
@@ -83,4 +87,45 @@ async fn a_refused_commit_leaves_nothing_behind() {
     rig.ok(call.clone()).await;
     assert_eq!(rig.refused(Commit { name: "newer".into(), ..call }).await, KeyReused);
     assert_eq!(rig.contents(rig.create("new").await).await.len(), 1);
+}
+
+const ROUND_TRIP: Duration = Duration::from_millis(30);
+
+#[tokio::test(start_paused = true)]
+async fn many_commits_and_deletes_share_their_round_trips_and_a_name_has_one_winner() {
+    let rig = Rig::start().await;
+    let session = rig.create(rig.import(None, &[("file", LARGE)]).await).await;
+    *rig.store.latency.lock() = ROUND_TRIP;
+    let (client, started) = (rig.client(), Instant::now());
+    let commit =
+        async |number| client.call(&rig.commit(session, &format!("n{}", number / 2))).await;
+    let outcomes = join_all((0..200).map(commit)).await;
+    for pair in outcomes.chunks(2) {
+        let mut kinds = Vec::from_iter(pair.iter().map(|it| it.as_ref().err().map(|it| it.kind)));
+        kinds.sort_by_key(Option::is_some);
+        assert_eq!(kinds, [None, Some(Invalid)]);
+    }
+    join_all(outcomes.iter().flatten().map(|made| rig.delete_base(made.base))).await;
+    assert_eq!(rig.ok(ListBases::default()).await.bases.len(), 1);
+    assert!(started.elapsed() < 50 * ROUND_TRIP, "{:?}", started.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_of_many_families_overlaps_its_round_trips_and_tells_its_progress() {
+    let rig = Rig::start().await;
+    let base = rig.import(None, &[("file", LARGE)]).await;
+    for _ in 0..100 {
+        rig.write(rig.create(base).await, &[("own", LARGE)]).await;
+    }
+    *rig.store.latency.lock() = ROUND_TRIP;
+    let started = Instant::now();
+    let watch = async {
+        tokio::time::sleep(10 * ROUND_TRIP).await;
+        rig.ok(CheckProgress).await.expect("it is still running")
+    };
+    let (checked, (_, bytes_so_far)) = tokio::join!(rig.ok(Check::default()), watch);
+    assert_eq!((checked.families, checked.problems), (101, Vec::new()));
+    assert!((1..checked.bytes).contains(&bytes_so_far));
+    assert!(started.elapsed() < 50 * ROUND_TRIP, "{:?}", started.elapsed());
+    assert_eq!(rig.ok(CheckProgress).await, None);
 }

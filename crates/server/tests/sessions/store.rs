@@ -1,6 +1,7 @@
 //! A store in memory that can stop at one request for a family's packs.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -28,6 +29,8 @@ pub struct TrappedStore {
     /// While it is locked for writing, every request waits.
     pub outage: RwLock<()>,
     disarmed: Notify,
+    /// What every request takes, in simulated time.
+    pub latency: Mutex<Duration>,
 }
 
 impl TrappedStore {
@@ -58,6 +61,10 @@ impl TrappedStore {
 
     async fn guard<T>(&self, key: &str, request: impl Future<Output = Result<T>>) -> Result<T> {
         drop(self.outage.read().await);
+        let latency = *self.latency.lock();
+        if !latency.is_zero() {
+            tokio::time::sleep(latency).await;
+        }
         let state =
             self.trap.lock().as_mut().filter(|_| is_of_a_family(key)).map(|(trap, left)| {
                 *left -= 1;
