@@ -119,7 +119,7 @@ pub async fn holder_of(
     Ok(find_name(from, namespace, name).await?.filter(|it| it.is_live).map(|it| it.base))
 }
 
-/// Gives a base one more name.
+/// Gives a base one more name. The mirrors of a base that has it now must have been revoked.
 pub async fn give_name(txn: &mut Txn, id: BaseId, name: &str) -> Result<()> {
     let deleted = || Error::unavailable(format!("base {id} was deleted before it could be named"));
     let mut base: Base = txn.row(id).await?.ok_or_else(deleted)?;
