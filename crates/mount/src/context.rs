@@ -13,6 +13,7 @@ use crate::attach::clear_mounts;
 use crate::fuse::abi::ROOT;
 use crate::mount::{Mount, failed};
 use crate::pages::{queue_limit, write_back};
+use crate::priority::start_minder;
 use crate::self_calls::SelfCalls;
 
 /// The ways to mount, of which each kernel lets at most some hear `syncfs`.
@@ -54,6 +55,7 @@ impl MountContext {
                 Error::invalid(format!("cannot keep mounts in {}: {error}", dir.display()))
             })?;
         clear_mounts(&dir, keep)?;
+        start_minder();
         let context = Arc::new(Self {
             dir,
             hears_syncfs: OnceLock::new(),

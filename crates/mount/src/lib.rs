@@ -6,6 +6,7 @@
 //! | `attach` | a mount's place in the machine: its directory, its loop device and the mount table |
 //! | `fuse` | the kernel's messages, and the device that carries them |
 //! | `connection` | serving one mount's requests |
+//! | `priority` | letting a mount's thread share a core with its caller |
 //! | `pages` | keeping the kernel's cached pages and the workspace alike |
 //! | `self_calls` | the host's own calls into its mounts |
 
@@ -20,6 +21,7 @@ mod handover;
 mod mount;
 mod mounter;
 mod pages;
+mod priority;
 mod procfs;
 mod self_calls;
 
@@ -29,3 +31,4 @@ pub use attach::{
 pub use context::would_save_on_syncfs;
 pub use handover::FROZEN_FORMAT;
 pub use mounter::{Fuse, MountArgs};
+pub use priority::reset_new_thread;

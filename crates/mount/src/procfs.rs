@@ -8,6 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
+/// Of `/proc/<thread>/stat`, counted from the field after the name.
+const LAST_CORE_FIELD: usize = 36;
 /// Of `/proc/loadavg`.
 const RUNNABLE_THREADS_FIELD: usize = 3;
 
@@ -43,13 +45,22 @@ pub fn is_dying(thread: u32) -> Option<bool> {
     Some(pending & (bit(libc::SIGKILL) | dumping) != 0)
 }
 
+fn read_of_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
+    fs::read(path_of_thread(thread, file)?).ok()
+}
+
+/// The core on which `thread` last ran. This blocks while the thread is in the middle of an `exec`.
+pub fn last_core(thread: u32) -> Option<usize> {
+    proc_number(&File::open(path_of_thread(thread, "stat")?).ok()?, LAST_CORE_FIELD)
+}
+
 /// A caller outside our PID namespace has the id 0. A `/proc` that was mounted for another
 /// namespace has other threads under our ids.
-fn read_of_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
+fn path_of_thread(thread: u32, file: &str) -> Option<String> {
     static HAS_OUR_IDS: LazyLock<bool> = LazyLock::new(|| {
         fs::read_link("/proc/self").is_ok_and(|it| it.as_os_str() == &*process::id().to_string())
     });
-    (*HAS_OUR_IDS).then(|| fs::read(format!("/proc/{thread}/{file}")).ok())?
+    (*HAS_OUR_IDS).then(|| format!("/proc/{thread}/task/{thread}/{file}"))
 }
 
 /// Whether the machine has fewer threads that want to run than it has cores.

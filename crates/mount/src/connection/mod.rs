@@ -7,6 +7,7 @@
 //! and attributes true, which matters because they never expire.
 
 mod cookies;
+mod following;
 mod life;
 mod lookups;
 mod notices;

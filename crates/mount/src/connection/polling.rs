@@ -18,10 +18,16 @@ pub struct Poller {
 }
 
 impl Poller {
-    /// Calls `receive`, which may sleep, after polling if that is likely to pay.
-    pub fn wait<T>(&mut self, device: &Device, receive: impl FnOnce() -> T) -> T {
+    /// Calls `receive`, which may sleep, after polling if that is likely to pay. On the caller's own
+    /// core, polling would only keep it from making its next request.
+    pub fn wait<T>(
+        &mut self,
+        device: &Device,
+        shares_core: bool,
+        receive: impl FnOnce() -> T,
+    ) -> T {
         let since = Instant::now();
-        if self.is_busy && has_idle_cores(since) {
+        if self.is_busy && !shares_core && has_idle_cores(since) {
             while !device.await_request(Duration::ZERO) && since.elapsed() < POLL_TIME {}
         }
         let received = receive();

@@ -17,9 +17,11 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::Connection;
+use super::following::Follower;
 use super::polling::Poller;
 use crate::fuse::RequestBuffer;
 use crate::fuse::abi::opcode;
+use crate::priority::Priority;
 
 /// Processes ignore it by default, so one that outlasts an `exec` does no harm.
 const WAKE_UP: libc::c_int = libc::SIGURG;
@@ -88,6 +90,7 @@ impl Drop for Reader {
 
 fn read_requests(connection: &Arc<Connection>, state: &watch::Sender<State>) {
     let (mut buffer, mut poller) = (RequestBuffer::default(), Poller::default());
+    let mut follower = Follower::new();
     loop {
         let current = *state.borrow();
         match current {
@@ -103,8 +106,10 @@ fn read_requests(connection: &Arc<Connection>, state: &watch::Sender<State>) {
             }
             State::Stopped => return,
         }
-        match poller.wait(&connection.device, || connection.device.receive(&mut buffer)) {
+        let (device, buffer) = (&connection.device, &mut buffer);
+        match poller.wait(device, follower.is_following(), || device.receive(buffer)) {
             Ok((header, args)) => {
+                follower.note_request(header, args, Priority::may_lower);
                 connection.serve(header, args);
                 // Every save asks this, so an idle mount does not keep the pages of its last write.
                 if header.opcode == opcode::STATFS {

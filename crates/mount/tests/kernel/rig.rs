@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Env, Epoch, LeaseId, Position, Result, SessionId, Snapshot};
-use forklog_mount::{Fuse, MountArgs};
+use forklog_mount::{Fuse, MountArgs, reset_new_thread};
 use forklog_protocol::api::{Fsync, Owner};
 use forklog_protocol::node::{Append, Files, Fold, Grant, RotateUpload};
 use forklog_protocol::{Address, Caller, Incoming, Net, Router, Servers, Transport};
@@ -48,8 +48,11 @@ impl Rig {
         // A host does the same. The usual 1,024 descriptors are too few for a storm of mounts.
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
-        let runtime =
-            Builder::new_multi_thread().max_blocking_threads(BLOCKING_THREADS).enable_all().build();
+        let runtime = Builder::new_multi_thread()
+            .on_thread_start(reset_new_thread)
+            .max_blocking_threads(BLOCKING_THREADS)
+            .enable_all()
+            .build();
         let (runtime, dir) = (runtime.unwrap(), tempfile::tempdir().unwrap());
         let packs = MemoryPacks::new();
         let (base, fuse) = runtime.block_on(async {
