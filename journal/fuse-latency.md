@@ -1,6 +1,6 @@
 # The latency of a round trip
 
-[One thread for each mount](one-thread-for-each-mount.md) has since replaced the pool of workers and the following.
+[One thread for each mount](one-thread-for-each-mount.md) has since replaced the pool of workers, and [idle hosts](idle-hosts.md) has the following as it is now.
 
 ## Problem
 

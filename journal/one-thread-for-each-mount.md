@@ -41,7 +41,7 @@ machine that other work kept busy:
 | | 0.16–0.20 | 0.17 | 0.17–0.19 | 0.17–0.18 |
 
 Yielding before `read` gained nothing either, nor did giving large reads to other threads. So following
-the caller's core is gone, with its minder thread. It did help a lone program, which now pays:
+the caller's core went, with its minder thread, until [idle hosts](idle-hosts.md) brought it back. A lone program paid:
 
 | alone, s | ext4 | following | polling (kept) | sleeping |
 |---|---|---|---|---|

@@ -1,0 +1,106 @@
+# Idle hosts: following the caller, and why not io_uring
+
+## Problem
+
+Agents mostly wait for a model, so most of a host's cores sleep. A round trip then wakes two of them, and
+takes 64 µs where one core alone takes 8. Polling spares one of the two wake-ups, and leaves 21 µs.
+
+FUSE over io_uring gives each core a queue, and a daemon that only answers took 11 µs with it. So we built it.
+
+All figures are from 8 cores of a virtual AMD EPYC machine with Linux 7.3, whose speed drifted by half between
+runs. Compare within a table.
+
+## The 11 µs were an accident
+
+The first real run was the opposite of what we expected. `tar x` took 12.6 to 17.1 s by the ring, and 5.4 to 5.7
+through `/dev/fuse`.
+
+A ring brings the request to the caller's core, but nothing keeps the caller there. The answer wakes it while
+that core is busy with the daemon, so the scheduler picks an idle one, and the next request wakes the daemon's
+thread on that core. `experiments/minifuse.c` escaped this only while it shared its client's scheduling group and
+did less work than the client. We think that the scheduler then left the sleeping client on its run queue, since a
+large weight has the same effect. A sandbox is never in its host's group.
+
+| µs an append, by the ring, one run on a noisy machine | usual priority | `nice -20` | `SCHED_FIFO` | `SCHED_BATCH` | a slice of 100 µs | `SCHED_IDLE` |
+|---|---|---|---|---|---|---|
+| one group, no work | 22 | 13 | 99 | 27 | 133 | 14 |
+| one group, 8 µs of work | 118 | 27 | 163 | 94 | 150 | 24 |
+| two groups, no work | 157 | 149 | 188 | 70 | 124 | 16 |
+| two groups, 8 µs of work | 121 | 107 | 132 | 122 | 108 | 23 |
+
+Only idle priority works everywhere, because the kernel counts a core that runs nothing else as idle. And with
+that priority `/dev/fuse` does as well, if its thread moves to the caller's core. This is the roofline:
+
+| µs, a daemon that only answers | sleeping | polling | following | following at idle priority | a ring at idle priority | both tied to one core |
+|---|---|---|---|---|---|---|
+| an append | 64 | 21 | 63 | 9.9 | 9.4 | 7.9 |
+| a name unpacked | 482 | 220 | 445 | 93 | 95 | 82 |
+| a file read | 180 | 71 | 211 | 45 | 44 | 43 |
+| a file searched, by nine threads | 108 | 52 | 120 | 88 | 40 | 54 |
+
+## Each way in the real host
+
+One binary, the sides in turn, two runs, on Django 5.1.4's source (10,000 names) in fresh mounts:
+
+| seconds | ext4 | polling | **following** | a ring at idle priority |
+|---|---|---|---|---|
+| `tar x` | 0.60–0.64 | 3.45–3.97 | 1.94–2.09 | 2.12–2.22 |
+| 50,000 appends | 0.22 | 2.03–2.11 | 1.02–1.07 | 1.16–1.17 |
+| `grep -r` | 0.21–0.28 | 1.51–1.67 | 0.87–0.97 | 0.86–0.95 |
+| `git grep`, which has eight threads | 0.10–0.12 | 0.90–0.95 | 0.89–0.93 | 0.44–0.47 |
+| 24 × `grep -r` | 0.71–0.83 | 3.21–4.29 | 3.14–3.29 | 2.91–3.09 |
+| 24 × `git grep` | 0.69–0.83 | 2.86–2.90 | 2.87–2.97 | 2.74–2.78 |
+| 24 × `tar x` of a part | 1.78–2.07 | 5.49–6.03 | 5.13–5.63 | 5.02–5.93 |
+| making 96 mounts | | 0.32–0.36 | 0.35–0.36 | 0.32–0.33 |
+
+Following also halves the CPU of the first three rows, since nothing spins. We feared for a host that is half full,
+so we tried that too, in three runs:
+
+| seconds | ext4 | polling | following |
+|---|---|---|---|
+| 4 × `tar x` of a part | 0.48–0.51 | 2.53–2.75 | 1.47–1.68 |
+| 7 × the same | 0.58–0.65 | 1.63–2.12 | 1.49–1.59 |
+| `tar x` beside five spinning processes | 0.54–0.65 | 3.09–3.70 | 1.78–2.11 |
+| 600 × `cat`, each a process | 1.18–1.27 | 1.59–2.14 | 2.02–2.35 |
+| writing 300 MiB | 0.12 | 0.46–0.53 | 0.41–0.42 |
+
+## Why the ring is not kept
+
+**It breaks a promise that no daemon can mend.** A program can be killed while its host is frozen, because the
+kernel takes back a request that nobody has read. On a ring, `fuse_uring_queue_fuse_req` gives the request to an idle
+entry at once, and from then on it cannot be taken back. The killed program stays until the host thaws or dies.
+The test of a host that is killed while it drops pages found this. A queue must have an idle entry to be served at all.
+
+It also wins only where several threads ask at once, and takes 1,300 lines, Linux 6.18, root, the machine's own PID
+namespace, every possible core and a setting that is off by default.
+
+Everything else could be kept. `experiments/io-uring.patch` passed the mount tests, and those of upgrades with
+programs busy on four cores. Neither the history checker nor any kernel but 7.3 was run with it. Whoever tries again will need these,
+which come from `fs/fuse/dev_uring.c` of 7.3 and of a stable kernel before it:
+
+| the kernel | the patch |
+|---|---|
+| keeps no order between queues | All requests are still numbered from one counter. A write-back, a flush and an `fsync` wait for the missing numbers, and one that never comes is a killed write. |
+| leaves an entry with a request until it is answered | A queue whose entries all wait gets another. |
+| does not give a new entry what is already queued | A `statfs` on that core uses it once, and its answer fetches the next. |
+| fails a request with `ECANCELED` if its entry's ring ends, and has no command to take an entry back | Before an `exec`, reads ahead in a hidden file fill every idle entry. The successor commits them, from buffers at the same addresses. |
+| tells of no signal that came while a request was queued | Every waiting caller is watched in `/proc`. |
+| keeps a ring while it is mapped, and with it the devices | The queues are in our own memory (`NO_MMAP`), which the `io-uring` crate cannot do. A killed host with a self-call under way could otherwise never die. |
+| counts a thread that waits on a ring as waiting for a disk | `NO_IOWAIT`. Without it an idle host showed over 50% `iowait`. |
+
+## Following, the second time
+
+We had [removed following](one-thread-for-each-mount.md#serving) when only full hosts seemed to matter. It is simpler
+with a thread for each mount, and keeps the one order of requests, so no promise depends on it.
+
+- **Starvation.** A minder looks every millisecond, and restores a thread that has served nothing since. It sleeps
+  once every mount has been quiet for 20 ms. A starved thread may hold a lock that other mounts need for that
+  long, which is one more reason to follow only while cores are idle.
+- **Reading the caller's core can deadlock.** `/proc/PID/stat` waits for a lock that `exec` holds while it closes files
+  and writes mapped pages back, which needs this very thread. The first design had that fault, and we found it by reading.
+  The core is now looked up only during requests that `exec` never makes under that lock, and whose caller must wait.
+- **Several threads** are not followed, as the roofline's last row shows. A run that ends within 16 requests doubles the
+  run that the next one needs.
+- **A large file that is read in order** is not followed either, so that reading ahead overlaps with the program.
+- **New threads** inherit the core and the priority, and programs that they start would see one core. The runtime
+  resets each thread as it starts.
