@@ -42,9 +42,11 @@ pub fn container_id(mount_dir: &Path, lease: LeaseId) -> String {
 /// Returns whether the container had cgroups, and all of them have gone.
 pub fn remove_those_of(id: &str) -> bool {
     let outcomes = parents().into_iter().map(|parent| fs::remove_dir(parent.join(id)));
-    let is_absent =
-        |it: &io::Result<()>| it.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
-    let found = Vec::from_iter(outcomes.filter(|it| !is_absent(it)));
+    // A cgroup that is in use is busy, so a directory that is not empty is none.
+    let is_no_cgroup = |cause: &io::Error| {
+        matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::DirectoryNotEmpty)
+    };
+    let found = Vec::from_iter(outcomes.filter(|it| !it.as_ref().is_err_and(is_no_cgroup)));
     !found.is_empty() && found.iter().all(io::Result::is_ok)
 }
 

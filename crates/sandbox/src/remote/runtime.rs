@@ -9,7 +9,7 @@ use std::process::{Command, Stdio};
 use forklog_core::{Error, Result};
 use forklog_protocol::api::{Base64, Network};
 use forklog_protocol::node::Offer;
-use rustix::mount::{UnmountFlags, unmount};
+use rustix::mount::{MountFlags, mount};
 use serde::{Deserialize, Serialize};
 
 use super::cgroups;
@@ -19,6 +19,9 @@ use crate::view::isolate_mounts;
 
 /// Where a trial finds the machine's shell and its libraries.
 const SYSTEM_DIRECTORIES: [&str; 4] = ["/bin", "/lib", "/lib64", "/usr"];
+const RUNC: &str = "runc";
+/// runc lives for a few milliseconds, in which Go's idle threads and its collector only cost.
+const RUNC_VARIABLES: [(&str, &str); 2] = [("GOMAXPROCS", "1"), ("GOGC", "off")];
 const CRUN: &str = "crun";
 const GVISOR: &str = "runsc";
 /// By default gVisor keeps writes to the root in an overlay, and takes the root for its own, so that
@@ -161,13 +164,14 @@ impl Runtime {
     /// controller there. The thread must have a mount namespace of its own.
     pub(crate) fn adapt_mounts(&self) {
         if self.program.ends_with(CRUN) && !cgroups::are_version_2() {
-            let _ = unmount(cgroups::HYBRID_MOUNT_POINT, UnmountFlags::DETACH);
+            // It still writes there, so the place is covered, and not merely unmounted.
+            let _ = mount("tmpfs", cgroups::HYBRID_MOUNT_POINT, "tmpfs", MountFlags::NODEV, None);
         }
     }
 
     /// Whether deleting a container that has exited only removes its cgroups and its state.
     pub(crate) fn leaves_only_cgroups(&self) -> bool {
-        self.arguments.is_empty() && ["runc", CRUN].iter().any(|it| self.program.ends_with(it))
+        self.arguments.is_empty() && [RUNC, CRUN].iter().any(|it| self.program.ends_with(it))
     }
 
     /// The runtime, working in `bundle` and keeping its state there.
@@ -175,6 +179,9 @@ impl Runtime {
         let mut command = Command::new(&self.program);
         command.env_clear().env("PATH", spec::DEFAULT_PATH).current_dir(bundle);
         command.arg("--root").arg(bundle.join("state"));
+        if self.program.ends_with(RUNC) {
+            command.envs(RUNC_VARIABLES);
+        }
         if self.is_gvisor() {
             command.args(GVISOR_ARGUMENTS).args((!has_network).then_some("--network=none"));
         }
