@@ -125,12 +125,15 @@ impl Servers {
                     sleep_until(until).await;
                 }
                 let silent = waiting_for.lock().replace(to.clone()).filter(|it| *it != to);
+                let sent = Instant::now();
                 let send = series.send(|body| self.net.0.send(&to, C::NAME, body));
                 let reply = self.outages.watch(Service::Leader(shard), send).await;
                 waiting_for.lock().take_if(|server| *server == to);
                 let reply = reply?;
                 let (mut known, now) = (self.known.write(), Instant::now());
                 known.last_answers.insert(to.clone(), now);
+                // A rival that was slow too shows an overload, to which another hop would only add.
+                let silent = silent.filter(|_| now - sent < HEDGE_AFTER / 3);
                 known.overtaken.extend(silent.map(|server| (server, now)));
                 drop(known);
                 if !is_first {

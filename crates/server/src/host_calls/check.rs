@@ -13,18 +13,14 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
-/// How long a detour makes a server suspect its other routes too.
-const WARY_FOR: Duration = Duration::from_secs(10);
+use super::patience::Patience;
+
 /// With the lease's term, this bounds how long a frozen host's sessions stay `held`.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A port that refuses for this long has no process. One refusal may be a restart or an upgrade.
 const REFUSALS_UNTIL_GONE: Duration = Duration::from_secs(1);
 /// Refusals further apart than this say nothing of the time between them.
 const REFUSAL_GAP_MAX: Duration = Duration::from_millis(400);
-
-/// When this server last found that it needed a detour to any host.
-#[derive(Clone, Default)]
-pub struct LastDetour(Arc<Mutex<Option<Instant>>>);
 
 #[derive(Clone)]
 pub enum Finding {
@@ -39,7 +35,7 @@ pub enum Finding {
 
 pub struct Link {
     host: Address,
-    last_detour: LastDetour,
+    patience: Arc<Patience>,
     /// The server that passes calls on, if they do not go directly.
     route: watch::Sender<Option<Address>>,
     /// The last check, with the time at which it ended.
@@ -59,17 +55,9 @@ struct State {
 }
 
 impl Link {
-    pub fn new(host: Address, last_detour: LastDetour) -> Arc<Self> {
+    pub fn new(host: Address, patience: Arc<Patience>) -> Arc<Self> {
         let (route, checked, state) = Default::default();
-        Arc::new(Self { host, last_detour, route, checked, state })
-    }
-
-    /// Many times a healthy host's round trip. A call waits this long before it causes a check, and the
-    /// direct route is then tried alone for as long, so that a healthy host costs other servers nothing.
-    /// A server that is cut off from one host is probably cut off from the next, and waits less.
-    pub fn patience(&self) -> Duration {
-        let is_wary = self.last_detour.0.lock().is_some_and(|at| at.elapsed() < WARY_FOR);
-        Duration::from_millis(if is_wary { 75 } else { 250 })
+        Arc::new(Self { host, patience, route, checked, state })
     }
 
     pub fn route(&self) -> watch::Receiver<Option<Address>> {
@@ -134,7 +122,7 @@ impl Link {
             let began = Instant::now();
             let (route, finding) = link.try_routes(&net, witnesses, began).await;
             if route.is_some() {
-                *link.last_detour.0.lock() = Some(Instant::now());
+                link.patience.note_detour();
             }
             link.route.send_if_modified(|old| std::mem::replace(old, route.clone()) != route);
             link.state.lock().note(&finding, began);
@@ -149,11 +137,14 @@ impl Link {
 
     /// It outlasts its check, since a late answer still tells an overloaded host from a frozen one.
     async fn probe(self: Arc<Self>, net: Net, via: Option<Address>) -> Result<Heartbeat> {
-        let body = Probe::WIRE.encode(&Probe {});
+        let (body, sent) = (Probe::WIRE.encode(&Probe {}), Instant::now());
         let reply = super::send(&net, via.as_ref(), &self.host, Probe::NAME, body);
         let reply =
             timeout(LEASE_TERM, reply).await.map_err(|_| Error::unavailable("no answer"))??;
         self.note_answer();
+        if via.is_none() {
+            self.patience.note_round_trip(sent.elapsed());
+        }
         Probe::WIRE.decode(&reply)
     }
 
@@ -170,10 +161,11 @@ impl Link {
         };
         let mut asked = FuturesUnordered::from_iter([ask(None)]);
         let (in_use, mut route, mut finding) = (self.route.borrow().clone(), None, None);
-        let head_start = self.patience();
         loop {
+            // The direct route is tried alone at first, so that a healthy host costs other servers nothing.
+            let head_start = self.patience.get();
             let patience = match finding {
-                None if !witnesses.is_empty() => head_start,
+                None if !witnesses.is_empty() => head_start.min(CHECK_TIMEOUT),
                 None => CHECK_TIMEOUT,
                 // A better route gets as long again.
                 Some(_) => 2 * head_start,
@@ -186,9 +178,11 @@ impl Link {
                 Ok(Some((None, Err(error)))) if error.is_refused() => {
                     finding.get_or_insert(Finding::Refused);
                 }
+                // Other hosts' answers have shown meanwhile that every route is slow.
+                Err(_) if self.patience.get() > head_start => continue,
                 Ok(None) => return (route, finding.unwrap_or(Finding::Failed)),
-                Err(_) if witnesses.is_empty() => {
-                    return (route, finding.unwrap_or(Finding::Silent));
+                Err(_) if witnesses.is_empty() || patience == CHECK_TIMEOUT => {
+                    return finding.map_or((in_use, Finding::Silent), |finding| (route, finding));
                 }
                 Ok(Some(_)) | Err(_) => {}
             }

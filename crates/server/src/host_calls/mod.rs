@@ -8,6 +8,7 @@
 //! soon things happen.
 
 mod check;
+mod patience;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,11 +16,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use check::Finding;
-use check::{LastDetour, Link};
+use check::Link;
 use forklog_core::{Error, Result};
 use forklog_protocol::node::HostRun;
 use forklog_protocol::{Address, Call, Net, call, while_wanted};
 use parking_lot::Mutex;
+use patience::Patience;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -27,6 +29,7 @@ use crate::{Node, Routes};
 
 /// A call that waits causes a check once its host has been quiet for this long.
 const QUIET_BEFORE_CHECK: Duration = Duration::from_millis(800);
+const PATIENCE_IN_STORM: Duration = Duration::from_millis(1500);
 /// How often a detour that is in use is checked, so that it ends soon after its partition.
 const DETOUR_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Longer than the time from one check of a silent host to the next.
@@ -35,7 +38,7 @@ const REFUSAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A host that goes on refusing for this long, and is not gone, must be sending heartbeats.
 const REFUSALS_TIMEOUT: Duration = Duration::from_millis(1600);
 const ROUTES_PER_CALL_MAX: usize = 4;
-const WITNESSES_MAX: usize = 3;
+const WITNESSES_MAX: usize = 2;
 /// A link that nothing has used for this long is forgotten.
 const IDLE_MAX: Duration = Duration::from_secs(60);
 
@@ -62,7 +65,7 @@ pub fn register(routes: &mut Routes) {
 pub struct HostLinks {
     links: Mutex<BTreeMap<Address, Arc<Link>>>,
     tidied: Mutex<Option<Instant>>,
-    last_detour: LastDetour,
+    patience: Arc<Patience>,
 }
 
 impl HostLinks {
@@ -72,7 +75,7 @@ impl HostLinks {
             *tidied = Some(Instant::now());
             links.retain(|_, link| Arc::strong_count(link) > 1 || link.has_news_within(IDLE_MAX));
         }
-        let new = || Link::new(host.clone(), self.last_detour.clone());
+        let new = || Link::new(host.clone(), self.patience.clone());
         links.entry(host.clone()).or_insert_with(new).clone()
     }
 }
@@ -137,10 +140,15 @@ impl Node {
     }
 
     async fn check_while_quiet<T>(&self, link: &Arc<Link>) -> T {
-        sleep(link.patience()).await;
+        let began = Instant::now();
         loop {
-            match link.last_news().map(|news| news + QUIET_BEFORE_CHECK) {
-                Some(due) if due > Instant::now() => sleep_until(due).await,
+            // A storm is known before its slow answers are.
+            let patience = self.host_links.patience.get();
+            let patience =
+                if self.mounts.is_heavy() { patience.max(PATIENCE_IN_STORM) } else { patience };
+            let quiet = link.last_news().map(|news| news + QUIET_BEFORE_CHECK.max(patience));
+            match quiet.unwrap_or(began).max(began + patience) {
+                due if due > Instant::now() => sleep_until(due).await,
                 _ => drop(self.check(link, Duration::ZERO).await),
             }
         }
