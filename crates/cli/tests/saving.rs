@@ -4,6 +4,7 @@ mod common;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -260,11 +261,13 @@ fn a_host_that_is_short_of_descriptors_refuses_new_mounts_and_keeps_saving() {
     };
     assert!(refusal.contains("open files"), "{refusal}");
     let mount_dir = mounts[0].path.ancestors().nth(2).unwrap();
-    // Besides one entry for each lease, the first holds the second, and that the host's socket.
+    // Besides one entry for each lease, the first holds the second, and that the host's sockets.
     let dirs = [mount_dir.to_owned(), mount_dir.join(".sandboxes")];
-    let hold_only = |leases: usize| {
-        dirs.iter().all(|dir| fs::read_dir(dir).unwrap().count() == leases + 1).then_some(())
+    let count = |dir| {
+        let entries = fs::read_dir(dir).unwrap().flatten().filter(|it| it.path() != dirs[1]);
+        entries.filter(|it| !it.file_type().is_ok_and(|it| it.is_socket())).count()
     };
+    let hold_only = |leases: usize| dirs.iter().all(|dir| count(dir) == leases).then_some(());
     eventually("nothing is left", || hold_only(mounts.len()));
     for mount in &mounts {
         cluster.within(mount, "head -c 1M /dev/urandom >file; sync file");

@@ -20,8 +20,6 @@ use crate::view::isolate_mounts;
 /// Where a trial finds the machine's shell and its libraries.
 const SYSTEM_DIRECTORIES: [&str; 4] = ["/bin", "/lib", "/lib64", "/usr"];
 const RUNC: &str = "runc";
-/// runc lives for a few milliseconds, in which Go's idle threads and its collector only cost.
-const RUNC_VARIABLES: [(&str, &str); 2] = [("GOMAXPROCS", "1"), ("GOGC", "off")];
 const CRUN: &str = "crun";
 const GVISOR: &str = "runsc";
 /// By default gVisor keeps writes to the root in an overlay, and takes the root for its own, so that
@@ -179,9 +177,6 @@ impl Runtime {
         let mut command = Command::new(&self.program);
         command.env_clear().env("PATH", spec::DEFAULT_PATH).current_dir(bundle);
         command.arg("--root").arg(bundle.join("state"));
-        if self.program.ends_with(RUNC) {
-            command.envs(RUNC_VARIABLES);
-        }
         if self.is_gvisor() {
             command.args(GVISOR_ARGUMENTS).args((!has_network).then_some("--network=none"));
         }
