@@ -12,6 +12,7 @@ use forklog_git::index::{Directory, Stat, UntrackedCache};
 use forklog_tree::{Ino, Inode, Kind, Tree};
 use tokio::task::coop::consume_budget;
 
+use crate::earlier::{Basis, Version};
 use crate::edited;
 use crate::reference::{Reference, Slots};
 use crate::shared::{Key, SharedCache, shared_cache};
@@ -35,8 +36,8 @@ pub struct Check<'a> {
     pub viewer: Viewer<'a>,
     pub summary: &'a Summary,
     pub tracked: &'a Tracked,
-    /// The seconds of the index's mtime. Git does not trust the stat data of a file as new as that.
-    pub written: u32,
+    pub version: Version,
+    pub basis: Basis<'a>,
 }
 
 /// How one directory of the tree compares with one of the index.
@@ -139,12 +140,14 @@ impl Check<'_> {
     async fn walk(&self) -> Result<Slots> {
         let directories = &self.tracked.directories;
         let edited = edited::by_edits(self.tree).await?;
-        let (reference, different) = Reference::choose(self.key(), self.tracked, self.tree).await;
+        let Basis { entries: basis, places } = &self.basis;
+        let (reference, different) =
+            Reference::choose(self.key(basis.version), basis.tracked, self.tree).await;
         // Siblings ask at once, and all but the first wait here for its findings.
         let mut shared = reference.slots.lock().await;
         if shared.is_empty() {
             self.tree.prefetch().await?;
-            shared.resize(directories.len(), None);
+            shared.resize(basis.tracked.directories.len(), None);
         }
         let mut inos = vec![None; directories.len()];
         let top = self.tree.named_inode(self.top).await?;
@@ -152,16 +155,21 @@ impl Check<'_> {
         let mut found = vec![None; directories.len()];
         for (at, directory) in directories.iter().enumerate() {
             let Some(dir) = inos[at] else { continue };
-            let findings = if edited.contains(&dir) || different.contains(&dir) {
-                // A directory can be huge, and other mounts gain nothing from waiting for this one.
-                drop(shared);
-                let findings = Arc::new(self.compare(directory, dir).await?);
-                shared = reference.slots.lock().await;
-                findings
-            } else if let Some(findings) = shared[at].clone().filter(|it| it.dir == dir) {
-                findings
-            } else {
-                shared[at].insert(Arc::new(self.compare(directory, dir).await?)).clone()
+            let place = places[at].filter(|_| !edited.contains(&dir) && !different.contains(&dir));
+            let findings = match place {
+                Some(place) => match shared[place].clone().filter(|it| it.dir == dir) {
+                    Some(findings) => findings,
+                    None => {
+                        shared[place].insert(Arc::new(self.compare(directory, dir).await?)).clone()
+                    }
+                },
+                None => {
+                    // A directory can be huge, and other mounts gain nothing from waiting for it.
+                    drop(shared);
+                    let findings = Arc::new(self.compare(directory, dir).await?);
+                    shared = reference.slots.lock().await;
+                    findings
+                }
             };
             for ((_, below), ino) in directory.subdirectories.iter().zip(&findings.subdirectories) {
                 inos[*below] = *ino;
@@ -172,9 +180,9 @@ impl Check<'_> {
     }
 
     /// All that findings depend on, apart from the tree.
-    fn key(&self) -> Key {
+    fn key(&self, index: Version) -> Key {
         let mut hasher = blake3::Hasher::new();
-        self.viewer.hash_into(hasher.update(&self.summary.key).update(&self.written.to_le_bytes()));
+        self.viewer.hash_into(hasher.update(&index.key).update(&index.written.to_le_bytes()));
         hasher.finalize().into()
     }
 
@@ -183,7 +191,8 @@ impl Check<'_> {
         let map = self.tree.raw();
         let root = map.map().root().filter(|_| map.edit_count() <= SHARED_EDITS_MAX)?;
         let mut hasher = blake3::Hasher::new();
-        hasher.update(&self.key()).update(&self.top.0.to_le_bytes()).update(&root.hash.0);
+        hasher.update(&self.key(self.version));
+        hasher.update(&self.top.0.to_le_bytes()).update(&root.hash.0);
         for part in map.edits().flat_map(|(key, value)| [Some(key), value.as_ref()]) {
             // The lengths keep one part from passing for two, and an empty value for a removal.
             hasher.update(&part.map_or(u64::MAX, |it| it.len() as u64).to_le_bytes());
@@ -220,7 +229,7 @@ impl Check<'_> {
                     Ok(at) => {
                         let stat = directory.files[at].stat;
                         let matched = stat.filter(|stat| matches(*stat, ino, inode, self.viewer));
-                        is_clean[at] = matched.is_some_and(|stat| stat.mtime < self.written);
+                        is_clean[at] = matched.is_some_and(|stat| self.version.trusts(stat));
                         // Git takes another size for a change, unless it has recorded none.
                         let is_resized = |stat: Stat| ![0, inode.size as u32].contains(&stat.size);
                         may_refresh |= matched.is_none() && !stat.is_some_and(is_resized);

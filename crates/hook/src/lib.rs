@@ -15,6 +15,7 @@
 
 mod check;
 mod command;
+mod earlier;
 mod edited;
 mod git_dir;
 mod mend;
@@ -35,6 +36,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::check::Check;
 pub use crate::command::{Command, NO_GIT_HOOK_VARIABLE};
+use crate::earlier::{Basis, Entries, Version};
 pub use crate::git_dir::{had_old_hook, work_tree};
 use crate::git_dir::{has_newer_rules, read_config};
 use crate::mend::Repairs;
@@ -111,6 +113,8 @@ pub struct Hook {
     gits: Mutex<VecDeque<Started>>,
     /// The key of the latest index, which takes milliseconds to work out for an unsaved one.
     last_key: Mutex<Option<(IndexFile, shared::Key)>>,
+    /// The index whose findings the latest answer used.
+    basis: Mutex<Option<Version>>,
     /// The position at which git first ran here.
     first_position: OnceLock<Position>,
 }
@@ -266,8 +270,14 @@ impl Hook {
             if !is_read || !viewer.may(tree, index.ino, &index.inode, 0o4).await? {
                 return Ok(None);
             }
-            let written = index.inode.mtime.seconds as u32;
-            let check = Check { tree, top, viewer, summary: &summary, tracked, written };
+            let version = Version { key: summary.key, written: index.inode.mtime.seconds as u32 };
+            let earlier = self.basis.lock().and_then(|it| Some((it, Summary::cached(it.key)?)));
+            let earlier = earlier.as_ref().and_then(|(version, summary)| {
+                Some(Entries { version: *version, tracked: summary.tracked.as_ref()? })
+            });
+            let basis = Basis::choose(Entries { version, tracked }, earlier);
+            *self.basis.lock() = Some(basis.entries.version);
+            let check = Check { tree, top, viewer, summary: &summary, tracked, version, basis };
             Ok(check.doubts().await?.map(|doubts| (summary.key, doubts)))
         };
         let Some((key, doubts)) = workspace.inspect(check).await? else { return Ok(everything) };

@@ -114,6 +114,11 @@ pub fn parse(bytes: Bytes) -> Option<Index> {
 }
 
 impl Summary {
+    /// The one with this key, unless the host has let it go.
+    pub fn cached(key: Key) -> Option<Arc<Self>> {
+        SUMMARIES.get(&key)?.0
+    }
+
     fn of(key: Key, bytes: Bytes) -> Option<Self> {
         let index = parse(bytes)?;
         let cache = UntrackedCache::of(&index);

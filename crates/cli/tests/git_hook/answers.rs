@@ -280,3 +280,22 @@ fn programs_that_take_turns_in_an_overlay_and_under_it_all_find_their_settings()
     let seen = repository.output(&format!("cd {};", mount.path.display()), script);
     assert_eq!(seen, "0 files, 0 directories");
 }
+
+#[test]
+fn a_new_index_takes_no_finding_from_an_earlier_one_where_they_differ() {
+    let mut repository = Repository::new();
+    let many = "mkdir -p wide/{1..60}; for d in wide/*; do echo >$d/f; done";
+    repository.import(&format!("git init -q; {many}; {FILES}"), "");
+    // None of these changes the work tree, so only the index tells the answers apart.
+    let other_blob = "100644,$(git rev-parse HEAD:g)";
+    for (change, expected) in [
+        ("git rm -q --cached wide/7/f".to_owned(), "D  wide/7/f|?? wide/7/"),
+        (format!("git update-index --cacheinfo {other_blob},wide/7/f"), "MM wide/7/f"),
+        (format!("git update-index --add --cacheinfo {other_blob},d/a/new"), "AD d/a/new"),
+        (format!("git update-index --add --cacheinfo {other_blob},wide/7/a"), "AD wide/7/a"),
+    ] {
+        // After plain git, the first `status` gives the index its cache again.
+        let script = format!("git status -s; {change}; git status -s; git status -s");
+        repository.check(&script, &[expected; 2].join("|"));
+    }
+}
