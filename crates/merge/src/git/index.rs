@@ -35,6 +35,8 @@ struct Parsed {
     resolve_undo: Vec<u8>,
     /// Whether an entry may stand for a whole directory that is not checked out.
     is_sparse: bool,
+    /// Whether git is told not to look at some entry. Few indexes do that, so most need no search.
+    assumes_any: bool,
     /// Whether the file says nothing more than the fields above, apart from caches.
     is_understood: bool,
     /// The file, if it holds only the changes to a shared index.
@@ -77,6 +79,10 @@ impl Weighter<Vec<u8>, Option<Index>> for ByBytes {
         });
         (key.len() + held + size_of::<Parsed>()) as u64
     }
+}
+
+fn assumed_flags() -> Flags {
+    Flags::ASSUME_VALID | Flags::SKIP_WORKTREE
 }
 
 impl Index {
@@ -126,7 +132,9 @@ impl Index {
     fn of(entries: EntryList, file: Option<stored::Index>) -> Self {
         let extension = |name| file.as_ref()?.extension(name);
         let is_known = |name| CACHES.contains(&&name) || [RESOLVE_UNDO, SPARSE].contains(&name);
+        let assumes_any = entries.iter().any(|it| it.flags.intersects(assumed_flags()));
         Self(Arc::new(Parsed {
+            assumes_any,
             entries,
             resolve_undo: extension(&RESOLVE_UNDO).map_or(Vec::new(), |it| it.data.to_vec()),
             is_sparse: extension(&SPARSE).is_some(),
@@ -163,7 +171,7 @@ impl Index {
     }
 
     pub fn assumes_unchanged(&self, path: &[u8]) -> bool {
-        self.has_flag(path, Flags::ASSUME_VALID | Flags::SKIP_WORKTREE)
+        self.0.assumes_any && self.has_flag(path, assumed_flags())
     }
 
     /// Keeps this index's entries, but for those that only `other` changed if they arrive staged.
