@@ -137,6 +137,12 @@ impl Plan {
         Ok(rewrite.map(|it| Self { action: Action::Rewrite(Box::new(it)), basis: None, ..self }))
     }
 
+    /// Whether there are records that it could [follow](Self::follow).
+    pub fn may_follow(&self) -> bool {
+        self.basis.is_some()
+            && matches!(&self.action, Action::Rewrite(it) if !it.has_read_everything())
+    }
+
     /// Whether some change of the source was left out, and so must keep its earlier ancestor.
     pub fn excludes(&self) -> bool {
         self.decided.iter().any(|decision| decision.rule == Rule::Exclude)

@@ -24,6 +24,10 @@ impl ReadSet {
         *self = Self { is_everything: true, ..Self::default() };
     }
 
+    pub fn is_everything(&self) -> bool {
+        self.is_everything
+    }
+
     pub fn add_inode(&mut self, ino: Ino) {
         self.add(|set| set.inodes.insert(ino));
     }

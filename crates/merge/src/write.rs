@@ -55,6 +55,10 @@ impl Rewrite {
         (self.series.is_some() || !self.dates.needs_series()).then_some(self)
     }
 
+    pub(crate) fn has_read_everything(&self) -> bool {
+        self.reads.is_everything()
+    }
+
     pub fn continues_series(&self) -> bool {
         self.series.is_some()
     }

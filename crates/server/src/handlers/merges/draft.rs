@@ -51,6 +51,10 @@ pub struct Planned {
 }
 
 impl Planned {
+    pub fn may_follow(&self) -> bool {
+        self.plan.may_follow()
+    }
+
     pub fn is_fast_forward(&self) -> bool {
         matches!(self.plan.action, Action::FastForward)
     }
@@ -85,21 +89,25 @@ impl Draft {
         .await
     }
 
-    /// `early` may be a plan for an earlier state of the target.
-    pub async fn prepare(self, mut early: Option<Planned>) -> Result<Prepared> {
-        offload(async move {
-            if let Some(Planned { plan, job, .. }) =
-                early.take_if(|it| it.target != self.target.point)
-            {
-                let (plan, target) = (
-                    plan.follow(&state(&self.target), self.series.as_ref(), &self).await?,
-                    self.target.point,
-                );
-                tracing::debug!(%target, is_kept = plan.is_some(), "a plan followed its target");
-                early = plan.map(|plan| Planned { plan, job, target, may_fast_forward: true });
-            }
+    /// Brings a plan for an earlier state of the target up to this one, if it still holds.
+    pub async fn follow(self, early: Planned) -> Result<Option<Planned>> {
+        let target = self.target.point;
+        if early.target == target {
             // A target that has not moved after all may still be one to fast-forward.
-            let early = early.filter(|it| it.may_fast_forward);
+            return Ok(Some(early).filter(|it| it.may_fast_forward));
+        }
+        offload(async move {
+            let Planned { plan, job, .. } = early;
+            let plan = plan.follow(&state(&self.target), self.series.as_ref(), &self).await?;
+            tracing::debug!(%target, is_kept = plan.is_some(), "a plan followed its target");
+            Ok(plan.map(|plan| Planned { plan, job, target, may_fast_forward: true }))
+        })
+        .await
+    }
+
+    /// `early` is a plan for this state of the target.
+    pub async fn prepare(self, early: Option<Planned>) -> Result<Prepared> {
+        offload(async move {
             let Planned { plan, job, .. } = match early {
                 Some(planned) => planned,
                 None => self.plan(self.reserve().await?, true).await?,

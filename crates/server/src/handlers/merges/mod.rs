@@ -27,6 +27,8 @@ use crate::{Routes, ShardLeader};
 
 /// Merges take turns, so only a resume in mid-merge makes one plan again in its turn.
 const ATTEMPTS_MAX: usize = 8;
+/// A merge whose plan is outdated gives up its turn to make another, so that nobody waits for that.
+const EARLY_PLANS_MAX: usize = 3;
 /// A merge that waits longer gives up its plan, since the one whose turn it is may need that memory.
 const PLAN_KEPT_MAX: Duration = Duration::from_millis(500);
 
@@ -75,16 +77,38 @@ async fn stage(
 
     // Racing merges plan side by side, and in its turn each plan mostly just follows the target.
     let mut attempt = Attempt::begin(led.clone(), call.clone(), policy).await?;
-    let early = while_wanted(attempt.draft().plan_early(true)).await?;
-    let (_turn, mut early) = while_wanted(wait_for_turn(led, &attempt, target, early)).await?;
+    let (_turn, mut early) = while_wanted(plan_and_take_turn(led, &mut attempt, target)).await?;
     for _ in 0..ATTEMPTS_MAX {
-        attempt.follow_target().await?;
         let prepared = while_wanted(attempt.draft().prepare(early.take())).await?;
         if let Some(staged) = attempt.finish(prepared, keyed).await? {
             return Ok(staged);
         }
+        attempt.follow_target().await?;
     }
     Err(Error::unavailable(format!("session {target} keeps changing while the merge is computed")))
+}
+
+/// Gives a plan for the target as it is in that turn, unless one has to be made there.
+async fn plan_and_take_turn(
+    led: &ShardLeader,
+    attempt: &mut Attempt,
+    target: SessionId,
+) -> Result<(Guard, Option<Planned>)> {
+    let mut plans_left = EARLY_PLANS_MAX;
+    loop {
+        plans_left -= 1;
+        let early = attempt.draft().plan_early(true).await?;
+        let (turn, early) = wait_for_turn(led, attempt, target, early).await?;
+        attempt.follow_target().await?;
+        let Some(early) = early else { return Ok((turn, None)) };
+        // After a fast-forward, one plan in its turn starts the series that all the others can follow.
+        let draft = attempt.draft();
+        let may_step_aside = plans_left > 0 && early.may_follow() && draft.series.is_some();
+        match draft.follow(early).await? {
+            None if may_step_aside => {}
+            followed => return Ok((turn, followed)),
+        }
+    }
 }
 
 /// Without turns, each of n racing merges would be computed up to n times.
