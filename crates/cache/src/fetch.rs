@@ -25,8 +25,7 @@ const GRACE: Duration = HOLD.saturating_mul(3);
 pub type Fetched = Result<Option<Block>>;
 /// Whoever holds one counts as waiting.
 pub type Outcome = futures::future::Shared<BoxFuture<'static, Fetched>>;
-/// A repair must not join a fetch that may bring a peer's wrong copy again.
-pub type FetchKey = (BlockId, bool);
+pub type FetchKey = (BlockId, Route);
 
 pub struct Fetch {
     outcome: Outcome,
@@ -36,13 +35,23 @@ pub struct Fetch {
     is_owed: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Route {
     Quickest,
     /// For a peer. It is not passed on, whoever this host thinks that the owner is.
     AsOwner,
     /// A cached copy was wrong.
     Repair,
+    /// From the store, together with the blocks that follow it in a full pack.
+    WholePack,
+}
+
+impl Route {
+    /// Fetches with one key are shared. A repair must not join one that may bring a peer's wrong
+    /// copy again.
+    fn key(self, block: BlockId) -> FetchKey {
+        (block, if self == Self::AsOwner { Self::Quickest } else { self })
+    }
 }
 
 impl Fetch {
@@ -55,22 +64,22 @@ impl Fetch {
 
 impl Shared {
     pub fn is_fetching(&self, block: BlockId) -> bool {
-        self.fetches.lock().contains_key(&(block, false))
+        self.fetches.lock().contains_key(&Route::Quickest.key(block))
     }
 
     pub fn is_owed(&self, block: BlockId) -> bool {
-        self.fetches.lock().get(&(block, false)).is_some_and(|fetch| fetch.is_owed)
+        self.fetches.lock().get(&Route::Quickest.key(block)).is_some_and(|fetch| fetch.is_owed)
     }
 
     pub fn add_demand(&self, block: BlockId, demand: Demand) {
-        if let Some(fetch) = self.fetches.lock().get(&(block, false)) {
+        if let Some(fetch) = self.fetches.lock().get(&Route::Quickest.key(block)) {
             fetch.interest.add(demand);
         }
     }
 
     pub fn join_for_peer(&self, block: BlockId, role: Role, demand: Demand) -> Option<Outcome> {
         let mut fetches = self.fetches.lock();
-        let fetch = fetches.get_mut(&(block, false))?;
+        let fetch = fetches.get_mut(&Route::Quickest.key(block))?;
         fetch.is_owed |= role == Role::Owner;
         Some(fetch.join(demand))
     }
@@ -78,7 +87,7 @@ impl Shared {
     /// Starts or joins a fetch.
     pub fn fetch(self: &Arc<Self>, block: BlockId, route: Route, demand: Demand) -> Outcome {
         let mut fetches = self.fetches.lock();
-        let fetch = fetches.entry((block, route == Route::Repair)).or_insert_with(|| {
+        let fetch = fetches.entry(route.key(block)).or_insert_with(|| {
             let (interest, (deliver, delivery)) =
                 (Interest::new(demand.priority, demand.tenant), oneshot::channel());
             let pursuit = self.clone().pursue(block, route, interest.clone());
@@ -97,16 +106,18 @@ impl Shared {
     }
 
     async fn pursue(self: Arc<Self>, block: BlockId, route: Route, interest: Interest) -> Fetched {
-        let key = (block, route == Route::Repair);
+        let key = route.key(block);
         loop {
-            let is_own =
-                || route == Route::Quickest && self.peers.lock().owners(block)[0].is_none();
+            let is_own = || route == Route::Quickest && self.owners(block)[0].is_none();
             let (was_own, mut was_withdrawn) = (is_own(), false);
-            // A host that has just started knows few peers, and takes their blocks for its own.
-            let review_until_owner_is_found = async {
+            let was_sparing = self.is_sparing();
+            let review_until_route_is_outdated = async {
                 loop {
                     sleep(HOLD).await;
-                    if was_own && !is_own() && !interest.is_in_flight() && !self.is_owed(block) {
+                    // A host that has just started knows few peers, and takes their blocks for its own.
+                    let has_found_owner = was_own && !is_own() && !self.is_owed(block);
+                    let should_spare = !was_sparing && self.is_sparing();
+                    if (has_found_owner || should_spare) && !interest.is_in_flight() {
                         return;
                     }
                     let fetch = &self.fetches.lock()[&key];
@@ -121,7 +132,7 @@ impl Shared {
             let fetched = tokio::select! {
                 biased;
                 fetched = self.obtain(block, route, &interest) => fetched,
-                () = review_until_owner_is_found => continue,
+                () = review_until_route_is_outdated => continue,
             };
             // Under the lock, so that nobody who has joined since gets the error of the withdrawal.
             let mut fetches = self.fetches.lock();
@@ -132,16 +143,25 @@ impl Shared {
         }
     }
 
-    async fn obtain(&self, block: BlockId, route: Route, interest: &Interest) -> Fetched {
+    async fn obtain(
+        self: &Arc<Self>,
+        block: BlockId,
+        route: Route,
+        interest: &Interest,
+    ) -> Fetched {
         // An earlier fetch may have ended since the caller looked.
         let held = self.tiers.in_memory(block);
         let fetched = match route {
             Route::Quickest | Route::AsOwner if held.is_some() => return Ok(held),
             Route::Quickest => self.ask_anyone(block, interest).await?,
-            Route::AsOwner => self.ask_store(block, interest).await?,
+            Route::AsOwner => self.ask_store_sparingly(block, interest).await?,
             Route::Repair => self.repair(block, interest).await?,
+            Route::WholePack => return self.ask_store_for_pack(block.pack, interest).await,
         };
-        if let Some(fetched) = &fetched {
+        // A block that came with its whole pack has been kept already.
+        if let Some(fetched) = &fetched
+            && (route == Route::Repair || self.tiers.in_memory(block).is_none())
+        {
             self.tiers.keep(block, fetched.clone());
         }
         Ok(fetched)

@@ -15,6 +15,7 @@ mod peers;
 mod share;
 mod sources;
 mod tiers;
+mod whole_packs;
 
 pub use ahead::ReadAhead;
 pub use block::BLOCK_BYTES;

@@ -6,6 +6,7 @@
 //! quick, and only as often as the budget for hedges allows.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,12 +50,12 @@ struct Awaited {
 }
 
 impl Shared {
-    pub async fn ask_anyone(&self, block: BlockId, interest: &Interest) -> Fetched {
+    pub async fn ask_anyone(self: &Arc<Self>, block: BlockId, interest: &Interest) -> Fetched {
         let request = || Request { block, interest, awaited: Mutex::default() };
         // All who give up on an owner turn to the same deputy, so the store hears from only one.
         let from_owners = async {
-            let [owner, deputy] = self.peers.lock().owners(block);
-            let from_store = Box::pin(self.ask_store(block, interest));
+            let [owner, deputy] = self.owners(block);
+            let from_store = Box::pin(self.ask_store_sparingly(block, interest));
             let from_deputy = Box::pin(self.ask_or(deputy, Role::Owner, request(), from_store));
             self.ask_or(owner, Role::Owner, request(), from_deputy).await
         };

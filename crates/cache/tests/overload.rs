@@ -12,6 +12,7 @@ use forklog_core::{ChunkRef, Packs};
 use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use world::{Health, PACK_BYTES, World, address, chunk, files, pack, read};
 
@@ -124,4 +125,30 @@ async fn hosts_that_meet_in_mid_storm_turn_to_each_other() {
     world.end();
     let excess = world.bytes_read.load(Relaxed) as f64 / DISTINCT_BYTES;
     assert!(excess < 2.5, "{excess}, where hosts that never meet take 4");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_refuses_requests_is_asked_for_whole_packs_until_it_stops() {
+    const PACKS: u32 = 200;
+    let world = World::new(2);
+    world.store_packs(1, PACKS).await;
+    world.store_packs(2, 1).await;
+    world.connections.get_or_init(|| Semaphore::new(4));
+    let hosts = world.hosts(4, || Config { memory_bytes: 1 << 30, ..Config::default() });
+    let readers = (0..PACKS / 4).zip(hosts.iter().cycle()).map(async |(reader, host)| {
+        for block in 0..16 {
+            let (pack, number) = (pack(1, 4 * reader + block / 4), block as usize % 4);
+            read(host, chunk(pack, number * BLOCK_BYTES + 7, 800_000)).await.unwrap();
+        }
+    });
+    join_all(readers).await;
+    let (gets, bytes) = (world.gets.load(Relaxed), world.bytes_read.load(Relaxed));
+    assert!(gets < 2 * u64::from(PACKS), "{gets} requests for {PACKS} packs");
+    assert!(bytes < u64::from(PACKS) * PACK_BYTES as u64 * 5 / 4, "{bytes} bytes");
+
+    sleep(Duration::from_secs(60)).await;
+    assert!(hosts.iter().all(|host| host.stats().fetches == 0), "work outlasts the load");
+    let before = world.bytes_read.load(Relaxed);
+    read(&hosts[0], chunk(pack(2, 0), 0, 1)).await.unwrap();
+    assert!(world.bytes_read.load(Relaxed) - before <= 2 * BLOCK_BYTES as u64);
 }

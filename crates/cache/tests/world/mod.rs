@@ -24,6 +24,7 @@ use forklog_protocol::{Address, Caller, Incoming, Net, Router, Transport};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub const PACK_BYTES: usize = (4 << 20) + 30_000;
@@ -111,6 +112,8 @@ pub struct World {
     pub outage: AtomicBool,
     /// Once set, all reads of the store share it.
     pub store_link: OnceLock<Bandwidth>,
+    /// Once set, the store refuses reads while it is sending this many.
+    pub connections: OnceLock<Semaphore>,
     pub gets: AtomicU64,
     pub bytes_read: AtomicU64,
     nodes: Mutex<BTreeMap<Address, Arc<Node>>>,
@@ -125,6 +128,7 @@ impl World {
             objects,
             outage,
             store_link: OnceLock::new(),
+            connections: OnceLock::new(),
             gets,
             bytes_read,
             nodes,
@@ -211,6 +215,12 @@ impl Store for Port {
         if self.world.outage.load(Relaxed) {
             return Err(Error::unavailable("the store is down"));
         }
+        let Ok(_connection) = self.world.connections.get().map(Semaphore::try_acquire).transpose()
+        else {
+            sleep(self.world.first_byte() / 4).await;
+            Progress::report_throttled();
+            return Err(Error::unavailable("slow down"));
+        };
         let bytes = self.world.objects.get_range(key, range).await?;
         let len = bytes.as_ref().map_or(0, Bytes::len);
         self.world.gets.fetch_add(1, Relaxed);

@@ -46,6 +46,7 @@ struct State {
     last_large_quick_success: Option<Instant>,
     /// The latest error and the time of the first, if nothing has succeeded since.
     failing: Option<(Error, Instant)>,
+    last_refused: Option<Instant>,
     stats: FlowStats,
 }
 
@@ -67,6 +68,7 @@ impl Limiter {
             last_quick_success: None,
             last_large_quick_success: None,
             failing: None,
+            last_refused: None,
             stats: FlowStats::default(),
         };
         let like_s3 = Pace::new(Duration::from_millis(30), 80e6);
@@ -183,6 +185,11 @@ impl Limiter {
             < if is_large { state.last_large_quick_success } else { state.last_quick_success }
     }
 
+    /// Whether the other side has refused a request, for getting too many, within the last `time`.
+    pub fn was_refused_within(&self, time: Duration) -> bool {
+        self.state.lock().last_refused.is_some_and(|then| then.elapsed() < time)
+    }
+
     pub fn stats(&self) -> FlowStats {
         self.update(|state| state.stats)
     }
@@ -231,6 +238,13 @@ impl Drop for Limiter {
 }
 
 impl State {
+    /// A store that is short of connections closes them without a word. That differs from bad luck
+    /// in happening again, and from an outage or a full link in that other transfers are quick.
+    fn seems_crowded(&self) -> bool {
+        !self.limit.is_quick()
+            && self.last_large_quick_success.is_some_and(|then| then.elapsed() < REST)
+    }
+
     fn check_timeout(&self, began: Instant) -> Result<()> {
         match &self.failing {
             Some((error, since)) if began.max(*since).elapsed() >= RETRY_TIMEOUT => {
@@ -282,9 +296,12 @@ impl Permit<'_> {
                 limiter.budget.succeeded();
             }
             Err(error) if error.is_retryable() => {
+                if progress.is_throttled() || progress.first().is_none() && state.seems_crowded() {
+                    state.last_refused = Some(now);
+                }
                 state.limit.failed(self.ticket.weight);
                 if state.limit.is_least() && progress.is_throttled() {
-                    state.spacing.widen();
+                    state.spacing.widen(started);
                 }
                 let since = state.failing.take().map_or(now, |(_, since)| since);
                 state.failing = Some((error.clone(), since));

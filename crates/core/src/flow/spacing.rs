@@ -28,7 +28,11 @@ pub struct Spacing {
 }
 
 impl Spacing {
-    pub fn widen(&mut self) {
+    /// The refusal of a request that `started` before the last widening says nothing of the present gap.
+    pub fn widen(&mut self, started: Instant) {
+        if self.gap.is_some_and(|(_, widened)| started < widened) {
+            return;
+        }
         let gap = self.gap().mul_f64(WIDENING).clamp(GAP_FIRST, GAP_MAX);
         self.gap = Some((gap, Instant::now()));
     }
