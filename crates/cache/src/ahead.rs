@@ -25,7 +25,7 @@ const SESSIONS_IGNORED: u32 = 2;
 const NEWEST_BLOCKS_PER_SESSION: usize = 16;
 /// Guessing stops in an upload when this many of its guesses (1.1 GB) have not been read.
 const UNREAD_BLOCKS_MAX: usize = 1024;
-/// How far from a miss to look for blocks that the host lacks.
+/// How far from a root to look for blocks that the host lacks.
 const REACH_BLOCKS: u64 = 1024;
 /// After this long without a miss or a new session, an upload's history is forgotten.
 const IDLE_MAX: Duration = Duration::from_secs(60);
@@ -95,7 +95,8 @@ impl Guesser {
             0 => 0,
             doublings => most.min(1 << doublings.min(16)),
         };
-        self.guess(block, count, |other| other == block || has(other))
+        // What lies further off is in other directories, and no likelier than the rest.
+        self.guess(block, count as u64, count, |other| other == block || has(other))
     }
 
     /// What to fetch for one more session on the base whose root is in `root`.
@@ -105,27 +106,28 @@ impl Guesser {
         history.sessions += 1;
         let share = (history.blocks() as usize).div_ceil(SESSIONS_TO_READ_BASE);
         let count = if on_arrival && history.sessions > SESSIONS_IGNORED { share } else { 0 };
-        self.guess(BlockId { pack: root, number: 0 }, count, has)
+        self.guess(BlockId { pack: root, number: 0 }, REACH_BLOCKS, count, has)
     }
 
     /// What to fetch for a session whose own root is in `root`.
     pub fn changes_wanted(&mut self, root: PackId, has: impl Fn(BlockId) -> bool) -> Vec<BlockId> {
         let count = if self.policy.on_arrival { NEWEST_BLOCKS_PER_SESSION } else { 0 };
         self.active_history(root);
-        self.guess(BlockId { pack: root, number: 0 }, count, has)
+        self.guess(BlockId { pack: root, number: 0 }, REACH_BLOCKS, count, has)
     }
 
-    /// Up to `count` blocks that the host lacks, nearest to `centre` first.
+    /// Up to `count` blocks that the host lacks within `reach` of `centre`, nearest first.
     fn guess(
         &mut self,
         centre: BlockId,
+        reach: u64,
         count: usize,
         has: impl Fn(BlockId) -> bool,
     ) -> Vec<BlockId> {
         let (unread_max, per_pack) = (self.unread_max, u64::from(BLOCKS_IN_FULL_PACK));
         let history = self.history(centre.pack);
         let middle = u64::from(centre.pack.index) * per_pack + u64::from(centre.number);
-        let guesses: Vec<_> = (0..REACH_BLOCKS.min(history.blocks()))
+        let guesses: Vec<_> = (0..reach.min(history.blocks()))
             .flat_map(|distance| [Some(middle + distance), middle.checked_sub(distance + 1)])
             .flatten()
             .filter(|&place| place < history.blocks())

@@ -22,13 +22,15 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::Config;
 use crate::ahead::Guesser;
+use crate::arrivals::Arrivals;
 use crate::block::{BLOCK_BYTES, BlockId};
 use crate::fetch::{Fetch, FetchKey, Route};
 use crate::peers::Peers;
 use crate::share::{self, FanOutTrees};
 use crate::tiers::{Block, Tiers};
+use crate::working_set::WorkingSets;
+use crate::{Config, ReadAhead};
 
 /// Fills 10 Gbit/s, although a block that its owner lacks takes S3's latency and three calls. More
 /// would only queue, here or at the blocks' owners.
@@ -58,6 +60,9 @@ pub(crate) struct Shared {
     pub hedges: Budget,
     pub fan_out_trees: Mutex<FanOutTrees>,
     pub counters: Counters,
+    pub read_ahead: ReadAhead,
+    pub working_sets: Mutex<WorkingSets>,
+    pub arrivals: Mutex<Arrivals>,
     guesser: Mutex<Guesser>,
     /// Blocks that callers have announced never queue behind guesses. Reads take no lane.
     announced: Arc<Lane>,
@@ -123,6 +128,9 @@ impl HostCache {
             hedges: Budget::new(FREE_HEDGES_PER_SECOND),
             fan_out_trees: Mutex::default(),
             counters: Counters::default(),
+            read_ahead: config.read_ahead,
+            working_sets: Mutex::default(),
+            arrivals: Mutex::default(),
             guesser: Guesser::new(config.read_ahead, tiers.capacity()).into(),
             announced: lane(Priority::Announced),
             guessed: lane(Priority::Guess),
@@ -161,8 +169,7 @@ impl HostCache {
             // Few, and near the root, so they go with what the tree itself asks for.
             cache.enqueue(&cache.announced, guesses);
         }
-        let guesses = cache.guesser.lock().base_wanted(base, has);
-        cache.enqueue(&cache.guessed, guesses);
+        cache.expect_base(base, files.written_on.as_ref());
     }
 
     pub fn outages(&self) -> Outages {
@@ -192,6 +199,16 @@ impl HostCache {
 }
 
 impl Shared {
+    /// Fetches those of `blocks` that the host lacks, before any guess.
+    pub fn announce(self: &Arc<Self>, blocks: impl Iterator<Item = BlockId>) {
+        self.enqueue(&self.announced, blocks.filter(|block| !self.tiers.has(*block)));
+    }
+
+    pub fn guess_at_base(self: &Arc<Self>, root: PackId) {
+        let guesses = self.guesser.lock().base_wanted(root, |block| self.tiers.has(block));
+        self.enqueue(&self.guessed, guesses);
+    }
+
     async fn read_chunk(
         self: &Arc<Self>,
         chunk: &ChunkRef,
@@ -239,6 +256,7 @@ impl Shared {
         part: Range<usize>,
         demand: Demand,
     ) -> Result<Option<Bytes>> {
+        self.working_sets.lock().note_read(block);
         if let Some(bytes) = self.tiers.read(block, part.clone()).await {
             count(&self.counters.hits, 1);
             self.guesser.lock().hit(block);
@@ -246,8 +264,11 @@ impl Shared {
         }
         count(&self.counters.misses, 1);
         let fetch = self.fetch(block, Route::Quickest, demand);
-        let guesses = self.guesser.lock().missed(block, |other| self.tiers.has(other));
-        self.enqueue(&self.guessed, guesses);
+        // A block that was announced is only late, and says nothing of its neighbours.
+        if !self.announced.queued.lock().contains(&block) {
+            let guesses = self.guesser.lock().missed(block, |other| self.tiers.has(other));
+            self.enqueue(&self.guessed, guesses);
+        }
         Ok(fetch.await?.map(|fetched| fetched.part(part)))
     }
 
@@ -314,8 +335,7 @@ impl Packs for HostCache {
         let mut blocks: Vec<_> =
             chunks.iter().flat_map(BlockId::covering).map(|(block, _)| block).collect();
         blocks.dedup();
-        blocks.retain(|block| !self.0.tiers.has(*block));
-        self.0.enqueue(&self.0.announced, blocks);
+        self.0.announce(blocks.into_iter());
     }
 
     fn forget(&self, pack: PackId) {

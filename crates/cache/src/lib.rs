@@ -5,6 +5,7 @@
 //! [`forklog_core::Freshness::FromStore`], which also repairs the cache that was at fault.
 
 mod ahead;
+mod arrivals;
 mod block;
 mod cache;
 mod config;
@@ -16,6 +17,7 @@ mod share;
 mod sources;
 mod tiers;
 mod whole_packs;
+mod working_set;
 
 pub use ahead::ReadAhead;
 pub use block::BLOCK_BYTES;

@@ -14,6 +14,7 @@ use crate::block::{BLOCK_BYTES, BlockId};
 use crate::cache::{Shared, count};
 use crate::fetch::Route;
 use crate::lru::Lru;
+use crate::working_set::GetWorkingSet;
 
 /// How many hosts one host sends a hot block to: 7 ms of a 10 Gbit/s link, and four hops reach
 /// 4,000 hosts.
@@ -121,6 +122,10 @@ pub fn serve(cache: &Arc<Shared>, router: &mut Router) {
     router.on(move |ForgetBlock { block }| {
         forgetting.tiers.forget(block);
         std::future::ready(Ok(()))
+    });
+    let cache = cache.clone();
+    router.on(move |GetWorkingSet { upload }| {
+        std::future::ready(Ok(cache.working_sets.lock().of(upload)))
     });
 }
 

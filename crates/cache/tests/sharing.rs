@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use forklog_cache::{BLOCK_BYTES, Config, HostCache, ReadAhead};
 use forklog_core::{ChunkRef, ErrorKind, Freshness, Packs, Store, StorePacks};
+use forklog_protocol::node::Files;
 use futures::future::try_join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -206,4 +207,41 @@ async fn a_peer_that_is_alive_but_slow_is_not_waited_for() {
     read_in_turn(&hosts[0], every_block(10)).await;
     assert_eq!(hosts[0].stats().bytes_from_peers, 0);
     assert!(hosts[1].stats().bytes_to_peers <= 3 * BLOCK_BYTES as u64);
+}
+
+/// Host 0 runs a parent that reads a few blocks of a large base. Gives those, and its children's files.
+async fn raise_parent(world: &World, host: &HostCache) -> (Vec<ChunkRef>, Files) {
+    world.store_packs(1, 50).await;
+    host.expect(&files(pack(1, 49), pack(1, 49), None));
+    let working_set = Vec::from_iter(every_block(50).step_by(17));
+    read_in_turn(host, working_set.iter().copied()).await;
+    settle().await;
+    (working_set, files(pack(1, 49), pack(1, 49), Some(0)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_host_fetches_what_the_parent_read_and_no_more_of_the_base() {
+    let world = World::new(13);
+    let hosts = world.hosts(2, Config::default);
+    let (working_set, files) = raise_parent(&world, &hosts[0]).await;
+    let before = fetched(&hosts[1]);
+    (0..16).for_each(|_| hosts[1].expect(&files));
+    settle().await;
+    read_in_turn(&hosts[1], working_set.iter().copied()).await;
+    assert_eq!(hosts[1].stats().misses, 0);
+    assert!(fetched(&hosts[1]) - before <= working_set.len() * BLOCK_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_guesses_at_its_base_if_the_parents_host_cannot_say_what_was_read() {
+    for health in [Health::Dead, Health::Frozen] {
+        let world = World::new(14);
+        let hosts = world.hosts(2, || Config { memory_bytes: 1 << 30, ..Config::default() });
+        let (_, files) = raise_parent(&world, &hosts[0]).await;
+        *world.node(0).health.lock() = health;
+        (0..16).for_each(|_| hosts[1].expect(&files));
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        read_in_turn(&hosts[1], every_block(50)).await;
+        assert_eq!(hosts[1].stats().misses, 0, "{health:?}");
+    }
 }
