@@ -112,9 +112,13 @@ fn run_has_the_machines_directories_and_name_services_and_nothing_else() {
     let answer = "import os, socket, sys
 servers = [socket.create_server(path, family=socket.AF_UNIX) for path in sys.argv[1:]]
 if not os.fork():
-    servers[0].settimeout(120); servers[0].accept()[0].send(b'answered')";
+    servers[0].settimeout(120)
+    # The C library also connects here, whenever a program looks up a user.
+    while (caller := servers[0].accept()[0]).recv(99) != b'asked': caller.close()
+    caller.send(b'answered')";
     let ask = "import socket, sys
-it = socket.socket(socket.AF_UNIX); it.connect(sys.argv[1]); print(it.recv(99).decode())";
+it = socket.socket(socket.AF_UNIX); it.connect(sys.argv[1]); it.send(b'asked')
+print(it.recv(99).decode())";
     for (name, text) in [("machine", &*machine), ("answer.py", answer), ("ask.py", ask)] {
         std::fs::write(cluster.home().join(name), text).unwrap();
     }
