@@ -93,9 +93,6 @@ which come from `fs/fuse/dev_uring.c` of 7.3 and of a stable kernel before it:
 We had [removed following](one-thread-for-each-mount.md#serving) when only full hosts seemed to matter. It is simpler
 with a thread for each mount, and keeps the one order of requests, so no promise depends on it.
 
-- **Starvation.** A minder looks every millisecond, and restores a thread that has served nothing since. It sleeps
-  once every mount has been quiet for 20 ms. A starved thread may hold a lock that other mounts need for that
-  long, which is one more reason to follow only while cores are idle.
 - **Reading the caller's core can deadlock.** `/proc/PID/stat` waits for a lock that `exec` holds while it closes files
   and writes mapped pages back, which needs this very thread. The first design had that fault, and we found it by reading.
   The core is now looked up only during requests that `exec` never makes under that lock, and whose caller must wait.
@@ -104,3 +101,24 @@ with a thread for each mount, and keeps the one order of requests, so no promise
 - **A large file that is read in order** is not followed either, so that reading ahead overlaps with the program.
 - **New threads** inherit the core and the priority, and programs that they start would see one core. The runtime
   resets each thread as it starts.
+
+## Starvation
+
+A minder looks every millisecond, and restores a thread that has served nothing since. If a request was waiting, the
+thread also leaves that core and only polls for the next 100 ms. The minder sleeps once every mount has been quiet for
+20 ms. It first tries to raise itself, so a host that could not undo idle priority never takes it.
+
+Nothing keeps a thread from being starved while it holds a lock that other mounts or a save need. That lasts until the
+minder's second look. To see what it costs, a program appended and called `fsync` every 100 ms beside busy loops, and
+another did the same, more slowly, in a second mount. Each cell is polling, then following, for two runs of 2 s:
+
+| beside the program | its appends a second | their p99, ms | its longest `fsync`, ms | the neighbour's longest append, ms |
+|---|---|---|---|---|
+| 1 loop, both tied to one core | 12,500–13,500; 12,100–12,200 | 0.2; 0.3–0.4 | 12; 13 | 2.5; 3.2 |
+| 4 loops, the same | 5,300–5,500; 4,800–5,200 | 4.0; 4.0 | 16; 16 | 4.7; 5.1 |
+| the same in a cgroup with half a core | 2,300–2,400; 2,000–2,500 | 5.3–5.5; 4.3–5.6 | 70; 68 | 2.9; 3.3 |
+| 4 loops in that cgroup, not tied | 1,500–1,700; 1,600–1,800 | 0.4–0.6; 0.5–1.2 | 100; 99 | 3.2; 4.7 |
+| 16 loops on the 8 cores | 9,500–11,900; 7,600–13,900 | 0.2–0.5; 0.5–3.5 | 67; 60 | 18; 15 |
+
+Without the 100 ms, the first row's p99 was 3.1 to 3.6 ms and the second row made 2,500 to 3,200 appends. The rows with
+a cgroup were faster without it, at 2,300 to 4,000. We kept it, since it makes the worst case about that of polling.

@@ -42,9 +42,8 @@ struct Looks {
 }
 
 impl Follower {
-    /// Only the thread that makes it may use it.
-    pub fn new() -> Self {
-        let priority = Priority::of_this_thread();
+    /// Only the thread whose `priority` this is may use it.
+    pub fn new(priority: Priority) -> Self {
         Self { priority, caller: 0, run: 0, run_needed: RUN_MIN, looks: None }
     }
 
@@ -67,7 +66,7 @@ impl Follower {
         if !self.is_following() && (self.run < self.run_needed || !may_look) {
             return;
         }
-        match is_allowed() && self.keep_up(may_look).is_some() {
+        match !self.priority.needs_respite() && is_allowed() && self.keep_up(may_look).is_some() {
             true => self.priority.lower(),
             false => self.stop(),
         }
@@ -146,6 +145,10 @@ mod tests {
         test(started.recv().unwrap(), core);
     }
 
+    fn follower() -> Follower {
+        Follower::new(Priority::of_this_thread(|| false))
+    }
+
     fn serve(follower: &mut Follower, count: u32, opcode: u32, thread: u32) {
         let header = InHeader { opcode, thread, ..Default::default() };
         (0..count).for_each(|_| follower.note_request(header, Args(&[]), || true));
@@ -154,7 +157,7 @@ mod tests {
     #[test]
     fn a_run_of_requests_is_followed_until_another_thread_asks_or_the_machine_is_busy() {
         beside_caller(|caller, core| {
-            let (mut follower, cores) = (Follower::new(), sched_getaffinity(None).unwrap());
+            let (mut follower, cores) = (follower(), sched_getaffinity(None).unwrap());
             serve(&mut follower, RUN_MIN - 1, opcode::LOOKUP, caller);
             assert!(!follower.is_following());
             serve(&mut follower, REQUESTS_TO_PAY + 1, opcode::LOOKUP, caller);
@@ -178,7 +181,7 @@ mod tests {
     #[test]
     fn a_run_that_ends_early_makes_the_next_one_wait_longer() {
         beside_caller(|caller, _| {
-            let mut follower = Follower::new();
+            let mut follower = follower();
             serve(&mut follower, RUN_MIN, opcode::LOOKUP, caller);
             serve(&mut follower, 1, opcode::LOOKUP, caller + 1);
             serve(&mut follower, 2 * RUN_MIN - 1, opcode::LOOKUP, caller);
@@ -191,7 +194,7 @@ mod tests {
     #[test]
     fn a_caller_that_streams_a_large_file_is_left_its_core() {
         beside_caller(|caller, _| {
-            let mut follower = Follower::new();
+            let mut follower = follower();
             serve(&mut follower, RUN_MIN, opcode::LOOKUP, caller);
             let header = InHeader { opcode: opcode::READ, thread: caller, ..Default::default() };
             for (offset, stays) in [(0, true), (STREAMING_OFFSET, false)] {
@@ -205,7 +208,7 @@ mod tests {
     #[test]
     fn a_caller_is_never_looked_at_for_a_request_that_an_exec_can_make() {
         beside_caller(|caller, _| {
-            let mut follower = Follower::new();
+            let mut follower = follower();
             for opcode in [opcode::READ, opcode::FLUSH, opcode::SETATTR, opcode::GETXATTR] {
                 serve(&mut follower, RUN_MAX, opcode, caller);
                 assert!(!follower.is_following());

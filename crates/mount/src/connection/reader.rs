@@ -11,6 +11,7 @@ use std::io;
 use std::os::unix::thread::JoinHandleExt;
 use std::sync::{Arc, Once};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use rustix::io::Errno;
 use tokio::runtime::Handle;
@@ -90,7 +91,9 @@ impl Drop for Reader {
 
 fn read_requests(connection: &Arc<Connection>, state: &watch::Sender<State>) {
     let (mut buffer, mut poller) = (RequestBuffer::default(), Poller::default());
-    let mut follower = Follower::new();
+    let shared = connection.clone();
+    let has_work = move || shared.device.await_request(Duration::ZERO);
+    let mut follower = Follower::new(Priority::of_this_thread(has_work));
     loop {
         let current = *state.borrow();
         match current {
