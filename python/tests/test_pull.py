@@ -35,7 +35,7 @@ def nodes(registry, tmp_path_factory):
         patch.setenv("no_proxy", "*")
         allowed = [f"http://{proxy.address}/team", f"http://{registry.address}"]
         with running("--hosts", "1", *(f"--allow-registry={it}" for it in allowed)) as cluster:
-            yield cluster, proxy
+            yield cluster, proxy, own
 
 
 @pytest.fixture
@@ -155,6 +155,25 @@ def test_a_broken_connection_is_taken_up_where_it_broke(
     assert ignores_ranges or layers_sent(proxy) < 1.1
 
 
+def test_a_pull_outlasts_the_death_of_its_server(nodes, cluster, client, proxy, push, tmp_path):
+    # The servers start again with the login that they had.
+    cluster.environment["DOCKER_CONFIG"] = str(nodes[2])
+    reference, blobs = push("1", "a", "b"), itertools.count()
+
+    def kill_servers(path):
+        # The configuration comes first, so this is the second layer.
+        if "/blobs/" in path and next(blobs) == 2:
+            for server in ("server-0", "server-1"):
+                cluster.cli("cluster", "kill", server)
+            cluster.cli("cluster", "up")
+
+    proxy.trouble = kill_servers
+    base = client.pull(reference).base
+    assert next(blobs) > 3
+    assert client.read(base, "b") == (tmp_path / "b").read_bytes()
+    assert not client.check().problems
+
+
 def test_a_garbled_blob_makes_no_base(client, proxy, push):
     reference = push("1", "a")
     for spared in (0, 1):
@@ -212,6 +231,7 @@ def test_logins_come_from_dockers_file_its_helpers_or_the_server(
         (json.dumps(wrong | {"credHelpers": {proxy.address: "own"}}), "ok"),
         (json.dumps(wrong), "denied"),
         ("{}", "denied"),
+        ("\n", "denied"),
         ("{", "invalid"),
         (json.dumps({"auths": {proxy.address: {}}, "credsStore": "own"}), "ok"),
     ]:

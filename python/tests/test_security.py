@@ -13,7 +13,7 @@ from rig import PATIENCE, kind_of, sh
 import forklog
 
 READS = """list show log graph list-bases show-base ls cat diff check export hosts unsaved
-    cluster/status files/open files/chunks pack/read du get"""
+    cluster/status files/open files/chunks pack/read du get check/progress"""
 WRITES = """create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish
     import/share import/index pull commit renew renew-many
@@ -110,6 +110,7 @@ def calls_on(session, lease, base):
         "diff": {"to": session},
         "commit": {"from": session, "name": "n", "key": "k"},
         "renew-many": {"leases": [lease]},
+        "pull": {"reference": "127.0.0.1:1/none"},
         "du": {"by": "base"},
         "exec": {"lease": lease, "key": "k", "command": ["true"]},
         "exec/read": {"lease": lease, "key": "k", "stdout_offset": 0, "stderr_offset": 0},

@@ -32,4 +32,5 @@ def test_an_installed_wheel_runs_the_example_and_the_guide(
     guide = (REPOSITORY / "docs/python.md").read_text()
     blocks = re.findall("```python\n(.*?)```", guide, re.DOTALL)
     printed = [repr(b"2\ndone\n"), "add/add", "answer.txt", "b'3'", "16", repr(b"/workspace\n")]
+    printed += [repr(b"/tmp\n"), "3"]
     assert run(own_cluster_with_runtime, "-c", "\n".join(blocks)).split() == printed

@@ -35,7 +35,9 @@ fn read(file: PathBuf, key: &str) -> Result<Option<Login>> {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(None),
         text => text.map_err(|cause| unusable(cause.to_string()))?,
     };
-    match get_credential_from_reader(text.trim_start_matches('\u{feff}').as_bytes(), key) {
+    let json = text.trim_start_matches('\u{feff}').trim();
+    // Docker takes an empty file for one with no logins.
+    match get_credential_from_reader(if json.is_empty() { "{}" } else { json }.as_bytes(), key) {
         Ok(DockerCredential::UsernamePassword(username, password)) => {
             Ok(Some(Login { username, password }))
         }

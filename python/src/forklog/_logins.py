@@ -22,7 +22,7 @@ def docker_login(reference: str) -> tuple[str, str] | None:
     if not file.exists():
         return None
     try:
-        config = json.loads(file.read_bytes())
+        config = json.loads(file.read_bytes().strip() or "{}")
         saved = {_registry_of(name): it for name, it in (config.get("auths") or {}).items()}
         if helper := (config.get("credHelpers") or {}).get(key):
             return _ask(helper, key)
