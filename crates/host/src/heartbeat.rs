@@ -39,6 +39,7 @@ pub fn next(host: &Shared) -> Heartbeat {
         servers_revision: 0,
         peers_version: 0,
         offer: host.config.offer.clone(),
+        power: *host.power.lock(),
     }
 }
 

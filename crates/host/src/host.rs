@@ -7,8 +7,8 @@ use std::time::Duration;
 use forklog_core::{Env, Error, LeaseId, Outages, Position, Result};
 use forklog_protocol::api::Owner;
 use forklog_protocol::node::{
-    AfterFlush, Drain, Files, Flush, HostReport, HostRun, HostStatus, Mount, Offer, Prepare, Probe,
-    Revoke,
+    AfterFlush, Drain, Files, Flush, HostReport, HostRun, HostStatus, Mount, Offer, Power, Prepare,
+    Probe, Revoke,
 };
 use forklog_protocol::{Address, Router, Servers};
 use forklog_tree::Chunks;
@@ -45,6 +45,8 @@ pub struct Config {
     /// Who owns the files of a mount whose resume names nobody.
     pub owner: Owner,
     pub limits: Limits,
+    /// As measured at the start. [`Host::set_power`] keeps it current.
+    pub power: Option<Power>,
     /// `None` if it runs no containers.
     pub offer: Option<Offer>,
 }
@@ -71,6 +73,7 @@ pub(crate) struct Shared {
     pub hints: Hints,
     pub table: Table,
     pub draining: watch::Sender<bool>,
+    pub power: Mutex<Option<Power>>,
     /// The sequence number of the next heartbeat.
     pub heartbeats: AtomicU64,
     /// Cancelled once a server has answered a heartbeat.
@@ -106,6 +109,7 @@ impl Host {
         let shared = Arc::new(Shared {
             run: HostRun { name, run, address },
             resources: Resources::new(env, chunks, servers, config.limits),
+            power: Mutex::new(config.power),
             config,
             mounter,
             sandboxes,
@@ -204,6 +208,11 @@ impl Host {
     /// A draining host is given no new sessions, and keeps those that it has.
     pub fn set_draining(&self, draining: bool) {
         self.0.draining.send_replace(draining);
+    }
+
+    /// Servers hear of it with the next heartbeat.
+    pub fn set_power(&self, power: Power) {
+        *self.0.power.lock() = Some(power);
     }
 
     /// Saves and freezes every mount, for a successor in this process to [`inherit`](Self::inherit).

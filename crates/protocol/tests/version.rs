@@ -28,6 +28,7 @@ fn what_an_older_host_needs_to_save_and_leave_is_unchanged() {
         servers_revision: 15,
         peers_version: 16,
         offer: None,
+        power: None,
     };
     let reply = HeartbeatReply {
         is_cut_off: true,
@@ -55,6 +56,10 @@ fn what_an_older_host_needs_to_save_and_leave_is_unchanged() {
         Heartbeat::WIRE.encode(&Heartbeat { offer: Some(offer.clone()), ..beat.clone() });
     assert!(offering.starts_with(&Heartbeat::WIRE.encode(&beat)));
     assert_eq!(Heartbeat::WIRE.decode::<Heartbeat>(&offering).unwrap().offer, Some(offer));
+    let power = Some(Power(22.try_into().unwrap()));
+    let measured = Heartbeat::WIRE.encode(&Heartbeat { power, ..beat.clone() });
+    assert!(measured.starts_with(&Heartbeat::WIRE.encode(&beat)));
+    assert_eq!(Heartbeat::WIRE.decode::<Heartbeat>(&measured).unwrap().power, power);
     let edits = Change::Edits(Edits::from_iter([("k".into(), Some("v".into()))]));
     let lines = [
         line(Append::new(lease, position, edits), position),

@@ -209,6 +209,7 @@ impl Fleet {
         let host = Host::start(
             forklog_host::Config {
                 offer: None,
+                power: None,
                 name,
                 machine,
                 zone: String::new(),

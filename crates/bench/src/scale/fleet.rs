@@ -68,6 +68,7 @@ impl Machine {
             HostCache::new(self.store.clone(), self.to_peers.clone(), address.clone(), blocks);
         let config = Config {
             offer: None,
+            power: None,
             name,
             machine: self.name.clone(),
             zone: String::new(),

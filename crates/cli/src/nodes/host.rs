@@ -169,6 +169,7 @@ impl HostArgs {
             sandboxes: vec![sandboxes],
             peers: Some(Arc::new(cache.clone())),
         };
+        let meter = super::power::Meter::start().await;
         let config = Config {
             name: self.name.unwrap_or_else(machine_name),
             machine: machine_name(),
@@ -181,6 +182,7 @@ impl HostArgs {
                 quota_bytes: mebibytes(self.quota_mib),
                 quota_inodes: self.quota_inodes,
             },
+            power: Some(meter.power()),
             offer: runtime.as_ref().map(|runtime| runtime.offer.clone()),
         };
         let chunks = parts.chunks.clone();
@@ -189,6 +191,7 @@ impl HostArgs {
             Some(host_state) => Host::inherit(config, parts, host_state),
             None => Host::start(config, parts),
         };
+        tokio::spawn(meter.report_to(host.clone()));
 
         let mut router = Router::default();
         host.register(&mut router);

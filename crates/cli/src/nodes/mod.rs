@@ -5,6 +5,7 @@ mod host;
 mod live_upgrade;
 mod metrics;
 mod monitor;
+mod power;
 mod server;
 
 use std::io::IsTerminal;

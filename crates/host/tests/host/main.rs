@@ -162,6 +162,7 @@ impl Rig {
         let cluster = Arc::new(Cluster { session: session.clone(), beats, cut_off });
         let config = Config {
             offer: None,
+            power: None,
             name: "host-0".into(),
             machine: "machine".into(),
             zone: String::new(),

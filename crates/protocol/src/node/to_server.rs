@@ -1,5 +1,7 @@
 //! What a host asks of servers.
 
+use std::num::NonZeroU32;
+
 use forklog_core::{Change, ChunkRef, LeaseId, Position, ShardId, UploadId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -19,7 +21,7 @@ pub struct HostRun {
 /// kept in memory only.
 ///
 /// Nodes of every release must read it. So the derived `Heartbeat::serialize` writes the fields that
-/// all know, and the traits add the `offer` after them, where an older node does not look.
+/// all know, and the traits add the [`Extras`] after them, where an older node does not look.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Heartbeat {
@@ -44,6 +46,9 @@ pub struct Heartbeat {
     /// `None` if it has no runtime, or if an older node has relayed it.
     #[serde(skip)]
     pub offer: Option<Offer>,
+    /// `None` until the host has measured it, or if an older node has relayed it.
+    #[serde(skip)]
+    pub power: Option<Power>,
 }
 call!(Heartbeat => HeartbeatReply, "host/heartbeat", Binary, Host);
 
@@ -56,9 +61,35 @@ pub struct Offer {
     pub usual: Limits,
 }
 
-/// A heartbeat without its offer.
+/// How many busy sessions a host could run at a common pace, in hundredths. It follows from the
+/// number and speed of its cores, and from the pressure on them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Power(pub NonZeroU32);
+
+/// The fields of a heartbeat that older nodes do not know.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct Extras {
+    offer: Option<Offer>,
+    power: Option<Power>,
+}
+
+/// A heartbeat without its extras.
 #[derive(Serialize, Deserialize)]
 pub struct BareHeartbeat(#[serde(with = "Heartbeat")] pub Heartbeat);
+
+impl Heartbeat {
+    pub fn split(mut self) -> (BareHeartbeat, Extras) {
+        let extras = Extras { offer: self.offer.take(), power: self.power.take() };
+        (BareHeartbeat(self), extras)
+    }
+}
+
+impl BareHeartbeat {
+    pub fn with(self, extras: Option<Extras>) -> Heartbeat {
+        let Extras { offer, power } = extras.unwrap_or_default();
+        Heartbeat { offer, power, ..self.0 }
+    }
+}
 
 /// The last field of a message, which an older node neither writes nor reads.
 #[derive(Clone, Debug)]
@@ -81,14 +112,15 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Trailing<T> {
 
 impl Serialize for Heartbeat {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        (BareHeartbeat(self.clone()), Trailing(self.offer.as_ref())).serialize(to)
+        let (bare, extras) = self.clone().split();
+        (bare, Trailing(Some(extras).filter(|it| *it != Extras::default()))).serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for Heartbeat {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (BareHeartbeat(beat), Trailing(offer)) = Deserialize::deserialize(from)?;
-        Ok(Self { offer, ..beat })
+        let (bare, Trailing(extras)) = Deserialize::deserialize(from)?;
+        Ok(BareHeartbeat::with(bare, extras))
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use forklog_core::Result;
 use forklog_core::limits::HEARTBEAT_INTERVAL;
-use forklog_protocol::node::{BareHeartbeat, Heartbeat, Offer, Trailing};
+use forklog_protocol::node::{BareHeartbeat, Extras, Heartbeat, Trailing};
 use forklog_protocol::{Address, call};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -32,7 +32,7 @@ const HEARTBEATS_PER_CALL: usize = 1024;
 const NEWS_TIMEOUT: Duration = Duration::from_millis(700);
 
 #[derive(Serialize, Deserialize)]
-pub struct Heartbeats(Vec<BareHeartbeat>, Trailing<Vec<Option<Offer>>>);
+pub struct Heartbeats(Vec<BareHeartbeat>, Trailing<Vec<Extras>>);
 call!(Heartbeats => (), "server/heartbeats", Binary, Admin);
 
 #[derive(Default)]
@@ -69,10 +69,10 @@ impl Relay {
     }
 }
 
-pub async fn receive(node: Arc<Node>, Heartbeats(beats, offers): Heartbeats) -> Result<()> {
-    let (led, mut offers) = (node.led(), offers.0.into_iter().flatten());
-    for BareHeartbeat(beat) in beats {
-        heartbeats::hear(&node, &led, Heartbeat { offer: offers.next().flatten(), ..beat });
+pub async fn receive(node: Arc<Node>, Heartbeats(beats, extras): Heartbeats) -> Result<()> {
+    let (led, mut extras) = (node.led(), extras.0.into_iter().flatten());
+    for beat in beats {
+        heartbeats::hear(&node, &led, beat.with(extras.next()));
     }
     Ok(())
 }
@@ -126,9 +126,9 @@ async fn broadcast(node: Arc<Node>, servers: Vec<Address>, Batch { beats, sent }
 fn calls(beats: Vec<Heartbeat>) -> Vec<Heartbeats> {
     let mut beats = beats.into_iter();
     let next = || {
-        let apart = |mut beat: Heartbeat| (beat.offer.take(), BareHeartbeat(beat));
-        let (offers, beats) = beats.by_ref().take(HEARTBEATS_PER_CALL).map(apart).unzip();
-        Heartbeats(beats, Trailing(Some(offers)))
+        let (beats, extras) =
+            beats.by_ref().take(HEARTBEATS_PER_CALL).map(Heartbeat::split).unzip();
+        Heartbeats(beats, Trailing(Some(extras)))
     };
     std::iter::repeat_with(next).take_while(|call| !call.0.is_empty()).collect()
 }

@@ -68,8 +68,12 @@ async fn spawn(led: Arc<ShardLeader>, call: Spawn, attempt: Attempt) -> Result<S
     let terms = Terms { ttl_ms: call.ttl_ms, owner };
     let request = Request::new(&led, keyed, attempt, wanted, terms, call.fsync).await;
     let _flight = led.in_flight.enter(&keyed).await?;
+    let servers = led.node.cluster.roster().members.len();
+    let awaited = matches!(wanted, Wanted::Anywhere)
+        .then(|| led.node.hosts.await_sessions(call.count as usize, servers));
     led.settle_unless_repeated(&keyed, call.from).await?;
     let _admitted = led.node.mounts.admit(call.count).await?;
+    drop(awaited);
 
     let mut txn = led.begin_on(parent).await?;
     let plan = async {

@@ -265,6 +265,7 @@ impl FakeHost {
     pub fn heartbeat(&self, name: &str) -> Heartbeat {
         Heartbeat {
             offer: self.offer.clone(),
+            power: None,
             host: HostRun { name: name.into(), run: self.run, address: Address(name.into()) },
             sequence: 0,
             machine: format!("machine-{name}"),

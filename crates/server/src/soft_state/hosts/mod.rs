@@ -1,7 +1,9 @@
 //! The hosts that this server has heard of, directly or through other servers.
 //!
-//! `placement` chooses among those that `offers` finds able to take a session, and `cells` says which of them share their caches.
+//! `placement` chooses among those that `offers` finds able to take a session, in groups whose size
+//! `backlog` may lower. `cells` says which hosts share their caches.
 
+mod backlog;
 mod cells;
 mod offers;
 mod placement;
@@ -47,6 +49,7 @@ struct State {
     by_usual_limits: Index<Limits>,
     /// How many sessions this server has given each host without telling the other servers.
     unannounced: BTreeMap<Arc<str>, usize>,
+    backlog: backlog::Backlog,
     cells: cells::Schedule,
     started: Instant,
     tidied: Instant,
@@ -98,6 +101,7 @@ impl Hosts {
             by_address: Index(BTreeMap::new()),
             by_usual_limits: Index(BTreeMap::new()),
             unannounced: BTreeMap::new(),
+            backlog: Default::default(),
             cells: cells::Schedule::new(),
             started: Instant::now(),
             tidied: Instant::now(),
@@ -211,9 +215,10 @@ impl State {
             self.by_address.remove(&old.host.address, &host.name);
             self.by_address.insert(beat.host.address.clone(), &host.name);
         }
-        if beat.offer.is_none() && old.host == beat.host {
-            // An older server has relayed it, and dropped the offer.
-            beat.offer.clone_from(&old.offer);
+        if old.host == beat.host {
+            // An older server that relays a heartbeat drops these.
+            beat.offer = beat.offer.or_else(|| old.offer.clone());
+            beat.power = beat.power.or(old.power);
         }
         if old.offer != beat.offer {
             if let Some(offer) = &old.offer {

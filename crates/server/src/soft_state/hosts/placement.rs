@@ -1,6 +1,6 @@
 //! Chooses hosts for sessions.
 //!
-//! Hosts are ranked by how full they are. When the choice is the cluster's, it follows the data in
+//! Hosts are ranked by their sessions over their power. When the choice is the cluster's, it follows the data in
 //! three ways. Siblings go to hosts in groups, since a group fetches its parent's data once. One
 //! group stays on the host that wrote that data, and fetches nothing. And the others go to hosts
 //! that have the base cached. The last two hold only for a host not much fuller than the emptiest.
@@ -58,7 +58,7 @@ pub struct Need<'a> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
     is_suspect: bool,
-    /// The share of its capacity that is taken, in units of 2^-32.
+    /// Its sessions over its power, or over its capacity if that is less, in units of 2^-32.
     fullness: u64,
     tie_break: u64,
 }
@@ -73,7 +73,9 @@ impl Host {
     }
 
     fn rank_at(&self, load: usize) -> Rank {
-        let fullness = ((load as u64) << 32) / u64::from(self.beat.capacity.max(1));
+        let capacity = 100 * u64::from(self.beat.capacity.max(1));
+        let hundredths = self.beat.power.map_or(capacity, |it| capacity.min(it.0.get().into()));
+        let fullness = ((100 * load as u64) << 32) / hundredths;
         Rank { is_suspect: self.is_suspect, fullness, tie_break: self.tie_break }
     }
 
@@ -111,7 +113,10 @@ impl Hosts {
         // With few hosts each gets several anyway, and single sessions balance them better.
         let has_hosts_to_spare = state.ranked.len() * self.siblings_per_host >= 2 * turns.len();
         let group = match need.wanted {
-            Wanted::Anywhere if has_hosts_to_spare => self.siblings_per_host.min(half),
+            Wanted::Anywhere if has_hosts_to_spare && half > 0 => {
+                let usual = self.siblings_per_host.min(half);
+                state.backlog.group(turns.len(), usual, state.ranked.len())
+            }
             _ => 1,
         };
         let mut chosen = Vec::with_capacity(turns.len());

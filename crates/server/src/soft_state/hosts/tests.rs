@@ -1,4 +1,5 @@
 use forklog_core::LeaseId;
+use forklog_protocol::node::Power;
 use tokio::time::sleep;
 
 use super::cells::CELL_HOSTS_MAX;
@@ -22,6 +23,7 @@ fn beat(name: impl ToString, load: usize) -> Heartbeat {
         servers_revision: 0,
         peers_version: 0,
         offer: None,
+        power: None,
     }
 }
 
@@ -103,6 +105,47 @@ async fn servers_that_announce_their_grants_load_hosts_as_one_would() {
     servers[1].hear_grants(&servers[0].unannounced_grants().await);
     let second = place(&servers[1], base(0), 16).unwrap();
     assert!(second.keys().all(|host| !first.contains_key(host)), "{first:?} {second:?}");
+}
+
+/// How many sessions each host has after `forks` of 16 that all arrive before the first is placed.
+fn storm(beats: impl IntoIterator<Item = Heartbeat>, forks: usize) -> BTreeMap<String, usize> {
+    let (hosts, mut loads) = (Hosts::new(8), BTreeMap::new());
+    beats.into_iter().for_each(|beat| drop(hosts.hear(beat, false, 0)));
+    for awaited in Vec::from_iter((0..forks).map(|_| hosts.await_sessions(16, 1))) {
+        drop(awaited);
+        for (name, share) in place(&hosts, base(0), 16).unwrap() {
+            *loads.entry(name).or_default() += share;
+        }
+    }
+    loads
+}
+
+#[tokio::test(start_paused = true)]
+async fn hosts_fill_in_proportion_to_their_power_unless_their_capacity_is_less() {
+    let host = |(name, power): (&str, u32)| Heartbeat {
+        power: Some(Power((100 * power).try_into().unwrap())),
+        ..beat(name, 0)
+    };
+    let loads = |hosts: [Heartbeat; 3]| {
+        let (hosts, mut loads) = (table(hosts), BTreeMap::<_, usize>::new());
+        for _ in 0..60 {
+            *loads.entry(place(&hosts, base(0), 1).unwrap().pop_first().unwrap().0).or_default() +=
+                1;
+        }
+        Vec::from_iter(loads.into_values())
+    };
+    assert_eq!(loads([("a", 10), ("b", 20), ("c", 30)].map(host)), [10, 20, 30]);
+    let small = Heartbeat { capacity: 20, ..host(("c", 90)) };
+    assert_eq!(loads([host(("a", 40)), host(("b", 60)), small]), [20, 30, 10]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_groups_of_a_storm_are_smaller_and_a_lone_forks_are_not() {
+    let many = || (0..16).map(|number| beat(number, 0));
+    assert_eq!(sizes(Ok(storm(many(), 1))), [8, 8]);
+    // Whole groups would give two hosts 32 sessions, and the others 24.
+    let loads = sizes(Ok(storm(many(), 25)));
+    assert!(loads[15] <= 28, "{loads:?}");
 }
 
 #[tokio::test(start_paused = true)]
