@@ -10,7 +10,8 @@ second sync happen under a lock on the key, which readers take too. Otherwise a 
 slot that a power cut then takes back.
 
 Two syncs are not free, so the delay is a deadline set when the request arrives, and the disk works
-inside it. Sleeping first and then writing would have added the `none` rows to the `s3` rows:
+inside it. A write lands at a random moment in the first 70% of its latency, so that of two racing writes
+the later can win. Sleeping first and then writing would have added the `none` rows to the `s3` rows:
 
 | request, 16 at a time | p50 | p99 | the profile says |
 |---|---|---|---|

@@ -22,7 +22,7 @@ use crate::{Fault, Faults, Profile, Stats};
 const LATE_SECONDS: std::ops::Range<f64> = 7.0..20.0;
 const AFTER_ERROR_SECONDS: std::ops::Range<f64> = 0.0..2.0;
 /// A write lands within this share of its latency. The rest hides the stand-in's own work.
-const LANDS_WITHIN: f64 = 0.85;
+const LANDS_WITHIN: f64 = 0.7;
 /// The runtime's timers fire about this much after the moment that they are set for.
 const TIMER_LAG: Duration = Duration::from_millis(1);
 /// A quiet bucket saves up this much of its request budget for a burst.
@@ -239,8 +239,8 @@ mod tests {
         };
         let mut shares = Vec::from_iter((0..1000).map(share));
         shares.sort_by(f64::total_cmp);
-        assert!(shares[0] < 0.05 && (0.35..0.5).contains(&shares[500]));
-        assert!((0.8..1.0).contains(&shares[999]));
+        assert!(shares[0] < 0.05 && (0.3..0.4).contains(&shares[500]));
+        assert!((0.65..1.0).contains(&shares[999]));
     }
 
     #[tokio::test(start_paused = true)]
