@@ -14,8 +14,8 @@ separate machines, putting four siblings on a host by hand had cut the median ch
 - **Bases.** A heartbeat names the last 16 bases that its host mounted. A host that has the base wins
   if it has at most three more sessions than the emptiest. That is less than one group on purpose: a
   storm ends when its fullest host does, so a cached base may break ties but must not pile groups up.
-- **Capacity.** Hosts are ranked by the share of `--capacity` that is taken, so machines of different
-  sizes fill evenly.
+- **Capacity.** Hosts were ranked by the share of `--capacity` that is taken, so that machines of different
+  sizes filled evenly. They now go by [power](#hosts-of-unlike-speed-and-the-last-groups) too.
 
 Servers do not see each other's grants until hosts report them, up to 2 s later. They used to break
 ties by lot. They now walk one ring of hosts, each from its own point, so that their remainders fall
@@ -84,3 +84,37 @@ queue, so that a storm waits in front of the CPU and not in it.
 
 In one run, ten imports at once through one server's link delayed the servers' pings, and a healthy
 server was dropped twice.
+
+## Hosts of unlike speed, and the last groups
+
+On 16 machines of 8 cores whose speeds differed by 1.7 times, every host got 24 or 32 children where the mean was 27. Capacity
+follows memory, and says nothing of cores. The slowest host with 32 decided p99.
+
+**Power.** Each host now times a fixed job of half a millisecond (a sort of strings, and some `stat`s) every 2 s, in CPU time, and
+reports its cores times its speed. Hosts are ranked by sessions over that. Pressure lowers it, by up to half.
+
+| option | verdict |
+|---|---|
+| pressure alone | Hosts are idle when a storm is placed, so all report none. |
+| the pressure of the last heartbeat | Back to back, the hosts that finished first would get the whole next storm. Only the lower of the kernel's 10 s and 60 s averages counts. |
+| a speed learned from how long real sessions take | Sessions differ more than hosts do. Not built. |
+| the exact speed | No two hosts would tie, so servers that place at the same moment would all choose one host. It is rounded to steps of 9%. |
+
+**The last groups.** A storm's spawns arrive together and then wait for their parents' saves, so a server knows how many are left. Once
+they no longer come to half a group for each host, groups shrink to six and then four.
+
+These figures are from a model, not from machines: 16 hosts, 27 forks of 16, speeds known to within 5%, and the mean of 150 draws. Each
+is the time of the last host over that of a perfect split. A child costs 1, and fetching a group's data either 0.2, as in `rollout`, or 2.4, as in `storm`.
+
+| | equal hosts, 0.2 | equal, 2.4 | up to 1.7× apart, 0.2 | apart, 2.4 | groups |
+|---|---|---|---|---|---|
+| before | 1.19 | 1.20 | 1.44 | 1.41 | 54 |
+| by power | 1.22 | 1.24 | 1.25 | 1.23 | 54 |
+| smaller last groups | 1.16 | 1.19 | 1.35 | 1.40 | 58 |
+| **both** | 1.17 | 1.22 | 1.17 | 1.21 | 58 |
+| both, shrinking twice as early | 1.16 | 1.27 | 1.16 | 1.27 | 66 |
+| the same, down to groups of two | 1.14 | 1.39 | 1.14 | 1.38 | 75 |
+| shrinking with no backlog to go by | 1.15 | 1.42 | 1.17 | 1.43 | |
+
+We expected smaller groups to be the larger gain. They are the smaller one, and turn into a loss as soon as they start early, which is why
+they wait for a backlog that a server has really seen. The error in measuring speed costs equal hosts about 3%.

@@ -19,8 +19,8 @@ const REFERENCE_TIME: Duration = Duration::from_micros(400);
 /// Only ratios between hosts matter, but a `--capacity` below the result takes its place.
 const SESSIONS_PER_CORE: f64 = 4.0;
 const INTERVAL: Duration = Duration::from_secs(2);
-/// The median of a minute is not moved by one storm.
-const SAMPLES_MAX: usize = 31;
+/// A minute's worth, which one storm hardly moves.
+const SAMPLES_MAX: usize = 30;
 const FIRST_SAMPLES: usize = 7;
 /// Speeds are rounded to steps of 9%, so that hosts of one kind mostly tie. Each server breaks ties its
 /// own way, which keeps servers that place at the same moment from all choosing one host.
@@ -58,8 +58,10 @@ impl Meter {
 /// A machine whose programs always wait counts as half of what it is.
 fn power(cores: usize, mut samples: Vec<Duration>, pressure: f64) -> Power {
     samples.sort_unstable();
-    let speed =
-        REFERENCE_TIME.div_duration_f64(samples[samples.len() / 2]) * (1.0 - pressure / 2.0);
+    // A median would jump between a core's idle speed and its speed beside a busy twin.
+    samples.truncate(samples.len() - samples.len().div_ceil(8));
+    let mean = samples.iter().sum::<Duration>() / samples.len() as u32;
+    let speed = REFERENCE_TIME.div_duration_f64(mean) * (1.0 - pressure / 2.0);
     let speed = ((speed.log2() * STEPS_PER_DOUBLING).round() / STEPS_PER_DOUBLING).exp2();
     let hundredths = 100.0 * SESSIONS_PER_CORE * cores as f64 * speed;
     Power(NonZeroU32::new(hundredths as u32).unwrap_or(NonZeroU32::MIN))
