@@ -326,13 +326,13 @@ impl Shard {
     async fn send_slots(self, mut driver: Driver, nonce: Nonce) -> Error {
         loop {
             let batch = self.staging().take_batch();
-            let Some((slot, edits)) = batch else {
+            let Some((slot, batch)) = batch else {
                 self.0.staged.notified().await;
                 continue;
             };
             self.0.sent.notify_waiters();
             let started = Instant::now();
-            if let Err(error) = driver.append(slot, nonce, edits).await {
+            if let Err(error) = driver.append(slot, nonce, batch).await {
                 return error;
             }
             self.0.durable.send_replace(slot);

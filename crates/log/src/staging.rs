@@ -35,8 +35,9 @@ const TAIL_SLOTS_MAX: u64 = 32 * TAIL_SLOTS_DUE;
 const TAIL_BYTES_MAX: usize = 16 * TAIL_BYTES_DUE;
 
 #[derive(Default)]
-struct Batch {
-    edits: Vec<Edit>,
+pub struct Batch {
+    pub edits: Vec<Edit>,
+    pub transactions: usize,
     bytes: usize,
     bytes_by_group: HashMap<u64, usize>,
     is_closed: bool,
@@ -129,7 +130,9 @@ impl Staging {
             return Ok(None);
         }
         self.admit()?;
-        *self.open_batch().bytes_by_group.entry(group).or_default() += bytes;
+        let batch = self.open_batch();
+        *batch.bytes_by_group.entry(group).or_default() += bytes;
+        batch.transactions += 1;
         self.push(edits);
         Ok(Some(self.last))
     }
@@ -190,9 +193,9 @@ impl Staging {
     }
 
     /// The next slot to send.
-    pub fn take_batch(&mut self) -> Option<(Slot, Vec<Edit>)> {
+    pub fn take_batch(&mut self) -> Option<(Slot, Batch)> {
         let batch = self.queue.pop_front()?;
-        Some((Slot(self.last.0 - self.queue.len() as u64), batch.edits))
+        Some((Slot(self.last.0 - self.queue.len() as u64), batch))
     }
 
     pub fn is_checkpoint_due(&self) -> bool {

@@ -49,6 +49,28 @@ fn concurrent_commits_share_puts_and_an_idle_shard_is_silent() {
 }
 
 #[test]
+fn only_a_small_slot_that_many_wait_for_is_sent_twice_and_that_costs_hardly_a_read() {
+    World::run(0, async |world| {
+        let shard = lead(&Process::new(&world, "a")).await;
+        let cost_of_100_slots = async |transactions, bytes| {
+            let before = *world.store_counts.lock();
+            for _ in 0..100 {
+                let commits = (0..transactions).map(|lock| write(&shard, lock, bytes));
+                assert!(join_all(commits).await.iter().all(Result::is_ok));
+                // The leader of a shard that stays busy also reads, to look for a challenger.
+                sleep(SECOND).await;
+            }
+            let after = *world.store_counts.lock();
+            (after.writes - before.writes, after.reads - before.reads)
+        };
+        let (writes, reads) = cost_of_100_slots(10, 100).await;
+        assert!((190..=210).contains(&writes) && reads < 15, "{writes} writes, {reads} reads");
+        assert!(cost_of_100_slots(2, 100).await.0 < 120);
+        assert!(cost_of_100_slots(10, 60_000).await.0 < 180);
+    });
+}
+
+#[test]
 fn reads_of_a_quiet_shard_share_gets_and_write_nothing() {
     World::run(0, async |world| {
         let shard = lead(&Process::new(&world, "a")).await;
