@@ -14,6 +14,7 @@ mod driver;
 pub mod envelope;
 pub mod fencing;
 mod format;
+mod linger;
 mod locks;
 mod losses;
 mod probes;

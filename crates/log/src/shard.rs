@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::checkpoints::{Checkpointer, Demand};
 use crate::driver::Driver;
 use crate::fencing::{Nonce, Slot};
+use crate::linger::PROMPT_WITHIN;
 use crate::locks::{Guard, Locks};
 use crate::probes::Probes;
 use crate::reading::Objects;
@@ -28,11 +29,6 @@ use crate::{format, segments};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How often a busy leader looks for a challenger. It adds to a failover.
 const CHALLENGE_INTERVAL: Duration = Duration::from_millis(250);
-/// A caller that has just been answered often has its next commit ready within this time. If the next
-/// slot left at once, that commit would wait for two whole PUTs.
-const LINGER: Duration = Duration::from_millis(1);
-/// After a quicker PUT than this, lingering would cost those who already wait too large a share.
-const LINGER_AFTER: Duration = Duration::from_millis(12);
 /// The lock, of no member, behind which a group waits for its share of a slot.
 const SHARE_QUEUE: u64 = WHOLE_GROUP + 1;
 
@@ -326,20 +322,24 @@ impl Shard {
     async fn send_slots(self, mut driver: Driver, nonce: Nonce) -> Error {
         loop {
             let batch = self.staging().take_batch();
-            let Some((slot, batch)) = batch else {
+            let Some((slot, mut batch)) = batch else {
                 self.0.staged.notified().await;
                 continue;
             };
             self.0.sent.notify_waiters();
-            let started = Instant::now();
+            let groups = batch.bytes_by_group.keys().copied().collect();
+            let (prompt, started) = (std::mem::take(&mut batch.prompt), Instant::now());
             if let Err(error) = driver.append(slot, nonce, batch).await {
                 return error;
             }
+            self.staging().linger.note_durable(groups, prompt, started.elapsed());
             self.0.durable.send_replace(slot);
-            // If more than one slot waits, the next is full already.
-            if started.elapsed() >= LINGER_AFTER && self.staging().last == slot.next() {
-                sleep(LINGER).await;
-            }
+            let linger = async {
+                while self.staging().should_linger() {
+                    self.0.staged.notified().await;
+                }
+            };
+            let _ = timeout(PROMPT_WITHIN, linger).await;
         }
     }
 

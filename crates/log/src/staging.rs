@@ -3,7 +3,7 @@
 //! Slots go out in the order in which edits were staged, so a transaction may read another's edits
 //! before they are durable. Fairness therefore cannot reorder anything; it delays admission.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::mem::take;
 use std::sync::{Arc, OnceLock};
 
@@ -13,6 +13,7 @@ use forklog_tree::{KEY_BYTES_MAX, Map, VALUE_BYTES_MAX};
 
 use crate::fencing::Slot;
 use crate::format::Edit;
+use crate::linger::Linger;
 use crate::segments::INDEX;
 use crate::view::{Layer, Layers};
 
@@ -39,7 +40,9 @@ pub struct Batch {
     pub edits: Vec<Edit>,
     pub transactions: usize,
     bytes: usize,
-    bytes_by_group: HashMap<u64, usize>,
+    pub bytes_by_group: HashMap<u64, usize>,
+    /// The groups that committed again as soon as they were answered.
+    pub prompt: HashSet<u64>,
     is_closed: bool,
 }
 
@@ -62,6 +65,7 @@ pub struct Staging {
     queue: VecDeque<Batch>,
     pub last: Slot,
     counters: HashMap<Bytes, u64>,
+    pub linger: Linger,
 }
 
 impl Staging {
@@ -77,6 +81,7 @@ impl Staging {
             queue,
             last: fence,
             counters,
+            linger: Linger::default(),
         };
         tail.into_iter().for_each(|edit| staging.apply(edit));
         staging
@@ -130,11 +135,19 @@ impl Staging {
             return Ok(None);
         }
         self.admit()?;
+        let is_prompt = self.linger.note_staged(group);
         let batch = self.open_batch();
+        batch.prompt.extend(is_prompt.then_some(group));
         *batch.bytes_by_group.entry(group).or_default() += bytes;
         batch.transactions += 1;
         self.push(edits);
         Ok(Some(self.last))
+    }
+
+    /// With more than one slot waiting, the next is full already.
+    pub fn should_linger(&self) -> bool {
+        self.queue.len() <= 1
+            && self.linger.pays(self.queue.front().map_or(0, |it| it.transactions))
     }
 
     pub fn is_all_sent(&self) -> bool {

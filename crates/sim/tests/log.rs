@@ -71,6 +71,36 @@ fn only_a_small_slot_that_many_wait_for_is_sent_twice_and_that_costs_hardly_a_re
 }
 
 #[test]
+fn a_caller_in_a_loop_gets_into_each_slot_of_a_busy_shard() {
+    World::run(0, async |world| {
+        let shard = lead(&Process::new(&world, "a")).await;
+        let others = async {
+            let mut commits = JoinSet::new();
+            for lock in 1.. {
+                let shard = shard.clone();
+                commits.spawn(async move { write(&shard, lock, 100).await });
+                sleep(Duration::from_millis(15)).await;
+            }
+        };
+        let in_a_loop = async {
+            let started = Instant::now();
+            for _ in 0..200 {
+                write(&shard, 0, 100).await.unwrap();
+                sleep(Duration::from_millis(2)).await;
+            }
+            started.elapsed() / 200
+        };
+        let each = tokio::select! {
+            biased;
+            each = in_a_loop => each,
+            () = others => unreachable!("they never stop"),
+        };
+        // A PUT takes 33 ms on average.
+        assert!(each < Duration::from_millis(45), "{each:?}");
+    });
+}
+
+#[test]
 fn reads_of_a_quiet_shard_share_gets_and_write_nothing() {
     World::run(0, async |world| {
         let shard = lead(&Process::new(&world, "a")).await;
