@@ -27,7 +27,12 @@ pub(super) async fn flush(
         }
         Ok((_, holder)) => {
             let flush = led.flush_holder(&holder.host, Flush::new(lease, then));
-            if let Some(position) = led.confirming(flush).await? {
+            // A lease that was ended just before its release leaves its session marked, and repeats
+            // of the pause are `Fenced`. So this one must be too, although the host saved everything.
+            if let Some(position) = led.confirming(flush).await?
+                && (then != AfterFlush::Pause
+                    || leases::released(&led.shard, lease).await?.is_some())
+            {
                 return Ok(saved(position));
             }
         }

@@ -525,3 +525,20 @@ async fn a_host_that_answers_too_slowly_for_any_probe_keeps_its_leases() {
     }
     rig.ok(Save { lease }).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_whose_lease_is_ended_before_its_release_is_fenced_as_its_repeats_are() {
+    let rig = Rig::start().await;
+    let lease = rig.mount(rig.session().await).await.lease;
+    let grant = rig.host("a", |host| host.grants[&lease].clone());
+    rig.host("a", |host| host.flush_time = Duration::from_millis(30));
+    let overtake = async {
+        sleep(Duration::from_millis(10)).await;
+        rig.ok(Resume { takeover: true, ..rig.resume(lease.session, Some("b")) }).await;
+        sleep(Duration::from_millis(10)).await;
+        // The host finishes its last save as if the revocation had not reached it yet.
+        rig.host("a", |host| host.grants.insert(lease, grant));
+    };
+    assert_eq!(tokio::join!(rig.refused(Pause { lease }), overtake).0, Fenced);
+    assert_eq!(rig.refused(Pause { lease }).await, Fenced);
+}

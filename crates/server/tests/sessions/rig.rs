@@ -337,7 +337,12 @@ impl Wires {
         });
         match saved {
             None => Err(Error::fenced("no such mount")),
-            Some(_) if then == AfterFlush::Pause => self.ask(&Release { lease }).await,
+            // A real host has saved everything by now, and says so whatever becomes of the release.
+            Some(position) if then == AfterFlush::Pause => match self.ask(&Release { lease }).await
+            {
+                Err(error) if error.kind == ErrorKind::Fenced => Ok(position),
+                released => released,
+            },
             Some(position) => Ok(position),
         }
     }
