@@ -5,11 +5,11 @@ use forklog_sim::{run, run_many};
 #[test]
 fn every_seed_keeps_the_promises() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let (tally, failed) = run_many(0..200, threads, 5);
+    let (tally, failed) = run_many(0..320, threads, 5);
     assert_eq!(failed, [0u64; 0], "RUST_LOG=debug cargo run -p forklog-sim -- --seed N shows why");
     // Every kind of fault struck, and every kind of check had something to look at.
     assert_eq!(tally.counts.len(), 37, "{:#?}", tally.counts);
-    assert!(tally.counts.values().all(|count| *count > 10), "{:#?}", tally.counts);
+    assert!(tally.counts.values().all(|count| *count > 16), "{:#?}", tally.counts);
 }
 
 #[test]
