@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use forklog_client::{fresh_key, latest};
+use forklog_client::plain_spawn;
 use forklog_cluster::Options;
 use forklog_core::{Condition, Result, Store, compute};
-use forklog_protocol::api::{Fsync, Resumed, Spawn};
+use forklog_protocol::api::Resumed;
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
@@ -94,17 +94,7 @@ async fn turn(rig: &Rig, parent: &Resumed, files: Arc<Vec<Vec<u8>>>) -> Result<D
     let write = move |number| fs::write(path(&mount, number), &written[number]).doing("writing");
     let count = files.len();
     compute(move || (0..count).try_for_each(write)).await?;
-    let spawn = Spawn {
-        from: latest(parent.session),
-        count: CHILDREN,
-        hosts: Vec::new(),
-        owner: None,
-        fsync: Fsync::Wait,
-        ttl_ms: None,
-        labels: Default::default(),
-        limits: Default::default(),
-        key: fresh_key(),
-    };
+    let spawn = plain_spawn(parent.session, CHILDREN);
     let started = Instant::now();
     let children = rig.client.call(&spawn).await?.children;
     let took = started.elapsed();

@@ -16,7 +16,7 @@ use std::time::Duration;
 use forklog_core::{BaseId, LeaseId, Result, SessionId};
 use forklog_protocol::api::{
     At, Commit, Create, Delete, Fork, Forked, Fsync, Merge, Merged, Pause, Resume, Resumed, Save,
-    Saved, When,
+    Saved, Spawn, When,
 };
 use forklog_protocol::{Address, Call, Servers};
 
@@ -39,6 +39,13 @@ pub fn machine_name() -> String {
 /// `session` with every write that has finished in its mount.
 pub fn latest(session: SessionId) -> At {
     At { session, when: When::Latest }
+}
+
+/// A call that forks the [`latest`] of `parent`, and mounts the children where the cluster chooses.
+pub fn plain_spawn(parent: SessionId, count: u32) -> Spawn {
+    let (hosts, labels, limits) = Default::default();
+    let (from, fsync, key) = (latest(parent), Fsync::Wait, fresh_key());
+    Spawn { from, count, hosts, owner: None, fsync, ttl_ms: None, labels, limits, key }
 }
 
 /// Cheap to clone. Clones share their connections.

@@ -11,12 +11,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use forklog_client::{Client, fresh_key, latest};
+use forklog_client::{Client, latest, plain_spawn};
 use forklog_cluster::Options;
 use forklog_core::limits::FORK_COUNT_MAX;
 use forklog_core::{BaseId, Result};
 use forklog_net::{ListenArgs, Listener, Role};
-use forklog_protocol::api::{Fsync, Spawn, Spawned};
+use forklog_protocol::api::{Spawn, Spawned};
 use forklog_store::StoreArgs;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
@@ -276,15 +276,8 @@ async fn storm(
     let mut forks = JoinSet::new();
     for parent in parents {
         let spawn = Spawn {
-            from: latest(parent.session),
-            count: FORKS as u32,
             hosts: fleet.names.sample(rng, HOSTS_PER_FORK).cloned().collect(),
-            owner: None,
-            fsync: Fsync::Wait,
-            ttl_ms: None,
-            labels: Default::default(),
-            limits: Default::default(),
-            key: fresh_key(),
+            ..plain_spawn(parent.session, FORKS as u32)
         };
         let (client, fleet, files, seed) =
             (client.clone(), fleet.clone(), files.clone(), rng.random::<u32>());

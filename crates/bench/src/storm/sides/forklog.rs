@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use forklog_client::{Client, fresh_key, latest};
+use forklog_client::{Client, plain_spawn};
 use forklog_core::{BaseId, ErrorKind, LeaseId, Position, Result, SessionId};
-use forklog_protocol::api::{Fsync, Resumed, Spawn};
+use forklog_protocol::api::Resumed;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde_json::json;
@@ -76,17 +76,7 @@ impl Side for Forklog<'_> {
         if let Some(python) = &self.python {
             return python.call(json!({ "spawn": parent, "count": FORKS })).await;
         }
-        let spawn = Spawn {
-            from: latest(parent),
-            count: FORKS as u32,
-            hosts: Vec::new(),
-            owner: None,
-            fsync: Fsync::Wait,
-            ttl_ms: None,
-            labels: Default::default(),
-            limits: Default::default(),
-            key: fresh_key(),
-        };
+        let spawn = plain_spawn(parent, FORKS as u32);
         Ok(self.client.call(&spawn).await?.children)
     }
 
