@@ -39,10 +39,28 @@ which is the order that `git merge` would leave.
 tokens that builds copy, so a stale build shows with no clean one beside it. A clean build and git's
 replay run only after a mismatch, so a history costs about 5 CPU-seconds.
 
-RESULTS
+| rule | seeds | builds after a merge | stale where git's is not | merges that mixed ignored files |
+|---|---|---|---|---|
+| 3345043 | 1 to 100 | 671 | 15, under `make`, `ninja` and `tsc` | 64 |
+| one side and three ranks | 1 to 500 | 3,595 | 0 | 0 |
+| that with [a series](merges-in-a-row.md) | about 100 from 1001 | | 2 | |
+| that with git's order, for tracked and untracked outputs only | 400 of 1001 to 2000 | 2,572 | 0 | 0 |
 
 Its first report against the new rule was its own fault. Forks shared uncommitted work, so git merged
 against an older ancestor and ended with other bytes. Git's side now commits before each fork.
+
+The two later reports had nothing to do with the series:
+
+- **Seed 1031.** A tracked output and the directory that it lists both got the stamp. Git writes files in
+  the order of their paths, and its clock happened to tick in between. To be right whenever git is lucky,
+  the preset now dates those files in that order, a nanosecond apart. Their own order would be the better
+  guess, but loses to git's luck now and then. The price is that `configure` comes before `configure.ac`
+  and is regenerated, as it is after git on a slow disk. Other merges keep one time.
+- **Seed 1081.** The source built, ran `git checkout .` over a tracked output, and so was stale by itself.
+  The merge was a fast-forward, which is the source's directory, but the comparison had told the side by
+  the bytes of ignored files and asked git in the target's. It now goes by their times too. A true merge
+  that brings an untracked file can inherit such a source's fault as well. No seed has shown that, and
+  it is a stated limit.
 
 The histories that are stale under both all track a generated file. One side regenerates it, the other
 edits an input, and git gives the two the same time or the wrong order.
