@@ -12,7 +12,8 @@ Compare them only within a row. The code is under [`experiments/`](../experiment
 
 ## What FUSE must cost
 
-`minifuse.c` is a daemon that only answers, with the features that forklog asks for.
+`minifuse.c` is a daemon that only answers, with the features that forklog asks for. It shares a scheduling group with its
+client, which [flatters its figures for io_uring](idle-hosts.md).
 
 | | µs |
 |---|---|
