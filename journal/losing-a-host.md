@@ -32,7 +32,7 @@ since an older one would find its port taken.
 | the same, cut off from the store | over 5 | 2.3 | 1.5 to 2 to notice, and a takeover |
 
 The first two rows are one run of `bench rollout` each. The others are one run of real processes behind a
-packet filter. Over 30 simulated seeds the worst are 1.3, 7.4, 2.3 and 2.7 s.
+packet filter, and their "before" was not timed again. Over 30 simulated seeds the worst are 1.3, 7.4, 2.3 and 2.7 s.
 
 ## What went wrong first
 
