@@ -64,6 +64,24 @@ so we tried that too, in three runs:
 | 600 × `cat`, each a process | 1.18–1.27 | 1.59–2.14 | 2.02–2.35 |
 | writing 300 MiB | 0.12 | 0.46–0.53 | 0.41–0.42 |
 
+## What is left
+
+With the rules below as well, in three runs:
+
+| seconds | ext4 | polling | following | following over ext4 |
+|---|---|---|---|---|
+| `tar x` | 0.54–0.57 | 3.40–3.93 | 1.81–2.29 | 3.3 to 4.2, where the goal is 2.5 |
+| 50,000 appends | 0.20–0.23 | 1.80–2.06 | 1.07–1.15 | 5.2 |
+| `grep -r` | 0.22–0.25 | 1.58–1.72 | 0.97–1.00 | 4.0 |
+| 600 × `cat` | 1.40–1.63 | 2.00–2.27 | 1.95–2.09 | 1.3 |
+
+The daemon that only answers takes 0.93 s for 10,000 names, which is already 1.7 times ext4. The rest of `tar x` is
+our handlers, so only fewer or cheaper requests can close the gap.
+
+`bench rollout --scale full --hosts 2 --parents 1 --case lone,waiting,lone` misses its goal of 1.25 times overlayfs, in one
+run. The commands of a lone episode take 1.6 to 2.3 times as long, and those of waiting agents 1.74. Their search has several
+threads, so it is not followed, and takes 4 to 8 times as long. That is the one row where the ring won, by half.
+
 ## Why the ring is not kept
 
 **It breaks a promise that no daemon can mend.** A program can be killed while its host is frozen, because the
