@@ -61,7 +61,7 @@ The second row surprised us. The cache kept only 3% of its room for chunks that 
 twice, so many were evicted between being decoded and being read. What remains is mostly the reader's
 own time in the kernel.
 
-## Not tried
+## Since then
 
-Fetching only the chunks that siblings read would move 20 MB a child instead of the whole base, and
-would matter on slower links or larger bases. It cannot help the first child of a cold storm.
+Fetching a whole base as sessions arrive did worse on real images than in this model, where computing is
+free. It is now only the fallback for [the parent's working set](working-sets.md).
