@@ -79,7 +79,8 @@ The daemon that only answers takes 0.93 s for 10,000 names, which is already 1.7
 our handlers, so only fewer or cheaper requests can close the gap.
 
 `bench rollout --scale full --hosts 2 --parents 1 --case lone,waiting,lone` misses its goal of 1.25 times overlayfs, in one
-run. The commands of a lone episode take 1.6 to 2.3 times as long, and those of waiting agents 1.74. Their search has several
+run. The commands of a lone episode take 1.6 to 2.3 times as long, and those of waiting agents 1.74. With polling alone
+they take 1.7 to 2.2 and 2.24, so a lone episode gains nothing that we can measure. Their search has several
 threads, so it is not followed, and takes 4 to 8 times as long. That is the one row where the ring won, by half.
 
 ## Why the ring is not kept
