@@ -24,11 +24,14 @@ from .history import History
 from .lapsing import Lapsing
 from .lifetimes import Lifetimes
 from .likeness import Likeness, odd_host
+from .merge_races import MergeRaces
+from .name_races import NameRaces
 from .network import EVERYWHERE, Network, runc_in_roots_group
 from .outages import Outages
 from .partitions import Partitions
 from .racing import Racing
 from .record import Broken, Recorder, load
+from .registry import Registry
 from .remote import Remote
 from .report import report
 from .sessions import Sessions
@@ -84,7 +87,9 @@ def _start_workers(options: Options, hosts: list[str]) -> list[Process]:
     return [_start(options, host, name, part) for host in hosts for name, part in parts.items()]
 
 
-def _start_local_workers(options: Options, faults: Callable[[Client], Faults]) -> list[Process]:
+def _start_local_workers(
+    options: Options, faults: Callable[[Client], Faults], registry: Registry
+) -> list[Process]:
     """These need every host to be on this machine. Two of them break a host of their own."""
 
     def crowd(sessions: Sessions, random: Random) -> Scene:
@@ -96,12 +101,17 @@ def _start_local_workers(options: Options, faults: Callable[[Client], Faults]) -
     def siblings(sessions: Sessions, random: Random) -> Scene:
         return Siblings(sessions, random, faults(sessions.client))
 
+    def bases(sessions: Sessions, random: Random) -> Scene:
+        return Bases(sessions, random, registry)
+
     own = [f"host-{options.hosts + number}" for number in range(2)]
     return [
         _start(options, "any", "crowd", _repeating(options, crowd, 0)),
         _start(options, own[0], "lapsing", _repeating(options, lapsing, 15)),
         _start(options, own[1], "siblings", _repeating(options, siblings, options.rest)),
-        _start(options, "any", "bases", _repeating(options, Bases, options.rest)),
+        _start(options, "any", "bases", _repeating(options, bases, options.rest)),
+        _start(options, "any", "names", _repeating(options, NameRaces, options.rest)),
+        _start(options, "any", "merges", _repeating(options, MergeRaces, options.rest)),
         _start(options, "any", "remote", _repeating(options, Remote, options.rest)),
         _start(options, "any", "lifetimes", _repeating(options, Lifetimes, options.rest)),
         _start(options, "any", "teams", _repeating(options, Teams, 5 * options.rest)),
@@ -135,8 +145,12 @@ def _under_faults(options: Options, client: Client, cluster: Path, servers: list
         return Faults(client, cluster, options.seed, hosts, servers, lasting)
 
     faults, flags = faults_of(client), soak.NODE_FLAGS if options.soak else ()
-    with _cluster(options, client, f"--hosts={len(every_host)}", "--runtime=runc", *flags):
-        workers = _start_workers(options, hosts) + _start_local_workers(options, faults_of)
+    registry = Registry()
+    words = (f"--hosts={len(every_host)}", f"--allow-registry=http://{registry.address}", *flags)
+    with _cluster(options, client, "--runtime=runc", *words):
+        workers = _start_workers(options, hosts) + _start_local_workers(
+            options, faults_of, registry
+        )
         with soak.sampling(client, cluster, options.seconds) if options.soak else nullcontext():
             faults.inject(options.seconds, options.overload)
         finished = _all_finish(workers)

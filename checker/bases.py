@@ -5,19 +5,23 @@ which the audit finds it and reads it again once every node has been wiped.
 """
 
 import tempfile
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from random import Random
 
 from .client import Refused, fresh_key
 from .images import Layer, flattened, read_files, sums, write_files, write_image
-from .record import Made, Read
+from .record import Compared, Made, Read
+from .registry import Registry
 from .sessions import Sessions
 
 COMMITTED = "a commit outlives its source"
 SHARED_FILES = "an import outlives its source"
 SHARED_LAYERS = "an image outlives its source"
+PULLED = "a pull gives the tag's image"
 
 _NAMES = [f"file-{number}" for number in range(12)]
 _SIZES = (10, 3_000, 40_000, 150_000)
@@ -34,7 +38,8 @@ def read_base(sessions: Sessions, base: str) -> None:
 
 
 class Bases:
-    def __init__(self, sessions: Sessions, random: Random) -> None:
+    def __init__(self, sessions: Sessions, random: Random, registry: Registry) -> None:
+        self._registry = registry
         self._sessions = sessions.unmodelled()
         self._witnesses = witnesses(sessions)
         self._client = sessions.client
@@ -47,7 +52,9 @@ class Bases:
         self._sessions.discard_private()
         if not self._layers:
             self._import([self._layer(12)], SHARED_FILES)
-        for derive in random.sample([self._commit, self._share_files, self._share_layers], 3):
+        images = [partial(self._share_layers, promise) for promise in (SHARED_LAYERS, PULLED)]
+        ways: list[Callable[[str], str]] = [self._commit, self._share_files, *images]
+        for derive in random.sample(ways, len(ways)):
             base = derive(random.choice(list(self._layers)[-2:]))
             self._collect()
             read_base(self._sessions, base)
@@ -68,7 +75,9 @@ class Bases:
 
     def _import(self, layers: list[Layer], promise: str, *flags: str) -> str:
         with tempfile.TemporaryDirectory() as path:
-            if promise == SHARED_LAYERS:
+            if promise == PULLED:
+                base = self._pull(layers)
+            elif promise == SHARED_LAYERS:
                 write_image(Path(path), layers)
                 base = self._sessions.twice("import", "--oci", path)["base"]
             else:
@@ -76,16 +85,26 @@ class Bases:
                 base = self._sessions.twice("import", path, *flags)["base"]
         return self._keep(base, layers, promise)
 
+    def _pull(self, layers: list[Layer]) -> str:
+        """Moves the tag, and has several callers pull it at once."""
+        reference = self._registry.push(layers)
+        with ThreadPoolExecutor() as pool:
+            pulls = [pool.submit(self._client.ok, "pull", reference) for _ in range(3)]
+        bases: list[str] = [pull.result()["base"] for pull in pulls]
+        same = {"bases": bases[:1] * len(bases)}
+        self._sessions.record(Compared(PULLED, reference, same, {"bases": bases}))
+        return bases[0]
+
     def _share_files(self, source: str) -> str:
         flags = self._random.choice([[], [], ["--from", source]])
         layers = [*self._layers[source][:2], self._layer(self._random.choice([0, 1, 5]))]
         return self._replace(source, layers, SHARED_FILES, *flags)
 
-    def _share_layers(self, source: str) -> str:
+    def _share_layers(self, promise: str, source: str) -> str:
         lower = self._layers[source][:2]
-        first = self._import([*lower, self._layer(4)], SHARED_LAYERS)
+        first = self._import([*lower, self._layer(4)], promise)
         upper = self._layer(3) | {self._random.choice(_NAMES): None}
-        return self._replace(first, [*lower, upper], SHARED_LAYERS)
+        return self._replace(first, [*lower, upper], promise)
 
     def _replace(self, source: str, layers: list[Layer], promise: str, *flags: str) -> str:
         """Imports much the same as `source`, which goes during the import or after it."""

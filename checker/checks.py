@@ -9,7 +9,7 @@ from collections.abc import Callable
 from itertools import pairwise, zip_longest
 
 from . import model
-from .bases import COMMITTED, SHARED_FILES, SHARED_LAYERS
+from .bases import COMMITTED, PULLED, SHARED_FILES, SHARED_LAYERS
 from .client import CONFLICTS, UNAVAILABLE
 from .commands import GIT_HOOKED, GIT_STATUS, OWN_WORKSPACE
 from .contents import GARBAGE
@@ -34,7 +34,9 @@ from .lease_checks import (
 from .lifetimes import BY_LABEL
 from .likeness import ALIKE
 from .merge_checks import determinism, merges
+from .merge_races import IN_TURN, OUTPUTS_FIRST
 from .model import Tree, difference
+from .name_races import CONTESTED, ONE_BASE
 from .outages import LIMIT_RETURNS, LIVING_CLIENT, NO_TIME_LIMIT, UNREAD_OUTPUT
 from .racers import WRITERS
 from .racing import EQUALS_MOUNT
@@ -70,7 +72,7 @@ RACING = "no racing write is lost"
 STORE_ORDER = "a store keeps its place"
 RUNS_ONCE = "exec runs once"
 PROMISES = (
-    *(f"saved by {how}" for how in (*SAVES, "pause", "fork", "read", "merge")),
+    *(f"saved by {how}" for how in (*SAVES, "pause", "fork", "spawn", "read", "merge")),
     RACING,
     STORE_ORDER,
     EQUALS_MOUNT,
@@ -106,6 +108,10 @@ UNDER_OWN_FAULTS = (
     COMMITTED,
     SHARED_FILES,
     SHARED_LAYERS,
+    PULLED,
+    ONE_BASE,
+    IN_TURN,
+    OUTPUTS_FIRST,
     OWN_RESULT,
     RUNS_ONCE,
     WHOLE_ROOT,
@@ -416,7 +422,8 @@ def refusals(history: History) -> Verdicts:
         else:
             trimmed[discard.session].append(discard.before)
     for call in history.all(Called):
-        if call.args[0] == "cluster":
+        is_contested = call.args[0] == "commit" and call.args[-1].startswith(CONTESTED)
+        if call.args[0] == "cluster" or (is_contested and call.error == "invalid"):
             continue
         if call.error in ("not_found", "trimmed") and len(call.args) > 1:
             session, _, position = call.args[1].partition("@")

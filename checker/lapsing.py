@@ -48,8 +48,10 @@ class Lapsing:
         sessions, insist = self._sessions, self._client.insist
         with ThreadPoolExecutor() as pool:
             label = sessions.labelled(sessions.private)
+            spawn = ["--resume", "--host", "any", *label]
             asked = [
                 pool.submit(insist, "fork", session, *label, key=fresh_key()),
+                pool.submit(insist, "fork", session, *spawn, key=fresh_key()),
                 pool.submit(insist, "merge", session, "--into", target, key=fresh_key()),
                 pool.submit(insist, self._random.choice(["ls", "diff"]), session),
             ]
@@ -61,6 +63,7 @@ class Lapsing:
             raise Refused(f"{lease} did not end")
         # The writes are no less missing for the lease having ended.
         insist("fork", session, *label, key=fresh_key())
+        insist("fork", session, *spawn, key=fresh_key())
         insist("merge", session, "--into", target, key=fresh_key())
         insist("commit", session, "--name", fresh_key(), key=fresh_key())
         insist(self._random.choice(["ls", "diff"]), session)

@@ -17,7 +17,7 @@ from .record import Answer
 BLOCKING, ASYNCIO = "blocking SDK", "asyncio SDK"
 _EXITS = {"internal": 1, "corrupt": 1, "invalid": 2, "unavailable": 5}
 _KEYED = ("import", "create", "resume", "fork", "merge", "commit", "put")
-_UNKEYED = ("sync", "pause", "renew", "trim", "show", "list", "cat", "get", "gc")
+_UNKEYED = ("sync", "pause", "renew", "trim", "show", "list", "cat", "get", "gc", "pull")
 
 
 def offers(args: tuple[str, ...]) -> bool:
@@ -28,7 +28,7 @@ def offers(args: tuple[str, ...]) -> bool:
     match args:
         case ["export", at, _]:
             return at.partition("@")[2].isdigit()
-        case ["delete", session]:
+        case ["delete" | "show", session]:
             return session.startswith("s-")
     return args[0] in (*_KEYED, *_UNKEYED)
 

@@ -37,6 +37,7 @@ class Worker:
             self._save_in_every_way: 2,
             self._outstay: 4,
             self._fork_unsaved: 4,
+            self._spawn_unsaved: 4,
             self._read_unsaved: 2,
             self._cut_often: 6,
             self._merge_with_policy: 4,
@@ -115,6 +116,30 @@ class Worker:
             holder.vouch("fork", split(child)[1])
             holder.pause()
         self._sessions.look(child)
+
+    def _spawn_unsaved(self, about: Answer) -> None:
+        """Spawns from a parent that has not saved, and again while it is writing and saving.
+
+        Hosts mount the children during the fork's commit, and the parent's head can move meanwhile.
+        """
+        sessions, random = self._sessions, self._random
+        session, _ = split(sessions.fork_one(self._some_position(about), self._private))
+        with sessions.resume(session, "--takeover") as parent, ThreadPoolExecutor() as pool:
+            parent.work(random, 6)
+            children = sessions.spawn(session, 2)
+            parent.vouch("spawn", children[0].mount["position"])
+            spawning = [pool.submit(sessions.spawn, at, 2) for at in (session, f"{session}@saved")]
+            parent.work_while_saving(random, 40, steps.ANYTHING)
+            children += [child for spawn in spawning for child in spawn.result()]
+            parent.pause()
+        for child in children:
+            with suppress(Refused), holding(child):
+                child.work(random, 2)
+                child.save(random, random.choice(SAVES))
+                sessions.look(f"{child.session}@{child.pause()}")
+        for position in {child.mount["position"] for child in children}:
+            sessions.look(f"{session}@{position}")
+        sessions.delete(session, *(child.session for child in children))
 
     def _read_unsaved(self, about: Answer) -> None:
         """Exports a session whose holder has not saved, and then merges from it likewise."""
