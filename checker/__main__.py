@@ -194,6 +194,9 @@ def _under_outages(options: Options, client: Client, cluster: Path, servers: lis
         repeat(play_all, options.seconds, 0)
 
     flags = [f"--hosts={len(hosts)}", f"--runtime={runc_in_roots_group(cluster.parent)}"]
+    # A host in a group of its own would store the group of the workers' files as a foreign one. The
+    # model has no owners, and would miss that such a file differs from its like from another host.
+    flags.append(f"--host-arg=--owner={os.getuid()}:{os.getgid()}")
     with _cluster(options, client, *flags), odd_host(client, cluster):
         for node in network.groups:
             faults_of(client).restart(node)

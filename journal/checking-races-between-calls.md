@@ -21,3 +21,7 @@ The second was chosen. Of six merges just two conflict, so five positions must f
 ## A wrong guess
 
 The first check of times failed in 9 of 45 positions, and each was the first of its round. That merge is a fast-forward, which keeps its source's times as the manual says. The check was wrong, and now begins at the second position.
+
+## A false breach that the new scenes uncovered
+
+A new scene changed every worker's random choices, and `--outages` then reported a conflict that the model did not have. The target had renamed one empty file over another, which by path is no change, and the source had edited it. The first file had been made on the host that runs under a group of its own, so that it can be cut off. That group owned the mount, so the worker's group was stored as a foreign one, and the two files did differ. Two mounts that differed only in `--owner` showed the same, in the last release too. Every host of that run now has the workers' user and group as its `--owner`.
