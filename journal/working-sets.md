@@ -52,3 +52,17 @@ We suspected that three images overflowed the 2 GiB of decoded chunks. In a prof
 them, no function of decoding or hashing reached 30 ms a child, of 4,000, and the whole of the mounts' threads took 600. The children read
 about 240 MB each, and siblings read the same. So the caches were left as they are. The rest of the gap to
 overlayfs is round trips, and [a page for each child](dropping-behind-scans.md).
+
+## After a pause
+
+On separate machines, ready was 0.7 to 1.8 s slower after the cluster had been idle. Those machines run DAMON,
+which pages out what has not been used for a minute, at a bounded rate. We could not show the delay on one of them.
+There 28 children were created, resumed and ran `git status` in a small image:
+
+| | seconds | MiB read from disk |
+|---|---|---|
+| back to back | 0.69 to 0.76 | 0 |
+| after dropping the page cache | 0.69, 0.71 | 18 |
+| after 80 s of idleness, when connections have closed too | 0.75 | 0 |
+
+So nothing was changed. The cause may need a longer pause, a large image, or the network between machines.
