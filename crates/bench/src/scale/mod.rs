@@ -169,7 +169,7 @@ async fn measure(
     report.latencies("working_set_read", read);
     report.latencies("calm_sync", calm);
     report.latencies("storm_sync", stormy);
-    report.at_most("seconds to serve the storm", seconds, 2.0);
+    report.at_most("seconds to serve the storm", seconds, 1.0);
     report.at_most("sync p99 in the storm over calm", stormy.p99 / calm.p99, 2.0);
     if !commands.is_empty() {
         report_commands(
