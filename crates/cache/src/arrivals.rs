@@ -1,13 +1,14 @@
 //! What a host fetches of a base when a session arrives on it, before any program has asked.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use forklog_core::PackId;
 use forklog_protocol::Address;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::block::BlockId;
 use crate::cache::Shared;
@@ -20,6 +21,10 @@ const BLOCKS_PER_SESSION: usize = 64;
 const ANSWER_LIFETIME: Duration = Duration::from_secs(5);
 /// A later answer would come after the reads that it predicts.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Children that have just arrived are past their first commands after this long with no miss.
+const QUIET: Duration = Duration::from_secs(3);
+/// A host that keeps missing for this long has no capacity for guesses.
+const BUSY_MAX: Duration = Duration::from_secs(60);
 const BASES_MAX: u64 = 256;
 
 type Answer = futures::future::Shared<BoxFuture<'static, Arc<[BlockId]>>>;
@@ -41,7 +46,8 @@ impl Default for Arrivals {
 
 impl Shared {
     /// One more session is arriving on the base whose root is in `root`. It or its parent ran on
-    /// `last_host`. Only if that host can tell nothing is the base guessed at blindly.
+    /// `last_host`. What that host read comes first. The rest of the base is guessed at only once
+    /// programs have stopped missing, or at once if that host can tell nothing.
     pub fn expect_base(self: &Arc<Self>, root: PackId, last_host: Option<&Address>) {
         self.working_sets.lock().follow(root);
         let Some(last_host) = last_host.filter(|_| self.read_ahead.on_arrival) else {
@@ -52,10 +58,21 @@ impl Shared {
             let blocks = answer.await;
             let share = blocks.iter().take(sessions * BLOCKS_PER_SESSION).copied();
             cache.announce(share);
-            if blocks.is_empty() {
+            if blocks.is_empty() || timeout(BUSY_MAX, cache.quiet()).await.is_ok() {
                 cache.guess_at_base(root);
             }
         });
+    }
+
+    /// Returns once no read has missed for a while.
+    async fn quiet(&self) {
+        loop {
+            let before = self.counters.misses.load(Relaxed);
+            sleep(QUIET).await;
+            if self.counters.misses.load(Relaxed) == before {
+                return;
+            }
+        }
     }
 
     /// Also gives how many sessions now share the answer.

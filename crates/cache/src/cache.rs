@@ -78,7 +78,7 @@ struct Lane {
 #[derive(Default)]
 pub(crate) struct Counters {
     hits: AtomicU64,
-    misses: AtomicU64,
+    pub misses: AtomicU64,
     pub repairs: AtomicU64,
     pub bytes_from_store: AtomicU64,
     pub bytes_from_peers: AtomicU64,

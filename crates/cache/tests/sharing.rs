@@ -220,9 +220,9 @@ async fn raise_parent(world: &World, host: &HostCache) -> (Vec<ChunkRef>, Files)
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cold_host_fetches_what_the_parent_read_and_no_more_of_the_base() {
+async fn a_cold_host_fetches_what_the_parent_read_and_the_rest_of_the_base_only_later() {
     let world = World::new(13);
-    let hosts = world.hosts(2, Config::default);
+    let hosts = world.hosts(2, || Config { memory_bytes: 1 << 30, ..Config::default() });
     let (working_set, files) = raise_parent(&world, &hosts[0]).await;
     let before = fetched(&hosts[1]);
     (0..16).for_each(|_| hosts[1].expect(&files));
@@ -230,6 +230,10 @@ async fn a_cold_host_fetches_what_the_parent_read_and_no_more_of_the_base() {
     read_in_turn(&hosts[1], working_set.iter().copied()).await;
     assert_eq!(hosts[1].stats().misses, 0);
     assert!(fetched(&hosts[1]) - before <= working_set.len() * BLOCK_BYTES);
+
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    read_in_turn(&hosts[1], every_block(50)).await;
+    assert_eq!(hosts[1].stats().misses, 0);
 }
 
 #[tokio::test(start_paused = true)]
