@@ -8,7 +8,7 @@ use bytes::Bytes;
 use forklog_core::{Edits, Error, Result, Timestamp, compute};
 use forklog_tree::{Entry, Ino, Inode, Key, Kind, Numbering, Tree};
 
-use crate::dates::Dates;
+use crate::dates::{Date, Dates};
 use crate::file::File;
 use crate::files::Files;
 use crate::inodes::{Placed, UNNUMBERED, place};
@@ -138,7 +138,11 @@ impl Rewrite {
             if is_changed || directories.edited.contains(&ino) {
                 let own = before.map_or(inode.mtime, |before| before.inode.mtime);
                 (inode.mtime, inode.ctime) = (times.of(dates.of(&paths), own), stamp);
-            } else if let Some(mtime) = renewed(file.ino) {
+            } else if let Some(mtime) = match dates.of(&paths) {
+                // One of the target's ignored files may part into several, each with its own time.
+                Date::At(time) => Some(time).filter(|time| *time != inode.mtime),
+                _ => renewed(file.ino),
+            } {
                 (inode.mtime, inode.ctime) = (mtime, stamp);
             } else if before.is_none_or(|before| before.inode != inode) {
                 inode.ctime = stamp;

@@ -80,6 +80,19 @@ async fn they_keep_the_times_of_their_side_even_where_the_bytes_are_the_same() {
 }
 
 #[tokio::test]
+async fn names_that_the_source_parted_each_get_their_own_time() {
+    let base = |fs: &mut Fs| {
+        change(fs, ".gitignore=out/ out/x=0");
+        fs.link("out/x", "out/y");
+    };
+    let source = |fs: &mut Fs| change(fs, "out/y out/y=0 out/z=s");
+    let mut world = World::diverged_from(base, source, |fs| change(fs, "a=t")).await;
+    world.merge_with(SOURCE, TARGET, &code()).await;
+    let times = |session| ["out/x", "out/y"].map(|path| world.fs(session).mtime(path));
+    assert_eq!(times(TARGET), times(SOURCE));
+}
+
+#[tokio::test]
 async fn what_stays_behind_keeps_its_ancestor_and_can_be_brought_whole() {
     let mut world = diverged("a=s out/x=s", "out/y=t out/z=t").await;
     let answer = world.merge_with(SOURCE, TARGET, &code()).await;
