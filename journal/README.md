@@ -18,6 +18,7 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [segments](segments.md): file bytes outside the shard's map, and checkpoints that cost what changed
 - [session-locks](session-locks.md): locking one session, and checking reads when they are staged
 - [server-memory](server-memory.md): why a server's memory rose in steady churn, and the allocator's settings
+- [calls-that-were-serial](calls-that-were-serial.md): every call timed once, a `check` that overlaps its reads, and a lock that could go
 
 ## Sessions
 
@@ -30,18 +31,28 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [mirrors](mirrors.md): creating a family with one commit in one shard, how that lost data, and the repair
 - [namespaces](namespaces.md): keeping teams apart by the numbers of their families
 - [lifetimes-and-commits](lifetimes-and-commits.md): mounts that expire, bases made of sessions, and counting shared bytes
+- [fenced-is-final](fenced-is-final.md): confirming a lease beside the host's work, the mark on a session, and what counts as an outage
+- [losing-a-host](losing-a-host.md): early lapses, calls passed on by another server, and how fixed timeouts made an overload worse
+- [rotating-uploads](rotating-uploads.md): collecting a mounted session's garbage with no new stored format
+- [session-limits](session-limits.md): where a session's default limits come from, and keeping older servers away from them
 
 ## Fork storms
 
 - [storm](storm.md): the storm from fork to ready, and what made it faster
 - [storm-admission](storm-admission.md): why a storm queues in the server and not in the network
-- [earlier-figures](earlier-figures.md): every figure of the last release, with spare mounts and the first git hook
+- [figures-of-3345043](figures-of-3345043.md): every figure of that release
+- [earlier-figures](earlier-figures.md): every figure of `06c1d01`, with spare mounts and the first git hook
 - [placement](placement.md): siblings in groups of eight, beside their parent's data or their base
 - [warm-kernel-caches](warm-kernel-caches.md): crawls and spare mounts, since removed
 - [host-cache](host-cache.md): fetching each block from the store once for all hosts
 - [sharing-a-full-link](sharing-a-full-link.md): fair reads, a store that throttles, and slow connections
 - [overload](overload.md): the collapse on 240 hosts, flow control, and six rules for its limit
 - [read-ahead](read-ahead.md): guessing the next reads, with a bound on the waste
+- [forks-in-one-slot](forks-in-one-slot.md): a fork in its parent's slot, mounts made during the commit, and what limits 80,000 resumes
+- [working-sets](working-sets.md): a cold host fetches what the parent read first, and the rest of the base later
+- [whole-packs](whole-packs.md): getting more from a store that refuses requests
+- [rollout-benchmark](rollout-benchmark.md): the step as a lab runs it, with its rival as the model
+- [figures-on-separate-machines](figures-on-separate-machines.md): the storm, the rollout and 80,000 resumes, each beside its roofline
 
 ## Stored files
 
@@ -55,6 +66,8 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [images-and-sharing](images-and-sharing.md): layers as lists in the tree, and finding a stored tree by a sample
 - [diffs-and-patches](diffs-and-patches.md): a diff that is linear across its pages, and a patch that git applies
 - [looking-without-a-mount](looking-without-a-mount.md): who reads the tree for `ls`, `cat`, `diff`, `export` and `check`
+- [images-as-others-read-them](images-as-others-read-them.md): layers in umoci's order, probing shared packs, and checking a host's copy
+- [pulling-images](pulling-images.md): one server pulls, the image's id is the key, and two traps in the client library
 
 ## Mounts and saving
 
@@ -80,6 +93,20 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [saving-and-upload-ahead](saving-and-upload-ahead.md): three sizes of save, and uploading before the sync
 - [saving-rewrites](saving-rewrites.md): saving a rewritten file in one commit, by pointing into the old one
 - [memory-budget](memory-budget.md): bounding unsaved changes, fairly
+- [cost-of-a-request](cost-of-a-request.md): each step's requests, why the kernel makes them, and what made them cheaper
+- [idle-hosts](idle-hosts.md): following the caller at idle priority, and why FUSE over io_uring was built and not kept
+- [other-data-paths](other-data-paths.md): a local upper, passthrough, direct I/O, pinning and shared subtrees, and why each lost
+- [dropping-behind-scans](dropping-behind-scans.md): giving pages back behind a search, which gained nothing
+
+## Commands
+
+- [init](init.md): one small program starts every command
+- [outcomes](outcomes.md): whose doing an outcome was, and a clock that stops in an outage
+- [docker-defaults](docker-defaults.md): Docker's container, a packet filter behind the routes, and sweeping cgroups
+- [read-only-machine](read-only-machine.md): why a sandbox shares nothing unless asked, and where its layers are kept
+- [put-and-get](put-and-get.md): one version for `get`, `tar`'s rules for `put`, and the diff after a roll back
+- [starting-commands](starting-commands.md): what a container, a sandbox and a command cost to start
+- [commands-at-scale](commands-at-scale.md): what confirming each command costs, and thousands of them in one Python process
 
 ## Merging
 
@@ -89,8 +116,10 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [bounded-merges](bounded-merges.md): merges within a byte budget, and plans that follow their target
 - [merge-times](merge-times.md): file times after a merge, so that builds stay right (outdated)
 - [merge-dates-by-index](merge-dates-by-index.md): dating a file that may be an input or an output (outdated)
-- [merge-without-guessing](merge-without-guessing.md): dates and ignored files from what git says, and what stays behind
+- [merge-without-guessing](merge-without-guessing.md): dates and ignored files from what git says, and what stays behind (outdated)
 - [merging-git](merging-git.md): a rule for each file in a git directory
+- [merge-one-side](merge-one-side.md): a merge leaves what git's would, and the comparison with real builds
+- [merges-in-a-row](merges-in-a-row.md): merges in a row share their times and their commits
 
 ## Interfaces
 
@@ -112,3 +141,5 @@ the bugs that checks found. Entries describe the code as it was when they were w
 - [late-review](late-review.md): a second reading of readers, forks, S3 and the collector
 - [stand-in](stand-in.md): an S3 service that is as slow as asked, and fails as real ones do
 - [local-cluster](local-cluster.md): many clusters of real processes on one machine
+- [checking-around-the-history](checking-around-the-history.md): why a million checked calls missed wrong results, the Docker reference, and partitions on one machine
+- [checking-races-between-calls](checking-races-between-calls.md): spawns, names, merges and pulls that race under faults

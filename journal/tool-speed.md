@@ -50,7 +50,7 @@ The gain is smaller on a busy host, and gone on a full one, where nobody follows
 
 A later run of the episode alone gave 1.40, and of `grep -r` 4.5. It had contended cores, JuiceFS running beside it, and the fixes for [mapped pages](stores-and-cuts.md), and we did not separate those. Three runs at `aca5e1d` gave 1.30–1.34. Overlayfs takes 1.16–1.19 there with no saving at all, and our syncs are another 0.1, so little of what is left is the mount's.
 
-A large write was profiled and left. Two of its copies are the kernel's, and the one that we could drop is 6% of its time. With the write-back cache it took as long, waiting for the store instead. [performance.md](../docs/performance.md#coding-tools) has the current tables.
+A large write was profiled and left. Two of its copies are the kernel's, and the one that we could drop is 6% of its time. With the write-back cache it took as long, waiting for the store instead. [performance.md](figures-of-3345043.md#coding-tools) has the current tables.
 
 ## Many mounts
 

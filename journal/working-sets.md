@@ -66,3 +66,16 @@ There 28 children were created, resumed and ran `git status` in a small image:
 | after 80 s of idleness, when connections have closed too | 0.75 | 0 |
 
 So nothing was changed. The cause may need a longer pause, a large image, or the network between machines.
+
+## On sixteen machines
+
+One machine hid a cost. With the working set alone, the storms *after* the cold one still missed all over the base, which
+the old guess had fetched by then. So a crowd now fetches the rest of its base after all, once no read on the host has missed for 3 s.
+
+| `bench storm --scale full`, the same machines | MB that the store served in the first warm storm; the second | their `cksum`, p99 in s |
+|---|---|---|
+| the working set alone (one run) | 139; 70 | 3.5; 2.1 |
+| the rest of the base when quiet (one run) | 19; 9 | 1.8; 2.2 |
+
+The bytes are clear, and the times are within these machines' noise. Fetching the rest at once was not tried again, since it is what
+made a cold rollout's children wait. Their p99 for ready fell from 4.7 s to 1.35–1.72.
