@@ -45,6 +45,8 @@ replay run only after a mismatch, so a history costs about 5 CPU-seconds.
 | one side and three ranks | 1 to 500 | 3,595 | 0 | 0 |
 | that with [a series](merges-in-a-row.md) | about 100 from 1001 | | 2 | |
 | that with git's order, for tracked and untracked outputs only | 400 of 1001 to 2000 | 2,572 | 0 | 0 |
+| the same, for all projects | 3001 to 3500 | 3,613 | 0 | 1 |
+| that with a time for each parted link | about 330 from 4001, then stopped | | 0 | 1 |
 
 Its first report against the new rule was its own fault. Forks shared uncommitted work, so git merged
 against an older ancestor and ended with other bytes. Git's side now commits before each fork.
@@ -61,6 +63,13 @@ The two later reports had nothing to do with the series:
   the bytes of ignored files and asked git in the target's. It now goes by their times too. A true merge
   that brings an untracked file can inherit such a source's fault as well. No seed has shown that, and
   it is a stated limit.
+
+Since it goes by times, the comparison has twice found ignored files that were not quite one side's,
+both under cargo and neither with a stale build. In seed 3278 the source parted two names of one file,
+and both got the later time, which is mended. **Seed 4333 still fails.** There the target is the side,
+and the source ran `cargo build -p`, which links an output under a second name. The likely cause, not
+yet confirmed, is that a link between files with equal bytes still merges although they stay behind, and
+so changes one name's time.
 
 The histories that are stale under both all track a generated file. One side regenerates it, the other
 edits an input, and git gives the two the same time or the wrong order.
