@@ -126,7 +126,15 @@ async fn changed_by_source(
     git: &Git,
 ) -> Result<(Groups, BTreeSet<Path>)> {
     let mut groups = group_rows(table, git).await?;
-    groups.retain(|_, paths| paths.iter().any(|path| table.rows[path].is_changed_in_source()));
+    let brings_nothing = |_: &Path, paths: &mut BTreeSet<Path>| {
+        !paths.iter().any(|path| table.rows[path].is_changed_in_source())
+    };
+    // The target is the side of such a group, although the source may have linked its files anew.
+    for (_, paths) in Vec::from_iter(groups.extract_if(.., brings_nothing)) {
+        for path in paths {
+            table.rows.get_mut(&path).expect("groups are made of rows").is_left_behind = true;
+        }
+    }
 
     // Two builds mostly write the same files, so the rows often show that the target changed a
     // group. Its own changes are listed only for the other groups, and for those that are asked for.

@@ -150,6 +150,8 @@ impl<'a> Group<'a> {
 /// The side whose bytes the policy chose for a path. Only that side's links count for it.
 fn owner(row: &Row) -> Option<Side> {
     match row.outcome {
+        // Two names that the source has linked would otherwise end with one time between them.
+        Outcome::Take(Side::Target) if row.is_left_behind => Some(Side::Target),
         Outcome::Take(side) if row.differs && (row.is_excluded || row.rule.is_some()) => Some(side),
         _ => None,
     }

@@ -21,6 +21,8 @@ pub struct Row {
     pub differs: bool,
     /// Whether the policy excludes it, changed or not.
     pub is_excluded: bool,
+    /// Whether the preset keeps it wholly as the target has it, with its links and its time.
+    pub is_left_behind: bool,
     /// The trees that this path is merged against.
     pub ancestors: Arc<[Files]>,
     /// What the path named in those of them that have it. Only files need this.
@@ -176,7 +178,7 @@ impl Row {
 
     /// Keeps the target's, as if the caller had excluded the path.
     pub fn leave_behind(&mut self) {
-        self.is_excluded = true;
+        (self.is_excluded, self.is_left_behind) = (true, true);
         if self.is_changed_in_source() {
             (self.outcome, self.rule) = (Outcome::Take(Side::Target), Some(Rule::Exclude));
         }

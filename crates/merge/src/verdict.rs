@@ -50,6 +50,7 @@ impl Sides {
             target,
             differs,
             is_excluded: false,
+            is_left_behind: false,
             ancestors: ancestors.clone(),
             ancestor_inos: Vec::new(),
             outcome: Outcome::Take(Side::Target),

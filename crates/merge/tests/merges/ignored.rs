@@ -93,6 +93,26 @@ async fn names_that_the_source_parted_each_get_their_own_time() {
 }
 
 #[tokio::test]
+async fn a_link_between_files_that_stay_behind_stays_behind_too() {
+    // In the second, the two builds wrote the same bytes, so the link is all that the source has.
+    for built in ["out/z=s out/x=1", "out/z=t out/x=1"] {
+        let base = |fs: &mut Fs| change(fs, ".gitignore=out/ out/z=0");
+        let source = |fs: &mut Fs| {
+            change(fs, built);
+            change(fs, "a=s");
+            fs.link("out/x", "out/y");
+        };
+        let target = |fs: &mut Fs| change(fs, "out/z=t out/x=1 out/y=1");
+        let mut world = World::diverged_from(base, source, target).await;
+        let times = |world: &World| ["out/x", "out/y"].map(|path| world.fs(TARGET).mtime(path));
+        let before = times(&world);
+        assert_ne!(before[0], before[1]);
+        world.merge_with(SOURCE, TARGET, &code()).await;
+        assert_eq!(times(&world), before, "{built}");
+    }
+}
+
+#[tokio::test]
 async fn what_stays_behind_keeps_its_ancestor_and_can_be_brought_whole() {
     let mut world = diverged("a=s out/x=s", "out/y=t out/z=t").await;
     let answer = world.merge_with(SOURCE, TARGET, &code()).await;
