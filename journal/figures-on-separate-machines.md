@@ -40,6 +40,19 @@ This also shows a hole in [placement](placement.md#hosts-of-unlike-speed-and-the
 is stolen. The host that lost most had measured the median power at its start. The fullest host had 30 to 40, where it
 used to have 32, and neither benchmark shows a gain from placing by power. Counting stolen time is the next thing to try.
 
+## Old against new on one quiet machine
+
+`bench storm --scale full --hosts 4 --parents 4 --no-baseline --gap 2` on 32 cores, three alternate runs, p99 in seconds:
+
+| | cold | the first warm | the second | CPU-s a warm child |
+|---|---|---|---|---|
+| `3345043` | 3.10, 1.86, 2.67 | 1.29, 1.53, 1.62 | 1.38, 1.59, 1.51 | 0.49–0.53 |
+| `50d4982` | 1.81, 1.46, 1.44 | 1.56, 1.30, 1.32 | 1.40, 1.39, 1.35 | 0.44–0.54 |
+
+The old build's third run waited 70 s for the hypervisor. No long tail showed here. Two things got slower. A `sync` with nothing to save
+takes a GET, which is the price of [a final `fenced`](fenced-is-final.md), and an agent pays it at most steps. The large save takes a fifth longer, and
+we have not found why. It may only be that the stand-in now applies a write within its latency, or that the call waits for that same GET.
+
 ## A wide store
 
 Behind eight stand-ins the baseline's warm p99 is 2.5 to 2.8 s, against 6.6 to 8.5 behind one. It still spends 0.5 to 0.7 s saving and 0.6 to 0.8 s

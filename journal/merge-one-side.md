@@ -66,10 +66,11 @@ The two later reports had nothing to do with the series:
 
 Since it goes by times, the comparison has twice found ignored files that were not quite one side's,
 both under cargo and neither with a stale build. In seed 3278 the source parted two names of one file,
-and both got the later time, which is mended. **Seed 4333 still fails.** There the target is the side,
-and the source ran `cargo build -p`, which links an output under a second name. The likely cause, not
-yet confirmed, is that a link between files with equal bytes still merges although they stay behind, and
-so changes one name's time.
+and both got the later time, which is mended. In seed 4333 the target was the side,
+and the source had run `cargo build -p`, which links an output under a second name. The link merged,
+because the bytes were equal, and so changed one name's time. We first kept the target's links only for the files that stay behind, and
+the seed still failed: the source had changed no bytes that the target lacked, so nothing stayed behind. Now every ignored file of a work
+tree whose side is the target keeps the target's links.
 
 The histories that are stale under both all track a generated file. One side regenerates it, the other
 edits an input, and git gives the two the same time or the wrong order.
