@@ -61,8 +61,12 @@ The two later reports had nothing to do with the series:
 - **Seed 1081.** The source built, ran `git checkout .` over a tracked output, and so was stale by itself.
   The merge was a fast-forward, which is the source's directory, but the comparison had told the side by
   the bytes of ignored files and asked git in the target's. It now goes by their times too. A true merge
-  that brings an untracked file can inherit such a source's fault as well. No seed has shown that, and
-  it is a stated limit.
+  that brings an untracked file can inherit such a source's fault as well. It is a stated limit.
+- **Seed 5021 is stale where git's merge is not, and is not mended.** It came in one of 120 new histories, and
+  seems to be that limit. By our reading, the target had yet to regenerate a tracked output. The source
+  regenerated it, ran `git checkout .` over it, and changed an untracked file. The merge then dated the output
+  again, because the source had touched it, and so lifted it above a directory that neither side had touched
+  and that it was older than. Ranks keep their order only among the files that they date.
 
 Since it goes by times, the comparison has twice found ignored files that were not quite one side's,
 both under cargo and neither with a stale build. In seed 3278 the source parted two names of one file,
