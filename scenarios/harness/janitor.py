@@ -1,0 +1,83 @@
+"""Removes all that a scene made once its input closes, which happens even if the test is killed.
+
+Its arguments are the forklog program and the scene's directory. Each line of its input names
+something more to remove, as JSON.
+"""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+
+def start_of(pid: int) -> int | None:
+    """With the id, this tells a process from a later one."""
+    with suppress(OSError):
+        return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19])
+    return None
+
+
+def signal_group(leader: int, started: int, number: int) -> None:
+    # A group can outlive its leader, and its id is not given out again meanwhile.
+    if start_of(leader) in (started, None):
+        with suppress(ProcessLookupError):
+            os.killpg(leader, number)
+
+
+def stop_cluster(binary: str, directory: Path, inside: list[str]) -> None:
+    nodes = [json.loads(it.read_text()) for it in directory.glob("nodes/*/process.json")]
+    words = [*inside, binary, f"--cluster={directory}", "--timeout=5", "cluster", "down"]
+    with suppress(subprocess.TimeoutExpired):
+        subprocess.run(words, capture_output=True, timeout=60)
+    for node in nodes:
+        if start_of(node["pid"]) == node["started"]:
+            with suppress(ProcessLookupError):
+                os.kill(node["pid"], signal.SIGKILL)
+
+
+def empty_cgroup(top: Path) -> bool:
+    for directory, _, _ in os.walk(top, topdown=False):
+        with suppress(OSError):
+            for pid in Path(directory, "cgroup.procs").read_text().split():
+                os.kill(int(pid), signal.SIGKILL)
+            os.rmdir(directory)
+    return not top.exists()
+
+
+def remove(directory: Path) -> bool:
+    places = [line.split()[4] for line in Path("/proc/self/mountinfo").read_text().splitlines()]
+    for place in reversed(places):
+        if place.startswith(f"{directory}/"):
+            subprocess.run(["umount", "--lazy", "--no-canonicalize", place], capture_output=True)
+    subprocess.run(["rm", "-rf", "--one-file-system", directory], capture_output=True)
+    return not directory.exists()
+
+
+def main(binary: str, directory: Path) -> int:
+    notes = [json.loads(line) for line in sys.stdin]
+
+    def noted(kind: str) -> list[list]:
+        return [note[1:] for note in notes if note[0] == kind]
+
+    for leader, started in noted("group") + noted("service"):
+        signal_group(leader, started, signal.SIGCONT)
+    for leader, started in noted("group"):
+        signal_group(leader, started, signal.SIGKILL)
+    for cluster, inside in reversed(noted("cluster")):
+        stop_cluster(binary, Path(cluster), inside)
+    for leader, started in noted("service"):
+        signal_group(leader, started, signal.SIGKILL)
+    deadline = time.monotonic() + 120
+    while not all([*(empty_cgroup(Path(it)) for (it,) in noted("cgroup")), remove(directory)]):
+        if time.monotonic() > deadline:
+            return 1
+        time.sleep(0.2)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1], Path(sys.argv[2])))

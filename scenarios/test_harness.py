@@ -1,0 +1,56 @@
+"""The harness's own faults and clean-up work, so that other tests can rely on them."""
+
+import signal
+import sys
+import time
+from pathlib import Path
+
+from harness import Cluster, Reply, Request, Scene, eventually
+
+
+def test_a_scene_ends_with_frozen_and_killed_nodes() -> None:
+    with Scene() as scene:
+        cluster = scene.up("--runtime=runc", hosts=2)
+        cluster.container()
+        cluster.resume(host="host-1")
+        pids = [cluster.pid(node) for node in ("store", "server-0", "host-1")]
+        pids.append(scene.spawn("sleep", "infinity").pid)
+        cluster.call("cluster", "kill", "host-0")
+        cluster.call("cluster", "freeze", "host-1")
+        cluster.call("cluster", "freeze", "store")
+    assert str(scene.directory) not in Path("/proc/self/mountinfo").read_text()
+    eventually(lambda: not any(Path(f"/proc/{pid}/cwd").exists() for pid in pids))
+
+
+def test_a_proxy_can_answer_for_the_store(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy()
+    refused = []
+
+    def refuse_one_write(request: Request) -> Reply | None:
+        if request.method != "PUT" or refused:
+            return None
+        refused.append(request)
+        return Reply(503)
+
+    proxy.rule = refuse_one_write
+    assert cluster.cli("cat", cluster.create(), "file") == "first"
+    assert refused
+
+
+def test_a_link_makes_calls_late(scene: Scene, cluster: Cluster) -> None:
+    link = scene.link(cluster.url)
+    link.delay, began = 1, time.monotonic()
+    cluster.call(*cluster.through(link.url), "list")
+    assert time.monotonic() - began >= 1
+
+
+def test_a_cap_on_memory_kills(scene: Scene) -> None:
+    group = scene.cap_memory(64)
+    script = 'echo $$ > "$0/cgroup.procs" && exec "$1" -c "b\'x\' * (256 << 20)"'
+    assert scene.spawn("sh", "-c", script, group, sys.executable).wait() == -signal.SIGKILL
+
+
+def test_gvisor_never_gets_the_real_null_device(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runsc")
+    cluster.container()
+    assert not Path(f"/proc/{cluster.pid('host-0')}/root/dev/null").samefile("/dev/null")
