@@ -30,7 +30,9 @@ def name_in(path):
 def version_of(name):
     if not name.startswith(BETWEEN_NODES):
         return 1
-    return 2 if name in STILL_VERSION_2.split() else 4
+    if name == "host/rotate-upload":
+        return 4
+    return 2 if name in STILL_VERSION_2.split() else 5
 
 
 def must_wait_for_upgrade(path):

@@ -10,7 +10,7 @@ use forklog_core::Error;
 pub const API_VERSION: u8 = 1;
 /// The version of the calls between nodes. Raise it with any change to one of them, or to a stored
 /// format that hosts write.
-pub const NODE_VERSION: u8 = 4;
+pub const NODE_VERSION: u8 = 5;
 /// These have not changed since version 2, and keep its path. During an upgrade they let old and new
 /// servers see each other, and an old host save its mounts and leave. `tests/version.rs` has their
 /// bytes.
@@ -28,6 +28,10 @@ const AS_IN_VERSION_2: [&str; 12] = [
     "server/heartbeats",
     "server/ping",
 ];
+/// These keep the path and the bytes of version 4, which added them. A host that has begun a rotation
+/// saves nothing more until it is answered.
+const AS_IN_VERSION_4: [&str; 1] = ["host/rotate-upload"];
+const UPGRADE_THAT_NODE: &str = "upgrade forklog on that node";
 
 /// A node's answer to a path that it does not serve. Callers recognise it, so it never changes.
 pub const NO_SUCH_CALL: &str = "this node has no such call";
@@ -42,6 +46,7 @@ pub fn version_of(name: &str) -> u8 {
     let involves_host = ["host/", "mount/", "cache/"].iter().any(|kind| name.starts_with(kind));
     match involves_host || is_between_servers(name) {
         true if AS_IN_VERSION_2.contains(&name) => 2,
+        true if AS_IN_VERSION_4.contains(&name) => 4,
         true => NODE_VERSION,
         false => API_VERSION,
     }
@@ -62,5 +67,10 @@ pub fn explain_refusal(node: &crate::Address, name: &str, refusal: Error) -> Err
         return refusal;
     }
     Error::unavailable(format!("{node} does not answer `{name}` in version {}", version_of(name)))
-        .with_hint("upgrade forklog on that node")
+        .with_hint(UPGRADE_THAT_NODE)
+}
+
+/// Whether [`explain_refusal`] found that the node is of a release that does not have the call.
+pub fn lacks_call(error: &Error) -> bool {
+    error.hint.as_deref() == Some(UPGRADE_THAT_NODE)
 }

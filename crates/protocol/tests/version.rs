@@ -1,12 +1,16 @@
-//! The calls that keep the path of version 2 must keep its bytes, which a node of that version sent.
+//! The calls that keep the path of an earlier version must keep its bytes, which a node of that version sent.
 
-use forklog_core::{Change, ChunkHash, ChunkRef, Edits, Error, LeaseId, Position, ShardId};
+use forklog_core::{Change, ChunkHash, ChunkRef, Edits, Error, LeaseId, PackId, Position, ShardId};
 use forklog_protocol::node::*;
 use forklog_protocol::version::version_of;
 use forklog_protocol::{Address, Call};
 
 fn line<C: Call>(call: C, reply: C::Reply) -> String {
-    assert_eq!(version_of(C::NAME), 2);
+    line_in(2, call, reply)
+}
+
+fn line_in<C: Call>(version: u8, call: C, reply: C::Reply) -> String {
+    assert_eq!(version_of(C::NAME), version);
     let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
     format!("{} {} {}\n", C::NAME, hex(&C::WIRE.encode(&call)), hex(&C::WIRE.encode(&reply)))
 }
@@ -91,4 +95,13 @@ fn an_older_node_reads_a_call_that_has_tickets_as_one_without() {
     let append = Append { tickets, ..Append::new(old.0, old.1, old.2.clone()) };
     assert_eq!(wire.decode::<Append>(&wire.encode(&old)).unwrap().tickets.0, None);
     assert_eq!(wire.decode(&wire.encode(&append)), Ok(old));
+}
+
+#[test]
+fn a_rotation_keeps_the_path_and_the_bytes_of_version_4() {
+    let (lease, pack): (_, PackId) = ("l-1-2-3-4".parse().unwrap(), "p-1-2-6-7".parse().unwrap());
+    let root = ChunkRef { pack, offset: 8, stored_len: 9, len: 10, hash: ChunkHash([11; 32]) };
+    let (upload, position, unsaved) = (pack.upload, Position(5), Some(root));
+    let rotation = line_in(4, RotateUpload { lease, upload, position, root, unsaved }, upload);
+    assert_eq!(rotation, include_str!("calls-v4.txt"));
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -12,6 +14,7 @@ use forklog_protocol::api::{Fsync, Owner};
 use forklog_protocol::node::{
     Append, ConfirmLease, Files, Fold, Grant, Release, RotateUpload, Ticket,
 };
+use forklog_protocol::version::{NO_SUCH_CALL, explain_refusal};
 use forklog_protocol::{Address, Call, Net, Servers, Transport};
 use forklog_tree::testing::{MemoryPacks, store_files, upload};
 use forklog_tree::{Chunks, PackWriter, Reached, Tree};
@@ -30,6 +33,8 @@ pub struct FakeSession {
     stalled: watch::Sender<bool>,
     /// Each that a record has brought, with that record's position.
     pub tickets: Mutex<Vec<(Ticket, Position)>>,
+    /// Makes it answer as a release from before rotations.
+    pub is_too_old_to_rotate: AtomicBool,
 }
 
 struct Log {
@@ -59,6 +64,7 @@ impl FakeSession {
             log,
             stalled: watch::Sender::new(false),
             tickets: Mutex::default(),
+            is_too_old_to_rotate: AtomicBool::new(false),
         })
     }
 
@@ -151,6 +157,13 @@ impl FakeSession {
 
     async fn rotate_upload(&self, call: RotateUpload) -> Result<UploadId> {
         let RotateUpload { lease, upload, position, root, unsaved } = call;
+        if self.is_too_old_to_rotate.load(SeqCst) {
+            let (server, refusal) = (Address("server".into()), Error::invalid(NO_SUCH_CALL));
+            return Err(explain_refusal(&server, RotateUpload::NAME, refusal));
+        }
+        if upload.number == 0 {
+            return Ok(self.log.lock().upload);
+        }
         assert_eq!(position, self.position());
         assert_eq!(upload, self.log.lock().upload);
         self.fold(Fold { lease, position, root }).await?;

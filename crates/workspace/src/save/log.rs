@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::record::{data_fits_inline, flatten, names_chunks, net_edits};
 use super::rewrites::{self, Rewritten};
-use super::rotation::list_unsaved;
+use super::rotation::{is_served, list_unsaved};
 use super::uploader::Uploader;
 use crate::fault::persist;
 use crate::pieces::Cut;
@@ -126,8 +126,12 @@ impl Log {
         }
     }
 
-    /// Moves on to a new upload, as [`super::rotation`] describes.
+    /// Moves on to a new upload, as [`super::rotation`] describes. Under a server of a release that
+    /// cannot rotate, it keeps the upload that it has.
     pub async fn rotate_upload(&mut self) -> Result<()> {
+        if !is_served(&self.servers, self.lease, self.position, self.snapshot.root).await? {
+            return Ok(());
+        }
         self.come_to_rest().await?;
         let uploader = self.uploader.clone();
         let (writer, _paused) = (&uploader.writer, uploader.pause().await);
