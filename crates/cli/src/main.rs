@@ -39,6 +39,9 @@ struct Cli {
 
 fn main() -> ExitCode {
     forklog_sandbox::serve_if_shim();
+    if nodes::is_heir() {
+        signals::take_held_back();
+    }
     let words: Vec<OsString> = std::env::args_os().collect();
     // What follows `--` is another program's.
     let own_words = words.split(|word| word == "--").next().unwrap_or_default();

@@ -1,9 +1,18 @@
 //! The signals that ask a process to stop.
 
+use std::io;
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::SeqCst;
+
 use forklog_core::{Error, Result};
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
+
+/// The latest signal, as the handler itself saw it, or 0. A task hears of it only later.
+static LATEST: AtomicI32 = AtomicI32::new(0);
+/// The thread that is about to `exec`, or 0.
+static EXECUTING: AtomicI32 = AtomicI32::new(0);
 
 /// While the process lives, SIGTERM, SIGINT and SIGHUP arrive here instead of ending it.
 pub struct Signals(watch::Receiver<Option<Signal>>);
@@ -11,16 +20,19 @@ pub struct Signals(watch::Receiver<Option<Signal>>);
 impl Signals {
     pub fn catch() -> Result<Self> {
         let (tell, told) = watch::channel(None);
-        let hang_up = (!is_under_nohup()).then_some(Signal::HUP);
-        for stop in [Signal::TERM, Signal::INT].into_iter().chain(hang_up) {
-            let mut arrivals = signal(SignalKind::from_raw(stop.as_raw()))
-                .map_err(|cause| Error::internal(format!("cannot catch signals: {cause}")))?;
+        let failed = |cause| Error::internal(format!("cannot catch signals: {cause}"));
+        note_arrivals().map_err(failed)?;
+        for stop in stops() {
+            let mut arrivals = signal(SignalKind::from_raw(stop.as_raw())).map_err(failed)?;
             let tell = tell.clone();
             tokio::spawn(async move {
                 while arrivals.recv().await.is_some() {
                     tell.send_replace(Some(stop));
                 }
             });
+        }
+        if let Some(earlier) = Signal::from_named_raw(LATEST.load(SeqCst)) {
+            tell.send_replace(Some(earlier));
         }
         Ok(Self(told))
     }
@@ -42,6 +54,57 @@ impl Signals {
         let _ = self.0.changed().await;
         self.caught().unwrap_or(Signal::TERM)
     }
+}
+
+/// Calls `exec` unless a signal has come. One that comes meanwhile stays pending, for the new program
+/// to take with [`take_held_back`].
+pub fn holding_back(exec: impl FnOnce() -> io::Error) -> io::Error {
+    set_mask(libc::SIG_BLOCK);
+    EXECUTING.store(rustix::thread::gettid().as_raw_pid(), SeqCst);
+    let failure = match LATEST.load(SeqCst) {
+        0 => exec(),
+        _ => io::Error::other("the host has been asked to stop"),
+    };
+    EXECUTING.store(0, SeqCst);
+    set_mask(libc::SIG_UNBLOCK);
+    failure
+}
+
+/// Call it before any thread starts, since each would inherit the mask.
+pub fn take_held_back() {
+    // `Signals::catch` meets any failure again, and reports it.
+    let _ = note_arrivals();
+    set_mask(libc::SIG_UNBLOCK);
+}
+
+fn note_arrivals() -> io::Result<()> {
+    for stop in stops().map(Signal::as_raw) {
+        let note = move || {
+            LATEST.store(stop, SeqCst);
+            // Another thread has taken the signal, and what it knows will go with the `exec`.
+            if let thread @ 1.. = EXECUTING.load(SeqCst) {
+                // SAFETY: the calls take no pointer.
+                unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), thread, stop) };
+            }
+        };
+        // SAFETY: the handler uses only atomics and system calls.
+        unsafe { signal_hook_registry::register(stop, note) }?;
+    }
+    Ok(())
+}
+
+fn set_mask(how: libc::c_int) {
+    // SAFETY: zeroes are a valid set, and the calls only use that.
+    unsafe {
+        let mut set: libc::sigset_t = std::mem::zeroed();
+        libc::sigemptyset(&mut set);
+        stops().for_each(|stop| _ = libc::sigaddset(&mut set, stop.as_raw()));
+        libc::pthread_sigmask(how, &set, std::ptr::null_mut());
+    }
+}
+
+fn stops() -> impl Iterator<Item = Signal> {
+    [Signal::TERM, Signal::INT].into_iter().chain((!is_under_nohup()).then_some(Signal::HUP))
 }
 
 /// Catching SIGHUP would undo what `nohup` asked for.

@@ -147,9 +147,10 @@ fn a_pause_can_be_repeated_from_a_mount_that_is_renamed_but_not_yet_gone() {
     let cluster = Cluster::start();
     let mount = cluster.resume(&cluster.session(""), "");
     let saved = format!("{}@{}", mount.session, cluster.pause(&mount));
+    eventually("it is gone", || mount.path.parent().unwrap().is_symlink().then_some(()));
     // A host leaves this state too briefly to be caught in it, so it is staged.
     let staged = format!(
-        "cd cluster/mounts/{host}; mkdir -p {lease}/files; cd {lease}/files
+        "cd cluster/mounts/{host}; rm {lease}; mkdir -p {lease}/files; cd {lease}/files
         mv ../../{lease} ../../{UNLEASED_PREFIX}staged; forklog pause",
         host = mount.host,
         lease = mount.lease

@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{self, JoinHandle};
 
-use common::{Cluster, Mount, eventually};
+use common::{Cluster, Mount, eventually, pid_of_host};
 use forklog_protocol::node::HostStatus;
 
 const JOURNALS: usize = 5;
@@ -262,10 +262,13 @@ fn a_host_that_is_short_of_descriptors_refuses_new_mounts_and_keeps_saving() {
     assert!(refusal.contains("open files"), "{refusal}");
     let mount_dir = mounts[0].path.ancestors().nth(2).unwrap();
     // Besides one entry for each lease, the first holds the second, and that the host's sockets.
+    // Each lease that has ended leaves a tombstone.
     let dirs = [mount_dir.to_owned(), mount_dir.join(".sandboxes")];
     let count = |dir| {
         let entries = fs::read_dir(dir).unwrap().flatten().filter(|it| it.path() != dirs[1]);
-        entries.filter(|it| !it.file_type().is_ok_and(|it| it.is_socket())).count()
+        entries
+            .filter(|it| !it.file_type().is_ok_and(|it| it.is_socket() || it.is_symlink()))
+            .count()
     };
     let hold_only = |leases: usize| dirs.iter().all(|dir| count(dir) == leases).then_some(());
     eventually("nothing is left", || hold_only(mounts.len()));
@@ -287,8 +290,11 @@ fn a_host_with_no_descriptor_left_still_removes_a_mount_whole() {
     cluster.sh(&format!("prlimit --pid {pid} --nofile=8:"));
     cluster.pause(&mount);
     let mount_dir = mount.path.ancestors().nth(2).unwrap();
-    // Only the registry of sandboxes stays.
-    eventually("it is gone", || (fs::read_dir(mount_dir).unwrap().count() == 1).then_some(()));
+    // Only the registry of sandboxes stays, and the lease's tombstone.
+    let has_tombstone = || mount.path.parent().unwrap().is_symlink();
+    eventually("it is gone", || {
+        (has_tombstone() && fs::read_dir(mount_dir).unwrap().count() == 2).then_some(())
+    });
     cluster.sh(&format!("prlimit --pid {pid} --nofile=1024:"));
 }
 
@@ -324,10 +330,4 @@ fn a_host_that_is_killed_while_it_drops_pages_dies_and_frees_its_programs() {
 
     cluster.ok("cluster kill host-0");
     assert!(!eventually("the reader ends", || reader.try_wait().unwrap()).success());
-}
-
-fn pid_of_host(cluster: &Cluster) -> u64 {
-    let status = cluster.status();
-    let host = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == "host-0");
-    host.unwrap()["pid"].as_u64().unwrap()
 }

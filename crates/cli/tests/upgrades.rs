@@ -10,7 +10,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use common::Cluster;
+use common::{Cluster, pid_of_host};
 
 const UPGRADE: &str = "cluster restart host-0 --keep-mounts";
 
@@ -58,12 +58,8 @@ fn a_host_keeps_its_mounts_and_starts_again_without_its_cache_directory() {
 #[test]
 fn a_program_that_could_not_adopt_the_mounts_is_not_started() {
     let cluster = Cluster::with("--servers 1 --hosts 1");
-    cluster.sh("cp \"$(command -v forklog)\" installed; ./installed cluster restart host-0");
+    let install = installer(&cluster);
     let mount = cluster.resume(&cluster.session(""), "");
-    let install = |script: &str| {
-        std::fs::write(cluster.home().join("new"), format!("#!/bin/sh\n{script}\n")).unwrap();
-        cluster.sh("chmod +x new; mv new installed");
-    };
     for (script, why) in [
         ("echo broken >&2; exit 1", "would not start: broken"),
         // This one passes its check, and knows nothing of the offer.
@@ -138,4 +134,79 @@ fn no_upgrade_saves_a_write_without_the_store_before_it() {
         });
         assert!([written, written + 1].contains(&stored), "{stored} and {written} at {position}");
     }
+}
+
+/// Makes `installed` the host's program file, and returns what replaces that with a script.
+fn installer(cluster: &Cluster) -> impl Fn(&str) {
+    cluster.sh("cp \"$(command -v forklog)\" installed; ./installed cluster restart host-0");
+    |script| {
+        std::fs::write(cluster.home().join("new"), format!("#!/bin/bash\n{script}\n")).unwrap();
+        cluster.sh("chmod +x new; mv new installed");
+    }
+}
+
+#[test]
+fn what_was_left_beside_a_mount_stops_no_upgrade_and_no_start() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let mount = cluster.resume(&cluster.session(""), "");
+    let mounts = mount.path.ancestors().nth(2).unwrap().display();
+    for (step, epoch) in [(UPGRADE, 1), ("cluster restart host-0", 2)] {
+        cluster.sh(&format!(
+            "cd {mounts}; mkdir -p l-0-0-99-{epoch}/files/out .unleased-0; echo kept >.unleased-0/{epoch}"
+        ));
+        cluster.ok(step);
+        assert_eq!(cluster.sh(&format!("cat {mounts}/.leftover-*/{epoch}")), "kept");
+        if step == UPGRADE {
+            cluster.within(&mount, "echo on >file; sync file");
+        }
+    }
+    assert_eq!(cluster.edit(&mount.session, "cat file"), "on");
+}
+
+#[test]
+fn a_stop_that_comes_during_the_exec_saves_and_releases_every_mount() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let install = installer(&cluster);
+    let mount = cluster.resume(&cluster.session(""), "");
+    // The signal comes after the `exec`, and before the new program can have caught it.
+    install("[ \"$FORKLOG_HEIR\" != $$ ] || kill -TERM $$; exec forklog \"$@\"");
+    cluster.within(&mount, "echo kept >file");
+    cluster.sh(&format!("kill -USR2 {}", pid_of_host(&cluster)));
+    common::eventually("the mount goes", || std::fs::read(mount.path.join("file")).err());
+    // A lease that was not released would leave the session held.
+    common::eventually("it is released", || {
+        cluster.status()["mounts"].as_array().unwrap().is_empty().then_some(())
+    });
+    assert_eq!(cluster.ok(&format!("cat {} file", mount.session)), "kept");
+}
+
+/// Runs the program where it cannot make a mount that hears `syncfs`.
+const WITHOUT_LOOP_DEVICES: &str = "exec unshare -m sh -c \
+    'mount --bind /dev/null /dev/loop-control; exec forklog \"$@\"' - \"$@\"";
+
+#[test]
+fn an_upgrade_after_which_syncfs_would_save_nothing_is_refused() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    installer(&cluster)(WITHOUT_LOOP_DEVICES);
+    let refusal = cluster.refused(UPGRADE, "invalid");
+    assert!(refusal.contains("`syncfs`"), "{refusal}");
+}
+
+#[test]
+fn a_host_that_can_make_no_mount_after_its_exec_keeps_those_it_has() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let install = installer(&cluster);
+    let mount = cluster.resume(&cluster.session(""), "");
+    let mounts = mount.path.ancestors().nth(2).unwrap().display();
+    // Nothing can be made in an immutable directory, as on a full disk.
+    install(&format!("[ \"$FORKLOG_HEIR\" != $$ ] || chattr +i {mounts}; exec forklog \"$@\""));
+    let upgraded = cluster.forklog(UPGRADE);
+    cluster.sh(&format!("chattr -i {mounts}"));
+    assert_eq!(upgraded.code, 0, "{upgraded}");
+    cluster.within(&mount, "echo on >file; sync file");
+
+    // A new mount is again of a kind that hears `syncfs`.
+    let new = cluster.resume(&cluster.session(""), "");
+    cluster.within(&new, "echo new >file; sync -f .");
+    assert_eq!(cluster.ok(&format!("cat {}@saved file", new.session)), "new");
 }

@@ -9,9 +9,10 @@ use std::sync::{Arc, OnceLock};
 use forklog_core::{Error, LeaseId, Result};
 use rustix::io::Errno;
 
-use crate::attach::clear_mounts;
+use crate::attach::{LeaseDir, clear_mounts};
 use crate::fuse::abi::ROOT;
 use crate::mount::{Mount, failed};
+use crate::mounter::MountArgs;
 use crate::pages::{queue_limit, write_back};
 use crate::priority::start_minder;
 use crate::self_calls::SelfCalls;
@@ -35,6 +36,9 @@ pub struct MountContext {
     pub dir: PathBuf,
     /// Empty if no kind of mount that this user can make hears `syncfs`.
     hears_syncfs: OnceLock<Kind>,
+    /// The kinds to try, and whether a mount is refused while none of them hears.
+    kinds: &'static [Kind],
+    must_hear_syncfs: bool,
     pub self_calls: SelfCalls,
     /// How many background requests the kernel may queue for each mount.
     pub queue_limit: u16,
@@ -42,31 +46,41 @@ pub struct MountContext {
 }
 
 impl MountContext {
-    /// Clears every mount in `dir` but those of the leases to `keep`, and takes the first of
-    /// `kinds` that hears `syncfs`. Blocks.
-    pub fn start(
-        dir: &Path,
-        keep: &[LeaseId],
-        kinds: &[Kind],
-        queue_limit: u16,
-    ) -> Result<Arc<Self>> {
+    /// Clears every mount in `dir` but those of the leases to `keep`, and looks for a kind
+    /// of mount that hears `syncfs`. Blocks.
+    pub fn start(dir: &Path, keep: &[LeaseId], args: &MountArgs) -> Result<Arc<Self>> {
         let dir =
             std::fs::create_dir_all(dir).and_then(|()| dir.canonicalize()).map_err(|error| {
                 Error::invalid(format!("cannot keep mounts in {}: {error}", dir.display()))
             })?;
-        clear_mounts(&dir, keep)?;
+        // Failing would end the mounts that are kept, which need neither of these steps.
+        let unless_kept = |outcome: Result<()>| match outcome {
+            Err(error) if !keep.is_empty() => {
+                tracing::warn!(%error, "adopting the mounts, though new ones may be refused");
+                Ok(())
+            }
+            outcome => outcome,
+        };
+        unless_kept(clear_mounts(&dir, keep))?;
         start_minder();
         let context = Arc::new(Self {
             dir,
             hears_syncfs: OnceLock::new(),
             self_calls: SelfCalls::start().map_err(failed)?,
-            queue_limit,
+            kinds: if args.hear_syncfs_by_doorbell { &[Kind::Doorbell] } else { &Kind::ALL },
+            must_hear_syncfs: args.must_hear_syncfs,
+            queue_limit: args.queue_limit.unwrap_or_else(queue_limit),
             mounts_made: AtomicU64::default(),
         });
-        for &kind in kinds {
-            match context.try_syncfs(kind) {
+        unless_kept(context.find_kind())?;
+        Ok(context)
+    }
+
+    fn find_kind(self: &Arc<Self>) -> Result<()> {
+        for &kind in self.kinds {
+            match self.try_syncfs(kind) {
                 Ok(true) => {
-                    context.hears_syncfs.get_or_init(|| kind);
+                    self.hears_syncfs.get_or_init(|| kind);
                     break;
                 }
                 Ok(false) => {}
@@ -74,11 +88,20 @@ impl MountContext {
                 Err(error) => tracing::debug!(%error, "cannot mount on a loop device"),
             }
         }
-        Ok(context)
+        Ok(())
     }
 
-    pub fn kind(&self) -> Kind {
-        self.hears_syncfs.get().copied().unwrap_or(Kind::Plain)
+    /// The kind for a new mount. An upgraded host carries on even if it found none that hears, so
+    /// this looks again. Blocks.
+    pub fn kind(self: &Arc<Self>) -> Result<Kind> {
+        if self.must_hear_syncfs && !self.saves_on_syncfs() {
+            self.find_kind()?;
+            if !self.saves_on_syncfs() {
+                return Err(Error::unavailable("`syncfs` would save nothing in a new mount here")
+                    .with_hint("give the host loop devices again"));
+            }
+        }
+        Ok(self.hears_syncfs.get().copied().unwrap_or(Kind::Plain))
     }
 
     pub fn saves_on_syncfs(&self) -> bool {
@@ -86,7 +109,12 @@ impl MountContext {
     }
 
     pub fn next_number(&self) -> u64 {
-        self.mounts_made.fetch_add(1, SeqCst)
+        loop {
+            let number = self.mounts_made.fetch_add(1, SeqCst);
+            if LeaseDir::is_free(&self.dir, number) {
+                return number;
+            }
+        }
     }
 
     /// A mount that shows nothing fails a `syncfs` that reaches it. A version number would be only
@@ -111,5 +139,5 @@ impl MountContext {
 /// Whether `syncfs` would save the mounts of a host that this user ran. It tries, in the empty
 /// directory `scratch`, and must be called in a Tokio runtime.
 pub fn would_save_on_syncfs(scratch: &Path) -> Result<bool> {
-    Ok(MountContext::start(scratch, &[], &Kind::ALL, queue_limit())?.saves_on_syncfs())
+    Ok(MountContext::start(scratch, &[], &MountArgs::default())?.saves_on_syncfs())
 }

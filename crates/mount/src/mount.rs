@@ -39,7 +39,7 @@ impl Mount {
     /// Makes a mount that is hidden and shows nothing. Blocks.
     pub fn new(context: &Arc<MountContext>) -> Result<Arc<Self>> {
         check_descriptors()?;
-        Self::of_kind(context, context.kind())
+        Self::of_kind(context, context.kind()?)
     }
 
     pub fn of_kind(context: &Arc<MountContext>, kind: Kind) -> Result<Arc<Self>> {
@@ -96,12 +96,24 @@ impl Mount {
 
     /// Removes the mount from the file system, and fails whatever still uses it. Blocks.
     pub fn unmount(&self) {
+        self.remove(|| {
+            if !self.connection.takes_no_pages.is_cancelled()
+                && let Err(error) = self.connection.try_to_withdraw_pages()
+            {
+                tracing::warn!(%error, "programs can still read a removed mount's cached pages");
+            }
+        });
+    }
+
+    /// `once_closed` runs while the mount fails every request.
+    fn remove(&self, once_closed: impl FnOnce()) {
         let Some(mut dir) = self.dir.lock().take() else { return };
         dir.hide();
         let loses_writes = self.connection.workspace().is_some_and(|it| it.unsaved_bytes() > 0);
         self.connection.close();
         self.connection.device.invalidate_all_entries();
         self.thaw();
+        once_closed();
         if let Some(doorbell) = self.doorbell.get().filter(|_| !loses_writes) {
             doorbell.silence();
         }
@@ -114,7 +126,7 @@ impl Mount {
 impl Drop for Mount {
     /// The device closes with the connection, and the kernel then fails all calls by itself.
     fn drop(&mut self) {
-        self.unmount();
+        self.remove(|| {});
     }
 }
 

@@ -12,9 +12,8 @@ use tokio::sync::Semaphore;
 
 use crate::attach::check;
 use crate::blanks::Blanks;
-use crate::context::{Kind, MountContext};
+use crate::context::MountContext;
 use crate::mount::{Mount, blocking, poll_until};
-use crate::pages::queue_limit;
 
 /// More would only take the threads for blocking calls, which every save needs too.
 const UNMOUNTS_AT_ONCE: usize = 32;
@@ -27,13 +26,22 @@ pub struct MountArgs {
     /// Shortens the kernel's queue of background requests, so that a test can fill it.
     #[arg(skip)]
     pub queue_limit: Option<u16>,
+    /// Refuses a new mount in which `syncfs` would save nothing.
+    #[arg(skip)]
+    pub must_hear_syncfs: bool,
 }
 
 /// Mounts workspaces through FUSE.
 pub struct Fuse {
     context: Arc<MountContext>,
     blanks: Arc<Blanks>,
-    unmounting: Arc<Semaphore>,
+    turns: Arc<Turns>,
+}
+
+/// A withdrawal can wait for the store, so it does not take an unmount's turn.
+struct Turns {
+    withdrawing: Semaphore,
+    unmounting: Semaphore,
 }
 
 impl Fuse {
@@ -46,15 +54,10 @@ impl Fuse {
     /// As [`start`](Self::start), but leaves the mounts of `leases` to be adopted.
     pub fn inherit(dir: impl Into<PathBuf>, args: MountArgs, leases: &[LeaseId]) -> Result<Self> {
         check()?;
-        let kinds = if args.hear_syncfs_by_doorbell { &[Kind::Doorbell] } else { &Kind::ALL[..] };
-        let context = MountContext::start(
-            &dir.into(),
-            leases,
-            kinds,
-            args.queue_limit.unwrap_or_else(queue_limit),
-        )?;
-        let (blanks, unmounting) = (Blanks::new(context.clone()), Semaphore::new(UNMOUNTS_AT_ONCE));
-        Ok(Self { context, blanks, unmounting: unmounting.into() })
+        let context = MountContext::start(&dir.into(), leases, &args)?;
+        let [withdrawing, unmounting] = [UNMOUNTS_AT_ONCE; 2].map(Semaphore::new);
+        let turns = Arc::new(Turns { withdrawing, unmounting });
+        Ok(Self { blanks: Blanks::new(context.clone()), context, turns })
     }
 
     /// Whether `syncfs` reaches the mounts. That takes root, and loop devices.
@@ -68,11 +71,11 @@ impl Fuse {
         lease: LeaseId,
         make: impl FnOnce(&Arc<MountContext>) -> Result<Arc<Mount>> + Send + 'static,
     ) -> Result<Arc<dyn Mounted>> {
-        let (context, unmounting) = (self.context.clone(), self.unmounting.clone());
+        let (context, turns) = (self.context.clone(), self.turns.clone());
         blocking(move || {
             let mount = make(&context)?;
             let path = mount.publish(lease)?;
-            Ok(Arc::new(Leased { path, mount: Mutex::new(Some(mount)), unmounting }) as _)
+            Ok(Arc::new(Leased { path, mount: Mutex::new(Some(mount)), turns }) as _)
         })
         .await
     }
@@ -123,7 +126,7 @@ impl Mounter for Fuse {
 struct Leased {
     path: PathBuf,
     mount: Mutex<Option<Arc<Mount>>>,
-    unmounting: Arc<Semaphore>,
+    turns: Arc<Turns>,
 }
 
 impl Leased {
@@ -140,6 +143,15 @@ impl Mounted for Leased {
 
     async fn flush_mapped_pages(&self) -> Result<()> {
         self.mount()?.flush_mapped_pages().await
+    }
+
+    async fn withdraw_pages(&self) {
+        if let Ok(mount) = self.mount() {
+            // Dropping a dirty page writes it back by itself, which is far slower than a flush.
+            let _ = mount.flush_mapped_pages().await;
+            let _permit = self.turns.withdrawing.acquire().await;
+            mount.connection.withdraw_pages().await;
+        }
     }
 
     async fn evict_stale_pages(&self) {
@@ -167,7 +179,7 @@ impl Mounted for Leased {
     async fn unmount(&self) {
         let mount = self.mount.lock().take();
         if let Some(mount) = mount {
-            let _permit = self.unmounting.acquire().await;
+            let _permit = self.turns.unmounting.acquire().await;
             blocking(move || mount.unmount()).await;
         }
     }

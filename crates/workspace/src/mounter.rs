@@ -47,6 +47,9 @@ pub trait Mounted: Send + Sync + 'static {
     /// Returns once every page dirtied through `mmap` so far has been written to the workspace.
     async fn flush_mapped_pages(&self) -> Result<()>;
 
+    /// Returns once every store to a mapped page is in the workspace, and no program can make another.
+    async fn withdraw_pages(&self) {}
+
     /// Returns once the kernel shows nothing that is left over from a recent write that failed.
     async fn evict_stale_pages(&self) {}
 

@@ -181,9 +181,16 @@ impl Workspace {
         }
     }
 
-    /// Saves for the last time. Every change is either in that save or fails with `EROFS`, and a
-    /// later save fails if a program has stored to a mapped page since.
+    /// Saves for the last time. Every change is either in that save or fails with `EROFS`. A store
+    /// to a mapped page cannot be given an error, so the pages are taken away first.
     pub async fn close(&self) -> Result<Position> {
+        if let Some(mount) = self.leased()?.mount() {
+            tokio::select! {
+                biased;
+                cause = self.failed() => return Err(cause),
+                () = mount.withdraw_pages() => {}
+            }
+        }
         self.save_for(Purpose::Close).await
     }
 

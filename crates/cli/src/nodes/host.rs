@@ -103,7 +103,7 @@ impl HostArgs {
             let scratch = self.mount_dir.join(".trial");
             let tried = forklog_mount::would_save_on_syncfs(&scratch);
             let _ = std::fs::remove_dir(scratch);
-            tried?;
+            check_syncfs(tried?, self.allow_unheard_syncfs)?;
         }
         Ok(())
     }
@@ -154,9 +154,13 @@ impl HostArgs {
         let registry = Registry::open(&self.mount_dir, &inherited, &self.private_paths())?;
         let quota = LayerQuota { bytes: mebibytes(self.quota_mib), inodes: self.quota_inodes };
         let _disks = LayerDisks::serve(&mount_dir, self.cache.cache_dir.as_deref(), quota)?;
-        let fuse = Arc::new(Fuse::inherit(self.mount_dir, self.mounts, &inherited)?);
-        // Refusing after an upgrade would break every program in the inherited mounts.
-        check_syncfs(&fuse, self.allow_unheard_syncfs || host_state.is_some())?;
+        let mounts = MountArgs { must_hear_syncfs: !self.allow_unheard_syncfs, ..self.mounts };
+        let fuse = Arc::new(Fuse::inherit(self.mount_dir, mounts, &inherited)?);
+        match check_syncfs(fuse.saves_on_syncfs(), self.allow_unheard_syncfs) {
+            // Stopping after an upgrade would break every program in the inherited mounts.
+            Err(cause) if host_state.is_some() => tracing::error!(%cause, "refusing new mounts"),
+            checked => checked?,
+        }
         let sandboxes: Arc<dyn Sandboxes> = match runtime {
             Some(_) => Arc::new(CgroupSweeper::new(registry, &mount_dir, &inherited)),
             None => Arc::new(registry),
@@ -207,9 +211,9 @@ impl HostArgs {
     }
 }
 
-fn check_syncfs(fuse: &Fuse, may_go_unheard: bool) -> Result<()> {
+fn check_syncfs(is_heard: bool, may_go_unheard: bool) -> Result<()> {
     const LOSS: &str = "`syncfs` and `sync -f` would return 0 in its mounts and save nothing";
-    match (fuse.saves_on_syncfs(), may_go_unheard) {
+    match (is_heard, may_go_unheard) {
         (true, _) => {}
         (false, true) => tracing::warn!("this host runs although {LOSS}"),
         (false, false) => {

@@ -20,6 +20,8 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
 
+use crate::signals::holding_back;
+
 /// Holds the id of the process whose standard input is a [`HostState`].
 const HEIR: &str = "FORKLOG_HEIR";
 /// Set with it, to the descriptor of the listening socket.
@@ -30,6 +32,9 @@ const ADOPTS_SOCKET: &str = "adopts the listening socket";
 const OFFERED_FORMAT: &str = "FORKLOG_HAND_OVER_FORMAT";
 /// Set with it, to the settings that must not change under the mounts.
 const OFFERED_IDENTITY: &str = "FORKLOG_HAND_OVER_IDENTITY";
+/// Ends the format. A program without it stops at a tombstone or a sealed directory, and so must
+/// fail its trial. What such a program hands over can be adopted.
+const SEALS_PLACES: &str = "+sealed";
 const RESTART_HINT: &str = "drain the host, and then restart it";
 
 pub struct LiveUpgrade {
@@ -99,7 +104,7 @@ impl LiveUpgrade {
             // Unlike the original, the copy stays open in an `exec`.
             let copy = adopts_socket.then(|| rustix::io::dup(socket)).transpose()?;
             heir.envs(copy.as_ref().map(|copy| (HEIRS_SOCKET, copy.as_raw_fd().to_string())));
-            Err(ignoring_requests(|| heir.exec()))
+            Err(ignoring_requests(|| holding_back(|| heir.exec())))
         };
         exec().map_err(failed("start the new program"))
     }
@@ -121,7 +126,7 @@ impl LiveUpgrade {
         }
         // A program that knows nothing of the offer passes the check, and says nothing.
         let says = |words: &str| String::from_utf8_lossy(&stdout).lines().any(|line| line == words);
-        if !says(&acceptance()) {
+        if !says(&acceptance(&format())) {
             return Err(incompatible(program));
         }
         Ok(says(ADOPTS_SOCKET))
@@ -130,13 +135,15 @@ impl LiveUpgrade {
     /// The new program's side of [`Self::try_successor`]. Returns whether this is such a trial.
     pub fn accept_offer(identity: &str) -> Result<bool> {
         match std::env::var(OFFERED_FORMAT) {
-            Ok(offered) if offered == format() => {
+            Ok(offered)
+                if offered == format() || format!("{offered}{SEALS_PLACES}") == format() =>
+            {
                 let running = std::env::var(OFFERED_IDENTITY).unwrap_or_default();
                 if running != identity {
                     let message = format!("an upgrade cannot change {running} to {identity}");
                     return Err(Error::invalid(message).with_hint(RESTART_HINT));
                 }
-                writeln!(io::stdout(), "{}\n{ADOPTS_SOCKET}", acceptance())
+                writeln!(io::stdout(), "{}\n{ADOPTS_SOCKET}", acceptance(&offered))
                     .map_err(failed("answer the host"))?;
                 Ok(true)
             }
@@ -152,16 +159,16 @@ impl LiveUpgrade {
     }
 }
 
-fn is_heir() -> bool {
+pub fn is_heir() -> bool {
     std::env::var(HEIR) == Ok(std::process::id().to_string())
 }
 
 fn format() -> String {
-    format!("{LEGACY_FORMAT}.{FROZEN_FORMAT}")
+    format!("{LEGACY_FORMAT}.{FROZEN_FORMAT}{SEALS_PLACES}")
 }
 
-fn acceptance() -> String {
-    format!("adopts mounts of format {}", format())
+fn acceptance(format: &str) -> String {
+    format!("adopts mounts of format {format}")
 }
 
 fn incompatible(program: impl Display) -> Error {

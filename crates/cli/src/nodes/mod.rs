@@ -19,6 +19,8 @@ use crate::context::Context;
 use crate::report::Report;
 use crate::signals::Signals;
 
+pub use self::live_upgrade::is_heir;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a server in the foreground

@@ -168,3 +168,9 @@ pub fn unmeasured(mut outcome: Value) -> Value {
     }
     outcome
 }
+
+pub fn pid_of_host(cluster: &Cluster) -> u64 {
+    let status = cluster.status();
+    let host = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == "host-0");
+    host.unwrap()["pid"].as_u64().unwrap()
+}

@@ -6,10 +6,12 @@ use std::path::Path;
 use std::{fs, io};
 
 use forklog_core::{LeaseId, Result};
+use forklog_protocol::UNLEASED_PREFIX;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxAttributes, StatxFlags, statx};
 
-use super::lease_dir::{LeaseDir, MOUNT_POINT, failed, is_lease_dir, remove_bare};
+use super::lease_dir::{LeaseDir, MOUNT_POINT, failed, is_lease_dir};
 use super::mount_table::mount_table;
+use super::tombstones;
 use crate::self_calls::Reaper;
 
 /// Unmounts every workspace under `dir`, at any depth, and removes the directories they sat on.
@@ -39,8 +41,17 @@ pub fn clear_mounts(dir: &Path, keep: &[LeaseId]) -> Result<()> {
     }
     // Others were unmounted by hand, or by a restart of the machine.
     for entry in fs::read_dir(&dir).map_err(|error| failed("list", &dir, error))?.flatten() {
-        if is_lease_dir(&entry.path()) && !kept.contains(&entry.path()) {
-            remove_bare(&entry.path()).map_err(|error| failed("remove", &entry.path(), error))?;
+        let (path, name) = (entry.path(), entry.file_name());
+        let is_tombstone = entry.file_type().is_ok_and(|it| it.is_symlink())
+            && !name.to_string_lossy().starts_with(UNLEASED_PREFIX)
+            && tombstones::is_at(&path);
+        if !is_tombstone
+            && is_lease_dir(&path)
+            && !kept.contains(&path)
+            && let Err(error) = LeaseDir::abandoned(&path).remove()
+        {
+            // New mounts go round it, so it is no reason to keep a host from starting.
+            tracing::warn!(%error, path = %path.display(), "cannot remove a mount's old place");
         }
     }
     Ok(())

@@ -7,6 +7,7 @@ mod lease_dir;
 mod loop_device;
 mod mount_table;
 mod syscalls;
+mod tombstones;
 
 pub use clearing::{clear_dead_mounts, clear_mounts};
 pub use doorbell::{Doorbell, FrozenDoorbell};

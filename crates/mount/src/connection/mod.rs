@@ -23,6 +23,7 @@ use std::task::{Context, Poll, Waker};
 use forklog_workspace::Workspace;
 use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
+use tokio_util::sync::CancellationToken;
 
 use self::life::State;
 use self::notices::Notices;
@@ -64,6 +65,8 @@ pub struct Connection {
     pub evicting: Arc<tokio::sync::Mutex<()>>,
     /// Whether self-calls can reach any file without the lock of a real directory.
     pub has_aliases: AtomicBool,
+    /// Cancelled when the lease ends. Reads and writes then fail, but write-backs do not.
+    pub takes_no_pages: CancellationToken,
     pub waiting: Waiting,
     pub background: BackgroundRequests,
     hears_syncfs: AtomicBool,
@@ -85,6 +88,7 @@ impl Connection {
             evicting: Arc::default(),
             has_aliases: AtomicBool::default(),
             hears_syncfs: AtomicBool::default(),
+            takes_no_pages: CancellationToken::new(),
             notices: Notices::default(),
             git_hook: GitHook::default(),
             waiting: Waiting::default(),

@@ -87,7 +87,8 @@ impl Operation<'_> {
 
             opcode::READ => {
                 let abi::TransferIn { offset, size, .. } = self.args.take()?;
-                files.read(ino, offset, size).await
+                let read = files.read(ino, offset, size);
+                self.connection.takes_no_pages.run_until_cancelled(read).await.ok_or(Errno::IO)?
             }
             opcode::WRITE => self.connection.write(self.header, self.args, files).await,
             opcode::FALLOCATE => self.connection.allocate(self.header, self.args, files).await,

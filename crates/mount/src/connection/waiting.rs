@@ -107,9 +107,13 @@ impl Waiting {
 impl Waiter {
     /// Returns, with the answer to give, when the request should be given up.
     ///
-    /// Programs do not expect `EINTR` from a local disk, so only a fatal signal counts.
+    /// Programs do not expect `EINTR` from a local disk, so only a fatal signal counts. A write-back
+    /// names the thread that began it, but its stores are in the mount whatever becomes of that thread.
     pub async fn abandoned(&self) -> Errno {
         let killed = async {
+            if self.writes_pages {
+                std::future::pending::<()>().await;
+            }
             self.signalled.cancelled().await;
             let signalled = Instant::now();
             let has_waited = || signalled.elapsed() >= UNSEEN_CALLER_TIMEOUT;
@@ -124,6 +128,16 @@ impl Waiter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn no_signal_ends_a_write_back() {
+        let waiting = Waiting::default();
+        let waiter = waiting.add(InHeader { unique: 2, thread: 0, ..Default::default() }, true);
+        assert!(waiting.signal(2));
+        assert!(tokio::time::timeout(2 * UNSEEN_CALLER_TIMEOUT, waiter.abandoned()).await.is_err());
+        waiting.close();
+        assert_eq!(waiter.abandoned().await, Errno::IO);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_signal_interrupts_only_an_unseen_caller_and_only_after_a_long_wait() {

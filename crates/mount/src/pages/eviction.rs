@@ -190,7 +190,7 @@ impl Connection {
         while self.stale.contains(ino) {
             let running = self.evictions.clone().read_owned().await;
             let (this, evicting) = (self.clone(), self.evicting.clone().lock_owned().await);
-            let evict = move || (invalidate_pages(&this.device, ino), running, evicting).0;
+            let evict = move || (invalidate_pages(&this.device, &[ino]), running, evicting).0;
             if has_dropped_pages(evict).await {
                 self.stale.unmark(ino);
             }
@@ -201,7 +201,7 @@ impl Connection {
     pub async fn drop_pages(self: &Arc<Self>, ino: u64) {
         while !self.is_closed() {
             let this = self.clone();
-            if has_dropped_pages(move || invalidate_pages(&this.device, ino)).await {
+            if has_dropped_pages(move || invalidate_pages(&this.device, &[ino])).await {
                 return;
             }
         }
@@ -209,7 +209,9 @@ impl Connection {
 }
 
 /// After a failure it pauses, so that its caller can try again at once.
-async fn has_dropped_pages(invalidate: impl FnOnce() -> io::Result<()> + Send + 'static) -> bool {
+pub(super) async fn has_dropped_pages(
+    invalidate: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> bool {
     let Err(error) = blocking(invalidate).await else { return true };
     tracing::warn!(%error, "could not start a process to drop stale pages");
     tokio::time::sleep(RETRY_PAUSE).await;

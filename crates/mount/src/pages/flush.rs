@@ -49,7 +49,7 @@ impl Mount {
                 stayed_short = self.write_back(syncfs) => stayed_short?,
                 () = self.stall_beside_syncfs() => false,
             };
-            if is_whole || self.context.saves_on_syncfs() {
+            if is_whole || self.context.saves_on_syncfs() || self.connection.hears_syncfs() {
                 return Ok(is_whole);
             }
         }

@@ -21,25 +21,37 @@ use zerocopy::IntoBytes;
 use crate::attach::open_device;
 use crate::fuse::abi::{self, Args, InHeader, OutHeader, notice};
 use crate::fuse::{Device, REQUEST_BYTES_MAX, node_of};
-use crate::self_calls::block_signals;
+use crate::self_calls::{block_signals, with_own_descriptors};
 
 const FUSE_DEV_IOC_CLONE: u32 = 0x8004_e500;
 const STACK_BYTES: usize = 64 << 10;
+const NOTICE_BYTES: usize = size_of::<OutHeader>() + size_of::<abi::InvalInode>();
 
 struct Job {
     device: OwnedFd,
     /// Only the host has the other end.
     lifeline: PipeReader,
-    notice: Vec<u8>,
+    /// One after another, each of `NOTICE_BYTES`.
+    notices: Vec<u8>,
     sender_stack: *mut c_void,
     buffer: *mut [MaybeUninit<u8>],
 }
 
-/// Blocks until the kernel has dropped the pages of `ino`, or the mount is gone.
-pub fn invalidate_pages(device: &Device, ino: u64) -> io::Result<()> {
-    let inode = abi::InvalInode { node: node_of(ino), offset: 0, len: 0 };
-    let len = (size_of::<OutHeader>() + size_of_val(&inode)) as u32;
-    let header = OutHeader { len, error: notice::INVAL_INODE, unique: 0 };
+/// Blocks until the kernel has dropped the pages of `inodes`, or the mount is gone.
+pub fn invalidate_pages(device: &Device, inodes: &[u64]) -> io::Result<()> {
+    let send = || send_notices(device, inodes);
+    // A host that has no descriptor left must still be able to pause its leases.
+    send().or_else(|_| with_own_descriptors(Some(device.as_fd()), send))
+}
+
+fn send_notices(device: &Device, inodes: &[u64]) -> io::Result<()> {
+    let header = OutHeader { len: NOTICE_BYTES as u32, error: notice::INVAL_INODE, unique: 0 };
+    let mut notices = Vec::with_capacity(inodes.len() * NOTICE_BYTES);
+    for &ino in inodes {
+        let inode = abi::InvalInode { node: node_of(ino), offset: 0, len: 0 };
+        notices.extend_from_slice(header.as_bytes());
+        notices.extend_from_slice(inode.as_bytes());
+    }
     let mut stacks = [(); 2].map(|()| Box::<[u128]>::new_uninit_slice(STACK_BYTES / 16));
     let [watchdog_stack, sender_stack] =
         stacks.each_mut().map(|it| it.as_mut_ptr_range().end.cast());
@@ -47,7 +59,7 @@ pub fn invalidate_pages(device: &Device, ino: u64) -> io::Result<()> {
     let mut job = Job {
         device: clone_device(device)?,
         lifeline,
-        notice: [header.as_bytes(), inode.as_bytes()].concat(),
+        notices,
         sender_stack,
         buffer: &raw mut *buffer,
     };
@@ -61,7 +73,7 @@ pub fn invalidate_pages(device: &Device, ino: u64) -> io::Result<()> {
         return Ok(());
     }
     // Somebody may have killed the watchdog, and left the sender to run on its stack.
-    std::mem::forget((stacks, job.notice));
+    std::mem::forget((stacks, job.notices));
     Err(io::Error::other("a child process failed"))
 }
 
@@ -117,8 +129,10 @@ extern "C" fn watchdog(argument: *mut c_void) -> c_int {
 extern "C" fn sender(argument: *mut c_void) -> c_int {
     // SAFETY: it is the job of `invalidate_pages`.
     let job = unsafe { &*argument.cast::<Job>() };
-    // It fails only if the kernel no longer has the file or the mount.
-    let _ = rustix::io::write(&job.device, &job.notice);
+    for notice in job.notices.chunks(NOTICE_BYTES) {
+        // It fails only if the kernel no longer has the file or the mount.
+        let _ = rustix::io::write(&job.device, notice);
+    }
     0
 }
 

@@ -3,9 +3,10 @@
 //! Programs read the pages and forks read the workspace, so after a save the two must not differ.
 //! `writes` and `write_order` take bytes in the kernel's order. `flush` fetches what was written through
 //! `mmap` before each save. `stale` finds the pages whose bytes never reached us, and `eviction` has the
-//! kernel drop them.
+//! kernel drop them. `ending` takes all pages away when a lease ends.
 
 mod background;
+mod ending;
 mod eviction;
 mod flush;
 mod invalidator;

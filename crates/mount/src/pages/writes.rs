@@ -22,6 +22,7 @@ impl Connection {
         match request.write_kind() {
             // The kernel writes through its cache whatever a direct write leaves over.
             WriteKind::Direct => return answer_with(abi::Size::default()),
+            WriteKind::Cached if self.takes_no_pages.is_cancelled() => return Err(Errno::ROFS),
             WriteKind::Cached => {
                 let drops = request.flags & abi::WRITE_KILL_SUIDGID != 0;
                 let write = |touches| files.write_as(touches, ino, range.start, data, drops);

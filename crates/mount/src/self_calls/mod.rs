@@ -12,7 +12,7 @@ mod reaper;
 
 use std::collections::HashSet;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
@@ -38,7 +38,7 @@ impl SelfCalls {
         let (report, started) = mpsc::channel();
         std::thread::Builder::new().name("fuse-self-calls".into()).spawn(move || {
             block_signals();
-            let reaper = leave_descriptors_behind().and_then(|()| Reaper::start());
+            let reaper = leave_descriptors_behind(None).and_then(|()| Reaper::start());
             let may_call = reaper.is_ok();
             let _ = report.send(reaper);
             for call in queue.iter().take_while(|_| may_call) {
@@ -103,11 +103,15 @@ pub fn block_signals() {
     }
 }
 
-/// Runs `work`, which can open files even when the daemon has no descriptor left. Blocks.
-pub fn with_own_descriptors(work: impl FnOnce() -> io::Result<()> + Send) -> io::Result<()> {
+/// Runs `work`, which can open files even when the daemon has no descriptor left. Of the daemon's
+/// own it can use only `kept`. Blocks.
+pub fn with_own_descriptors(
+    kept: Option<BorrowedFd<'_>>,
+    work: impl FnOnce() -> io::Result<()> + Send,
+) -> io::Result<()> {
     let work = || {
         block_signals();
-        leave_descriptors_behind().and_then(|()| work())
+        leave_descriptors_behind(kept).and_then(|()| work())
     };
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().spawn_scoped(scope, work)?;
@@ -115,12 +119,17 @@ pub fn with_own_descriptors(work: impl FnOnce() -> io::Result<()> + Send) -> io:
     })
 }
 
-/// Gives this thread a descriptor table of its own, with only the standard streams in it.
-fn leave_descriptors_behind() -> io::Result<()> {
-    // SAFETY: the other threads keep their table, and this one owns no descriptor yet.
-    let status =
-        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
-    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+/// Gives this thread a descriptor table of its own, with only the standard streams and `kept` in it.
+fn leave_descriptors_behind(kept: Option<BorrowedFd<'_>>) -> io::Result<()> {
+    let close = |first: i32, last: i32| {
+        // SAFETY: the other threads keep their table, and this one owns no descriptor yet.
+        let status =
+            unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) };
+        if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    };
+    let highest = kept.map_or(2, |fd| fd.as_raw_fd().max(2));
+    close(highest + 1, i32::MAX)?;
+    if highest > 3 { close(3, highest - 1) } else { Ok(()) }
 }
 
 /// A directory of a mount, or its loop device, held open in the table of the self-calls.

@@ -3,14 +3,16 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use forklog_core::Error;
+use forklog_core::{Error, LeaseId};
 use forklog_mount::clear_dead_mounts;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::mapping::Mapping;
 use crate::rig::{Rig, is_kernel_older_than, me, wait_until};
 
 /// Starts a script that handles `SIGUSR1`, and waits until it is blocked on the store.
@@ -24,6 +26,16 @@ fn blocked_reader(rig: &Rig, path: &std::path::Path) -> Child {
     let waits_in = || fs::read_to_string(format!("/proc/{}/wchan", child.id())).unwrap();
     wait_until("it blocks", || ["request_wait", "fuse_"].iter().any(|it| waits_in().contains(it)));
     child
+}
+
+/// What the directory of mounts holds, but for links under leases' names that lead nowhere.
+fn all_but_tombstones(rig: &Rig) -> Vec<String> {
+    let entries = fs::read_dir(rig.dir.path()).unwrap().map(Result::unwrap);
+    let named = entries.map(|entry| (entry.file_name().into_string().unwrap(), entry.path()));
+    let is_tombstone = |(name, path): &(String, PathBuf)| {
+        name.parse::<LeaseId>().is_ok() && path.is_symlink() && !path.exists()
+    };
+    named.filter(|it| !is_tombstone(it)).map(|(name, _)| name).collect()
 }
 
 /// Enough files that looking one up needs a part of the tree that mounting did not read.
@@ -76,7 +88,7 @@ fn a_fenced_mount_fails_and_leaves_no_path_behind() {
     drop(session);
     assert!(file.write_all(b"lost").is_err() && file.sync_all().is_err());
     assert!(fs::write(path.join("new"), "lost").is_err());
-    assert_eq!(fs::read_dir(rig.dir.path()).unwrap().count(), 0);
+    assert!(all_but_tombstones(&rig).is_empty());
 }
 
 #[test]
@@ -105,7 +117,39 @@ fn nothing_can_be_written_where_someone_else_has_unmounted() {
     assert!(session.path.is_dir() && !session.path.join("file").exists());
     assert!(fs::write(session.path.join("file"), "lost").is_err());
     drop(session);
-    assert_eq!(fs::read_dir(rig.dir.path()).unwrap().count(), 0);
+    assert!(all_but_tombstones(&rig).is_empty());
+}
+
+#[test]
+fn nothing_can_be_written_beside_a_mount() {
+    let rig = Rig::new(&[]);
+    let session = rig.mount_base();
+    assert!(fs::write(session.path.join("../out.tar"), "lost").is_err());
+}
+
+#[test]
+fn the_path_of_a_mount_that_has_gone_cannot_be_made_again() {
+    let rig = Rig::new(&[]);
+    let (ended, abandoned) = (rig.mount_base(), rig.mount_base());
+    ended.unmount();
+    for _start in 0..2 {
+        clear_dead_mounts(rig.dir.path()).unwrap();
+        for path in [&ended.path, &abandoned.path] {
+            assert_eq!(fs::metadata(path).unwrap_err().kind(), std::io::ErrorKind::NotFound);
+            assert!(fs::create_dir_all(path.join("out")).is_err());
+        }
+    }
+}
+
+#[test]
+fn a_program_inside_an_ended_mount_reads_nothing_from_the_cache() {
+    let rig = Rig::new(&[("file", b"data")]);
+    let session = rig.mount_base();
+    let mapping = Mapping::new(&session.path.join("file"));
+    assert_eq!(mapping.load(0..4), b"data");
+    session.workspace.fail(Error::fenced("taken over"));
+    session.unmount();
+    assert!(mapping.try_load(0..4).is_err());
 }
 
 #[test]
@@ -114,8 +158,7 @@ fn clearing_removes_mounts_and_nothing_else() {
     let _sessions = [rig.mount_base(), rig.mount_base()];
     fs::write(rig.dir.path().join("notes"), "").unwrap();
     clear_dead_mounts(rig.dir.path()).unwrap();
-    let names = fs::read_dir(rig.dir.path()).unwrap().map(|entry| entry.unwrap().file_name());
-    assert_eq!(names.collect::<Vec<_>>(), ["notes"]);
+    assert_eq!(all_but_tombstones(&rig), ["notes"]);
 }
 
 #[test]
@@ -126,7 +169,7 @@ fn clearing_frees_the_programs_of_a_mount_whose_device_is_open_and_unanswered() 
     rig.runtime.block_on(session.mounted.freeze()).unwrap();
     let has_controls = fs::read_dir("/sys/fs/fuse/connections").is_ok_and(|it| it.count() > 0);
     clear_dead_mounts(rig.dir.path()).unwrap();
-    assert_eq!(fs::read_dir(rig.dir.path()).unwrap().count(), 0);
+    assert!(all_but_tombstones(&rig).is_empty());
     // An ordinary user has no other way to abort a mount.
     if me().uid == 0 || has_controls {
         wait_until("it ends", || reader.try_wait().unwrap().is_some());

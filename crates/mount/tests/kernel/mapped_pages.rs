@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use forklog_core::Snapshot;
 use forklog_mount::MountArgs;
@@ -170,20 +171,29 @@ fn saves_end_and_miss_nothing_while_programs_dirty_pages_faster_than_they_are_wr
 }
 
 #[test]
-fn no_save_after_the_last_succeeds_once_a_store_is_lost() {
-    let rig = Rig::new(&[("mapped", &[0; PAGE]), ("other", b"")]);
+fn a_store_is_in_the_last_save_or_fails() {
+    let rig = Rig::new(&[("mapped", &[0; 2 * PAGE])]);
     let session = rig.mount_base();
-    let mapping = Mapping::new(&session.path.join("mapped"));
-    let fsync = |name| File::open(session.path.join(name)).unwrap().sync_all();
-    rig.runtime.block_on(session.workspace.close()).unwrap();
-    fsync("other").unwrap();
-
-    mapping.store(0, &[1]);
-    for name in ["other", ".", "mapped", "mapped"] {
-        assert!(fsync(name).is_err(), "{name}");
-    }
-    assert!(rig.runtime.block_on(session.workspace.save()).is_err());
-    assert!(rig.runtime.block_on(session.workspace.close()).is_ok());
+    let path = session.path.join("mapped");
+    let mapping = Mapping::new(&path);
+    mapping.load(0..2 * PAGE);
+    let stored = std::thread::scope(|scope| {
+        let (storing, has_begun) = std::sync::mpsc::channel();
+        let (mapping, deadline) = (&mapping, Instant::now() + Duration::from_secs(20));
+        let program = scope.spawn(move || {
+            let stores = |number: &u64| {
+                let _ = (*number == 100).then(|| storing.send(()));
+                Instant::now() < deadline && mapping.try_store(0, &number.to_ne_bytes()).is_ok()
+            };
+            (1..).take_while(stores).last().unwrap()
+        });
+        has_begun.recv().unwrap();
+        rig.runtime.block_on(session.workspace.close()).unwrap();
+        program.join().unwrap()
+    });
+    assert_eq!(number_in(&session.saved_file("mapped").unwrap()), stored);
+    // Nor can a page that was only read be stored to now.
+    assert!(mapping.try_store(PAGE, &[1]).is_err());
 }
 
 #[test]

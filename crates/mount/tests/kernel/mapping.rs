@@ -113,12 +113,21 @@ impl Mapping {
     }
 
     pub fn load(&self, range: Range<usize>) -> Vec<u8> {
+        self.try_load(range).unwrap()
+    }
+
+    /// It fails where the program's own load would be `SIGBUS`.
+    pub fn try_load(&self, range: Range<usize>) -> std::io::Result<Vec<u8>> {
         let mut bytes = vec![0; range.len()];
-        self.memory.read_exact_at(&mut bytes, self.program.report() + range.start as u64).unwrap();
-        bytes
+        self.memory.read_exact_at(&mut bytes, self.program.report() + range.start as u64)?;
+        Ok(bytes)
     }
 
     pub fn store(&self, at: usize, bytes: &[u8]) {
-        self.memory.write_all_at(bytes, self.program.report() + at as u64).unwrap();
+        self.try_store(at, bytes).unwrap();
+    }
+
+    pub fn try_store(&self, at: usize, bytes: &[u8]) -> std::io::Result<()> {
+        self.memory.write_all_at(bytes, self.program.report() + at as u64)
     }
 }

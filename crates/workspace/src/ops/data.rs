@@ -53,7 +53,7 @@ impl Workspace {
         let written = self.write_as(Touches::MappedPages, ino, offset, data, false).await;
         match (written, self.leased()) {
             (Err(Errno::ROFS), Ok(saver)) => saver.note_lost_mmap_writes(),
-            (Err(errno @ (Errno::DQUOT | Errno::NOSPC | Errno::IO)), _) => {
+            (Err(errno), Ok(_)) => {
                 self.fail(Error::invalid(format!(
                     "stores to a mapped file cannot be kept: {errno}"
                 )));

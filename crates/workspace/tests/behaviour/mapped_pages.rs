@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use forklog_core::Result;
 use forklog_workspace::testing::FakeSession;
-use forklog_workspace::{Mounted, SetAttr};
+use forklog_workspace::{Errno, Mounted, SetAttr};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -112,4 +112,18 @@ async fn a_save_waits_for_the_mount_that_it_must_flush() {
     mount.0.send_replace(true);
     workspace.save().await.unwrap();
     assert!(get(&session.saved(), "file").await.is_some());
+}
+
+/// A write that was refused can leave its page in the kernel's cache for a moment.
+#[tokio::test(start_paused = true)]
+async fn no_save_after_the_last_succeeds_once_a_store_is_lost() {
+    let workspace = FakeSession::new(&[]).await.resume();
+    let ino = put(&workspace, "file", b"old").await;
+    workspace.close().await.unwrap();
+    workspace.fsync().await.unwrap();
+    assert_eq!(workspace.write_back(ino, 0, b"new").await, Err(Errno::ROFS));
+    for _ in 0..2 {
+        assert!(workspace.fsync().await.is_err() && workspace.save().await.is_err());
+    }
+    assert!(workspace.close().await.is_ok());
 }
