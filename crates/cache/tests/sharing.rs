@@ -162,7 +162,7 @@ async fn a_thinned_pack_reads_as_before() {
     world.store_packs(1, 1).await;
     let live = [chunk(pack(1, 0), 7, 100), chunk(pack(1, 0), 3 * BLOCK_BYTES - 50, 100)];
     StorePacks::new(world.objects.clone())
-        .thin(pack(1, 0), &live.map(|it| it.range()))
+        .thin(pack(1, 0), &live.map(|it| it.range()), |_, _, _| Ok(()))
         .await
         .unwrap();
     world.objects.delete(&[pack(1, 0).key()]).await.unwrap();

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use forklog_core::flow::{Interest, Priority, Transfer};
 use forklog_core::retry::{retry, retry_slow};
-use forklog_core::{FamilyId, Listed, Namespace, PackId, Reservation, Result, UploadId, thin_key};
+use forklog_core::{ErrorKind, FamilyId, Listed, Namespace, PackId, Reservation, Result};
+use forklog_core::{UploadId, thin_key};
 use forklog_ledger::Reader;
 use forklog_ledger::uploads::{Closed, Upload};
 use forklog_log::is_checkpoint;
+use forklog_tree::pack::check_live;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Collector;
@@ -217,7 +219,14 @@ impl Collector {
     }
 
     async fn thin(&self, pack: PackId, stored: Stored, live: &Live) -> Result<()> {
-        let left = self.packs.thin(pack, &live.ranges).await?;
+        let left = match self.packs.thin(pack, &live.ranges, check_live).await {
+            // It may yet be repaired, and must not keep the rest of its family from being collected.
+            Err(error) if error.kind == ErrorKind::Corrupt => {
+                tracing::error!(%pack, %error, "could not thin a pack, and left it as it is");
+                return Ok(());
+            }
+            left => left?,
+        };
         self.chunks.forget([pack]);
         self.delete_keys(&[pack.key()], stored.bytes().saturating_sub(left)).await
     }

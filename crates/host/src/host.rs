@@ -21,11 +21,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::hand_over::{self, HandOvers, HostState, Standstill};
-use crate::heartbeat;
 use crate::hints::{Hints, Peers};
 use crate::lease::{Lease, answer_after};
 use crate::sandboxes::Sandboxes;
-use crate::table::Table;
+use crate::table::{Table, Told};
+use crate::{endings, heartbeat};
 
 /// A fork can ask for a flush between a resume's commit and its `Mount`. Waiting this long lets
 /// that resume finish, where refusing the lease at once would fence it.
@@ -124,11 +124,16 @@ impl Host {
             stopped: CancellationToken::new(),
             tenures: TaskTracker::new(),
         });
-        ended.into_iter().for_each(|(id, ending)| shared.table.end(id, ending));
+        for (id, ending) in ended {
+            // The last program does not say which failures the servers know of.
+            let told = if ending.is_ok() { Told::Yes } else { Told::No { was_mounted: true } };
+            shared.table.end(id, ending, told);
+        }
         for (grant, frozen) in held {
             let _ = shared.table.get_or_start(grant, |it| Lease::start(&shared, it, Some(frozen)));
         }
         tokio::spawn(heartbeat::run(shared.clone()));
+        tokio::spawn(endings::run(shared.clone()));
         Self(shared)
     }
 
@@ -276,7 +281,7 @@ impl Host {
         let (table, _call) = (&self.0.table, self.0.admit()?);
         let _ = timeout(MOUNT_IN_TRANSIT, table.heard_of(lease)).await;
         let never_held = || Error::fenced(format!("this host does not hold lease {lease}"));
-        match table.get_or_end(lease, never_held) {
+        match table.get_or_end(lease, Told::No { was_mounted: false }, never_held) {
             Ok(lease) => lease.flush(then, ticket.0).await,
             Err(ending) => answer_after(lease, ending, then),
         }
@@ -295,7 +300,8 @@ impl Shared {
             Error::fenced(format!("lease {id} was lost"))
                 .with_hint(format!("resume {} again for its last saved state", id.session))
         };
-        if let Ok(lease) = self.table.get_or_end(id, lost) {
+        if let Ok(lease) = self.table.get_or_end(id, Told::Yes, lost) {
+            lease.note_committed_end();
             lease.revoke(lost());
         }
         Ok(())

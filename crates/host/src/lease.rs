@@ -5,6 +5,8 @@
 //! failure of its own. The wait comes before the save so that no process outlives what is saved.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use forklog_core::retry::FOREVER;
@@ -16,12 +18,11 @@ use futures::future::join_all;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout};
 
+use crate::endings;
 use crate::hand_over::Frozen;
 use crate::host::Shared;
-use crate::table::Ending;
+use crate::table::{Ending, Told};
 
-/// After this, a lease that could not be given back is left to lapse.
-const GIVE_BACK_TIMEOUT: Duration = Duration::from_secs(5);
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(5);
 /// A killed process can wait in the kernel for any length of time, and the save must not.
 const KILL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -32,6 +33,8 @@ pub struct Lease {
     life: watch::Sender<Life>,
     /// Held while the lease's leader is being asked whether it is still current.
     confirming: Mutex<()>,
+    /// Whether a server is known to have committed its end.
+    is_end_committed: AtomicBool,
 }
 
 /// A lease only ever moves down this list. Calls move it to `Pausing` or `Lost`, and its own task
@@ -83,7 +86,8 @@ impl Life {
 impl Lease {
     pub fn start(host: &Arc<Shared>, grant: Grant, inherited: Option<Frozen>) -> Arc<Self> {
         let life = watch::Sender::new(Life::Mounting);
-        let lease = Arc::new(Self { id: grant.lease, grant, life, confirming: Mutex::new(()) });
+        let (confirming, is_end_committed) = Default::default();
+        let lease = Arc::new(Self { id: grant.lease, grant, life, confirming, is_end_committed });
         host.tenures.spawn(lease.clone().tenure(host.clone(), inherited));
         lease
     }
@@ -147,6 +151,10 @@ impl Lease {
             Some(position) => Ok(position),
             None => answer_after(self.id, self.ended().await, then),
         }
+    }
+
+    pub fn note_committed_end(&self) {
+        self.is_end_committed.store(true, SeqCst);
     }
 
     pub fn revoke(&self, cause: Error) {
@@ -241,13 +249,17 @@ impl Lease {
     }
 
     async fn tenure(self: Arc<Self>, host: Arc<Shared>, inherited: Option<Frozen>) {
+        // Programs may have stored to an inherited mount's pages since its last save.
+        let was_mounted = inherited.is_some();
         let open = match self.mount(&host, inherited).await {
             Ok(open) => open,
             Err(cause) => {
                 tracing::warn!(lease = %self.id, %cause, "could not mount; giving the lease back");
                 self.stop_commands(&host).await;
-                let _ = self.release(&host, GIVE_BACK_TIMEOUT).await;
-                return self.end(&host, Err(cause));
+                if endings::tell(&host, self.id, was_mounted).await.is_ok() {
+                    self.note_committed_end();
+                }
+                return self.end(&host, Err(cause), was_mounted);
             }
         };
         self.life.send_modify(|life| match life {
@@ -269,7 +281,7 @@ impl Lease {
             tracing::warn!(lease = %self.id, %cause, "ended with its last writes unsaved");
         }
         open.workspace.fail(ending.clone().err().unwrap_or_else(|| paused(self.id)));
-        self.end(&host, ending);
+        self.end(&host, ending, true);
         open.mount.unmount().await;
     }
 
@@ -332,18 +344,24 @@ impl Lease {
         // Every write is saved, so the pause has succeeded however the lease now ends.
         tokio::select! {
             biased;
-            _ = self.release(host, FOREVER) => {}
+            () = self.release(host) => {}
             _ = self.until(Life::loss) => {}
         }
         Ok(position)
     }
 
-    async fn release(&self, host: &Shared, patience: Duration) -> Result<Position> {
-        host.resources.servers().call(&Release { lease: self.id }, patience).await
+    /// This says that every write is saved, so only a lease whose last save has succeeded sends it.
+    async fn release(&self, host: &Shared) {
+        let answer = host.resources.servers().call(&Release { lease: self.id }, FOREVER).await;
+        if answer.err().is_none_or(|error| error.kind == ErrorKind::Fenced) {
+            self.note_committed_end();
+        }
     }
 
-    fn end(&self, host: &Shared, ending: Ending) {
-        host.table.end(self.id, ending.clone().map_err(as_fenced));
+    fn end(&self, host: &Shared, ending: Ending, was_mounted: bool) {
+        let is_told = self.is_end_committed.load(SeqCst);
+        let told = if is_told { Told::Yes } else { Told::No { was_mounted } };
+        host.table.end(self.id, ending.clone().map_err(as_fenced), told);
         self.life.send_replace(Life::Ended(ending));
     }
 }

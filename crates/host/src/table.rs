@@ -1,4 +1,8 @@
 //! The leases that a host holds, and how its recent ones ended.
+//!
+//! A lease must never be mounted twice, since the second mount would start again from its first
+//! position and its first pack. A server sends a lease again for as long as it is current, so an
+//! ending is forgotten only once a server has committed it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
@@ -11,25 +15,37 @@ use tokio::sync::Notify;
 
 use crate::lease::{Lease, paused};
 
-/// Hours' worth on a busy host. A `Mount` that arrives later still can save nothing, since
-/// servers reject its epoch, and the next heartbeat removes it.
+/// Hours' worth on a busy host. A `Mount` that was sent before a lease's end was committed, and
+/// arrives later still, can save nothing, since servers reject its epoch.
 const ENDINGS_MAX: usize = 1 << 14;
+/// With this many endings that no server has taken, the host takes no new leases.
+const UNTOLD_MAX: usize = 4 * ENDINGS_MAX;
 
 /// The position at which a lease was released with every write saved, or why it was not.
 pub type Ending = Result<Position>;
+
+/// What servers know of an ending.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Told {
+    Yes,
+    No { was_mounted: bool },
+}
 
 #[derive(Default)]
 pub struct Table {
     entries: Mutex<Entries>,
     added: Notify,
+    has_untold: Notify,
 }
 
 #[derive(Default)]
 struct Entries {
     held: BTreeMap<LeaseId, Arc<Lease>>,
     ended: BTreeMap<LeaseId, Ending>,
-    /// The keys of `ended`, oldest first.
+    /// The keys of `ended` that servers know of, oldest first.
     ended_order: VecDeque<LeaseId>,
+    /// The other keys, each with whether the lease was ever mounted.
+    untold: BTreeMap<LeaseId, bool>,
     closed: bool,
 }
 
@@ -66,6 +82,9 @@ impl Table {
         if entries.closed {
             return Err(Error::fenced("the host is shutting down"));
         }
+        if entries.untold.len() >= UNTOLD_MAX {
+            return Err(Error::unavailable("the host cannot tell the servers of its ended leases"));
+        }
         let lease = start(grant);
         entries.held.insert(id, lease.clone());
         self.added.notify_waiters();
@@ -76,27 +95,47 @@ impl Table {
     pub fn get_or_end(
         &self,
         id: LeaseId,
+        told: Told,
         cause: impl FnOnce() -> Error,
     ) -> Result<Arc<Lease>, Ending> {
         let mut entries = self.entries.lock();
         if let Some(lease) = entries.held.get(&id) {
             return Ok(lease.clone());
         }
+        if told == Told::Yes {
+            entries.note_told(id);
+        }
         Err(entries.ended.get(&id).cloned().unwrap_or_else(|| {
             let ending = Err(cause());
-            entries.end(id, ending.clone());
+            entries.end(id, ending.clone(), told);
+            self.has_untold.notify_one();
             ending
         }))
     }
 
-    pub fn end(&self, id: LeaseId, ending: Ending) {
-        self.entries.lock().end(id, ending);
+    pub fn end(&self, id: LeaseId, ending: Ending, told: Told) {
+        self.entries.lock().end(id, ending, told);
+        self.has_untold.notify_one();
     }
 
-    /// Oldest first.
+    /// Waits for endings that no server is known to have committed. Each comes with whether the
+    /// lease was ever mounted.
+    pub async fn untold(&self) -> Vec<(LeaseId, bool)> {
+        while self.entries.lock().untold.is_empty() {
+            self.has_untold.notified().await;
+        }
+        self.entries.lock().untold.iter().map(|(id, was_mounted)| (*id, *was_mounted)).collect()
+    }
+
+    pub fn note_told(&self, id: LeaseId) {
+        self.entries.lock().note_told(id);
+    }
+
+    /// In the order in which they may be forgotten.
     pub fn endings(&self) -> Vec<(LeaseId, Ending)> {
-        let Entries { ended, ended_order, .. } = &*self.entries.lock();
-        ended_order.iter().filter_map(|id| Some((*id, ended.get(id)?.clone()))).collect()
+        let Entries { ended, ended_order, untold, .. } = &*self.entries.lock();
+        let ids = ended_order.iter().chain(untold.keys());
+        ids.filter_map(|id| Some((*id, ended.get(id)?.clone()))).collect()
     }
 
     /// Returns once the lease is held or has ended.
@@ -122,9 +161,22 @@ impl Entries {
         self.held.contains_key(&id) || self.ended.contains_key(&id)
     }
 
-    fn end(&mut self, id: LeaseId, ending: Ending) {
+    fn end(&mut self, id: LeaseId, ending: Ending, told: Told) {
         self.held.remove(&id);
         self.ended.insert(id, ending);
+        match told {
+            Told::Yes => self.let_age(id),
+            Told::No { was_mounted } => _ = self.untold.insert(id, was_mounted),
+        }
+    }
+
+    fn note_told(&mut self, id: LeaseId) {
+        if self.untold.remove(&id).is_some() {
+            self.let_age(id);
+        }
+    }
+
+    fn let_age(&mut self, id: LeaseId) {
         self.ended_order.push_back(id);
         if self.ended_order.len() > ENDINGS_MAX
             && let Some(oldest) = self.ended_order.pop_front()

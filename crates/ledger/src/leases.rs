@@ -1,10 +1,10 @@
 //! The fence against old hosts: only the current epoch may add to a session.
 
-use forklog_core::{Change, ChunkRef, Epoch, Error, LeaseId, Position, Result, SessionId};
-use forklog_core::{Timestamp, UploadId};
+use forklog_core::{Change, ChunkRef, Edits, Epoch, Error, LeaseId, Position, Result};
+use forklog_core::{SessionId, Timestamp, UploadId};
 use forklog_log::Txn;
 use forklog_protocol::api::{Owner, Point};
-use forklog_protocol::node::HostRun;
+use forklog_protocol::node::{Abandon, HostRun};
 use serde::{Deserialize, Serialize};
 
 use crate::history::{self, Cause, Record, SnapshotRef};
@@ -56,6 +56,10 @@ impl Session {
     /// The current lease, or the last one if nobody holds the session.
     pub fn lease(&self) -> LeaseId {
         LeaseId { session: self.id, epoch: self.epoch }
+    }
+
+    fn lease_before(&self) -> LeaseId {
+        LeaseId { session: self.id, epoch: Epoch(self.epoch.0.saturating_sub(1)) }
     }
 }
 
@@ -125,16 +129,43 @@ pub async fn withdraw(txn: &mut Txn, session: &mut Session) -> Result<()> {
         close_upload(txn, session.id, &holder).await?;
         txn.set(session.id, session);
     }
-    let before = LeaseId { session: session.id, epoch: Epoch(session.epoch.0.saturating_sub(1)) };
-    if txn.row::<Lost>(before).await?.is_some() {
+    if txn.row::<Lost>(session.lease_before()).await?.is_some() {
         txn.set(session.lease(), &Lost(session.head));
     }
     Ok(())
 }
 
+/// Ends a lease that its host has given up without a final save. False if the lease has ended
+/// already, or is another host's.
+pub async fn abandon(txn: &mut Txn, call: &Abandon, now: Timestamp) -> Result<bool> {
+    let Abandon { lease, host, was_mounted } = call;
+    let is_its_own = |session: &Session| {
+        session.lease() == *lease && session.holder.as_ref().is_some_and(|it| it.host == *host)
+    };
+    let Some(session) = txn.row::<Session>(lease.session).await?.filter(is_its_own) else {
+        return Ok(false);
+    };
+    let mut session = Session { touched: now.seconds, ..session };
+    match was_mounted {
+        true => end(txn, &mut session).await?,
+        false => withdraw(txn, &mut session).await?,
+    }
+    Ok(true)
+}
+
 /// Whether the session's last lease ended without its final save, and nobody has resumed it since.
-pub async fn may_lack_writes(from: &impl Reader, session: &Session) -> Result<bool> {
-    Ok(session.holder.is_none() && from.row::<Lost>(session.lease()).await?.is_some())
+/// A holder counts as a resume unless it `may_be_withdrawn`.
+pub async fn may_lack_writes(
+    from: &impl Reader,
+    session: &Session,
+    may_be_withdrawn: bool,
+) -> Result<bool> {
+    let last = match session.holder {
+        None => session.lease(),
+        Some(_) if may_be_withdrawn => session.lease_before(),
+        Some(_) => return Ok(false),
+    };
+    Ok(from.row::<Lost>(last).await?.is_some())
 }
 
 /// Ends a lease whose writes are all saved. A repeat gets the same position.
@@ -171,11 +202,11 @@ pub async fn append(
     now: Timestamp,
 ) -> Result<Position> {
     let position = Position(after.0.saturating_add(1));
+    let point = Point { session: lease.session, position };
     let (mut session, holder) = match current(txn, lease).await {
         Ok(current) => current,
         Err(error) => {
-            let record = txn.row::<Record>(Point { session: lease.session, position }).await?;
-            let is_repeat = record.is_some_and(|record| record.cause == Cause::Saved(lease.epoch));
+            let is_repeat = has_saved(txn, lease, point, &change, None).await?;
             return if is_repeat { Ok(position) } else { Err(error) };
         }
     };
@@ -183,11 +214,39 @@ pub async fn append(
         history::extend(txn, &mut session, Some(change), Cause::Saved(lease.epoch), 0, now).await?;
         session.written_on = Some(holder.host.address);
         txn.set(session.id, &session);
-    } else if !(holder.acquired..session.head).contains(&after) {
+        return Ok(position);
+    }
+    let awaited_under = (position == session.head).then_some(holder.upload);
+    if !has_saved(txn, lease, point, &change, awaited_under).await? {
         let head = session.head;
         return Err(Error::invalid(format!("lease {lease} is at position {head}, not {after}")));
     }
     Ok(position)
+}
+
+/// Whether `lease` made the record at `point`, and made it of `change`.
+///
+/// The collector may have folded that record and dropped its edits. That matters only for the
+/// newest one, whose holder may still wait for the answer, and `awaited_under` is then its upload.
+async fn has_saved(
+    txn: &Txn,
+    lease: LeaseId,
+    point: Point,
+    change: &Change,
+    awaited_under: Option<UploadId>,
+) -> Result<bool> {
+    let record = txn.row::<Record>(point).await?;
+    let Some(Record { recipe, .. }) = record.filter(|it| it.cause == Cause::Saved(lease.epoch))
+    else {
+        return Ok(false);
+    };
+    Ok(match change {
+        Change::Root(root) => recipe == SnapshotRef::of_root(*root),
+        Change::Edits(edits) => match txn.row::<Edits>(point).await? {
+            Some(saved) => saved == *edits,
+            None => awaited_under.is_some_and(|own| recipe.root.pack.upload != own),
+        },
+    })
 }
 
 /// Compaction: from `position` on, builds the session's files on `root`, which holds those of
@@ -196,6 +255,12 @@ pub async fn fold(txn: &mut Txn, lease: LeaseId, position: Position, root: Chunk
     let (session, holder) = current(txn, lease).await?;
     if !(holder.acquired..=session.head).contains(&position) {
         return Err(Error::invalid(format!("lease {lease} never was at position {position}")));
+    }
+    // A rotation holds only what the host still uses, and that leaves out a fold that it has given
+    // up. So the root of one from before the last rotation may have been collected.
+    let held = uploads::opened(txn, holder.upload).await?.holds[0].point;
+    if held.is_some_and(|held| position < held.position) {
+        return Ok(());
     }
     history::fold(txn, &session, position, root).await
 }

@@ -4,16 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::retry::{FOREVER, hedge};
-use forklog_core::{Error, ErrorKind, Result, ShardId, Store, Version, overdue_after};
+use forklog_core::retry::{FOREVER, hedge, retry_while};
+use forklog_core::{Error, ErrorKind, Rereads, Result, ShardId, Store, Version, overdue_after};
 use futures::future::{try_join, try_join_all};
+use tokio::time::Instant;
 
 use crate::fencing::{Head, Slot, Stamp};
 use crate::format::{self, Edit, SlotBody};
 use crate::losses::check_slots;
 
-/// Damage that survives this many reads is in the object, not in the reply.
-const DAMAGED_READS_MAX: u32 = 8;
 /// Most tails are short, and one of the usual length takes three rounds of reads.
 const READ_AHEAD_MIN: u64 = 8;
 const READ_AHEAD_MAX: u64 = 256;
@@ -25,17 +24,26 @@ pub async fn read_object<T>(
     patience: Duration,
     decode: impl Fn(&[u8]) -> Result<T>,
 ) -> Result<Option<(T, Version)>> {
-    let mut reads = 0;
-    loop {
-        let found = hedge(patience, overdue_after(0), || store.get(key)).await?;
-        let Some(object) = found else { return Ok(None) };
-        reads += 1;
-        match decode(&object.bytes) {
-            Ok(value) => return Ok(Some((value, object.version))),
-            Err(error) if error.kind == ErrorKind::Corrupt && reads < DAMAGED_READS_MAX => {}
-            Err(error) => return Err(Error { message: format!("{error} ({key})"), ..error }),
+    let read = || async {
+        let mut rereads = Rereads::default();
+        loop {
+            let found = hedge(patience, overdue_after(0), || store.get(key)).await?;
+            let Some(object) = found else { return Ok(None) };
+            let error = match decode(&object.bytes) {
+                Ok(value) => return Ok(Some((value, object.version))),
+                Err(error) => Error { message: format!("{error} ({key})"), ..error },
+            };
+            match error.kind {
+                ErrorKind::Corrupt => rereads.note(&object.bytes, error)?,
+                _ => return Err(error),
+            }
         }
-    }
+    };
+    let started = Instant::now();
+    retry_while(read, |error| {
+        error.is_retryable() && !error.is_too_old() && started.elapsed() < patience
+    })
+    .await
 }
 
 /// One shard's objects. Reads outlast any outage, since no other server could do better.

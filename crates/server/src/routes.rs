@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::{Error, Namespace, NamespaceName, Result, ShardId};
+use forklog_core::{Error, ErrorKind, Namespace, NamespaceName, Result, ShardId};
 use forklog_protocol::{Call, Router, call, in_namespace, namespace, while_wanted};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
@@ -157,7 +157,7 @@ impl Routes {
     pub(crate) fn finish(mut self) -> Router {
         self.on_any(|node, Forward { shard, revision, namespace, name, body }| async move {
             node.cluster.catch_up(revision).await;
-            let led = node.cluster.term_of(shard).await?.ok_or_else(|| {
+            let led = term_for(&node, shard, &name).await?.ok_or_else(|| {
                 Error::unavailable(format!("shard {shard} is moving to another server"))
             })?;
             Ok(in_namespace(namespace, answer_here(&node, led, &name, &body)).await)
@@ -193,6 +193,15 @@ fn answer_here(
     answer.unwrap_or_else(|error| std::future::ready(Err(error)).boxed())
 }
 
+/// A shard that does not open may do so at the next try, or once it is repaired. A host would take
+/// any other answer than `Unavailable` for the end of its lease, and drop its unsaved writes.
+async fn term_for(node: &Node, shard: ShardId, call: &str) -> Result<Option<Arc<ShardLeader>>> {
+    node.cluster.term_of(shard).await.map_err(|error| match call.starts_with("host/") {
+        true => Error { kind: ErrorKind::Unavailable, ..error },
+        false => error,
+    })
+}
+
 enum Reached<R> {
     Here(Arc<ShardLeader>),
     Answered(R),
@@ -205,7 +214,7 @@ async fn reach_leader<C: Call>(
 ) -> Result<Reached<C::Reply>> {
     let cluster = &node.cluster;
     loop {
-        if let Some(led) = cluster.term_of(shard).await? {
+        if let Some(led) = term_for(node, shard, C::NAME).await? {
             return Ok(Reached::Here(led));
         }
         cluster.check_is_not_left_behind()?;

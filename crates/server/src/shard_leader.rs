@@ -115,6 +115,10 @@ impl ShardLeader {
 
     pub(crate) async fn end_lease(&self, txn: &mut Txn, session: &mut Session) -> Result<()> {
         self.holders.forget(session.lease());
+        if session.holder.is_some() {
+            // It was in use until now, however long ago it was last written.
+            session.touched = self.node.env.now().seconds;
+        }
         leases::end(txn, session).await
     }
 

@@ -3,10 +3,12 @@
 //! A [`ChunkRef`] names its own offset, so reads never look at the index. It lets a pack be checked,
 //! or salvaged, with nothing else at hand.
 
+use std::ops::Range;
+
 use bytes::{Buf, BufMut, Bytes};
 use forklog_core::{ChunkHash, ChunkRef, Error, PackId, Result};
 
-use crate::chunk::Encoded;
+use crate::chunk::{self, Encoded};
 
 const MAGIC: &[u8; 7] = b"FLGPACK";
 const VERSION: u8 = 1;
@@ -99,4 +101,21 @@ pub fn contents(pack: PackId, bytes: &[u8]) -> Result<Vec<(ChunkRef, &[u8])>> {
         chunks.push((ChunkRef { pack, offset, stored_len, len, hash }, stored));
     }
     if body.is_empty() { Ok(chunks) } else { Err(damaged()) }
+}
+
+/// Checks every chunk of a whole pack that overlaps one of the `live` ranges, which are in order
+/// and apart. A reference never leads past the last chunk, so a range that does is damage too.
+pub fn check_live(pack: PackId, bytes: &[u8], live: &[Range<u32>]) -> Result<()> {
+    let chunks = contents(pack, bytes)?;
+    let end = chunks.last().map_or(0, |(last, _)| last.range().end);
+    if live.last().is_some_and(|last| last.end > end) {
+        return Err(Error::corrupt(format!("pack {pack} ends before its live chunks do")));
+    }
+    for (chunk, stored) in chunks {
+        let next = live.partition_point(|range| range.end <= chunk.offset);
+        if live.get(next).is_some_and(|range| range.start < chunk.range().end) {
+            chunk::decode(&chunk, stored)?;
+        }
+    }
+    Ok(())
 }

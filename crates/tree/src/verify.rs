@@ -1,31 +1,23 @@
 //! Reads many chunks from the store itself, past every cache, and checks each.
 
 use bytes::Bytes;
-use forklog_core::{ChunkRef, Error, ErrorKind, Freshness, Packs, Result, compute};
+use forklog_core::{ChunkRef, ErrorKind, Freshness, Packs, Rereads, Result, compute};
 use futures::{StreamExt, stream};
 
 use crate::chunk;
 
 const READS_AT_ONCE: usize = 32;
-/// The network too can flip a bit. Only the same damage again and again is in the store.
-const ALIKE_COPIES: usize = 4;
-const TRIES: usize = 16;
 
 /// The stored bytes of one chunk, and its plain bytes.
 pub(crate) async fn read_from_store(packs: &dyn Packs, chunk: &ChunkRef) -> Result<(Bytes, Bytes)> {
-    let (mut last_copy, mut alike) = (None, 0);
-    for _ in 0..TRIES {
+    let mut rereads = Rereads::default();
+    loop {
         let stored = packs.read(chunk, Freshness::FromStore).await?;
-        let damage = match crate::chunks::decode(chunk, stored.clone()).await {
+        match crate::chunks::decode(chunk, stored.clone()).await {
             Ok(plain) => return Ok((stored, plain)),
-            Err(damage) => damage,
-        };
-        alike = if last_copy.replace(stored.clone()) == Some(stored) { alike + 1 } else { 1 };
-        if alike == ALIKE_COPIES {
-            return Err(damage);
+            Err(damage) => rereads.note(&stored, damage)?,
         }
     }
-    Err(Error::unavailable(format!("reads of {} keep arriving damaged", chunk.pack)))
 }
 
 /// The stored bytes of each chunk, if they match its hash. Chunks that follow one another in the

@@ -12,7 +12,7 @@ use forklog_core::{
 };
 use forklog_protocol::api::{Fsync, Owner};
 use forklog_protocol::node::{
-    Append, ConfirmLease, Files, Fold, Grant, Release, RotateUpload, Ticket,
+    Abandon, Append, ConfirmLease, Files, Fold, Grant, Release, RotateUpload, Ticket,
 };
 use forklog_protocol::version::{NO_SUCH_CALL, explain_refusal};
 use forklog_protocol::{Address, Call, Net, Servers, Transport};
@@ -33,6 +33,8 @@ pub struct FakeSession {
     stalled: watch::Sender<bool>,
     /// Each that a record has brought, with that record's position.
     pub tickets: Mutex<Vec<(Ticket, Position)>>,
+    /// The leases that their host has ended without a release, each with whether it was mounted.
+    pub abandoned: Mutex<Vec<(LeaseId, bool)>>,
     /// Makes it answer as a release from before rotations.
     pub is_too_old_to_rotate: AtomicBool,
 }
@@ -64,6 +66,7 @@ impl FakeSession {
             log,
             stalled: watch::Sender::new(false),
             tickets: Mutex::default(),
+            abandoned: Mutex::default(),
             is_too_old_to_rotate: AtomicBool::new(false),
         })
     }
@@ -216,6 +219,13 @@ impl FakeSession {
         Ok(Position(log.records.len() as u64))
     }
 
+    fn abandon(&self, Abandon { lease, was_mounted, .. }: Abandon) -> Result<()> {
+        if self.log.lock().check(lease).is_ok() {
+            self.abandoned.lock().push((lease, was_mounted));
+        }
+        self.release(Release { lease }).map(drop)
+    }
+
     async fn check_stored(&self, state: &Snapshot) -> Result<()> {
         let mut reached = Reached::default();
         Tree::open(self.packs.chunks(), state).reach(&mut reached, |_| true).await?;
@@ -254,6 +264,7 @@ impl Transport for FakeSession {
                 let ConfirmLease { lease } = wire.decode(&body)?;
                 Ok(wire.encode(&self.log.lock().check(lease)?))
             }
+            Abandon::NAME => Ok(wire.encode(&self.abandon(wire.decode(&body)?)?)),
             Release::NAME => Ok(wire.encode(&self.release(wire.decode(&body)?)?)),
             _ => Err(Error::invalid(format!("a fake session does not answer {name}"))),
         }

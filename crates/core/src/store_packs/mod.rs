@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 
 use self::thin::ThinPack;
@@ -18,8 +19,8 @@ pub use self::thin::thin_key;
 use crate::flow::{Interest, Limiter, Link, Priority, Transfer};
 use crate::limits::PACK_BYTES_MAX;
 use crate::{
-    ChunkRef, Condition, Error, Freshness, Object, Outages, PackId, Packs, PutOutcome, Result,
-    Service, Store,
+    ChunkRef, Condition, Error, ErrorKind, Freshness, Object, Outages, PackId, Packs, PutOutcome,
+    Rereads, Result, Service, Store, compute,
 };
 
 /// What may be in flight before anything is known of the store. Every host of a storm starts with
@@ -27,8 +28,8 @@ use crate::{
 /// commits, and begin while the program still writes, so the first goes alone.
 const FIRST_READ_BYTES: u64 = 16 << 20;
 const FIRST_WRITE_BYTES: u64 = 1 << 20;
-/// Damage seen this often in a row is in the object, not in the reply.
-const DAMAGED_READS_MAX: usize = 8;
+/// How often a thin pack is written, if the store keeps other bytes than it is sent.
+const THIN_WRITES_MAX: usize = 8;
 /// A thin pack is fetched whole, so the last few are kept for the reads that follow.
 const THIN_PACKS_KEPT: usize = 8;
 
@@ -38,6 +39,9 @@ pub fn overdue_after(bytes: usize) -> Duration {
     const SLOW_BYTES_PER_MILLISECOND: u64 = 10_000;
     FIRST_BYTE + Duration::from_millis(bytes as u64 / SLOW_BYTES_PER_MILLISECOND)
 }
+
+/// Checks the given ranges of a whole pack against their hashes.
+type Check = fn(PackId, &[u8], &[Range<u32>]) -> Result<()>;
 
 pub struct StorePacks {
     store: Arc<dyn Store>,
@@ -78,13 +82,7 @@ impl StorePacks {
         let thin = match self.known_thin(pack) {
             Some(thin) => Some(thin),
             None => {
-                let key = pack.key();
-                let get = || {
-                    self.outages
-                        .watch(Service::StoreReads, self.store.get_range(&key, range.clone()))
-                };
-                let len = |got: &Option<Bytes>| got.as_ref().map_or(0, Bytes::len) as u64;
-                if let Some(bytes) = self.reads.run(transfer, len, get).await? {
+                if let Some(bytes) = self.get_range(&pack.key(), range.clone(), transfer).await? {
                     return Ok(Some(bytes));
                 }
                 // The thin pack is stored before the whole one is deleted, so this misses neither.
@@ -94,28 +92,43 @@ impl StorePacks {
         Ok(thin.map(|thin| thin.read(range.start as usize..range.end as usize)))
     }
 
-    /// Stores the `live` bytes of a pack at [`thin_key`], and returns that object's size. The
-    /// caller may then delete the pack's own key.
+    /// Stores the `live` bytes of a pack at [`thin_key`], reads them back, and returns that object's
+    /// size. The caller may then delete the pack's own key. It is `Corrupt` if the pack is damaged,
+    /// or if the store does not keep the copy as it was sent.
+    ///
+    /// Chunks are opaque here, so `check` must vouch for the live bytes of a whole pack. A thin one
+    /// has a hash of its own.
     ///
     /// No other chunk of the pack may ever be needed again. An earlier thin pack is replaced; if
     /// its write lands late instead, it holds more than is needed, which is harmless.
-    pub async fn thin(&self, pack: PackId, live: &[Range<u32>]) -> Result<u64> {
-        let read = || async {
-            let whole = self.read_range(pack, 0..PACK_BYTES_MAX as u64).await?;
-            ThinPack::keeping(&whole.ok_or_else(|| missing(pack))?, live)
-        };
-        // Chunks are opaque here, so a damaged reply shows only as two reads that differ.
-        let mut previous = read().await?;
-        for _ in 0..DAMAGED_READS_MAX {
-            let thin = read().await?;
-            if thin == previous {
-                let bytes = thin.encode();
-                self.put(pack, &thin_key(pack), bytes.clone()).await?;
-                return Ok(bytes.len() as u64);
+    pub async fn thin(&self, pack: PackId, live: &[Range<u32>], check: Check) -> Result<u64> {
+        let interest = &Interest::new(Priority::Waited, pack.upload);
+        let (all, mut rereads) = (0..PACK_BYTES_MAX as u64, Rereads::default());
+        let transfer = Transfer { bytes: all.end, interest };
+        let source = loop {
+            let Some(whole) = self.get_range(&pack.key(), all.clone(), transfer).await? else {
+                let thin = self.fetch_thin(pack, transfer).await?.ok_or_else(|| missing(pack))?;
+                break thin.read(0..PACK_BYTES_MAX);
+            };
+            let (copy, live) = (whole.clone(), live.to_vec());
+            match compute(move || check(pack, &copy, &live)).await {
+                Ok(()) => break whole,
+                Err(damage) => rereads.note(&whole, damage)?,
             }
-            previous = thin;
+        };
+        let (key, bytes) = (thin_key(pack), ThinPack::keeping(&source, live)?.encode());
+        let transfer = Transfer { bytes: bytes.len() as u64, interest };
+        let mut writes = 0;
+        // The write may have replaced the only copy, so it is repeated while the bytes are at hand.
+        loop {
+            self.put(pack, &key, &bytes, Condition::Always).await?;
+            writes += 1;
+            match self.reads.run(transfer, |()| transfer.bytes, || self.expect(&key, &bytes)).await
+            {
+                Err(error) if error.kind == ErrorKind::Corrupt && writes < THIN_WRITES_MAX => {}
+                outcome => return outcome.map(|()| transfer.bytes),
+            }
         }
-        Err(Error::unavailable(format!("the store gives other bytes at each read of {pack}")))
     }
 
     /// Makes the next read of `pack` go to the store.
@@ -133,18 +146,19 @@ impl StorePacks {
         transfer: Transfer<'_>,
     ) -> Result<Option<Arc<ThinPack>>> {
         let key = thin_key(pack);
-        let mut reads = 0;
+        let mut rereads = Rereads::default();
         let thin = loop {
             let len = |got: &Option<Object>| got.as_ref().map_or(0, |it| it.bytes.len()) as u64;
-            let get = || self.outages.watch(Service::StoreReads, self.store.get(&key));
+            let get = || self.ask(Service::StoreReads, self.store.get(&key));
             let Some(object) = self.reads.run(transfer, len, get).await? else {
                 return Ok(None);
             };
-            reads += 1;
             match ThinPack::decode(&object.bytes) {
                 Ok(thin) => break Arc::new(thin),
-                Err(_) if reads < DAMAGED_READS_MAX => {}
-                Err(error) => return Err(Error { message: format!("{key}: {error}"), ..error }),
+                Err(error) => {
+                    let damage = Error { message: format!("{key}: {error}"), ..error };
+                    rereads.note(&object.bytes, damage)?;
+                }
             }
         };
         self.forget(pack);
@@ -154,18 +168,53 @@ impl StorePacks {
         Ok(Some(thin))
     }
 
-    /// Unconditional, because every copy of the request carries the same bytes.
-    async fn put(&self, pack: PackId, key: &str, bytes: Bytes) -> Result<()> {
+    async fn get_range(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        transfer: Transfer<'_>,
+    ) -> Result<Option<Bytes>> {
+        let get = || self.ask(Service::StoreReads, self.store.get_range(key, range.clone()));
+        let len = |got: &Option<Bytes>| got.as_ref().map_or(0, Bytes::len) as u64;
+        self.reads.run(transfer, len, get).await
+    }
+
+    async fn put(&self, pack: PackId, key: &str, bytes: &Bytes, only_if: Condition) -> Result<()> {
         let len = bytes.len() as u64;
         let put = || async {
-            let put = self.store.put(key, bytes.clone(), Condition::Always);
-            match self.outages.watch(Service::StoreWrites, put).await? {
+            let put = self.store.put(key, bytes.clone(), only_if.clone());
+            match self.ask(Service::StoreWrites, put).await? {
                 PutOutcome::Stored(_) => Ok(()),
-                PutOutcome::Refused => Err(Error::unavailable(format!("the store refused {key}"))),
+                // Writes are hedged and retried, so another copy of this one has probably won.
+                PutOutcome::Refused => self.expect(key, bytes).await,
             }
         };
         let interest = &Interest::new(Priority::Waited, pack.upload);
         self.writes.run(Transfer { bytes: len, interest }, |()| len, put).await
+    }
+
+    /// Succeeds if the store has exactly `bytes` at `key`, and is `Corrupt` if it has others.
+    async fn expect(&self, key: &str, bytes: &Bytes) -> Result<()> {
+        let mut rereads = Rereads::default();
+        loop {
+            let absent = || Error::unavailable(format!("the store has not taken {key} yet"));
+            let found = self.ask(Service::StoreReads, self.store.get(key)).await?;
+            let found = found.ok_or_else(absent)?.bytes;
+            if found == bytes {
+                return Ok(());
+            }
+            rereads.note(&found, Error::corrupt(format!("the store has other bytes at {key}")))?;
+        }
+    }
+
+    /// Makes one request. No request for a pack is wrong in itself, so a refusal speaks of the
+    /// store, of a proxy before it or of a setting. Those get mended, and a save must outlast them.
+    async fn ask<T>(&self, service: Service, ask: impl Future<Output = Result<T>>) -> Result<T> {
+        let passing = |error: Error| match error.kind {
+            ErrorKind::Denied => error,
+            _ => Error { kind: ErrorKind::Unavailable, ..error },
+        };
+        self.outages.watch(service, ask.map_err(passing)).await
     }
 }
 
@@ -187,7 +236,8 @@ impl Packs for StorePacks {
         }
     }
 
+    /// Create-only, so that a second writer of an upload cannot destroy what the first has saved.
     async fn write(&self, pack: PackId, bytes: Bytes) -> Result<()> {
-        self.put(pack, &pack.key(), bytes).await
+        self.put(pack, &pack.key(), &bytes, Condition::Absent).await
     }
 }

@@ -50,8 +50,8 @@ async fn live_chunks_outlast_thinning_again_and_again() {
     packs().write(pack, bytes.clone()).await.unwrap();
     let (live, collector) = ([chunk(10, 500), chunk(70_000, 900), chunk(99_999, 1)], packs());
     for live in [&live[..], &live[1..], &live[1..2]] {
-        let size =
-            collector.thin(pack, &Vec::from_iter(live.iter().map(ChunkRef::range))).await.unwrap();
+        let ranges = Vec::from_iter(live.iter().map(ChunkRef::range));
+        let size = collector.thin(pack, &ranges, |_, _, _| Ok(())).await.unwrap();
         store.delete(&[pack.key()]).await.unwrap();
         assert!(store.bytes_stored() == size && size < 1500);
         for chunk in live {

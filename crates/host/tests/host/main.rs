@@ -1,5 +1,6 @@
 //! A host between fake servers and a fake kernel.
 
+mod endings;
 mod hand_over;
 mod leases;
 

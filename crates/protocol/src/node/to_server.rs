@@ -203,8 +203,19 @@ pub struct ConfirmLease {
 }
 call!(ConfirmLease => (), "host/confirm-lease", Binary, Host, |c| [c.lease.session.family]);
 
-/// Ends a lease whose writes are all saved, or that could not be mounted. Answers with the
-/// position at which it ended, also when repeated after the session has moved on.
+/// Ends a lease that its host has given up without a final save. Once this has succeeded, no server
+/// sends the lease to that host again. It also succeeds if the lease has ended, or is not this host's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Abandon {
+    pub lease: LeaseId,
+    pub host: HostRun,
+    /// If not, the lease can have lost no write, and the session is as the lease before it left it.
+    pub was_mounted: bool,
+}
+call!(Abandon => (), "host/abandon", Binary, Host, |c| [c.lease.session.family]);
+
+/// Ends a lease whose writes are all saved. Answers with the position at which it ended, also when
+/// repeated after the session has moved on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release {
     pub lease: LeaseId,

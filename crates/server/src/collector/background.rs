@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{ErrorKind, FamilyId, Namespace, Result};
+use forklog_core::{FamilyId, Namespace, Result};
 use forklog_gc::Effort;
 use forklog_ledger::families::Family;
 use forklog_ledger::sessions::{self, Session};
-use forklog_ledger::{Reader, families};
+use forklog_ledger::{Reader, Writer, families};
 use forklog_protocol::api::Labels;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -138,22 +138,34 @@ async fn survey(led: &ShardLeader) -> Result<()> {
     Ok(())
 }
 
-/// Deletes the sessions that nobody holds or has touched for `retention`.
+/// Deletes the sessions that nobody has held or touched for `retention`.
+///
+/// A session that is mounted is in use, written or not, so it is touched twice in that time while
+/// its host is heard from. One whose host stays silent loses only its lease at first.
 async fn expire(led: &ShardLeader, retention: Duration) -> Result<()> {
-    let now = led.node.env.now().seconds;
-    let is_forgotten = |it: &Session| now.saturating_sub(it.touched) > retention.as_secs() as i64;
+    let (now, retention) = (led.node.env.now().seconds, retention.as_secs() as i64);
+    let age = |it: &Session| now.saturating_sub(it.touched);
+    let is_due = |it: &Session| age(it) > retention / if it.holder.is_some() { 2 } else { 1 };
     let mut after = None;
     loop {
         let (page, next) =
             sessions::list(&led.shard, Namespace::ROOT, &Labels::new(), after, PAGE_ROWS).await?;
-        for id in page.into_iter().filter(is_forgotten).map(|session| session.id) {
+        for id in page.into_iter().filter(is_due).map(|session| session.id) {
             let mut txn = led.begin_on(id).await?;
-            let Some(session) = txn.row(id).await?.filter(is_forgotten) else { continue };
-            match led.delete(&mut txn, session).await {
-                Err(error) if error.kind == ErrorKind::Held => continue,
-                deleted => deleted?,
+            let Some(mut session) = txn.row::<Session>(id).await?.filter(is_due) else { continue };
+            match &session.holder {
+                None => {
+                    sessions::delete(&mut txn, &session).await?;
+                    tracing::info!(session = %id, "deleting a session past its retention");
+                }
+                Some(holder) if !led.has_lapsed(session.lease(), &holder.host).await => {
+                    txn.set(id, &Session { touched: now, ..session });
+                }
+                Some(_) if age(&session) > retention => {
+                    led.end_lease(&mut txn, &mut session).await?;
+                }
+                Some(_) => continue,
             }
-            tracing::info!(session = %id, "deleting a session past its retention");
             drop(txn.stage()?);
         }
         led.shard.settled().await?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use forklog_core::{Position, Result, UploadId};
 use forklog_ledger::{finish, leases, rotation};
-use forklog_protocol::node::{Append, ConfirmLease, Fold, Release, RotateUpload};
+use forklog_protocol::node::{Abandon, Append, ConfirmLease, Fold, Release, RotateUpload};
 
 use crate::{Routes, ShardLeader};
 
@@ -14,7 +14,7 @@ const FORK_FOLLOWS_WITHIN: Duration = Duration::from_millis(10);
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader(append).on_leader(fold).on_leader(confirm_lease).on_leader(release);
-    routes.on_leader(rotate_upload);
+    routes.on_leader(rotate_upload).on_leader(abandon);
 }
 
 async fn append(
@@ -55,4 +55,13 @@ async fn release(led: Arc<ShardLeader>, Release { lease }: Release) -> Result<Po
     let outcome = leases::release(&mut txn, lease, led.node.env.now()).await;
     led.holders.forget(lease);
     finish(txn, outcome).await
+}
+
+async fn abandon(led: Arc<ShardLeader>, call: Abandon) -> Result<()> {
+    let mut txn = led.begin_on(call.lease.session).await?;
+    let outcome = leases::abandon(&mut txn, &call, led.node.env.now()).await;
+    if outcome == Ok(true) {
+        led.holders.forget(call.lease);
+    }
+    finish(txn, outcome).await.map(drop)
 }

@@ -1,6 +1,6 @@
 //! Importing a base: the client builds the tree, and a server stores its packs and checks it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -74,7 +74,10 @@ async fn write_pack(node: Arc<Node>, WritePack { pack, bytes, key }: WritePack) 
         return Err(Error::invalid(format!("a pack has at most {PACK_BYTES_MAX} bytes")));
     }
     node.call(pack.upload.family.shard, &TouchImport { upload: pack.upload, key }).await?;
-    node.packs.write(pack, bytes).await
+    node.packs.write(pack, bytes).await.map_err(|error| match error.kind {
+        ErrorKind::Corrupt => Error::invalid(format!("pack {pack} was written with other bytes")),
+        _ => error,
+    })
 }
 
 async fn read_pack(node: Arc<Node>, call: ReadPack) -> Result<Vec<Bytes>> {
@@ -161,6 +164,7 @@ async fn check_chunks(
                 "the tree names pack {pack}, which is not its own"
             )));
         }
+        check_stored(&node, reached.chunks().filter(|chunk| chunk.pack.upload == upload)).await?;
         tree.raw().map().check_shape().await?;
         tree.named_inode(Ino::ROOT).await
     };
@@ -170,4 +174,17 @@ async fn check_chunks(
         }
         _ => error,
     })
+}
+
+/// Checks that each pack reaches as far as the tree says. One that is stored never changes, so a
+/// write that is still on its way can then neither complete the base nor harm it.
+async fn check_stored(node: &Node, chunks: impl Iterator<Item = &ChunkRef>) -> Result<()> {
+    let mut last_bytes = BTreeMap::<_, ChunkRef>::new();
+    for chunk in chunks {
+        let offset = chunk.range().end.saturating_sub(1);
+        let last = last_bytes.entry(chunk.pack).or_insert(ChunkRef { stored_len: 1, ..*chunk });
+        last.offset = last.offset.max(offset);
+    }
+    let read = |last| async move { node.packs.read(&last, Freshness::FromStore).await.map(drop) };
+    stream::iter(last_bytes.into_values()).map(read).buffered(READS_AT_ONCE).try_collect().await
 }

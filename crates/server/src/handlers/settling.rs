@@ -12,12 +12,15 @@ use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, leases};
 use forklog_protocol::api::{At, When};
 use forklog_protocol::node::{AfterFlush, Flush, HostRun, Ticket, Trailing};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::ShardLeader;
 
 /// How long a flush runs on after its fork has stopped waiting for it.
 const NEEDLESS_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long one copy of a call waits to see whether a resume succeeds, and how often it looks.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(2);
+const RESUME_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 impl ShardLeader {
     /// A key is checked before anything else, so a repeat does not depend on the holder.
@@ -46,10 +49,13 @@ impl ShardLeader {
 
     /// Why the head may lack a finished write, even after any holder has been asked to save.
     async fn unsaved_writes(&self, id: SessionId, then: AfterFlush) -> Result<Option<Error>> {
-        let Some(mut session) = self.shard.row::<Session>(id).await? else { return Ok(None) };
+        let Some(session) = self.shard.row::<Session>(id).await? else { return Ok(None) };
         let lease = session.lease();
         // Asking a host to flush a lease that has not reached it would end that lease.
-        if let Some(holder) = session.holder.clone().filter(|_| !self.holders.is_mounting(lease)) {
+        if let Some(holder) = &session.holder
+            && !self.holders.is_mounting(lease)
+            && !self.may_lack_writes(&session).await?
+        {
             let host = &holder.host.name;
             match self.flush_holder(&holder.host, Flush::new(lease, then)).await {
                 Ok(Some(_)) => return Ok(None),
@@ -66,15 +72,39 @@ impl ShardLeader {
                     format!("session {id} is held by {host}, which cannot save its last writes");
                 return Ok(Some(Error::held(message)));
             }
+            return self.lost_writes(now).await;
+        }
+        self.lost_writes(session).await
+    }
+
+    /// `Held` after a lease has ended without its final save. A resume lifts that only once it has
+    /// its mount, so one that is under way is waited for. What is then written comes after this call.
+    async fn lost_writes(&self, mut session: Session) -> Result<Option<Error>> {
+        let (id, began) = (session.id, Instant::now());
+        while self.may_lack_writes(&session).await? {
+            let lease = session.lease();
+            if session.holder.is_none() {
+                return Ok(Some(Error::held(format!(
+                    "lease {lease} ended without saving its last writes, so {id} is held until it \
+                     is resumed"
+                ))));
+            } else if began.elapsed() > RESUME_TIMEOUT {
+                let message = format!("{id} lost its last writes, and its resume has no mount yet");
+                return Ok(Some(match self.holders.is_mounting(lease) {
+                    true => Error::unavailable(message),
+                    false => Error::held(message),
+                }));
+            }
+            sleep(RESUME_CHECK_INTERVAL).await;
+            let Some(now) = self.shard.row(id).await? else { break };
             session = now;
         }
-        Ok(leases::may_lack_writes(&self.shard, &session).await?.then(|| {
-            let lease = session.lease();
-            Error::held(format!(
-                "lease {lease} ended without saving its last writes, so {id} is held until it is \
-                 resumed"
-            ))
-        }))
+        Ok(None)
+    }
+
+    async fn may_lack_writes(&self, session: &Session) -> Result<bool> {
+        let may_be_withdrawn = self.holders.is_undelivered(session.lease());
+        leases::may_lack_writes(&self.shard, session, may_be_withdrawn).await
     }
 
     /// Has a host save a mount. `None` if it no longer has the lease, or if it does not answer and

@@ -39,8 +39,10 @@ struct State {
 struct Entry {
     seen: Instant,
     check: Check,
-    /// Nobody has been given the mount's path yet.
+    /// The first call to mount it has yet to return.
     mounting: bool,
+    /// This leader granted it, and no call to mount it has succeeded, so it may yet be withdrawn.
+    undelivered: bool,
     ttl: Ttl,
 }
 
@@ -87,7 +89,8 @@ impl State {
     /// A new entry leaves the lease as live as it was without one.
     fn entry(&mut self, lease: LeaseId) -> &mut Entry {
         let seen = self.listening_since;
-        let new = Entry { seen, check: Check::Due, mounting: false, ttl: Ttl::None };
+        let new =
+            Entry { seen, check: Check::Due, mounting: false, undelivered: false, ttl: Ttl::None };
         self.entries.entry(lease).or_insert(new)
     }
 }
@@ -126,7 +129,8 @@ impl Holders {
             self.forget(LeaseId { epoch: Epoch(lease.epoch.0 - 1), ..lease });
         }
         let (now, ttl) = (Instant::now(), Ttl::starting(ttl_ms, self.term_clock()));
-        let entry = Entry { seen: now, check: Check::Done(now), mounting: true, ttl };
+        let entry =
+            Entry { seen: now, check: Check::Done(now), mounting: true, undelivered: true, ttl };
         self.state.lock().entries.insert(lease, entry);
     }
 
@@ -212,7 +216,10 @@ impl Holders {
     pub fn offered(&self, lease: LeaseId, is_mounted: bool) {
         if is_mounted {
             self.renew(lease);
-            self.restart_ttl(lease);
+            // Its term starts when its caller can first have it, and a repeat is no renewal.
+            if self.with(lease, |entry| std::mem::take(&mut entry.undelivered)) == Some(true) {
+                self.restart_ttl(lease);
+            }
         }
         self.with(lease, |entry| entry.mounting = false);
     }
@@ -235,6 +242,10 @@ impl Holders {
 
     pub fn is_live(&self, lease: LeaseId) -> bool {
         self.last_heard(lease).elapsed() < LEASE_TERM
+    }
+
+    pub fn is_undelivered(&self, lease: LeaseId) -> bool {
+        self.with(lease, |entry| entry.undelivered) == Some(true)
     }
 
     pub fn is_mounting(&self, lease: LeaseId) -> bool {

@@ -20,6 +20,28 @@ pub enum Trap {
     Freeze,
 }
 
+/// Given a key and the bytes that are on their way, it changes them or fails the request.
+type Meddler = Box<dyn FnMut(&str, &mut Vec<u8>) -> Result<()> + Send>;
+
+#[derive(Default)]
+pub struct Meddling(Mutex<Option<Meddler>>);
+
+impl Meddling {
+    pub fn start(&self, meddler: impl FnMut(&str, &mut Vec<u8>) -> Result<()> + Send + 'static) {
+        *self.0.lock() = Some(Box::new(meddler));
+    }
+
+    pub fn stop(&self) {
+        self.0.lock().take();
+    }
+
+    fn apply(&self, key: &str, bytes: Bytes) -> Result<Bytes> {
+        let Some(meddler) = &mut *self.0.lock() else { return Ok(bytes) };
+        let mut bytes = bytes.to_vec();
+        meddler(key, &mut bytes).map(|()| bytes.into())
+    }
+}
+
 #[derive(Default)]
 pub struct TrappedStore {
     pub inner: MemoryStore,
@@ -31,6 +53,8 @@ pub struct TrappedStore {
     disarmed: Notify,
     /// What every request takes, in simulated time.
     pub latency: Mutex<Duration>,
+    pub reads: Meddling,
+    pub writes: Meddling,
 }
 
 impl TrappedStore {
@@ -92,15 +116,17 @@ fn is_of_a_family(key: &str) -> bool {
 #[async_trait]
 impl Store for TrappedStore {
     async fn get(&self, key: &str) -> Result<Option<Object>> {
-        self.guard(key, self.inner.get(key)).await
+        let Some(found) = self.guard(key, self.inner.get(key)).await? else { return Ok(None) };
+        Ok(Some(Object { bytes: self.reads.apply(key, found.bytes)?, ..found }))
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
-        self.guard(key, self.inner.get_range(key, range)).await
+        let found = self.guard(key, self.inner.get_range(key, range)).await?;
+        found.map(|bytes| self.reads.apply(key, bytes)).transpose()
     }
 
     async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<PutOutcome> {
-        self.guard(key, self.inner.put(key, bytes, condition)).await
+        self.guard(key, self.inner.put(key, self.writes.apply(key, bytes)?, condition)).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {

@@ -7,7 +7,7 @@ use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, finish, leases, limits};
 use forklog_log::Txn;
 use forklog_protocol::api::Resumed;
-use forklog_protocol::node::{HostRun, Prepare, Revoke, StartContainers};
+use forklog_protocol::node::{HostRun, Prepare, Probe, Revoke, StartContainers};
 use forklog_protocol::{Address, Call};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -91,6 +91,9 @@ impl Request<'_> {
                         Err(error) => error,
                     }
                 }
+                Moving::Never if cause.kind == ErrorKind::Fenced => {
+                    self.end_those_lost(&group).await.err().unwrap_or(cause)
+                }
                 Moving::Never if !cause.is_retryable() => cause,
                 Moving::Never | Moving::NotYet => {
                     let sessions = placement.sessions();
@@ -102,6 +105,21 @@ impl Request<'_> {
         }
         mounts.sort_unstable_by_key(|mount| mount.session);
         first_error.map_or(Ok(mounts), Err)
+    }
+
+    /// Commits the end of the leases that their host no longer has, so that `Fenced` stays true.
+    /// Its refusal does not say which they are, and their siblings must stay mounted.
+    async fn end_those_lost(&self, group: &[Assignment]) -> Result<()> {
+        let held = self.led.node.call_host(&group[0].host.address, &Probe {}).await?.leases;
+        for lease in group.iter().map(|it| it.grant.lease).filter(|it| !held.contains(it)) {
+            let mut txn = self.led.begin_on(lease.session).await?;
+            let session = txn.row::<Session>(lease.session).await?;
+            if let Some(mut session) = session.filter(|session| session.lease() == lease) {
+                self.led.end_lease(&mut txn, &mut session).await?;
+            }
+            drop(txn.stage()?);
+        }
+        self.led.shard.confirm().await
     }
 
     /// Takes the leases from a host that failed. Either all get another host, or all are ended.
