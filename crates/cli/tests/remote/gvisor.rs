@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 
-use crate::common::{Cluster, Mount, eventually, lease_endings, unmeasured};
-use crate::{cluster_on, exec, outcome, start};
+use crate::common::{Cluster, Mount, Shell, eventually, lease_endings, unmeasured};
+use crate::{ROOT_FILES, cluster_on, exec, outcome, start};
 
 /// A pattern for the machine's processes of the lease's container.
 fn sandbox_of(cluster: &Cluster, mount: &Mount) -> String {
@@ -65,4 +65,40 @@ fn a_root_that_is_the_workspace_is_not_hidden_behind_a_cache() {
     ));
     assert_eq!(run("cat /file /new"), "put\nput");
     assert_eq!(cluster.ok(&format!("cat {} open", mount.session)), "written");
+}
+
+#[test]
+fn sync_saves_a_workspace_in_which_no_file_is_open() {
+    let cluster = cluster_on("runsc", "");
+    let mount = cluster.resume(&cluster.session("touch draft junk"), "--host host-0");
+    let run = exec(&mount, "", "mv draft report; rm junk; mkdir done; sync");
+    cluster.sh(&format!("forklog {run}; forklog cluster kill host-0"));
+    let resumed = cluster.resume(&mount.session, "--host host-1 --takeover");
+    assert_eq!(cluster.within(&resumed, "ls"), "done\nreport");
+}
+
+#[test]
+fn a_tmp_that_is_a_link_is_saved() {
+    let cluster = cluster_on("runsc", "");
+    cluster.sh("cd image; mkdir var; mv tmp var; ln -s var/tmp tmp");
+    let mount = cluster.resume(&crate::image_session(&cluster), "");
+    cluster.ok(&format!("exec {} -- sh -c 'echo kept > /tmp/file'", mount.lease));
+    assert_eq!(cluster.ok(&format!("cat {} var/tmp/file", mount.session)), "kept");
+}
+
+#[test]
+fn the_machines_null_device_keeps_its_owner() {
+    let shell = Shell::new();
+    // The device is the test's own, so that a failure does no harm.
+    let script = format!(
+        "mkdir devices; mount -t tmpfs devices devices; mknod -m 666 devices/null c 1 3
+        mount --bind devices/null /dev/null; umount -l devices; exec < /dev/null
+        trap 'forklog cluster down --purge >&2' EXIT
+        forklog cluster up --servers 1 --hosts 1 --runtime runsc >&2; stat -c %u:%g /dev/null
+        mkdir empty image; (cd image; {ROOT_FILES}); forklog import image --name image >&2
+        lease=$(forklog --json resume $(forklog create $(forklog import empty)) | jq -r .lease)
+        forklog exec $lease --image image -- true; stat -c %u:%g /dev/null"
+    );
+    std::fs::write(shell.home().join("script"), script).unwrap();
+    assert_eq!(shell.sh("unshare --mount bash -e script"), "0:0\n0:0");
 }

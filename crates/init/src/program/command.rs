@@ -2,6 +2,7 @@
 
 use core::ffi::CStr;
 
+use super::confinement::confine;
 use super::supervisor::Attachment;
 use super::sys::{self, EACCES, EINVAL, ENOENT, ENOEXEC, ENOTDIR, Errno, Fd, Pages, Result};
 use super::wire::{Header, KEEP_IDS, Size, Step, VERSION};
@@ -57,11 +58,15 @@ impl Command {
                 }
                 enter().and_then(|()| assume())
             }
-            // Nobody could tell how the command ended if it outlived its supervisor.
-            Attachment::Attached => assume().and_then(|()| {
-                let _ = sys::prctl(sys::PR_SET_PDEATHSIG, sys::SIGKILL as usize);
-                enter()
-            }),
+            Attachment::Attached => {
+                // A sandbox has seen to this. In place it takes a power that a root may lack.
+                let _ = (uid != KEEP_IDS).then(confine);
+                assume().and_then(|()| {
+                    // Nobody could tell how the command ended if it outlived its supervisor.
+                    let _ = sys::prctl(sys::PR_SET_PDEATHSIG, sys::SIGKILL as usize);
+                    enter()
+                })
+            }
         };
         if let Err(failure) = prepared {
             return failure;
@@ -82,6 +87,8 @@ impl Command {
             // SAFETY: both lists were filled in above.
             match unsafe { sys::execve(path, &argv[1..], envp) } {
                 ENOENT | ENOTDIR if paths > 1 => {}
+                // A directory that cannot be searched has no program, as far as a shell can tell.
+                EACCES if paths > 1 && !sys::exists(sys::AT_FDCWD, path) => {}
                 EACCES => cause = EACCES,
                 // A shell takes a file with no `#!` for a script, and Docker does not.
                 ENOEXEC if attachment == Attachment::Attached => {

@@ -4,6 +4,7 @@
 //! becomes this one's child, and this one takes the supervisor's place. So the outcome is the same
 //! as under Docker, where a command's parent is out of its reach.
 
+use core::ffi::CStr;
 use core::sync::atomic::AtomicI32;
 use core::sync::atomic::Ordering::SeqCst;
 
@@ -52,8 +53,8 @@ struct Init {
     signals: ChildSignals,
 }
 
-/// Returns when the shim closes the channel.
-pub fn serve() -> Result {
+/// Returns when the shim closes the channel. Until then it has the directory `kept_open` open.
+pub fn serve(kept_open: Option<&CStr>) -> Result {
     // No command may trace it or a supervisor, or use their descriptors through `/proc`.
     sys::prctl(sys::PR_SET_DUMPABLE, 0)?;
     (1..=64).for_each(sys::default_signal);
@@ -61,6 +62,7 @@ pub fn serve() -> Result {
     let nowhere = sys::open(sys::AT_FDCWD, c"/dev/null", sys::O_WRONLY)?;
     (1..3).try_for_each(|stream| sys::dup_to(nowhere, stream))?;
     sys::close(nowhere);
+    kept_open.map(|dir| sys::open(sys::AT_FDCWD, dir, sys::O_RDONLY)).transpose()?;
     // SAFETY: zeroes are valid numbers.
     let commands = unsafe { Pages::new(SLOTS, true) }?;
     let mut init = Init { slots: [Slot::Free; SLOTS], commands, signals: ChildSignals::new()? };

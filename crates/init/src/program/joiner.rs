@@ -6,6 +6,7 @@
 use core::sync::atomic::AtomicI32;
 
 use super::command::prefer_as_memory_victim;
+use super::confinement::confine;
 use super::sandbox::give_up_network_powers;
 use super::supervisor::{Attachment, supervise};
 use super::sys::{self, Change, ChildSignals, Fd, Polled, Result};
@@ -33,6 +34,7 @@ fn try_join(caller: Fd, sandbox: Option<(Fd, usize)>) -> Result {
     // No command may trace the supervisor. The command's `exec` undoes this.
     sys::prctl(sys::PR_SET_DUMPABLE, 0)?;
     give_up_network_powers()?;
+    confine()?;
     let (signals, supervisor) = (ChildSignals::new()?, sys::fork(&AtomicI32::new(0))?);
     if supervisor == 0 {
         become_supervisor();

@@ -1,6 +1,7 @@
 //! The program itself. It uses `core` alone, and allocates only by mapping pages.
 
 mod command;
+mod confinement;
 mod container;
 mod joiner;
 mod process_tree;
@@ -16,7 +17,7 @@ use core::ffi::CStr;
 /// The first argument says which part it plays:
 ///
 /// ```text
-/// (none)                                   a container's first process
+/// [container DIRECTORY]                    a container's first process
 /// sandbox LEASE [root]                     a sandbox's
 /// join CALLER [INIT NAMESPACES]            the parent of a command of `enter`
 /// standby INTERFACE LIFELINE HELPER ...    a sandbox's network helper, until it is needed
@@ -43,8 +44,8 @@ pub unsafe fn main(words: &[usize]) -> ! {
         }
         _ if sys::getpid() != 1 => None,
         Some(b"sandbox") => Some(sandbox::serve(word(2)?, word(3).is_some())),
+        Some(b"container") | None => Some(container::serve(word(2))),
         Some(_) => None,
-        None => Some(container::serve()),
     };
     sys::exit((played() != Some(Ok(()))).into())
 }

@@ -94,6 +94,7 @@ numbers! {
     SYS_dup3 = 292, 24;
     SYS_pipe2 = 293, 59;
     SYS_setns = 308, 268;
+    SYS_seccomp = 317, 277;
     SYS_pidfd_open = 434, 434;
     SYS_close_range = 436, 436;
 }
@@ -189,6 +190,24 @@ pub fn drop_capability(capability: usize) -> Result {
     prctl(PR_CAPBSET_DROP, capability)?;
     sets[..3].iter_mut().for_each(|set| *set &= !(1 << capability));
     syscall!(SYS_capset, &raw mut header, &raw const sets).map(drop)
+}
+
+/// A `sock_filter`.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Instruction {
+    pub code: u16,
+    pub skip_if_so: u8,
+    pub skip_if_not: u8,
+    pub value: u32,
+}
+
+pub fn add_call_filter(filter: &[Instruction]) -> Result {
+    const SET_MODE_FILTER: usize = 1;
+    /// Without it, kernels before 5.16 slow a filtered process down against speculation.
+    const FLAG_SPEC_ALLOW: usize = 4;
+    let program = [filter.len(), filter.as_ptr() as usize];
+    syscall!(SYS_seccomp, SET_MODE_FILTER, FLAG_SPEC_ALLOW, &raw const program).map(drop)
 }
 
 pub fn block_signals(blocks: bool) {

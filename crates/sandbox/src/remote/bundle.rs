@@ -4,7 +4,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use forklog_protocol::api::Network;
 use forklog_tree::ImageConfig;
@@ -65,16 +65,22 @@ pub async fn prepare(
     let working_dir = Path::new("/").join(&layout.image.working_dir);
     let filter = settings.filter.clone();
     let must_keep_tmp = runtime.is_gvisor() && settings.image.is_some();
+    // gVisor's `sync` reaches only the file systems in which it has something open.
+    let kept_open = runtime.is_gvisor().then(|| layout.seen_at.display().to_string());
     let finish = move || {
+        let mut args = vec![INIT];
+        args.extend(kept_open.iter().flat_map(|dir| ["container", dir]));
+        // A command that needs the directory is told that it is missing.
+        let _ = make_working_dir(root, &working_dir);
         if must_keep_tmp {
-            binds.extend(keep_tmp(root)?);
+            binds.push(keep_tmp(root)?);
         }
         let network = ContainerNetwork::open(&limits.network, NETWORK.as_ref())?;
         let plan = Plan {
             id: &id,
             root,
-            args: &[INIT],
-            cwd: &first_directory(root, working_dir)?,
+            args: &args,
+            cwd: Path::new("/"),
             binds,
             limits: &limits,
             processes,
@@ -86,28 +92,37 @@ pub async fn prepare(
     tokio::task::spawn_blocking(finish).await?
 }
 
-/// An image may name a working directory that no layer has, and a runtime makes the one in which the
-/// first process starts. If a command has put a file in its way, the container must still start.
-fn first_directory(root: &Path, working_dir: PathBuf) -> io::Result<PathBuf> {
-    let found = Root(File::open(root)?).open(&working_dir, OFlags::PATH, Mode::empty());
-    let is_missing = found.is_err_and(|cause| cause.kind() == io::ErrorKind::NotFound);
-    Ok(if is_missing { working_dir } else { "/".into() })
+/// An image may name a working directory that no layer has, and Docker makes it. A runtime would too,
+/// for a first process that starts there, but would then fail if a command had put anything in its way.
+fn make_working_dir(root: &Path, working_dir: &Path) -> io::Result<()> {
+    let (root, mode) = (Root(File::open(root)?), Mode::from(0o755));
+    let open = |dir: &Path| root.open(dir, OFlags::DIRECTORY, Mode::empty());
+    let missing: Vec<_> = working_dir.ancestors().take_while(|dir| open(dir).is_err()).collect();
+    for dir in missing.into_iter().rev() {
+        let Some((parent, name)) = dir.parent().zip(dir.file_name()) else { continue };
+        mkdirat(open(parent)?, name, mode)?;
+        fchmod(open(dir)?, mode)?;
+    }
+    Ok(())
 }
 
-/// gVisor covers a `/tmp` that is empty or missing with its own memory, unless something is mounted
+/// gVisor covers a `/tmp` that is empty or missing with its own memory, unless the bundle has a mount
 /// there, and nothing in it would be saved. So it gets the workspace's own as a mount.
-fn keep_tmp(root: &Path) -> io::Result<Option<Mount>> {
+fn keep_tmp(root: &Path) -> io::Result<Mount> {
     let (root, sticky) = (File::open(root)?, Mode::from(0o1777));
     let is_new = mkdirat(&root, "tmp", sticky).is_ok();
     // The workspace decides what the name is, so no link may be followed to the machine's files.
     let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let Ok(tmp) = openat(&root, "tmp", flags, Mode::empty()) else { return Ok(None) };
+    let Ok(tmp) = openat(&root, "tmp", flags, Mode::empty()) else {
+        // gVisor renames a bind after the target of a link, and would then cover that too.
+        return Ok(spec::placeholder("/tmp"));
+    };
     if is_new {
         fchmod(&tmp, sticky)?;
     }
     fs::create_dir_all(KEPT_TMP)?;
     mount_bind(format!("/proc/self/fd/{}", tmp.as_raw_fd()), KEPT_TMP)?;
-    Ok(Some(spec::bind(KEPT_TMP, "/tmp", "rw")))
+    Ok(spec::bind(KEPT_TMP, "/tmp", "rw"))
 }
 
 /// Images leave these to whoever runs them.

@@ -7,7 +7,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -235,7 +235,8 @@ impl Containers {
             let (log, mut run) =
                 (ErrorLog::new()?, runtime.command(Path::new(BUNDLE), has_network));
             let (mut channel, inits_end) = Channel::new()?;
-            run.arg("run").stdin(inits_end).stdout(Stdio::null()).stderr(log.stream()?);
+            // gVisor gives its streams to the user that it runs as, so none may be `/dev/null`.
+            run.arg("run").stdin(inits_end).stdout(log.stream()?).stderr(log.stream()?);
             let started = self.detach(run, id).await?.ok_or_else(|| log.error())?;
             channel.greeted().await.map_err(|_| log.error())?;
             Ok(Container::new(id, started, channel, network))

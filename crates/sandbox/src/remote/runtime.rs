@@ -82,7 +82,9 @@ impl Runtime {
     pub fn check(&self) -> Result<()> {
         let trial = || {
             self.try_out(|bundle, id| {
-                let output = self.trial_command(bundle).args(["run", id]).output()?;
+                // gVisor gives its streams to the user that it runs as, so none may be `/dev/null`.
+                let mut run = self.trial_command(bundle);
+                let output = run.args(["run", id]).stdin(Stdio::piped()).output()?;
                 match output.status.success() {
                     true => Ok(bundle.join("root/trial").exists()),
                     false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim())),

@@ -96,6 +96,11 @@ pub fn bind(source: impl AsRef<Path>, destination: impl AsRef<Path>, access: &st
     mount(destination.as_ref(), "bind", source.as_ref(), &options)
 }
 
+/// A mount of a type that gVisor does not know, and so counts but does not make.
+pub fn placeholder(destination: impl AsRef<Path>) -> Mount {
+    mount(destination.as_ref(), "placeholder", "none".as_ref(), "rw")
+}
+
 fn mount(destination: &Path, kind: &str, source: &Path, options: &str) -> Mount {
     let mut mount = Mount::default();
     mount.set_destination(destination.into()).set_typ(Some(kind.into()));

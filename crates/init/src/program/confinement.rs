@@ -1,0 +1,95 @@
+//! Keeps a command of `enter` from two things that it inherits, and that no namespace divides.
+//!
+//! On its caller's terminal it could type, for the caller's shell to read. Through its caller's
+//! keyrings it could read their keys, and pass notes to its siblings. A new session keyring would not
+//! do, since any process of a user can link that user's other keyring by its number.
+
+use super::sys::{self, Instruction, Result};
+
+const TIOCSTI: u32 = 0x5412;
+/// On a virtual console this can paste a selection.
+const TIOCLINUX: u32 = 0x541c;
+
+/// One way of making system calls. A 64-bit kernel takes those of 32-bit programs too.
+struct Convention {
+    architecture: u32,
+    /// x32 has a number of its own for it.
+    ioctl: [u32; 2],
+    /// That of `add_key`, which `request_key` and `keyctl` follow.
+    add_key: u32,
+}
+
+const CONVENTIONS: [Convention; 2] = if cfg!(target_arch = "x86_64") {
+    [
+        Convention { architecture: 0xc000_003e, ioctl: [16, 514], add_key: 248 },
+        Convention { architecture: 0x4000_0003, ioctl: [54, 54], add_key: 286 },
+    ]
+} else {
+    [
+        Convention { architecture: 0xc000_00b7, ioctl: [29, 29], add_key: 217 },
+        Convention { architecture: 0x4000_0028, ioctl: [54, 54], add_key: 309 },
+    ]
+};
+const X32_BIT: u32 = 0x4000_0000;
+
+/// Where `seccomp_data` has these. The kernel ignores the upper half of an ioctl's request.
+const NUMBER_AT: u32 = 0;
+const ARCHITECTURE_AT: u32 = 4;
+const REQUEST_AT: u32 = 24;
+
+const LOAD: u16 = 0x20;
+const AND: u16 = 0x54;
+const IF_EQUAL: u16 = 0x15;
+const IF_AT_LEAST: u16 = 0x35;
+const RETURN: u16 = 0x06;
+const ALLOW: u32 = 0x7fff_0000;
+/// With `EPERM`, as under Docker.
+const REFUSE: u32 = 0x5_0001;
+
+/// It holds for this process and whatever it starts. The process needs `CAP_SYS_ADMIN`, since
+/// set-id programs are to go on working.
+pub fn confine() -> Result {
+    const FILTER: [[Instruction; 14]; 3] =
+        [part_for(&CONVENTIONS[0]), part_for(&CONVENTIONS[1]), [step(RETURN, REFUSE); 14]];
+    sys::add_call_filter(FILTER.as_flattened())
+}
+
+/// A call of another convention goes on past its end.
+const fn part_for(convention: &Convention) -> [Instruction; 14] {
+    [
+        step(LOAD, ARCHITECTURE_AT),
+        jump(IF_EQUAL, convention.architecture, 0, 12),
+        step(LOAD, NUMBER_AT),
+        step(AND, !X32_BIT),
+        jump(IF_EQUAL, convention.ioctl[0], 4, 0),
+        jump(IF_EQUAL, convention.ioctl[1], 3, 0),
+        jump(IF_AT_LEAST, convention.add_key, 0, 5),
+        jump(IF_AT_LEAST, convention.add_key + 3, 4, 0),
+        step(RETURN, REFUSE),
+        step(LOAD, REQUEST_AT),
+        jump(IF_EQUAL, TIOCSTI, 2, 0),
+        jump(IF_EQUAL, TIOCLINUX, 1, 0),
+        step(RETURN, ALLOW),
+        step(RETURN, REFUSE),
+    ]
+}
+
+const fn step(code: u16, value: u32) -> Instruction {
+    jump(code, value, 0, 0)
+}
+
+const fn jump(code: u16, value: u32, skip_if_so: u8, skip_if_not: u8) -> Instruction {
+    Instruction { code, skip_if_so, skip_if_not, value }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_native_numbers_are_the_c_librarys() {
+        let Convention { ioctl, add_key, .. } = CONVENTIONS[0];
+        let calls = [libc::SYS_ioctl, libc::SYS_add_key, libc::SYS_request_key, libc::SYS_keyctl];
+        assert_eq!([ioctl[0], add_key, add_key + 1, add_key + 2].map(i64::from), calls);
+    }
+}
