@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use forklog_core::retry::retry_while;
 use forklog_core::{Error, ErrorKind, Result, SessionId};
-use forklog_protocol::Call;
 use forklog_protocol::api::{ListBases, Merge, Merged, Show, ShowUnsaved};
+use forklog_protocol::{Call, Series};
 use tokio::time::{Instant, sleep};
 
 use crate::Client;
@@ -20,9 +20,25 @@ impl Client {
     /// For work of any length. An attempt gets no rival, and lasts for as long as the cluster can
     /// still answer other calls within the timeout.
     pub async fn call_long<C: Call>(&self, call: &C) -> Result<C::Reply> {
-        tokio::select! {
-            answer = self.take_turns(call) => answer,
-            error = self.stalled() => Err(error),
+        self.call_long_until(call, |_| true).await
+    }
+
+    /// As [`Self::call_long`], but repeats the call until its answer `is_final`. A refusal covers every
+    /// copy that was sent meanwhile.
+    pub async fn call_long_until<C: Call>(
+        &self,
+        call: &C,
+        is_final: impl Fn(&C::Reply) -> bool,
+    ) -> Result<C::Reply> {
+        let series = self.servers.series(call);
+        loop {
+            let reply = tokio::select! {
+                answer = self.take_turns(&series) => answer?,
+                error = self.stalled() => return Err(error),
+            };
+            if is_final(&reply) {
+                return Ok(reply);
+            }
         }
     }
 
@@ -38,13 +54,11 @@ impl Client {
     }
 
     /// Tries the servers one at a time. The timeout counts from the first failure.
-    async fn take_turns<C: Call>(&self, call: &C) -> Result<C::Reply> {
+    async fn take_turns<C: Call>(&self, series: &Series<'_, C>) -> Result<C::Reply> {
         let mut first_failure = None;
         let mut servers = self.servers.addresses().into_iter().cycle();
-        let attempt = || {
-            let server = servers.next().expect("there is always a server");
-            async move { self.servers.net().call(&server, call).await }
-        };
+        let attempt =
+            || self.servers.ask(servers.next().expect("there is always a server"), series);
         let should_repeat = |error: &Error| {
             error.is_retryable()
                 && first_failure.get_or_insert_with(Instant::now).elapsed() < self.timeout

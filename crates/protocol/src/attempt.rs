@@ -13,7 +13,7 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
 
-use crate::api::{Commit, Create, Delete, DeleteBase, Fork, Merge, Resume, Spawn, Trim};
+use crate::api::{Commit, Create, Delete, DeleteBase, Exec, Fork, Merge, Put, Resume, Spawn, Trim};
 use crate::{Access, Call, Wire};
 
 /// Numbers the copies of a call that is sent more than once.
@@ -30,7 +30,7 @@ pub struct Attempt {
 
 impl Attempt {
     /// The calls that take one: those that a leader may refuse now and allow later.
-    pub const CALLS: [&str; 9] = [
+    pub const CALLS: [&str; 11] = [
         Create::NAME,
         Resume::NAME,
         Spawn::NAME,
@@ -40,6 +40,8 @@ impl Attempt {
         Delete::NAME,
         DeleteBase::NAME,
         Commit::NAME,
+        Exec::NAME,
+        Put::NAME,
     ];
 }
 
@@ -102,7 +104,7 @@ impl<'a, C: Call> Series<'a, C> {
     }
 
     /// Sends the next copy. A success must go to the caller before another is sent.
-    pub(crate) async fn send<F>(&self, send: impl FnOnce(Bytes) -> F) -> Result<Bytes>
+    pub(crate) async fn send<F>(&self, send: impl Fn(Bytes) -> F) -> Result<Bytes>
     where
         F: Future<Output = Result<Bytes>>,
     {
@@ -112,7 +114,12 @@ impl<'a, C: Call> Series<'a, C> {
         };
         let (copy, oldest_awaited) = Awaited::next(sent);
         let attempt = Some(Attempt { series, number: copy.number, oldest_awaited });
-        match send(Wire::Json.encode(&Attempted { call: self.call, attempt })).await {
+        let mut reply = send(Wire::Json.encode(&Attempted { call: self.call, attempt })).await;
+        // A server of an earlier release takes a number with fewer calls.
+        if reply.as_ref().is_err_and(|error| error.message.contains("unknown field `attempt`")) {
+            reply = send(C::WIRE.encode(self.call)).await;
+        }
+        match reply {
             // The first copy's refusal is not recorded, so a rival could still take effect.
             Err(error) if !error.is_retryable() && copy.number == 0 && sent.lock().count > 1 => {
                 Err(Error::unavailable(format!("{error}, but another copy of the call may apply")))

@@ -171,6 +171,15 @@ impl Servers {
         C::WIRE.decode(&reply.await?)
     }
 
+    /// Sends one copy to `server`. If that gives a definite answer, it comes first from then on.
+    pub async fn ask<C: Call>(&self, server: Address, series: &Series<'_, C>) -> Result<C::Reply> {
+        let reply = series.send(|body| self.net.0.send(&server, C::NAME, body)).await;
+        if !reply.as_ref().is_err_and(Error::is_retryable) {
+            self.prefer(None, server);
+        }
+        C::WIRE.decode(&reply?)
+    }
+
     fn trusted_until(&self, server: &Mutex<Option<Address>>) -> Option<Instant> {
         let answered = *self.known.read().last_answers.get(server.lock().as_ref()?)?;
         Some(answered + HEDGE_AFTER).filter(|until| *until > Instant::now())

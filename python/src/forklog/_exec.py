@@ -14,7 +14,7 @@ from typing import Any, Literal, NamedTuple, Self, TypedDict
 
 from ._config import StrPath, check_keywords, key_or_fresh
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand, Output, check_limits, conclude, gap
-from ._servers import PIECE_BYTES_MAX, Servers, encoded
+from ._servers import PIECE_BYTES_MAX, Series, Servers, encoded, new_series
 from .errors import ForklogError, Invalid
 
 Stream = Literal["stdout", "stderr"]
@@ -154,7 +154,8 @@ class AsyncProcess:
         request = _request(self._words, options, stdin)
         if self._time_limit is not None and self._servers.timeout != HOSTS_TIMEOUT:
             request["timeout"] = min(self._servers.timeout, sys.float_info.max)
-        while not (progress := await self._call("exec", request))["started"]:
+        series = new_series()
+        while not (progress := await self._call("exec", request, series))["started"]:
             pass  # The host waits before it answers, and is still fetching the image.
         self._first = progress
 
@@ -201,8 +202,8 @@ class AsyncProcess:
         with contextlib.suppress(ForklogError):
             await self.kill()
 
-    async def _call(self, name: str, body: Mapping[str, Any]) -> Any:
-        return await self._servers.call(name, {**self._names, **body}, long=True)
+    async def _call(self, name: str, body: Mapping[str, Any], series: Series | None = None) -> Any:
+        return await self._servers.call(name, {**self._names, **body}, long=True, series=series)
 
 
 async def start(

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import aiohttp
 
 from ._config import Endpoint
-from .errors import ForklogError, Internal, Unavailable, from_json
+from .errors import ForklogError, Internal, Invalid, Unavailable, from_json
 
 if TYPE_CHECKING:
     from ._multiplexing import Multiplexer
@@ -41,6 +41,7 @@ PIECE_BYTES_MAX = 512 << 10
 IDLE_MAX = 60.0
 # The calls that a server may refuse now and allow later.
 NUMBERED = {"create", "resume", "spawn", "fork", "merge", "commit", "trim", "delete", "delete-base"}
+NUMBERED |= {"exec", "put"}
 
 # Trainers seed the shared generator, and expect nothing else to draw from it.
 _chance = random.SystemRandom()
@@ -111,7 +112,14 @@ class Servers:
         copies = (series or new_series()) if name in NUMBERED else None
 
         async def attempt(url: str) -> Any:
-            return await self._ask(url, name, {**body, "attempt": next(copies)} if copies else body)
+            if copies:
+                try:
+                    return await self._ask(url, name, {**body, "attempt": next(copies)})
+                except Invalid as error:
+                    # A server of an earlier release takes a number with fewer calls.
+                    if "unknown field `attempt`" not in str(error):
+                        raise
+            return await self._ask(url, name, body)
 
         return await self.persist(attempt, key=body.get("key"), long=long)
 

@@ -120,10 +120,7 @@ impl Remote<'_> {
     }
 
     async fn follow(&self) -> Result<ExecOutcome> {
-        let mut progress = self.client.call_long(&self.call).await?;
-        while !progress.started {
-            progress = self.client.call_long(&self.call).await?;
-        }
+        let mut progress = self.client.call_long_until(&self.call, |it| it.started).await?;
         let receive = async {
             let (lease, key) = (self.call.lease, self.call.key.clone());
             let mut read = ReadOutput { lease, key, stdout_offset: 0, stderr_offset: 0 };

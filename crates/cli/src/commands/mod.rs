@@ -4,6 +4,7 @@ mod cluster;
 mod credentials;
 mod delete;
 mod demo;
+mod destination;
 mod doctor;
 mod drain;
 mod enter;

@@ -1,5 +1,6 @@
 //! `put` and `get`: files in and out of a mounted workspace, from any machine.
 
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -7,11 +8,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use forklog_client::Client;
-use forklog_core::{Error, LeaseId, Result};
+use forklog_core::{Error, ErrorKind, LeaseId, Result};
 use forklog_protocol::api::{Base64, FilePath, Get, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind};
 use serde_json::json;
 use tempfile::spooled_tempfile;
 
+use super::destination::write_whole;
 use super::flags::{Key, owner};
 use crate::context::Context;
 use crate::report::Report;
@@ -20,6 +22,10 @@ use crate::report::Report;
 const BATCH_BYTES_MAX: usize = 900 << 10;
 /// A larger file waits for its last piece in the temporary directory.
 const SPOOL_MEMORY_BYTES: usize = 64 << 20;
+const PERMISSION_BITS: u32 = 0o1777;
+const OWNERS_BITS: u32 = 0o700;
+/// What a directory gets if `put` gives no mode.
+const DIRECTORY_MODE: u32 = 0o755;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -80,10 +86,14 @@ struct Upload {
 impl Upload {
     async fn run(mut self, source: PathBuf, destination: PathBuf) -> Result<u64> {
         let top = source.metadata().map_err(unusable(&source))?;
+        let mut last = Vec::new();
+        if top.is_dir() && top.mode() & PERMISSION_BITS != DIRECTORY_MODE {
+            last.extend(self.make_top(&destination, top.mode() & PERMISSION_BITS).await?);
+        }
         // The order is fixed, so that the same key sends the same batches.
         let (mut pending, mut dirs) = (vec![(source, destination, top)], Vec::new());
         while let Some((source, destination, status)) = pending.pop() {
-            let mode = Some(status.mode() & 0o777);
+            let mode = Some(status.mode() & PERMISSION_BITS);
             if status.is_symlink() {
                 let target = fs::read_link(&source).map_err(unusable(&source))?;
                 self.add(entry(&destination, PutKind::Symlink, target.as_os_str().as_bytes()))
@@ -110,7 +120,36 @@ impl Upload {
         for dir in dirs.into_iter().rev().filter(|dir| dir.mode.is_some()) {
             self.add(dir).await?;
         }
-        self.send().await.map(|()| self.bytes)
+        self.send().await?;
+        if !last.is_empty() {
+            self.send_part("top-mode", last).await?;
+        }
+        Ok(self.bytes)
+    }
+
+    /// Makes the top directory with its own mode, unless the workspace has it. Returns what sets a mode
+    /// that would forbid the writes.
+    async fn make_top(&self, destination: &Path, mode: u32) -> Result<Option<PutFile>> {
+        let dir =
+            |mode| PutFile { mode: Some(mode), ..entry(destination, PutKind::Directory, &[]) };
+        let look = Get { lease: self.call.lease, path: dir(mode).path, offset: 0, version: None };
+        let is_new = match self.client.call_long(&look).await {
+            // A directory is no file to get.
+            Err(error) if error.kind == ErrorKind::Invalid => false,
+            Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
+            _ => true,
+        };
+        let writable = mode | OWNERS_BITS;
+        match self.send_part("top", Vec::from_iter(is_new.then(|| dir(writable)))).await {
+            // This is a repeat, and the first call's finding stands.
+            Err(error) if error.kind == ErrorKind::KeyReused => Ok(None),
+            sent => sent.map(|()| (is_new && writable != mode).then(|| dir(mode))),
+        }
+    }
+
+    async fn send_part(&self, part: impl Display, files: Vec<PutFile>) -> Result<()> {
+        let key = format!("{}/{part}", self.call.key);
+        self.client.call_long(&Put { key, files, ..self.call }).await.map(drop)
     }
 
     async fn add_file(
@@ -148,10 +187,9 @@ impl Upload {
     }
 
     async fn send(&mut self) -> Result<()> {
-        let (key, files) =
-            (format!("{}/{}", self.call.key, self.batches), std::mem::take(&mut self.call.files));
-        (self.batches, self.batch_bytes) = (self.batches + 1, 0);
-        self.client.call_long(&Put { key, files, ..self.call }).await.map(drop)
+        let (number, files) = (self.batches, std::mem::take(&mut self.call.files));
+        (self.batches, self.batch_bytes) = (number + 1, 0);
+        self.send_part(number, files).await
     }
 }
 
@@ -167,7 +205,7 @@ async fn download(client: &Client, lease: LeaseId, path: &Path, file: &Path) -> 
         spool.write_all(&data).map_err(unusable(&spool_dir))?;
         (call.offset, call.version) = (call.offset + data.len() as u64, got.version);
         if call.offset >= size {
-            let copy = spool.rewind().and_then(|()| io::copy(&mut spool, &mut File::create(file)?));
+            let copy = spool.rewind().and_then(|()| write_whole(file, &mut spool));
             return copy.map_err(unusable(file));
         } else if data.is_empty() {
             return Err(Error::invalid(format!("{} shrank while it was read", call.path)));

@@ -114,3 +114,51 @@ fn a_get_that_fails_leaves_its_file_alone() {
     ));
     assert_eq!(left, "kept");
 }
+
+#[test]
+fn a_get_that_fills_the_disk_leaves_the_old_file_and_no_other() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let lease = cluster.resume(&cluster.session("head -c 3M /dev/urandom > large"), "").lease;
+    let script = format!(
+        "mount -t tmpfs -o size=1m disk disk; echo old > disk/file
+        forklog get {lease} large disk/file || echo exit $?; ls -A disk; head -c 9 disk/file"
+    );
+    let left = cluster.sh(&format!("mkdir disk; unshare --mount sh -ec '{script}'"));
+    assert_eq!(left, "exit 2\nfile\nold");
+}
+
+#[test]
+fn get_follows_links_keeps_modes_and_writes_to_descriptors() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let lease = cluster.resume(&cluster.session("echo new > file"), "").lease;
+    let seen = cluster.sh(&format!(
+        "umask 027; echo old > kept; chmod 664 kept; chown 7:8 kept; ln -s kept link; ln -s made loose
+        for to in link loose /dev/stdout /dev/null; do forklog get {lease} file $to; done
+        exec 3<> open; forklog get {lease} file /dev/fd/3; cat kept made - <&3
+        stat -c '%F %a %u:%g' kept made link"
+    ));
+    let kinds = "regular file 664 7:8\nregular file 640 0:0\nsymbolic link 777 0:0";
+    assert_eq!(seen, format!("new\nnew\nnew\nnew\n{kinds}"));
+}
+
+#[test]
+fn put_keeps_a_sticky_bit_and_the_mode_of_a_top_directory_that_it_makes() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let mount = cluster.resume(&cluster.session("mkdir -m 1777 there"), "");
+    cluster.sh("mkdir tree; mkdir -m 1777 tree/scratch; chmod 500 tree");
+    for to in ["new --key k", "new --key k", "there"] {
+        cluster.ok(&format!("put {} tree {to}", mount.lease));
+    }
+    assert_eq!(cluster.within(&mount, "stat -c %a new new/scratch there"), "500\n1777\n1777");
+}
+
+#[test]
+fn a_file_is_not_put_in_the_place_of_a_path_that_names_a_directory() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let mount = cluster.resume(&cluster.session("mkdir empty"), "");
+    cluster.sh("echo text > file");
+    for to in ["empty/", "empty/.", "missing/"] {
+        cluster.refused(&format!("put {} file {to}", mount.lease), "invalid");
+    }
+    assert_eq!(cluster.within(&mount, "find . -mindepth 1 -printf '%p %y'"), "./empty d");
+}

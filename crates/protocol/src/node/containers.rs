@@ -1,10 +1,10 @@
 //! What a server tells a host about its containers.
 
-use forklog_core::LeaseId;
+use forklog_core::{Error, LeaseId};
 use serde::{Deserialize, Serialize};
 
 use crate::api::Limits;
-use crate::call;
+use crate::{Attempt, call};
 
 /// A hint that these leases are mounted, so their containers can start before their first commands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,3 +13,22 @@ pub struct StartContainers {
     pub limits: Limits,
 }
 call!(StartContainers => (), "mount/start-containers", Binary, Host);
+
+/// Has a lease's shim stop every copy of a call that its caller is about to be refused. It travels in a
+/// [`ToShim`](super::ToShim).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refusal {
+    pub key: String,
+    pub attempt: Attempt,
+    pub error: Error,
+}
+
+/// Answers whether a copy, or another call, has taken the key. The refusal may then be out of date.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefuseExec(pub Refusal);
+call!(RefuseExec => bool, "refuse-exec", Json, Admin);
+
+/// As [`RefuseExec`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefusePut(pub Refusal);
+call!(RefusePut => bool, "refuse-put", Json, Admin);

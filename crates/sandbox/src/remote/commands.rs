@@ -1,7 +1,7 @@
 //! A lease's remote commands, by key.
 //!
 //! A key is recorded as its command starts, and kept with its outcome for as long as the shim lives,
-//! so no retry runs a command twice. The last of a finished command's output is never dropped before
+//! so no retry runs a command twice. Only a command that was refused before it ran gives its key up. The last of a finished command's output is never dropped before
 //! it has been sent. It is then kept for a while longer, since the answer may have been lost.
 
 use std::collections::{HashMap, VecDeque};
@@ -16,13 +16,15 @@ use forklog_protocol::api::{
     ControlCommand, Done, EXEC_TIMEOUT, Exec, ExecProgress, InputWritten, KillCommand,
     PIECE_BYTES_MAX, ReadOutput, TerminalSize, WriteInput,
 };
-use forklog_protocol::{Call, Router};
+use forklog_protocol::node::{Refusal, RefuseExec};
+use forklog_protocol::{Attempt, Attempted, Call, Router};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::WAIT_MAX;
 use super::container::{Containers, StartContainer};
 use super::metrics::{Event, ShowUsage, Usage};
+use super::refusals::Refusals;
 use super::running::{Command, Launched};
 use super::tenancy::Container;
 use crate::clock::Limits;
@@ -47,6 +49,7 @@ pub struct Commands {
 #[derive(Default)]
 struct Table {
     by_key: HashMap<Hash, Arc<Command>>,
+    refusals: Refusals,
     running: usize,
     /// How much output each finished command has, until its outcome has been sent.
     unsent: HashMap<Hash, usize>,
@@ -66,6 +69,8 @@ impl Commands {
         let this = commands.clone();
         router.on(move |call| this.clone().exec(call));
         let this = commands.clone();
+        router.on(move |RefuseExec(refusal)| std::future::ready(Ok(this.refuse(refusal))));
+        let this = commands.clone();
         router.on(move |call| this.clone().read(call));
         let this = commands.clone();
         router.on(move |call| this.clone().write(call));
@@ -83,18 +88,20 @@ impl Commands {
         router.on(move |call| std::future::ready(commands.containers.use_image(call)));
     }
 
-    async fn exec(self: Arc<Self>, call: Exec) -> Result<ExecProgress> {
+    async fn exec(self: Arc<Self>, copy: Attempted<Exec>) -> Result<ExecProgress> {
+        let Attempted { call, attempt } = copy;
         let limits = check(&call)?;
         // A caller may carry on with its command under another timeout, or in another window.
         let (timeout, terminal) =
             (None, call.terminal.map(|_| TerminalSize { rows: 0, columns: 0 }));
         let (key, asked) = fingerprints(&call.key, &Exec { timeout, terminal, ..call.clone() })?;
-        let command = match self.find(&call.key) {
-            Ok((_, command)) => command,
-            Err(_) => {
+        let found = self.table.lock().started(key, attempt)?;
+        let command = match found {
+            Some(command) => command,
+            None => {
                 let request = self.containers.describe(&call).await?;
                 let container = self.containers.running().await?;
-                self.start((key, asked), &call, (&container, request, limits))?
+                self.start((key, asked, attempt), &call, (&container, request, limits))?
             }
         };
         if command.request.is_some_and(|first| first != asked) {
@@ -102,6 +109,12 @@ impl Commands {
         }
         let patience = if call.stdin_open { Duration::ZERO } else { WAIT_MAX };
         self.answer(key, &command, [0; 2], patience).await
+    }
+
+    fn refuse(&self, Refusal { key, attempt, error }: Refusal) -> bool {
+        let table = &mut *self.table.lock();
+        table.refusals.record(Some(attempt), error);
+        table.by_key.get(&blake3::hash(key.as_bytes())).is_some_and(|it| it.refusal().is_none())
     }
 
     async fn read(self: Arc<Self>, call: ReadOutput) -> Result<ExecProgress> {
@@ -172,18 +185,18 @@ impl Commands {
 
     fn start(
         self: &Arc<Self>,
-        (key, asked): (Hash, Hash),
+        (key, asked, attempt): (Hash, Hash, Option<Attempt>),
         call: &Exec,
         (container, request, limits): (&Arc<Container>, Request, Limits),
     ) -> Result<Arc<Command>> {
         let (data, mut table) = (call.stdin_base64.bytes()?, self.table.lock());
-        if let Some(first) = table.by_key.get(&key) {
-            return Ok(first.clone());
+        if let Some(first) = table.started(key, attempt)? {
+            return Ok(first);
         }
         table.check_room()?;
         let (launched, input) = Launched::new(container, request, self.containers.clock(limits))
             .map_err(|cause| Error::unavailable(format!("cannot start the command: {cause}")))?;
-        let command = Command::new(asked, &launched, input);
+        let command = Command::new(asked, attempt, &launched, input);
         table.by_key.insert(key, command.clone());
         table.running += 1;
 
@@ -212,6 +225,16 @@ impl Commands {
 }
 
 impl Table {
+    /// The command that has the key, or `None` if this copy may start one.
+    fn started(&mut self, key: Hash, attempt: Option<Attempt>) -> Result<Option<Arc<Command>>> {
+        if let Some(command) = self.by_key.get(&key) {
+            let Some(refusal) = command.refusal() else { return Ok(Some(command.clone())) };
+            // Its caller may have heard of that from `exec/read`, which no server records.
+            self.refusals.record(command.attempt, refusal);
+        }
+        self.refusals.check(attempt).map(|()| None)
+    }
+
     fn check_room(&self) -> Result<()> {
         if self.by_key.len() >= KEYS_MAX {
             Err(Error::invalid(format!("a lease runs at most {KEYS_MAX} commands"))

@@ -18,6 +18,8 @@ mod files;
 mod images;
 mod limits;
 mod metrics;
+mod older_shims;
+mod refusals;
 mod relay;
 mod rooted;
 mod running;

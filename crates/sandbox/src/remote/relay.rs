@@ -10,9 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result, Snapshot};
 use forklog_host::Host;
-use forklog_protocol::api::{Base64, ControlCommand, Exec, ExecProgress, Limits};
+use forklog_protocol::api::{Base64, Exec, ExecProgress, Limits};
 use forklog_protocol::node::{StartContainers, ToShim};
-use forklog_protocol::{Call, Router, Wire, while_wanted};
+use forklog_protocol::{Attempted, Call, Router, Wire, while_wanted};
 use forklog_tree::{Chunks, Kind, Tree};
 use parking_lot::Mutex;
 use rustix::process::geteuid;
@@ -26,6 +26,7 @@ use super::bundle::COVERED_PATHS;
 use super::container::{StartContainer, UseImage};
 use super::images::Images;
 use super::metrics::ContainerMetrics;
+use super::older_shims::{self, Adapted};
 use super::runtime::{Runtime, no_runtime};
 use super::{WAIT_MAX, shim};
 use crate::registry::{address, greeted};
@@ -108,7 +109,7 @@ impl Relay {
     /// Returns false if the image has not yet arrived.
     async fn bring_image(
         &self,
-        Exec { lease, image: name, .. }: Exec,
+        Attempted { call: Exec { lease, image: name, .. }, .. }: Attempted<Exec>,
         workspace: &Tree,
         limits: &Limits,
         image: &Snapshot,
@@ -213,24 +214,16 @@ pub async fn ask_running_shim(
     body: &[u8],
 ) -> io::Result<Result<Bytes>> {
     let ((mut socket, version), mut reply) = (connect(mount).await?, Vec::new());
-    let body = match version.map_or_else(|| for_first_shim(name, body), |_| Ok(None)) {
-        Ok(adapted) => [name.as_bytes(), b"\n", adapted.as_deref().unwrap_or(body)].concat(),
+    let body = match older_shims::adapt(version, name, body) {
+        Ok(Adapted::Unchanged) => [name.as_bytes(), b"\n", body].concat(),
+        Ok(Adapted::Call(body)) => [name.as_bytes(), b"\n", &body].concat(),
+        Ok(Adapted::Answer(answer)) => return Ok(Ok(answer)),
         Err(refusal) => return Ok(Err(refusal)),
     };
     socket.write_all(&body).await?;
     socket.shutdown().await?;
     socket.read_to_end(&mut reply).await?;
     postcard::from_bytes(&reply).map_err(io::Error::other)
-}
-
-/// A shim of the first release has no clock that could stop, and refuses a field that it does not know.
-fn for_first_shim(name: &str, body: &[u8]) -> Result<Option<Bytes>> {
-    let exec = (name == Exec::NAME).then(|| Exec::WIRE.decode::<Exec>(body)).transpose()?;
-    if name == ControlCommand::NAME || exec.as_ref().is_some_and(|it| it.terminal.is_some()) {
-        return Err(Error::invalid("the lease's container is older than terminals and signals")
-            .with_hint("pause and resume to get a new one"));
-    }
-    Ok(exec.map(|call| Exec::WIRE.encode(&Exec { timeout: None, ..call })))
 }
 
 /// Returns the shim's version too.

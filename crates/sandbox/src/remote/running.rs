@@ -10,8 +10,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use blake3::Hash;
-use forklog_core::Result;
+use forklog_core::{Error, ErrorKind, Result};
 use forklog_init::{Ids, Order, Request, Size};
+use forklog_protocol::Attempt;
 use forklog_protocol::api::{
     ControlCommand, ExecOutcome, ExecProgress, PIECE_BYTES_MAX, TerminalSize,
 };
@@ -43,6 +44,8 @@ const STDERR: usize = 1;
 pub struct Command {
     /// `None` if it was killed before its `exec` came.
     pub request: Option<Hash>,
+    /// The copy of its `exec` that started it.
+    pub attempt: Option<Attempt>,
     pub state: watch::Sender<State>,
     pub input: Arc<tokio::sync::Mutex<Input>>,
     pub killed: CancellationToken,
@@ -106,16 +109,26 @@ impl Launched {
 }
 
 impl Command {
-    pub fn new(request: Hash, launched: &Launched, input: pipe::Sender) -> Arc<Self> {
+    pub fn new(
+        request: Hash,
+        attempt: Option<Attempt>,
+        launched: &Launched,
+        input: pipe::Sender,
+    ) -> Arc<Self> {
         let (request, supervisor) = (Some(request), Arc::downgrade(&launched.supervisor));
         let input = Arc::new(Input::new(Some(input)).into());
-        Arc::new(Self { request, input, supervisor, ..Self::default() })
+        Arc::new(Self { request, attempt, input, supervisor, ..Self::default() })
     }
 
     pub fn killed_early() -> Arc<Self> {
         let outcome = Some(Ok(ExecOutcome::of_signal(Signal::KILL.as_raw() as u8)));
         let state = watch::Sender::new(State { outcome, ..State::default() });
         Arc::new(Self { state, ..Self::default() })
+    }
+
+    /// Why it was never started, if that is known by now.
+    pub fn refusal(&self) -> Option<Error> {
+        self.state.borrow().outcome.clone()?.err().filter(|it| it.kind == ErrorKind::Invalid)
     }
 
     pub fn control(&self, call: &ControlCommand) {

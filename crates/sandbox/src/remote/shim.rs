@@ -38,7 +38,7 @@ use crate::{LeaseMount, greeting};
 pub const NAME: &str = "forklog-shim";
 pub const SOCKET: &str = "shim";
 /// A shim greets with this, since it outlives upgrades of its host. The first release sent `null`.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Settings {

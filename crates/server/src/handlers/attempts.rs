@@ -56,12 +56,12 @@ impl Routes {
 }
 
 /// For a caller that does not number its copies, each one is a series.
-fn first(node: &Node) -> Attempt {
+pub(super) fn first(node: &Node) -> Attempt {
     Attempt { series: node.env.random(), number: 0, oldest_awaited: 0 }
 }
 
 /// A server that follows a shard to its next leader has itself sent a second copy.
-fn mark<C>(node: &Node, call: &mut Attempted<C>, is_resent: bool) {
+pub(super) fn mark<C>(node: &Node, call: &mut Attempted<C>, is_resent: bool) {
     let attempt = call.attempt.get_or_insert_with(|| first(node));
     attempt.number = attempt.number.max(is_resent.into());
 }

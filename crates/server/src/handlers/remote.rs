@@ -6,12 +6,13 @@ use std::time::Duration;
 use forklog_core::{Error, ErrorKind, LeaseId, Result, Snapshot};
 use forklog_ledger::{leases, limits};
 use forklog_protocol::api::{
-    Base64, ControlCommand, Exec, ExecProgress, Get, KillCommand, Put, ReadOutput, WriteInput,
+    Base64, ControlCommand, Done, Exec, ExecProgress, Get, KillCommand, Put, ReadOutput, WriteInput,
 };
-use forklog_protocol::node::{AfterFlush, ToShim};
-use forklog_protocol::{Call, namespace, while_wanted};
+use forklog_protocol::node::{AfterFlush, Refusal, RefuseExec, RefusePut, ToShim};
+use forklog_protocol::{Attempted, Call, namespace, while_wanted};
 use tokio::time::Instant;
 
+use super::attempts::{first, mark};
 use super::saves;
 use crate::{Routes, ShardLeader};
 
@@ -21,34 +22,72 @@ const STALE_AFTER: Duration = Duration::from_millis(5);
 const REPEATED_BYTES_MAX: usize = 16 << 10;
 
 pub fn register(routes: &mut Routes) {
-    routes.on_leader_of(|_, call: &Exec| Ok(call.lease.session.shard()), exec);
-    routes.on_leader(|led, call: ReadOutput| pass_on(led, call.lease, call, None));
-    routes.on_leader(|led, call: WriteInput| pass_on(led, call.lease, call, None));
-    routes.on_leader(|led, call: ControlCommand| pass_on(led, call.lease, call, None));
-    routes.on_leader(|led, call: KillCommand| pass_on(led, call.lease, call, None));
-    routes.on_leader(|led, call: Put| pass_on(led, call.lease, call, None));
-    routes.on_leader(|led, call: Get| pass_on(led, call.lease, call, None));
+    routes.on_leader_marking(
+        |_, it: &Attempted<Exec>| Ok(it.call.lease.session.shard()),
+        mark,
+        exec,
+    );
+    routes.on_leader_marking(|_, it: &Attempted<Put>| Ok(it.call.lease.session.shard()), mark, put);
+    routes.on_leader(|led, call: ReadOutput| pass_on(led, call.lease, call));
+    routes.on_leader(|led, call: WriteInput| pass_on(led, call.lease, call));
+    routes.on_leader(|led, call: ControlCommand| pass_on(led, call.lease, call));
+    routes.on_leader(|led, call: KillCommand| pass_on(led, call.lease, call));
+    routes.on_leader(|led, call: Get| pass_on(led, call.lease, call));
 }
 
-async fn exec(led: Arc<ShardLeader>, call: Exec) -> Result<<Exec as Call>::Reply> {
-    let lease = call.lease;
-    let Some(name) = call.image.clone() else { return pass_on(led, lease, call, None).await };
-    // With an image the call names no family, so nothing has checked this yet.
-    namespace()?.check(lease.session.family)?;
+async fn exec(led: Arc<ShardLeader>, copy: Attempted<Exec>) -> Result<ExecProgress> {
+    let Exec { lease, key, image, .. } = &copy.call;
+    if image.is_some() {
+        // With an image the call names no family, so nothing has checked this yet.
+        namespace()?.check(lease.session.family)?;
+    }
     // The host is asked first, since a container outlives the base that it was made from.
-    match pass_on(led.clone(), lease, call.clone(), None).await {
-        Err(error) if error.kind == ErrorKind::NotFound => {
-            let send = |files| pass_on(led.clone(), lease, call, Some(files));
-            super::bases::with_files(&led.node, name, send).await
+    let answer = match (pass_on_with(&led, *lease, &copy, None).await, image) {
+        (Err(error), Some(name)) if error.kind == ErrorKind::NotFound => {
+            let send = |files| pass_on_with(&led, *lease, &copy, Some(files));
+            super::bases::with_files(&led.node, name.clone(), send).await
         }
-        answer => answer,
+        (answer, _) => answer,
+    };
+    make_final(&led, (*lease, key), &copy, answer, RefuseExec).await
+}
+
+async fn put(led: Arc<ShardLeader>, copy: Attempted<Put>) -> Result<Done> {
+    let answer = pass_on_with(&led, copy.call.lease, &copy, None).await;
+    make_final(&led, (copy.call.lease, &copy.call.key), &copy, answer, RefusePut).await
+}
+
+/// Gives a refusal only once the shim knows of it, whoever's it was. Another copy may be on its way
+/// there, from the caller or from a server, and only the shim can put the two in order.
+async fn make_final<C: Call, R: Call<Reply = bool>>(
+    led: &Arc<ShardLeader>,
+    (lease, key): (LeaseId, &str),
+    copy: &Attempted<C>,
+    answer: Result<C::Reply>,
+    refuse: fn(Refusal) -> R,
+) -> Result<C::Reply> {
+    // After these two no copy can apply, since the lease, the shim or the key is spent.
+    let is_spent = |error: &Error| matches!(error.kind, ErrorKind::Fenced | ErrorKind::Interrupted);
+    let error = match answer {
+        Err(error) if !error.is_retryable() && !is_spent(&error) => error,
+        answer => return answer,
+    };
+    let attempt = copy.attempt.unwrap_or_else(|| first(&led.node));
+    let refusal = refuse(Refusal { key: key.to_owned(), attempt, error: error.clone() });
+    match pass_on_with(led, lease, &refusal, None).await? {
+        true => pass_on_with(led, lease, copy, None).await,
+        false => Err(error),
     }
 }
 
-async fn pass_on<C: Call>(
-    led: Arc<ShardLeader>,
+async fn pass_on<C: Call>(led: Arc<ShardLeader>, lease: LeaseId, call: C) -> Result<C::Reply> {
+    pass_on_with(&led, lease, &call, None).await
+}
+
+async fn pass_on_with<C: Call>(
+    led: &Arc<ShardLeader>,
     lease: LeaseId,
-    call: C,
+    call: &C,
     image: Option<Snapshot>,
 ) -> Result<C::Reply> {
     let view = led.shard.view();
@@ -61,7 +100,7 @@ async fn pass_on<C: Call>(
     }
     let limits = limits::of(&view, lease.session).await?.in_force();
     drop(view);
-    let call = ToShim { lease, name: C::NAME.into(), body: C::WIRE.encode(&call), image, limits };
+    let call = ToShim { lease, name: C::NAME.into(), body: C::WIRE.encode(call), image, limits };
     let ask = || async {
         tokio::select! {
             biased;
@@ -95,7 +134,7 @@ async fn pass_on<C: Call>(
     }
     // `fenced` is final, so it is said only once the lease's end is committed. A `sync` sees to
     // that, whether the host is pausing the lease, has lost it or is gone.
-    Err(match saves::flush(led, lease, AfterFlush::CarryOn).await {
+    Err(match saves::flush(led.clone(), lease, AfterFlush::CarryOn).await {
         Ok(_) => Error::unavailable(format!("{} did not answer for {lease}", holder.host.name)),
         Err(error) => error,
     })

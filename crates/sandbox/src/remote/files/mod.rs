@@ -11,6 +11,7 @@ use std::sync::Arc;
 use forklog_core::{Error, Result};
 use forklog_protocol::Router;
 use forklog_protocol::api::FilePath;
+use forklog_protocol::node::RefusePut;
 
 use self::paths::Paths;
 use self::reading::Gets;
@@ -26,6 +27,8 @@ impl Files {
 
     pub fn register(self, router: &mut Router) {
         let (puts, gets) = (Puts::new(self.0.clone()), Gets::new(self.0));
+        let this = puts.clone();
+        router.on(move |RefusePut(refusal)| this.clone().refuse(refusal));
         router.on(move |call| puts.clone().put(call));
         router.on(move |call| gets.clone().get(call));
     }

@@ -11,8 +11,9 @@ use std::sync::Arc;
 
 use blake3::Hash;
 use forklog_core::{Error, Result};
-use forklog_protocol::Call;
 use forklog_protocol::api::{Done, FilePath, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind};
+use forklog_protocol::node::Refusal;
+use forklog_protocol::{Attempt, Attempted, Call};
 use rustix::fs::{AtFlags, FileType, Gid, Mode, OFlags, Stat, Uid};
 use rustix::fs::{chownat, fchmod, mkdirat, openat, statat, symlinkat, unlinkat};
 use rustix::io::Errno;
@@ -21,6 +22,7 @@ use tokio::sync::{Mutex, Semaphore};
 use super::paths::{LastLink, Paths, Root};
 use super::{blocking, refusal};
 use crate::remote::commands::{fingerprints, key_reused};
+use crate::remote::refusals::Refusals;
 
 /// Every key lasts as long as the lease. This many take some 70 MB, and can carry 500 GB.
 const KEYS_MAX: usize = 1_000_000;
@@ -46,6 +48,7 @@ struct DonePuts {
     requests: HashMap<ShortHash, ShortHash>,
     /// The file that each series of calls may be half way through, with its inode number.
     unfinished: HashMap<ShortHash, (ShortHash, u64)>,
+    refusals: Refusals,
 }
 
 type ShortHash = [u8; 16];
@@ -55,23 +58,40 @@ impl Puts {
         Arc::new(Self { paths, waiting: Semaphore::new(WAITING_BYTES_MAX), done: Arc::default() })
     }
 
-    pub async fn put(self: Arc<Self>, call: Put) -> Result<Done> {
+    pub async fn put(self: Arc<Self>, copy: Attempted<Put>) -> Result<Done> {
+        let Attempted { call, attempt } = copy;
         let bytes = Put::WIRE.encode(&call).len() + (call.files.len() + 1) * FILE_OVERHEAD_BYTES;
         let bytes = bytes.min(WAITING_BYTES_MAX) as u32;
         let busy = |_| Error::unavailable(format!("too many puts wait for lease {}", call.lease));
         let _waiting = self.waiting.try_acquire_many(bytes).map_err(busy)?;
         let (paths, mut done) = (self.paths.clone(), self.done.clone().lock_owned().await);
-        blocking(move || done.put(&paths, &call, KEYS_MAX)).await.map(|()| Done {})
+        blocking(move || done.put(&paths, &call, attempt, KEYS_MAX)).await.map(|()| Done {})
+    }
+
+    pub async fn refuse(self: Arc<Self>, Refusal { key, attempt, error }: Refusal) -> Result<bool> {
+        let bytes = (FILE_OVERHEAD_BYTES + key.len() + error.message.len()).min(WAITING_BYTES_MAX);
+        let busy = |_| Error::unavailable("too many puts wait for the lease");
+        let _waiting = self.waiting.try_acquire_many(bytes as u32).map_err(busy)?;
+        let mut done = self.done.lock().await;
+        done.refusals.record(Some(attempt), error);
+        Ok(done.requests.contains_key(&shorten(blake3::hash(key.as_bytes()))))
     }
 }
 
 impl DonePuts {
-    fn put(&mut self, paths: &Paths, call: &Put, keys_max: usize) -> Result<()> {
+    fn put(
+        &mut self,
+        paths: &Paths,
+        call: &Put,
+        attempt: Option<Attempt>,
+        keys_max: usize,
+    ) -> Result<()> {
         let (key, request) = fingerprints(&call.key, call)?;
         let (key, request) = (shorten(key), shorten(request));
         if let Some(first) = self.requests.get(&key) {
             return if *first == request { Ok(()) } else { Err(key_reused(&call.key)) };
         }
+        self.refusals.check(attempt)?;
         if self.requests.len() >= keys_max {
             return Err(Error::invalid(format!("a lease takes at most {keys_max} calls of put"))
                 .with_hint("pause the session, and resume it"));
@@ -126,6 +146,10 @@ impl<'a> Writer<'a> {
         data: &[u8],
         begun: Option<u64>,
     ) -> io::Result<Option<u64>> {
+        let last_name = path.rsplit(|&byte| byte == b'/').next();
+        if entry.kind != PutKind::Directory && matches!(last_name, Some(b"" | b"." | b"..")) {
+            return Err(io::Error::other("the path is a directory's; add the name of the file"));
+        }
         let path = self.root.resolve(path, LastLink::Keep)?;
         let written = File::from(match entry.kind {
             PutKind::Symlink => return self.symlink(&path, data).map(|()| None),
@@ -257,7 +281,7 @@ mod tests {
     #[test]
     fn past_the_limit_a_new_key_is_refused_and_none_is_forgotten() {
         let (dir, mut done) = (tempfile::tempdir().unwrap(), DonePuts::default());
-        let mut put = |key, byte| done.put(&paths(dir.path()), &call(key, 0, byte), 2);
+        let mut put = |key, byte| done.put(&paths(dir.path()), &call(key, 0, byte), None, 2);
         put("first", 1).and(put("second", 2)).unwrap();
         assert_eq!(put("third", 3).unwrap_err().kind, ErrorKind::Invalid);
         assert_eq!(put("first", 3).unwrap_err().kind, ErrorKind::KeyReused);
@@ -277,9 +301,9 @@ mod tests {
         ];
         for replace in replacements {
             let mut done = DonePuts::default();
-            done.put(&paths(dir.path()), &call("k/0", 0, 1), 9).unwrap();
+            done.put(&paths(dir.path()), &call("k/0", 0, 1), None, 9).unwrap();
             fs::rename(&file, &aside).and_then(|()| replace()).unwrap();
-            assert!(done.put(&paths(dir.path()), &call("k/1", 1, 1), 9).is_err());
+            assert!(done.put(&paths(dir.path()), &call("k/1", 1, 1), None, 9).is_err());
             assert_eq!(fs::read(&file).unwrap(), b"other");
         }
     }
@@ -290,7 +314,8 @@ mod tests {
         let puts = Puts::new(paths(dir.path()).into());
         let held_up = puts.done.lock().await;
         let mut calls = Vec::from_iter((0..64).map(|n| {
-            Box::pin(futures::future::maybe_done(puts.clone().put(call(&n.to_string(), 0, 1))))
+            let copy = Attempted { call: call(&n.to_string(), 0, 1), attempt: None };
+            Box::pin(futures::future::maybe_done(puts.clone().put(copy)))
         }));
         for call in &mut calls {
             _ = futures::poll!(call);

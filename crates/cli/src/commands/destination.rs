@@ -1,0 +1,57 @@
+//! Writes the file that a `get` has fetched, so that a failure leaves the old one as it was.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
+
+/// The kernel follows no more.
+const LINKS_MAX: usize = 40;
+/// The umask applies to it.
+const NEW_FILE_MODE: u32 = 0o666;
+
+/// Returns the number of bytes. A link is followed, and the new file has the old one's mode and owner.
+pub fn write_whole(file: &Path, contents: &mut impl Read) -> io::Result<u64> {
+    let old = match file.metadata() {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => None,
+        found => Some(found?),
+    };
+    let name = match follow_links(file)? {
+        Some(name) if old.as_ref().is_none_or(|it| it.is_file()) => name,
+        // A pipe, a device or a descriptor such as `/dev/stdout` has no name that could be taken over.
+        _ => return io::copy(contents, &mut File::create(file)?),
+    };
+    if old.is_some() {
+        // A rename would get round the mode of a file that is not to be written.
+        rustix::fs::access(&name, rustix::fs::Access::WRITE_OK)?;
+    }
+    let mode = Permissions::from_mode(old.as_ref().map_or(NEW_FILE_MODE, |it| it.mode() & 0o777));
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(".forklog-get-").permissions(mode.clone());
+    let mut new = builder.tempfile_in(name.parent().unwrap_or(&name))?;
+    let bytes = io::copy(contents, new.as_file_mut())?;
+    if let Some(old) = old {
+        // Only root can give a file away, but a member can keep its group.
+        let give = |uid| fchown(new.as_file(), uid, Some(old.gid()));
+        let _ = give(Some(old.uid())).or_else(|_| give(None));
+        new.as_file().set_permissions(mode)?;
+    }
+    // Some file systems report a full disk no sooner than this.
+    new.as_file().sync_all()?;
+    Ok(new.persist(name).map(|_| bytes)?)
+}
+
+/// The name that a write to `file` would reach, which need not exist. `None` if the way leads through
+/// `/proc`, whose links stand for open files.
+fn follow_links(file: &Path) -> io::Result<Option<PathBuf>> {
+    let mut name = std::path::absolute(file)?;
+    for _ in 0..LINKS_MAX {
+        let Ok(target) = fs::read_link(&name) else { break };
+        name.pop();
+        if rustix::fs::statfs(&name)?.f_type == rustix::fs::PROC_SUPER_MAGIC {
+            return Ok(None);
+        }
+        name.push(target);
+    }
+    Ok(Some(name))
+}

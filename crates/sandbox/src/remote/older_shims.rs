@@ -1,0 +1,49 @@
+//! A shim outlives upgrades of its host, and refuses a field or a call that it does not know.
+
+use bytes::Bytes;
+use forklog_core::{Error, Result};
+use forklog_protocol::api::{ControlCommand, Exec, Put};
+use forklog_protocol::node::{Refusal, RefuseExec, RefusePut};
+use forklog_protocol::{Attempted, Call, Wire};
+
+/// The first version that remembers refusals.
+const WITH_REFUSALS: u32 = 3;
+
+pub enum Adapted {
+    Unchanged,
+    Call(Bytes),
+    /// The shim is not to be asked.
+    Answer(Bytes),
+}
+
+/// A shim of the first release names no `version`. It has no terminals, and no clock that could stop.
+pub fn adapt(version: Option<u32>, name: &str, body: &[u8]) -> Result<Adapted> {
+    let too_old = || {
+        Error::invalid("the lease's container is older than terminals and signals")
+            .with_hint("pause and resume to get a new one")
+    };
+    let is_first = version.is_none();
+    match name {
+        _ if version >= Some(WITH_REFUSALS) => Ok(Adapted::Unchanged),
+        ControlCommand::NAME if is_first => Err(too_old()),
+        Exec::NAME => match Wire::Json.decode::<Attempted<Exec>>(body)?.call {
+            Exec { terminal: Some(_), .. } if is_first => Err(too_old()),
+            call => {
+                let timeout = call.timeout.filter(|_| !is_first);
+                Ok(Adapted::Call(Wire::Json.encode(&Exec { timeout, ..call })))
+            }
+        },
+        Put::NAME => {
+            Ok(Adapted::Call(Wire::Json.encode(&Wire::Json.decode::<Attempted<Put>>(body)?.call)))
+        }
+        RefuseExec::NAME | RefusePut::NAME => match Wire::Json.decode::<Refusal>(body)? {
+            Refusal { attempt, .. } if attempt.number == 0 => {
+                Ok(Adapted::Answer(Wire::Json.encode(&false)))
+            }
+            Refusal { error, .. } => {
+                Err(Error::unavailable(format!("{error}, but another copy of the call may apply")))
+            }
+        },
+        _ => Ok(Adapted::Unchanged),
+    }
+}

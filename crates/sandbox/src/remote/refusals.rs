@@ -1,0 +1,53 @@
+//! The series of copies whose caller has been refused. A copy that comes late must not apply, though
+//! its key stays free for another try.
+
+use std::collections::HashMap;
+
+use forklog_core::{Error, Result};
+use forklog_protocol::Attempt;
+
+/// None can be forgotten. This is room for some 100,000 of the usual length.
+const BYTES_MAX: usize = 32 << 20;
+/// About what one takes besides its text.
+const OVERHEAD_BYTES: usize = 192;
+
+#[derive(Default)]
+pub struct Refusals {
+    by_series: HashMap<u64, Error>,
+    bytes: usize,
+}
+
+impl Refusals {
+    /// Once there is no room, [`Self::check`] stops every copy of any call.
+    pub fn record(&mut self, attempt: Option<Attempt>, error: Error) {
+        if let Some(Attempt { series, .. }) = attempt.filter(|_| self.check(attempt).is_ok()) {
+            self.bytes += OVERHEAD_BYTES + error.message.len();
+            self.by_series.insert(series, error);
+        }
+    }
+
+    pub fn check(&self, attempt: Option<Attempt>) -> Result<()> {
+        match attempt.and_then(|it| self.by_series.get(&it.series)) {
+            Some(refusal) => Err(refusal.clone()),
+            None if self.bytes < BYTES_MAX => Ok(()),
+            None => Err(Error::invalid("the lease has had too many calls refused")
+                .with_hint("pause the session, and resume it")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_for_which_there_is_no_room_is_final_too() {
+        let mut refusals = Refusals::default();
+        let copy = |series| Some(Attempt { series, number: 0, oldest_awaited: 0 });
+        for series in 0..64 {
+            refusals.record(copy(series), Error::not_found("x".repeat(1 << 20)));
+        }
+        assert_eq!(refusals.by_series.len(), 32);
+        assert!((0..64).all(|series| refusals.check(copy(series)).is_err()));
+    }
+}

@@ -1,0 +1,100 @@
+"""A refusal of `put` or `exec` is final, and leaves the key free."""
+
+import base64
+import time
+from typing import Any
+
+import pytest
+
+from harness import TRIGGER, Cluster, Mount, Scene, eventually, promise
+
+
+def ask(cluster: Cluster, name: str, body: dict[str, Any], series: int, number: int) -> str:
+    """Sends one numbered copy, and gives the kind of its error or `ok`."""
+    attempt = {"series": series, "number": number, "oldest_awaited": number}
+    reply = cluster.post(name, json=body | {"attempt": attempt})
+    return "ok" if reply.status_code == 200 else reply.json()["error"]["kind"]
+
+
+def put_of(mount: Mount, text: str) -> dict[str, Any]:
+    file = {"path": "file", "data_base64": base64.b64encode(text.encode()).decode()}
+    return {"lease": mount.lease, "key": "key", "files": [file]}
+
+
+def test_copies_that_a_slow_link_held_back_do_not_apply(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc")
+    mount, link = cluster.container("mkdir -p file/in-the-way"), scene.link(cluster.url)
+    for name in ("old", "new"):
+        (scene.directory / name).write_text(name)
+    if TRIGGER:
+        link.to_server.clear()
+    slow = ["--json", *cluster.through(link.url, cluster.url)]
+    assert cluster.run(*slow, "put", mount.lease, "old", "/file").kind == "invalid"
+    touch = ["exec", mount.lease, "--user=bob", "--", "touch", "/tmp/ran"]
+    assert cluster.run(*slow, *touch).kind == "invalid"
+    cluster.exec(mount, "rm -r /file; echo bob:x:7:7::/:/bin/sh >> /etc/passwd").ok()
+    cluster.call("put", mount.lease, "new", "/file")
+    link.to_server.set()
+    time.sleep(3)
+    seen = (mount.path / "file").read_text(), (mount.path / "tmp/ran").exists()
+    promise(seen == ("new", False), seen)
+
+
+def test_a_late_copy_of_a_put_is_refused_and_a_new_try_is_not(cluster: Cluster) -> None:
+    mount = cluster.resume(cluster.create(cluster.base("mkdir -p file/in-the-way")))
+    assert ask(cluster, "put", put_of(mount, "text"), series=1, number=1) == "invalid"
+    (mount.path / "file/in-the-way").rmdir()
+    late = ask(cluster, "put", put_of(mount, "text"), series=1, number=0)
+    promise(late == "invalid" and (mount.path / "file").is_dir(), late)
+    assert ask(cluster, "put", put_of(mount, "text"), series=2, number=0) == "ok"
+    assert (mount.path / "file").read_text() == "text"
+
+
+@pytest.mark.parametrize("refuser", ["server", "shim", "supervisor"])
+def test_a_late_copy_of_an_exec_is_refused_and_a_new_try_is_not(scene: Scene, refuser: str) -> None:
+    cluster = scene.up("--runtime=runc")
+    mount = cluster.resume()
+    call = {"lease": mount.lease, "key": "key", "image": "root", "user": "bob", "cwd": "dir"}
+    call |= {"command": ["sh", "-c", "echo >> /workspace/dir/runs"]}
+    needs = {
+        "server": lambda: cluster.image("", "--name=root"),
+        "shim": lambda: cluster.exec(
+            mount, "echo bob:x:0:0::/:/bin/sh >> /etc/passwd", "--image=root"
+        ).ok(),
+        "supervisor": (mount.path / "dir").mkdir,
+    }
+    steps = list(needs.values())
+    first_missing = list(needs).index(refuser)
+    for step in steps[:first_missing]:
+        step()
+    refusal = ask(cluster, "exec", call, series=1, number=1)
+    assert refusal == ("not_found" if refuser == "server" else "invalid")
+    for step in steps[first_missing:]:
+        step()
+    late = ask(cluster, "exec", call, series=1, number=0)
+    promise(late == refusal and not (mount.path / "dir/runs").exists(), late)
+    again = [ask(cluster, "exec", call, series=series, number=0) for series in (2, 3)]
+    promise(again == ["ok", "ok"], again)
+    eventually((mount.path / "dir/runs").exists)
+    assert (mount.path / "dir/runs").read_text() == "\n"
+
+
+def test_the_key_of_a_command_that_never_started_can_be_used_again(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc")
+    mount = cluster.container()
+    flags = ["--key=key", "--cwd=/later", "--json"]
+    if TRIGGER:
+        assert cluster.exec(mount, "cat", *flags, given=b"input").kind == "invalid"
+    (mount.path / "later").mkdir()
+    again = cluster.exec(mount, "cat", *flags, given=b"input")
+    promise((again.kind, again.err) == ("ok", "input"), again)
+
+
+def test_a_server_that_is_silent_costs_a_command_one_wait(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc")
+    mount, link = cluster.container(), scene.link(cluster.url)
+    if TRIGGER:
+        link.to_server.clear()
+    flags = ["--time-limit=30", *cluster.through(link.url, cluster.url)]
+    printed = cluster.exec(mount, "head -c 10000000 /dev/zero", *flags)
+    promise((printed.code, len(printed.out)) == (0, 10_000_000), printed.err)
