@@ -20,13 +20,16 @@ PROBE = r"""
 
 int main(int count, char **words) {
     char text[32] = "#";
+    long key;
     switch (words[1][0]) {
     case 'l': /* Logs in, as PAM does, and stores a key. */
         syscall(SYS_keyctl, KEYCTL_JOIN_SESSION_KEYRING, NULL);
-        if (syscall(SYS_add_key, "user", "name", "secret", 6, KEY_SPEC_SESSION_KEYRING) < 0) return 1;
+        if (syscall(SYS_add_key, "user", "name", "secret", 6, KEY_SPEC_SESSION_KEYRING) < 0)
+            return 1;
         return execvp(words[2], words + 2);
     case 'r':
-        syscall(SYS_keyctl, KEYCTL_READ, syscall(SYS_request_key, "user", "name", NULL, 0), text, 31);
+        key = syscall(SYS_request_key, "user", "name", NULL, 0);
+        syscall(SYS_keyctl, KEYCTL_READ, key, text, 31);
         return puts(text) < 0;
     default: /* The kernel ignores the upper half of the request. */
         syscall(SYS_ioctl, 0, TIOCSTI | 1ul << 32, text);
