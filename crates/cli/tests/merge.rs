@@ -281,3 +281,18 @@ fn a_fork_that_wrote_nothing_counts_as_its_parent_after_collection_and_between_f
         assert_eq!(cluster.edit(target, SHOW), "a:2 b:3 d/x:d/x");
     }
 }
+
+#[test]
+fn the_start_of_a_family_is_older_than_any_other_familys_work() {
+    let cluster = Cluster::start();
+    let base = cluster.base("echo 0 > f");
+    let [root, fix] = [(); 2].map(|()| cluster.ok(&format!("create {base}")));
+    let [idle, editor] = cluster.fork(&root, 2).try_into().unwrap();
+    cluster.edit(&fix, "echo 1 > f");
+    for target in [&idle, &editor] {
+        cluster.ok(&format!("merge {fix} --into {target}"));
+    }
+    cluster.edit(&editor, "echo 2 > f");
+    cluster.ok(&format!("merge {idle} --into {editor}"));
+    assert_eq!(cluster.edit(&editor, "cat f"), "2");
+}

@@ -235,8 +235,8 @@ pub struct MergeRecord {
     /// `None` if the files stay as they are.
     pub change: Option<Change>,
     pub policy: MergePolicy,
-    /// Whether the policy excludes any path.
-    pub excludes: bool,
+    /// What the link says was left out, if anything was.
+    pub exclusion: Option<MergePolicy>,
 }
 
 /// Adds a record with two parents to a session that nobody holds, and returns its position.
@@ -246,11 +246,9 @@ pub async fn merge(
     merge: MergeRecord,
     now: Timestamp,
 ) -> Result<Position> {
-    let MergeRecord { upload, source, source_depth, change, policy, excludes } = merge;
+    let MergeRecord { upload, source, source_depth, change, policy, exclusion } = merge;
     uploads::opened(txn, upload).await?;
-    // A link that names the preset stands for the paths that it excluded in stored format 1.
-    let exclusion = MergePolicy { exclude: policy.exclude.clone(), ..MergePolicy::default() };
-    let policies = Vec::from_iter(excludes.then_some(exclusion));
+    let policies = Vec::from_iter(exclusion);
     let cause = Cause::Merged { source, policy: Box::new(policy) };
     let depth = extend(txn, target, change, cause, source_depth, now).await?;
     target.written_on = None;

@@ -77,8 +77,8 @@ async fn write_rows() -> Result<Vec<(Bytes, Bytes)>> {
     let upload = uploads::open(txn, id.family, Purpose::Work).await?;
     let policy = MergePolicy { exclude: vec!["*.o".into()], ..MergePolicy::default() };
     let source = child.at_head();
-    let merge =
-        MergeRecord { upload, source, source_depth: 2, change: None, policy, excludes: true };
+    let exclusion = Some(policy.clone());
+    let merge = MergeRecord { upload, source, source_depth: 2, change: None, policy, exclusion };
     history::merge(txn, &mut parent, merge, NOW).await?;
     IdempotencyKey { scope: Scope::Session(id), ..keyed }.record(txn, &Position(2));
     txn.set(Name::Host("host".into()), &Heard);

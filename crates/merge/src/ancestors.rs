@@ -147,6 +147,7 @@ impl<G: Graph> Search<'_, G> {
 /// point is its own ancestor. `ignored` and `met` are as for [`Ancestry`](crate::Ancestry).
 ///
 /// The start of a fork counts as the point that it was forked from, since it has the same files.
+/// So does position 0 of any session as the base, from which every other family descends too.
 pub async fn newest_common_ancestors(
     graph: &impl Graph,
     tips: [Point; 2],
@@ -154,6 +155,9 @@ pub async fn newest_common_ancestors(
     met: &mut BTreeSet<Exclusion>,
 ) -> Result<Vec<Point>> {
     let mut answers = search(graph, tips, ignored, met).await?;
+    if answers.iter().any(|it| it.position > Position(0)) {
+        answers.retain(|it| it.position > Position(0));
+    }
     for point in answers.clone().into_iter().rev() {
         let mut origin = point;
         while answers.len() > 1

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use gix_glob::Pattern;
-use gix_glob::pattern::Case;
+use gix_glob::pattern::{self, Case};
 use gix_glob::wildmatch::Mode;
 use parking_lot::Mutex;
 
 use crate::path::{Path, split};
 
 /// The lines of a `.gitignore` file at the root of the workspace.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Globs(Arc<[Pattern]>);
 
 /// Matches many paths. They mostly come in order, so it matches each directory about once.
@@ -40,16 +40,74 @@ impl Globs {
         Matcher { globs: self.clone(), last: Mutex::default() }
     }
 
+    /// These globs, and after them the others.
+    pub(crate) fn then(&self, later: &Self) -> Self {
+        self.0.iter().chain(&later.0[..]).cloned().collect()
+    }
+
+    /// Takes out the globs that look like the preset's for many files, such as `*.o` and `**/name`.
+    /// Gives the rest, and those. A `!` may take back an earlier one, so they come after the last.
+    pub(crate) fn part_summaries(&self) -> (Self, Self) {
+        let start = self.0.iter().rposition(Pattern::is_negative).map_or(0, |last| last + 1);
+        let is_summary = |it: &&Pattern| {
+            let rest = it.text.strip_prefix(b"**/").or(it.text.strip_prefix(b"*."));
+            !it.mode.intersects(pattern::Mode::MUST_BE_DIR | pattern::Mode::ABSOLUTE)
+                && rest.is_some_and(|rest| !rest.contains(&b'/') && literal(rest).is_some())
+        };
+        let (earlier, later) = self.0.split_at(start);
+        let rest = earlier.iter().chain(later.iter().filter(|it| !is_summary(it)));
+        (rest.cloned().collect(), later.iter().filter(is_summary).cloned().collect())
+    }
+
     /// Whether the last glob that names this very path takes it in, or takes it back with `!`.
     pub(crate) fn last_match(&self, path: &[u8], is_dir: bool) -> Option<bool> {
-        let (dir, name) = split(path)?;
-        let name_start = (!dir.is_empty()).then_some(path.len() - name.len());
-        let (case, mode) = (Case::Sensitive, Mode::NO_MATCH_SLASH_LITERAL);
-        let last = self.0.iter().rfind(|pattern| {
-            pattern.matches_repo_relative_path(path.into(), name_start, Some(is_dir), case, mode)
-        });
-        last.map(|pattern| !pattern.is_negative())
+        last_match(self.0.iter(), path, is_dir)
     }
+
+    /// As [`last_match`](Self::last_match), among the globs that spell out the name of a directory.
+    /// The root has none, and a glob names it by its leading slash.
+    pub(crate) fn last_match_naming(
+        &self,
+        name: Option<&[u8]>,
+        path: &[u8],
+        is_dir: bool,
+    ) -> Option<bool> {
+        let names = |it: &&Pattern| match name {
+            Some(name) => it
+                .text
+                .split(|&byte| byte == b'/')
+                .any(|it| literal(it).is_some_and(|it| it == name)),
+            None => it.mode.contains(pattern::Mode::ABSOLUTE),
+        };
+        last_match(self.0.iter().filter(names), path, is_dir)
+    }
+}
+
+fn last_match<'a>(
+    mut patterns: impl DoubleEndedIterator<Item = &'a Pattern>,
+    path: &[u8],
+    is_dir: bool,
+) -> Option<bool> {
+    let (dir, name) = split(path)?;
+    let name_start = (!dir.is_empty()).then_some(path.len() - name.len());
+    let (case, mode) = (Case::Sensitive, Mode::NO_MATCH_SLASH_LITERAL);
+    let last = patterns.rfind(|pattern| {
+        pattern.matches_repo_relative_path(path.into(), name_start, Some(is_dir), case, mode)
+    });
+    last.map(|pattern| !pattern.is_negative())
+}
+
+/// The one text that a part of a glob matches, if it has no wildcard.
+fn literal(part: &[u8]) -> Option<Vec<u8>> {
+    let (mut text, mut bytes) = (Vec::new(), part.iter());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'*' | b'?' | b'[' => return None,
+            b'\\' => text.extend(bytes.next()),
+            _ => text.push(*byte),
+        }
+    }
+    Some(text)
 }
 
 impl Matcher {
@@ -57,11 +115,22 @@ impl Matcher {
         self.globs.is_empty()
     }
 
+    pub(crate) fn globs(&self) -> &Globs {
+        &self.globs
+    }
+
     /// As in git, a directory that matches takes everything below it along.
     pub fn matches(&self, path: &[u8], is_dir: bool) -> bool {
-        !self.is_empty()
-            && (self.directory_above(path).is_some()
-                || self.globs.last_match(path, is_dir) == Some(true))
+        self.outermost_match(path, is_dir).is_some()
+    }
+
+    /// The first that matches, of the directories on the way to `path` and then the path itself.
+    pub(crate) fn outermost_match<'a>(&self, path: &'a [u8], is_dir: bool) -> Option<&'a [u8]> {
+        if self.is_empty() {
+            return None;
+        }
+        let itself = || (self.globs.last_match(path, is_dir) == Some(true)).then_some(path);
+        self.directory_above(path).or_else(itself)
     }
 
     /// The outermost directory above `path` that matches.

@@ -1,8 +1,8 @@
 //! What the preset left behind and what it cost the target, for the answer and for the record.
 //!
 //! A merge records the former among its exclusions. Those globs match every path that stayed behind
-//! and no other row. They may match paths that the source did not change, as a caller's may, since
-//! both of such a path's ancestors agree on it.
+//! and no other row. They may match other paths too, so a later merge lets them
+//! [cover](crate::exclusion) only what the preset could have left behind.
 
 use std::collections::{BTreeSet, HashSet};
 

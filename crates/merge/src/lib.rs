@@ -15,6 +15,7 @@ mod ancestors;
 mod batches;
 mod changes;
 mod dates;
+mod exclusion;
 mod file;
 mod files;
 mod git;
@@ -47,12 +48,13 @@ use forklog_tree::{Chunks, Tree};
 use futures::future::BoxFuture;
 
 pub use ancestors::{Graph, Link, last_links_among, newest_common_ancestors};
+pub use exclusion::Exclusion;
 pub use file::File;
 pub use git::{Record, Records, Status, WorkTrees};
 pub use left_behind::LeftBehind;
 pub use lineage::{Ancestry, State};
 pub use lines::merge_lines;
-pub use policy::{Exclusion, Policy};
+pub use policy::Policy;
 pub use series::Series;
 pub use stamp::choose_stamp;
 pub use write::Rewrite;
@@ -197,7 +199,10 @@ async fn run_passes(
         kept = scratch::leave(&mut table, &git).await?;
     }
     let ends_as_source = |row: &Row| row.rule.is_none() && row.ends_as(Side::Source);
-    if target_is_ancestor && table.rows.values().all(ends_as_source) {
+    if target_is_ancestor
+        && table.rows.values().all(ends_as_source)
+        && !(policy.is_for_code() && git.is_in_mid_command(&table).await?)
+    {
         let left_behind = left_behind(&table, &git, &kept).await?;
         return Ok(Some(Plan { left_behind, ..fast_forward }));
     }
@@ -213,6 +218,9 @@ async fn run_passes(
     resolve::prefer_sides(&mut table.rows, policy);
     refused.extend(git.hidden_edits(&mut table).await?);
     structure::attach_orphans(&mut table.rows, policy);
+    if policy.is_for_code() {
+        refused.extend(git.restore_removed(&mut table).await?);
+    }
     structure::list_additions_below_conflicts(&mut table.rows, policy);
     resolve::refuse(&mut table.rows, &refused);
 

@@ -5,15 +5,19 @@
 //! few exclusions on which its answer rests. Ignoring one of those gives the next class, so the
 //! classes form a tree that has every ancestor of every path, and a path finds its own from the top.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use forklog_core::limits::TAIL_BYTES_MAX;
 use forklog_core::{Error, Position, Reservation, Result, SessionId, Snapshot};
 use forklog_tree::{Chunks, Tree};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
-use crate::Exclusion;
-use crate::files::{Files, ITEM_BYTES};
+use crate::exclusion::{Cover, Covered, Exclusion, Surroundings};
+use crate::files::{Files, ITEM_BYTES, Memo};
+use crate::git::WorkTrees;
 use crate::globs::Matcher;
 
 /// A session's files, and its position when it had them. A base is at position 0.
@@ -35,34 +39,60 @@ pub trait Ancestry: Sync {
         ignored: &BTreeSet<Exclusion>,
         met: &mut BTreeSet<Exclusion>,
     ) -> impl Future<Output = Result<Vec<State>>> + Send;
+
+    /// Whether a link that the searches have passed [may hold a
+    /// summary](Exclusion::may_hold_a_summary) as this exclusion, for all that its record tells.
+    fn is_doubted(&self, exclusion: &Exclusion) -> bool;
 }
 
 /// The exclusions that a search ignores.
 type Class = BTreeSet<Exclusion>;
 
 /// Each list of exclusions adds about one class, but doubles them if it leads to one of several
-/// newest ancestors.
-const CLASSES_MAX: usize = 4096;
+/// newest ancestors. Past this many, a class is searched only when a path falls into it.
+const CLASSES_AHEAD_MAX: usize = 4096;
+const CLASSES_MAX: usize = 4 * CLASSES_AHEAD_MAX;
 
 struct Answer {
+    class: Class,
+    states: Vec<State>,
     trees: Arc<[Files]>,
-    /// A path that one of these matches is of a further class.
-    met: BTreeSet<Exclusion>,
+    work_trees: Vec<Arc<WorkTrees>>,
+    /// A path that one of these covers is of a further class.
+    met: Vec<Further>,
+}
+
+struct Further {
+    exclusion: Exclusion,
+    cover: Arc<Cover>,
+    answer: OnceCell<Arc<Answer>>,
 }
 
 /// An open tree holds its tail as a map.
 const TREE_BYTES: u64 = 4 * TAIL_BYTES_MAX as u64;
 
 pub struct Lineage<'a, A> {
+    searcher: Searcher<'a, A>,
+    /// For a path that was never excluded.
+    usual: Arc<Answer>,
+}
+
+struct Searcher<'a, A> {
     chunks: &'a Chunks,
     job: &'a Arc<Reservation>,
     ancestry: &'a A,
-    /// The ancestors of a path that was never excluded.
-    usual: Vec<State>,
-    met: BTreeMap<Exclusion, Matcher>,
-    classes: BTreeMap<Class, Answer>,
+    covers: Mutex<BTreeMap<Exclusion, Arc<Cover>>>,
+    classes: Memo<Class, Arc<Answer>>,
+    searches: AtomicUsize,
     /// The ancestors of all classes so far, each once.
-    found: Vec<(Snapshot, Files)>,
+    found: Mutex<Vec<(Snapshot, Files, Arc<WorkTrees>)>>,
+}
+
+/// The ancestors that only excluded paths have.
+pub struct Older {
+    pub trees: Vec<Files>,
+    /// If not, a path may turn out to have yet others.
+    pub are_all: bool,
 }
 
 impl<'a, A: Ancestry> Lineage<'a, A> {
@@ -71,102 +101,146 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         job: &'a Arc<Reservation>,
         ancestry: &'a A,
     ) -> Result<Self> {
-        let (usual, met, classes, found) =
-            (Vec::new(), BTreeMap::new(), BTreeMap::new(), Vec::new());
-        let mut lineage = Self { chunks, job, ancestry, usual, met, classes, found };
-        lineage.usual = lineage.search(Class::new()).await?;
-        Ok(lineage)
-    }
-
-    fn open(&self, snapshot: &Snapshot) -> Files {
-        Files::new(Tree::open(self.chunks.clone(), snapshot), self.job.clone())
+        let (covers, classes, searches, found) = Default::default();
+        let searcher = Searcher { chunks, job, ancestry, covers, classes, searches, found };
+        Ok(Self { usual: searcher.answer(Class::new()).await?, searcher })
     }
 
     pub fn usual_states(&self) -> &[State] {
-        &self.usual
+        &self.usual.states
     }
 
     pub fn usual(&self) -> Arc<[Files]> {
-        self.classes[&Class::new()].trees.clone()
+        self.usual.trees.clone()
     }
 
     /// Whether `state` has the usual ancestor's very files, times and all. Compaction gives equal
     /// trees different snapshots, so those cannot tell.
     pub async fn ends_at(&self, state: &State, tree: &Tree) -> Result<bool> {
-        let [ancestor] = &self.usual[..] else { return Ok(false) };
+        let [ancestor] = self.usual_states() else { return Ok(false) };
         if ancestor.snapshot == state.snapshot {
             return Ok(true);
         }
-        self.usual()[0].tree().raw().same_as(tree.raw()).await
+        self.usual.trees[0].tree().raw().same_as(tree.raw()).await
     }
 
     pub fn is_at(&self, position: Position) -> bool {
-        self.usual.iter().all(|ancestor| ancestor.position == position)
+        self.usual_states().iter().all(|ancestor| ancestor.position == position)
     }
 
     pub fn has_exclusions(&self) -> bool {
-        !self.met.is_empty()
+        !self.usual.met.is_empty()
     }
 
     /// Whether a path of any kind with this name may have other ancestors than the usual.
     pub fn may_be_excluded(&self, path: &[u8]) -> bool {
-        let matches = |it: &Matcher| it.matches(path, true) || it.matches(path, false);
-        self.met.values().any(matches)
+        let covers =
+            |it: &Further| it.cover.may_cover(path, true) || it.cover.may_cover(path, false);
+        self.usual.met.iter().any(covers)
     }
 
-    /// Searches every class, and returns the ancestors that only excluded paths have.
-    pub async fn find_older(&mut self) -> Result<Vec<Files>> {
-        let mut unread = vec![Class::new()];
-        while let Some(class) = unread.pop() {
-            for exclusion in self.classes[&class].met.clone() {
-                let further = &class | &Class::from([exclusion]);
-                if !self.classes.contains_key(&further) {
-                    self.search(further.clone()).await?;
-                    unread.push(further);
+    /// Searches the classes ahead, those with the fewest exclusions first.
+    pub async fn find_older(&self) -> Result<Older> {
+        let searcher = &self.searcher;
+        let (mut unread, mut seen) = (VecDeque::from([self.usual.clone()]), HashSet::new());
+        while seen.len() < CLASSES_AHEAD_MAX
+            && let Some(answer) = unread.pop_front()
+        {
+            for further in &answer.met {
+                let next = searcher.further(&answer, further).await?;
+                unread.extend(seen.insert(Arc::as_ptr(&next).addr()).then_some(next));
+            }
+        }
+        // A file that both sides renamed away shows only against an ancestor that has it, and a
+        // path that every list excludes has the oldest.
+        let mut oldest = self.usual.clone();
+        while !unread.is_empty() && !oldest.met.is_empty() {
+            let met = oldest.met.iter().map(|it| &it.exclusion);
+            let class = oldest.class.iter().chain(met).cloned().collect();
+            oldest = searcher.answer(class).await?;
+        }
+        let is_usual = |tree: &Files| self.usual.trees.iter().any(|it| Files::ptr_eq(it, tree));
+        let mut trees = Vec::from_iter(searcher.found.lock().iter().map(|it| it.1.clone()));
+        trees.retain(|it| !is_usual(it));
+        Ok(Older { trees, are_all: unread.is_empty() })
+    }
+
+    /// The ancestors of a path.
+    pub async fn of(
+        &self,
+        path: &[u8],
+        is_dir: bool,
+        sides: &[WorkTrees; 2],
+        scratch: &Matcher,
+    ) -> Result<Arc<[Files]>> {
+        let (mut answer, mut doubted) = (self.usual.clone(), Vec::<Files>::new());
+        'classes: loop {
+            for further in answer.met.iter().filter(|it| it.cover.may_cover(path, is_dir)) {
+                let ancestors = Vec::from_iter(answer.work_trees.iter().map(Arc::as_ref));
+                let around = Surroundings { sides, ancestors: &ancestors, scratch };
+                match Box::pin(further.cover.of(path, is_dir, &around)).await? {
+                    Covered::No => continue,
+                    Covered::Maybe => doubted.extend(answer.trees.iter().cloned()),
+                    Covered::Yes => {}
                 }
+                answer = Box::pin(self.searcher.further(&answer, further)).await?;
+                continue 'classes;
             }
-        }
-        let is_usual = |snapshot: &Snapshot| self.usual.iter().any(|it| it.snapshot == *snapshot);
-        Ok(self.found.iter().filter(|it| !is_usual(&it.0)).map(|it| it.1.clone()).collect())
-    }
-
-    /// The ancestors of a path, once [`find_older`](Self::find_older) has run.
-    pub fn of(&self, path: &[u8], is_dir: bool) -> Arc<[Files]> {
-        let mut class = Class::new();
-        loop {
-            let Answer { trees, met } = &self.classes[&class];
-            match met.iter().find(|it| self.met[*it].matches(path, is_dir)) {
-                Some(exclusion) => _ = class.insert(exclusion.clone()),
-                None => return trees.clone(),
-            }
+            return Ok(match doubted.is_empty() {
+                true => answer.trees.clone(),
+                false => doubted.into_iter().chain(answer.trees.iter().cloned()).collect(),
+            });
         }
     }
+}
 
-    async fn search(&mut self, class: Class) -> Result<Vec<State>> {
-        if self.classes.len() == CLASSES_MAX {
+impl<A: Ancestry> Searcher<'_, A> {
+    async fn further(&self, from: &Answer, further: &Further) -> Result<Arc<Answer>> {
+        let search = || self.answer(&from.class | &Class::from([further.exclusion.clone()]));
+        further.answer.get_or_try_init(search).await.cloned()
+    }
+
+    async fn answer(&self, class: Class) -> Result<Arc<Answer>> {
+        self.classes.get(class.clone(), || self.search(class)).await
+    }
+
+    async fn search(&self, class: Class) -> Result<Arc<Answer>> {
+        if self.searches.fetch_add(1, Ordering::Relaxed) >= CLASSES_MAX {
             return Err(Error::invalid(
-                "both sides have merged the same forks with too many different exclusions",
+                "the paths of this merge were left out of too many different earlier merges",
             )
-            .with_hint("merge those forks into both again, leaving nothing out"));
+            .with_hint("merge those forks again, leaving nothing out"));
         }
         let mut met = BTreeSet::new();
         let states = self.ancestry.ancestors(&class, &mut met).await?;
         met.retain(|exclusion| !class.contains(exclusion));
-        self.job.charge(ITEM_BYTES * (class.len() + met.len() + states.len()) as u64).await?;
-        for exclusion in &met {
-            self.met.entry(exclusion.clone()).or_insert_with_key(Exclusion::matcher);
-        }
-        let mut trees = Vec::new();
+        self.job.charge(2 * ITEM_BYTES * (class.len() + met.len() + states.len()) as u64).await?;
+        let further = |exclusion: Exclusion| {
+            let new = |it: &Exclusion| Arc::new(Cover::new(it, self.ancestry.is_doubted(it)));
+            let cover = self.covers.lock().entry(exclusion.clone()).or_insert_with_key(new).clone();
+            Further { exclusion, cover, answer: OnceCell::new() }
+        };
+        let met = met.into_iter().map(further).collect();
+        let (mut trees, mut work_trees) = (Vec::new(), Vec::new());
         for State { snapshot, .. } in &states {
-            let index =
-                self.found.iter().position(|it| it.0 == *snapshot).unwrap_or(self.found.len());
-            if index == self.found.len() {
-                self.job.charge(TREE_BYTES).await?;
-                self.found.push((snapshot.clone(), self.open(snapshot)));
-            }
-            trees.push(self.found[index].1.clone());
+            let (files, work_tree) = self.open(snapshot).await?;
+            trees.push(files);
+            work_trees.push(work_tree);
         }
-        self.classes.insert(class, Answer { trees: trees.into(), met });
-        Ok(states)
+        Ok(Arc::new(Answer { class, states, trees: trees.into(), work_trees, met }))
+    }
+
+    async fn open(&self, snapshot: &Snapshot) -> Result<(Files, Arc<WorkTrees>)> {
+        let known = || {
+            let found = self.found.lock();
+            found.iter().find(|it| it.0 == *snapshot).map(|it| (it.1.clone(), it.2.clone()))
+        };
+        if known().is_none() {
+            self.job.charge(TREE_BYTES).await?;
+            let files = Files::new(Tree::open(self.chunks.clone(), snapshot), self.job.clone());
+            let work_trees = Arc::new(WorkTrees::of(files.clone()));
+            self.found.lock().push((snapshot.clone(), files, work_trees));
+        }
+        Ok(known().expect("it was just opened"))
     }
 }

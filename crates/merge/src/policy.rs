@@ -5,37 +5,19 @@ use forklog_protocol::api::{MergePolicy, Preset};
 use forklog_tree::Tree;
 
 use crate::globs::{Globs, Matcher};
-use crate::row::Side;
-use crate::{LeftBehind, scratch, typed_globs};
+use crate::row::{Row, Side};
+use crate::{Exclusion, LeftBehind, scratch, typed_globs};
 
 /// A policy is stored with its merge, and matched against the paths of later ones.
 const GLOBS_MAX: usize = 256;
-
-/// The preset excluded these in stored format 1. A merge from then names the preset in its link,
-/// and these paths still have their earlier ancestors, so this list never changes.
-const EXCLUDED_IN_VERSION_1: &str = "*.o *.lo *.gch *.gcda *.gcno *.o.d .*.cmd .ninja_deps \
-    .ninja_log **/target/debug/ **/target/release/ **/target/doc/ **/target/*-*-*/debug/ \
-    **/target/*-*-*/release/ **/target/.future-incompat-report.json **/target/.rustc_info.json \
-    **/target/.rustdoc_fingerprint.json __pycache__/ *.pyc .pytest_cache/ .mypy_cache/ \
-    .ruff_cache/ .coverage **/node_modules/.cache/ *.tsbuildinfo **/.git/**/*.lock";
-
-/// The paths that one merge left out.
-pub type Exclusion = Globs;
-
-impl Exclusion {
-    /// `policy` is that of a stored link. Only links of stored format 1 name the preset.
-    pub fn excluded_by(policy: &MergePolicy) -> Self {
-        let preset = policy.preset.map_or("", |Preset::Code| EXCLUDED_IN_VERSION_1);
-        Self::new(preset.split_whitespace().chain(policy.exclude.iter().map(String::as_str)))
-    }
-}
 
 pub struct Policy {
     as_read: MergePolicy,
     exclude: Matcher,
     keep_target: Matcher,
     take_source: Matcher,
-    /// An image's directories for logs, caches and temporary files, under the preset.
+    /// An image's directories for logs, caches and temporary files. Any merge needs them, to
+    /// know what the preset may have left behind earlier.
     scratch: Matcher,
 }
 
@@ -55,12 +37,12 @@ impl Policy {
 
     /// The policy for sessions of this base. Only the base has a say, since no agent can change it.
     pub async fn for_base(self, base: &Tree) -> Result<Self> {
-        let (is_for_code, mut as_read) = (self.is_for_code(), self.as_read);
+        let mut as_read = self.as_read;
         let mut scratch = Globs::new([]);
         for glob in lists(&mut as_read).into_iter().flatten() {
             *glob = typed_globs::within_workspace(glob, base).await?;
         }
-        if is_for_code && base.image().await?.is_some() {
+        if base.image().await?.is_some() {
             scratch = scratch::directories_of(base).await?;
         }
         Ok(Self::of(as_read, scratch))
@@ -86,10 +68,16 @@ impl Policy {
         policy
     }
 
+    /// What the link of a merge that left something out stores.
+    pub fn exclusion_with(&self, left_behind: &LeftBehind) -> MergePolicy {
+        Exclusion::stored(&self.as_read.exclude, &left_behind.globs)
+    }
+
     pub(crate) fn scratch(&self) -> &Matcher {
         &self.scratch
     }
 
+    /// Matches at least the paths that the caller excludes.
     pub(crate) fn exclusion(&self) -> &Matcher {
         &self.exclude
     }
@@ -102,12 +90,28 @@ impl Policy {
         self.as_read.preset == Some(Preset::Code)
     }
 
-    /// The side that wins a conflict at `path`. Globs that contradict each other decide nothing.
+    /// The side that wins a conflict in this row.
+    pub(crate) fn winner_of(&self, path: &[u8], row: &Row) -> Option<Side> {
+        let is_dir = row.is_dir_on_a_side();
+        match row.is_excluded && self.exclude.matches(path, is_dir) {
+            true => Some(Side::Target),
+            false => self.preferred(path, is_dir),
+        }
+    }
+
+    /// The side that wins a conflict at a path that lies in no git directory.
     pub(crate) fn winner(&self, path: &[u8], is_dir: bool) -> Option<Side> {
-        let matches = |globs: &Matcher| globs.matches(path, is_dir);
-        match (matches(&self.exclude), matches(&self.keep_target), matches(&self.take_source)) {
-            (true, _, _) | (_, true, false) => Some(Side::Target),
-            (_, false, true) => Some(Side::Source),
+        match self.exclude.matches(path, is_dir) {
+            true => Some(Side::Target),
+            false => self.preferred(path, is_dir),
+        }
+    }
+
+    /// The winner, if the path is not excluded. Globs that contradict each other decide nothing.
+    pub(crate) fn preferred(&self, path: &[u8], is_dir: bool) -> Option<Side> {
+        match (self.keep_target.matches(path, is_dir), self.take_source.matches(path, is_dir)) {
+            (true, false) => Some(Side::Target),
+            (false, true) => Some(Side::Source),
             _ => None,
         }
     }

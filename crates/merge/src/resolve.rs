@@ -7,8 +7,8 @@ use crate::file::is_dir;
 use crate::path::{Path, is_near_limit};
 use crate::row::{Outcome, Row, Rows, Side};
 
-pub fn exclude(path: &[u8], row: &mut Row, policy: &Policy) {
-    row.is_excluded = policy.exclusion().matches(path, row.is_dir_on_a_side());
+/// Gives the row to the target, if it is excluded.
+pub fn exclude(path: &[u8], row: &mut Row) {
     // Such a directory was not entered, so the source may have changed anything in it.
     let is_left_whole = is_near_limit(path) && is_dir(&row.source);
     if row.is_excluded && (is_left_whole || row.outcome != Outcome::Take(Side::Target)) {
@@ -19,9 +19,7 @@ pub fn exclude(path: &[u8], row: &mut Row, policy: &Policy) {
 pub fn prefer_sides(rows: &mut Rows, policy: &Policy) {
     let conflicts = rows.iter().filter(|(_, row)| row.is_conflict());
     let winners: Vec<(Path, Side)> = conflicts
-        .filter_map(|(path, row)| {
-            Some((path.clone(), policy.winner(path, row.is_dir_on_a_side())?))
-        })
+        .filter_map(|(path, row)| Some((path.clone(), policy.winner_of(path, row)?)))
         .collect();
     for (path, side) in winners {
         settle(rows, &path, side, policy);
@@ -46,7 +44,7 @@ fn settle(rows: &mut Rows, path: &[u8], winner: Side, policy: &Policy) {
     let Outcome::Conflict(clash) = outcome else { return };
     for name in clash.new_names(winner.other()) {
         let row = rows.get_mut(name).expect("a conflict's new names have rows");
-        let is_spoken_for = policy.winner(name, row.is_dir_on_a_side()) == Some(winner.other());
+        let is_spoken_for = policy.winner_of(name, row) == Some(winner.other());
         if !row.is_conflict() && row.rule.is_none() && !is_spoken_for {
             row.overrule(winner);
         }

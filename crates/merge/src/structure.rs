@@ -21,7 +21,7 @@ pub fn attach_orphans(rows: &mut Rows, policy: &Policy) {
     let under_files = Vec::from_iter(orphans.iter().map(|it| under_files.contains(it)));
     for (path, is_under_a_file) in orphans.iter().zip(under_files) {
         let row = row_mut(rows, path);
-        match policy.winner(path, row.is_dir_on_a_side()) {
+        match policy.winner_of(path, row) {
             _ if row.rule.is_some() => {}
             Some(side) => row.award(side),
             None if is_under_a_file => row.outcome = Outcome::conflict(ConflictKind::FileDirectory),
@@ -47,7 +47,9 @@ pub fn attach_orphans(rows: &mut Rows, policy: &Policy) {
             }
             let is_file = row.result().is_some();
             match side {
-                Some(side) if !is_file || policy.winner(dir, true) == Some(side) => row.award(side),
+                Some(side) if !is_file || policy.winner_of(dir, row) == Some(side) => {
+                    row.award(side)
+                }
                 _ if is_file => row.outcome = Outcome::conflict(ConflictKind::FileDirectory),
                 _ => {}
             }
@@ -62,9 +64,7 @@ pub fn list_additions_below_conflicts(rows: &mut Rows, policy: &Policy) {
         |row: &Row| row.is_conflict() && (row.source.is_none() || row.target.is_none());
     let added = below_any(rows, is_deleted).into_iter().filter(|path| {
         let row = &rows[*path];
-        row.result().is_some()
-            && row.rule.is_none()
-            && policy.winner(path, row.is_dir_on_a_side()).is_none()
+        row.result().is_some() && row.rule.is_none() && policy.winner_of(path, row).is_none()
     });
     for path in Vec::from_iter(added.cloned()) {
         row_mut(rows, &path).outcome = Outcome::conflict(ConflictKind::AddDeleteDirectory);

@@ -9,13 +9,14 @@ use forklog_tree::{Ino, Kind};
 use futures::future::BoxFuture;
 
 use crate::changes::{all_below, changed_paths, directly_below, outermost_changes};
-use crate::file::{File, is_dir};
+use crate::file::{File, Version, is_dir};
 use crate::files::Files;
+use crate::git::WorkTrees;
 use crate::lineage::Lineage;
 use crate::path::{Path, check_count, parents, split};
 use crate::row::{Outcome, Row, Rows, Side};
 use crate::verdict::Sides;
-use crate::{Ancestry, Policy, State, in_batches, resolve};
+use crate::{Ancestry, Policy, State, exclusion, in_batches, resolve};
 
 const ROWS_AT_ONCE: usize = 512;
 /// What a path costs until the merge is stored: its row, its files and the edits of its keys.
@@ -29,6 +30,8 @@ pub struct Table<'a, A> {
     /// The paths that the source wrote or touched since a usual ancestor.
     pub touched_in_source: BTreeSet<Path>,
     lineage: Lineage<'a, A>,
+    /// Those of the two sides, which say what a glob covers.
+    work_trees: [WorkTrees; 2],
     /// The inodes whose names all have rows, or are about to.
     named: HashSet<(Side, Ino)>,
     /// The target's directories whose entries all have rows, or are about to.
@@ -41,6 +44,7 @@ impl<'a, A: Ancestry> Table<'a, A> {
     pub fn new(source: Files, target: Files, lineage: Lineage<'a, A>, policy: &'a Policy) -> Self {
         let sides = Sides::new(source, target);
         Self {
+            work_trees: Side::BOTH.map(|side| WorkTrees::of(sides.of(side).clone())),
             sides,
             policy,
             rows: Rows::new(),
@@ -69,36 +73,41 @@ impl<'a, A: Ancestry> Table<'a, A> {
             paths.extend(changed_paths(ancestor, source, excluded).await?);
         }
         self.touched_in_source.clone_from(&paths);
-        for ancestor in &self.lineage.find_older().await? {
-            let changed = changed_paths(ancestor, source, excluded).await?.into_iter();
+        let older = self.lineage.find_older().await?;
+        // Whatever its ancestors are, a path can change the target only if the sides differ on it.
+        let target = (!older.are_all).then_some(&self.sides.target);
+        for tree in older.trees.iter().chain(target) {
+            let changed = changed_paths(tree, source, excluded).await?.into_iter();
             paths.extend(changed.filter(|path| self.lineage.may_be_excluded(path)));
         }
         self.add(paths).await
     }
 
+    pub async fn ancestors_of(&self, path: &[u8], is_dir: bool) -> Result<Arc<[Files]>> {
+        self.lineage.of(path, is_dir, &self.work_trees, self.policy.scratch()).await
+    }
+
+    /// Whether the caller's globs exclude it.
+    pub async fn is_excluded(&self, path: &[u8], is_dir: bool) -> Result<bool> {
+        let asked = self.policy.exclusion();
+        Ok(!asked.is_empty()
+            && Box::pin(exclusion::excludes(asked, path, is_dir, &self.work_trees)).await?)
+    }
+
     /// Whether `--take-source` matches this row or a directory above it.
     pub fn is_asked_for(&self, path: &[u8]) -> bool {
-        self.policy.winner(path, self.rows[path].is_dir_on_a_side()) == Some(Side::Source)
+        self.policy.winner_of(path, &self.rows[path]) == Some(Side::Source)
     }
 
     /// Whether the target has other at `path` than one of that path's ancestors. Times are no change.
     pub async fn has_target_changed(&self, path: &[u8]) -> Result<bool> {
         let (source, target) = self.sides.versions(path).await?;
-        for ancestor in self.lineage.of(path, is_dir(&source) || is_dir(&target)).iter() {
+        for ancestor in self.ancestors_of(path, is_dir(&source) || is_dir(&target)).await?.iter() {
             if !self.sides.same(&ancestor.at(path).await?, &target).await? {
                 return Ok(true);
             }
         }
         Ok(false)
-    }
-
-    /// What the target changed, as [`outermost_changes`] gives it. Most merges need not ask.
-    pub async fn target_changes(&mut self) -> Result<BTreeSet<Path>> {
-        let mut paths = BTreeSet::new();
-        for ancestor in self.lineage.usual().iter() {
-            paths.extend(self.target_changes_since(ancestor).await?.iter().cloned());
-        }
-        Ok(paths)
     }
 
     /// The target's changes that are wanted, at any depth, each with whether it is a directory. A new
@@ -193,19 +202,18 @@ impl<'a, A: Ancestry> Table<'a, A> {
     }
 
     async fn decide(&self, paths: &[Path]) -> Result<Vec<Row>> {
-        let sides = &self.sides;
-        let versions = in_batches(paths, |path| sides.versions(path)).await?;
-        let mut known = Vec::with_capacity(paths.len());
-        for (path, (source, target)) in paths.iter().zip(versions) {
-            let ancestors = self.lineage.of(path, is_dir(&source) || is_dir(&target));
-            known.push((path, (source, target), ancestors));
-        }
-        let mut rows =
-            in_batches(&known, |it| sides.decide(it.0, it.1.clone(), it.2.clone())).await?;
-        for (path, row) in paths.iter().zip(&mut rows) {
-            resolve::exclude(path, row, self.policy);
-        }
-        Ok(rows)
+        let versions = in_batches(paths, |path| self.sides.versions(path)).await?;
+        let known = Vec::from_iter(paths.iter().zip(versions));
+        let decide = async |(path, (source, target)): &(&Path, (Version, Version))| {
+            let is_dir = is_dir(source) || is_dir(target);
+            let ancestors = self.ancestors_of(path, is_dir).await?;
+            let mut row =
+                self.sides.decide(path, (source.clone(), target.clone()), ancestors).await?;
+            row.is_excluded = self.is_excluded(path, is_dir).await?;
+            resolve::exclude(path, &mut row);
+            Ok(row)
+        };
+        in_batches(&known, decide).await
     }
 
     async fn related_paths(&mut self, paths: &[Path], rows: &[Row]) -> Result<Vec<Path>> {

@@ -99,3 +99,36 @@ fn a_glob_may_name_files_as_programs_see_them() {
     cluster.sh("mkdir base/workspace");
     assert_eq!(merged_with(&create(""), "/workspace/secret"), "./secret");
 }
+
+#[test]
+fn what_stays_behind_is_recorded_for_no_other_file() {
+    let cluster = Cluster::start();
+    let root = cluster.session(
+        "git init -q; printf 'run*.json\nout\n' > .gitignore; git add .; git commit -qm first",
+    );
+    let run = |text: &str| {
+        format!("mkdir -p out; for it in out/x $(seq -f run%g.json 70); do echo {text} > $it; done")
+    };
+    for (file, add) in
+        [("set.json", "git add set.json"), ("set.json", ":"), ("out/y", "git add -f out/y")]
+    {
+        let [trunk, point] = cluster.fork(&root, 2).try_into().unwrap();
+        cluster.edit(&trunk, &run("trunk"));
+        cluster.edit(&point, &format!("mkdir out; echo 1 > {file}; {add}"));
+        let [remover, idle, editor] = cluster.fork(&point, 3).try_into().unwrap();
+        cluster.edit(&remover, &format!("rm {file}; git add -u; {}", run("remover")));
+        cluster.edit(&idle, "touch new");
+        cluster.edit(&editor, &format!("echo 2 > {file}"));
+        let merge = |from| format!("merge {from} --into {trunk} {CODE}");
+        cluster.ok(&merge(&remover));
+        assert!(cluster.ok(&format!("log {trunk} --json")).contains("*.json"));
+
+        assert_eq!(cluster.forklog(&merge(&editor)).stdout.trim(), format!("edit/delete: {file}"));
+        cluster.ok(&merge(&idle));
+        cluster.edit(&trunk, &format!("test ! -e {file}"));
+        // A file that stayed behind arrives once the source tracks it.
+        cluster.edit(&remover, "git add -f run1.json");
+        cluster.ok(&format!("{} --take-source run1.json", merge(&remover)));
+        assert_eq!(cluster.edit(&trunk, "cat run1.json run2.json"), "remover\ntrunk");
+    }
+}

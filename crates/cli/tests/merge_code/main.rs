@@ -7,6 +7,7 @@ mod git_files;
 mod in_a_row;
 mod left_behind;
 mod refs;
+mod whole;
 
 use common::Cluster;
 

@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
+
 use super::refs::Refs;
 use crate::path::Path;
 use crate::row::Side;
@@ -14,6 +16,8 @@ pub struct Versions {
     pub source: Refs,
     pub target: Refs,
     pub ancestors: Vec<Refs>,
+    /// The refs that an earlier merge left out, with their values in their own ancestors.
+    pub left_out: BTreeMap<Path, Vec<Option<Bytes>>>,
 }
 
 /// For each checkout that the result has.
@@ -29,7 +33,18 @@ impl Versions {
 
     pub fn has_changed(&self, side: Side, name: &[u8]) -> bool {
         let value = self.side(side).values.get(name);
-        self.ancestors.iter().any(|it| it.values.get(name) != value)
+        match self.left_out.get(name) {
+            Some(earlier) => earlier.iter().any(|it| it.as_ref() != value),
+            None => self.ancestors.iter().any(|it| it.values.get(name) != value),
+        }
+    }
+
+    /// The names on which the sides differ. Those that the source lacks come first, since deleting
+    /// them may make room for new names.
+    pub fn differences(&self) -> Vec<Path> {
+        let (source, target) = (&self.source.values, &self.target.values);
+        let names = target.keys().filter(|name| !source.contains_key(*name)).chain(source.keys());
+        names.filter(|name| source.get(*name) != target.get(*name)).cloned().collect()
     }
 
     /// Whether that side committed, switched branch, or began or ended a command there.

@@ -1,9 +1,11 @@
 //! Finds the edits that git would call clean after a merge.
 
 use forklog_core::Result;
+use futures::FutureExt;
 
-use super::{Git, WorkTrees};
-use crate::path::Path;
+use super::index::Index;
+use super::{Git, Status, WorkTrees};
+use crate::path::{Path, parents};
 use crate::row::Side;
 use crate::table::Table;
 use crate::verdict::Sides;
@@ -16,9 +18,23 @@ impl Git {
         let changed =
             table.rows.iter().filter(|(_, row)| row.changes_target() && row.target.is_some());
         let mut edits = Vec::from_iter(changed.map(|(path, _)| (path.clone(), Side::Source)));
-        if edits.iter().any(|(path, _)| self.is_index(path)) {
-            let changes = table.target_changes().await?;
-            edits.extend(changes.iter().map(|path| (path.clone(), Side::Target)));
+        let source = table.sides.source.clone();
+        let mut brings_marks = false;
+        for (path, _) in edits.iter().filter(|(path, _)| self.is_index(path)) {
+            let index = Index::read(&source, parents(path).next().unwrap_or_default()).await?;
+            brings_marks |= index.is_some_and(|it| it.assumes_any());
+        }
+        if brings_marks {
+            let is_wanted = |path: Path, is_dir: bool| {
+                let source = source.clone();
+                let answer = async move {
+                    Ok(source.resolve(&path).await?.is_some()
+                        && self.status(&path, is_dir).await? != Status::Internal)
+                };
+                answer.boxed()
+            };
+            let changes = table.target_changes_where(&table.usual_ancestors(), is_wanted).await?;
+            edits.extend(changes.into_keys().map(|path| (path, Side::Target)));
         }
         edits.retain(|(path, _)| table.policy.winner(path, false).is_none());
         let ancestors = Vec::from_iter(table.usual_ancestors().iter().cloned().map(WorkTrees::of));

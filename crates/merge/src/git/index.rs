@@ -6,14 +6,14 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use forklog_core::{Result, compute};
 use forklog_git::Hash;
-use forklog_git::index::{self as stored, Entry, EntryList, Flags};
+use forklog_git::index::{self as stored, Entry, EntryList, Flags, GITLINK_MODE};
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 
 use super::layout::INDEX;
 use crate::file::File;
 use crate::files::Files;
-use crate::path::{join, parents};
+use crate::path::{Path, join, parents};
 
 /// Bounds the file, and its paths once they are expanded. It holds some 600,000 entries.
 const INDEX_BYTES_MAX: usize = 64 << 20;
@@ -55,6 +55,13 @@ pub enum Merged {
 pub enum Arrival {
     Staged,
     Unstaged,
+}
+
+/// What the files of the side that does not lead tell git, besides their bytes.
+pub struct Carried {
+    pub modes: bool,
+    /// The submodules in which that side has checked out the commit that its index has.
+    pub submodules: BTreeSet<Path>,
 }
 
 /// Sessions of one base mostly share one index, and parsing Linux's takes longer than a merge.
@@ -170,21 +177,38 @@ impl Index {
             || self.0.is_sparse && parents(path).any(|it| entries.at(&join(it, b"")).count() > 0)
     }
 
+    pub fn assumes_any(&self) -> bool {
+        self.0.assumes_any
+    }
+
     pub fn assumes_unchanged(&self, path: &[u8]) -> bool {
         self.0.assumes_any && self.has_flag(path, assumed_flags())
     }
 
-    /// Keeps this index's entries, but for those that only `other` changed if they arrive staged.
+    /// Keeps this index's entries, but for those that only `other` changed if they arrive staged, or
+    /// if git could not see the change in the files.
     /// Whether a sparse checkout hides a path merges by itself, as the file's presence does.
     ///
-    /// It is `None` if the entries cannot be put together, or if a change to a hidden path would be
-    /// lost, since no file carries it.
-    pub fn merge(&self, other: &Self, ancestors: &[Self], arrival: Arrival) -> Option<Merged> {
+    /// It is `None` if the entries cannot be put together, or if a change that no file carries would
+    /// be lost.
+    pub fn merge(
+        &self,
+        other: &Self,
+        ancestors: &[Self],
+        arrival: Arrival,
+        carried: &Carried,
+    ) -> Option<Merged> {
         let differing = BTreeSet::from_iter(self.paths_that_differ_in(other));
         let (mut replaced, mut new, mut is_as_other) = (BTreeSet::new(), Vec::new(), true);
         for &path in &differing {
             let has_changed = |side| ancestors.iter().any(|old| !old.agrees_on(side, path));
-            let is_taken = arrival == Arrival::Staged && !has_changed(self);
+            let is_unseen = !self.agrees_on(other, path)
+                && has_changed(other)
+                && self.would_miss(other, ancestors, path, carried);
+            if is_unseen && has_changed(self) {
+                return None;
+            }
+            let is_taken = (arrival == Arrival::Staged || is_unseen) && !has_changed(self);
             let (winner, loser) = if is_taken { (other, self) } else { (self, other) };
             let is_hidden = match (winner.has(path), loser.has(path)) {
                 (true, true) if ancestors.iter().all(|it| it.hides(path) == winner.hides(path)) => {
@@ -218,6 +242,33 @@ impl Index {
         } else {
             self.replace(&replaced, new).map(Merged::Both)
         }
+    }
+
+    /// Whether git, with this index's entry, would not find in the files what `other` did there.
+    fn would_miss(&self, other: &Self, ancestors: &[Self], path: &[u8], carried: &Carried) -> bool {
+        let mode = |index: &Self| index.0.entries.at(path).next().map(|it| it.stat.mode);
+        let is_marked = |index: &Self| index.has_flag(path, Flags::ASSUME_VALID);
+        if mode(other) == Some(GITLINK_MODE) {
+            return !carried.submodules.contains(path);
+        }
+        let is_executable = |index: &Self| mode(index).is_some_and(|it| it & 0o100 != 0);
+        let is_unlike = |index: &Self| is_executable(index) != is_executable(other);
+        // An edit against a mark that is new is a conflict at the file itself.
+        is_marked(self) && (is_marked(other) || ancestors.iter().any(is_marked))
+            || !carried.modes
+                && other.has(path)
+                && is_unlike(self)
+                && ancestors.iter().any(is_unlike)
+    }
+
+    /// Its submodules that `other` has otherwise or lacks, each with its commit as text.
+    pub fn submodules_unlike(&self, other: &Self) -> Vec<(Path, String)> {
+        let links = self.0.entries.iter().filter(|it| it.stat.mode == GITLINK_MODE);
+        let hex = |id: &[u8]| id.iter().map(|byte| format!("{byte:02x}")).collect();
+        links
+            .filter(|it| !self.agrees_on(other, it.path))
+            .map(|it| (it.path.to_vec(), hex(it.id)))
+            .collect()
     }
 
     /// The file that has `new` in place of the entries at `paths`.

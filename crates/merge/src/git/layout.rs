@@ -20,6 +20,16 @@ pub const UNFINISHED: [&[u8]; 7] = [
     b"sequencer",
 ];
 
+/// Such a command may keep a commit's only name in one of these.
+pub const HOLDERS: [&[u8]; 6] = [
+    b"MERGE_AUTOSTASH",
+    b"BISECT_START",
+    b"rebase-merge/autostash",
+    b"rebase-merge/orig-head",
+    b"rebase-apply/autostash",
+    b"rebase-apply/orig-head",
+];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Part {
     /// It is named by its contents, and something of either side may need it.
@@ -92,6 +102,11 @@ pub fn locate(name: &[u8]) -> (&[u8], &[u8]) {
         Some(slash) => (&name[..slash], &name[slash + 1..]),
         None => (&[], name),
     }
+}
+
+/// Whether a directory that is no [`Part::Checkout`] may have one below it.
+pub fn may_hold_a_checkout(name: &[u8]) -> bool {
+    matches!(name, b"refs" | b"logs" | WORKTREES) || below(WORKTREES, name).is_some()
 }
 
 /// Whether a file in a git directory is a script or a list of rules, whose lines stand alone.

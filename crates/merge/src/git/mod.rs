@@ -7,12 +7,16 @@
 //! one exception is [`Status::Ignored`], by which the preset leaves files behind.
 
 mod checkouts;
+mod commits;
 mod config;
 mod hidden_edits;
 mod index;
+mod index_merge;
 mod layout;
+mod names;
 mod ref_merge;
 mod refs;
+mod removed;
 mod repository;
 mod same_index;
 mod shallow;
@@ -27,6 +31,7 @@ use forklog_git::GitDirNames;
 use forklog_tree::Ino;
 
 use self::layout::{HEAD, Part};
+use self::refs::Checkout;
 use self::repository::Repository;
 pub use self::work_trees::{Record, Records, Status, WorkTrees};
 use crate::files::Files;
@@ -142,14 +147,37 @@ impl Git {
         Ok(conflicts)
     }
 
+    /// Whether the source began or continued a command that has stopped halfway. Only
+    /// [`merge_repositories`](Self::merge_repositories) can say what becomes of that.
+    pub async fn is_in_mid_command(&self, table: &Table<'_, impl Ancestry>) -> Result<bool> {
+        for dir in &self.dirs {
+            for name in layout::UNFINISHED {
+                if table.sides.source.resolve(&join(dir, name)).await?.is_none() {
+                    continue;
+                }
+                let (source, target) = (&table.sides.source, &table.sides.target);
+                let (theirs, ours) =
+                    (Checkout::read(source, dir).await?, Checkout::read(target, dir).await?);
+                if ours.exists() && ours != theirs {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// A lock belongs to a process of the source, and would stop every command in the target.
     pub async fn leave_locks(&self, rows: &mut Rows) -> Result<()> {
         for (path, row) in rows.iter_mut().filter(|(_, row)| !row.is_excluded) {
-            if self.internal_name(path).await?.is_some_and(|name| Part::of(name) == Part::Lock) {
+            if self.is_lock(path).await? {
                 row.overrule(Side::Target);
             }
         }
         Ok(())
+    }
+
+    async fn is_lock(&self, path: &[u8]) -> Result<bool> {
+        Ok(self.internal_name(path).await?.is_some_and(|name| Part::of(name) == Part::Lock))
     }
 
     /// Its name within its git directory. A work tree that lies in one is no part of it.

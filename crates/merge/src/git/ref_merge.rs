@@ -1,9 +1,6 @@
-//! Merges refs by name, whether they are loose or packed, and leaves no commit without a name.
+//! Merges refs by name, whether they are loose or packed.
 //!
-//! The refs start as the target's, and each of the source's changes is then made or refused. No
-//! object is read, so where one commit may not descend from another, both keep a name.
-
-use std::collections::BTreeSet;
+//! The refs start as the target's, and each of the source's changes is then made or refused.
 
 use bytes::Bytes;
 use forklog_core::Result;
@@ -15,7 +12,7 @@ use super::refs::{Refs, is_hash};
 use super::repository::{Repository, is_undecided};
 use super::stash;
 use crate::Ancestry;
-use crate::path::{Path, below, join};
+use crate::path::{below, join};
 use crate::row::{Outcome, Side};
 
 /// Holds the commits that would otherwise lose their last name.
@@ -31,10 +28,11 @@ impl<A: Ancestry> Repository<'_, '_, A> {
             .for_each(|row| row.outcome = Outcome::Take(Side::Target));
 
         let packed_count = versions.target.packed.len();
-        let mut at_risk = deleted_with_another_name(&versions);
+        let tips = versions.tips();
         let has_merged_stashes = self.merge_stashes(&mut versions.target).await?;
-        let (mut refused, mut displaced) = (Vec::new(), Vec::new());
-        for (name, value) in differences(&versions) {
+        let mut refused = Vec::new();
+        for name in versions.differences() {
+            let value = versions.source.values.get(&name).cloned();
             let (checkout, own_name) = locate(&name);
             let is_contested = versions.has_changed(Side::Target, &name);
             let is_changed = versions.has_changed(Side::Source, &name);
@@ -45,14 +43,15 @@ impl<A: Ancestry> Repository<'_, '_, A> {
                     None => continue,
                 },
                 Some(side) => *side,
-                None if is_changed && is_contested => self.winner(&name).unwrap_or(Side::Target),
+                None if is_changed && is_contested => {
+                    self.winner(&name).await?.unwrap_or(Side::Target)
+                }
                 None if is_changed => Side::Source,
                 None => Side::Target,
             };
             if side == Side::Target && !is_changed {
                 continue;
             }
-            let old = versions.target.values.get(&name).cloned();
             let is_merged = side == Side::Source
                 && (own_name == HEAD
                     || self.set(&name, value.as_ref(), &mut versions.target).await?);
@@ -62,7 +61,7 @@ impl<A: Ancestry> Repository<'_, '_, A> {
                 log.overrule(if is_merged { Side::Source } else { Side::Target });
             }
             if is_merged {
-                displaced.extend(old.filter(|_| is_contested));
+                continue;
             } else if side == Side::Source && pinned.contains_key(&name) {
                 self.refuse(&name).await?;
             } else {
@@ -74,20 +73,15 @@ impl<A: Ancestry> Repository<'_, '_, A> {
             let row = self.row(&name).await?;
             if !row.is_excluded {
                 row.rule.get_or_insert(Rule::KeepTarget);
-                if let Some(hash) = value.filter(|it| is_hash(it)) {
-                    at_risk.remove(&hash);
-                    self.save(&name, &hash, &versions.target).await?;
-                }
             }
-        }
-        versions.target.values.values().for_each(|value| _ = at_risk.remove(value));
-        for hash in at_risk.iter().chain(&displaced).filter(|it| is_hash(it)) {
-            self.save_by_hash(hash).await?;
+            if let Some(hash) = value.filter(|it| is_hash(it)) {
+                self.save(&name, &hash, &mut versions.target).await?;
+            }
         }
         if versions.target.packed.len() < packed_count {
             self.write(PACKED_REFS, &versions.target.repacked()).await?;
         }
-        Ok(())
+        self.keep_names(tips, versions, leaders).await
     }
 
     /// Moves or removes a ref in the result, and says false if something is in the way.
@@ -122,7 +116,7 @@ impl<A: Ancestry> Repository<'_, '_, A> {
     }
 
     /// Gives the source's commit another name, since the target's ref stands.
-    async fn save(&mut self, name: &[u8], hash: &[u8], merged: &Refs) -> Result<()> {
+    async fn save(&mut self, name: &[u8], hash: &Bytes, merged: &mut Refs) -> Result<()> {
         let prefix = join(SAVED, self.source_session.to_string().as_bytes());
         let saved = join(&prefix, name.strip_prefix(b"refs/").unwrap_or(name));
         if below(SAVED, name).is_some()
@@ -132,14 +126,14 @@ impl<A: Ancestry> Repository<'_, '_, A> {
             return self.save_by_hash(hash).await;
         }
         // The new commit need not descend from the one that an earlier merge saved there.
-        match merged.values.get(&saved).filter(|it| *it != hash && is_hash(it)) {
-            Some(earlier) => self.save_by_hash(earlier).await,
+        match merged.values.insert(saved, hash.clone()).filter(|it| it != hash && is_hash(it)) {
+            Some(earlier) => self.save_by_hash(&earlier).await,
             None => Ok(()),
         }
     }
 
     /// No two commits can want such a name.
-    async fn save_by_hash(&mut self, hash: &[u8]) -> Result<()> {
+    pub async fn save_by_hash(&mut self, hash: &[u8]) -> Result<()> {
         let name = join(&join(SAVED, b"earlier"), hash);
         match self.write_saved(&name, hash).await? {
             true => Ok(()),
@@ -158,26 +152,4 @@ impl<A: Ancestry> Repository<'_, '_, A> {
     async fn write_ref(&mut self, name: &[u8], value: &[u8]) -> Result<bool> {
         self.write(name, &[value, b"\n"].concat().into()).await
     }
-}
-
-/// The source's value of each ref on which the sides differ. Deletions come first, since they may
-/// make room for new names.
-fn differences(Versions { source, target, .. }: &Versions) -> Vec<(Path, Option<Bytes>)> {
-    let deleted = target.values.keys().filter(|name| !source.values.contains_key(*name));
-    let names = deleted.chain(source.values.keys());
-    let differing = names.filter(|name| source.values.get(*name) != target.values.get(*name));
-    differing.map(|name| (name.clone(), source.values.get(name).cloned())).collect()
-}
-
-/// The commits from which a side took one name while it still had another. The other side may have
-/// taken that one.
-fn deleted_with_another_name(versions: &Versions) -> BTreeSet<Bytes> {
-    let mut commits = BTreeSet::new();
-    for side in [&versions.source, &versions.target] {
-        let before = versions.ancestors.iter().flat_map(|it| &it.values);
-        let deleted = before.filter(|(name, _)| !side.values.contains_key(*name));
-        let deleted = BTreeSet::from_iter(deleted.map(|(_, value)| value));
-        commits.extend(side.values.values().filter(|it| deleted.contains(it)).cloned());
-    }
-    commits
 }

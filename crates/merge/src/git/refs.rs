@@ -6,7 +6,7 @@ use bytes::Bytes;
 use forklog_core::Result;
 use forklog_tree::Kind;
 
-use super::layout::{HEAD, PACKED_REFS, Part, REFTABLE, UNFINISHED, WORKTREES};
+use super::layout::{HEAD, HOLDERS, PACKED_REFS, Part, REFTABLE, UNFINISHED, WORKTREES};
 use super::{git_dir_names, lines};
 use crate::files::{Files, ITEM_BYTES};
 use crate::in_batches;
@@ -36,6 +36,8 @@ pub struct Checkout {
     unfinished: Vec<(&'static [u8], Bytes)>,
     /// The branch that a rebase will move when it ends.
     rebased: Option<Bytes>,
+    /// The commits that such a command will go back to, or has put uncommitted work into.
+    pub held: Vec<Bytes>,
 }
 
 impl Refs {
@@ -89,7 +91,7 @@ impl Refs {
             if files.resolve(&join(&own, REFTABLE)).await?.is_some() {
                 refs.reftables.push(read_value(files, join(&own, REFTABLE)).await?);
             }
-            if !checkout.head.is_empty() {
+            if checkout.exists() {
                 refs.values.insert(join(&name, HEAD), checkout.head.clone());
                 refs.checkouts.insert(name, checkout);
             }
@@ -137,7 +139,7 @@ impl Refs {
 }
 
 impl Checkout {
-    async fn read(files: &Files, dir: &[u8]) -> Result<Self> {
+    pub async fn read(files: &Files, dir: &[u8]) -> Result<Self> {
         let mut checkout =
             Self { head: read_value(files, join(dir, HEAD)).await?, ..Self::default() };
         for name in UNFINISHED {
@@ -149,7 +151,15 @@ impl Checkout {
             }
             checkout.unfinished.push((name, read_value(files, path).await?));
         }
+        for name in HOLDERS.iter().filter(|_| !checkout.unfinished.is_empty()) {
+            let value = read_value(files, join(dir, name)).await?;
+            checkout.held.extend(is_hash(&value).then_some(value));
+        }
         Ok(checkout)
+    }
+
+    pub fn exists(&self) -> bool {
+        !self.head.is_empty()
     }
 
     /// The branch that its next commit, or the end of its rebase, moves.

@@ -4,24 +4,24 @@
 //! Refs merge by name. A file that has no rule here merges as any other does, so if both sides
 //! changed it, that is a conflict.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::{Result, SessionId, Timestamp, compute};
+use forklog_core::{Result, SessionId, Timestamp};
 use forklog_protocol::api::Rule;
 use forklog_tree::{Inode, Kind};
+use futures::FutureExt;
 
 use super::checkouts::{Leaders, Versions};
-use super::index::{Arrival, Index, Merged};
-use super::layout::{HEAD, INDEX, PACKED_REFS, Part, REFTABLE, locate};
+use super::index::Arrival;
+use super::layout::{self, HEAD, INDEX, PACKED_REFS, Part, REFTABLE, WORKTREES, locate};
 use super::refs::{Refs, is_hash};
 use super::{config, lines};
-use crate::changes::all_below;
 use crate::file::{File, is_dir};
 use crate::files::{Files, ITEM_BYTES};
 use crate::inodes::UNNUMBERED;
-use crate::path::{Path, join, parents, relative};
+use crate::path::{Path, below, join, parents, relative};
 use crate::row::{Outcome, Row, Side};
 use crate::table::Table;
 use crate::verdict::Sides;
@@ -58,6 +58,9 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
         let ancestors = table.rows[dir].ancestors.clone();
         let mut repository =
             Self { table, dir, source_session, work_trees, ancestors, conflicts: Vec::new() };
+        if repository.is_excluded().await? {
+            return Ok(Vec::new());
+        }
         match repository.read_refs().await? {
             Some(versions)
                 if Side::BOTH.iter().any(|it| versions.side(*it).checkouts.is_empty()) => {}
@@ -67,6 +70,17 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
         Ok(repository.conflicts)
     }
 
+    /// Whether all that git needs stays as the target has it, as with the glob `.git/*`.
+    async fn is_excluded(&self) -> Result<bool> {
+        for name in [HEAD, INDEX, PACKED_REFS, b"objects", b"refs"] {
+            let is_dir = matches!(name, b"objects" | b"refs");
+            if !self.table.is_excluded(&join(self.dir, name), is_dir).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     async fn read_refs(&self) -> Result<Option<Versions>> {
         let (sides, mut all) = (&self.table.sides, Vec::new());
         for tree in self.ancestors.iter().chain([&sides.source, &sides.target]) {
@@ -74,7 +88,27 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
             all.push(refs);
         }
         let (target, source) = (all.pop().expect("it was read"), all.pop().expect("it was read"));
-        Ok(Some(Versions { source, target, ancestors: all }))
+        let mut versions = Versions { source, target, ancestors: all, left_out: BTreeMap::new() };
+
+        let mut older = Vec::<(Files, Refs)>::new();
+        for name in versions.differences() {
+            let ancestors = self.table.ancestors_of(&join(self.dir, &name), false).await?;
+            if Arc::ptr_eq(&ancestors, &self.ancestors) {
+                continue;
+            }
+            let mut values = Vec::new();
+            for tree in ancestors.iter() {
+                let at =
+                    older.iter().position(|it| Files::ptr_eq(&it.0, tree)).unwrap_or(older.len());
+                if at == older.len() {
+                    let Some(refs) = Refs::read(tree, self.dir).await? else { return Ok(None) };
+                    older.push((tree.clone(), refs));
+                }
+                values.push(older[at].1.values.get(&name).cloned());
+            }
+            versions.left_out.insert(name, values);
+        }
+        Ok(Some(versions))
     }
 
     async fn merge_parts(&mut self, versions: Versions) -> Result<()> {
@@ -87,15 +121,24 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
             Some(None) => self.refuse(REFTABLE).await.map(|()| Some(Side::Target))?,
             leader => leader.flatten(),
         };
-        self.keep_objects().await?;
+        self.add_changes_of_target().await?;
+        self.keep_objects();
         self.merge_shallow().await?;
         self.merge_config().await?;
 
         let mut leaders = versions.added_checkouts();
+        // Git removes that directory with the last work tree, and the other side may have added one.
+        if leaders.keys().any(|name| !name.is_empty()) {
+            self.row(WORKTREES).await?;
+            self.undecided(b"", |name, _| name == WORKTREES).for_each(keep_either);
+        }
         let shared = versions.source.checkouts.keys();
         for name in shared.filter(|name| versions.target.checkouts.contains_key(*name)) {
             let branch = versions.source.checkouts[name].branch();
-            let preferred = self.winner(&join(name, HEAD)).or_else(|| self.winner(branch?));
+            let preferred = match (self.winner(&join(name, HEAD)).await?, branch) {
+                (None, Some(branch)) => self.winner(branch).await?,
+                (winner, _) => winner,
+            };
             let leader = match versions.leader(name, preferred) {
                 Some(leader) => reftable_leader.unwrap_or(leader),
                 None => self.refuse(&join(name, HEAD)).await.map(|()| Side::Target)?,
@@ -107,36 +150,61 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
             self.merge_refs(versions, &leaders).await?;
         }
         self.settle_the_rest(&leaders);
+        self.refuse_harmful_exclusions();
         Ok(())
+    }
+
+    /// What only the target changed has no row, but the source's version may be the one to keep:
+    /// an object that the target pruned, or the state of a checkout that the source leads.
+    async fn add_changes_of_target(&mut self) -> Result<()> {
+        let (dir, source) = (self.dir, self.table.sides.source.clone());
+        let is_wanted = |path: Path, is_dir: bool| {
+            let source = source.clone();
+            let answer = async move {
+                if path.is_empty() || path == dir || below(&path, dir).is_some() {
+                    return Ok(true);
+                }
+                let name = if dir.is_empty() { Some(&path[..]) } else { below(dir, &path) };
+                let Some((_, name)) = name.map(locate) else { return Ok(false) };
+                Ok(match Part::of(name) {
+                    Part::Object => source.resolve(&path).await?.is_some(),
+                    Part::Checkout => true,
+                    _ => is_dir && layout::may_hold_a_checkout(name),
+                })
+            };
+            answer.boxed()
+        };
+        let changed = self.table.target_changes_where(&self.ancestors, is_wanted).await?;
+        self.table.add(changed.into_keys().collect()).await
     }
 
     /// What either side has stays, since a commit of the other may need it. So do the directories
     /// of reflogs, which git removes whenever they are empty.
-    async fn keep_objects(&mut self) -> Result<()> {
-        let (changed, prefix) = (self.table.target_changes().await?, join(self.dir, b""));
-        let changed = changed.range(prefix.clone()..).take_while(|it| it.starts_with(&prefix));
-        let is_object = |path: &&Path| Part::of(relative(self.dir, path)) == Part::Object;
-        let paths = BTreeSet::from_iter(changed.filter(is_object).cloned());
-        self.table.add(paths.clone()).await?;
-        let dropped = paths.into_iter().filter_map(|path| match &self.table.rows[&path] {
-            Row { source: Some(dir), target: None, .. } if dir.is_dir() => Some((path, dir.ino)),
-            _ => None,
-        });
-        let below = all_below(
-            &self.table.sides.source,
-            dropped.collect(),
-            &mut HashSet::new(),
-            self.table.policy.exclusion(),
-        )
-        .await?;
-        self.table.add(below.into_iter().collect()).await?;
+    fn keep_objects(&mut self) {
         let stays = |name: &[u8], row: &Row| match Part::of(name) {
             Part::Object => true,
             Part::Log | Part::Scratch => row.is_dir_on_a_side(),
             _ => false,
         };
         self.undecided(b"", stays).for_each(keep_either);
-        Ok(())
+    }
+
+    /// The caller may name git's files, but the rest of the merge counts on these.
+    fn refuse_harmful_exclusions(&mut self) {
+        let start = join(self.dir, b"");
+        let inside =
+            self.table.rows.range(start.clone()..).take_while(|it| it.0.starts_with(&start));
+        for (path, row) in inside.filter(|(_, row)| row.is_excluded && !row.is_dir_on_a_side()) {
+            let name = locate(relative(self.dir, path)).1;
+            let is_needed = match Part::of(name) {
+                Part::Object => {
+                    row.target.is_none() && row.source.is_some() && !name.starts_with(b"lfs")
+                }
+                Part::Other => name.starts_with(b"reftable/") && row.rule.is_some(),
+                _ => false,
+            };
+            self.conflicts.extend(is_needed.then(|| path.clone()));
+        }
     }
 
     async fn merge_config(&mut self) -> Result<()> {
@@ -186,44 +254,6 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
         Ok(())
     }
 
-    async fn merge_index(&mut self, checkout: &[u8], leader: Side, arrival: Arrival) -> Result<()> {
-        let name = join(checkout, INDEX);
-        let path = join(self.dir, &name);
-        let is_open = match arrival {
-            Arrival::Staged => self.table.rows.get(&path).is_some_and(Row::is_conflict),
-            Arrival::Unstaged => {
-                let row = self.row(&name).await?;
-                is_undecided(row) && !row.ends_as(leader)
-            }
-        };
-        if !is_open {
-            return Ok(());
-        }
-        let (sides, dir) = (&self.table.sides, parents(&path).next().unwrap_or_default());
-        let mut indexes = Vec::new();
-        for tree in self.ancestors.iter().chain([sides.of(leader.other()), sides.of(leader)]) {
-            indexes.push(Index::read(tree, dir).await?);
-        }
-        // The merged entries and their file are each about as large as the leader's index.
-        let own = self.table.rows[&path]
-            .version(leader)
-            .as_ref()
-            .filter(|_| indexes.iter().all(Option::is_some));
-        sides.target.job().charge(3 * own.map_or(0, |it| it.inode.size)).await?;
-        let merge = move || {
-            let mut indexes: Vec<Index> = indexes.into_iter().collect::<Option<_>>()?;
-            let (own, other) = (indexes.pop()?, indexes.pop()?);
-            own.merge(&other, &indexes, arrival)
-        };
-        match compute(merge).await {
-            Some(Merged::Own) => self.row(&name).await?.award(leader),
-            Some(Merged::Other) => self.row(&name).await?.award(leader.other()),
-            Some(Merged::Both(bytes)) => self.combine(&name, bytes).await?,
-            None => self.refuse(&name).await?,
-        }
-        Ok(())
-    }
-
     /// Nothing depends on which side's these are. A work tree that one side removed has no leader,
     /// so what the other did in it stays a conflict.
     fn settle_the_rest(&mut self, leaders: &Leaders) {
@@ -267,8 +297,12 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
     }
 
     /// The side that the caller's globs let win a conflict in this file.
-    pub fn winner(&self, name: &[u8]) -> Option<Side> {
-        self.table.policy.winner(&join(self.dir, name), false)
+    pub async fn winner(&self, name: &[u8]) -> Result<Option<Side>> {
+        let path = join(self.dir, name);
+        Ok(match self.table.is_excluded(&path, false).await? {
+            true => Some(Side::Target),
+            false => self.table.policy.preferred(&path, false),
+        })
     }
 
     pub async fn refuse(&mut self, name: &[u8]) -> Result<()> {
@@ -283,7 +317,8 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
         let Sides { source, target, .. } = &self.table.sides;
         let (source, target) =
             (source.read(&path, TEXT_BYTES_MAX).await?, target.read(&path, TEXT_BYTES_MAX).await?);
-        let ancestors = in_batches(&self.ancestors, |it| it.read(&path, TEXT_BYTES_MAX)).await?;
+        let ancestors = self.table.ancestors_of(&path, false).await?;
+        let ancestors = in_batches(&ancestors, |it| it.read(&path, TEXT_BYTES_MAX)).await?;
         let lines: usize =
             [&source, &target].into_iter().chain(&ancestors).map(|it| lines(it).count()).sum();
         self.table.sides.target.job().charge(lines as u64 * 4 * ITEM_BYTES).await?;
@@ -306,24 +341,32 @@ impl<'t, 'a, A: Ancestry> Repository<'t, 'a, A> {
         if row.is_excluded || row.result().is_some_and(|it| it.is_dir()) && !self.clear(name) {
             return Ok(false);
         }
-        let row = self.row(name).await?;
-        // The mode and the owner stay, since a repository may be private or shared by a group.
-        let like = [&row.target, &row.source].into_iter().flatten().find(|it| it.is_regular());
-        let file = like
-            .map_or_else(|| new_file(Kind::File), |it| File { ino: UNNUMBERED, ..File::clone(it) });
-        let dirs = || parents(name).filter(|dir| !dir.is_empty());
-        for dir in dirs() {
+        let dirs = Vec::from_iter(parents(name).filter(|dir| !dir.is_empty()));
+        for dir in &dirs {
             if self.row(dir).await?.result().is_some_and(|file| !file.is_dir()) {
                 return Ok(false);
             }
         }
-        for dir in dirs() {
+        // A repository may be private or shared by a group, and need not be the workspace owner's.
+        // So what is made here is like a side's version of it, or else like what git made nearby.
+        let own = &self.table.rows[self.dir];
+        let mut above = own.result().or(own.target.as_ref()).cloned().expect("both sides have it");
+        for dir in dirs.into_iter().rev() {
             let row = self.row(dir).await?;
             if row.result().is_none() {
-                row.outcome = Outcome::Make(Arc::new(new_file(Kind::Directory)));
+                let like = [&row.target, &row.source].into_iter().flatten().find(|it| it.is_dir());
+                row.outcome = Outcome::Make(Arc::new(made_like(like.unwrap_or(&above))));
             }
+            above = row.result().cloned().expect("it is a directory by now");
         }
-        self.row(name).await?.outcome = Outcome::Make(Arc::new(file.with_bytes(bytes)));
+        let head = self.table.sides.target.at(&join(self.dir, HEAD)).await?;
+        let row = self.row(name).await?;
+        let file = match [&row.target, &row.source].into_iter().flatten().find(|it| it.is_regular())
+        {
+            Some(like) => File { ino: UNNUMBERED, ..File::clone(like) },
+            None => new_file(&above, head.as_deref()),
+        };
+        row.outcome = Outcome::Make(Arc::new(file.with_bytes(bytes)));
         Ok(true)
     }
 
@@ -357,7 +400,19 @@ fn keep_either(row: &mut Row) {
     }
 }
 
-fn new_file(kind: Kind) -> File {
-    let mode = if kind == Kind::Directory { 0o755 } else { 0o644 };
-    File::empty(UNNUMBERED, Inode::new(kind, mode, Timestamp::default()))
+/// It has the other's kind, mode, owner and access control lists.
+fn made_like(other: &File) -> File {
+    let Inode { kind, mode, uid, gid, .. } = other.inode;
+    let inode = Inode { uid, gid, ..Inode::new(kind, mode, Timestamp::default()) };
+    let lists = other.xattrs.iter().filter(|(name, _)| name.starts_with(b"system.posix_acl_"));
+    File { xattrs: lists.cloned().collect(), ..File::empty(UNNUMBERED, inode) }
+}
+
+/// It belongs to its directory's owner. `HEAD` shows what git's umask and settings give a file.
+fn new_file(dir: &File, head: Option<&File>) -> File {
+    let plain = || Inode::new(Kind::File, dir.inode.mode & 0o666, Timestamp::default());
+    let head = head.filter(|it| it.is_regular());
+    let mut file = head.map_or_else(|| File::empty(UNNUMBERED, plain()), made_like);
+    (file.inode.uid, file.inode.gid) = (dir.inode.uid, dir.inode.gid);
+    file
 }

@@ -20,7 +20,7 @@ impl Git {
         for ((path, row), verdict) in rows.iter_mut().zip(verdicts) {
             if let Some(Verdict { differs, side }) = verdict {
                 (row.differs, row.outcome, row.rule) = (differs, Outcome::Take(side), None);
-                resolve::exclude(path, row, table.policy);
+                resolve::exclude(path, row);
             }
         }
         Ok(())

@@ -19,7 +19,7 @@ use crate::path::join;
 use crate::row::{Outcome, Side};
 use crate::{Ancestry, in_batches};
 
-const FILE: &[u8] = b"shallow";
+pub const FILE: &[u8] = b"shallow";
 /// Bounds the looks into packs: the commits that only one side lists, times the other's packs.
 const SEARCHES_MAX: usize = 100_000;
 
@@ -28,8 +28,10 @@ impl<A: Ancestry> Repository<'_, '_, A> {
         let Some(texts) = self.texts(FILE).await? else { return self.refuse(FILE).await };
         let [theirs, ours] =
             [&texts.source, &texts.target].map(|it| BTreeSet::from_iter(lines(it)));
-        if theirs == ours || self.row(FILE).await?.is_excluded {
+        if theirs == ours {
             return Ok(());
+        } else if self.row(FILE).await?.is_excluded {
+            return if theirs.is_subset(&ours) { Ok(()) } else { self.refuse(FILE).await };
         }
         let mut merged = &theirs & &ours;
         for (side, unlisted) in [(Side::Source, &ours - &theirs), (Side::Target, &theirs - &ours)] {

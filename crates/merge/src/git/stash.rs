@@ -6,11 +6,12 @@ use bytes::Bytes;
 use forklog_core::Result;
 
 use super::lines;
+use super::names::Tip;
 use super::refs::{Refs, is_hash};
 use super::repository::{Repository, Texts};
 use crate::Ancestry;
 use crate::path::join;
-use crate::row::{Outcome, Row};
+use crate::row::{Outcome, Row, Side};
 
 pub const REF: &[u8] = b"refs/stash";
 const LOG: &[u8] = b"logs/refs/stash";
@@ -31,6 +32,28 @@ impl<A: Ancestry> Repository<'_, '_, A> {
             None => self.row(LOG).await?.outcome = Outcome::Remove,
         }
         Ok(true)
+    }
+
+    /// Adds each side's stashes to `tips` if the lists differ, and gives those of the result.
+    pub async fn stash_tips(&mut self, tips: &mut Vec<Tip>) -> Result<BTreeSet<Bytes>> {
+        let hashes = |text: &Bytes| {
+            let found = stashes(text).unwrap_or_default().into_iter();
+            BTreeSet::from_iter(found.map(|it| text.slice_ref(it.0)))
+        };
+        let Some(texts) = self.texts(LOG).await?.filter(|it| it.source != it.target) else {
+            return Ok(BTreeSet::new());
+        };
+        let ancestors = Vec::from_iter(texts.ancestors.iter().map(hashes));
+        for (side, text) in [(Side::Source, &texts.source), (Side::Target, &texts.target)] {
+            for hash in hashes(text) {
+                let is_new = !ancestors.iter().all(|it| it.contains(&hash));
+                tips.push(Tip { side, hash, is_new, name: None });
+            }
+        }
+        Ok(match self.row(LOG).await?.result().cloned() {
+            Some(log) => hashes(&log.read(self.table.sides.target.chunks(), u64::MAX).await?),
+            None => BTreeSet::new(),
+        })
     }
 }
 

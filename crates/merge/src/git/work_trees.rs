@@ -24,6 +24,7 @@ use tokio::sync::OnceCell;
 
 pub use self::records::{Record, Records};
 use super::index::Index;
+use super::layout::HEAD;
 use super::{config, git_dir_names, lines};
 use crate::files::{Files, ITEM_BYTES};
 use crate::globs::Globs;
@@ -51,6 +52,8 @@ pub enum Status {
 pub struct WorkTrees {
     files: Files,
     dirs: Mutex<HashMap<Arc<[u8]>, Arc<Dir>>>,
+    /// For each directory that was asked about, the length of the git directory that holds its entries.
+    git_dirs: Mutex<HashMap<Path, Option<usize>>>,
     /// If it is set, only these directories can start a work tree inside another.
     tops: Option<BTreeSet<Path>>,
 }
@@ -95,7 +98,7 @@ impl WorkTrees {
     }
 
     pub(crate) fn of(files: Files) -> Self {
-        Self { files, dirs: Mutex::default(), tops: None }
+        Self { files, dirs: Mutex::default(), git_dirs: Mutex::default(), tops: None }
     }
 
     /// The path need not exist.
@@ -125,6 +128,44 @@ impl WorkTrees {
     pub async fn top(&self, path: &[u8]) -> Result<Option<Path>> {
         let dir = self.dir(split(path).map_or(path, |(dir, _)| dir)).await?;
         Ok(dir.checkout.as_ref().map(|checkout| checkout.top.clone()))
+    }
+
+    pub(crate) async fn has_dir(&self, path: &[u8]) -> Result<bool> {
+        Ok(self.files.resolve(path).await?.is_some_and(|it| it.kind == Kind::Directory))
+    }
+
+    /// The outermost git directory that holds `path` as one of git's own files. A `.git` holds
+    /// itself, but a bare repository is a directory like any other to what lies around it.
+    pub(crate) async fn git_dir_of(&self, path: &[u8]) -> Result<Option<Path>> {
+        let Some((dir, name)) = split(path) else { return Ok(None) };
+        let (mut len, mut unknown) = (None, Vec::new());
+        for dir in [dir].into_iter().chain(parents(dir)) {
+            if let Some(known) = self.git_dirs.lock().get(dir) {
+                len = *known;
+                break;
+            }
+            unknown.push(dir);
+        }
+        for dir in unknown.into_iter().rev() {
+            len = match len {
+                Some(_) if self.files.resolve(&join(dir, b".git")).await?.is_some() => None,
+                None if Box::pin(self.is_git_dir(dir)).await? => Some(dir.len()),
+                len => len,
+            };
+            self.files.job().charge(ITEM_BYTES + dir.len() as u64).await?;
+            self.git_dirs.lock().insert(dir.to_vec(), len);
+        }
+        Ok(len.or((name == b".git").then_some(path.len())).map(|len| path[..len].to_vec()))
+    }
+
+    /// One that another repository tracks is test data.
+    async fn is_git_dir(&self, path: &[u8]) -> Result<bool> {
+        if split(path).is_some_and(|(_, name)| name == b".git") {
+            return Ok(true);
+        }
+        let Some(entry) = self.files.resolve(path).await? else { return Ok(false) };
+        Ok(git_dir_names(&self.files, entry.ino).await?.is_git_dir()
+            && self.status(&join(path, HEAD), false).await? != Status::Tracked)
     }
 
     /// As [`top`](Self::top). In no repository, the outermost directory that has a `.gitignore`

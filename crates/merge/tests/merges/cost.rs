@@ -23,6 +23,10 @@ impl Ancestry for Ancestor {
     ) -> Result<Vec<State>> {
         Ok(vec![self.0.clone()])
     }
+
+    fn is_doubted(&self, _: &Exclusion) -> bool {
+        false
+    }
 }
 
 async fn with_modes_changed(base: &Tree, paths: &[String], writer: &PackWriter) -> State {

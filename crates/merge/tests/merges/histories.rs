@@ -142,14 +142,20 @@ async fn workers_keep_pulling_and_merging_back_with_ever_new_lists() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "too many different exclusions")]
-async fn many_newest_ancestors_that_each_have_their_own_list_are_refused() {
+async fn many_newest_ancestors_may_each_have_their_own_list() {
     let mut world = World::diverged(|_| {}, |_| {}).await;
-    for index in 0..13 {
+    for index in 0..14 {
         let fork = world.fork(MAIN);
         world.edit(fork, |fs| fs.write(&index.to_string(), "1")).await;
         world.merge_with(fork, SOURCE, &excluding(index)).await;
         world.merge_with(fork, TARGET, &excluding(index)).await;
     }
-    world.merge(SOURCE, TARGET).await;
+    world.edit(SOURCE, |fs| ["3", "b"].iter().for_each(|it| fs.write(it, "s"))).await;
+    let [renamer, remover] = [world.fork(SOURCE), world.fork(TARGET)];
+    assert_eq!(world.merge(SOURCE, TARGET).await.conflicts, [""; 0]);
+    assert_eq!(world.fs(TARGET).listing(), world.fs(SOURCE).listing());
+
+    world.edit(renamer, |fs| fs.rename("a", "s")).await;
+    world.edit(remover, |fs| fs.remove("a")).await;
+    assert_eq!(world.merge(renamer, remover).await.conflicts, ["a rename/delete source:s"]);
 }

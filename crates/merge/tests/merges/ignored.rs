@@ -176,3 +176,25 @@ async fn what_earlier_winners_left_behind_does_not_make_later_ones_plan_again() 
         assert_eq!(answer.has_followed, index == 7, "winner {index}");
     }
 }
+
+#[tokio::test]
+async fn a_summary_in_an_older_link_brings_back_no_deleted_file() {
+    for (has_old_links, conflicts) in [(false, &[][..]), (true, &["set.json edit/delete"])] {
+        let mut world = World::new(0, |fs| fs.write(".gitignore", "run*.json\n")).await;
+        world.has_old_links = has_old_links;
+        let point = world.fork(MAIN);
+        world.edit(MAIN, |fs| change(fs, "run0.json=t")).await;
+        world.edit(point, |fs| change(fs, "set.json=1")).await;
+        let [remover, idle] = [world.fork(point), world.fork(point)];
+        let runs = Vec::from_iter((1..70).map(|it| format!("run{it}.json=s")));
+        world.edit(remover, |fs| change(fs, &format!("set.json {}", runs.join(" ")))).await;
+        assert_eq!(world.merge_with(remover, MAIN, &code()).await.left_behind, ["*.json"]);
+
+        // Such a link does not say whether the caller gave that glob.
+        assert_eq!(world.merge_with(idle, MAIN, &code()).await.conflicts, conflicts);
+        assert_eq!(files(&world, MAIN), "run0.json=t");
+        let policy = MergePolicy { take_source: globs(&["run*"]), ..code() };
+        world.merge_with(remover, MAIN, &policy).await;
+        assert_eq!(files(&world, MAIN), files(&world, remover));
+    }
+}

@@ -10,7 +10,10 @@ use crate::reference_links::Names;
 use crate::world::Record;
 
 pub fn is_excluded(policy: &MergePolicy, path: &str) -> bool {
-    policy.exclude.iter().any(|glob| is_within(path, glob.trim_start_matches('/')))
+    policy
+        .exclude
+        .iter()
+        .any(|glob| !glob.is_empty() && is_within(path, glob.trim_start_matches('/')))
 }
 
 /// A record and all that it descends from, as far as `path` is concerned.

@@ -39,6 +39,8 @@ pub struct World {
     /// The index of each session's last record.
     pub heads: Vec<usize>,
     pub clock: i64,
+    /// Whether merges store their exclusions as earlier releases did.
+    pub has_old_links: bool,
     writer: PackWriter,
     rng: StdRng,
 }
@@ -77,7 +79,7 @@ impl World {
         let clock = fs.clock;
         let records =
             vec![Record { point, parents: Vec::new(), fs, snapshot, is_fork: false, series: None }];
-        Self { records, heads: vec![0], clock, writer, rng }
+        Self { records, heads: vec![0], clock, has_old_links: false, writer, rng }
     }
 
     /// Two forks of files `a`, `b`, `d/x` and `d/y`, each of which holds its own name.
@@ -157,8 +159,8 @@ impl World {
         }
         answer.decided = plan.decided.iter().map(|it| format!("{} {}", it.path, it.rule)).collect();
         self.clock += 1;
-        let recorded = Policy::new(policy).unwrap().recorded_with(&plan.left_behind);
-        let exclusion = MergePolicy { exclude: recorded.exclude, ..MergePolicy::default() };
+        let mut exclusion = Policy::new(policy).unwrap().exclusion_with(&plan.left_behind);
+        exclusion.exclude.retain(|glob| !self.has_old_links || !glob.is_empty());
         let exclusion = plan.excludes().then_some(exclusion);
         answer.left_behind.clone_from(&plan.left_behind.globs);
         let mut series = None;
@@ -306,5 +308,9 @@ impl Ancestry for Tips<'_> {
         let points =
             forklog_merge::newest_common_ancestors(self.world, self.tips, ignored, met).await?;
         Ok(self.world.records.iter().filter(|it| points.contains(&it.point)).map(state).collect())
+    }
+
+    fn is_doubted(&self, _: &Exclusion) -> bool {
+        true
     }
 }

@@ -1,7 +1,7 @@
 //! One merge in the ledger, under one upload. If it is dropped, it leaves only that upload for the
 //! collector.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use forklog_core::{Epoch, Error, Result, Snapshot};
@@ -11,7 +11,7 @@ use forklog_ledger::pins::{self, Held};
 use forklog_ledger::sessions::{self, Session};
 use forklog_ledger::uploads;
 use forklog_log::Staged;
-use forklog_merge::{Policy, Series, State};
+use forklog_merge::{Exclusion, Policy, Series, State};
 use forklog_protocol::api::{Merge, Merged, Point};
 use forklog_tree::{PackWriter, Tree};
 use futures::FutureExt;
@@ -43,6 +43,8 @@ pub struct Shared {
     pub source: Held,
     /// Holding one in another family takes several commits, which a second plan is spared.
     pub ancestors: Mutex<BTreeMap<Point, State>>,
+    /// The exclusions of older links whose records do not show that the caller gave every glob.
+    pub doubted: Mutex<BTreeSet<Exclusion>>,
     /// Names the packs of every try.
     pub writer: PackWriter,
     /// Ends once the opening of `work` is durable. It does not wait for what was staged later, such
@@ -79,8 +81,8 @@ impl Attempt {
         let base = Tree::open(led.node.chunks.clone(), &Snapshot::of_root(target.base_root));
         let policy = policy.for_base(&base).await?;
         let writer = PackWriter::new(led.node.chunks.clone(), work.id);
-        let shared =
-            Shared { led, call, policy, work, source, ancestors: Mutex::default(), writer, opened };
+        let (ancestors, doubted) = Default::default();
+        let shared = Shared { led, call, policy, work, source, ancestors, doubted, writer, opened };
         Ok(Self { shared: Arc::new(shared), target, epoch: session.epoch, idle_since, series })
     }
 
@@ -139,7 +141,7 @@ impl Attempt {
                 source_depth: source.depth,
                 change,
                 policy: policy.recorded_with(&left_behind),
-                excludes,
+                exclusion: excludes.then(|| policy.exclusion_with(&left_behind)),
             };
             history::merge(&mut txn, &mut session, record, led.node.env.now()).await?;
             led.merge_series.note(&session, series, continues_series);

@@ -71,10 +71,35 @@ struct Ledgers<'a> {
     led: &'a ShardLeader,
     own: View,
     others: Mutex<BTreeMap<SessionId, Vec<Link>>>,
+    tips: [Point; 2],
+    doubted: &'a Mutex<BTreeSet<Exclusion>>,
 }
 
-impl Graph for Ledgers<'_> {
-    async fn last_links(&self, point: Point) -> Result<Vec<Link>> {
+impl Ledgers<'_> {
+    /// An older link does not say which of its globs the preset wrote, but its record may show that
+    /// there was no preset. Nor does it matter if its source is an earlier state of one of the tips,
+    /// since such a glob is true of the source itself, and misleads only about what came before.
+    async fn note_doubts(&self, session: SessionId, links: &[Link]) -> Result<()> {
+        for link in links {
+            for policy in link.policies.iter().filter(|it| Exclusion::may_hold_a_summary(it)) {
+                let mut records = Vec::new();
+                if session.shard() == self.led.shard.id() {
+                    records = history::records(&self.own, session, link.at, link.at).await?;
+                }
+                let is_clear = records.iter().any(|record| match &record.cause {
+                    Cause::Merged { source, policy: given } if given.exclude == policy.exclude => {
+                        let follows = |tip: &Point| tip.session == source.session && tip >= source;
+                        given.preset.is_none() || self.tips.iter().any(follows)
+                    }
+                    _ => false,
+                });
+                self.doubted.lock().extend((!is_clear).then(|| Exclusion::excluded_by(policy)));
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_last_links(&self, point: Point) -> Result<Vec<Link>> {
         let session = point.session;
         if session.shard() == self.led.shard.id() {
             return Ok(convert(history::last_links(&self.own, point).await?));
@@ -88,6 +113,14 @@ impl Graph for Ledgers<'_> {
         }
         let others = self.others.lock();
         Ok(last_links_among(others.get(&session).map_or(&[], |it| it), point.position))
+    }
+}
+
+impl Graph for Ledgers<'_> {
+    async fn last_links(&self, point: Point) -> Result<Vec<Link>> {
+        let links = self.read_last_links(point).await?;
+        self.note_doubts(point.session, &links).await?;
+        Ok(links)
     }
 
     async fn forked_from(&self, point: Point) -> Result<Option<Point>> {
@@ -109,10 +142,11 @@ impl Ancestry for Draft {
         ignored: &BTreeSet<Exclusion>,
         met: &mut BTreeSet<Exclusion>,
     ) -> Result<Vec<State>> {
-        let Shared { led, source, ancestors, .. } = &*self.shared;
-        let graph = Ledgers { led, own: led.shard.view(), others: Mutex::default() };
+        let Shared { led, source, ancestors, doubted, .. } = &*self.shared;
         let (tips, mut states) = ([source, &self.target], Vec::new());
-        for point in newest_common_ancestors(&graph, tips.map(|it| it.point), ignored, met).await? {
+        let (own, points) = (led.shard.view(), tips.map(|it| it.point));
+        let graph = Ledgers { led, own, others: Mutex::default(), tips: points, doubted };
+        for point in newest_common_ancestors(&graph, points, ignored, met).await? {
             let tip = tips.into_iter().find(|tip| tip.point == point);
             let known = tip.map(state).or_else(|| ancestors.lock().get(&point).cloned());
             let state = match known {
@@ -128,6 +162,10 @@ impl Ancestry for Draft {
             states.push(State { session: None, position: Position(0), snapshot });
         }
         Ok(states)
+    }
+
+    fn is_doubted(&self, exclusion: &Exclusion) -> bool {
+        self.shared.doubted.lock().contains(exclusion)
     }
 }
 

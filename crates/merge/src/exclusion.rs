@@ -1,0 +1,178 @@
+//! Which paths a merge leaves out, and which an earlier one did.
+//!
+//! A link stores one list of globs: the caller's, an empty item, and those for what the preset left
+//! behind. Each part covers less than it matches. A link with no empty item is older than that
+//! rule, and covers all that it matches, since its merge left all of that out.
+
+use forklog_core::Result;
+use forklog_protocol::api::{MergePolicy, Preset};
+
+use crate::git::{Status, WorkTrees};
+use crate::globs::{Globs, Matcher};
+use crate::path::{Path, is_near_limit, split};
+
+/// The preset excluded these in stored format 1. A merge from then names the preset in its link,
+/// and these paths still have their earlier ancestors, so this list never changes.
+const EXCLUDED_IN_VERSION_1: &str = "*.o *.lo *.gch *.gcda *.gcno *.o.d .*.cmd .ninja_deps \
+    .ninja_log **/target/debug/ **/target/release/ **/target/doc/ **/target/*-*-*/debug/ \
+    **/target/*-*-*/release/ **/target/.future-incompat-report.json **/target/.rustc_info.json \
+    **/target/.rustdoc_fingerprint.json __pycache__/ *.pyc .pytest_cache/ .mypy_cache/ \
+    .ruff_cache/ .coverage **/node_modules/.cache/ *.tsbuildinfo **/.git/**/*.lock";
+
+/// The paths that one merge left out.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Exclusion {
+    /// In an older link, the whole list.
+    asked: Globs,
+    /// An older link has none.
+    left_behind: Option<Globs>,
+}
+
+impl Exclusion {
+    /// `policy` is that of a stored link. Only links of stored format 1 name the preset.
+    pub fn excluded_by(policy: &MergePolicy) -> Self {
+        let preset = policy.preset.map_or("", |Preset::Code| EXCLUDED_IN_VERSION_1);
+        let mut parts = policy.exclude.split(String::is_empty).map(|it| it.iter().map(|it| &**it));
+        let asked = Globs::new(preset.split_whitespace().chain(parts.next().into_iter().flatten()));
+        Self { asked, left_behind: parts.next().map(Globs::new) }
+    }
+
+    /// The policy for a new link.
+    pub(crate) fn stored(asked: &[String], left_behind: &[String]) -> MergePolicy {
+        let exclude = [asked, &[String::new()], left_behind].concat();
+        MergePolicy { exclude, ..MergePolicy::default() }
+    }
+
+    /// Whether an older link has a glob such as `*.json`, which the caller may have given, or the
+    /// preset may have written for many ignored files.
+    pub fn may_hold_a_summary(policy: &MergePolicy) -> bool {
+        policy.preset.is_none()
+            && !policy.exclude.iter().any(String::is_empty)
+            && !Self::excluded_by(policy).asked.part_summaries().1.is_empty()
+    }
+
+    /// Matches at least the paths that it covers.
+    pub fn matcher(&self) -> Matcher {
+        self.left_behind.as_ref().map_or(self.asked.clone(), |it| self.asked.then(it)).matcher()
+    }
+}
+
+/// Whether a link does not exist for a path.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Covered {
+    No,
+    /// The path merges only if it has the same result with the link and without it.
+    Maybe,
+    Yes,
+}
+
+/// An [`Exclusion`] that is ready to answer for many paths.
+pub struct Cover {
+    asked: Matcher,
+    left_behind: Matcher,
+    is_old: bool,
+}
+
+/// What the later merge knows of a path's surroundings.
+pub struct Surroundings<'a> {
+    pub sides: &'a [WorkTrees; 2],
+    /// The ancestors that the path has if the link counts.
+    pub ancestors: &'a [&'a WorkTrees],
+    pub scratch: &'a Matcher,
+}
+
+impl Cover {
+    /// `is_doubted` says that the preset may have written some of an older link's globs.
+    pub fn new(exclusion: &Exclusion, is_doubted: bool) -> Self {
+        let (asked, left_behind) = match &exclusion.left_behind {
+            Some(left_behind) => (exclusion.asked.clone(), left_behind.clone()),
+            None if is_doubted => exclusion.asked.part_summaries(),
+            None => (exclusion.asked.clone(), Globs::new([])),
+        };
+        let is_old = exclusion.left_behind.is_none();
+        Self { asked: asked.matcher(), left_behind: left_behind.matcher(), is_old }
+    }
+
+    pub fn may_cover(&self, path: &[u8], is_dir: bool) -> bool {
+        self.asked.matches(path, is_dir) || self.left_behind.matches(path, is_dir)
+    }
+
+    pub async fn of(
+        &self,
+        path: &[u8],
+        is_dir: bool,
+        around: &Surroundings<'_>,
+    ) -> Result<Covered> {
+        let is_asked = match self.is_old {
+            true => self.asked.matches(path, is_dir),
+            false => excludes(&self.asked, path, is_dir, around.sides).await?,
+        };
+        Ok(if is_asked {
+            Covered::Yes
+        } else if !self.left_behind.matches(path, is_dir) {
+            Covered::No
+        } else if around.could_stay_behind(path, is_dir).await? {
+            Covered::Yes
+        } else if self.is_old {
+            Covered::Maybe
+        } else {
+            Covered::No
+        })
+    }
+}
+
+impl Surroundings<'_> {
+    /// The preset leaves behind only what git ignores and an image's temporary files. The link
+    /// leads to the ancestors, so what they track was merged, whatever its name.
+    async fn could_stay_behind(&self, path: &[u8], is_dir: bool) -> Result<bool> {
+        let mut could = self.scratch.matches(path, true);
+        for ancestor in self.ancestors {
+            match ancestor.status(path, ancestor.has_dir(path).await? || is_dir).await? {
+                Status::Internal | Status::Tracked => return Ok(false),
+                status => could |= status == Status::Ignored,
+            }
+        }
+        for side in self.sides {
+            could = could || side.status(path, is_dir).await? == Status::Ignored;
+        }
+        Ok(could)
+    }
+}
+
+/// Whether a caller's globs exclude the path. Git applies no ignore rule to its own files, so only
+/// a glob that spells out the name of a git directory enters it, or matches a `.git` at all.
+pub async fn excludes(
+    asked: &Matcher,
+    path: &[u8],
+    is_dir: bool,
+    sides: &[WorkTrees; 2],
+) -> Result<bool> {
+    let Some(outermost) = asked.outermost_match(path, is_dir) else { return Ok(false) };
+    // The merge has not looked into such a directory, so it can only leave it out whole.
+    if is_near_limit(path) {
+        return Ok(true);
+    }
+    let ends =
+        (outermost.len()..=path.len()).filter(|end| path.get(*end).is_none_or(|it| *it == b'/'));
+    for end in ends {
+        let (start, is_dir) = (&path[..end], is_dir || end < path.len());
+        let is_match = match git_dir_of(start, sides).await? {
+            Some(dir) => {
+                let name = split(&dir).map(|(_, name)| name);
+                asked.globs().last_match_naming(name, start, is_dir) == Some(true)
+            }
+            None => end == outermost.len() || asked.globs().last_match(start, is_dir) == Some(true),
+        };
+        if is_match {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+async fn git_dir_of(path: &[u8], [source, target]: &[WorkTrees; 2]) -> Result<Option<Path>> {
+    match source.git_dir_of(path).await? {
+        None => target.git_dir_of(path).await,
+        found => Ok(found),
+    }
+}
