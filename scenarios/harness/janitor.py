@@ -53,7 +53,12 @@ def remove(directory: Path) -> bool:
     for place in reversed(places):
         if place.startswith(f"{directory}/"):
             subprocess.run(["umount", "--lazy", "--no-canonicalize", place], capture_output=True)
-    subprocess.run(["rm", "-rf", "--one-file-system", directory], capture_output=True)
+    if subprocess.run(
+        ["rm", "-rf", "--one-file-system", directory], capture_output=True
+    ).returncode:
+        # A host that was killed leaves its mount points immutable.
+        unlock = ["find", directory, "-xdev", "-type", "d", "-exec", "chattr", "-i", "{}", "+"]
+        subprocess.run(unlock, capture_output=True)
     return not directory.exists()
 
 

@@ -1,0 +1,177 @@
+"""A time limit counts the command's own time, and none of forklog's waits."""
+
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import (
+    TRIGGER,
+    Cluster,
+    Mount,
+    Request,
+    Result,
+    Scene,
+    eventually,
+    known_issue,
+    promise,
+    within,
+)
+from harness.processes import Marked, line_to_shim
+
+TRIES = 3
+"""A stall of the machine can end a lease or stop the clock, which is right and hides the fault."""
+
+
+def start(cluster: Cluster, mount: Mount, limit: int, *words: str, **options) -> subprocess.Popen:
+    """Returns once the command has printed its first line."""
+    caller = cluster.start(
+        "--json", "exec", mount.lease, f"--time-limit={limit}", *words, **options
+    )
+    assert caller.stderr and caller.stderr.readline()
+    return caller
+
+
+def is_timed_out(done: Result) -> bool:
+    return bool(done.json.get("timed_out"))
+
+
+@known_issue(
+    harm="wrong answer",
+    text="An outage that holds back a command's input counts against its time limit, so it ends"
+    " as `timed_out`.",
+)
+def test_an_outage_that_holds_input_stops_the_clock(cluster: Cluster) -> None:
+    mount = cluster.container()
+
+    def times_out() -> bool:
+        caller = start(cluster, mount, 6, "--", "sh", "-c", "echo; cat", stdin=subprocess.PIPE)
+        assert caller.stdin
+        if TRIGGER:
+            with cluster.frozen("server-0"):
+                caller.stdin.write(b"input")
+                caller.stdin.flush()
+                time.sleep(8)
+        return is_timed_out(Result.of(caller))
+
+    promise(not any(times_out() for _ in range(TRIES)))
+
+
+@pytest.mark.heavy
+@known_issue(
+    harm="wrong answer",
+    text="A hundred commands that leave their input unread starve other leases' input and `put`,"
+    " and those commands end as `timed_out`.",
+)
+def test_unread_input_holds_up_no_other_lease(cluster: Cluster) -> None:
+    image = cluster.image()
+    mount, *others = (cluster.resume(cluster.create(image)) for _ in range(4))
+    data = Path("data")
+    data.write_bytes(bytes(20 << 20))
+    cluster.exec(mount, "true").ok()
+    for number in range(180):
+        with (data if TRIGGER else Path(os.devnull)).open() as given:
+            script = f"touch {number}; exec sleep 999"
+            cluster.start("exec", others[number % 3].lease, "--", "sh", "-c", script, stdin=given)
+    eventually(lambda: sum(len(os.listdir(it.path / "work")) for it in others) >= 150)
+
+    def times_out() -> bool:
+        time.sleep(3)
+        with data.open() as given:
+            done = cluster.exec(mount, "wc -c", "--json", "--time-limit=10", stdin=given)
+        return is_timed_out(done)
+
+    promise(not any(times_out() for _ in range(TRIES)))
+
+
+@pytest.mark.heavy
+@known_issue(
+    harm="wrong answer",
+    text="While a host's upgrade waits for other mounts to save, a command's clock runs on, and it"
+    " can end as `timed_out`.",
+)
+def test_an_upgrade_stops_the_clock(cluster: Cluster) -> None:
+    mount, early, late = cluster.container(), cluster.resume(), cluster.resume()
+    script = "echo; for step in $(seq 80); do echo $step > step; sleep 0.1; done"
+
+    def times_out() -> bool:
+        small, large = os.urandom(50 << 20), os.urandom(170 << 20)
+        upgrades = cluster.log("host-0").count("handing over")
+        with cluster.faults("--mb-per-second=10"):
+            # The upgrade saves the first file while mounts run, and the second while they stand.
+            (early.path / "data").write_bytes(small)
+            if TRIGGER:
+                os.kill(cluster.pid("host-0"), signal.SIGUSR2)
+                eventually(lambda: cluster.log("host-0").count("handing over") > upgrades)
+            caller = start(cluster, mount, 15, "--", "sh", "-c", script)
+            time.sleep(0.5)
+            (late.path / "data").write_bytes(large)
+            done = Result.of(caller)
+        cluster.call("sync", late.lease)
+        return is_timed_out(done)
+
+    promise(not any(times_out() for _ in range(TRIES)))
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A pause of a host's whole machine counts against time limits, so its commands end as"
+    " `timed_out`.",
+)
+def test_a_paused_machine_stops_the_clock(cluster: Cluster) -> None:
+    def times_out() -> bool:
+        mount, command = cluster.container(), Marked("echo; read line; :")
+        caller = start(cluster, mount, 4, *command.words, stdin=subprocess.PIPE)
+        paused = [cluster.pid("host-0")]
+        if TRIGGER:
+            paused = [*reversed(line_to_shim(command.pids()[0])), *paused]
+        try:
+            for pid in paused:
+                os.kill(pid, signal.SIGSTOP)
+            time.sleep(4.5)
+        finally:
+            for pid in reversed(paused):
+                os.kill(pid, signal.SIGCONT)
+        time.sleep(0.5)
+        return is_timed_out(Result.of(caller))
+
+    promise(not any(times_out() for _ in range(TRIES)))
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A store that is slow but does not fail counts against a command's time limit.",
+)
+def test_a_slow_store_stops_the_clock(cluster: Cluster) -> None:
+    mount = cluster.container()
+    script = "for step in $(seq 30); do echo $step | dd of=step conv=fsync; done"
+    with cluster.faults(f"--latency-ms={400 * TRIGGER}"):
+        done = cluster.exec(mount, script, "--json", "--time-limit=6")
+    promise(not is_timed_out(done), done.out)
+
+
+@known_issue(
+    harm="crash or hang",
+    text="If a host cannot read the image from the store, `exec` ignores `--time-limit` and"
+    " `--timeout` for 90 s.",
+)
+def test_exec_returns_when_its_container_cannot_start(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    session, held = cluster.create(cluster.image()), []
+
+    def hold_files(request: Request) -> None:
+        # The server's own packs are those of family 0.
+        _, is_pack, name = request.path.partition("/packs/0/")
+        if TRIGGER and request.method == "GET" and is_pack and not name.startswith("0/"):
+            held.append(name)
+            time.sleep(120)
+
+    proxy.rule = hold_files
+    mount = cluster.resume(session)
+    caller = cluster.start("exec", mount.lease, "--time-limit=2", "--timeout=5", "--", "sleep", 999)
+    has_returned = within(25, lambda: caller.poll() is not None)
+    assert held or not TRIGGER
+    promise(has_returned)

@@ -1,0 +1,185 @@
+"""A kill reaches all that it should and nothing else, and is put down to whoever did it."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+from harness import TRIGGER, Cluster, Result, Scene, eventually, known_issue, promise, within
+from harness.processes import Marked, shim_of
+
+HOG = "dd if=/dev/zero of=/dev/null bs=300M count=1"
+# This goes before `kill -9 -1`, so that it can never reach the machine's processes.
+CONFINED = f"""own=$(readlink /proc/self/ns/pid) &&
+    [ "$own" != "{os.readlink("/proc/self/ns/pid")}" ] || exit 99"""
+
+
+def until(name: str) -> str:
+    return f"until [ -e {name} ]; do sleep 0.1; done"
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A command with thousands of busy processes for each core runs on, and can write, after"
+    " `timed_out`.",
+)
+def test_a_busy_command_is_dead_when_it_has_timed_out(cluster: Cluster) -> None:
+    mount, count = cluster.container("", "--cpus=0.25"), 1000 if TRIGGER else 5
+    command = Marked(
+        "mkfifo /dev/shm/$$; exec 3<> /dev/shm/$$;"
+        f" for each in $(seq {count}); do (read line <&3; while :; do :; done) & done;"
+        f" yes '' | head -n {count} >&3; wait"
+    )
+
+    def outlives(limit: int) -> bool:
+        done = cluster.run("exec", mount.lease, f"--time-limit={limit}", *command.words)
+        assert done.code in (124, 125), done
+        return done.code == 124 and not within(5, lambda: not command.pids())
+
+    # On a slow machine the first limit may pass before the processes are all busy.
+    promise(not any(outlives(limit) for limit in (10, 30)))
+
+
+@known_issue(
+    harm="wrong answer",
+    text="After `kill -9 -1` in a container, a daemon that the command starts outlives its time"
+    " limit.",
+)
+def test_a_time_limit_kills_a_daemon_after_kill_all(cluster: Cluster) -> None:
+    mount = cluster.container()
+    script = f"""{CONFINED}
+        {"kill -9 -1; sleep 1" * TRIGGER}
+        (setsid sh -c 'echo $$ > pid; exec sleep 999' > /dev/null 2>&1 &); sleep 999"""
+    assert cluster.exec(mount, script, "--time-limit=8").code == 124
+    pid = int((mount.path / "work/pid").read_text())
+    promise(within(4, lambda: cluster.exec(mount, f"kill -0 {pid}").code == 1))
+
+
+@known_issue(
+    harm="wrong answer",
+    text="`kill -9 -1` in a container hangs up a `--tty` command, which ends with 129 and loses"
+    " its later output.",
+)
+def test_a_terminal_survives_kill_all(cluster: Cluster) -> None:
+    script = f"""{CONFINED}
+        sleep 999 & kill -9 {"-1" if TRIGGER else "$!"}; sleep 3; echo after; exit 3"""
+    done = cluster.exec(cluster.container(), script, "--tty")
+    assert done.code != 99
+    promise(done.code == 125 or (done.code == 3 and "after" in done.out), done)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="If SIGTERM reaches both `run` and its command, `run` may report it as the command's own"
+    " exit, 143, instead of 125.",
+)
+def test_a_preempted_run_is_not_the_commands_doing(cluster: Cluster) -> None:
+    session = cluster.create()
+
+    def preempt() -> int:
+        command = Marked("echo; read line; :")
+        run = cluster.start("run", session, "--host=host-0", *command.words, stdin=subprocess.PIPE)
+        assert run.stdout and run.stdout.readline()
+        (pid,) = command.pids()
+        # `run` is off its core until the command has died, as it may be on a busy machine.
+        run.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, run.pid, os.WSTOPPED)
+        run.terminate()
+        if TRIGGER:
+            os.kill(pid, signal.SIGTERM)
+            eventually(lambda: not command.pids())
+        run.send_signal(signal.SIGCONT)
+        return run.wait()
+
+    promise(all(preempt() == 125 for _ in range(30)))
+
+
+@known_issue(
+    harm="wrong answer",
+    text="After SIGTERM makes `exec --key` end as `interrupted`, a repeat of the key reports exit"
+    " 137 as the command's own.",
+)
+def test_an_interrupted_key_stays_interrupted(cluster: Cluster) -> None:
+    words = ["--json", "exec", cluster.container().lease, "--key=k", "--", "sh", "-c", "echo; cat"]
+    caller = cluster.start(*words, stdin=subprocess.PIPE)
+    assert caller.stderr and caller.stderr.readline()
+    if TRIGGER:
+        caller.terminate()
+        caller.wait()
+    first, repeat = Result.of(caller), cluster.run(*words, given=b"")
+    assert first.kind == ("interrupted" if TRIGGER else "ok")
+    promise(repeat.kind == first.kind, repeat)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A command that fails by itself is marked `out_of_memory` if an earlier command's daemon"
+    " is killed for memory meanwhile.",
+)
+def test_a_daemons_memory_kill_marks_no_other_command(cluster: Cluster) -> None:
+    mount = cluster.container("", "--memory=128m")
+    daemon = f"{until('go')}; {HOG if TRIGGER else 'true'}; touch done"
+    cluster.exec(mount, f"({daemon}) > /dev/null 2>&1 &").ok()
+    outcome = cluster.exec(mount, f"touch go; {until('done')}; exit 1", "--json").json
+    assert outcome["exit"] == 1
+    promise(not outcome.get("out_of_memory"), outcome)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A command whose child is killed for memory is not marked `out_of_memory` if another"
+    " command overlaps it.",
+)
+def test_a_memory_kill_is_marked_beside_another_command(cluster: Cluster) -> None:
+    mount = cluster.container("", "--memory=128m")
+    if TRIGGER:
+        other = cluster.start("exec", mount.lease, "--", "sh", "-c", "echo; sleep 999")
+        assert other.stdout and other.stdout.readline()
+    outcome = cluster.exec(mount, f"{HOG} || exit 2", "--json").json
+    assert outcome["exit"] == 2
+    promise(outcome.get("out_of_memory"), outcome)
+
+
+@pytest.mark.heavy
+@known_issue(
+    harm="wrong answer",
+    text="A host takes containers whose memory limits add up to more than it has, and the kernel's"
+    " kill is then reported as the command's own.",
+)
+def test_an_overfull_host_is_not_the_commands_doing(scene: Scene, cluster: Cluster) -> None:
+    image = cluster.image()
+    # Containers lie below or beside the host's cgroup, so the cap is one level above that.
+    group = scene.cap_memory(1000 if TRIGGER else 3000) / "host"
+    group.mkdir()
+    cluster.call("cluster", "kill", "host-0")
+    cluster.inside = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', str(group)]
+    cluster.call("cluster", "restart", "host-0")
+    cluster.inside = []
+    # It prints once `dd` has filled its buffer, which stays until the input ends.
+    hold = "dd if=/dev/zero bs=600M count=1 | (head -c 1; read line <&3; cat > /dev/null)"
+    callers = []
+    for _ in range(2):
+        session = cluster.create(image, "--memory=700m")
+        resumed = cluster.run("--json", "--timeout=20", "resume", session, "--host=host-0")
+        if resumed.code and callers:
+            return
+        words = ["--", "sh", "-c", f"set -o pipefail; exec 3<&0; {hold}"]
+        lease = resumed.ok().json["lease"]
+        callers.append(cluster.start("exec", lease, *words, stdin=subprocess.PIPE))
+        callers[-1].stdout.read(1)
+    codes = [Result.of(caller).code for caller in callers]
+    promise(set(codes) <= {0, 125}, codes)
+
+
+@known_issue(
+    harm="other",
+    text="After its shim is killed, a lease runs no command and takes no `put` or `get` until it"
+    " is paused and resumed.",
+)
+def test_a_killed_shim_is_replaced(cluster: Cluster) -> None:
+    mount = cluster.container()
+    shim = shim_of(cluster, mount)
+    if TRIGGER:
+        os.kill(shim, signal.SIGKILL)
+    promise(within(5, lambda: cluster.exec(mount, "true", "--timeout=10").code == 0))

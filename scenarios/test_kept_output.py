@@ -1,0 +1,52 @@
+"""A command's output reaches a caller whole."""
+
+import time
+
+from harness import TRIGGER, Cluster, eventually, known_issue, promise
+
+
+@known_issue(
+    harm="wrong answer",
+    text="If a caller dies just before its command ends, the output that nobody was sent is dropped"
+    " after 72 MiB of other output.",
+)
+def test_output_that_nobody_was_sent_is_kept(cluster: Cluster) -> None:
+    mount, commands = cluster.container(), []
+    work = mount.path / "work"
+    # Only a call that is still waiting shows the fault, and each waits for 10 s.
+    for key in "abc":
+        script = f"touch {key}; while [ -e {key} ]; do sleep 0.1; done; echo passed"
+        commands.append(["exec", mount.lease, f"--key={key}", "--", "sh", "-c", script])
+        caller = cluster.start(*commands[-1])
+        eventually((work / key).exists)
+        caller.kill()
+        assert caller.communicate()[0] == b""
+        time.sleep(0.5 if TRIGGER else 12)
+        (work / key).unlink()
+        time.sleep(0.5)
+    for _ in range(85):
+        cluster.exec(mount, "head -c 500000 /dev/zero; head -c 500000 /dev/zero >&2").ok()
+    outputs = [cluster.run(*words).ok().out for words in commands]
+    promise(outputs == ["passed\n"] * 3, outputs)
+
+
+@known_issue(
+    harm="other",
+    text="A repeated `exec --key` gets only 512 KiB of each stream that was already sent, marked"
+    " `truncated`.",
+)
+def test_a_repeated_key_gets_all_the_output(cluster: Cluster) -> None:
+    mount, script = cluster.container(), f"seq {400_000 if TRIGGER else 400}"
+    first, repeat = (cluster.exec(mount, script, "--key=k").ok().out for _ in range(2))
+    promise(repeat == first, (len(first), len(repeat)))
+
+
+@known_issue(
+    harm="other",
+    text="What a command's background process prints over 2 s after the command's exit is dropped,"
+    " as under Docker, and the outcome says `output_open`.",
+)
+def test_late_output_is_kept(cluster: Cluster) -> None:
+    script = "(sleep 20; echo late) &" if TRIGGER else "echo late & wait"
+    done = cluster.exec(cluster.container(), script).ok()
+    promise(done.out == "late\n", done)

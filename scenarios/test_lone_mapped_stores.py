@@ -1,0 +1,58 @@
+"""A program stores to a mapped file, keeps it mapped, and does nothing else.
+
+Any `sync` on the machine writes the page back and hides the fault, so each test tries many times.
+"""
+
+import subprocess
+import sys
+from pathlib import Path
+
+from harness import TRIGGER, Cluster, Scene, known_issue, promise, within
+
+TRIES = 10
+STORE = """
+import mmap, os, sys, time
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+mapping[:] = b"new"
+if sys.argv[2] == "False":
+    mapping.close()
+print(flush=True)
+time.sleep(600)
+"""
+FILES = f"for name in $(seq 0 {TRIES}); do printf old > $name; done; touch -d @1000 *"
+
+
+def store(scene: Scene, path: Path) -> None:
+    program = scene.spawn(sys.executable, "-c", STORE, path, TRIGGER, stdout=subprocess.PIPE)
+    assert program.stdout and program.stdout.readline()
+
+
+@known_issue(
+    harm="loss",
+    text="A store to a mapped file with no other write waits about 30 s for a save, not a few,"
+    " and is lost if the host dies meanwhile.",
+)
+def test_a_lone_mapped_store_is_saved_within_seconds(scene: Scene, cluster: Cluster) -> None:
+    mount = cluster.resume(cluster.create(cluster.base(FILES)))
+
+    def is_saved(name: str) -> bool:
+        store(scene, mount.path / name)
+        return within(12, lambda: cluster.cli("cat", f"{mount.session}@saved", name) == "new")
+
+    promise(all(is_saved(str(name)) for name in range(TRIES)))
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A store to a file that stays mapped does not move its `mtime` until it is written back,"
+    " so `make` misses the edit.",
+)
+def test_a_mapped_store_moves_mtime(scene: Scene, cluster: Cluster) -> None:
+    mount = cluster.resume(cluster.create(cluster.base(FILES)))
+    times = []
+    for name in range(TRIES):
+        path = mount.path / str(name)
+        assert path.stat().st_mtime == 1000
+        store(scene, path)
+        times.append(path.stat().st_mtime)
+    promise(1000 not in times, times)

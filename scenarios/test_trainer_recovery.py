@@ -1,0 +1,124 @@
+"""A trainer carries on after its own interruption, or that of a mount."""
+
+import asyncio
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+
+import pytest
+
+import forklog
+from harness import TRIGGER, Cluster, Result, Scene, eventually, known_issue, promise, within
+from harness.processes import Marked
+
+
+def raised(kind: type[Exception], call: Callable[[], object]) -> Exception | None:
+    try:
+        call()
+    except kind as error:
+        return error
+    return None
+
+
+@known_issue(
+    harm="other",
+    text="A second `roll_back` to one checkpoint raises `NotFound` if the first lost session has"
+    " been deleted.",
+)
+def test_a_second_roll_back_needs_no_lost_session(cluster: Cluster) -> None:
+    with cluster.client() as client:
+        forks = client.spawn(cluster.create(), 1)
+        forks[0].write_file("step", "done")
+        checkpoint, lost = forks[0].sync(), forks[0].session
+        client.resume(lost, takeover=True).pause()
+        forks.roll_back(0, checkpoint)
+        if TRIGGER:
+            client.delete(lost)
+        client.resume(forks[0].session, takeover=True).pause()
+        error = raised(forklog.NotFound, lambda: forks.roll_back(0, checkpoint))
+    promise(not error, error)
+
+
+@known_issue(
+    harm="other",
+    text="A repeated `spawn` key fails whole once one child's lease has ended, and the other mounts"
+    " stay held.",
+)
+def test_a_spawn_can_be_repeated_after_a_child_has_paused(cluster: Cluster) -> None:
+    parent = cluster.create()
+    with cluster.client() as client:
+        forks = client.spawn(parent, 3, key="step")
+        if TRIGGER:
+            forks[0].pause()
+        error = raised(forklog.Fenced, lambda: client.spawn(parent, 3, key="step"))
+    promise(not error, error)
+
+
+@known_issue(
+    harm="other",
+    text="`take_over` with no host raises `NotFound` on a trainer whose machine runs no host.",
+)
+def test_take_over_works_from_another_machine(scene: Scene, cluster: Cluster) -> None:
+    program = f"import forklog; forklog.Client().spawn({cluster.create()!r}, 1).take_over(0)"
+    elsewhere = ["unshare", "--uts", "sh", "-c", 'hostname trainer && exec "$@"', "sh"] * TRIGGER
+    words = [*elsewhere, sys.executable, "-c", program]
+    done = Result.of(scene.spawn(*words, env=cluster.environment, stderr=subprocess.PIPE))
+    assert done.code == 0 or ("take_over" in done.err and "NotFound" in done.err), done
+    promise(done.code == 0, done)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="If Ctrl-C ends a script in the blocking client's `exec` or `run`, the command often runs"
+    " on and writes.",
+)
+def test_ctrl_c_kills_the_blocking_clients_command(scene: Scene, cluster: Cluster) -> None:
+    session = cluster.create(cluster.image())
+    # The exit wins its race with the client's thread, since that thread is given no turn.
+    program = f"""import forklog, os, signal, sys, time
+signal.signal(signal.SIGINT, signal.default_int_handler)
+workspace = forklog.Client().resume({session!r}, key="k")
+sys.setswitchinterval(10)
+try:
+    workspace.exec(*sys.argv[2:])
+finally:
+    {"pass" if TRIGGER else "time.sleep(5)"}"""
+
+    def runs_on() -> bool:
+        command = Marked("sleep 999; :")
+        words = [sys.executable, "-c", program, *command.words]
+        trainer = scene.spawn(*words, env=cluster.environment, stderr=subprocess.DEVNULL)
+        eventually(command.pids)
+        time.sleep(0.2)
+        trainer.send_signal(signal.SIGINT)
+        assert trainer.wait() == -signal.SIGINT
+        return not within(5, lambda: not command.pids())
+
+    promise(not any(runs_on() for _ in range(25 if TRIGGER else 1)))
+
+
+@pytest.mark.heavy
+@known_issue(
+    harm="wrong answer",
+    text="A client that passes its token's `--rate` starves its own renewals, so its mounts with a"
+    " `ttl` are paused as expired.",
+)
+def test_a_rate_limit_spares_renewals(cluster: Cluster) -> None:
+    parent, token = cluster.create(), cluster.token("--scope=client", *["--rate=20"] * TRIGGER)
+
+    async def write_for_a_minute() -> None:
+        options = {"cluster": cluster.directory, "token": token, "timeout": 120}
+        async with forklog.AsyncClient(**options) as client:
+            forks, end = await client.spawn(parent, 16, ttl=8), time.monotonic() + 60
+
+            async def write(fork: forklog.AsyncWorkspace) -> None:
+                while time.monotonic() < end:
+                    await fork.write_file("step", "x")
+                    await asyncio.sleep(0.02)
+
+            await asyncio.gather(*map(write, forks))
+
+    error = raised(forklog.Fenced, lambda: asyncio.run(write_for_a_minute()))
+    promise(not error, error)
