@@ -31,6 +31,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::greeting;
 use crate::process::exited;
+use crate::secrets::Secrets;
 use crate::view::bare_namespace;
 
 const DIRECTORY: &str = ".sandboxes";
@@ -66,7 +67,7 @@ pub fn is_listed(registry: impl AsFd, lease: LeaseId) -> bool {
 
 /// What a host tells whoever makes a sandbox.
 pub struct HostGreeting {
-    pub private: Vec<PathBuf>,
+    pub secrets: Secrets,
     pub process: OwnedFd,
     /// See [`bare_namespace`].
     pub bare: OwnedFd,
@@ -75,9 +76,22 @@ pub struct HostGreeting {
 /// Blocks.
 pub fn ask_host(registry: &File) -> io::Result<HostGreeting> {
     let socket = std::os::unix::net::UnixStream::connect(address(registry, HOST_SOCKET))?;
-    let (private, [process, bare]) = greeting::receive::<Vec<Vec<u8>>, 2>(socket)?;
-    let private = private.into_iter().map(|path| OsString::from_vec(path).into()).collect();
-    Ok(HostGreeting { private, process, bare })
+    let (own, [process, bare]) = greeting::receive::<Paths, 2>(&socket)?;
+    // A host of an earlier release closes the socket here, and has given real names for all.
+    let rest = io::read_to_string(socket)?;
+    let named = if rest.is_empty() { Paths::new() } else { serde_json::from_str(&rest)? };
+    let decode = |paths: Paths| paths.into_iter().map(|it| PathBuf::from(OsString::from_vec(it)));
+    Ok(HostGreeting { secrets: Secrets::new(decode(named), decode(own)), process, bare })
+}
+
+type Paths = Vec<Vec<u8>>;
+
+/// The two messages of a greeting. A caller of an earlier release reads only the first, so that has the
+/// real names of all secrets.
+fn messages_about(secrets: &Secrets) -> [Paths; 2] {
+    let encode = |path: PathBuf| path.into_os_string().into_encoded_bytes();
+    let real = secrets.own.iter().chain(&secrets.named).filter_map(|it| it.canonicalize().ok());
+    [real.map(encode).collect(), secrets.named.iter().cloned().map(encode).collect()]
 }
 
 /// A host's side of its leases' sandboxes.
@@ -88,12 +102,15 @@ pub struct Registry {
 
 impl Registry {
     /// Ends the sandboxes of every lease but the `inherited`, since an upgrade may have come just as
-    /// the last program was ending them. No sandbox will show the `private` paths.
-    pub fn open(mount_dir: &Path, inherited: &[LeaseId], private: &[PathBuf]) -> Result<Self> {
+    /// the last program was ending them. No sandbox will show the `secrets`.
+    pub fn open(mount_dir: &Path, inherited: &[LeaseId], secrets: &Secrets) -> Result<Self> {
         let dir = registry_of(mount_dir);
-        let real = private.iter().filter_map(|path| path.canonicalize().ok());
-        let private = real.map(|path| path.into_os_string().into_encoded_bytes()).collect();
         let start = || {
+            let messages = messages_about(secrets);
+            // If only the first could be sent, it would pass for an earlier release's whole greeting.
+            if serde_json::to_vec(&messages[1])?.len() > forklog_init::GREETING_BYTES_MAX {
+                return Err(io::Error::other("there are too many paths to hide"));
+            }
             make_dir(&dir, 0o755)?;
             for entry in fs::read_dir(&dir)?.flatten() {
                 let name = entry.file_name().to_string_lossy().into_owned();
@@ -108,7 +125,7 @@ impl Registry {
             let listener = listen(&address(&File::open(&dir)?, HOST_SOCKET))?;
             listener.set_nonblocking(true)?;
             let fds = [greeting::own_pidfd()?, bare_namespace()?];
-            let greeter = greet(UnixListener::from_std(listener)?, fds, private);
+            let greeter = greet(UnixListener::from_std(listener)?, fds, messages);
             Ok(AbortOnDropHandle::new(tokio::spawn(greeter)))
         };
         Ok(Self { _greeter: start().map_err(|cause| unusable(&dir, &cause))?, dir })
@@ -181,11 +198,12 @@ pub async fn greeted<T: DeserializeOwned>(socket: &UnixStream) -> io::Result<(T,
     socket.async_io(Interest::READABLE, receive).await.map(|(said, [process])| (said, process))
 }
 
-async fn greet(listener: UnixListener, fds: [OwnedFd; 2], private: Vec<Vec<u8>>) {
+async fn greet(listener: UnixListener, fds: [OwnedFd; 2], [real, named]: [Paths; 2]) {
     loop {
         match listener.accept().await {
             Ok((socket, _)) => {
-                _ = greeting::send(&socket, &private, &fds.each_ref().map(AsFd::as_fd))
+                let _ = greeting::send(&socket, &real, &fds.each_ref().map(AsFd::as_fd))
+                    .and_then(|()| greeting::send(&socket, &named, &[]));
             }
             Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
         }

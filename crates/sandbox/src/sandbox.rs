@@ -10,8 +10,9 @@ use std::time::Duration;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_host::Sandboxes;
 use forklog_mount::may_mount;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt::socket_peercred;
-use rustix::process::{Gid, Uid, getegid, geteuid, setsid};
+use rustix::process::{Gid, Signal, Uid, getegid, geteuid, pidfd_send_signal, setsid};
 use rustix::thread::UnshareFlags;
 use serde::{Deserialize, Serialize};
 
@@ -19,14 +20,17 @@ use crate::mount::LeaseMount;
 use crate::network::Link;
 use crate::process::{close_all_but, fork, fork_into, reap};
 use crate::registry::{HostGreeting, Registry, address, ask_host, listen, registry_of};
+use crate::secrets::Secrets;
 use crate::sharing::Sharing;
 use crate::user_namespace::{RootNamespaces, map_own_ids};
-use crate::view::{View, leave_mount_namespace};
+use crate::view::{Inside, View, Watch, leave_mount_namespace};
 use crate::{greeting, init, network};
 
 /// A host's socket is closed for a moment in an upgrade, and an init may die as it is called.
 const ATTEMPTS_MAX: u32 = 50;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// A killed process may wait in the kernel for as long as its mount does.
+const END_TIMEOUT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 /// What an init says of its sandbox. One outlives an upgrade, so new fields need defaults.
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,6 +48,8 @@ pub(crate) struct Description {
     /// The `HOME` of its first command, for which it has been prepared.
     #[serde(default)]
     pub home: Option<String>,
+    #[serde(default)]
+    pub watch: Option<Watch>,
 }
 
 pub struct Sandbox {
@@ -54,13 +60,12 @@ pub struct Sandbox {
 }
 
 impl Sandbox {
-    /// The sandbox that this user has for the lease. A new one shows none of the `secrets`, which
-    /// must be real names. Blocks.
+    /// The sandbox that this user has for the lease. A new one shows none of the `secrets`. Blocks.
     pub fn open(
         mount: &LeaseMount,
         fixed_path: &Path,
         sharing: &Sharing,
-        secrets: &[PathBuf],
+        secrets: &Secrets,
     ) -> Result<Self> {
         let mut namespaces = UnshareFlags::NEWUSER
             | UnshareFlags::NEWNS
@@ -75,6 +80,7 @@ impl Sandbox {
             is_roots: may_mount(),
             offline: None,
             home: sharing.home.as_ref().and_then(|home| home.to_str()).map(Into::into),
+            watch: None,
         };
         let mut attempts = 1;
         let sandbox = loop {
@@ -86,7 +92,31 @@ impl Sandbox {
             mount.check_live()?;
             std::thread::sleep(RETRY_PAUSE);
         };
-        sandbox.description.sharing.check_gives(sharing, mount.lease).map(|()| sandbox)
+        if !sandbox.is_new {
+            sandbox.check_view()?;
+        }
+        let shows = |path: &Path| Inside::of(&sandbox.init).is_ok_and(|it| it.has_machines(path));
+        sandbox.description.sharing.check_gives(sharing, mount.lease, shows).map(|()| sandbox)
+    }
+
+    /// Ends the sandbox, and fails, if the machine's files have come to show where they must not.
+    /// Blocks.
+    pub fn check_view(&self) -> Result<()> {
+        let Some(watch) = &self.description.watch else { return Ok(()) };
+        let path = match Inside::of(&self.init).and_then(|inside| watch.breach(&inside)) {
+            Ok(Some(path)) => path,
+            Err(cause) if self.is_alive() => return Err(unreachable(cause)),
+            // A sandbox that has died shows nothing, and its commands hear of that by themselves.
+            Ok(None) | Err(_) => return Ok(()),
+        };
+        let _ = pidfd_send_signal(&self.init, Signal::KILL);
+        // The next command must not find it still listening.
+        let _ = poll(&mut [PollFd::new(&self.init, PollFlags::IN)], Some(&END_TIMEOUT));
+        let path = path.display();
+        Err(Error::interrupted(format!(
+            "the sandbox was ended, since the machine's {path} was replaced"
+        ))
+        .with_hint("do not score the command; the lease's next one makes a new sandbox"))
     }
 
     /// Whether this caller made it, and so chose what is shared.
@@ -111,11 +141,7 @@ impl Sandbox {
         greeted.is_ok_and(|(_, init)| identity(&init) == identity(&self.init))
     }
 
-    fn find_or_start(
-        mount: &LeaseMount,
-        wanted: &Description,
-        secrets: &[PathBuf],
-    ) -> Result<Self> {
+    fn find_or_start(mount: &LeaseMount, wanted: &Description, secrets: &Secrets) -> Result<Self> {
         let dir = File::open(mount.registration()).map_err(unreachable)?;
         let (socket, listener) = connect_or_listen(&dir).map_err(unreachable)?;
         let is_new = listener.is_some();
@@ -138,9 +164,11 @@ pub async fn try_out() -> Result<Option<String>> {
     let mount_dir = dir.path().canonicalize().map_err(unreachable)?;
     let mount = LeaseMount { lease: "l-0-0-1-1".parse()?, mount_dir };
     fs::create_dir_all(mount.path()).map_err(unreachable)?;
-    let (lease, registry) = (mount.lease, Registry::open(&mount.mount_dir, &[], &[])?);
+    let (lease, registry) =
+        (mount.lease, Registry::open(&mount.mount_dir, &[], &Secrets::default())?);
     registry.admit(lease)?;
-    let open = move || Sandbox::open(&mount, Path::new("/tmp/trial"), &Sharing::default(), &[]);
+    let (sharing, secrets) = (Sharing::default(), Secrets::default());
+    let open = move || Sandbox::open(&mount, Path::new("/tmp/trial"), &sharing, &secrets);
     let opened = tokio::task::spawn_blocking(open).await;
     registry.mark_ending(lease);
     registry.kill(lease).await;
@@ -176,12 +204,13 @@ fn greet(socket: UnixStream) -> io::Result<(Description, OwnedFd)> {
 fn start(
     mount: &LeaseMount,
     wanted: &Description,
-    secrets: &[PathBuf],
+    secrets: &Secrets,
     listener: UnixListener,
 ) -> Result<()> {
     let registry = File::open(registry_of(&mount.mount_dir)).map_err(unreachable)?;
     let mut host = ask_host(&registry).map_err(unreachable)?;
-    host.private.extend_from_slice(secrets);
+    host.secrets.extend(secrets);
+    host.secrets.resolve();
 
     let (mut failure, report) = io::pipe().map_err(unreachable)?;
     let starter = Starter { mount, wanted, listener, host, registry, report };
@@ -251,8 +280,9 @@ impl Starter<'_> {
             connected.map_err(|cause| format!("its helper cannot start: {cause}"))
         };
         let offline = helper.and_then(|helper| connect(helper).err());
+        let (watch, []) = greeting::receive(&to_init)?;
         let fds = [listener.as_fd(), host, registry.as_fd(), held.as_fd()];
-        greeting::send(to_init, &Description { offline, ..(*wanted).clone() }, &fds)
+        greeting::send(to_init, &Description { offline, watch, ..(*wanted).clone() }, &fds)
     }
 
     fn become_init(
@@ -282,8 +312,12 @@ impl Starter<'_> {
             greeting::send(&starter, &link.as_ref().map(drop), &fds)
                 .map_err(failed("set up its network"))?;
         }
-        View::plan(self.mount, &self.wanted.fixed_path, &self.wanted.sharing, &self.host.private)
-            .and_then(|view| view.enter(roots.map(|_| &self.host.bare)))
+        View::plan(self.mount, &self.wanted.fixed_path, &self.wanted.sharing, &self.host.secrets)
+            .and_then(|view| {
+                let watch = view.watch.clone();
+                view.enter(roots.map(|_| &self.host.bare))?;
+                greeting::send(&starter, &watch, &[])
+            })
             .map_err(failed("set up its mount namespace"))?;
         init::exec(starter, self.wanted.lease, roots.is_some()).map_err(failed("start its init"))
     }

@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use forklog_core::{Error, LeaseId, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::secrets::real_name;
+
 /// Where a sandbox departs from the default, in which the machine is read-only and the network is
 /// the lease's own. Each path is a real name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -22,8 +24,16 @@ pub struct Sharing {
 }
 
 impl Sharing {
-    /// Refuses what no sandbox can give.
-    pub fn check(&self) -> Result<()> {
+    /// Refuses what no sandbox can give, if it is to have the workspace at `fixed_path`.
+    pub fn check(&self, fixed_path: Option<&Path>) -> Result<()> {
+        let workspace = fixed_path.map(real_name);
+        let is_covered =
+            |path: &&PathBuf| workspace.as_ref().is_some_and(|it| path.starts_with(it));
+        if let Some(path) = self.paths.union(&self.private).find(is_covered) {
+            let message = format!("{} is in the workspace, and so is saved", path.display());
+            return Err(Error::invalid(message)
+                .with_hint("--share and --private take only paths outside the fixed path"));
+        }
         match self.paths.intersection(&self.private).next() {
             None => Ok(()),
             Some(path) => {
@@ -33,8 +43,17 @@ impl Sharing {
     }
 
     /// Refuses a later command that wants what the sandbox, which has `self`, was not made with.
-    pub(crate) fn check_gives(&self, wanted: &Self, lease: LeaseId) -> Result<()> {
-        let unshared = wanted.paths.iter().find(|path| self.is_shared(path) != Some(true));
+    ///
+    /// Parts of a shared directory can be the lease's own, as `~/.cache` is, so `shows_machines` has
+    /// the last word on a path below one.
+    pub(crate) fn check_gives(
+        &self,
+        wanted: &Self,
+        lease: LeaseId,
+        shows_machines: impl Fn(&Path) -> bool,
+    ) -> Result<()> {
+        let is_given = |path| self.is_shared(path) == Some(true) && shows_machines(path);
+        let unshared = wanted.paths.difference(&self.paths).find(|path| !is_given(path));
         let unlayered = wanted.private.iter().find(|path| self.is_shared(path) != Some(false));
         let lack = match (unshared, unlayered) {
             (Some(path), _) => format!("does not share {}", path.display()),

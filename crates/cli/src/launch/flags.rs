@@ -6,7 +6,7 @@ use std::fmt::Display;
 use std::io::Read;
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
@@ -67,12 +67,12 @@ pub struct LaunchFlags {
 pub type Environment = BTreeMap<OsString, OsString>;
 
 impl LaunchFlags {
-    /// `home` is the command's.
-    pub fn sharing(&self, home: Option<PathBuf>) -> Result<Sharing> {
+    /// `home` is the command's, and it sees the workspace at `root`.
+    pub fn sharing(&self, home: Option<PathBuf>, root: &Path) -> Result<Sharing> {
         let set = |paths: &[PathBuf]| paths.iter().cloned().collect();
         let (paths, private) = (set(&self.share), set(&self.private));
         let sharing = Sharing { paths, private, net: self.share_net, home };
-        sharing.check().map(|()| sharing)
+        sharing.check((!self.in_place).then_some(root)).map(|()| sharing)
     }
 
     /// It takes the descriptor, so it can be called only once.

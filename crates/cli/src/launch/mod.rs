@@ -10,6 +10,7 @@ use std::ffi::OsString;
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_client::{LEASE_VARIABLE, WORKSPACE_VARIABLE};
@@ -72,10 +73,10 @@ impl<'a> Launcher<'a> {
         spec::of(&self.mount.path(), &self.root, &self.cwd(), self.variables(), &self.sharing()?)
     }
 
-    async fn open_sandbox(&self) -> Result<Sandbox> {
+    async fn open_sandbox(&self) -> Result<Arc<Sandbox>> {
         let (root, sharing) = (self.root.clone(), self.sharing()?);
         let secrets = secrets::paths(self.cx, &self.flags.secret);
-        self.ask(move |mount| Sandbox::open(mount, &root, &sharing, &secrets)).await
+        self.ask(move |mount| Sandbox::open(mount, &root, &sharing, &secrets).map(Arc::new)).await
     }
 
     /// The kernel tells only the command that it refused a write. So a person whose command has
@@ -96,7 +97,7 @@ impl<'a> Launcher<'a> {
         let home = variables.rfind(|(name, _)| name == "HOME");
         // One in the workspace is the lease's own already.
         let home = home.map(|(_, home)| PathBuf::from(home));
-        self.flags.sharing(home.filter(|home| !home.starts_with(&self.root)))
+        self.flags.sharing(home.filter(|home| !home.starts_with(&self.root)), &self.root)
     }
 
     fn command(&self, words: &[OsString]) -> Command {

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::io::Write;
+use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Error, ErrorKind, Result};
@@ -11,6 +12,7 @@ use futures::future::OptionFuture;
 use rustix::process::{Signal, getpgrp};
 use rustix::termios::tcgetpgrp;
 use tokio::sync::SetOnce;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::{Launcher, Purpose, Reporter};
@@ -19,6 +21,7 @@ use crate::signals::Signals;
 /// How long the command may take to stop. Schedulers commonly kill 10 s or more after SIGTERM,
 /// and the pause has to fit in as well.
 const GRACE: Duration = Duration::from_secs(5);
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Launcher<'_> {
     pub async fn run(
@@ -48,7 +51,7 @@ impl Launcher<'_> {
     ) -> Result<ExecOutcome> {
         let sandbox = OptionFuture::from((!self.flags.in_place).then(|| self.open_sandbox()));
         let sandbox = sandbox.await.transpose()?;
-        if let Some(warning) = sandbox.as_ref().and_then(Sandbox::warning) {
+        if let Some(warning) = sandbox.as_deref().and_then(Sandbox::warning) {
             reporter.warn(warning);
         }
         match signals.caught() {
@@ -64,10 +67,17 @@ impl Launcher<'_> {
             prints_to_stderr: self.cx.json,
         };
         let limits = Limits { time_limit: self.flags.time_limit, timeout: self.cx.timeout };
-        let running = invocation.start(&self.mount, sandbox.as_ref())?;
-        match self.wait(&running, limits, purpose, signals).await? {
+        let running = invocation.start(&self.mount, sandbox.as_deref())?;
+        let ending = tokio::select! {
+            ending = self.wait(&running, limits, purpose, signals) => ending?,
+            breach = watch(sandbox.clone()) => return Err(breach),
+        };
+        if let Some(sandbox) = sandbox.clone() {
+            self.ask(move |_| sandbox.check_view()).await?;
+        }
+        match ending {
             Ending::Exited(outcome) if outcome.exit != Some(0) && outcome.signal.is_none() => {
-                self.mention_read_only(sandbox.as_ref());
+                self.mention_read_only(sandbox.as_deref());
                 Ok(outcome)
             }
             Ending::Exited(outcome) | Ending::Killed(outcome) => Ok(outcome),
@@ -121,6 +131,19 @@ impl Launcher<'_> {
         let lease = self.mount.lease;
         Error::fenced(format!("a signal ended lease {lease} under the command"))
             .with_hint(format!("resume {} again for what it had written", lease.session))
+    }
+}
+
+/// Returns once the sandbox has been ended for what it came to show.
+async fn watch(sandbox: Option<Arc<Sandbox>>) -> Error {
+    let Some(sandbox) = sandbox else { return std::future::pending().await };
+    loop {
+        sleep(WATCH_INTERVAL).await;
+        let sandbox = sandbox.clone();
+        match spawn_blocking(move || sandbox.check_view()).await {
+            Ok(Err(error)) if error.kind == ErrorKind::Interrupted => return error,
+            _ => {}
+        }
     }
 }
 

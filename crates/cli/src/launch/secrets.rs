@@ -8,6 +8,7 @@ use std::process::Command;
 
 use forklog_client::Endpoint;
 use forklog_cluster::LocalCluster;
+use forklog_sandbox::Secrets;
 use rustix::io::{FdFlags, fcntl_setfd};
 
 use super::flags::Environment;
@@ -27,17 +28,16 @@ pub fn named_secrets() -> impl Iterator<Item = PathBuf> {
     variables().filter(move |(name, _)| is_path(name.as_encoded_bytes())).map(|it| it.1.into())
 }
 
-/// The real names of the files and directories that a sandbox should not show. The host adds its own.
-pub fn paths(cx: &Context, named: &[PathBuf]) -> Vec<PathBuf> {
-    let mut paths: Vec<_> = named_secrets().chain(cx.endpoint.token_file.clone()).collect();
-    paths.extend_from_slice(named);
-    paths.push(PACKAGE_SETTINGS.into());
+/// The files and directories that a sandbox should not show. The host adds its own.
+pub fn paths(cx: &Context, named: &[PathBuf]) -> Secrets {
+    let named = named_secrets().chain(cx.endpoint.token_file.clone()).chain(named.iter().cloned());
+    let mut own = vec![PACKAGE_SETTINGS.into()];
     // The user's default cluster is as private as the one in use.
     for endpoint in [&cx.endpoint, &Endpoint::default()] {
         let cluster = endpoint.cluster_dir().and_then(|dir| LocalCluster::open(dir.path()));
-        paths.extend(cluster.iter().flat_map(LocalCluster::private_paths));
+        own.extend(cluster.iter().flat_map(LocalCluster::private_paths));
     }
-    paths.into_iter().filter_map(|path| path.canonicalize().ok()).collect()
+    Secrets::new(named, own)
 }
 
 pub fn withhold(command: &mut Command, environment: &Environment, cx: &Context) {

@@ -26,7 +26,7 @@ pub fn of(
         mounts.extend(named(path, sharing)?);
     }
     mounts.push(bind(source, root, &["bind", "private", "nosuid", "nodev"])?);
-    for path in others.into_iter().filter(|path| !path.starts_with(root)) {
+    for path in others {
         mounts.extend(named(path, sharing)?);
     }
     Ok(json!({ "cwd": text(cwd)?, "env": env, "mounts": mounts, "share_net": sharing.net }))

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use forklog_cache::{CacheArgs, HostCache};
 use forklog_client::{addresses, machine_name};
+use forklog_cluster::LocalCluster;
 use forklog_core::retry::retry;
 use forklog_core::{Env, Error, Result};
 use forklog_host::{Config, Host, HostState, Limits, Parts, Sandboxes};
@@ -16,7 +17,7 @@ use forklog_net::{ListenArgs, Listener, Throttle};
 use forklog_protocol::api::Owner;
 use forklog_protocol::{Router, Servers};
 use forklog_sandbox::{
-    CgroupSweeper, ContainerMetrics, LayerDisks, LayerQuota, Registry, Relay, RuntimeArgs,
+    CgroupSweeper, ContainerMetrics, LayerDisks, LayerQuota, Registry, Relay, RuntimeArgs, Secrets,
 };
 use forklog_store::StoreArgs;
 use forklog_tree::Chunks;
@@ -119,13 +120,12 @@ impl HostArgs {
         )
     }
 
-    fn private_paths(&self) -> Vec<PathBuf> {
-        let own = [&self.store.store_credentials, &self.cache.cache_dir].into_iter().flatten();
-        own.chain([&self.listen.credentials])
-            .chain(&self.hide)
-            .cloned()
-            .chain(named_secrets())
-            .collect()
+    fn secrets(&self) -> Secrets {
+        let (clusters, hidden): (Vec<_>, Vec<_>) =
+            self.hide.iter().cloned().partition(|dir| LocalCluster::open(dir).is_ok());
+        let named = hidden.into_iter().chain(self.store.store_credentials.clone());
+        let own = clusters.into_iter().chain(self.cache.cache_dir.clone());
+        Secrets::new(named.chain(named_secrets()), own.chain([self.listen.credentials.clone()]))
     }
 
     pub async fn run(self, signals: &mut Signals, patience: Duration) -> Result<()> {
@@ -151,7 +151,7 @@ impl HostArgs {
         // An upgrade has had its trial, before the old program let go.
         runtime.as_ref().filter(|_| host_state.is_none()).map(|it| it.check()).transpose()?;
         let mount_dir = self.mount_dir.canonicalize().unwrap_or_else(|_| self.mount_dir.clone());
-        let registry = Registry::open(&self.mount_dir, &inherited, &self.private_paths())?;
+        let registry = Registry::open(&self.mount_dir, &inherited, &self.secrets())?;
         let quota = LayerQuota { bytes: mebibytes(self.quota_mib), inodes: self.quota_inodes };
         let _disks = LayerDisks::serve(&mount_dir, self.cache.cache_dir.as_deref(), quota)?;
         let mounts = MountArgs { must_hear_syncfs: !self.allow_unheard_syncfs, ..self.mounts };

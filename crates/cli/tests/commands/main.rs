@@ -4,6 +4,8 @@
 mod common;
 mod endings;
 mod layers;
+mod machine_changes;
+mod named_paths;
 mod network;
 mod read_only;
 mod services;

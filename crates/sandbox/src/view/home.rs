@@ -12,6 +12,7 @@ use rustix::fs::{AtFlags, CWD, StatVfsMountFlags, StatxAttributes, StatxFlags, s
 use super::layers::{LATER_LAYERS, overlay};
 use crate::file_systems::{FileSystem, attach};
 use crate::sandbox::Description;
+use crate::secrets::real_name;
 use crate::sharing::Sharing;
 
 /// `None` for a home that is missing, or is the root, as accounts with no real one have it.
@@ -48,6 +49,11 @@ pub(crate) fn make_home_private(
     let home = Some(home).filter(|it| !it.starts_with(&sandbox.fixed_path)).and_then(real_home);
     let Some(home) = home else { return Ok(()) };
     let (cache, Sharing { paths, private, .. }) = (cache_of(&home), &sandbox.sharing);
+    // A link may lead there all the same, and whatever is written under the fixed path is to be saved.
+    let workspace = &real_name(&sandbox.fixed_path);
+    if home.starts_with(workspace) {
+        return Ok(());
+    }
     let is_settled = || paths.contains(&cache) || private.contains(&cache) || is_in_memory(&cache);
     if is_settled() {
         return Ok(());
@@ -58,7 +64,9 @@ pub(crate) fn make_home_private(
         // own or the caller has shared it.
         let _ = is_read_only(&home).then(|| add_layer(&home));
         make_cache(&home);
-        let _ = FileSystem::empty_like(&cache).and_then(|it| attach(&it.mount, &cache));
+        if !cache.starts_with(workspace) && has_mounts_below(&cache).is_ok_and(|it| !it) {
+            let _ = FileSystem::empty_like(&cache).and_then(|it| attach(&it.mount, &cache));
+        }
     }
     registration.unlock()
 }
@@ -73,12 +81,16 @@ fn is_in_memory(dir: &Path) -> bool {
 
 fn add_layer(home: &Path) -> io::Result<()> {
     // A layer shows what lies under each mount below it, and some of those cover secrets.
-    let mounts = mount_table("/proc/1")?;
-    if mounts.iter().any(|mount| mount.path.starts_with(home) && mount.path != home) {
+    if has_mounts_below(home)? {
         return Ok(());
     }
     let dir = tempfile::tempdir_in(LATER_LAYERS)?;
     attach(&overlay(home, dir.path())?, home).map(|()| _ = dir.keep())
+}
+
+/// Such a mount may be the workspace, a shared path or the cover of a secret.
+fn has_mounts_below(dir: &Path) -> io::Result<bool> {
+    Ok(mount_table("/proc/1")?.iter().any(|it| it.path.starts_with(dir) && it.path != dir))
 }
 
 fn is_read_only(path: &Path) -> bool {

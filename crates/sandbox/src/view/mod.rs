@@ -13,6 +13,7 @@ mod layers;
 mod plan;
 mod rules;
 mod run_dir;
+mod watch;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -30,10 +31,13 @@ use self::layer_disks::DiskRequest;
 pub use self::layer_disks::{LayerDisks, LayerQuota};
 use self::layers::Layers;
 use self::plan::{Machine, Plan, Source, Step};
-use self::rules::Rules;
+use self::rules::{Rule, Rules};
+use self::watch::Name;
+pub(crate) use self::watch::{Inside, Watch};
 use crate::file_systems::{Access, Depth, FileSystem, attach, clone_mount};
 use crate::mount::LeaseMount;
 use crate::network::{RESOLVER_SETTINGS, resolver_settings};
+use crate::secrets::Secrets;
 use crate::sharing::Sharing;
 use crate::user_namespace::map_own_ids;
 
@@ -83,6 +87,9 @@ pub struct View {
     to_seal: Vec<FileSystem>,
     /// Files and directories that appear empty, wherever the steps would show them.
     secrets: BTreeSet<PathBuf>,
+    /// Secrets under a layer that are missing so far. Each gets a name there, to be covered.
+    awaited: Vec<PathBuf>,
+    pub watch: Watch,
     workspace: (OwnedFd, PathBuf),
     resolver_settings: Option<String>,
     /// Whether untrusted commands run in it.
@@ -95,16 +102,26 @@ impl View {
         mount: &LeaseMount,
         at: &Path,
         sharing: &Sharing,
-        secrets: &[PathBuf],
+        secrets: &Secrets,
     ) -> io::Result<Self> {
         // The host makes the disk while the mount table is read.
         let disk = DiskRequest::send(mount);
         let machine = Machine::read(mount)?;
-        let rules = Rules::of_sandbox(sharing, secrets.iter().chain(&machine.hidden))?;
+        let rules = Rules::of_sandbox(sharing, secrets, &machine.hidden)?;
+        let is_watched = |it: &&PathBuf| {
+            let is_covered = rules.secrets.contains(*it) || secrets.named.contains(it);
+            // A name such as `/dev/stdin` leads elsewhere in each process.
+            is_covered
+                && !it.starts_with("/dev")
+                && (rules.follows_machine(it) || rules.nearest(it) == (it, Rule::Hidden))
+        };
+        let watched = secrets.named.iter().chain(&secrets.own).filter(is_watched);
+        let watched = watched.map(|it| Name::of(it)).collect();
         let resolver = fs::read_to_string(RESOLVER_SETTINGS).ok().filter(|_| !sharing.net);
         let view = Self::follow(rules, machine, Some(Layers::new(disk)?), mount, at)?;
         let resolver_settings = resolver.as_deref().and_then(resolver_settings);
-        Ok(Self { resolver_settings, is_sandbox: true, ..view })
+        let watch = Watch { secrets: watched, ..view.watch };
+        Ok(Self { resolver_settings, watch, is_sandbox: true, ..view })
     }
 
     /// As [`plan`](Self::plan), for a container's runtime. That is trusted, and writes to the
@@ -127,11 +144,24 @@ impl View {
     ) -> io::Result<Self> {
         umask(Mode::from(0o777 & !DIRECTORY_MODE));
         let at = rules.make_room(at, &machine.hidden)?;
+        let above = rules.nearest(at.parent().unwrap_or(&at)).1;
+        let is_on_machine = matches!(above, Rule::ReadOnly | Rule::Shared);
+        let watch = Watch { workspace: Name::of(&at), is_on_machine, secrets: Vec::new() };
+        let is_awaited = |it: &&PathBuf| rules.nearest(it).1 == Rule::Layered && !it.exists();
+        let awaited = rules.secrets.iter().filter(is_awaited).cloned().collect();
         let workspace = (clone_mount(&mount.path(), Depth::Alone, Access::Unchanged)?, at);
         let (steps, to_seal) = Plan::make(&rules, &machine, layers.as_mut())?;
-        let secrets = rules.secrets;
-        let (resolver_settings, is_sandbox) = (None, false);
-        Ok(Self { steps, layers, to_seal, secrets, workspace, resolver_settings, is_sandbox })
+        Ok(Self {
+            steps,
+            layers,
+            to_seal,
+            secrets: rules.secrets,
+            awaited,
+            watch,
+            workspace,
+            resolver_settings: None,
+            is_sandbox: false,
+        })
     }
 
     /// Makes this the root of a new mount namespace, which starts as a copy of the `bare` one. With
@@ -159,6 +189,10 @@ impl View {
         replace_root(&root.ok_or_else(|| io::Error::other("the root cannot be copied"))?.0)?;
         for (mount, path, is_named) in mounts {
             unless_out_of_reach(if is_named { lay(&mount, &path) } else { attach(&mount, &path) })?;
+        }
+        for path in &self.awaited {
+            // Where the layer is read-only, only the watch is left.
+            let _ = fs::create_dir_all(path);
         }
         for path in &self.secrets {
             match path.metadata() {

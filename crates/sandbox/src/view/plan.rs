@@ -117,6 +117,7 @@ impl<'a> Plan<'a> {
                 let like = path.ancestors().find(|dir| dir.exists()).unwrap_or(path);
                 self.add(FileSystem::empty_like(like)?.mount, path);
             }
+            Rule::Hidden => self.stand_in(path, Vec::new(), Access::ReadOnly)?,
             Rule::Proc => self.add(FileSystem::new("proc", &[])?.mount, path),
             Rule::Run => {
                 self.add(run_dir::fresh(self.machine)?, path);
@@ -166,7 +167,7 @@ impl<'a> Plan<'a> {
 
     /// Shows `path` and all that is mounted below it, apart from workspaces.
     fn copy(&mut self, path: &Path, access: Access) -> io::Result<()> {
-        if self.rules.stand_in.as_deref() == Some(path) {
+        if self.rules.stand_ins.contains(path) {
             return self.stand_in(path, path.read_dir()?.flatten().collect(), access);
         }
         if !self.machine.has_leases_in(path) {
@@ -209,7 +210,8 @@ impl<'a> Plan<'a> {
     }
 
     fn stand_in(&mut self, dir: &Path, entries: Vec<DirEntry>, access: Access) -> io::Result<()> {
-        let stand_in = FileSystem::empty()?;
+        // Its mode may be all that keeps other users from its entries.
+        let stand_in = FileSystem::empty_like(dir)?;
         self.add(stand_in.mount.try_clone()?, dir);
         let places = entries.iter().filter(|it| make_place(it, &stand_in.mount, Path::new("")));
         let places: Vec<_> = places.map(DirEntry::path).collect();
@@ -262,6 +264,10 @@ impl<'a> Plan<'a> {
     fn layers(&mut self) -> &mut Layers {
         self.layers.as_mut().expect("only a view with layers has rules for them")
     }
+}
+
+pub fn can_stand_in(dir: &Path) -> bool {
+    dir != DEV && few_entries(dir).is_some()
 }
 
 fn few_entries(dir: &Path) -> Option<Vec<DirEntry>> {

@@ -7,9 +7,11 @@ use std::{fs, io};
 use rustix::io::Errno;
 
 use super::home::{cache_of, make_cache, real_home};
+use super::plan::can_stand_in;
 use super::run_dir::RUN;
 use super::{is_out_of_reach, is_within};
 use crate::network::RESOLVER_SETTINGS;
+use crate::secrets::{Secrets, real_name};
 use crate::sharing::Sharing;
 
 const TEMPORARY: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
@@ -33,6 +35,8 @@ pub enum Rule {
     /// The machine's files, under a writable layer that ends with the lease.
     Layered,
     Empty,
+    /// A secret, which is empty but for what the rules below it put there.
+    Hidden,
     /// The machine's directories with nothing in them.
     Run,
     /// The sandbox's own processes.
@@ -45,14 +49,17 @@ pub enum Rule {
 pub struct Rules {
     by_path: BTreeMap<PathBuf, Rule>,
     pub secrets: BTreeSet<PathBuf>,
-    /// A directory that must gain the fixed path, though this user cannot make that there.
-    pub stand_in: Option<PathBuf>,
+    /// Directories whose names must be the view's own: to gain the fixed path, where this user cannot
+    /// make that, or so that nothing can take the place of a secret.
+    pub stand_ins: BTreeSet<PathBuf>,
 }
 
 impl Rules {
-    pub fn of_sandbox<'a>(
+    /// The `secrets` must have been resolved.
+    pub fn of_sandbox(
         sharing: &Sharing,
-        secrets: impl Iterator<Item = &'a PathBuf>,
+        secrets: &Secrets,
+        workspaces: &BTreeSet<PathBuf>,
     ) -> io::Result<Self> {
         let mut rules = Self::over(Rule::ReadOnly);
         let sys = if sharing.net { Rule::ReadOnly } else { Rule::Sys };
@@ -63,25 +70,43 @@ impl Rules {
 
         // The command's home may be anything, so only the caller's can keep a directory in sight.
         let callers_home = std::env::home_dir().as_deref().and_then(real_home);
-        rules.hide(secrets, callers_home.as_deref());
+        let home = callers_home.as_deref();
+        rules.hide(secrets.own.iter().chain(workspaces), home);
+        for path in secrets.named.iter().filter(|it| real_name(it) == **it) {
+            rules.hide_named(path, home)?;
+        }
+        let is_hidden = |rules: &Self, path: &Path| {
+            let is_above = |dir: &Path| rules.by_path.get(dir) == Some(&Rule::Hidden);
+            let mut above = path.ancestors().take_while(|dir| Some(*dir) != home);
+            is_within(path, &rules.secrets) || above.any(is_above)
+        };
         for (paths, rule) in [(&sharing.paths, Rule::Shared), (&sharing.private, Rule::Layered)] {
             for path in paths {
-                if is_within(path, &rules.secrets) {
+                if is_hidden(&rules, path) {
                     let why = format!("{} is the cluster's, and cannot be shown", path.display());
                     return Err(io::Error::other(why));
                 }
                 rules.by_path.insert(path.clone(), rule);
             }
         }
-        let homes = callers_home.into_iter().chain(sharing.home.as_deref().and_then(real_home));
-        for home in homes.collect::<BTreeSet<_>>() {
-            rules.add_home(home, sharing);
+        let commands_home = sharing.home.as_deref().and_then(real_home);
+        for home in callers_home.iter().chain(&commands_home).collect::<BTreeSet<_>>() {
+            if !is_hidden(&rules, home) {
+                rules.add_home(home.clone(), sharing);
+            }
         }
         let resolver = fs::canonicalize(RESOLVER_SETTINGS).ok().filter(|it| it.starts_with(RUN));
         for path in NAME_SERVICES.iter().map(PathBuf::from).chain(resolver) {
             if matches!(rules.nearest(&path).1, Rule::Run | Rule::Layered) && path.exists() {
                 rules.by_path.entry(path).or_insert(Rule::ReadOnly);
             }
+        }
+        // A directory that starts empty has nothing to hide, and must stay writable.
+        let starts_empty =
+            |it: &PathBuf| matches!(rules.by_path.get(it), Some(Rule::Empty | Rule::Run));
+        rules.secrets.retain(|it| !starts_empty(it));
+        for path in &secrets.named {
+            rules.keep_name_covered(path);
         }
         Ok(rules)
     }
@@ -107,18 +132,46 @@ impl Rules {
         Self { by_path, ..Self::default() }
     }
 
-    /// A cluster may keep its files in a directory that is not its alone, such as the home. Its
-    /// secrets in there are then named one by one.
+    /// Passes over a directory that commands need. See [`Secrets::own`].
     fn hide<'a>(&mut self, secrets: impl Iterator<Item = &'a PathBuf>, home: Option<&Path>) {
         let needed = || self.by_path.keys().map(PathBuf::as_path).chain(home);
         let is_needed = |dir: &Path| needed().any(|it| it.starts_with(dir));
         self.secrets = secrets.filter(|it| !is_needed(it)).cloned().collect();
     }
 
-    fn add_home(&mut self, home: PathBuf, sharing: &Sharing) {
-        if is_within(&home, &self.secrets) {
-            return;
+    /// A directory that holds one that commands need, such as the home, shows only that.
+    fn hide_named(&mut self, path: &Path, home: Option<&Path>) -> io::Result<()> {
+        let mut needed = self.by_path.keys().map(PathBuf::as_path).chain(home);
+        if path.parent().is_none() {
+            return Err(io::Error::other("the root is to be hidden"));
+        } else if !needed.any(|it| it.starts_with(path) && it != path) {
+            self.secrets.insert(path.to_owned());
+        } else if self.by_path.get(path).is_none_or(|rule| *rule == Rule::ReadOnly) {
+            self.by_path.insert(path.to_owned(), Rule::Hidden);
         }
+        Ok(())
+    }
+
+    /// A cover on the machine's own name would go when that is replaced, as a token is at its renewal.
+    /// A layer's names are the view's already, and a shared directory has to stay the real one.
+    fn keep_name_covered(&mut self, secret: &Path) {
+        let Some(dir) = secret.ancestors().skip(1).find(|dir| dir.is_dir()) else { return };
+        if self.nearest(dir).1 == Rule::ReadOnly
+            && real_name(dir) == dir
+            && !is_within(dir, &self.secrets)
+            && can_stand_in(dir)
+        {
+            self.by_path.insert(dir.to_owned(), Rule::ReadOnly);
+            self.stand_ins.insert(dir.to_owned());
+        }
+    }
+
+    /// Whether the view shows what the machine has at `path`, were it not covered.
+    pub fn follows_machine(&self, path: &Path) -> bool {
+        matches!(self.nearest(path).1, Rule::ReadOnly | Rule::Shared | Rule::Layered)
+    }
+
+    fn add_home(&mut self, home: PathBuf, sharing: &Sharing) {
         let is_shared = sharing.is_shared(&home) == Some(true);
         if is_shared {
             make_cache(&home);
@@ -148,7 +201,7 @@ impl Rules {
         };
         if let Some(rule) = instead {
             self.by_path.insert(existing.clone(), rule);
-            self.stand_in = Some(existing);
+            self.stand_ins.insert(existing);
         }
         Ok(at)
     }
