@@ -12,7 +12,7 @@ use forklog_protocol::api::{BASES_SHARD, Imported};
 use serde::{Deserialize, Serialize};
 
 use crate::history::SnapshotRef;
-use crate::keys::{self, IdempotencyKey, Scope};
+use crate::keys::{self, IdempotencyKey, Outcome, Scope};
 use crate::layout::{BASES, Key};
 use crate::pins::{self, Use};
 use crate::uploads::{self, Hold, Purpose, Upload};
@@ -100,7 +100,7 @@ async fn find_name(from: &impl Reader, namespace: Namespace, name: &str) -> Resu
 }
 
 /// Leaves out the registry, the path and the tag that Docker would fill in.
-fn shortest(name: &str) -> &str {
+pub fn shortest(name: &str) -> &str {
     let starts_with_host = |rest: &&str| {
         rest.split_once('/').is_some_and(|(it, _)| it.contains(['.', ':']) || it == "localhost")
     };
@@ -121,14 +121,27 @@ pub async fn holder_of(
 
 /// Gives a base one more name. The mirrors of a base that has it now must have been revoked.
 pub async fn give_name(txn: &mut Txn, id: BaseId, name: &str) -> Result<()> {
-    let deleted = || Error::unavailable(format!("base {id} was deleted before it could be named"));
-    let mut base: Base = txn.row(id).await?.ok_or_else(deleted)?;
+    let mut base = just_made(txn, id).await?;
     // Listings show one name for each base.
     if name_of(txn, &base).await?.is_none() {
         base.import.name = Some(name.to_owned());
         txn.set(id, &base);
     }
     set_name(txn, name, id).await
+}
+
+/// Makes a base the outcome of `keyed`, in place of its own key and of any base that had that one.
+pub async fn take_key(txn: &mut Txn, id: BaseId, keyed: IdempotencyKey) -> Result<()> {
+    let mut base = just_made(txn, id).await?;
+    keys::forget(txn, Scope::Shard, std::mem::replace(&mut base.import.keyed, keyed).key);
+    keyed.record(txn, &id);
+    txn.set(id, &base);
+    Ok(())
+}
+
+async fn just_made(txn: &Txn, id: BaseId) -> Result<Base> {
+    let deleted = || Error::unavailable(format!("base {id} was deleted before it could be named"));
+    txn.row(id).await?.ok_or_else(deleted)
 }
 
 async fn set_name(txn: &mut Txn, name: &str, id: BaseId) -> Result<()> {
@@ -284,7 +297,13 @@ pub async fn name_of(from: &impl Reader, base: &Base) -> Result<Option<String>> 
 pub async fn delete(txn: &mut Txn, base: &Base) -> Result<()> {
     txn.unset::<Base>(base.id);
     crate::contents::remove(txn, base.id).await?;
-    keys::forget(txn, Scope::Shard, base.import.keyed.key);
+    // Another base may have taken the key over.
+    let IdempotencyKey { scope, key, request } = base.import.keyed;
+    if let Some(outcome) = txn.row::<Outcome>((scope, key)).await?
+        && outcome.outcome_of(request)? == Some(base.id)
+    {
+        keys::forget(txn, scope, key);
+    }
     families::mark_dirty(txn, base.id.0).await
 }
 

@@ -196,8 +196,8 @@ pub async fn snapshot(from: &impl Reader, point: Point) -> Result<Snapshot> {
     record(from, point).await?.recipe.snapshot(from, point.session.family).await
 }
 
-/// Moves the records from `position` on onto `root`, which holds the files at `position`. It stops
-/// at a newer root.
+/// Moves the records from `position` on onto `root`, which holds the files at `position`. It passes
+/// over those that have a newer root. Later ones may still lack it, if it is the collector's.
 pub async fn fold(
     txn: &mut Txn,
     session: &Session,
@@ -214,7 +214,7 @@ pub async fn fold(
                 span.session == session.id.number && span.first <= position.next()
             });
         if record.position > position && !tail_covers_the_rest {
-            break;
+            continue;
         }
         // Trimmed records in between may be gone, but this one's tail keeps their edits.
         while reached < record.position {

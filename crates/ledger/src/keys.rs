@@ -43,6 +43,13 @@ pub(crate) struct Outcome {
     outcome: Bytes,
 }
 
+impl Outcome {
+    /// `None` if it is of another request.
+    pub(crate) fn outcome_of<T: DeserializeOwned>(&self, request: Digest) -> Result<Option<T>> {
+        (self.request == request).then(|| decode(&self.outcome)).transpose()
+    }
+}
+
 /// A caller's key, with the request as it was typed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdempotencyKey {

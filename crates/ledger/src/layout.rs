@@ -42,7 +42,7 @@ const FAMILIES: u8 = b'f';
 const HOSTS: u8 = b'h';
 const HINTS: u8 = b'i';
 const DIGESTS: u8 = b'j';
-const SHARD_KEYS: u8 = b'k';
+pub(crate) const SHARD_KEYS: u8 = b'k';
 const MACHINES: u8 = b'm';
 const NAMES: u8 = b'n';
 pub const PENDING: u8 = b'q';
@@ -112,7 +112,7 @@ impl Key {
         self.bytes(&[tag])
     }
 
-    fn bytes(mut self, bytes: &[u8]) -> Self {
+    pub(crate) fn bytes(mut self, bytes: &[u8]) -> Self {
         self.0.extend_from_slice(bytes);
         self
     }

@@ -3,6 +3,7 @@
 //! Every change is a function over a transaction that holds its session's lock. Nothing here knows
 //! of hosts' health, networks or clocks: the server decides *when*, and the ledger says *what*.
 
+pub mod answers;
 pub mod bases;
 pub mod contents;
 pub mod families;

@@ -13,7 +13,9 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
 
-use crate::api::{Commit, Create, Delete, DeleteBase, Exec, Fork, Merge, Put, Resume, Spawn, Trim};
+use crate::api::{
+    Commit, Create, Delete, DeleteBase, Exec, Fork, Merge, Pull, Put, Resume, Spawn, Trim,
+};
 use crate::{Access, Call, Wire};
 
 /// Numbers the copies of a call that is sent more than once.
@@ -29,8 +31,9 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    /// The calls that take one: those that a leader may refuse now and allow later.
-    pub const CALLS: [&str; 11] = [
+    /// The calls that take one: those that a leader may refuse now and allow later, and those that
+    /// go by a base's name.
+    pub const CALLS: [&str; 12] = [
         Create::NAME,
         Resume::NAME,
         Spawn::NAME,
@@ -42,6 +45,7 @@ impl Attempt {
         Commit::NAME,
         Exec::NAME,
         Put::NAME,
+        Pull::NAME,
     ];
 }
 

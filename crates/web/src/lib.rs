@@ -3,6 +3,7 @@
 
 mod archives;
 mod buffers;
+mod flights;
 mod openapi;
 mod page;
 mod pulls;

@@ -1,101 +1,96 @@
 //! Makes bases of images in registries, with the caller's rights and no disk in between.
 //!
-//! Every pull goes to the leader of the bases' shard, so this one table of pulls under way is enough
-//! for callers to share them. Nothing rests on that: a pull is an import whose key is the image's id,
+//! Every pull goes to the leader of the bases' shard, so its tables of work under way are enough for
+//! callers to share them. Nothing rests on that: a pull is an import whose key is the image's id,
 //! so two servers that both make it still end with one base.
+//!
+//! A tag can move, so callers share a look-up of it only if that begins after they have all asked.
+//! The rest of a pull is shared by the digest that was found.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use forklog_core::{Error, Namespace, Result, offload};
-use forklog_disk::{Claims, Digest, GitOwner, ImportOptions, RemoteImage};
+use bytes::Bytes;
+use forklog_core::{Namespace, Result};
+use forklog_disk::{Claims, Digest, GitOwner, ImportOptions, Platform, RemoteImage};
 use forklog_log::{Guard, Locks};
 use forklog_protocol::Caller;
-use forklog_protocol::api::{BeginImport, Pull, Pulled};
+use forklog_protocol::api::{BeginImport, Pull, Pulled, PulledImage};
 use forklog_registry::{Allowed, Connection, Reference, docker_login};
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::Transfers;
+use crate::flights::Flights;
 
-const UNDER_WAY_MAX: usize = 1024;
 /// How many pulls fetch their manifests at once. Their layers wait for a turn among the transfers.
 const LOOKUPS_AT_ONCE: usize = 8;
-
-type SharedPull = Shared<BoxFuture<'static, Result<Pulled>>>;
 
 pub struct Pulls {
     transfers: Transfers,
     allowed: Vec<Allowed>,
-    under_way: Mutex<HashMap<(Namespace, Pull), SharedPull>>,
+    waiting: Flights<(Namespace, Pull), Arc<Resolved>>,
+    under_way: Flights<(Namespace, Pull, String), PulledImage>,
     lookups: Semaphore,
     layers: Locks<(Namespace, Digest)>,
 }
 
+/// What a reference stood for.
+struct Resolved {
+    connection: Connection,
+    /// Its manifest or index, and the digest of that.
+    top: (Bytes, String),
+    asked_at: Instant,
+}
+
 impl Pulls {
     pub fn new(transfers: Transfers, allowed: Vec<Allowed>) -> Arc<Self> {
-        let (under_way, layers) = (Mutex::default(), Locks::default());
-        Arc::new(Self {
-            transfers,
-            allowed,
-            under_way,
-            lookups: Semaphore::new(LOOKUPS_AT_ONCE),
-            layers,
-        })
+        let (waiting, under_way, layers) = Default::default();
+        let lookups = Semaphore::new(LOOKUPS_AT_ONCE);
+        Arc::new(Self { transfers, allowed, waiting, under_way, lookups, layers })
     }
 
     /// It leaves the base unnamed. A pull goes on if its callers go away, for their retries to join.
-    pub async fn pull(self: Arc<Self>, namespace: Namespace, call: Pull) -> Result<Pulled> {
+    pub async fn pull(self: Arc<Self>, namespace: Namespace, call: Pull) -> Result<PulledImage> {
         let reference: Reference = call.reference.parse()?;
         let allowed = Allowed::find(&self.allowed, &reference)?.clone();
-        let key = (namespace, Pull { reference: reference.to_string(), name: None, ..call });
-        let pull = {
-            let under_way = &mut *self.under_way.lock();
-            if under_way.len() >= UNDER_WAY_MAX && !under_way.contains_key(&key) {
-                return Err(Error::unavailable("too many pulls are under way"));
-            }
-            let start = |key: &(Namespace, Pull)| {
-                let (pulls, key) = (self.clone(), key.clone());
-                let work = tokio::spawn(offload(self.clone().run(key.clone(), allowed, reference)));
-                let task = tokio::spawn(async move {
-                    let outcome = work.await;
-                    pulls.under_way.lock().remove(&key);
-                    outcome
-                });
-                let failed = |cause| Error::internal(format!("a pull failed: {cause}"));
-                task.map(move |outcome| outcome.flatten().map_err(failed)?).boxed().shared()
+        call.platform.as_deref().map(str::parse::<Platform>).transpose()?;
+        let call = Pull { reference: reference.to_string(), name: None, ..call };
+
+        let (pulls, login) = (self.clone(), call.login.clone());
+        let resolve = async move |boarding| {
+            let _lookup = pulls.lookups.acquire().await.expect("it is never closed");
+            let login = match login {
+                Some(login) => Some(login),
+                None => docker_login(&reference).await?,
             };
-            under_way.entry(key).or_insert_with_key(start).clone()
+            let connection = Connection::new(&allowed, reference, login)?;
+            drop(boarding);
+            let (asked_at, top) = (Instant::now(), connection.resolve().await?);
+            Ok(Arc::new(Resolved { connection, top, asked_at }))
         };
-        pull.await
+        let resolved = self.waiting.join((namespace, call.clone()), resolve).await?;
+
+        let (pulls, asked_at) = (self.clone(), resolved.asked_at);
+        let key = (namespace, call.clone(), resolved.top.1.clone());
+        let import = async move |_boarding| pulls.import(namespace, call, &resolved).await;
+        Ok(PulledImage { asked_at, ..self.under_way.join(key, import).await? })
     }
 
-    async fn run(
-        self: Arc<Self>,
-        (namespace, call): (Namespace, Pull),
-        allowed: Allowed,
-        reference: Reference,
-    ) -> Result<Pulled> {
+    async fn import(&self, namespace: Namespace, call: Pull, of: &Resolved) -> Result<PulledImage> {
         let platform = call.platform.as_deref().map(str::parse).transpose()?;
         let lookup = self.lookups.acquire().await.expect("it is never closed");
-        let login = match call.login {
-            Some(login) => Some(login),
-            None => docker_login(&reference).await?,
-        };
-        let connection = Connection::new(&allowed, reference, login)?;
-        let top = connection.resolve().await?;
-        let digest = top.1.clone();
-        let image = RemoteImage::choose(&connection, top, platform).await?;
+        let image = RemoteImage::choose(&of.connection, of.top.clone(), platform).await?;
         drop(lookup);
 
-        let key = match (call.no_share, call.refresh_git_index) {
-            (true, _) => forklog_client::fresh_key(),
-            (false, true) => format!("pull {} with git's indexes refreshed", image.id()),
-            (false, false) => format!("pull {}", image.id()),
+        let key = match call.refresh_git_index {
+            true => format!("pull {} with git's indexes refreshed", image.id()),
+            false => format!("pull {}", image.id()),
         };
-        let begin = BeginImport { source: "pull".into(), name: None, from: None, key };
+        let usual = BeginImport { source: "pull".into(), name: None, from: None, key };
+        let key = if call.no_share { forklog_client::fresh_key() } else { usual.key.clone() };
+        let begin = BeginImport { key, ..usual.clone() };
         // An image keeps its own owners, so any ids will do.
         let refresh_git_index = call.refresh_git_index.then_some(GitOwner { uid: 0, gid: 0 });
         let claims = HeldLayers { all: &self.layers, namespace, held: Mutex::default() };
@@ -107,7 +102,9 @@ impl Pulls {
             image.import(held, &writer, options, &job).await
         };
         let client = transfers.client(Caller::Client, Some(namespace));
-        Ok(Pulled { base: client.import_with(begin, None, build).await?, digest })
+        let base = client.import_with(begin, None, build).await?;
+        let pulled = Pulled { base, digest: of.top.1.clone() };
+        Ok(PulledImage { pulled, import: usual, asked_at: of.asked_at })
     }
 }
 

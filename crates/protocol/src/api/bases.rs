@@ -136,6 +136,16 @@ pub struct Pulled {
     pub digest: String,
 }
 
+/// A pull whose base has yet to be named. It never leaves its server.
+#[derive(Clone, Debug)]
+pub struct PulledImage {
+    pub pulled: Pulled,
+    /// The import that every plain pull of this image repeats.
+    pub import: BeginImport,
+    /// When the registry was asked what the reference stands for.
+    pub asked_at: tokio::time::Instant,
+}
+
 /// Makes a base of a session's files, copying no data. The base outlives the session.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

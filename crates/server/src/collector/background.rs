@@ -8,7 +8,7 @@ use forklog_core::{FamilyId, Namespace, Result};
 use forklog_gc::Effort;
 use forklog_ledger::families::Family;
 use forklog_ledger::sessions::{self, Session};
-use forklog_ledger::{Reader, Writer, families};
+use forklog_ledger::{Reader, Writer, answers, families};
 use forklog_protocol::api::Labels;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::pass::{dirty_families, sweep_family, sweep_sessions};
 use super::{Collection, PAGE_ROWS, PASSES_AT_ONCE};
 use crate::ShardLeader;
+use crate::handlers::NO_FAMILY_LOCK;
 
 /// A family that never stops changing rests this many times as long as its last sweep took. More
 /// would feed on itself, since a longer rest leaves more garbage and so a longer sweep.
@@ -126,7 +127,21 @@ async fn is_worth_a_pass(led: &ShardLeader, family: FamilyId, delays_waited: f64
     }
 }
 
+async fn forget_old_answers(led: &ShardLeader) -> Result<()> {
+    let mut after = None;
+    loop {
+        let mut txn = led.shard.begin(NO_FAMILY_LOCK).await?;
+        after = answers::forget_old(&mut txn, after, led.node.env.now()).await?;
+        if after.is_none() {
+            return Ok(());
+        }
+        drop(txn.stage()?);
+        led.shard.settled().await?;
+    }
+}
+
 async fn survey(led: &ShardLeader) -> Result<()> {
+    forget_old_answers(led).await?;
     let survey = led.collector.survey(Effort::Routine).await?;
     let (stored, live) = (survey.bytes_stored, survey.bytes_live);
     tracing::info!(shard = led.shard.id().0, stored, live, "surveyed packs");

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use forklog_core::{BaseId, Error, ErrorKind, Result, Snapshot};
+use forklog_ledger::answers::Answer;
 use forklog_ledger::bases::{self, Base, Spelling};
 use forklog_ledger::keys::Scope;
 use forklog_ledger::{Reader, finish, pins};
@@ -11,7 +12,7 @@ use forklog_protocol::api::{BASES_SHARD, BaseInfo, BasePage, DeleteBase, Deleted
 use forklog_protocol::api::{
     HealthcheckInfo, ListBases, OpenFiles, OpenedFiles, ShowBase, Subject,
 };
-use forklog_protocol::namespace;
+use forklog_protocol::{Attempt, Call, namespace};
 use forklog_tree::{Healthcheck, ImageConfig, ImageDetails, Tree};
 use futures::future::try_join_all;
 
@@ -24,7 +25,7 @@ const NANOS: u64 = 1_000_000_000;
 const PINS_ASKED_AT_ONCE: usize = 256;
 
 pub fn register(routes: &mut Routes) {
-    routes.on_attempt(|_| Scope::Shard, |led, call, _| delete_base(led, call));
+    routes.on_attempt(|_| Scope::Shard, delete_base);
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), list_bases);
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), show_base);
 }
@@ -118,7 +119,15 @@ impl ShardLeader {
     }
 }
 
-async fn delete_base(led: Arc<ShardLeader>, call: DeleteBase) -> Result<Deleted> {
+async fn delete_base(led: Arc<ShardLeader>, call: DeleteBase, attempt: Attempt) -> Result<Deleted> {
+    // An id always stands for the same base, but a name may have moved on since an earlier copy.
+    let answer = Answer::of(namespace()?, attempt.series, &[DeleteBase::NAME, &call.base]);
+    let answer = call.base.parse::<BaseId>().is_err().then_some(answer);
+    if let Some(answer) = &answer
+        && let Some(first) = answer.lookup(&led.shard).await?
+    {
+        return led.confirmed(Ok(first)).await;
+    }
     let id = led.confirmed(bases::identify(&led.shard, &spelling(&call.base)?).await).await?;
     led.repair_mirrors().await?;
     // Asking first spares a base that is in use the loss of its mirrors.
@@ -132,7 +141,9 @@ async fn delete_base(led: Arc<ShardLeader>, call: DeleteBase) -> Result<Deleted>
             check_unused(&led, id).await?;
             bases::delete(&mut txn, &base).await?;
         }
-        Ok(Deleted { deleted: vec![id.to_string()] })
+        let deleted = Deleted { deleted: vec![id.to_string()] };
+        answer.inspect(|answer| answer.record(&mut txn, &deleted, led.node.env.now()));
+        Ok(deleted)
     }
     .await;
     finish(txn, outcome).await

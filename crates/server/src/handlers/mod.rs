@@ -32,7 +32,7 @@ mod usage;
 use crate::Routes;
 
 /// Families count from 1, so this lock delays none of them.
-const NO_FAMILY_LOCK: u64 = 0;
+pub(crate) const NO_FAMILY_LOCK: u64 = 0;
 
 pub fn register(routes: &mut Routes) {
     appends::register(routes);

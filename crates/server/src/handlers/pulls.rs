@@ -2,46 +2,96 @@
 
 use std::sync::Arc;
 
-use forklog_core::{BaseId, Error, Namespace, Result};
-use forklog_ledger::{bases, finish};
-use forklog_protocol::api::{BASES_SHARD, Pull, Pulled};
-use forklog_protocol::{namespace, while_wanted};
+use forklog_core::{Error, Namespace, Result};
+use forklog_ledger::answers::Answer;
+use forklog_ledger::bases;
+use forklog_ledger::keys::{IdempotencyKey, Scope};
+use forklog_protocol::api::{Pull, Pulled, PulledImage};
+use forklog_protocol::{Attempt, Call, namespace, while_wanted};
 use futures::future::BoxFuture;
 
 use super::limits;
+use crate::soft_state::LastNamed;
 use crate::{Routes, ShardLeader};
 
 /// This crate reaches the network only through what it is given, and that goes for registries too.
-pub type Puller = Box<dyn Fn(Namespace, Pull) -> BoxFuture<'static, Result<Pulled>> + Send + Sync>;
+pub type Puller =
+    Box<dyn Fn(Namespace, Pull) -> BoxFuture<'static, Result<PulledImage>> + Send + Sync>;
 
 pub fn register(routes: &mut Routes) {
-    routes.on_leader_of(|_, _| Ok(BASES_SHARD), pull);
+    routes.on_attempt(|_| Scope::Shard, pull);
 }
 
-async fn pull(led: Arc<ShardLeader>, call: Pull) -> Result<Pulled> {
+async fn pull(led: Arc<ShardLeader>, call: Pull, attempt: Attempt) -> Result<Pulled> {
     let (namespace, name) = (namespace()?, call.name.clone().unwrap_or(call.reference.clone()));
     limits::check_base_name(&name)?;
+    let answer = Answer::of(namespace, attempt.series, &[Pull::NAME, &call.reference, &name]);
+    if let Some(first) = answer.lookup(&led.shard).await? {
+        return led.confirmed(Ok(first)).await;
+    }
     let puller =
         led.node.puller.get().ok_or_else(|| Error::denied("this server pulls no images"))?;
-    let pulled = while_wanted(puller(namespace, call)).await?;
-    give_name(&led, namespace, &name, pulled.base).await.map(|()| pulled)
+    let (last, is_afresh) =
+        (led.pulled_names.watch(namespace, bases::shortest(&name)), call.no_share);
+    let image = while_wanted(puller(namespace, call)).await?;
+    let naming = Naming { led: &led, namespace, name, image, is_afresh, answer, last };
+    while !naming.commit().await? {}
+    Ok(naming.image.pulled)
 }
 
-/// Takes the name from any other base, as a tag moves. That base stays, for the sessions that it has.
-async fn give_name(led: &ShardLeader, namespace: Namespace, name: &str, id: BaseId) -> Result<()> {
-    // The many callers of one pull take turns only until the first has named it.
-    let holder = bases::holder_of(&led.shard, namespace, name).await?;
-    let mut txn = match holder {
-        Some(holder) if holder == id => return led.confirmed(Ok(())).await,
-        Some(holder) => led.begin_unmirrored(holder).await?,
-        None => led.begin(id.0).await?,
-    };
-    match bases::holder_of(&txn, namespace, name).await? {
-        now if now == Some(id) => return txn.commit().await,
-        // Another base has taken the name meanwhile, and its mirrors were not revoked.
-        now if now != holder => return Err(Error::unavailable(format!("{name} has just moved"))),
-        _ => {}
+struct Naming<'a> {
+    led: &'a ShardLeader,
+    namespace: Namespace,
+    name: String,
+    image: PulledImage,
+    /// Whether the base was stored afresh, to replace the one that plain pulls have been given.
+    is_afresh: bool,
+    answer: Answer,
+    last: Arc<LastNamed>,
+}
+
+impl Naming<'_> {
+    /// Takes the name from any other base, as a tag moves. That base stays, for the sessions that it
+    /// has. False if a later pull overtook this one meanwhile, and nothing was done.
+    async fn commit(&self) -> Result<bool> {
+        let Self { led, namespace, name, image, .. } = self;
+        let (id, import) = (image.pulled.base, &image.import);
+        let keyed = IdempotencyKey::new(Scope::Shard, &import.key, import)?.within(*namespace);
+        let is_overtaken = |last: Option<_>| {
+            last.is_some_and(|(other, asked_at)| other != keyed.key && asked_at > image.asked_at)
+        };
+        let was_overtaken = is_overtaken(*self.last.lock());
+        let holder = bases::holder_of(&led.shard, *namespace, name).await?;
+        let mut txn = match holder.filter(|holder| *holder != id && !was_overtaken) {
+            Some(holder) => led.begin_unmirrored(holder).await?,
+            None => led.begin(id.0).await?,
+        };
+        if self.is_afresh {
+            bases::take_key(&mut txn, id, keyed).await?;
+        } else if keyed.lookup(&txn).await? != Some(id) {
+            return Err(Error::unavailable(format!("base {id} has just been deleted or replaced")));
+        }
+        match bases::holder_of(&txn, *namespace, name).await? {
+            now if now == Some(id) || was_overtaken => {}
+            // Another base has taken the name meanwhile, and its mirrors were not revoked.
+            now if now != holder => {
+                return Err(Error::unavailable(format!("{name} has just moved")));
+            }
+            _ => bases::give_name(&mut txn, id, name).await?,
+        }
+        self.answer.record(&mut txn, &image.pulled, led.node.env.now());
+        let staged = {
+            let last = &mut *self.last.lock();
+            if is_overtaken(*last) && !was_overtaken {
+                return Ok(false);
+            }
+            let staged = txn.stage()?;
+            if !was_overtaken {
+                let asked_at = last.map_or(image.asked_at, |(_, at)| at.max(image.asked_at));
+                *last = Some((keyed.key, asked_at));
+            }
+            staged
+        };
+        staged.durable().await.map(|()| true)
     }
-    let outcome = bases::give_name(&mut txn, id, name).await;
-    finish(txn, outcome).await
 }

@@ -5,6 +5,7 @@ mod hosts;
 mod in_flight;
 mod merge_series;
 mod mounts;
+mod pulled_names;
 mod waiting_forks;
 mod workers;
 
@@ -13,5 +14,6 @@ pub use hosts::{ANY_HOST, Demand, GRANT_IN_TRANSIT, Hosts, Need, Wanted};
 pub use in_flight::{InFlightCalls, InFlightKey};
 pub use merge_series::MergeSeries;
 pub use mounts::Mounts;
+pub use pulled_names::{LastNamed, PulledNames};
 pub use waiting_forks::WaitingForks;
 pub use workers::{Work, Workers};

@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use forklog_core::ErrorKind::*;
 use forklog_core::{Change, PackId, Position, Store};
+use forklog_ledger::Writer;
+use forklog_ledger::history::{self, Record, SnapshotRef};
 use forklog_protocol::api::*;
 use forklog_protocol::node::{Append, RotateUpload};
 
@@ -25,6 +27,28 @@ async fn a_fold_from_before_a_rotation_changes_nothing() {
     let before = rig.snapshot(early).await;
     rig.ok(late).await;
     assert_eq!(rig.snapshot(early).await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fold_shortens_the_head_although_the_collector_has_compacted_a_record_between() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let mut mount = rig.mount(session).await;
+    mount.write("one", 10).await;
+    let slow = mount.folded().await;
+    mount.write("two", 10).await;
+    let (between, root) = (rig.head(session).await, mount.folded().await.root);
+    mount.write("three", 10).await;
+    // This is what a pass does whose view of the shard is one record behind.
+    let mut txn = forklog_ledger::begin_on(&rig.shard(session.shard()), session).await.unwrap();
+    let record = history::record(&txn, between).await.unwrap();
+    txn.set(between, &Record { recipe: SnapshotRef::of_root(root), ..record });
+    txn.commit().await.unwrap();
+
+    let before = rig.everything().await;
+    rig.ok(slow).await;
+    assert_eq!(rig.snapshot(rig.head(session).await).await.tail.len(), 2);
+    assert_eq!(rig.everything().await, before);
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,6 +17,7 @@ mod limits;
 mod listings;
 mod merges;
 mod mirrors;
+mod names;
 mod reading;
 mod rig;
 mod spawns;

@@ -1,0 +1,63 @@
+//! What a call that goes by a base's name came to, kept for the other copies of that call.
+//!
+//! Such a call has no key, and its name may stand for another base by the time that a late copy
+//! arrives. So the first copy stores its answer under the series, and the others only repeat it.
+
+use forklog_core::{Namespace, Result, Timestamp};
+use forklog_log::Txn;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::keys::{Digest, IdempotencyKey, Outcome, Scope};
+use crate::layout::{Key, SHARD_KEYS};
+use crate::{Reader, Row};
+
+/// These rows lie among the shard's keys, where every release expects rows of their kind. This start
+/// of their digests keeps them together.
+const PREFIX: &[u8; 6] = b"answer";
+/// No connection, proxy or client keeps a request for anything like this long.
+const KEPT_SECONDS: i64 = 7 * 24 * 3600;
+const ROWS_AT_ONCE: usize = 1024;
+
+pub struct Answer(IdempotencyKey);
+
+impl Answer {
+    /// `request` keeps apart the calls of a client that gives them all one series.
+    pub fn of(namespace: Namespace, series: u64, request: &[&str]) -> Self {
+        let numbers = [namespace.0.to_le_bytes(), series.to_le_bytes()];
+        let parts = numbers.iter().map(|it| &it[..]).chain(request.iter().map(|it| it.as_bytes()));
+        let mut key = Digest::of(&Vec::from_iter(parts));
+        key.0[..PREFIX.len()].copy_from_slice(PREFIX);
+        Self(IdempotencyKey { scope: Scope::Shard, key, request: key })
+    }
+
+    pub async fn lookup<T: DeserializeOwned>(&self, from: &impl Reader) -> Result<Option<T>> {
+        Ok(self.0.lookup::<(i64, T)>(from).await?.map(|(_, answer)| answer))
+    }
+
+    pub fn record(&self, txn: &mut Txn, answer: &impl Serialize, now: Timestamp) {
+        self.0.record(txn, &(now.seconds, answer));
+    }
+}
+
+/// Drops the old answers among a page of them, and gives what the next page comes `after`.
+pub async fn forget_old(
+    txn: &mut Txn,
+    after: Option<Digest>,
+    now: Timestamp,
+) -> Result<Option<Digest>> {
+    let last = after.map(|last| Outcome::key((Scope::Shard, last)));
+    let range = Key::new(SHARD_KEYS).bytes(PREFIX).range_after(last);
+    let page = txn.shard().scan(range, ROWS_AT_ONCE).await?;
+    let mut last = None;
+    for (key, row) in page {
+        let digest = Digest(*key.last_chunk().expect("it ends with a digest"));
+        // A caller's key could start the same way, but it stands for another request than itself.
+        let row = Outcome::decode(&row)?;
+        if row.outcome_of::<i64>(digest)?.is_some_and(|at| now.seconds - at > KEPT_SECONDS) {
+            txn.delete(key);
+        }
+        last = Some(digest);
+    }
+    Ok(last)
+}
