@@ -122,6 +122,20 @@ async def test_a_sample_that_cannot_have_its_sandbox_is_not_scored(tmp_path, ser
     assert not any(sample.scores for sample in log.samples or [])
 
 
+async def test_an_internal_network_reaches_nothing_and_an_unknown_one_is_refused(tmp_path):
+    async def work():
+        async with AsyncClient() as client:
+            info = await client.show(sandbox().as_type(ForklogSandbox).workspace.session)
+        return "right" if info.limits.network == "none" else "wrong"
+
+    file, start = tmp_path / "compose.yaml", "services: {default: {image: 'task:1', tty: true}}\n"
+    file.write_text(start + "networks: {default: {internal: true}}")
+    log = await evaluate(str(file), work)
+    assert (log.error, log.samples[0].scores["includes"].value) == (None, "C")
+    file.write_text(start + "networks: {default: {external: true}}")
+    assert "default network its external" in (await evaluate(str(file), work)).error.message
+
+
 async def test_a_sample_that_lost_its_lease_is_not_scored_though_its_solver_carries_on():
     async def work():
         async with AsyncClient() as client:

@@ -167,3 +167,17 @@ def test_an_import_can_refresh_gits_index(client, tree):
         session = client.create(client.import_dir(tree, refresh_git_index=refresh))
         with client.resume(session) as workspace:
             assert workspace.run("git", "diff-files", "--name-only").stdout == stale
+
+
+def test_an_export_touches_nothing_that_a_hard_linked_symlink_leads_to(client, session, tmp_path):
+    own = tmp_path / "own"
+    own.write_text("the trainer's")
+    own.chmod(0o640)
+    with client.resume(session) as workspace:
+        sh(f"ln -s {own} a; ln -P a b; ln -s {tmp_path} c; ln -P c d", workspace.path)
+    client.export(session, tmp_path / "out")
+    assert (own.stat().st_mode & 0o777, own.stat().st_nlink) == (0o640, 1)
+    for names, target in ("ab", own), ("cd", tmp_path):
+        first, second = (tmp_path / "out" / name for name in names)
+        assert second.readlink() == target
+        assert os.path.samestat(first.lstat(), second.lstat())

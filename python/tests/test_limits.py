@@ -45,3 +45,11 @@ def test_a_malformed_limit_is_invalid(cluster, client, busybox):
 
     limits = asyncio.run(create())
     assert (limits.cpus, limits.memory, limits.runtime) == (1, 512 << 20, "runc")
+
+
+def test_a_child_that_is_rolled_back_to_its_parent_keeps_the_limits_of_its_spawn(client, busybox):
+    parent = client.create(client.import_image(busybox), cpus=1, memory="128m", network="out")
+    with client.spawn(parent, 1, cpus=0.5, memory="64m", network="none") as children:
+        again = children.roll_back(0, children.parent)
+        limits = client.show(again.session).limits
+        assert (limits.cpus, limits.memory, limits.network) == (0.5, 64 << 20, "none")

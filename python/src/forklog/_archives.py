@@ -107,7 +107,11 @@ def unpack(archive: IO[bytes], directory: Path) -> int:
     """Returns the number of paths whose owner this user may not set."""
     archive.seek(0)
     with tarfile.open(fileobj=archive, mode="r:", errorlevel=2) as members:
-        members.extractall(directory, filter=_confined)
+        for member in members:
+            if member.islnk():
+                _link(member, directory)
+            else:
+                members.extract(member, directory, filter=_confined)
         # tarfile sets no xattrs, and times only as floats. Modes may shut us out, so go upwards.
         restricted = 0
         for member in reversed(members.getmembers()):
@@ -115,6 +119,14 @@ def unpack(archive: IO[bytes], directory: Path) -> int:
                 restricted += not _set_owner(directory / member.name, member)
                 _set_attributes(directory / member.name, member)
     return restricted
+
+
+def _link(member: tarfile.TarInfo, directory: Path) -> None:
+    """tarfile would follow a symlink that has two names, and change the file that it leads to."""
+    target = Path(member.linkname)
+    for parent in (Path(member.name).parent, target.parent):
+        _confined(tarfile.TarInfo(str(parent)), str(directory))
+    os.link(directory / target, directory / member.name, follow_symlinks=False)
 
 
 def _set_owner(path: Path, member: tarfile.TarInfo) -> bool:

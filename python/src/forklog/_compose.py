@@ -25,6 +25,7 @@ HARMLESS = {
     *("build", "expose", "init", "mem_reservation", "pull_policy", "restart", "stdin_open"),
     *("stop_grace_period", "tty", "x_default"),
 }
+HARMLESS_OF_NETWORK = {"attachable", "labels", "name"}
 NETWORKS = {None: "out", "bridge": "out", "none": "none"}
 IDLE_COMMANDS = ("tail -f /dev/null", "sleep infinity")
 # On a terminal a shell waits for ever.
@@ -70,7 +71,7 @@ def container(config: ComposeConfig, directory: Path) -> tuple[str, Container]:
     if not service.image:
         raise ValueError("forklog builds no Dockerfile: build it, and name it as the `image`")
 
-    limits = LimitOptions(network=NETWORKS[service.network_mode])
+    limits = LimitOptions(network=_network(config, service))
     deployed = resources.limits if resources else None
     if cpus := float((deployed and deployed.cpus) or service.cpus or 0):
         limits["cpus"] = cpus
@@ -86,6 +87,22 @@ def container(config: ComposeConfig, directory: Path) -> tuple[str, Container]:
         workdir=service.working_dir,
         healthcheck=_healthcheck(service.healthcheck) if service.healthcheck else None,
     )
+
+
+def _network(config: ComposeConfig, service: ComposeService) -> str:
+    """A service that names no network and no mode joins the file's `default`, and no other."""
+    if service.network_mode is not None:
+        return NETWORKS[service.network_mode]
+    default = dict((config.networks or {}).get("default") or {})
+    internal = str(default.pop("internal", False)).lower()
+    if default.get("driver") == "bridge":
+        del default["driver"]
+    refused = [key for key in default if key not in HARMLESS_OF_NETWORK and key[:2] != "x-"]
+    if internal not in ("true", "false"):
+        refused.append(f"internal: {internal}")
+    if refused:
+        raise ValueError(f"forklog cannot give the default network its {', '.join(refused)}")
+    return "none" if internal == "true" else "out"
 
 
 def _command(service: ComposeService) -> list[str] | None:

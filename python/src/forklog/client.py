@@ -340,7 +340,7 @@ class AsyncClient:
         reply = await self._call_saving("spawn", body, at)
         children = [self._workspace(child, owner, fsync, ttl) for child in reply["children"]]
         parent = Point(session=reply["parent"], position=reply["position"])
-        return AsyncWorkspaces(self, parent, children, labels)
+        return AsyncWorkspaces(self, parent, children, labels, limits)
 
     async def merge(
         self,

@@ -6,6 +6,7 @@ import asyncio
 import os
 import shutil
 from collections.abc import Iterator, Mapping, Sequence
+from copy import deepcopy
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, Self, TypedDict, Unpack
 
@@ -18,7 +19,7 @@ from .errors import ForklogError, Invalid, Trimmed
 from .models import Point, Resumed
 
 if TYPE_CHECKING:
-    from .client import AsyncClient
+    from .client import AsyncClient, LimitOptions
 
 Fsync = Literal["wait", "background"]
 
@@ -213,11 +214,13 @@ class AsyncWorkspaces(_Pausing):
         parent: Point,
         children: list[AsyncWorkspace],
         labels: Mapping[str, str] | None = None,
+        limits: LimitOptions | None = None,
     ) -> None:
         self.parent = parent
         self._client = client
         self._children = children
         self._labels = dict(labels or {})
+        self._limits: LimitOptions = deepcopy(limits) or {}
         self._abandoned: list[AsyncWorkspace] = []
 
     def __len__(self) -> int:
@@ -251,6 +254,7 @@ class AsyncWorkspaces(_Pausing):
                 fsync=lost.fsync,
                 ttl=lost.ttl,
                 labels=self._labels,
+                **self._limits,
             )
         self._children[index] = fork
         self._abandoned.append(lost)
@@ -268,9 +272,10 @@ class AsyncWorkspaces(_Pausing):
             return None
         start = Point(session=checkpoint.session, position=parent.position)
         try:
-            (session,) = (await self._client.fork(start, labels=self._labels)).children
+            forked = await self._client.fork(start, labels=self._labels, **self._limits)
         except Trimmed:
             return None
+        (session,) = forked.children
         if not (await self._client.merge(checkpoint, session)).applied:
             raise Invalid(f"{checkpoint} conflicts with its own start", "`spawn` it instead")
         return session
