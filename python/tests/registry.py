@@ -80,6 +80,7 @@ class Proxy(ThreadingHTTPServer):
     def reset(self) -> None:
         self.trouble: Callable[[str], str | None] = lambda _: None
         self.wants_token = self.ignores_ranges = False
+        self.token, self.limit_body = "t", TOO_MANY
         # Each request's path, and how many bytes of its answer were sent.
         self.served: list[tuple[str, int]] = []
 
@@ -95,10 +96,10 @@ class _Handler(BaseHTTPRequestHandler):
         proxy, headers = self.server, {name.lower(): it for name, it in self.headers.items()}
         trouble, given = proxy.trouble(self.path), headers.get("authorization")
         if trouble in ("limit", "fail"):
-            return self._answer(*((429, TOO_MANY) if trouble == "limit" else (503, {})))
+            return self._answer(*((429, proxy.limit_body) if trouble == "limit" else (503, {})))
         if self.path.startswith("/token"):
             return self._answer(
-                *((200, {"token": "t"}) if given == f"Basic {BASIC}" else (401, {}))
+                *((200, {"token": proxy.token}) if given == f"Basic {BASIC}" else (401, {}))
             )
         if proxy.wants_token:
             if given != "Bearer t":

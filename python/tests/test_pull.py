@@ -278,3 +278,21 @@ def test_the_quick_start_runs_a_task_in_its_image(registry, busybox, tmp_path):
     output = sh(start + script, tmp_path).decode()
     winner = json.loads((tmp_path / "forks.json").read_text())["children"][2]["session"]
     assert output.endswith(f"tried by {winner}\n")
+
+
+def test_no_token_from_a_registry_harms_a_server(cluster, client, proxy, push):
+    reference, nodes = push("1", "a"), cluster.nodes()
+    proxy.wants_token, proxy.token = True, "two\nlines"
+    with pytest.raises(forklog.Invalid, match="no usable token"):
+        client.pull(reference)
+    proxy.token = "t\n"
+    client.pull(reference)
+    assert cluster.nodes() == nodes
+
+
+def test_a_rate_limit_is_known_by_its_status(client, proxy, push):
+    reference, turns = push("1", "a"), iter(["limit"] * 3)
+    proxy.limit_body = {"errors": [{"code": "UNSUPPORTED", "message": "later"}]}
+    proxy.trouble = lambda path: next(turns, None) if "/manifests/" in path else None
+    client.pull(reference)
+    assert next(turns, None) is None

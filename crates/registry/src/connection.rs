@@ -1,26 +1,21 @@
 //! One repository of a registry, which may limit its rate, fail for a while, or hang up on a layer.
 
-use std::time::Duration;
-
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::retry::retry_while;
 use forklog_core::{Error, ErrorKind, Result};
-use forklog_disk::{INDEX_TYPES, MANIFEST_TYPES, Repository};
+use forklog_disk::{DOCUMENT_BYTES_MAX, INDEX_TYPES, MANIFEST_TYPES, Repository};
 use forklog_protocol::api::Login;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
-use oci_client::client::{BlobResponse, ClientConfig, ClientProtocol};
-use oci_client::errors::{OciDistributionError as Failure, OciErrorCode};
-use oci_client::secrets::RegistryAuth;
-use oci_client::{Client, RegistryOperation};
-use tokio::time::Instant;
+use reqwest::header::{ACCEPT, RANGE};
+use reqwest::{Client, RequestBuilder, Response, StatusCode};
+use sha2::{Digest, Sha256, Sha384, Sha512};
+use tokio::sync::Mutex;
 
-use crate::{Allowed, Reference, tokens};
+use crate::http::{self, persist, read, send, successful, unreachable};
+use crate::tokens::{self, Credential};
+use crate::{Allowed, Reference};
 
-/// For how long requests that make no progress are repeated. The caller then repeats the whole pull.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
-pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A registry's own words go into messages, and may be a whole page.
 const QUOTED_CHARS_MAX: usize = 300;
 
@@ -29,12 +24,14 @@ pub struct Connection {
     reference: Reference,
     url: String,
     login: Option<Login>,
+    /// `None` until the registry has been asked what it wants.
+    credential: Mutex<Option<Credential>>,
 }
 
 /// A blob that is on its way.
 #[derive(Default)]
 struct Download {
-    body: Option<BoxStream<'static, std::io::Result<Bytes>>>,
+    body: Option<Response>,
     /// Where in the blob `body` has got to. It is behind `given` if the registry ignored a range.
     position: u64,
     given: u64,
@@ -43,52 +40,50 @@ struct Download {
 
 impl Connection {
     pub fn new(allowed: &Allowed, reference: Reference, login: Option<Login>) -> Result<Self> {
-        let protocol =
-            if allowed.is_plain_http { ClientProtocol::Http } else { ClientProtocol::Https };
-        let config = ClientConfig {
-            protocol,
-            connect_timeout: Some(SILENCE_TIMEOUT),
-            read_timeout: Some(SILENCE_TIMEOUT),
-            user_agent: concat!("forklog/", env!("CARGO_PKG_VERSION")),
-            ..ClientConfig::default()
-        };
-        let client = Client::try_from(config).map_err(|cause| {
-            Error::internal(format!("cannot make a registry's client: {cause}"))
-        })?;
         let scheme = if allowed.is_plain_http { "http" } else { "https" };
         let url = format!("{scheme}://{}", reference.0.resolve_registry());
-        Ok(Self { client, reference, url, login })
+        Ok(Self { client: http::client()?, reference, url, login, credential: Mutex::default() })
     }
 
     /// The manifest or the index that the reference stands for now, and its digest.
     pub async fn resolve(&self) -> Result<(Bytes, String)> {
-        self.fetch_manifest(&self.reference.0).await
+        self.fetch_manifest(self.reference.0.digest()).await
     }
 
-    async fn fetch_manifest(&self, reference: &oci_client::Reference) -> Result<(Bytes, String)> {
-        let types = [INDEX_TYPES, MANIFEST_TYPES];
-        let basic = |it: Login| RegistryAuth::Basic(it.username, it.password);
-        let auth = self.login.clone().map_or(RegistryAuth::Anonymous, basic);
-        let fetch = || self.client.pull_manifest_raw(reference, &auth, types.as_flattened());
-        self.logged_in(|| async { fetch().await.map_err(sorted) }).await
+    /// With no digest, it is the tag's.
+    async fn fetch_manifest(&self, wanted: Option<&str>) -> Result<(Bytes, String)> {
+        let name = wanted.or(self.reference.0.tag()).unwrap_or("latest");
+        let types = [INDEX_TYPES, MANIFEST_TYPES].as_flattened().join(", ");
+        let fetch = || async {
+            let response = self.get("manifests", name, |it| it.header(ACCEPT, &types)).await?;
+            let claimed = response.headers().get("docker-content-digest").cloned();
+            let bytes = read(response, DOCUMENT_BYTES_MAX).await?;
+            let claimed = claimed.as_ref().and_then(|it| it.to_str().ok());
+            let is_wrong = |digest: &&str| digest_like(digest, &bytes) != *digest;
+            if let Some(digest) = wanted.into_iter().chain(claimed).find(is_wrong) {
+                return Err(Error::invalid(format!("its manifest lacks the digest {digest}")));
+            }
+            let digest = digest_like(wanted.unwrap_or_default(), &bytes);
+            Ok((bytes, digest))
+        };
+        persist(fetch).await.map_err(|error| self.explain(&error))
     }
 
     /// The next bytes of a blob. After a break it asks for the rest.
     async fn next_part(&self, digest: &str, download: &mut Download) -> Result<Option<Bytes>> {
-        let download = &tokio::sync::Mutex::new(download);
-        self.logged_in(|| async { self.try_next_part(digest, *download.lock().await).await }).await
+        let download = &Mutex::new(download);
+        let next = || async { self.try_next_part(digest, *download.lock().await).await };
+        persist(next).await.map_err(|error| self.explain(&error))
     }
 
+    /// The import checks the digest.
     async fn try_next_part(&self, digest: &str, download: &mut Download) -> Result<Option<Bytes>> {
-        // The library fails a stream at its end if the digest is wrong, which would look like a break.
-        // The import checks that itself.
         while download.size != Some(download.given) {
             let mut body = match download.body.take() {
                 Some(body) => body,
                 None => self.request(digest, download).await?,
             };
-            let broken = |cause| Error::unavailable(cause_of(&cause));
-            let Some(part) = body.next().await.transpose().map_err(broken)? else { break };
+            let Some(part) = body.chunk().await.map_err(unreachable)? else { break };
             let seen = (download.given - download.position).min(part.len() as u64);
             download.body = Some(body);
             download.position += part.len() as u64;
@@ -100,45 +95,52 @@ impl Connection {
         Ok(None)
     }
 
-    /// It gives only the digest, so the library never goes to the other URLs that a manifest may list.
-    async fn request(
-        &self,
-        digest: &str,
-        download: &mut Download,
-    ) -> Result<BoxStream<'static, std::io::Result<Bytes>>> {
-        let (client, image) = (&self.client, &self.reference.0);
-        let response = match download.given {
-            0 => client.pull_blob_stream(image, digest).await.map(BlobResponse::Full),
-            given => client.pull_blob_stream_partial(image, digest, given, None).await,
+    /// It goes by the digest alone, and never to the other URLs that a manifest may list.
+    async fn request(&self, digest: &str, download: &mut Download) -> Result<Response> {
+        let given = download.given;
+        let rest = |request: RequestBuilder| match given {
+            0 => request,
+            _ => request.header(RANGE, format!("bytes={given}-")),
         };
-        let (body, start) = match response.map_err(sorted)? {
-            BlobResponse::Full(body) => (body, 0),
-            BlobResponse::Partial(body) => (body, download.given),
-        };
-        download.position = start;
-        download.size = body.content_length.map(|rest| start.saturating_add(rest));
-        Ok(body.stream)
+        let body = self.get("blobs", digest, rest).await?;
+        download.position = if body.status() == StatusCode::PARTIAL_CONTENT { given } else { 0 };
+        download.size = body.content_length().map(|rest| download.position.saturating_add(rest));
+        Ok(body)
     }
 
-    /// A refusal counts only if it follows a login that is known to have gone through.
-    async fn logged_in<T, F: Future<Output = Result<T>>>(
+    /// A refusal counts only if it follows a fresh login, since a token may expire at any time.
+    async fn get(
         &self,
-        attempt: impl Fn() -> F,
-    ) -> Result<T> {
-        let image = &self.reference.0;
-        let outcome = async {
-            match persist(&attempt).await {
-                Err(error) if error.kind == ErrorKind::Denied => {}
-                outcome => return outcome,
-            }
-            if let Some(token) =
-                tokens::fetch(&self.url, image.repository(), self.login.as_ref()).await?
-            {
-                self.client.tokens.insert(image, RegistryOperation::Pull, token).await;
-            }
-            persist(&attempt).await
-        };
-        outcome.await.map_err(|error| self.explain(&error))
+        kind: &str,
+        name: &str,
+        finish: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Response> {
+        let url = format!("{}/v2/{}/{kind}/{name}", self.url, self.reference.0.repository());
+        let request = finish(self.client.get(&url));
+        let origin = reqwest::Url::parse(&url).ok().map(|url| url.origin());
+        let response = send(self.credential().await?.apply(request)).await?;
+        // A place to which the registry has redirected us must not say where the password goes.
+        let is_own = Some(response.url().origin()) == origin;
+        if response.status() != StatusCode::UNAUTHORIZED || !is_own {
+            return successful(response).await;
+        }
+        let fresh = self.log_in(&response).await?;
+        *self.credential.lock().await = Some(fresh.clone());
+        successful(send(fresh.apply(finish(self.client.get(&url)))).await?).await
+    }
+
+    async fn credential(&self) -> Result<Credential> {
+        let known = &mut *self.credential.lock().await;
+        if let Some(credential) = known {
+            return Ok(credential.clone());
+        }
+        let greeting = persist(|| send(self.client.get(format!("{}/v2/", self.url)))).await?;
+        Ok(known.insert(self.log_in(&greeting).await?).clone())
+    }
+
+    async fn log_in(&self, challenge: &Response) -> Result<Credential> {
+        let repository = self.reference.0.repository();
+        tokens::fetch(&self.client, challenge.headers(), repository, self.login.as_ref()).await
     }
 
     fn explain(&self, Error { kind, message, .. }: &Error) -> Error {
@@ -161,8 +163,7 @@ impl Connection {
 #[async_trait]
 impl Repository for Connection {
     async fn manifest(&self, digest: &str) -> Result<Bytes> {
-        let reference = self.reference.0.clone_with_digest(digest.to_owned());
-        self.fetch_manifest(&reference).await.map(|(bytes, _)| bytes)
+        self.fetch_manifest(Some(digest)).await.map(|(bytes, _)| bytes)
     }
 
     fn blob(&self, digest: String) -> BoxStream<'_, Result<Bytes>> {
@@ -174,43 +175,12 @@ impl Repository for Connection {
     }
 }
 
-pub(crate) async fn persist<T, F: Future<Output = Result<T>>>(
-    attempt: impl FnMut() -> F,
-) -> Result<T> {
-    let mut first_failure = None;
-    let should_repeat = |error: &Error| {
-        error.is_retryable()
-            && first_failure.get_or_insert_with(Instant::now).elapsed() < RETRY_TIMEOUT
+/// The digest of `bytes` by the algorithm of `like`, or else by SHA-256.
+fn digest_like(like: &str, bytes: &[u8]) -> String {
+    let (algorithm, hash) = match like.split(':').next() {
+        Some("sha384") => ("sha384", Sha384::digest(bytes).to_vec()),
+        Some("sha512") => ("sha512", Sha512::digest(bytes).to_vec()),
+        _ => ("sha256", Sha256::digest(bytes).to_vec()),
     };
-    retry_while(attempt, should_repeat).await
-}
-
-fn sorted(failure: Failure) -> Error {
-    Error::new(kind_of(&failure), cause_of(&failure))
-}
-
-fn kind_of(failure: &Failure) -> ErrorKind {
-    use OciErrorCode::*;
-    match failure {
-        Failure::RequestError(_) | Failure::IoError(_) => ErrorKind::Unavailable,
-        Failure::ServerError { code: 408 | 429 | 500.., .. } => ErrorKind::Unavailable,
-        Failure::ServerError { code: 404, .. } => ErrorKind::NotFound,
-        Failure::ServerError { code: 403, .. } | Failure::UnauthorizedError { .. } => {
-            ErrorKind::Denied
-        }
-        Failure::RegistryError { envelope, .. } => match envelope.errors.first().map(|it| &it.code)
-        {
-            Some(Toomanyrequests) => ErrorKind::Unavailable,
-            Some(Unauthorized | Denied) => ErrorKind::Denied,
-            Some(BlobUnknown | ManifestUnknown | NameUnknown | NotFound) => ErrorKind::NotFound,
-            _ => ErrorKind::Invalid,
-        },
-        _ => ErrorKind::Invalid,
-    }
-}
-
-/// The last cause in the chain is the one that says what happened to a connection.
-pub(crate) fn cause_of(failure: &dyn std::error::Error) -> String {
-    let last = std::iter::successors(failure.source(), |it| it.source()).last();
-    last.map_or_else(|| failure.to_string(), ToString::to_string)
+    format!("{algorithm}:{}", String::from_iter(hash.iter().map(|byte| format!("{byte:02x}"))))
 }

@@ -4,6 +4,7 @@
 //! is looked up and no packet is sent for any other registry.
 
 mod connection;
+mod http;
 mod logins;
 mod names;
 mod tokens;

@@ -1,26 +1,45 @@
-//! Logs in to a registry one request at a time.
-//!
-//! The library logs in by itself, but hides what goes wrong. If a rate limit turns one of its two
-//! requests away, it carries on with no password, and the registry's refusal looks like a wrong one.
+//! Logs in to a registry, in the way that its challenge asks for.
 
 use forklog_core::{Error, Result};
 use forklog_protocol::api::Login;
 use http_auth::parse_challenges;
-use oci_client::token_cache::RegistryTokenType as Token;
-use reqwest::header::WWW_AUTHENTICATE;
-use reqwest::{RequestBuilder, Response, StatusCode};
+use reqwest::header::{HeaderMap, WWW_AUTHENTICATE};
+use reqwest::{Client, RequestBuilder};
 
-use crate::connection::{SILENCE_TIMEOUT, cause_of, persist};
+use crate::http::{persist, read, send};
 
-/// What to send with requests for a repository, if the registry at `url` asks for anything.
-pub async fn fetch(url: &str, repository: &str, login: Option<&Login>) -> Result<Option<Token>> {
-    let client =
-        reqwest::Client::builder().timeout(SILENCE_TIMEOUT).build().map_err(unreachable)?;
-    let response = persist(|| send(client.get(format!("{url}/v2/")))).await?;
-    let header = response.headers().get(WWW_AUTHENTICATE).and_then(|it| it.to_str().ok());
+const ANSWER_BYTES_MAX: u64 = 1 << 20;
+
+/// What to send with requests for a repository.
+#[derive(Clone)]
+pub enum Credential {
+    /// The login itself, if there is one.
+    Basic(Option<Login>),
+    Bearer(String),
+}
+
+impl Credential {
+    pub fn apply(&self, request: RequestBuilder) -> RequestBuilder {
+        match self {
+            Self::Basic(None) => request,
+            Self::Basic(Some(login)) => request.basic_auth(&login.username, Some(&login.password)),
+            Self::Bearer(token) => request.bearer_auth(token),
+        }
+    }
+}
+
+/// `headers` are those of a reply that may have a challenge.
+pub async fn fetch(
+    client: &Client,
+    headers: &HeaderMap,
+    repository: &str,
+    login: Option<&Login>,
+) -> Result<Credential> {
+    let basic = Credential::Basic(login.cloned());
+    let header = headers.get(WWW_AUTHENTICATE).and_then(|it| it.to_str().ok());
     let challenges = header.and_then(|it| parse_challenges(it).ok()).unwrap_or_default();
     let Some(bearer) = challenges.iter().find(|it| it.scheme.eq_ignore_ascii_case("bearer")) else {
-        return Ok(login.map(|it| Token::Basic(it.username.clone(), it.password.clone())));
+        return Ok(basic);
     };
     let field = |name: &str| {
         let found = bearer.params.iter().find(|(own, _)| own.eq_ignore_ascii_case(name));
@@ -30,31 +49,17 @@ pub async fn fetch(url: &str, repository: &str, login: Option<&Login>) -> Result
     let query =
         [("scope", Some(format!("repository:{repository}:pull"))), ("service", field("service"))];
     let ask = || async {
-        let request = client.get(&realm).query(&query);
-        let request = match login {
-            Some(login) => request.basic_auth(&login.username, Some(&login.password)),
-            None => request,
-        };
-        match send(request).await? {
-            response if response.status().is_success() => {
-                response.json().await.map_err(unreachable)
-            }
+        match send(basic.apply(client.get(&realm).query(&query))).await? {
+            response if response.status().is_success() => read(response, ANSWER_BYTES_MAX).await,
             response => Err(Error::denied(format!("its token service says {}", response.status()))),
         }
     };
-    persist(ask).await.map(|token| Some(Token::Bearer(token)))
-}
-
-async fn send(request: RequestBuilder) -> Result<Response> {
-    let response = request.send().await.map_err(unreachable)?;
-    match response.status() {
-        status if status == StatusCode::TOO_MANY_REQUESTS || status.is_server_error() => {
-            Err(Error::unavailable(format!("it says {status}")))
-        }
-        _ => Ok(response),
-    }
-}
-
-fn unreachable(cause: reqwest::Error) -> Error {
-    Error::unavailable(cause_of(&cause))
+    let answer: serde_json::Value =
+        serde_json::from_slice(&persist(ask).await?).unwrap_or_default();
+    let named =
+        ["token", "access_token"].map(|name| answer[name].as_str().unwrap_or_default().trim());
+    let is_sound = |it: &&str| !it.is_empty() && it.bytes().all(|byte| byte.is_ascii_graphic());
+    let token = named.into_iter().find(is_sound);
+    let token = token.ok_or_else(|| Error::invalid("its token service gave no usable token"))?;
+    Ok(Credential::Bearer(token.to_owned()))
 }

@@ -1,7 +1,7 @@
 //! Reads chunks: verified, decoded once, and fetched once however many ask at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasherDefault, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -32,8 +32,8 @@ pub struct Chunks(Arc<Shared>, Option<UploadId>);
 struct Shared {
     packs: Arc<dyn Packs>,
     /// Apart from file data, so that reading large files never evicts the tree.
-    nodes: ByHash<Arc<Node>>,
-    data: ByHash<Bytes>,
+    nodes: ByKey<Arc<Node>>,
+    data: ByKey<Bytes>,
     /// Packs whose chunks have yet to be dropped.
     forgotten: Mutex<BTreeSet<PackId>>,
     writers: Mutex<Writers>,
@@ -69,12 +69,11 @@ impl Chunks {
 
     /// The plain bytes of a chunk, even one that a live `PackWriter` has yet to store.
     pub async fn read(&self, chunk: &ChunkRef) -> Result<Bytes> {
-        if let Some((_, plain)) = self.0.data.get(&chunk.hash) {
+        if let Some(plain) = self.0.data.get(&Key::of(chunk)) {
             return Ok(plain);
         }
         self.join_read(chunk);
-        let load = async { self.load(chunk).await.map(|plain| (chunk.pack, plain)) };
-        Ok(Box::pin(self.0.data.get_or_insert_async(&chunk.hash, load)).await?.1)
+        Box::pin(self.0.data.get_or_insert_async(&Key::of(chunk), self.load(chunk))).await
     }
 
     /// Frees what is cached of packs that were deleted or rewritten. Otherwise a process that
@@ -89,15 +88,15 @@ impl Chunks {
             }
             std::mem::take(&mut *forgotten)
         };
-        nodes.retain(|_, (pack, _)| !gone.contains(pack));
-        data.retain(|_, (pack, _)| !gone.contains(pack));
+        nodes.retain(|key, _| !gone.contains(&key.pack));
+        data.retain(|key, _| !gone.contains(&key.pack));
     }
 
     /// Says that these chunks will probably be read soon.
     pub fn prefetch(&self, chunks: impl IntoIterator<Item = ChunkRef>) {
         let is_needed = |chunk: &ChunkRef| {
-            !self.0.nodes.contains_key(&chunk.hash)
-                && !self.0.data.contains_key(&chunk.hash)
+            !self.0.nodes.contains_key(&Key::of(chunk))
+                && !self.0.data.contains_key(&Key::of(chunk))
                 && !self.writer_of(chunk).is_some_and(|writer| writer.holds(chunk))
         };
         let needed: Vec<_> = chunks.into_iter().filter(is_needed).collect();
@@ -107,23 +106,22 @@ impl Chunks {
     }
 
     pub(crate) async fn node(&self, chunk: &ChunkRef) -> Result<Arc<Node>> {
-        if let Some((_, node)) = self.0.nodes.get(&chunk.hash) {
+        if let Some(node) = self.0.nodes.get(&Key::of(chunk)) {
             return Ok(node);
         }
         self.join_read(chunk);
         // Boxed, to keep the futures of cached reads small.
-        let load =
-            async { Node::decode(self.load(chunk).await?).map(|it| (chunk.pack, Arc::new(it))) };
-        Ok(Box::pin(self.0.nodes.get_or_insert_async(&chunk.hash, load)).await?.1)
+        let load = async { Node::decode(self.load(chunk).await?).map(Arc::new) };
+        Box::pin(self.0.nodes.get_or_insert_async(&Key::of(chunk), load)).await
     }
 
     /// Caches a chunk that was just written, so that reading it back takes no request.
     pub fn remember(&self, chunk: &ChunkRef, plain: Bytes) {
-        self.0.data.insert(chunk.hash, (chunk.pack, plain));
+        self.0.data.insert(Key::of(chunk), plain);
     }
 
     pub(crate) fn remember_node(&self, chunk: &ChunkRef, node: Node) {
-        self.0.nodes.insert(chunk.hash, (chunk.pack, Arc::new(node)));
+        self.0.nodes.insert(Key::of(chunk), Arc::new(node));
     }
 
     pub(crate) fn add_writer(&self, upload: UploadId, writer: &Arc<Unstored>) {
@@ -168,13 +166,35 @@ pub(crate) async fn decode(&chunk: &ChunkRef, stored: Bytes) -> Result<Bytes> {
     }
 }
 
-/// Each item has the pack that it first came from.
-type ByHash<V> = Cache<ChunkHash, (PackId, V), BySize, BuildHasherDefault<LeadingBytes>>;
+/// The right to read a chunk comes with its pack. A hash proves nothing, since anyone who can guess a
+/// file can name its hash in a pack of their own.
+#[derive(Clone, PartialEq, Eq)]
+struct Key {
+    hash: ChunkHash,
+    pack: PackId,
+}
+
+impl Key {
+    fn of(chunk: &ChunkRef) -> Self {
+        Self { hash: chunk.hash, pack: chunk.pack }
+    }
+}
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        // Many siblings write equal chunks, which must not all fall in one place of the table.
+        let pack = BuildHasherDefault::<DefaultHasher>::new().hash_one(self.pack);
+        state.write(&self.hash.0);
+        state.write(&pack.to_le_bytes());
+    }
+}
+
+type ByKey<V> = Cache<Key, V, BySize, BuildHasherDefault<LeadingBytes>>;
 
 /// Nothing about it depends on the machine or on chance, so a simulation can replay evictions.
-fn cache<V: Clone>(bytes: u64) -> ByHash<V>
+fn cache<V: Clone>(bytes: u64) -> ByKey<V>
 where
-    BySize: Weighter<ChunkHash, (PackId, V)>,
+    BySize: Weighter<Key, V>,
 {
     let options = OptionsBuilder::new()
         .weight_capacity(bytes)
@@ -189,19 +209,19 @@ where
 #[derive(Clone)]
 struct BySize;
 
-impl Weighter<ChunkHash, (PackId, Bytes)> for BySize {
-    fn weight(&self, _: &ChunkHash, (_, plain): &(PackId, Bytes)) -> u64 {
+impl Weighter<Key, Bytes> for BySize {
+    fn weight(&self, _: &Key, plain: &Bytes) -> u64 {
         (ITEM_OVERHEAD_BYTES + plain.len()) as u64
     }
 }
 
-impl Weighter<ChunkHash, (PackId, Arc<Node>)> for BySize {
-    fn weight(&self, _: &ChunkHash, (_, node): &(PackId, Arc<Node>)) -> u64 {
+impl Weighter<Key, Arc<Node>> for BySize {
+    fn weight(&self, _: &Key, node: &Arc<Node>) -> u64 {
         (ITEM_OVERHEAD_BYTES + node.memory_bytes()) as u64
     }
 }
 
-/// A BLAKE3 hash needs no further hashing.
+/// What a [`Key`] writes is hashed already.
 #[derive(Default)]
 struct LeadingBytes(u64);
 

@@ -143,3 +143,15 @@ async fn reads_span_extents_and_holes_before_and_after_a_fold() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_hash_gives_no_access_to_what_is_cached_of_another_pack() {
+    let (packs, secret) = stored(vec![noise(0, 1000)]).await;
+    let thief = PackWriter::new(packs.chunks(), upload(2));
+    let own = thief.put(vec![noise(1, 1000)]).await.unwrap();
+    thief.flush().await.unwrap();
+    let chunks = Chunks::new(packs, 1 << 20);
+    assert_eq!(chunks.read(&secret[0]).await.unwrap(), noise(0, 1000));
+    let forged = ChunkRef { hash: secret[0].hash, ..own[0] };
+    assert_eq!(chunks.read(&forged).await.unwrap_err().kind, ErrorKind::Corrupt);
+}

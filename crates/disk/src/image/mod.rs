@@ -33,7 +33,7 @@ use crate::archive::Unpacked;
 use crate::{ImportOptions, Progress};
 
 /// Bounds an index, a manifest or a configuration. Registries have the same limit.
-const DOCUMENT_BYTES_MAX: u64 = 4 << 20;
+pub const DOCUMENT_BYTES_MAX: u64 = 4 << 20;
 
 /// The files of a saved image, by their paths in it.
 trait Source {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use forklog_core::{ChunkRef, Error, ErrorKind, Result};
-use forklog_disk::{Digest, ExportOptions, Scanned, export};
+use forklog_disk::{Digest, ExportOptions, Scanned, export, remove_tree};
 use forklog_tree::{Ino, Tree, native_architecture, runs_on};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -32,6 +32,8 @@ pub const ROOT: &str = "root";
 const DIGEST: &str = "digest";
 /// Only reading finds what the disk itself has damaged. This keeps that cheap beside a busy image's use.
 const REREAD_AFTER: Duration = Duration::from_secs(300);
+
+const BOOT_ID_CHARS: usize = 36;
 
 static MAKING_ROOM: Mutex<()> = Mutex::new(());
 
@@ -112,7 +114,7 @@ impl Images {
         let make_room = move || {
             // Another image's unpacking would take this one's for a leftover before it is locked.
             let _turn = MAKING_ROOM.lock();
-            let _ = fs::remove_dir_all(&scratch);
+            let _ = remove_tree(&scratch);
             // The whole cache may have been removed. No user of this machine may reach an image.
             fs::DirBuilder::new().recursive(true).mode(0o700).create(&images)?;
             fs::create_dir(&scratch)?;
@@ -145,9 +147,17 @@ pub fn hold(dir: &Path) -> io::Result<File> {
     dir.metadata().map(|_| lock)
 }
 
+/// Whether it has the name of a boot and a root's hash. The operator's own files may lie beside ours.
+fn is_copy(dir: &Path) -> bool {
+    let parts = dir.file_stem().and_then(|stem| stem.to_str()?.rsplit_once('-'));
+    parts.is_some_and(|(boot, hash)| {
+        matches!(boot.len(), 0 | BOOT_ID_CHARS) && blake3::Hash::from_hex(hash).is_ok()
+    })
+}
+
 fn remove_unused(images: &Path) -> io::Result<()> {
     let mut found = Vec::new();
-    for entry in fs::read_dir(images)?.flatten() {
+    for entry in fs::read_dir(images)?.flatten().filter(|entry| is_copy(&entry.path())) {
         found
             .extend(entry.metadata().and_then(|it| it.modified()).map(|used| (used, entry.path())));
     }
@@ -161,9 +171,9 @@ fn remove_unused(images: &Path) -> io::Result<()> {
     for (dir, _lock) in whole.into_iter().skip(UNUSED_MAX).chain(leftovers) {
         let removed = dir.with_extension("removed");
         let _ = fs::rename(&dir, &removed);
-        match fs::remove_dir_all(removed) {
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
-            outcome => outcome?,
+        // One copy that will not go must not keep every other image from being unpacked.
+        if let Err(cause) = remove_tree(&removed) {
+            tracing::warn!("cannot remove the image in {removed:?}: {cause}");
         }
     }
     Ok(())

@@ -23,7 +23,7 @@ use super::git::{GitView, Reached};
 use super::patch;
 
 /// Twice what a system call takes. Without a limit, an answer grows as the square of the depth.
-const PATH_BYTES_MAX: usize = 8 << 10;
+pub const PATH_BYTES_MAX: usize = 8 << 10;
 /// About a million changes. A list must fit in the cache, or each page would compute it again.
 pub const LIST_BYTES_MAX: u64 = 112 << 20;
 /// What a name costs besides its own bytes, in the finished list and while that is being made.

@@ -63,6 +63,10 @@ pub fn register(routes: &mut Routes) {
 async fn diff_files(node: Arc<Node>, diffs: Arc<Diffs>, call: DiffFiles) -> Result<ChangePage> {
     let limit = limits::page_size(call.limit)?;
     let mut only = call.paths.iter().map(normalize).collect::<Result<BTreeSet<_>>>()?;
+    if only.iter().any(|path| path.len() > changes::PATH_BYTES_MAX) {
+        let most = changes::PATH_BYTES_MAX;
+        return Err(Error::invalid(format!("a path to compare is longer than {most} bytes")));
+    }
     only.extend(call.paths.is_empty().then(Vec::new));
     let after = call.after.as_ref().map(Cursor::decode).transpose()?;
     let from = match call.from {
@@ -80,6 +84,9 @@ async fn diff_files(node: Arc<Node>, diffs: Arc<Diffs>, call: DiffFiles) -> Resu
     let compare = async {
         job.charge(FIXED_COST_BYTES).await?;
         let trees = [&old.tree, &new.tree];
+        if call.patch {
+            job.charge(bytes_of_ancestors(&only)).await?;
+        }
         let git = call.patch.then(|| GitView::new(trees, &only, &job));
         let question = blake3::hash(&Wire::Binary.encode(&(&old.at, &new.at, &only, call.patch)));
         let list = match lists.get(&question) {
@@ -95,6 +102,15 @@ async fn diff_files(node: Arc<Node>, diffs: Arc<Diffs>, call: DiffFiles) -> Resu
         Ok(ChangePage { from, to, changes, next })
     };
     old.explain(&node, new.explain(&node, compare.await).await).await
+}
+
+/// What a [`GitView`] takes for the named paths, each of whose ancestors it keeps for both trees.
+fn bytes_of_ancestors(paths: &BTreeSet<Vec<u8>>) -> u64 {
+    const BYTES_PER_ENTRY: usize = 96;
+    let ends = paths.iter().flat_map(|path| {
+        (0..=path.len()).filter(|&end| path.get(end).is_none_or(|&byte| byte == b'/'))
+    });
+    ends.map(|end| 2 * (end + BYTES_PER_ENTRY) as u64).sum()
 }
 
 /// The last path of a page, and how far its patch got if that goes on in the next page.
