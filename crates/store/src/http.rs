@@ -147,7 +147,23 @@ async fn whole_page(response: HttpResponse) -> Result<HttpResponse, HttpError> {
         let cause = std::io::Error::other("the reply is not a whole listing");
         return Err(HttpError::new(HttpErrorKind::Unknown, cause));
     }
-    Ok(HttpResponse::from_parts(head, body.into()))
+    let page = String::from_iter(text.split_inclusive("</Contents>").map(without_unreadable_entry));
+    Ok(HttpResponse::from_parts(head, page.into()))
+}
+
+/// The S3 library fails a whole page for one key that is no path by its rules. No key of forklog's is
+/// such, so the entry that ends `xml` is left out if it has one.
+fn without_unreadable_entry(xml: &str) -> &str {
+    let Some((before, entry)) = xml.rsplit_once("<Contents>") else { return xml };
+    let key = element(entry, "Key");
+    let is_control = |reference: &str| {
+        let number = reference.split(';').next().unwrap_or_default();
+        let code = number.strip_prefix('x').map_or(number.parse(), |it| u8::from_str_radix(it, 16));
+        code.is_ok_and(|code| code.is_ascii_control())
+    };
+    let is_unreadable =
+        object_store::path::Path::parse(key).is_err() || key.split("&#").skip(1).any(is_control);
+    if is_unreadable { before } else { xml }
 }
 
 /// The text of the first element with this name, and empty if there is none.

@@ -84,3 +84,11 @@ async fn an_old_clock_may_pass_and_an_old_token_will_not() {
         assert_eq!(store.get("key").await.unwrap_err().kind, kind, "{code}");
     }
 }
+
+#[tokio::test]
+async fn a_foreign_key_that_is_no_path_is_left_out_of_a_listing() {
+    let keys = ["a//b", "a", "./b", "a/../b", "a&#x1;", "a&#10;b", "a\u{7f}", "it&#39;s", "z//"];
+    let store = scripted(vec![page(&keys, "more"), page(&["//x"], "more"), page(&["z"], "")]);
+    let expected = ["a", "it's", "z"].map(|key| Listed { key: key.into(), size: 1 });
+    assert_eq!(store.list("").await.unwrap(), expected);
+}
