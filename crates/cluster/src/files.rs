@@ -4,13 +4,17 @@ use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use forklog_core::retry::retry;
 use forklog_core::{Error, Result};
 use forklog_net::write_private;
 
 pub const PRIVATE: u32 = 0o700;
 /// Lets a sandbox's user pass through to a mount.
 pub const OPEN: u32 = 0o755;
+/// A program that a host was just starting may share its lock for a moment after the host has gone.
+const HOST_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn failed(action: &str, path: &Path) -> impl FnOnce(io::Error) -> Error + use<> {
     let what = format!("cannot {action} {}", path.display());
@@ -39,12 +43,34 @@ pub fn read(path: &Path) -> Result<Option<Vec<u8>>> {
     }
 }
 
+/// Refuses a tree with a mount in it, whose files belong to a session or to somebody else.
 pub fn remove(path: &Path) -> Result<()> {
+    if path.symlink_metadata().is_ok_and(|it| it.is_dir())
+        && let Some(mount) = mount_within(path).map_err(failed("remove", path))?
+    {
+        return Err(Error::invalid(format!(
+            "cannot remove {}: {mount} is mounted",
+            path.display()
+        ))
+        .with_hint("unmount it, or stop the cluster that it belongs to"));
+    }
     let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
     match removed {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
         other => other.map_err(failed("remove", path)),
     }
+}
+
+/// A mount point at or under `dir`. It reads only the kernel's table, so no mount can hold it up.
+fn mount_within(dir: &Path) -> io::Result<Option<String>> {
+    let mut escaped = dir.canonicalize()?.to_string_lossy().into_owned();
+    for special in ['\\', ' ', '\t', '\n'] {
+        escaped = escaped.replace(special, &format!("\\{:03o}", special as u8));
+    }
+    let table = fs::read("/proc/self/mounts")?;
+    let table = String::from_utf8_lossy(&table);
+    let mut points = table.lines().filter_map(|line| line.split(' ').nth(1));
+    Ok(points.find(|point| Path::new(point).starts_with(&escaped)).map(str::to_owned))
 }
 
 /// Keeps two commands from changing one cluster at once, until it is dropped.
@@ -55,6 +81,18 @@ impl Lock {
         let file = File::open(dir).map_err(failed("open", dir))?;
         let locked = tokio::task::spawn_blocking(move || file.lock().map(|()| Self(file))).await;
         locked.unwrap_or_else(|cause| Err(cause.into())).map_err(failed("lock", dir))
+    }
+
+    /// The lock that a running host has on the directory of its mounts.
+    pub async fn take_from_host(dir: &Path) -> Result<Self> {
+        let file = File::open(dir).map_err(failed("open", dir))?;
+        let lock =
+            || async { file.try_lock().map_err(|cause| Error::unavailable(cause.to_string())) };
+        retry(HOST_LOCK_TIMEOUT, lock).await.map_err(|_| {
+            Error::invalid(format!("another cluster's host keeps its mounts in {}", dir.display()))
+                .with_hint("if this directory is a copy of that cluster's, remove it with `rm -r`")
+        })?;
+        Ok(Self(file))
     }
 }
 

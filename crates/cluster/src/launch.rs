@@ -50,8 +50,15 @@ impl LocalCluster {
     }
 
     pub(crate) fn process(&self, node: Node) -> Option<Process> {
+        if self.is_copy {
+            return None;
+        }
         let record = std::fs::read(self.home_of(node).join(IDENTITY)).ok()?;
         Process::find(&serde_json::from_slice(&record).ok()?)
+    }
+
+    pub(crate) fn forget_process(&self, node: Node) -> Result<()> {
+        files::remove(&self.home_of(node).join(IDENTITY))
     }
 
     pub(crate) fn start(&self, node: Node) -> Result<()> {

@@ -14,6 +14,8 @@ use forklog_protocol::Address;
 use forklog_standin::Profile;
 use serde::{Deserialize, Serialize};
 
+use crate::copies::Home;
+
 const VERSION: u32 = 1;
 /// More processes than this on one machine is a typing mistake.
 const NODES_MAX: u32 = 256;
@@ -117,14 +119,16 @@ pub struct Layout {
     pub host_args: Vec<String>,
     pub server_args: Vec<String>,
     pub mounts: PathBuf,
+    /// `None` if an older release saved it.
+    #[serde(default)]
+    pub home: Option<Home>,
 }
 
 impl Layout {
     pub fn new(options: &Options, mounts: PathBuf) -> Self {
-        let part = || rand::random_range(1..255);
         Self {
             version: VERSION,
-            ip: Ipv4Addr::new(127, part(), part(), part()),
+            ip: random_loopback(),
             ports: BTreeMap::new(),
             shards: options.shards.unwrap_or(4),
             profile: Profile::None,
@@ -135,7 +139,13 @@ impl Layout {
             host_args: Vec::new(),
             server_args: Vec::new(),
             mounts,
+            home: None,
         }
+    }
+
+    /// Gives it another address, and this place for its mounts.
+    pub fn relocate(&mut self, mounts: PathBuf) {
+        (self.ip, self.mounts) = (random_loopback(), mounts);
     }
 
     pub fn decode(json: &[u8]) -> Result<Self> {
@@ -238,6 +248,11 @@ impl Layout {
         let urls = self.servers().into_iter().map(|node| self.address(node).to_string());
         urls.collect::<Vec<_>>().join(",")
     }
+}
+
+fn random_loopback() -> Ipv4Addr {
+    let part = || rand::random_range(1..255);
+    Ipv4Addr::new(127, part(), part(), part())
 }
 
 /// Connects instead of binding: a listener, however brief, could leak into a child that another

@@ -2,6 +2,7 @@
 //!
 //! All that a [`LocalCluster`] knows is in its directory, so any process can open it later.
 
+mod copies;
 mod files;
 mod launch;
 mod layout;
@@ -40,6 +41,8 @@ pub struct LocalCluster {
     layout: Layout,
     program: PathBuf,
     timeout: Duration,
+    /// The directory is a copy of another cluster's, and has not been brought up yet.
+    is_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -63,12 +66,12 @@ impl LocalCluster {
     pub fn open(dir: &Path) -> Result<Self> {
         let dir = ClusterDir::new(dir)?;
         let json = files::read(&dir.path().join(LAYOUT))?.ok_or_else(|| dir.missing())?;
-        Self::new(dir, Layout::decode(&json)?)
+        Self::new(dir, Layout::decode(&json)?)?.apart_from_original()
     }
 
     fn new(dir: ClusterDir, layout: Layout) -> Result<Self> {
         let program = std::env::current_exe().map_err(files::failed("find", "forklog".as_ref()))?;
-        Ok(Self { dir, layout, program, timeout: DEFAULT_TIMEOUT })
+        Ok(Self { dir, layout, program, timeout: DEFAULT_TIMEOUT, is_copy: false })
     }
 
     pub fn exists(dir: &Path) -> bool {

@@ -11,6 +11,7 @@ use forklog_protocol::node::HostStatus;
 use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
 
+use crate::copies::Home;
 use crate::files::{self, Lock};
 use crate::layout::{Layout, is_free};
 use crate::{Faults, LAYOUT, LocalCluster, NODES, Node, Options, SECRETS};
@@ -33,6 +34,7 @@ impl LocalCluster {
 
         let is_new = !Self::exists(dir.path());
         let mut before = if is_new { Self::blank(dir, options)? } else { Self::open(dir.path())? };
+        before.stop_being_a_copy()?;
         before.program = options.program.clone().unwrap_or(before.program);
         before.timeout = options.timeout.unwrap_or(before.timeout);
         let cluster = Self { layout: before.layout.adjusted(options)?, ..before.clone() };
@@ -113,8 +115,10 @@ impl LocalCluster {
         self.start(node)
     }
 
-    fn save(&self) -> Result<()> {
-        files::write_json(&self.dir().join(LAYOUT), &self.layout)?;
+    pub(crate) fn save(&self) -> Result<()> {
+        let mut layout = self.layout.clone();
+        layout.home = Some(Home::of(self.dir())?);
+        files::write_json(&self.dir().join(LAYOUT), &layout)?;
         files::make_dir(&self.dir().join(NODES), files::PRIVATE)?;
         forklog_net::write_private(&self.dir.url_file(), self.layout.server_urls())
     }
@@ -125,6 +129,10 @@ impl LocalCluster {
         if wipe && node == Node::Store {
             return Err(Error::invalid("the store's disk is the only copy of the cluster's data")
                 .with_hint("to start again from nothing, run `forklog cluster down --purge`"));
+        }
+        if self.is_copy {
+            return Err(Error::invalid("this directory is a copy of another cluster's")
+                .with_hint("`forklog cluster up` makes it a cluster of its own"));
         }
         let lock = Lock::take(self.dir()).await?;
         self.stop_all(&[node], self.timeout).await?;
@@ -199,7 +207,7 @@ impl LocalCluster {
             let is_host = matches!(node, Node::Host(_));
             let grace = if is_host && can_save { grace } else { grace.min(BRIEF_GRACE) };
             self.stop(*node, grace).await?;
-            if is_host { self.clear_mounts(*node) } else { Ok(()) }
+            if is_host { self.clear_mounts(*node).await } else { Ok(()) }
         };
         let mut outcomes = Vec::new();
         for tier in nodes.chunk_by(Node::is_like).rev() {
@@ -208,9 +216,14 @@ impl LocalCluster {
         outcomes.into_iter().collect()
     }
 
-    fn clear_mounts(&self, host: Node) -> Result<()> {
+    async fn clear_mounts(&self, host: Node) -> Result<()> {
         let mounts = self.mounts_of(host);
         if mounts.exists() {
+            // With no home on record, this may be a copy, and these the mounts of its original.
+            let _claim = match self.layout.home {
+                None => Some(Lock::take_from_host(&mounts).await?),
+                Some(_) => None,
+            };
             forklog_mount::clear_dead_mounts(&mounts)?;
             let _ = std::fs::remove_dir(mounts);
         }

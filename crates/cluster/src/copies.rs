@@ -1,0 +1,58 @@
+//! Tells a cluster's directory from a copy of it, such as a backup.
+//!
+//! A copy names the original's processes, addresses and mounts. It must touch none of them.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use forklog_core::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::{LAYOUT, LocalCluster, files};
+
+/// The directory that a layout was saved in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Home {
+    path: PathBuf,
+    device: u64,
+    inode: u64,
+}
+
+impl Home {
+    pub fn of(dir: &Path) -> Result<Self> {
+        let path = dir.canonicalize().map_err(files::failed("open", dir))?;
+        let found = path.metadata().map_err(files::failed("open", dir))?;
+        Ok(Self { path, device: found.dev(), inode: found.ino() })
+    }
+
+    /// A move keeps the inode, and a restart of the machine keeps the path. A copy keeps neither.
+    fn is(&self, other: &Self) -> bool {
+        self.path == other.path || (self.device, self.inode) == (other.device, other.inode)
+    }
+}
+
+impl LocalCluster {
+    /// If its directory is a copy, gives it an address and a place for mounts of its own.
+    pub(crate) fn apart_from_original(mut self) -> Result<Self> {
+        let here = Home::of(self.dir())?;
+        // An older release recorded no home, but most often kept the mounts in it.
+        let by_mounts = || {
+            let dir = self.layout.mounts.parent().filter(|dir| dir.join(LAYOUT).exists())?;
+            Home::of(dir).ok()
+        };
+        self.is_copy = self.layout.home.clone().or_else(by_mounts).is_some_and(|it| !it.is(&here));
+        if self.is_copy {
+            self.layout.relocate(files::mount_root(self.dir()));
+        }
+        Ok(self)
+    }
+
+    /// Makes a copy a cluster of its own for good.
+    pub(crate) fn stop_being_a_copy(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.is_copy) {
+            self.layout.nodes().into_iter().try_for_each(|node| self.forget_process(node))?;
+            self.save()?;
+        }
+        Ok(())
+    }
+}
