@@ -12,6 +12,7 @@ use std::time::Duration;
 use forklog_core::limits::HEARTBEAT_INTERVAL;
 use forklog_protocol::Address;
 use forklog_protocol::node::{Heartbeat, HeartbeatReply, ServerList};
+use forklog_protocol::same_store::Greet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::host::Shared;
@@ -72,6 +73,7 @@ impl Sender<'_> {
             let (sent, load) = (Instant::now(), self.host.table.count());
             let pause = if self.beat().await {
                 retry_after = RETRY_FIRST;
+                self.greet_outsiders();
                 HEARTBEAT_INTERVAL
             } else {
                 let pause = retry_after;
@@ -124,6 +126,19 @@ impl Sender<'_> {
         };
         (self.failures, self.failed_at) = (self.failures + 1, Instant::now());
         is_definite
+    }
+
+    /// A seed that is no member may have been started on the wrong store, and answer clients for a
+    /// cluster of its own. Only a host that fails the proof with it can tell it so.
+    fn greet_outsiders(&self) {
+        let (servers, members) = (self.host.resources.servers(), &self.servers.members);
+        for seed in servers.addresses() {
+            if !members.is_empty() && members.iter().all(|(member, _)| *member != seed) {
+                let net = servers.net().clone();
+                let greet = async move { net.call(&seed, &Greet {}).await };
+                tokio::spawn(timeout(HEARTBEAT_INTERVAL, greet));
+            }
+        }
     }
 
     fn choose_server(&mut self) -> Address {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::{ChunkRef, Error, FamilyId, Result, UploadId};
-use forklog_log::Txn;
+use forklog_log::{StoredLog, Txn};
 use forklog_protocol::api::Point;
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +95,11 @@ pub(crate) async fn open_holding(
 
 pub(crate) async fn allocate(txn: &mut Txn, family: FamilyId) -> Result<UploadId> {
     Ok(UploadId { family, number: txn.next(UPLOAD_COUNTER).await? })
+}
+
+/// The number of the last upload that `log` knows of, or 0.
+pub async fn last_number(log: &StoredLog) -> Result<u64> {
+    log.count(UPLOAD_COUNTER).await
 }
 
 /// `Unavailable` if the upload has been closed: the work must start again.

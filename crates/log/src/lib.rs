@@ -8,9 +8,11 @@
 //! [`fencing`] is the protocol, free of I/O. `driver` carries out its requests, `staging` decides
 //! what goes into each slot, and [`Shard`] ties them together.
 
+mod audit;
 mod checkpoints;
 mod cleaner;
 mod driver;
+mod ends;
 pub mod envelope;
 pub mod fencing;
 mod format;
@@ -25,11 +27,13 @@ mod staging;
 mod txn;
 mod view;
 
+pub use audit::StoredLog;
 pub use checkpoints::is_checkpoint;
+pub use ends::{gone_back, require_recorded_end};
 pub use locks::{Guard, Locks};
 pub use losses::{lost, require_head};
 pub use reading::read_object;
 pub use segments::{INLINE_BYTES_MAX, Value};
-pub use shard::{Backend, Shard, prefix_range};
+pub use shard::{Backend, Shard, decode_count, prefix_range};
 pub use txn::{Staged, Txn, WHOLE_GROUP};
 pub use view::View;

@@ -54,6 +54,7 @@ pub struct Shard(Arc<Inner>);
 struct Inner {
     id: ShardId,
     term: u32,
+    nonce: Nonce,
     backend: Backend,
     staging: Mutex<Staging>,
     /// By group and member.
@@ -82,6 +83,7 @@ impl Shard {
         let shard = Self(Arc::new(Inner {
             id,
             term: head.term,
+            nonce: head.leader,
             backend: backend.clone(),
             staging: Mutex::new(Staging::new(checkpoint, head.floor, replayed.edits, fence)),
             locks: Locks::default(),
@@ -232,6 +234,14 @@ impl Shard {
         (self.staging().last == durable).then_some(durable)
     }
 
+    pub(crate) fn last_durable(&self) -> Slot {
+        *self.0.durable.borrow()
+    }
+
+    pub(crate) fn nonce(&self) -> Nonce {
+        self.0.nonce
+    }
+
     pub(crate) fn backend(&self) -> &Backend {
         &self.0.backend
     }
@@ -268,9 +278,7 @@ impl Shard {
             if let Some(number) = self.stage(|staging| staging.count(counter, stored))? {
                 return Ok(number);
             }
-            let bytes = self.get(counter).await?.map_or(Ok([0; 8]), |bytes| bytes[..].try_into());
-            let bytes = bytes.map_err(|_| Error::corrupt("a stored counter is not a number"))?;
-            stored = Some(u64::from_be_bytes(bytes));
+            stored = Some(decode_count(self.get(counter).await?)?);
         }
     }
 
@@ -359,6 +367,12 @@ impl Shard {
             }
         }
     }
+}
+
+/// The last number that a counter gave out, from its stored value.
+pub fn decode_count(stored: Option<Bytes>) -> Result<u64> {
+    let bytes = stored.map_or(Ok([0; 8]), |bytes| bytes[..].try_into());
+    bytes.map(u64::from_be_bytes).map_err(|_| Error::corrupt("a stored counter is not a number"))
 }
 
 /// The keys that start with `prefix`, which must have a byte below `0xff`.

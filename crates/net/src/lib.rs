@@ -13,6 +13,7 @@ mod private_file;
 mod rate;
 mod refusal;
 mod routes;
+mod same_store;
 mod throttle;
 mod tokens;
 mod transport;
@@ -24,9 +25,10 @@ pub use listener::{ListenArgs, Listener, listen_on};
 pub use private_file::write_private;
 pub use refusal::Refusal;
 pub use routes::{authenticate, authorize, routes};
+pub use same_store::SameStore;
 pub use throttle::Throttle;
 pub use tokens::{Grant, token_id};
-pub use transport::connect;
+pub use transport::{connect, connect_node};
 
 /// Room for a few packs in flight, so that one large call does not hold up the small ones.
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;

@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_rustls::TlsConnector;
 
 use crate::liveness::Liveness;
+use crate::same_store::{PROCESS, SameStore, needs_proof, process_in};
 use crate::{
     CONNECTION_WINDOW_BYTES, Credentials, FRAME_BYTES, Refusal, STREAM_WINDOW_BYTES, Throttle,
 };
@@ -43,29 +44,69 @@ type Connection = Shared<BoxFuture<'static, Result<Sender>>>;
 /// Each node's connection, and when a call last began on it.
 type Connections = Mutex<HashMap<Address, (Connection, Instant)>>;
 
+#[derive(Clone)]
 struct Http {
     credentials: Credentials,
     throttle: Throttle,
     connections: Arc<Connections>,
+    /// `None` for a client.
+    same_store: Option<SameStore>,
+}
+
+enum Answer {
+    Reply(Bytes),
+    /// That process did not run the call, since it has no proof for the caller.
+    Challenge(u64),
 }
 
 pub fn connect(credentials: &Credentials, throttle: &Throttle) -> Net {
+    connect_as(None, credentials, throttle)
+}
+
+/// As [`connect`], for a node, whose calls only the nodes on its own store will answer.
+pub fn connect_node(same_store: &SameStore, credentials: &Credentials, throttle: &Throttle) -> Net {
+    connect_as(Some(same_store.clone()), credentials, throttle)
+}
+
+fn connect_as(
+    same_store: Option<SameStore>,
+    credentials: &Credentials,
+    throttle: &Throttle,
+) -> Net {
     Net(Arc::new(Http {
         credentials: credentials.clone(),
         throttle: throttle.clone(),
         connections: Arc::default(),
+        same_store,
     }))
 }
 
 #[async_trait]
 impl Transport for Http {
     async fn send(&self, to: &Address, name: &str, body: Bytes) -> Result<Bytes> {
+        let mut answer = self.exchange(to, name, body.clone()).await?;
+        if let (Answer::Challenge(callee), Some(same_store)) = (&answer, &self.same_store) {
+            same_store.prove(Net(Arc::new(self.clone())), to, *callee).await?;
+            answer = self.exchange(to, name, body).await?;
+        }
+        match answer {
+            Answer::Reply(reply) => Ok(reply),
+            Answer::Challenge(_) => Err(out_of_reach(to, "another process now answers there")),
+        }
+    }
+}
+
+impl Http {
+    async fn exchange(&self, to: &Address, name: &str, body: Bytes) -> Result<Answer> {
         let (mut sender, liveness) = self.connection(to).await?;
         self.throttle.sent(body.len()).await;
 
         let mut request = Request::post(format!("{to}/v{}/{name}", version_of(name)));
         if let Some(token) = self.credentials.current().token_for(name) {
             request = request.header(AUTHORIZATION, token);
+        }
+        if let Some(same_store) = self.same_store.as_ref().filter(|_| needs_proof(name)) {
+            request = request.header(PROCESS, same_store.header());
         }
         let request = request.body(Full::new(body)).map_err(|error| bad_url(to, error))?;
 
@@ -75,9 +116,9 @@ impl Transport for Http {
                 Progress::report();
                 frame
             });
-            hyper::Result::Ok((head.status, arriving.collect().await?.to_bytes()))
+            hyper::Result::Ok((head, arriving.collect().await?.to_bytes()))
         };
-        let (status, reply) = tokio::select! {
+        let (head, reply) = tokio::select! {
             biased;
             answer = exchange => answer.map_err(|error| out_of_reach(to, error))?,
             () = liveness.lost(PING_INTERVAL + SILENCE_MAX) => {
@@ -85,17 +126,18 @@ impl Transport for Http {
             }
         };
         self.throttle.received(reply.len()).await;
+        let status = head.status;
         if status.is_success() {
-            return Ok(reply);
+            return Ok(Answer::Reply(reply));
+        } else if let Some(callee) = process_in(&head.headers) {
+            return Ok(Answer::Challenge(callee));
         }
         // Anything else came from a proxy, which cannot know the outcome.
         let refusal =
             serde_json::from_slice::<Refusal>(&reply).map_err(|_| out_of_reach(to, status))?;
         Err(explain_refusal(to, name, refusal.error))
     }
-}
 
-impl Http {
     fn connection(&self, to: &Address) -> Connection {
         let is_usable = |connection: &Connection| match connection.peek() {
             Some(opened) => opened

@@ -9,6 +9,7 @@ mod call;
 mod namespaces;
 pub mod node;
 mod router;
+pub mod same_store;
 mod servers;
 pub mod version;
 

@@ -51,6 +51,11 @@ impl Node {
         self.cluster.roster().members.values().map(|member| member.address.clone()).collect()
     }
 
+    /// Whether any host's heartbeats reach this server, directly or through another.
+    pub fn hears_a_host(&self) -> bool {
+        !self.hosts.some_live(1).is_empty()
+    }
+
     /// Every shard that this server has heard of. [`Self::all_shards`] misses none.
     pub fn shards(&self) -> Vec<ShardId> {
         self.cluster.roster().shards().collect()

@@ -65,6 +65,17 @@ impl Server {
     /// Checks the store and opens the cluster in it. Serve [`Self::router`] next: the server joins
     /// only once its peers can reach it.
     pub async fn start(config: Config, env: Env, store: Arc<dyn Store>, net: Net) -> Result<Self> {
+        Self::start_with(config, env, store, net, |_| {}).await
+    }
+
+    /// As [`Self::start`], with the further calls that `register` adds.
+    pub async fn start_with(
+        config: Config,
+        env: Env,
+        store: Arc<dyn Store>,
+        net: Net,
+        register: impl FnOnce(&mut Router),
+    ) -> Result<Self> {
         let store = config.log_bucket.as_ref().map_or(store.clone(), |log| log.beside(store));
         let cluster = Cluster::open(&config, &env, store.clone()).await?;
         let packs = Arc::new(StorePacks::new(store.clone()));
@@ -92,7 +103,9 @@ impl Server {
         host_calls::register(&mut routes);
         inspect::register(&mut routes);
         collector::register(&mut routes);
-        let router = Arc::new(routes.finish());
+        let mut router = routes.finish();
+        register(&mut router);
+        let router = Arc::new(router);
         let duties = [
             tokio::spawn(cluster::keep_membership(node.clone())),
             tokio::spawn(cluster::lead_assigned_shards(node.clone())),

@@ -52,6 +52,8 @@ async fn used_store(version: u8) -> Arc<MemoryStore> {
         let shard = Shard::take_over(&backend, id).await.unwrap();
         let mut txn = shard.begin(0).await.unwrap();
         txn.put("~row", "");
+        // The pack's upload was given out, and has no row since it is condemned.
+        assert_eq!(txn.next(b"cu").await, Ok(1));
         txn.commit().await.unwrap();
         shard.resign();
     }
@@ -129,7 +131,7 @@ async fn a_shard_that_has_lost_objects_stays_closed_and_the_other_serves() {
 async fn a_log_in_its_own_bucket_opens_only_from_there() {
     let [main, log, other] = [(); 3].map(|()| Arc::<MemoryStore>::default());
     let bucket = |name: &str, store: &Arc<MemoryStore>| {
-        Some(LogBucket { name: name.into(), store: store.clone() })
+        Some(LogBucket { name: name.into(), owner: "main".into(), store: store.clone() })
     };
     for _ in 0..2 {
         assert_eq!(run_with(&main, bucket("fast", &log)).await, Ok(vec![0, 1]));
@@ -148,4 +150,79 @@ async fn a_log_in_its_own_bucket_opens_only_from_there() {
         assert_eq!(run_with(store, log_bucket).await.unwrap_err().kind, kind);
         assert_eq!(other.list("").await.unwrap(), []);
     }
+}
+
+/// The shard must stay closed, with nothing of it written or deleted, and the other must serve.
+async fn assert_refused(store: &Arc<MemoryStore>) {
+    let owned = async || (store.list("log/0/slots/").await, store.list("packs/0/").await);
+    let before = owned().await;
+    assert_eq!(run(store).await, Ok(vec![1]));
+    assert_eq!(owned().await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_is_older_than_a_pack_stays_closed_until_the_pack_is_gone() {
+    for later in ["packs/0/1/p-0-1-2-0", "packs/0/9/p-0-9-10-3"] {
+        let store = used_store(2).await;
+        store.put(later, "data".into(), Condition::Absent).await.unwrap();
+        assert_refused(&store).await;
+        store.delete(&[later.into()]).await.unwrap();
+        assert_eq!(run(&store).await, Ok(vec![0, 1]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_has_lost_its_newest_slot_stays_closed_until_that_is_back() {
+    let store = used_store(2).await;
+    let backend = Backend::new(Env::real(), store.clone(), 1 << 20);
+    let shard = Shard::take_over(&backend, ShardId(0)).await.unwrap();
+    shard.spawn(shard.clone().keep_recording_end());
+    let mut txn = shard.begin(0).await.unwrap();
+    txn.put("~newest", "");
+    txn.commit().await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    shard.resign();
+
+    let newest = store.list("log/0/slots/").await.unwrap().pop().unwrap().key;
+    let bytes = store.get(&newest).await.unwrap().unwrap().bytes;
+    store.delete(std::slice::from_ref(&newest)).await.unwrap();
+    assert_refused(&store).await;
+    store.put(&newest, bytes, Condition::Absent).await.unwrap();
+    assert_eq!(run(&store).await, Ok(vec![0, 1]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_copy_of_a_log_in_its_own_bucket_stays_closed() {
+    let [main, log, copy] = [(); 3].map(|()| Arc::<MemoryStore>::default());
+    let bucket = |store: &Arc<MemoryStore>| {
+        Some(LogBucket { name: "fast".into(), owner: "main".into(), store: store.clone() })
+    };
+    assert_eq!(run_with(&main, bucket(&log)).await, Ok(vec![0, 1]));
+    for Listed { key, .. } in log.list("").await.unwrap() {
+        let bytes = log.get(&key).await.unwrap().unwrap().bytes;
+        copy.put(&key, bytes, Condition::Absent).await.unwrap();
+    }
+    assert_eq!(run_with(&main, bucket(&log)).await, Ok(vec![0, 1]));
+    assert_eq!(run_with(&main, bucket(&copy)).await, Ok(vec![]));
+    assert_eq!(run_with(&main, bucket(&log)).await, Ok(vec![0, 1]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_the_main_bucket_cannot_take_the_originals_log() {
+    let [main, log] = [(); 2].map(|()| Arc::<MemoryStore>::default());
+    let start = async |owner: &str| {
+        let config = Config {
+            log_bucket: Some(LogBucket {
+                name: "fast".into(),
+                owner: owner.into(),
+                store: log.clone(),
+            }),
+            ..Config::new("server".into(), Address("server".into()))
+        };
+        let started = Server::start(config, Env::real(), main.clone(), Net(Arc::new(Alone))).await;
+        started.map(drop).map_err(|error| error.kind)
+    };
+    assert_eq!(start("live").await, Ok(()));
+    assert_eq!(start("copy").await, Err(ErrorKind::Invalid));
+    assert_eq!(start("live").await, Ok(()));
 }

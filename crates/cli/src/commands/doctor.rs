@@ -1,15 +1,19 @@
 //! `doctor`: says why this machine cannot mount, make a sandbox, or reach its store or its cluster.
 
+use std::collections::BTreeSet;
+
 use forklog_client::machine_name;
 use forklog_cluster::LocalCluster;
 use forklog_core::retry::retry;
 use forklog_core::{Env, Error, Result};
-use forklog_protocol::api::{ClusterStatus, HostInfo, ListHosts};
+use forklog_net::SameStore;
+use forklog_protocol::api::{ClusterState, ClusterStatus, HostInfo, ListHosts};
+use forklog_protocol::same_store::ListStrangers;
 use forklog_store::StoreArgs;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use rustix::process::{Resource, getrlimit};
 use serde_json::json;
-use tokio::time::{Duration, Instant};
+use tokio::time::{Duration, Instant, timeout};
 
 use crate::context::Context;
 use crate::report::{Report, exit_code};
@@ -133,12 +137,37 @@ async fn check_store(args: StoreArgs, patience: Duration) -> Result<String> {
 async fn check_servers(cx: &Context, patience: Duration) -> Result<String> {
     let state = cx.client()?.with_timeout(patience).call(&ClusterStatus {}).await?;
     state.check_undamaged()?;
+    check_same_store(cx, &state, patience).await?;
     if !state.ready {
         let leaderless = state.shards.iter().filter(|shard| shard.leader.is_none()).count();
         let message = format!("{} is not ready; {leaderless} shards have no leader", state.server);
         return Err(Error::unavailable(message).with_hint("check that the servers reach the store"));
     }
     Ok(format!("{} lead {} shards", state.servers.len(), state.shards.len()))
+}
+
+/// A node on another store is in no list of servers or hosts, and only those it has called know of it.
+async fn check_same_store(cx: &Context, state: &ClusterState, patience: Duration) -> Result<()> {
+    let client = cx.client()?;
+    let mut servers = BTreeSet::from_iter(client.servers().addresses());
+    servers.extend(state.servers.iter().map(|server| server.address.clone()));
+    let ask = |server| timeout(patience, client.servers().net().call(server, &ListStrangers {}));
+    let mut strangers = BTreeSet::new();
+    for (server, answer) in servers.iter().zip(join_all(servers.iter().map(ask)).await) {
+        match answer {
+            Ok(Ok(nodes)) => strangers.extend(nodes),
+            Ok(Err(error)) if SameStore::is_failure(&error) => {
+                strangers.insert(server.to_string());
+            }
+            // Whether servers answer at all is judged by the cluster's state.
+            _ => {}
+        }
+    }
+    if strangers.is_empty() {
+        return Ok(());
+    }
+    let strangers = Vec::from_iter(strangers).join(", ");
+    Err(SameStore::failure(format!("another store than the cluster's is used by {strangers}")))
 }
 
 async fn list_hosts(cx: &Context, patience: Duration) -> Result<Vec<HostInfo>> {

@@ -13,7 +13,7 @@ use forklog_core::retry::retry;
 use forklog_core::{Env, Error, Result};
 use forklog_host::{Config, Host, HostState, Limits, Parts, Sandboxes};
 use forklog_mount::{Fuse, MountArgs};
-use forklog_net::{ListenArgs, Listener, Throttle};
+use forklog_net::{ListenArgs, Listener, SameStore, Throttle};
 use forklog_protocol::api::Owner;
 use forklog_protocol::{Router, Servers};
 use forklog_sandbox::{
@@ -26,6 +26,7 @@ use super::live_upgrade::LiveUpgrade;
 use super::mebibytes;
 use super::metrics::{Gauges, Metrics};
 use super::monitor::{Vitals, monitored};
+use super::strangers::check_store;
 use crate::commands::flags::{own_user, owner};
 use crate::launch::named_secrets;
 use crate::signals::Signals;
@@ -94,10 +95,10 @@ pub struct HostArgs {
 
 impl HostArgs {
     /// Refuses the settings that [`Self::run`] would, as far as that is known without starting.
-    pub fn check(&self) -> Result<()> {
-        self.store.open()?;
-        addresses(&self.servers.join(","))?;
-        self.listen.check()?;
+    pub async fn check(&self, patience: Duration) -> Result<()> {
+        let store = self.store.open()?;
+        let seeds = addresses(&self.servers.join(","))?;
+        let credentials = self.listen.check()?;
         self.containers.open(None)?.map(|runtime| runtime.check()).transpose()?;
         if LiveUpgrade::accept_offer(&self.identity())? {
             // A successor that could not make a mount would stop, and end those it has inherited.
@@ -105,13 +106,21 @@ impl HostArgs {
             let tried = forklog_mount::would_save_on_syncfs(&scratch);
             let _ = std::fs::remove_dir(scratch);
             check_syncfs(tried?, self.allow_unheard_syncfs)?;
+            // One on another store could save nothing, and so could never hand over again.
+            let same_store = SameStore::of_host(&self.name(), store);
+            let net = forklog_net::connect_node(&same_store, &credentials, &Throttle::default());
+            check_store(&same_store, &net, &seeds, patience).await?;
         }
         Ok(())
     }
 
+    fn name(&self) -> String {
+        self.name.clone().unwrap_or_else(machine_name)
+    }
+
     /// The settings by which servers know this host, and its successor finds its mounts.
     fn identity(&self) -> String {
-        let name = self.name.clone().unwrap_or_else(machine_name);
+        let name = self.name();
         let (ListenArgs { listen, advertise, .. }, dir) = (&self.listen, self.mount_dir.display());
         let advertise = advertise.as_ref().map(|url| format!(" --advertise {url}"));
         format!(
@@ -145,7 +154,9 @@ impl HostArgs {
         })?;
         let _claim = claim(&self.mount_dir).await?;
         let (address, credentials) = (listener.address().clone(), listener.credentials().clone());
-        let net = forklog_net::connect(&credentials, &throttle);
+        let name = self.name();
+        let same_store = SameStore::of_host(&name, store.clone());
+        let net = forklog_net::connect_node(&same_store, &credentials, &throttle);
         let cache = HostCache::new(store, net.clone(), address.clone(), self.cache.open());
         let runtime = self.containers.open(self.cache.cache_dir.as_deref())?;
         // An upgrade has had its trial, before the old program let go.
@@ -175,7 +186,7 @@ impl HostArgs {
         };
         let meter = super::power::Meter::start().await;
         let config = Config {
-            name: self.name.unwrap_or_else(machine_name),
+            name,
             machine: machine_name(),
             zone: self.zone.unwrap_or_default(),
             capacity: self.capacity.unwrap_or_else(default_capacity),
@@ -202,7 +213,8 @@ impl HostArgs {
         let containers =
             Relay::new(host.clone(), mount_dir, runtime, chunks).register(&mut router)?;
         cache.serve(&mut router);
-        let routes = forklog_net::routes(router.into(), &credentials, &throttle);
+        same_store.register(&mut router);
+        let routes = same_store.guard(forklog_net::routes(router.into(), &credentials, &throttle));
         let vitals = Arc::new(HostVitals { host: host.clone(), cache, containers });
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
         signals.unless_stopped(upgrade.serve(&host, socket.as_fd(), patience)).await;

@@ -7,6 +7,7 @@ mod metrics;
 mod monitor;
 mod power;
 mod server;
+mod strangers;
 
 use std::io::IsTerminal;
 
@@ -55,7 +56,7 @@ impl Command {
         match self {
             Self::Server(node) => node.prepare()?.run(&mut signals).await?,
             Self::Host { node, check: true } => {
-                return node.prepare()?.check().map(|()| Report::done());
+                return node.prepare()?.check(cx.timeout).await.map(|()| Report::done());
             }
             Self::Host { node, .. } => node.prepare()?.run(&mut signals, cx.timeout).await?,
             Self::Store(node) => {

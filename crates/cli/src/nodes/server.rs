@@ -7,7 +7,7 @@ use forklog_client::machine_name;
 use forklog_core::limits::SHARDS_MAX;
 use forklog_core::retry::FOREVER;
 use forklog_core::{Env, Result, WorkBudget};
-use forklog_net::{ListenArgs, Listener, Throttle};
+use forklog_net::{ListenArgs, Listener, SameStore, Throttle};
 use forklog_protocol::api::{ClusterStatus, Cpus, Limits, ListHosts, Memory, Network};
 use forklog_protocol::{Call, Caller, Incoming, Router};
 use forklog_registry::Allowed;
@@ -19,6 +19,7 @@ use futures::FutureExt;
 use super::mebibytes;
 use super::metrics::{Gauges, Metrics};
 use super::monitor::{Vitals, monitored};
+use super::strangers::Standing;
 use crate::signals::Signals;
 
 #[derive(clap::Args)]
@@ -75,17 +76,19 @@ fn at_least_a_second(text: &str) -> Result<Duration, String> {
     allowed.contains(&duration).then_some(duration).ok_or("it must be from 1s to 100y".into())
 }
 
+/// It leaves out the endpoint, since servers may reach one store by different routes.
+fn name_of(store: &StoreArgs) -> Result<String> {
+    store.location().map(|location| format!("{}/{}", location.bucket, location.prefix))
+}
+
 impl ServerArgs {
     pub async fn run(self, signals: &mut Signals) -> Result<()> {
         let (metrics, throttle) = (Metrics::default(), Throttle::default());
         let store = metrics.measure(self.store.open()?);
         let open_log_bucket = |url| {
             let args = StoreArgs { store: url, ..self.store.clone() };
-            let (location, store) = (args.location()?, metrics.measure(args.open()?));
-            Result::Ok(LogBucket {
-                name: format!("{}/{}", location.bucket, location.prefix),
-                store,
-            })
+            let (name, owner) = (name_of(&args)?, name_of(&self.store)?);
+            Result::Ok(LogBucket { name, owner, store: metrics.measure(args.open()?) })
         };
         let log_bucket = self.log_store.map(open_log_bucket).transpose()?;
         let listener = Listener::bind(&self.listen)?;
@@ -111,8 +114,11 @@ impl ServerArgs {
             },
         };
         tracing::info!(name = config.name, address = %config.address, "starting a server");
-        let net = forklog_net::connect(&credentials, &throttle);
-        let starting = Server::start(config, Env::real(), store, net);
+        let log_store = config.log_bucket.as_ref().map(|bucket| bucket.store.clone());
+        let same_store = SameStore::of_server(&config.name, store.clone(), log_store);
+        let net = forklog_net::connect_node(&same_store, &credentials, &throttle);
+        let proofs = |router: &mut Router| same_store.register(router);
+        let starting = Server::start_with(config, Env::real(), store, net, proofs);
         let Some(server) = signals.unless_stopped(starting).await.transpose()? else {
             return Ok(());
         };
@@ -125,7 +131,10 @@ impl ServerArgs {
         server.node().puller.get_or_init(|| Box::new(puller));
         let chunks = server.node().chunks.clone();
         let routes = routes.merge(forklog_web::routes(transfers, &credentials, chunks));
-        let vitals = Arc::new(ServerVitals(server.router(), server.node().work.clone()));
+        let routes = same_store.guard(routes);
+        let standing = Standing { same_store, node: server.node().clone() };
+        let routes = standing.guard(routes);
+        let vitals = Arc::new(ServerVitals(server.router(), server.node().work.clone(), standing));
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
         signals.next().await;
         tracing::info!("handing shards over");
@@ -135,7 +144,7 @@ impl ServerArgs {
 }
 
 /// Asks the server what any client could.
-struct ServerVitals(Arc<Router>, WorkBudget);
+struct ServerVitals(Arc<Router>, WorkBudget, Standing);
 
 impl ServerVitals {
     async fn ask<C: Call>(&self, call: C) -> Result<C::Reply> {
@@ -148,7 +157,7 @@ impl ServerVitals {
 #[async_trait::async_trait]
 impl Vitals for ServerVitals {
     async fn is_ready(&self) -> bool {
-        self.ask(ClusterStatus {}).await.is_ok_and(|state| state.ready)
+        !self.2.is_astray() && self.ask(ClusterStatus {}).await.is_ok_and(|state| state.ready)
     }
 
     async fn report(&self, gauges: &mut Gauges) {

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Result, ShardId};
-use forklog_log::{Backend, Shard, require_head};
+use forklog_log::{Backend, Shard, require_head, require_recorded_end};
+use futures::future::join3;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::later_packs::require_no_later_packs;
 use crate::{Node, ShardLeader};
 
 /// Time for commits under way to finish, unless the successor's fence comes first.
@@ -68,6 +70,19 @@ async fn steward(node: Arc<Node>, shard: ShardId, takeovers: Arc<Semaphore>) {
     }
 }
 
+/// Looks for evidence that the log has lost commits, before a takeover writes to it.
+async fn require_whole_log(node: &Node, shard: ShardId) -> Result<()> {
+    let has_started = node.cluster.roster().started.contains(&shard);
+    let head =
+        async { if has_started { require_head(node.store.clone(), shard).await } else { Ok(()) } };
+    // Listing every pack is too slow for a failover, and a copy is always opened from cold.
+    let is_cold = !node.cluster.seen_led.lock().contains(&shard);
+    let packs = async { if is_cold { require_no_later_packs(node, shard).await } else { Ok(()) } };
+    let (head, end, packs) =
+        join3(head, require_recorded_end(node.store.clone(), shard), packs).await;
+    head.and(end).and(packs)
+}
+
 /// Resigns when dropped.
 struct Term<'a> {
     node: &'a Arc<Node>,
@@ -81,12 +96,12 @@ impl Term<'_> {
         let turn = takeovers.acquire().await.expect("it is never closed");
         let Node { env, store, chunks, cluster, .. } = &**self.node;
         let backend = Backend { env: env.clone(), store: store.clone(), chunks: chunks.clone() };
-        if cluster.roster().started.contains(&self.id) {
-            require_head(store.clone(), self.id).await?;
-        }
+        require_whole_log(self.node, self.id).await?;
         let shard = Shard::take_over(&backend, self.id).await?;
         self.shard = Some(shard.clone());
         drop(turn);
+        cluster.seen_led.lock().insert(self.id);
+        shard.spawn(shard.clone().keep_recording_end());
         cluster.list_as_started(self.id).await?;
         self.publish(Ok(ShardLeader::start(self.node.clone(), shard.clone())));
         tracing::info!(shard = self.id.0, term = shard.term(), "leading");

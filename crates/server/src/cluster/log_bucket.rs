@@ -9,16 +9,26 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_core::{Condition, Listed, Object, PutOutcome, Result, Store};
+use forklog_core::retry::retry;
+use forklog_core::{Condition, Error, Listed, Object, PutOutcome, Result, Store};
+use forklog_log::envelope::Envelope;
+use forklog_log::read_object;
 use futures::future::try_join;
+
+use super::START_TIMEOUT;
 
 /// Every shard's head and slots lie under it.
 pub const LOG_PREFIX: &str = "log/";
+/// Names the main bucket that the log belongs to.
+const OWNER_KEY: &str = "log/owner";
+const OWNER: Envelope = Envelope { noun: "owner of the log", magic: *b"FLow", version: 1 };
 
 #[derive(Clone)]
 pub struct LogBucket {
     /// The bucket and prefix. The roster records it, so that every server uses the same.
     pub name: String,
+    /// The same for the main bucket. The log records it, so that no other cluster uses this log.
+    pub owner: String,
     pub store: Arc<dyn Store>,
 }
 
@@ -26,6 +36,24 @@ impl LogBucket {
     /// One store, with the log's objects in this bucket and all others in `main`.
     pub(crate) fn beside(&self, main: Arc<dyn Store>) -> Arc<dyn Store> {
         Arc::new(SplitStore { log: self.store.clone(), main })
+    }
+
+    /// A copy of the main bucket names the same log as the original, whose commits a server on the
+    /// copy would then change.
+    pub(super) async fn require_owner(&self) -> Result<()> {
+        let main = &self.owner;
+        let read = read_object(&*self.store, OWNER_KEY, START_TIMEOUT, |it| OWNER.open(it));
+        let owner: Option<(String, _)> = read.await?;
+        let Some((owner, _)) = owner.filter(|(owner, _)| owner != main) else { return Ok(()) };
+        Err(Error::invalid(format!("the log in {} belongs to {owner}, not to {main}", self.name))
+            .with_hint(format!(
+                "correct --store; or, if the cluster has moved there for good, delete {OWNER_KEY}"
+            )))
+    }
+
+    pub(super) async fn record_owner(&self) -> Result<()> {
+        let put = || self.store.put(OWNER_KEY, OWNER.seal(&self.owner), Condition::Absent);
+        retry(START_TIMEOUT, put).await.map(drop)
     }
 }
 

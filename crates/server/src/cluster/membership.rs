@@ -7,7 +7,7 @@ use forklog_core::retry::retry;
 use forklog_core::{Result, ShardId};
 use forklog_protocol::node::HostStatus;
 use forklog_protocol::{Address, call};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
@@ -100,6 +100,7 @@ async fn ping_members(node: Arc<Node>) {
     {
         Ok(Ok(report)) => {
             let revision = report.revision;
+            cluster.seen_led.lock().extend(&report.leads);
             cluster.detector.lock().heard_peer(name, report);
             cluster.catch_up(revision).await;
         }
@@ -151,7 +152,8 @@ async fn enact(node: Arc<Node>, revision: u64, verdict: Verdict) {
 pub async fn leave(node: &Arc<Node>) {
     let cluster = &node.cluster;
     cluster.detector.lock().is_leaving = true;
-    let own: Vec<ShardId> = node.led().iter().map(|led| led.shard.id()).collect();
+    let led = node.led();
+    let own: Vec<ShardId> = led.iter().map(|led| led.shard.id()).collect();
     let depart = |roster: &mut Roster| roster.members.retain(|_, member| *member != cluster.me);
     if retry(LEAVE_TIMEOUT, || cluster.amend(depart)).await.is_err() {
         return;
@@ -168,5 +170,10 @@ pub async fn leave(node: &Arc<Node>) {
             sleep(TICK / 5).await;
         }
     };
-    let _ = timeout(LEAVE_TIMEOUT, hand_over).await;
+    // There may be no successor to record the last commits.
+    let record_ends = join_all(led.iter().map(|led| async {
+        led.shard.ended().await;
+        retry(LEAVE_TIMEOUT, || led.shard.record_end()).await
+    }));
+    let _ = timeout(LEAVE_TIMEOUT, join(hand_over, record_ends)).await;
 }

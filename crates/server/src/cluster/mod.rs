@@ -5,6 +5,7 @@
 
 mod departures;
 mod failure_detector;
+pub(crate) mod later_packs;
 mod leadership;
 pub(crate) mod log_bucket;
 mod membership;
@@ -50,6 +51,9 @@ pub struct Cluster {
     started: Mutex<BTreeSet<ShardId>>,
     /// Held by the one write that is listing them.
     listing_started: tokio::sync::Mutex<()>,
+    /// The shards that this server has led, or has heard another say that it leads. Any other may
+    /// come from a copy of the bucket.
+    seen_led: Mutex<BTreeSet<ShardId>>,
     /// The shards led now, and those that cannot be opened.
     pub terms: watch::Sender<BTreeMap<ShardId, Result<Arc<ShardLeader>>>>,
     detector: Mutex<FailureDetector>,
@@ -77,6 +81,7 @@ impl Cluster {
             catching_up: Default::default(),
             started: Default::default(),
             listing_started: Default::default(),
+            seen_led: Default::default(),
             terms: Default::default(),
             departures: Default::default(),
             is_left_behind: Default::default(),
@@ -86,6 +91,7 @@ impl Cluster {
         store_check::require_sound_store(&*cluster.store, env).await?;
         if let Some(bucket) = &config.log_bucket {
             store_check::require_sound_store(&*bucket.store, env).await?;
+            bucket.require_owner().await?;
         }
         let arrive = |roster: &mut Roster| {
             let is_earlier_run = |name: &String, member: &mut Member| {
@@ -97,6 +103,10 @@ impl Cluster {
             }
         };
         retry(START_TIMEOUT, || cluster.amend(arrive)).await?;
+        // A log with no roster is taken for damage, so this has to wait for the roster.
+        if let Some(bucket) = &config.log_bucket {
+            bucket.record_owner().await?;
+        }
         Ok(cluster)
     }
 
@@ -191,6 +201,12 @@ impl Cluster {
             return Ok(());
         }
         retry(FOREVER, || self.amend(|_| ())).await
+    }
+
+    /// `Corrupt` if the store has lost the roster, without which no server starts.
+    pub async fn require_roster(&self) -> Result<()> {
+        let missing = || forklog_log::lost(format_args!("{} is missing", roster::KEY));
+        self.read().await?.map(drop).ok_or_else(missing)
     }
 
     /// The shards that this server has found damaged, each with the cause.

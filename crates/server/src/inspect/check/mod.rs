@@ -1,9 +1,10 @@
-//! Checks that everything the ledger names is in the store and intact.
+//! Checks that the log, and everything that it names, is in the store and intact.
 //!
 //! It follows references wherever they lead and shares no reasoning with the collector, so it also
 //! finds what the collector should not have deleted.
 
 mod needs;
+mod shards;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
@@ -15,13 +16,14 @@ use forklog_core::{
 use forklog_protocol::api::*;
 use forklog_protocol::namespace;
 use forklog_tree::{Chunks, Key, KeyRange, Reached, Tree, batches, read_verified};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use self::needs::{ListNeeds, Need, Needs};
+use self::shards::{AuditLog, HasPin};
 use crate::handlers::{limits, listings};
 use crate::{Node, Routes};
 
@@ -58,6 +60,8 @@ pub fn register(routes: &mut Routes) {
     let watched = turns.clone();
     routes.on_any(move |_, CheckProgress| watched.clone().progress());
     routes.on_work(move |node, call| check(node, turns.clone(), call)).on_leader(needs::list);
+    routes.on_leader_of(|_, call: &AuditLog| Ok(call.shard), shards::audit_log);
+    routes.on_leader(shards::has_pin);
 }
 
 impl Turns {
@@ -77,14 +81,28 @@ async fn check(node: Arc<Node>, turns: Arc<Turns>, call: Check) -> Result<Checke
     // A cache of its own, so that every node is read from the store. Nodes get half of it.
     let chunks = Chunks::new(node.packs.clone(), 2 * node.work.job_bytes_max() / CACHE_SHARE);
     let reading = Semaphore::new((BATCHES_AT_ONCE * PERMITS_PER_BATCH) as usize);
-    let checker =
-        Checker { node: &node, chunks, reading, intact: Mutex::default(), found: Arc::default() };
-    if let Some(session) = call.session {
-        node.call(session.shard(), &Show { session }).await?;
-        checker.families(vec![session.family]).await?;
-        return Ok(checker.finish());
-    }
-    *turns.running.lock() = Some((namespace()?, Arc::downgrade(&checker.found)));
+    let (intact, found, visits) = Default::default();
+    let checker = Checker { node: &node, chunks, reading, intact, found, visits };
+    let (mut problems, ()) = match call.session {
+        Some(session) => {
+            node.call(session.shard(), &Show { session }).await?;
+            let logs = shards::problems(&node, vec![session.shard()], false);
+            try_join(logs, checker.families(vec![session.family])).await?
+        }
+        None => {
+            *turns.running.lock() = Some((namespace()?, Arc::downgrade(&checker.found)));
+            let logs = async { shards::problems(&node, node.all_shards().await?, true).await };
+            try_join(logs, every_family(&node, &checker)).await?
+        }
+    };
+    checker.follow_pins().await?;
+    let checked = std::mem::take(&mut *checker.found.lock());
+    problems.extend(checked.problems);
+    problems.truncate(PROBLEMS_MAX);
+    Ok(Checked { problems, ..checked })
+}
+
+async fn every_family(node: &Arc<Node>, checker: &Checker<'_>) -> Result<()> {
     // Bases go first, so that damage to one is reported under its own name.
     let mut bases = Some(ListBases::default());
     while let Some(call) = bases {
@@ -100,7 +118,7 @@ async fn check(node: Arc<Node>, turns: Arc<Turns>, call: Check) -> Result<Checke
         let past_family = page.next.map(|last| SessionId { number: u64::MAX, ..last });
         sessions = past_family.map(|after| ListSessions { after: Some(after), ..call });
     }
-    Ok(checker.finish())
+    Ok(())
 }
 
 struct Checker<'a> {
@@ -111,6 +129,16 @@ struct Checker<'a> {
     found: Arc<Mutex<Checked>>,
     /// Bounds the bytes that all the trees read at once.
     reading: Semaphore,
+    visits: Mutex<Visits>,
+}
+
+#[derive(Default)]
+struct Visits {
+    begun: BTreeSet<FamilyId>,
+    /// The proxies and merge sources of those. No listing has a family that is without sessions.
+    sources: BTreeSet<FamilyId>,
+    /// The check has moved on to those, which its caller may have no right to read.
+    is_following: bool,
 }
 
 /// Some of a family's needs, and the call that lists exactly those again.
@@ -123,13 +151,22 @@ struct Page {
 type Damage = (Option<FilePath>, Error);
 
 impl Checker<'_> {
-    fn finish(self) -> Checked {
-        let mut checked = std::mem::take(&mut *self.found.lock());
-        checked.problems.truncate(PROBLEMS_MAX);
-        checked
+    async fn follow_pins(&self) -> Result<()> {
+        loop {
+            let unvisited = {
+                let Visits { begun, sources, is_following } = &mut *self.visits.lock();
+                *is_following = true;
+                Vec::from_iter(std::mem::take(sources).difference(begun).copied())
+            };
+            if unvisited.is_empty() {
+                return Ok(());
+            }
+            self.families(unvisited).await?;
+        }
     }
 
     async fn families(&self, families: Vec<FamilyId>) -> Result<()> {
+        self.visits.lock().begun.extend(&families);
         let first_page = |family| ListNeeds { family, first: 0, last: None };
         let mut unlisted = VecDeque::from_iter(families.into_iter().map(first_page));
         while !unlisted.is_empty() && self.found.lock().problems.len() < PROBLEMS_MAX {
@@ -149,8 +186,10 @@ impl Checker<'_> {
                 damaged => damaged,
             };
             self.report(&group, damaged?).await?;
-            let begun = group.iter().filter(|page| page.list.first == 0).count();
-            self.found.lock().families += begun as u64;
+            if !self.visits.lock().is_following {
+                let begun = group.iter().filter(|page| page.list.first == 0).count();
+                self.found.lock().families += begun as u64;
+            }
         }
         Ok(())
     }
@@ -162,13 +201,14 @@ impl Checker<'_> {
     }
 
     async fn report(&self, group: &[Page], damaged: BTreeMap<&Need, Vec<Damage>>) -> Result<()> {
+        let names_files = !self.visits.lock().is_following;
         let is_harmed = |page: &&Page| page.needs.keys().any(|need| damaged.contains_key(need));
         for page in group.iter().filter(is_harmed) {
             // What the ledger has let go meanwhile was the collector's to delete.
             for (need, at) in self.list(page.list).await?.needs {
                 let problem = |(file, error): &Damage| Problem {
                     at: at.clone(),
-                    file: file.clone(),
+                    file: file.clone().filter(|_| names_files),
                     message: error.message.clone(),
                 };
                 let mut found = self.found.lock();
@@ -217,6 +257,16 @@ impl Checker<'_> {
                 Ok(bad.into_values().map(|error| (None, error)).collect())
             }
             Need::LostRecord(at) => Err(Error::corrupt(format!("the ledger has lost record {at}"))),
+            &Need::Pin { owner, user, is_followed } => {
+                self.visits.lock().sources.extend(is_followed.then_some(owner));
+                match self.node.call(owner.shard, &HasPin { owner, user }).await {
+                    Ok(false) => Err(Error::corrupt(format!(
+                        "it uses data of {owner}, which shard {} does not keep for it",
+                        owner.shard
+                    ))),
+                    answer => answer.map(|_| Vec::new()),
+                }
+            }
         };
         match examined {
             Err(error) if error.kind == ErrorKind::Corrupt => Ok(vec![(None, error)]),

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use forklog_core::{ChunkRef, FamilyId, Reservation, Result, offload};
+use forklog_core::{ChunkRef, FamilyId, Reservation, Result, UploadId, offload};
 use forklog_gc::Claims;
 use forklog_ledger::history::{self, Record, SnapshotRef};
+use forklog_ledger::mirrors;
+use forklog_ledger::pins::Use;
 use forklog_ledger::scan::{Kind, Scan};
 use forklog_log::View;
 use forklog_protocol::api::Point;
@@ -46,6 +48,13 @@ pub enum Need {
     Data(Vec<ChunkRef>),
     /// A record that is in a tail, but not in the ledger.
     LostRecord(Point),
+    /// The pin by which another family keeps data that this one uses. That family is checked too if
+    /// it has merge ancestors of this one, or is the proxy that pins its base.
+    Pin {
+        owner: FamilyId,
+        user: UploadId,
+        is_followed: bool,
+    },
 }
 
 pub async fn list(led: Arc<ShardLeader>, call: ListNeeds) -> Result<Needs> {
@@ -100,7 +109,14 @@ async fn page(view: &View, call: ListNeeds, page_bytes: u64, job: &Reservation) 
     if call.first == 0 {
         let claims = Claims::read(view, id, job).await?;
         needs.extend(claims.base.iter().map(|base| (Need::Tree(base.root), base.id.to_string())));
-        claims.holds().for_each(|hold| add_recipe(&mut needs, &hold.recipe, None));
+        // A proxy holds only the base of its families, which they list under names that people know.
+        if !mirrors::is_proxy(id) {
+            claims.holds().for_each(|hold| add_recipe(&mut needs, &hold.recipe, None));
+        }
+        for (&(owner, user), kind) in claims.uses.iter().filter(|(_, kind)| **kind != Use::Ended) {
+            let is_followed = *kind == Use::WhileLinked || mirrors::is_proxy(owner);
+            needs.insert(Need::Pin { owner, user, is_followed }, id.to_string());
+        }
     }
     // A tail may start in an ancestor that is on another page.
     for (point, at) in in_tails.into_iter().filter(|(point, _)| !stored.contains(point)) {

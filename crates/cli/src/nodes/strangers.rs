@@ -1,0 +1,81 @@
+//! What a node does about others that use another store, beyond refusing their calls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use forklog_core::{Error, ErrorKind, Result};
+use forklog_net::{Refusal, SameStore};
+use forklog_protocol::same_store::Greet;
+use forklog_protocol::version::API_VERSION;
+use forklog_protocol::{Address, Net};
+use forklog_server::Node;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::timeout;
+
+const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A server that is started on the wrong prefix makes a new cluster there, and clients cannot tell.
+/// It can: the hosts that name it work with another server, and it has no host of its own.
+#[derive(Clone)]
+pub struct Standing {
+    pub same_store: SameStore,
+    pub node: Arc<Node>,
+}
+
+impl Standing {
+    pub fn is_astray(&self) -> bool {
+        self.same_store.is_disowned() && !self.node.hears_a_host()
+    }
+
+    /// Sends clients on to their next server while this one is astray.
+    pub fn guard(&self, routes: axum::Router) -> axum::Router {
+        routes.route_layer(from_fn_with_state(self.clone(), refuse_while_astray))
+    }
+}
+
+async fn refuse_while_astray(
+    State(standing): State<Standing>,
+    request: Request,
+    next: Next,
+) -> Response {
+    if standing.is_astray() && request.uri().path().starts_with(&format!("/v{API_VERSION}/")) {
+        let message = "this server uses another store than the hosts that name it";
+        return Refusal::from(SameStore::failure(message.into())).into_response();
+    }
+    next.run(request).await
+}
+
+/// Refuses a host's settings if they fail the proof, and pass it with no server. An outage, or
+/// servers of an older release, decide nothing.
+pub async fn check_store(
+    same_store: &SameStore,
+    net: &Net,
+    servers: &[Address],
+    patience: Duration,
+) -> Result<()> {
+    // The running host gives the whole trial its patience.
+    let patience = GREETING_TIMEOUT.min(patience / 3);
+    let outcome = greet_any(net, servers, patience).await;
+    let _ = timeout(patience, same_store.tidy()).await;
+    outcome
+}
+
+async fn greet_any(net: &Net, servers: &[Address], patience: Duration) -> Result<()> {
+    let greet = |to| timeout(patience, net.call(to, &Greet {}));
+    let (mut answers, mut outcome) =
+        (FuturesUnordered::from_iter(servers.iter().map(greet)), Ok(()));
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(failure)) if SameStore::is_failure(&failure) => {
+                outcome = Err(Error { kind: ErrorKind::Invalid, ..failure });
+            }
+            _ => {}
+        }
+    }
+    outcome
+}

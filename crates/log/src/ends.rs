@@ -1,0 +1,86 @@
+//! Records, apart from a shard's log, how far that log has come.
+//!
+//! A log that has lost its newest slots looks like one that never had them, and so does an older copy
+//! of it. So a leader notes its last slot in an object outside `log/`, and no shard is opened whose
+//! log ends before that. The note follows the commit and does not delay it. It is only ever evidence
+//! against a log, so one that is old, missing or overwritten by a deposed leader harms nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::retry::FOREVER;
+use forklog_core::{Condition, Error, ErrorKind, Result, ShardId, Store};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::envelope::Envelope;
+use crate::fencing::{Nonce, Slot};
+use crate::reading::Objects;
+use crate::{Shard, format, read_object};
+
+const END: Envelope = Envelope { noun: "end of a log", magic: *b"FLen", version: 1 };
+/// Some stores take only one write a second to a key.
+const REST: Duration = Duration::from_secs(1);
+
+/// A slot that was durable, and the leader that wrote it.
+#[derive(Serialize, Deserialize)]
+struct End {
+    slot: Slot,
+    nonce: Nonce,
+}
+
+fn key(shard: ShardId) -> String {
+    format!("cluster/ends/{:x}", shard.0)
+}
+
+impl Shard {
+    /// Makes one attempt to record the last durable slot, and gives it.
+    pub async fn record_end(&self) -> Result<Slot> {
+        let end = End { slot: self.last_durable(), nonce: self.nonce() };
+        self.backend().store.put(&key(self.id()), END.seal(&end), Condition::Always).await?;
+        Ok(end.slot)
+    }
+
+    /// Records each slot as soon as it is durable, but at most one a second. It never returns.
+    pub async fn keep_recording_end(self) {
+        let mut recorded = Slot::default();
+        loop {
+            self.watch_for(recorded.next()).await;
+            recorded = self.record_end().await.unwrap_or(recorded);
+            sleep(REST).await;
+        }
+    }
+}
+
+/// `Corrupt` if the log lacks a slot that it is known to have had. It writes nothing, since a fence
+/// would take the place of the slots that are to be restored.
+pub async fn require_recorded_end(store: Arc<dyn Store>, shard: ShardId) -> Result<()> {
+    let end = match read_object(&*store, &key(shard), FOREVER, |it| END.open::<End>(it)).await {
+        Ok(Some((end, _))) => end,
+        Err(error) if error.kind != ErrorKind::Corrupt => return Err(error),
+        _ => return Ok(()),
+    };
+    let objects = Objects { store, shard };
+    let found = objects.slot(end.slot).await;
+    if matches!(&found, Ok(Some(body)) if body.stamp().nonce == end.nonce) {
+        return Ok(());
+    }
+    // The floor rises before a slot is deleted, so the head has to be read second.
+    if objects.head().await?.is_some_and(|(head, _)| head.floor >= end.slot) {
+        return Ok(());
+    }
+    let how = if found?.is_some() { "is not the one that was committed" } else { "is missing" };
+    let remedy = format!("delete {}", key(shard));
+    Err(gone_back(shard, format_args!("{} {how}", format::slot_key(shard, end.slot)), &remedy))
+}
+
+/// The error for a log that is older than the rest of its store. `remedy` removes the evidence.
+/// A shard's status shows only the message, so that has the advice too.
+pub fn gone_back(shard: ShardId, evidence: impl std::fmt::Display, remedy: &str) -> Error {
+    Error::corrupt(format!(
+        "the log of shard {shard} has gone back in time: {evidence}. Nothing has been deleted. \
+         Check --log-store, restore the newest objects of log/{:x}/, or use a copy that was made \
+         while no server ran. To give up the commits that the log lacks, {remedy}",
+        shard.0
+    ))
+}

@@ -1,0 +1,17 @@
+# A server with a mistyped prefix ended healthy leases
+
+**Found by** the independent test of operators' tools.
+
+**How it showed.** One of two servers came back with a typing error in its prefix. It made a new cluster there, revoked the leases that hosts reported as unknown, and told clients `not_found`.
+
+**Cause.** An empty prefix is a new cluster, and neither hosts nor clients could tell it from their own.
+
+**Fix.** The proof in [host-left-on-old-bucket](host-left-on-old-bucket.md) keeps it from hearing or calling any host. Clients have no store, and a failed proof does not say which side is wrong. What breaks the tie is that the host has passed with another server, while this server hears no host at all. It then refuses the API as `unavailable` and is not ready, so clients go on to their next URL. Hosts call each of their `--servers` that is no member every 2 s, or a server that had been dropped would never be told.
+
+**What was rejected.** Making a new cluster only with a flag such as `--init` would close the case wholly, but would break every documented way to start one. Letting any stranger silence a server would let a drill, or one mistyped host, take a sound cluster down.
+
+**What is left.** Until a host has called it, which takes up to 2 s, such a server answers clients for its empty cluster. It goes on doing so if no running host names it in `--servers`. No lease ends in either case.
+
+**Test.** `test_a_server_on_the_wrong_prefix_ends_no_lease_and_misleads_no_client` in `scenarios/test_other_stores.py`.
+
+**Cost.** One small call every 2 s from each host to each seed that is no member, such as a load balancer's address.

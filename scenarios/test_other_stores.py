@@ -1,0 +1,96 @@
+"""Nodes that are given another store than the rest of their cluster."""
+
+import signal
+from pathlib import Path
+
+import pytest
+
+from buckets import Bucket, Node
+from harness import PATIENCE, TRIGGER, Scene, eventually, promise, sh, within
+
+SAVE = "head -c 1M /dev/urandom > result; sync result; cksum < result"
+
+
+def test_a_host_on_a_copy_of_the_bucket_takes_no_session(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("new")
+    session = cluster.create()
+    bucket.copy("new", "old")
+    host = Node.host(cluster, "left-behind", f"--store={bucket.url('old' if TRIGGER else 'new')}")
+    eventually(lambda: host.is_ready() or "left-behind" in cluster.run("doctor").out)
+    resumed = cluster.run("resume", session, "--host=left-behind", "--timeout=3")
+    is_refused = resumed.code != 0 and not host.is_ready() and cluster.run("doctor").code != 0
+    host.stop()
+    promise(is_refused == TRIGGER, resumed)
+    promise(("on another store" in Path("left-behind.log").read_text()) == TRIGGER)
+    sh(SAVE, cluster.resume(session).path)
+
+
+def test_a_server_on_a_copy_of_the_bucket_leaves_the_original_alone(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("live", shards=4)
+    base = cluster.base()
+    idle, mounts = [cluster.create(base) for _ in range(12)], [cluster.resume() for _ in range(4)]
+    bucket.copy("live", "backup")
+    drill = Node.server(cluster, "drill", bucket.url("backup"))
+    eventually(drill.is_ready)
+    if TRIGGER:
+        for session in idle:
+            cluster.run(*cluster.through(drill.url), "delete", session, "--timeout=3")
+        for mount in mounts:
+            cluster.run(*cluster.through(drill.url), "pause", mount.lease, "--timeout=1")
+    drill.stop()
+    promise(all(cluster.run("show", session).code == 0 for session in idle))
+    promise(all(cluster.run("sync", it.lease).code == 0 and it.path.is_dir() for it in mounts))
+
+
+def test_a_server_on_the_wrong_prefix_ends_no_lease_and_misleads_no_client(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("prod", servers=2, hosts=2, shards=4)
+    base = cluster.base()
+    mounts = [cluster.resume(cluster.create(base), host=f"host-{n % 2}") for n in range(8)]
+    address = cluster.address("server-1")
+    cluster.call("cluster", "kill", "server-1")
+    server = Node.server(cluster, "server-1", bucket.url("prdo" if TRIGGER else "prod"), address)
+
+    def answer() -> str:
+        words = ["--json", "show", mounts[0].session, "--timeout=1"]
+        return cluster.run(*cluster.through(address), *words).out
+
+    promise(
+        within(30, lambda: ("another store" if TRIGGER else '"position"') in answer()), answer()
+    )
+    promise(not TRIGGER or (not server.is_ready() and cluster.run("doctor").code != 0))
+    promise(all(cluster.run("show", mount.session).code == 0 for mount in mounts))
+    for mount in mounts:
+        sh(SAVE, mount.path)
+
+
+@pytest.mark.parametrize("typo", [("/forklog/", "/froklog/"), ("/prod", "/prdo")])
+def test_a_reload_onto_another_store_is_refused(scene: Scene, typo: tuple[str, str]) -> None:
+    bucket, config, log = Bucket(scene), Path("host.toml"), Path("extra.log")
+    cluster, store = bucket.up("prod"), bucket.url("prod")
+    config.write_text(f'[host]\nstore = "{store}"\n')
+    host = Node.host(cluster, "extra", f"--config={config.absolute()}")
+    eventually(host.is_ready)
+    mount = cluster.resume(host="extra")
+    config.write_text(f'[host]\nstore = "{store.replace(*typo) if TRIGGER else store}"\n')
+    host.process.send_signal(signal.SIGUSR2)
+
+    def was_reloaded() -> bool:
+        return log.read_text().count("starting a host") == 2
+
+    assert within(PATIENCE, lambda: was_reloaded() or "would not start" in log.read_text())
+    promise(was_reloaded() != TRIGGER, log.read_text())
+    sh(SAVE, mount.path)
+    cluster.call("pause", mount.lease)
+    assert host.stop() == 0
+    cluster.call("check")
+
+
+def test_an_outage_of_the_store_undoes_no_proof(scene: Scene) -> None:
+    cluster = scene.up()
+    mount = cluster.resume()
+    with cluster.frozen("store"):
+        drained = cluster.run("cluster", "drain", "host-0", "--timeout=30")
+    promise(drained.code == 0 and mount.lease in drained.out, drained)
