@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import TRIGGER, Cluster, known_issue, promise, sh
+from harness import TRIGGER, Cluster, promise, sh
 
 GIT = """export GIT_CONFIG_GLOBAL=/dev/null GIT_CONFIG_NOSYSTEM=1
     export GIT_{AUTHOR,COMMITTER}_{NAME,EMAIL}=a
@@ -28,40 +28,21 @@ def is_patch_right(cluster: Cluster, start: str, change: str) -> bool:
     return done.code == 2 or applied == recorded
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Under `text=auto`, `diff -p` turns a moved and then edited CRLF file into LF, where git"
-    " keeps CRLF.",
-)
 def test_a_patch_keeps_the_line_ends_of_a_moved_file(cluster: Cluster) -> None:
     change = r"git mv main.c app.c; printf 'three\r\n' >> app.c" + "; git add -A" * (not TRIGGER)
     promise(is_patch_right(cluster, f"{CRLF}; git add -A; {AUTO}", change))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`diff -p` omits the files that `git add --renormalize` changed.",
-)
 def test_a_patch_has_renormalized_files(cluster: Cluster) -> None:
     rewrite = "; rm main.c; git checkout -q main.c" * (not TRIGGER)
     promise(is_patch_right(cluster, CRLF, f"{AUTO}; git add --renormalize .; commit{rewrite}"))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If a repository takes the place of a tracked file, `diff -p` adds its files, where git"
-    " records only its commit.",
-)
 def test_a_patch_has_a_gitlink_for_a_clone_in_place_of_a_file(cluster: Cluster) -> None:
     change = f"{'rm' if TRIGGER else 'git rm -q'} vendor; git init -q vendor; cd vendor; {CRLF}"
     promise(is_patch_right(cluster, "echo a > a; ln -s a vendor", f"{change}; commit"))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="After `import --refresh-git-index`, git calls a file clean that it would convert, such as"
-    " one committed with CRLF under `text`.",
-)
 def test_a_refreshed_index_hides_no_modified_file(cluster: Cluster) -> None:
     # The file is old, so that git does not reread it for being as new as the index.
     script = f"""git init -q repo; cd repo; {CRLF}; commit; echo '*.c text' > .gitattributes

@@ -106,6 +106,56 @@ fn a_converted_file_applies_to_a_checkout_or_is_named() {
     }
 }
 
+/// Git rereads a file that is as new as its index, so the files are dated back before they are staged.
+#[test]
+fn a_patch_has_the_line_ends_that_git_records() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let start =
+        r"git init -q; printf 'a\r\nb\r\n' > f; touch -d @1000 f; git add f; git commit -qm one";
+    let (auto, text) = ("echo '* text=auto' > .gitattributes", "echo '* text' > .gitattributes");
+    let (grow, settle) =
+        (r"printf 'c\r\n' >> ", "touch -d @2000 f; git add -A; git commit -q --allow-empty -m two");
+    let stories = [
+        (format!("{auto}; {settle}; {grow} f"), format!("{grow} f")),
+        (format!("{auto}; {settle}"), format!("git mv f g; {grow} g")),
+        ("true".into(), format!("{auto}; git add --renormalize .; git commit -qm two")),
+        (settle.into(), format!("{text}; git add -A")),
+        (settle.into(), format!("{text}; touch f")),
+        (format!("{text}; git add .gitattributes"), "touch f".into()),
+        (settle.into(), "echo '* text' > .git/info/attributes; touch f".into()),
+        (format!("{text}; {grow} f; {settle}"), ": > .gitattributes; touch f".into()),
+        ("true".into(), format!("{text}; {grow} f; {settle}; : > .gitattributes")),
+    ];
+    for (before, after) in stories {
+        let session = cluster.session("true");
+        cluster.edit(&session, &format!("{start}; {before}"));
+        let [old, new, asked] = cluster.fork(&session, 3).try_into().unwrap();
+        let record = "git add -A 2> /dev/null; git write-tree";
+        cluster.edit(&new, &format!("({after}) 2> /dev/null"));
+        let patch = cluster.sh(&format!("forklog diff {new} -p | base64 -w0"));
+        let apply = format!("echo {patch} | base64 -d | git apply --cached --whitespace=nowarn");
+        let applied = cluster.edit(&old, &format!("{record} > /dev/null; {apply}; git write-tree"));
+        assert_eq!(applied, cluster.edit(&new, record), "{before}, then {after}");
+
+        // A blob in a pack cannot be read.
+        if after.starts_with("git mv") {
+            cluster.edit(&asked, &format!("git gc -q; {after}"));
+            assert!(cluster.refused(&format!("diff {asked} -p"), "invalid").contains("line ends"));
+        }
+    }
+}
+
+#[test]
+fn a_repository_in_place_of_a_tracked_file_is_recorded_by_its_commit() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let session = cluster.session("git init -q; echo x > vendor; git add .; git commit -qm one");
+    let clone =
+        "rm vendor; git init -q vendor; cd vendor; echo x > f; git add f; git commit -qm one";
+    cluster.edit(&session, clone);
+    let modes = cluster.sh(&format!("forklog diff {session} -p | grep 'file mode'"));
+    assert_eq!(modes, "deleted file mode 100644\nnew file mode 160000");
+}
+
 #[test]
 fn a_repository_inside_another_is_in_a_patch_only_if_it_is_named() {
     let cluster = Cluster::with("--servers 1 --hosts 1");

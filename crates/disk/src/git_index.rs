@@ -4,11 +4,13 @@
 //! changes the first two. Only those fixed-size fields and the checksum are rewritten, so every
 //! offset, and with it every extension, stays valid.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_core::{Env, Reservation, Result, Timestamp};
+use forklog_core::{Env, Reservation, Result, Timestamp, compute};
 use forklog_git::index::{Index, Stat};
+use forklog_git::{Attributes, Config, Conversion};
 
 use super::draft::Draft;
 use super::finish::{Contents, Replacements};
@@ -19,6 +21,10 @@ const PATH_BYTES_MAX: usize = 1 << 30;
 const INDEX_BYTES_MAX: u64 = 1 << 30;
 /// The file, the new one, and what is noted of each entry in between.
 const INDEX_COPIES: u64 = 7;
+/// Bounds the settings and attributes that are read of one repository.
+const RULES_BYTES_MAX: u64 = 256 << 10;
+
+const ATTRIBUTES: &[u8] = b".gitattributes";
 
 /// The user and group that mounts will show as owning the files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +42,9 @@ pub(super) async fn refresh(
 ) -> Result<Replacements> {
     let mut replacements = Replacements::new();
     let mut first_error = None;
+    let with_path = |dir| (draft.path_of(dir), dir);
+    let attribute_dirs =
+        BTreeMap::from_iter(draft.holders_of(ATTRIBUTES).into_iter().map(with_path));
     for top in draft.holders_of(b".git") {
         let Some(ino) = draft.file_at(top, b".git/index") else { continue };
         let unreadable = |cause: &str| contents.refusal(&draft.path_of(ino), cause.into());
@@ -43,7 +52,9 @@ pub(super) async fn refresh(
         let bytes = contents.read_whole(draft, ino, INDEX_BYTES_MAX).await?;
         match parse(bytes).map_err(unreadable) {
             Ok(index) => {
-                let (mtime, bytes) = refresh_one(draft, contents, (top, ino), index, owner).await?;
+                let rules = read_rules(draft, contents, top, &attribute_dirs).await?;
+                let (mtime, bytes) =
+                    refresh_one(draft, contents, (top, ino), index, rules, owner).await?;
                 let inode = &mut draft.attributes_mut(ino).inode;
                 (inode.mtime, inode.atime) = (mtime, mtime);
                 replacements.insert(ino, bytes);
@@ -72,6 +83,59 @@ fn parse(bytes: Bytes) -> Result<Index, &'static str> {
     }
 }
 
+/// What says how git converts the files of a work tree.
+struct Rules {
+    config: Config,
+    /// Each with its directory, the weakest first.
+    attributes: Vec<(Vec<u8>, Bytes)>,
+}
+
+/// For each entry, what git does to a file that has the very bytes of its blob.
+fn conversions(index: &Index, rules: Option<Rules>) -> Vec<Conversion> {
+    let known = rules.as_ref().map(|Rules { config, attributes }| {
+        (config, Attributes::new(b"", attributes.iter().map(|(dir, text)| (&dir[..], &text[..]))))
+    });
+    let (mut entries, mut conversions) = (index.entries(), Vec::new());
+    while let Some(entry) = entries.next_entry() {
+        conversions.push(known.as_ref().map_or(Conversion::UNKNOWN, |(config, attributes)| {
+            Conversion::of(entry.path, attributes, config).if_staged_as_is()
+        }));
+    }
+    conversions
+}
+
+/// It is `None` if there is too much to read.
+async fn read_rules(
+    draft: &Draft,
+    contents: &impl Contents,
+    top: Ino,
+    attribute_dirs: &BTreeMap<Vec<u8>, Ino>,
+) -> Result<Option<Rules>> {
+    let mut start = draft.path_of(top);
+    start.extend(start.first().map(|_| b'/'));
+    let below = attribute_dirs.range(start.clone()..).filter(|(_, dir)| **dir != top);
+    let below =
+        below.map_while(|(path, dir)| Some((path.strip_prefix(&start[..])?, *dir, ATTRIBUTES)));
+    let at_top = |name: &'static [u8]| (&b""[..], top, name);
+    let mut files = vec![at_top(b".git/config"), at_top(ATTRIBUTES)];
+    files.extend(below.chain([at_top(b".git/info/attributes")]));
+    let (mut texts, mut bytes) = (Vec::new(), 0_u64);
+    for (path, dir, name) in files {
+        let Some(ino) = draft.file_at(dir, name) else {
+            texts.push((path.to_vec(), Bytes::new()));
+            continue;
+        };
+        let size = draft.attributes(ino).inode.size;
+        bytes = bytes.saturating_add(size);
+        if bytes > RULES_BYTES_MAX {
+            return Ok(None);
+        }
+        texts.push((path.to_vec(), contents.read(ino, size).await?));
+    }
+    let attributes = texts.split_off(1);
+    Ok(Config::parse(&texts[0].1).map(|config| Rules { config, attributes }))
+}
+
 /// A regular file or a symlink, and what its entry in an index records.
 pub(super) struct Tracked {
     pub ino: Ino,
@@ -79,6 +143,7 @@ pub(super) struct Tracked {
     pub target: Option<Bytes>,
     pub stat: Stat,
     pub id: Vec<u8>,
+    conversion: Conversion,
 }
 
 /// The new mtime and contents of the index `own`, whose work tree is `top`.
@@ -87,8 +152,10 @@ async fn refresh_one(
     contents: &impl Contents,
     (top, own): (Ino, Ino),
     index: Index,
+    rules: Option<Rules>,
     owner: GitOwner,
 ) -> Result<(Timestamp, Bytes)> {
+    let (conversions, index) = compute(move || (conversions(&index, rules), index)).await;
     let (mut stats, mut files, mut if_clean) = (Vec::new(), Vec::new(), Vec::new());
     let mut entries = index.entries();
     while let Some(entry) = entries.next_entry() {
@@ -96,7 +163,8 @@ async fn refresh_one(
         if let Some(ino) = draft.find(top, entry.path).filter(is_blob) {
             let (inode, target) = (draft.stored_inode(ino), draft.attributes(ino).target.clone());
             let (stat, id) = (entry.stat, entry.id.to_vec());
-            files.push(Tracked { ino, size: inode.size, target, stat, id });
+            let conversion = conversions[stats.len()];
+            files.push(Tracked { ino, size: inode.size, target, stat, id, conversion });
             if_clean
                 .push((stats.len(), Stat { mode: stat.mode, ..stat_data(&inode, ino.0, owner) }));
         }
@@ -131,6 +199,11 @@ fn stat_data(inode: &Inode, ino: u64, owner: GitOwner) -> Stat {
 }
 
 impl Tracked {
+    /// Whether git may convert a file that has this part, so that its own hash proves nothing.
+    pub fn may_convert(&self, part: &[u8]) -> bool {
+        self.conversion.foreign.is_some() || self.conversion.may_change(part) == Some(true)
+    }
+
     /// Whether git would call it clean unread, given its inode and its number on disk.
     pub fn matches_stat(&self, inode: &Inode, number: u64, index_mtime: Timestamp) -> bool {
         // What is found on disk has both of its ids, so the owner plays no part.

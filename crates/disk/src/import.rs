@@ -144,7 +144,11 @@ impl Source {
             None => {
                 for start in (0..file.size).step_by(BATCH_BYTES as usize) {
                     let range = start..file.size.min(start + BATCH_BYTES);
-                    blob.update(&self.found(file.ino).read(place, range)?);
+                    let part = self.found(file.ino).read(place, range)?;
+                    if file.may_convert(&part) {
+                        return Ok(false);
+                    }
+                    blob.update(&part);
                 }
             }
         }

@@ -1,9 +1,9 @@
 //! How git turns a file of the work tree into a blob, after `gitattributes(5)`.
 
-use gix_attributes::StateRef;
+use gix_attributes::{State, StateRef};
 use gix_filter::eol::Stats;
 
-use crate::Config;
+use crate::{Attributes, Config};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Conversion {
@@ -23,11 +23,21 @@ enum LineEnds {
 }
 
 impl Conversion {
-    pub const ATTRIBUTES: [&str; 6] =
+    const ATTRIBUTES: [&str; 6] =
         ["text", "crlf", "eol", "ident", "filter", "working-tree-encoding"];
+    /// For a path whose attributes cannot be read.
+    pub const UNKNOWN: Self =
+        Self { line_ends: LineEnds::Kept, has_ident: false, foreign: Some("filter") };
+    /// One for each way in which git itself may change a file.
+    pub const OWN: [Self; 3] = [
+        Self { line_ends: LineEnds::Normalized, has_ident: false, foreign: None },
+        Self { line_ends: LineEnds::Normalized, has_ident: true, foreign: None },
+        Self { line_ends: LineEnds::Kept, has_ident: true, foreign: None },
+    ];
 
-    /// Takes the states of [`Self::ATTRIBUTES`] for a path.
-    pub fn new([text, crlf, eol, ident, filter, encoding]: [StateRef; 6], config: &Config) -> Self {
+    pub fn of(path: &[u8], attributes: &Attributes, config: &Config) -> Self {
+        let states = attributes.of(path, Self::ATTRIBUTES);
+        let [text, crlf, eol, ident, filter, encoding] = states.each_ref().map(State::as_ref);
         let is = |state: StateRef, word: &str| state.as_bstr().is_some_and(|it| it == word);
         let stated = |state| match state {
             StateRef::Unset => Some(LineEnds::Kept),
@@ -68,17 +78,25 @@ impl Conversion {
         Some(self.line_ends != LineEnds::Kept && has(b'\r') || self.has_ident && has(b'$'))
     }
 
+    /// What is left of it for a file that is byte for byte the staged blob.
+    #[must_use]
+    pub fn if_staged_as_is(self) -> Self {
+        match self.line_ends {
+            LineEnds::NormalizedIfText => Self { line_ends: LineEnds::Kept, ..self },
+            _ => self,
+        }
+    }
+
+    /// Whether the blob of this file depends on the one that is staged.
+    pub fn depends_on_staged(&self, file: &[u8]) -> bool {
+        self.line_ends == LineEnds::NormalizedIfText && is_crlf_text(file)
+    }
+
     /// Git does not guess that line ends should change if the blob that is `staged` has CRLF.
     pub fn to_blob(&self, file: &[u8], staged: &[u8]) -> Vec<u8> {
-        let is_crlf_text = |bytes| {
-            let stats = Stats::from_bytes(bytes);
-            stats.crlf > 0 && !stats.is_binary()
-        };
         let mut blob = file.to_vec();
         if self.line_ends == LineEnds::Normalized
-            || self.line_ends == LineEnds::NormalizedIfText
-                && is_crlf_text(file)
-                && !is_crlf_text(staged)
+            || self.depends_on_staged(file) && !is_crlf_text(staged)
         {
             let mut next = file.iter().skip(1);
             blob.retain(|&byte| next.next() != Some(&b'\n') || byte != b'\r');
@@ -89,4 +107,9 @@ impl Conversion {
             false => blob,
         }
     }
+}
+
+fn is_crlf_text(bytes: &[u8]) -> bool {
+    let stats = Stats::from_bytes(bytes);
+    stats.crlf > 0 && !stats.is_binary()
 }

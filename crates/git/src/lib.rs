@@ -3,6 +3,7 @@
 //! An agent may have written any of them, so nothing here panics or recurses on bad input, and
 //! memory grows only with the input or with a bound that the caller gives.
 
+mod attributes;
 mod config;
 mod conversion;
 mod hash;
@@ -10,6 +11,7 @@ mod hook;
 pub mod index;
 mod layout;
 
+pub use attributes::Attributes;
 pub use config::{Config, Setting};
 pub use conversion::Conversion;
 pub use hash::{Hash, Hasher, from_hex, to_hex};

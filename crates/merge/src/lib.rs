@@ -50,7 +50,7 @@ use futures::future::BoxFuture;
 pub use ancestors::{Graph, Link, last_links_among, newest_common_ancestors};
 pub use exclusion::Exclusion;
 pub use file::File;
-pub use git::{Record, Records, Status, WorkTrees};
+pub use git::{Record, Records, Staged, Status, WorkTrees};
 pub use left_behind::LeftBehind;
 pub use lineage::{Ancestry, State};
 pub use lines::merge_lines;

@@ -221,7 +221,11 @@ impl Stored<'_> {
             None => {
                 for start in (0..file.size).step_by(STEP_BYTES as usize) {
                     let range = start..file.size.min(start + STEP_BYTES);
-                    blob.update(&self.read_part(file.ino, range).await?);
+                    let part = self.read_part(file.ino, range).await?;
+                    if file.may_convert(&part) {
+                        return Ok(false);
+                    }
+                    blob.update(&part);
                 }
             }
         }

@@ -50,6 +50,25 @@ async fn a_refreshed_index_vouches_only_for_clean_files() {
 }
 
 #[tokio::test]
+async fn a_refreshed_index_vouches_for_no_file_that_git_would_convert() {
+    let source = made_by(
+        r"git init -q; mkdir dir; printf 'a\r\n' | tee text auto dir/text dir/other own > plain
+        echo '$Id: x $' > ident; echo a | tee filtered > lf; git add .
+        git -c user.name=a -c user.email=a@b commit -qm first; git config filter.up.clean 'tr a-z A-Z'
+        printf '/text text\nlf text\nauto text=auto\nident ident\nfiltered filter=up\n' > .gitattributes
+        echo 'text text' > dir/.gitattributes; echo 'own text' > .git/info/attributes
+        touch -d 2001-01-01 * dir/*",
+    );
+    for tree in both_imports(source.path(), refreshing()).await.map(Result::unwrap) {
+        let out = tempdir().unwrap();
+        export(&tree, Ino::ROOT, out.path(), Default::default()).await.unwrap();
+        let vouched =
+            "git ls-files --debug | awk '/^[a-z]/ { name = $1 } /uid: 12/ { print name }' | xargs";
+        assert_eq!(sh(out.path(), vouched), "auto dir/other lf plain\n");
+    }
+}
+
+#[tokio::test]
 async fn an_index_that_cannot_be_refreshed_is_refused() {
     let cases = [
         ("true", "no .git/index"),

@@ -33,7 +33,7 @@ use forklog_tree::Ino;
 use self::layout::{HEAD, Part};
 use self::refs::Checkout;
 use self::repository::Repository;
-pub use self::work_trees::{Record, Records, Status, WorkTrees};
+pub use self::work_trees::{Record, Records, Staged, Status, WorkTrees};
 use crate::files::Files;
 use crate::path::{Path, join, parents, relative, split};
 use crate::row::{Rows, Side};

@@ -12,17 +12,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Reservation, Result};
-use forklog_git::{gitdir_target, without_line_end};
+use forklog_git::{Attributes, gitdir_target, without_line_end};
 use forklog_tree::{Ino, Kind, Tree};
 use futures::future::{try_join, try_join_all};
-use gix_attributes::search::{Attributes, MetadataCollection, Outcome};
-use gix_attributes::{State, StateRef};
-use gix_glob::pattern::Case;
-use gix_glob::search::pattern::List;
+use gix_attributes::StateRef;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-pub use self::records::{Record, Records};
+pub use self::records::{Record, Records, Staged};
 use super::index::Index;
 use super::layout::HEAD;
 use super::{config, git_dir_names, lines};
@@ -186,7 +183,8 @@ impl WorkTrees {
             Some(checkout) => !self.forbids_text_merges(checkout).await?,
             None => true,
         };
-        let Some([merge]) = self.attributes_of(path, ["merge"]).await? else { return Ok(false) };
+        let Some(attributes) = self.attributes_of(path).await? else { return Ok(false) };
+        let [merge] = attributes.of(path, ["merge"]);
         Ok(match merge.as_ref() {
             StateRef::Set => true,
             StateRef::Unspecified => is_text_by_default,
@@ -196,42 +194,23 @@ impl WorkTrees {
     }
 
     /// It is `None` if a file of attributes is too large to read whole.
-    async fn attributes_of<const N: usize>(
-        &self,
-        path: &[u8],
-        wanted: [&str; N],
-    ) -> Result<Option<[State; N]>> {
+    async fn attributes_of(&self, path: &[u8]) -> Result<Option<Attributes>> {
+        let files = self.attribute_files(path).await?;
+        let is_whole = files.iter().all(|(_, text)| (text.len() as u64) < RULES_BYTES_MAX);
+        let texts = files.iter().map(|(dir, text)| (&dir[..], &text[..]));
+        Ok(is_whole.then(|| Attributes::new(&files[0].0, texts)))
+    }
+
+    /// Each with its directory. The top's comes first, and the repository's own, the strongest, last.
+    async fn attribute_files(&self, path: &[u8]) -> Result<Vec<(Arc<[u8]>, Bytes)>> {
         let dir = self.dir(split(path).map_or(path, |(dir, _)| dir)).await?;
-        let chain = Vec::from_iter(dir.rules.upwards());
+        let mut chain = Vec::from_iter(dir.rules.upwards());
+        chain.reverse();
         let texts =
             try_join_all(Vec::from_iter(chain.iter().map(|it| self.attributes(it)))).await?;
-        if texts.iter().flat_map(|it| *it).any(|text| text.len() as u64 == RULES_BYTES_MAX) {
-            return Ok(None);
-        }
-        // The weakest comes first, and the repository's own file is the strongest.
-        let top = &chain[chain.len() - 1].dir;
-        let in_dirs = chain.iter().zip(&texts).rev().map(|(rules, texts)| (&rules.dir, &texts[1]));
-        let texts = in_dirs.chain([(top, &texts[texts.len() - 1][0])]);
-
-        let mut names = MetadataCollection::default();
-        let no_files: [&str; 0] = [];
-        let mut search = gix_attributes::Search::new_globals(no_files, &mut Vec::new(), &mut names)
-            .expect("it reads no file");
-        for (base, text) in texts.filter(|(_, text)| !text.is_empty()) {
-            let mut list = List::from_bytes(text, "".into(), None, Attributes).expect("no root");
-            list.base = (!base.is_empty()).then(|| join(base, b"").into());
-            search.add_pattern_list(list, &mut names, base == top);
-        }
-        let mut found = Outcome::default();
-        found.initialize_with_selection(&names, wanted);
-        search.pattern_matching_relative_path(
-            path.into(),
-            Case::Sensitive,
-            Some(false),
-            &mut found,
-        );
-        let mut states = found.iter_selected().map(|it| it.assignment.state.to_owned());
-        Ok(Some(wanted.map(|_| states.next().unwrap_or(State::Unspecified))))
+        let in_dirs =
+            chain.iter().zip(&texts).map(|(it, texts)| (it.dir.clone(), texts[1].clone()));
+        Ok(in_dirs.chain([(chain[0].dir.clone(), texts[0][0].clone())]).collect())
     }
 
     async fn forbids_text_merges(&self, checkout: &Checkout) -> Result<bool> {

@@ -6,16 +6,18 @@
 //! names one inside it.
 
 use std::collections::BTreeSet;
+use std::io::Read;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use flate2::read::ZlibDecoder;
 use forklog_core::{Error, Reservation, Result};
-use forklog_git::index::{Entry as IndexEntry, Flags};
-use forklog_git::{Config, Conversion, GITLINK_MODE, Hash};
+use forklog_git::index::{Entry as IndexEntry, Flags, Stat};
+use forklog_git::{Config, Conversion, GITLINK_MODE, Hash, to_hex};
 use forklog_tree::{Entry, Kind, Quoted, Tree};
-use gix_attributes::State;
 
 use super::super::config;
+use super::super::layout::INDEX;
 use super::super::refs::Refs;
 use super::{Checkout, RULES_BYTES_MAX, Status, WorkTrees};
 use crate::files::{ITEM_BYTES, Memo};
@@ -42,6 +44,14 @@ pub enum Record {
     },
 }
 
+/// The blob that the index has for a file of the work tree.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Staged {
+    pub id: Vec<u8>,
+    /// Whether the stat data vouches for the file, so that git keeps the blob without a look.
+    pub is_trusted: bool,
+}
+
 pub struct Records {
     trees: WorkTrees,
     settings: Memo<Path, Arc<Settings>>,
@@ -54,6 +64,7 @@ struct Settings {
     /// The paths that a sparse checkout shows.
     sparse: Option<Globs>,
     excludes: Bytes,
+    attributes: Bytes,
 }
 
 impl Records {
@@ -81,7 +92,12 @@ impl Records {
                 Status::Internal => false,
                 Status::Ignored => is_tracked,
                 Status::Outside => true,
-                Status::Tracked => self.staged(dir).await?.is_none_or(|it| it.1 != GITLINK_MODE),
+                Status::Tracked => match self.staged(dir).await? {
+                    None => true,
+                    Some((_, mode, _)) => {
+                        mode != GITLINK_MODE && self.commit_in(dir).await?.is_none()
+                    }
+                },
                 Status::Untracked => self.commit_in(dir).await?.is_none(),
             })
     }
@@ -133,20 +149,73 @@ impl Records {
         Ok(Some(staged.map_or(Record::Nothing, |(id, mode, _)| Record::Object { id, mode })))
     }
 
-    /// The id of the object that the index has at `path`.
-    pub async fn staged_id(&self, path: &[u8]) -> Result<Option<Vec<u8>>> {
-        Ok(self.staged(path).await?.map(|it| it.0))
+    /// Of a conflict's entries it takes our side's, as git does to decide on line ends.
+    pub async fn staged_blob(&self, path: &[u8]) -> Result<Option<Staged>> {
+        let (files, checkout) = (&self.trees.files, self.checkout_of(path).await?);
+        let Some(checkout) = checkout else { return Ok(None) };
+        let Some(index) = self.trees.index(&checkout).await? else { return Ok(None) };
+        let is_ours = |it: &IndexEntry| matches!(it.flags.stage(), 0 | 2);
+        let Some(entry) = index.entries().at(relative(&checkout.top, path)).find(is_ours) else {
+            return Ok(None);
+        };
+        let written = files.inode_at(&join(&checkout.git_dir, INDEX)).await?;
+        let is_trusted =
+            files.inode_at(path).await?.zip(written).is_some_and(|((ino, file), index)| {
+                let actual = Stat::new(file.ctime, file.mtime, file.size, file.shown_number(ino));
+                // Each mount chooses the owner.
+                Stat { dev: 0, mode: 0, uid: 0, gid: 0, ..entry.stat } == actual
+                    && file.mtime.seconds < index.1.mtime.seconds
+            });
+        Ok(Some(Staged { id: entry.id.to_vec(), is_trusted }))
+    }
+
+    /// A blob of the repository that holds `path`, if it is in no pack and has at most `limit` bytes.
+    /// The caller answers for twice that much memory.
+    pub async fn loose_blob(&self, path: &[u8], id: &[u8], limit: u64) -> Result<Option<Bytes>> {
+        const HEADER_BYTES_MAX: u64 = 32;
+        let (files, hex) = (&self.trees.files, to_hex(id));
+        let Some(checkout) = self.checkout_of(path).await? else { return Ok(None) };
+        let name = format!("objects/{}/{}", &hex[..2], &hex[2..]);
+        let file = files.at(&join(&checkout.common_dir, name.as_bytes())).await?;
+        let Some(file) = file.filter(|it| it.is_regular()) else { return Ok(None) };
+        let (stored, mut object) = (file.read(files.chunks(), limit).await?, Vec::new());
+        _ = ZlibDecoder::new(&stored[..]).take(limit + HEADER_BYTES_MAX).read_to_end(&mut object);
+        let start = object.iter().position(|&byte| byte == 0).map_or(0, |end| end + 1);
+        let is_whole = object[..start] == *format!("blob {}\0", object.len() - start).as_bytes();
+        Ok(is_whole.then(|| Bytes::from(object).slice(start..)))
     }
 
     pub async fn conversion(&self, path: &[u8]) -> Result<Conversion> {
-        let Some(states) = self.trees.attributes_of(path, Conversion::ATTRIBUTES).await? else {
+        let settings = self.settings_of(path).await?;
+        let Some(attributes) = self.trees.attributes_of(path).await? else {
             let cause = format!("the attributes of {} are too many to read", Quoted(path));
             return Err(Error::invalid(cause));
         };
-        Ok(Conversion::new(
-            states.each_ref().map(State::as_ref),
-            &self.settings_of(path).await?.config,
-        ))
+        Ok(Conversion::of(path, &attributes, &settings.config))
+    }
+
+    /// Whether git may make another blob of the file at `path` in `new`, though its bytes are the same.
+    pub async fn may_convert_otherwise(&self, new: &Self, path: &[u8]) -> Result<bool> {
+        let (before, after) = (self.staged_blob(path).await?, new.staged_blob(path).await?);
+        let is_staged_alike = match (&before, &after) {
+            (None, _) => true,
+            (Some(_), None) => false,
+            (Some(old), Some(new)) if old.id != new.id || old.is_trusted && !new.is_trusted => {
+                false
+            }
+            (Some(old), Some(_)) if old.is_trusted => return Ok(false),
+            (Some(_), Some(_)) => true,
+        };
+        let (own, other) = (self.settings_of(path).await?, new.settings_of(path).await?);
+        if is_staged_alike
+            && own.config.settings() == other.config.settings()
+            && self.trees.attribute_files(path).await? == new.trees.attribute_files(path).await?
+        {
+            return Ok(false);
+        }
+        let (own, other) = (self.conversion(path).await?, new.conversion(path).await?);
+        // One filter makes one blob of one file.
+        Ok(own != other || !is_staged_alike && own.foreign.is_none())
     }
 
     /// The hash that names the object of `path`, if it is in a work tree.
@@ -181,16 +250,19 @@ impl Records {
     }
 
     /// Whether a work tree at `top` has the same rules for what is recorded in `new`, apart from its
-    /// `.gitignore` files.
+    /// `.gitignore` and `.gitattributes` files.
     pub async fn has_rules_of(&self, new: &Self, top: &[u8]) -> Result<bool> {
         let (Some(old), Some(other)) = (self.checkout_at(top).await?, new.checkout_at(top).await?)
         else {
             return Ok(true);
         };
         let (old, new) = (self.settings(&old).await?, new.settings(&other).await?);
-        let file_mode = |it: &Settings| it.config.boolean("core.filemode");
-        Ok((&old.sparse, &old.excludes, file_mode(&old))
-            == (&new.sparse, &new.excludes, file_mode(&new)))
+        let is_kept = |key| {
+            old.config.get(key).map(|it| &it.value) == new.config.get(key).map(|it| &it.value)
+        };
+        Ok((&old.sparse, &old.excludes, &old.attributes)
+            == (&new.sparse, &new.excludes, &new.attributes)
+            && ["core.filemode", "core.autocrlf"].into_iter().all(is_kept))
     }
 
     async fn checkout_of(&self, path: &[u8]) -> Result<Option<Arc<Checkout>>> {
@@ -269,7 +341,9 @@ impl Records {
             let sparse =
                 is_sparse.then(|| gix_ignore::parse(&shown, false).map(|it| it.0).collect());
             let excludes = files.read(&join(common_dir, b"info/exclude"), RULES_BYTES_MAX).await?;
-            Ok(Arc::new(Settings { config, sparse, excludes }))
+            let attributes =
+                files.read(&join(common_dir, b"info/attributes"), RULES_BYTES_MAX).await?;
+            Ok(Arc::new(Settings { config, sparse, excludes, attributes }))
         };
         self.settings.get(checkout.top.clone(), read).await
     }

@@ -6,7 +6,7 @@
 //! trees as a whole: one that was made, removed or moved. No step holds a whole path for each name.
 //!
 //! For a patch, the walk also visits what git may record differently although no file changed: the
-//! paths at which two indexes differ, and everything below a change to the ignore rules.
+//! paths at which two indexes differ, and everything below a change to ignore rules or attributes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -313,7 +313,8 @@ impl Walk<'_, '_> {
             dir.is_some_and(|dir| self.marked.contains_key(&(dir.ino, name.into())))
         };
         let is_whole = entries[0] != entries[1];
-        let has_new_ignores = is_marked(entries[1], ".gitignore");
+        let has_new_files_of_rules =
+            [".gitignore", ".gitattributes"].into_iter().any(|name| is_marked(entries[1], name));
         let git_dir = match entries[1] {
             Some(dir) => self.trees[1].lookup(dir.ino, b".git").await?,
             None => None,
@@ -325,7 +326,7 @@ impl Walk<'_, '_> {
         let is_hidden = self.restaged.contains(&self.path[..dir.path_len]);
         Ok(dir.is_rescanned
             || is_whole
-            || has_new_ignores
+            || has_new_files_of_rules
             || has_new_rules
             || is_hidden
             || dir.reached[0] != dir.reached[1])
@@ -377,12 +378,7 @@ impl Walk<'_, '_> {
             let mut change = Change::new(dir.index, name, entries);
             if let Some(git) = self.git {
                 let records = git.records(&self.path, entries, dir.reached).await?;
-                change.is_restaged = match &records {
-                    [Record::WorkTree { mode: old, .. }, Record::WorkTree { mode: new, .. }] => {
-                        old != new
-                    }
-                    [old, new] => old != new,
-                };
+                change.is_restaged = git.is_restaged(&self.path, &records).await?;
                 if records != [Record::Nothing, Record::Nothing] {
                     change.reached = dir.reached;
                 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_core::{Error, Reservation, Result};
 use forklog_git::{Conversion, GITLINK_MODE, Hash, to_hex};
-use forklog_merge::{Record, Records};
+use forklog_merge::{Record, Records, Staged};
 use forklog_tree::{Entry, Kind, Quoted, Tree};
 use gix_validate::path::component::{Mode, Options};
 
@@ -19,6 +19,8 @@ const FILE_BYTES_MAX: u64 = 1 << 30;
 const CONVERTED_BYTES_MAX: u64 = 32 << 20;
 /// The file, its blob, and a step in between.
 const CONVERSION_COPIES: u64 = 3;
+/// A staged blob that is read from the repository may be this much larger than its file.
+const STAGED_EXTRA_BYTES: u64 = 1 << 20;
 
 /// Whether git looks in a directory, in the old tree and in the new.
 pub type Reached = [bool; 2];
@@ -72,6 +74,23 @@ impl<'a> GitView<'a> {
         Ok(records)
     }
 
+    /// Whether git may record `path` otherwise in the two trees even if its files are the same.
+    pub async fn is_restaged(&self, path: &[u8], records: &[Record; 2]) -> Result<bool> {
+        Ok(match records {
+            [Record::WorkTree { mode: old, .. }, Record::WorkTree { mode: new, .. }] => {
+                old != new || self.may_convert_otherwise(path, records).await?
+            }
+            [old, new] => old != new,
+        })
+    }
+
+    async fn may_convert_otherwise(&self, path: &[u8], records: &[Record; 2]) -> Result<bool> {
+        let is_file =
+            |it| matches!(it, &Record::WorkTree { entry: Entry { kind: Kind::File, .. }, .. });
+        Ok(records.iter().all(is_file)
+            && Box::pin(self.sides[0].may_convert_otherwise(&self.sides[1], path)).await?)
+    }
+
     async fn have_repositories(&self, path: &[u8]) -> Result<[bool; 2]> {
         Ok([self.sides[0].has_repository(path).await?, self.sides[1].has_repository(path).await?])
     }
@@ -100,6 +119,7 @@ impl<'a> GitView<'a> {
         if let (Some(old), Some(new)) = (&old, &new)
             && old.is_of_kind(new)
             && old.contents.is_same(&new.contents).await?
+            && !self.may_convert_otherwise(path, &records).await?
         {
             // Only the mode can differ, so neither has to be converted or found.
             let same = |blob: &Blob| Some(Blob { mode: blob.mode, contents: Contents::EMPTY });
@@ -107,6 +127,14 @@ impl<'a> GitView<'a> {
         }
         let old = self.converted(0, path, old, None).await?;
         let new = self.converted(1, path, new, old.as_ref()).await?;
+        if let (Some(Blob { contents: Contents::Unknown(old), mode: before }), Some(new)) =
+            (&old, &new)
+            && matches!(&new.contents, Contents::Unknown(id) if id == old)
+        {
+            return Ok(
+                [*before, new.mode].map(|mode| Some(Blob { mode, contents: Contents::EMPTY }))
+            );
+        }
         let new = self.found(path, new, entries, old.as_ref()).await?;
         let old = self.found(path, old, entries, new.as_ref()).await?;
         match &new {
@@ -175,7 +203,7 @@ impl<'a> GitView<'a> {
         Ok(blob)
     }
 
-    /// Applies git's attributes to a file of the work tree. `old` stands for the blob that is staged.
+    /// Gives the blob that git makes of a file of the work tree. `old` may be the one that is staged.
     async fn converted(
         &self,
         side: usize,
@@ -186,38 +214,93 @@ impl<'a> GitView<'a> {
         let Some(Blob { mode, contents: file @ Contents::Stored { .. } }) = &blob else {
             return Ok(blob);
         };
-        let conversion = self.sides[side].conversion(path).await?;
-        if conversion == Conversion::default()
-            || file.size() >= FILE_BYTES_MAX
-            || conversion.foreign.is_none() && !may_change(file, &conversion).await?
+        let (conversion, size) = (self.sides[side].conversion(path).await?, file.size());
+        let staged = self.sides[side].staged_blob(path).await?;
+        // Git may have staged it under other attributes than it has now.
+        let is_trusted = staged.as_ref().is_some_and(|it| it.is_trusted);
+        let is_in_doubt = is_trusted && size <= CONVERTED_BYTES_MAX;
+        if size >= FILE_BYTES_MAX
+            || !is_in_doubt
+                && conversion.foreign.is_none()
+                && !may_change(file, &conversion).await?
         {
             return Ok(blob);
         }
-        // A file that was committed before it had its attributes is still as it was.
-        let staged_id = self.sides[side].staged_id(path).await?;
-        let is_staged = staged_id.is_some();
-        if is_staged && staged_id == Some(file.id(self.object_hash(path).await?).await?) {
+        let hash = self.object_hash(path).await?;
+        // A patch is for a clone, which has what was committed before it had its attributes.
+        if let Some(Staged { id, .. }) = &staged
+            && *id == file.id(hash).await?
+            && (side == 0
+                || is_trusted
+                || conversion.foreign.is_some()
+                || !may_change(file, &conversion.if_staged_as_is()).await?)
+        {
             return Ok(blob);
-        } else if conversion.foreign.is_some() || file.size() > CONVERTED_BYTES_MAX {
+        } else if conversion.foreign.is_some() || size > CONVERTED_BYTES_MAX {
             let attribute = conversion.foreign.unwrap_or("text");
-            let cause = format!(
-                "no patch can be given for {}, since git converts it (`{attribute}`)",
-                Quoted(path)
-            );
-            return Err(Error::invalid(cause).with_hint(ELSEWHERE));
+            return Err(refusal(path, &format!("git converts it (`{attribute}`)")));
         }
-        let old =
-            old.map(|it| &it.contents).filter(|it| is_staged && it.size() <= CONVERTED_BYTES_MAX);
-        let bytes = CONVERSION_COPIES * file.size() + old.map_or(0, Contents::size);
+        let bytes = CONVERSION_COPIES * size;
         self.job.charge(bytes).await?;
-        let staged = match old {
-            Some(old) => old.read(0..old.size()).await?,
-            None => Bytes::new(),
+        let text = file.read(0..size).await?;
+        let contents = match staged {
+            Some(Staged { id, is_trusted: true }) => {
+                made_of(&text, &id, hash).await?.unwrap_or(Contents::Unknown(id))
+            }
+            Some(Staged { id, .. }) if conversion.depends_on_staged(&text) => {
+                let staged = self.staged_text(side, path, &id, &text, old).await?;
+                Contents::Loaded(conversion.to_blob(&text, &staged).into())
+            }
+            _ => Contents::Loaded(conversion.to_blob(&text, b"").into()),
         };
-        let converted = conversion.to_blob(&file.read(0..file.size()).await?, &staged);
         self.job.refund(bytes);
-        Ok(Some(Blob { mode: *mode, contents: Contents::Loaded(converted.into()) }))
+        Ok(Some(Blob { mode: *mode, contents }))
     }
+
+    /// The blob `id`, which is staged for a file that now has `text`.
+    async fn staged_text(
+        &self,
+        side: usize,
+        path: &[u8],
+        id: &[u8],
+        text: &Bytes,
+        old: Option<&Blob<'a>>,
+    ) -> Result<Bytes> {
+        let (hash, limit) = (self.object_hash(path).await?, text.len() as u64 + STAGED_EXTRA_BYTES);
+        if let Some(Blob { contents, .. }) = old
+            && !matches!(contents, Contents::Unknown(_))
+            && contents.size() <= CONVERTED_BYTES_MAX
+            && contents.id(hash).await? == id
+        {
+            self.job.charge(contents.size()).await?;
+            let staged = contents.read(0..contents.size()).await;
+            self.job.refund(contents.size());
+            return staged;
+        } else if let Some(contents) = made_of(text, id, hash).await? {
+            return contents.read(0..contents.size()).await;
+        }
+        let cause = "its line ends depend on a staged blob that only git can read";
+        self.job.charge(2 * limit).await?;
+        let staged = self.sides[side].loose_blob(path, id, limit).await;
+        self.job.refund(2 * limit);
+        staged?.ok_or_else(|| refusal(path, cause))
+    }
+}
+
+/// The blob `id`, if git makes it of a file with this text under some attributes.
+async fn made_of<'a>(text: &Bytes, id: &[u8], hash: Hash) -> Result<Option<Contents<'a>>> {
+    for conversion in Conversion::OWN.into_iter().chain([Conversion::default()]) {
+        let blob = Contents::Loaded(conversion.to_blob(text, b"").into());
+        if blob.id(hash).await? == id {
+            return Ok(Some(blob));
+        }
+    }
+    Ok(None)
+}
+
+fn refusal(path: &[u8], cause: &str) -> Error {
+    Error::invalid(format!("no patch can be given for {}, since {cause}", Quoted(path)))
+        .with_hint(ELSEWHERE)
 }
 
 const ELSEWHERE: &str = "name other paths to compare, or run `git diff` in the session";
@@ -231,6 +314,9 @@ fn hidden(path: &[u8]) -> Error {
 }
 
 async fn may_change(file: &Contents<'_>, conversion: &Conversion) -> Result<bool> {
+    if *conversion == Conversion::default() {
+        return Ok(false);
+    }
     let mut may_change = false;
     for piece in file.pieces() {
         let part = file.read(piece).await?;
