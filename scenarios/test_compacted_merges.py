@@ -1,6 +1,6 @@
 """Compaction changes no merge's result."""
 
-from harness import TRIGGER, Cluster, known_issue, promise, sh
+from harness import TRIGGER, Cluster, promise, sh
 
 # An output that is older than its input, and of a size that is saved inside a record.
 STALE = "seq 300 > main.o; echo new > main.c; touch -d @2000 main.o; touch -d @3000 main.c"
@@ -26,11 +26,6 @@ def compact(cluster: Cluster, session: str, position: int) -> None:
         cluster.call("gc")
 
 
-@known_issue(
-    harm="wrong answer",
-    text="After compaction, a second merge into an idle target is no fast-forward, so files get one"
-    " time and `make` keeps a stale output.",
-)
 def test_compaction_keeps_a_fast_forward(cluster: Cluster) -> None:
     target = cluster.create()
     (worker,) = cluster.call("fork", target)["children"]
@@ -41,11 +36,6 @@ def test_compaction_keeps_a_fast_forward(cluster: Cluster) -> None:
     promise(is_output_stale(cluster, target))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="After a fork has been compacted, as 32 saves cause, a merge dates a small file that"
-    " nobody touched anew, and `make` keeps it though it is stale.",
-)
 def test_compaction_touches_no_file(cluster: Cluster) -> None:
     repository = "git init -q; echo old > main.c; git add main.c"
     parent = cluster.create(

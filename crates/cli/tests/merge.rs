@@ -200,6 +200,48 @@ fn an_excluded_edit_survives_collection_and_a_merge_back() {
 }
 
 #[test]
+fn long_lists_of_exclusions_stop_no_collection() {
+    let cluster = Cluster::start();
+    let (root, [trunk]) = family(&cluster);
+    let winners = cluster.fork(&root, 8);
+    let long = r#"$(for it in $(seq 200); do printf -- '--exclude /%0240d/%0240d/%0240d/%0240d ' $it 0 0 0; done)"#;
+    for winner in &winners {
+        cluster.edit(winner, "echo 1 > a; echo 1 > b");
+        cluster.ok(&format!("merge {winner} --into {trunk} --exclude /a {long}"));
+    }
+    let next = cluster.fork(&trunk, 1).remove(0);
+    cluster.edit(&next, "echo 2 > b");
+    cluster.sh(&format!("forklog delete {trunk}; forklog gc"));
+
+    cluster.ok(&format!("merge {} --into {next}", winners[3]));
+    assert_eq!(cluster.edit(&next, SHOW), "a:1 b:2 d/x:d/x");
+}
+
+#[test]
+fn a_merge_that_brings_only_history_is_recorded() {
+    let cluster = Cluster::start();
+    for through_a_fork in [false, true] {
+        let (_, [own, other, joint]) = family(&cluster);
+        cluster.edit(&other, "echo 1 > a");
+        let mount = cluster.resume(&own, "");
+        cluster.within(&mount, "echo 1 > b");
+        cluster.sync(&mount);
+        cluster.within(&mount, "echo 1 > a");
+        cluster.pause(&mount);
+        // The joint session ends with the very files of `own`, and has as many records.
+        cluster.ok(&format!("merge {own} --into {joint}"));
+        let mut source = cluster.ok(&format!("merge {other} --into {joint}"));
+        if through_a_fork {
+            source = cluster.fork(&source, 1).remove(0);
+        }
+        cluster.ok(&format!("merge {source} --into {own}"));
+        cluster.edit(&other, "echo a > a");
+        cluster.ok(&format!("merge {other} --into {own}"));
+        assert_eq!(cluster.edit(&own, SHOW), "a:a b:1 d/x:d/x");
+    }
+}
+
+#[test]
 fn families_of_one_base_merge_back_and_forth() {
     let cluster = Cluster::start();
     let base = cluster.base(FILES);

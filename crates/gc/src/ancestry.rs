@@ -21,6 +21,8 @@ use imbl::OrdSet;
 const POLICIES_MAX: usize = 4;
 /// Splicing a line puts all its links into one row, so a line with more waits until they dwindle.
 const SPLICED_ROWS_MAX: usize = 1024;
+/// Each link carries its exclusions, and the ledger takes no row of over a mebibyte.
+const SPLICED_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Pruned {
@@ -41,23 +43,36 @@ pub fn prune(
     let graph = Graph::new(family, links, retained);
     let mut ancestors = graph.possible_ancestors();
     ancestors.extend(graph.ways_to_origins(&ancestors));
-    let mut tops = BTreeMap::new();
-    for point in retained.keys().chain(&ancestors).chain(&graph.crowded_tops(links)) {
-        let top = tops.entry(point.session).or_insert((point.position, 0));
-        if point.position >= top.0 {
-            *top = (point.position, graph.depths[point]);
+    let splice = |is_kept: &dyn Fn(SessionId) -> bool| {
+        let (mut tops, reached) = (BTreeMap::new(), graph.reached());
+        let kept = reached.iter().filter(|point| is_kept(point.session));
+        for point in retained.keys().chain(&ancestors).chain(kept) {
+            let top = tops.entry(point.session).or_insert((point.position, 0));
+            if point.position >= top.0 {
+                *top = (point.position, graph.depths[point]);
+            }
         }
-    }
-    let splicer = Splicer { family, links, tops };
-    let mut pruned = Pruned { ancestors, ..Pruned::default() };
+        Splicer { family, links, tops }.splice()
+    };
+    // Keeping a line costs only its rows of links. If a spliced row would be too large, the lines
+    // with exclusions stay, and if that is not enough all do, so that no row changes.
+    let (mut rows, mut excluding) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
     for (point, row) in links {
-        if !splicer.survives(*point) {
-            pruned.removed.push(*point);
-        } else if !row.0.iter().all(|link| splicer.survives(link.to)) {
-            pruned.rewritten.insert(*point, splicer.bypass(point.session, row));
-        }
+        *rows.entry(point.session).or_default() += 1;
+        excluding.extend(row.0.iter().any(|it| !it.policies.is_empty()).then_some(point.session));
     }
-    pruned
+    let is_crowded = |session| rows.get(&session) > Some(&SPLICED_ROWS_MAX);
+    let pruned = splice(&is_crowded)
+        .or_else(|| splice(&|session| is_crowded(session) || excluding.contains(&session)))
+        .or_else(|| splice(&|_| true));
+    Pruned { ancestors, ..pruned.expect("every link that is reached leads to a kept line") }
+}
+
+/// About what a row takes in the ledger.
+pub fn bytes_of(row: &Links) -> usize {
+    const LINK_BYTES: usize = 64;
+    let globs = row.0.iter().flat_map(|link| &link.policies).flat_map(|it| &it.exclude);
+    row.0.len() * LINK_BYTES + globs.map(|glob| glob.len() + 2).sum::<usize>()
 }
 
 /// Each with the policies on the way to it.
@@ -183,14 +198,6 @@ impl<'a> Graph<'a> {
         }
         reached
     }
-
-    /// The reached points of lines that have too many links to splice.
-    fn crowded_tops(&self, links: &BTreeMap<Point, Links>) -> Vec<Point> {
-        let mut rows = BTreeMap::<_, usize>::new();
-        links.keys().for_each(|point| *rows.entry(point.session).or_default() += 1);
-        let is_crowded = |point: &Point| rows.get(&point.session) > Some(&SPLICED_ROWS_MAX);
-        self.reached().into_iter().filter(is_crowded).collect()
-    }
 }
 
 /// Each line survives up to its *top*, the last point that something needs.
@@ -202,6 +209,23 @@ struct Splicer<'a> {
 }
 
 impl Splicer<'_> {
+    /// It is `None` if a row would grow too large.
+    fn splice(&self) -> Option<Pruned> {
+        let mut pruned = Pruned::default();
+        for (point, row) in self.links {
+            if !self.survives(*point) {
+                pruned.removed.push(*point);
+            } else if !row.0.iter().all(|link| self.survives(link.to)) {
+                let spliced = self.bypass(point.session, row);
+                if bytes_of(&spliced) > SPLICED_BYTES_MAX.max(bytes_of(row)) {
+                    return None;
+                }
+                pruned.rewritten.insert(*point, spliced);
+            }
+        }
+        Some(pruned)
+    }
+
     /// What lies beyond another family's point cannot be seen from here, so those all do.
     fn survives(&self, point: Point) -> bool {
         point.session.family != self.family

@@ -17,6 +17,7 @@ use forklog_ledger::sessions::Session;
 use forklog_log::View;
 use forklog_protocol::api::Point;
 
+use crate::ancestry::bytes_of;
 use crate::batches::Batches;
 use crate::limits::Charge;
 use crate::selection::{Decision, Selection};
@@ -25,6 +26,8 @@ use crate::{Claims, Collector};
 pub(crate) const ALL_SESSIONS: RangeInclusive<u64> = 0..=u64::MAX;
 const BORROWED_BYTES: usize = 64;
 const FOLD_BYTES: usize = 512;
+/// A whole batch of larger rows of links could be more than one transaction takes.
+const LARGE_ROW_BYTES: usize = 16 << 10;
 
 /// A root, and the last record of a tail on it.
 pub(crate) type State = (ChunkRef, Point);
@@ -221,6 +224,9 @@ impl<'a> Plan<'a> {
             match links.0.is_empty() {
                 true => batches.next().await?.unset::<Links>(*at).await?,
                 false => batches.next().await?.set(*at, links).await?,
+            }
+            if bytes_of(links) > LARGE_ROW_BYTES {
+                batches.stage()?;
             }
         }
         for at in &self.decision.graph.removed {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use forklog_core::{Position, Result};
 use forklog_protocol::api::{MergePolicy, Point};
 
-use crate::Exclusion;
+use crate::{Exclusion, State};
 
 /// A fork or a merge. Besides these, a point descends from the earlier points of its session.
 #[derive(Clone, Debug)]
@@ -173,6 +173,23 @@ pub async fn newest_common_ancestors(
         }
     }
     Ok(answers)
+}
+
+/// Whether `point` is `ancestor`, or leads to it through the starts of forks alone. It then has no
+/// history that the ancestor lacks. An equal position does not show that, but for position 0.
+pub async fn is_only_forked_from(
+    graph: &impl Graph,
+    mut point: Point,
+    ancestor: &State,
+) -> Result<bool> {
+    while point.position == ancestor.position {
+        if point.position == Position(0) || Some(point.session) == ancestor.session {
+            return Ok(true);
+        }
+        let Some(origin) = graph.forked_from(point).await? else { break };
+        point = origin;
+    }
+    Ok(false)
 }
 
 async fn search(

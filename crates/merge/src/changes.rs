@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeSet, HashSet};
 
+use bytes::Bytes;
 use forklog_core::Result;
 use forklog_tree::{Difference, Entry, Ino, Key, Kind, Link};
 use futures::TryStreamExt;
-use futures::future::try_join3;
+use futures::future::{try_join, try_join3};
 
 use crate::files::Files;
 use crate::globs::Matcher;
@@ -17,6 +18,8 @@ use crate::path::{Path, check_count, is_near_limit};
 struct Batch {
     /// Inodes that both trees have. The names of any other lie at or below a differing entry.
     edited: Vec<Ino>,
+    /// Those whose own keys are equal. Compaction stores the same bytes in other extents.
+    stored_otherwise: Vec<Ino>,
     removed: Vec<(Link, Entry)>,
     added: Vec<(Link, Entry)>,
 }
@@ -43,13 +46,44 @@ pub async fn outermost_changes(old: &Files, new: &Files) -> Result<BTreeSet<Path
     Ok(find(old, new).await?.0)
 }
 
+/// Whether the trees have the very same files, times and all, however their bytes are stored.
+pub async fn are_identical(old: &Files, new: &Files) -> Result<bool> {
+    let (left, right) = (old.tree().raw(), new.tree().raw());
+    let extent_of = |key: &Bytes| match Key::decode(key)? {
+        Key::Extent { ino, .. } => Ok(Some(ino)),
+        _ => Result::Ok(None),
+    };
+    if let Some(key) = left.quick_difference(right).await?
+        && extent_of(&key)?.is_none()
+    {
+        return Ok(false);
+    }
+    let (mut differences, mut inos) = (left.differences(right), BTreeSet::new());
+    while let Some(batch) = differences.try_next().await? {
+        for difference in batch {
+            let Some(ino) = extent_of(&difference.key)? else { return Ok(false) };
+            inos.insert(ino);
+        }
+        check_count(inos.len())?;
+    }
+    let inos = Vec::from_iter(inos);
+    Ok(!in_batches(&inos, |ino| is_same_file(old, new, *ino)).await?.contains(&false))
+}
+
+async fn is_same_file(old: &Files, new: &Files, ino: Ino) -> Result<bool> {
+    let (before, after) = try_join(old.load(ino), new.load(ino)).await?;
+    before.same_as(&after, new.chunks()).await
+}
+
 /// The outermost changes, and the directories among them that only each tree has there.
 async fn find(old: &Files, new: &Files) -> Result<(BTreeSet<Path>, [Vec<(Path, Ino)>; 2])> {
     let mut reader = Reader::default();
     let (mut paths, mut one_sided) = (BTreeSet::new(), [Vec::new(), Vec::new()]);
     let mut differences = old.tree().raw().differences(new.tree().raw());
     while let Some(differences) = differences.try_next().await? {
-        let Batch { edited, removed, added } = reader.read(differences)?;
+        let Batch { mut edited, stored_otherwise, removed, added } = reader.read(differences)?;
+        let are_same = in_batches(&stored_otherwise, |ino| is_same_file(old, new, *ino)).await?;
+        edited.extend(stored_otherwise.iter().zip(are_same).filter(|it| !it.1).map(|it| *it.0));
         let (edited, removed, added) = try_join3(
             in_batches(&edited, |ino| new.paths_of(*ino)),
             in_batches(&removed, |(link, entry)| locate(link, *entry, old)),
@@ -127,6 +161,9 @@ impl Reader {
                 }
                 Key::Link { .. } => {}
                 _ if is_one_sided || self.last_edited == Some(key.ino()) => {}
+                Key::Extent { ino, .. } => {
+                    batch.stored_otherwise.push(*self.last_edited.insert(ino))
+                }
                 _ => batch.edited.push(*self.last_edited.insert(key.ino())),
             }
         }

@@ -8,8 +8,8 @@
 //! inputs than the result has, even from an edit that was since undone. So a merge that brings one
 //! also dates whatever either side has touched, in two [`Rank`]s below the stamp. Untracked files
 //! may be inputs of ignored ones or outputs of tracked ones, so they come in between. Each rank
-//! keeps its order, since git may track a generated file as well as its input. What an earlier
-//! merge of a [`Series`] has dated stays as it is.
+//! keeps its order, since git may track a generated file as well as its input. For the same reason a
+//! tracked file that only the source touched takes along those that are newer in the target.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,11 +17,12 @@ use forklog_core::{Result, Timestamp};
 use forklog_tree::{Ino, Inode, Kind};
 use futures::FutureExt;
 
+use crate::files::Files;
 use crate::git::{Git, Status};
 use crate::ignored::Origins;
 use crate::path::{Path, parents};
 use crate::row::{Outcome, Row, Side};
-use crate::series::{Ancestors, Rank, Series, names_of};
+use crate::stamp::{Rank, with_room};
 use crate::table::Table;
 use crate::{Ancestry, in_batches};
 
@@ -49,31 +50,16 @@ pub struct Dates {
     pub unchanged: BTreeMap<Ino, (Inode, Date)>,
     /// The whole seconds in which a cache may have seen other bytes of the same size.
     pub seconds_to_avoid: BTreeSet<i64>,
-    /// Set if the merge dates all that was touched.
-    renewal: Option<Renewal>,
     /// Under the preset, the tracked files that differ from the side's. Those that stay as the
     /// target has them come with their inodes.
     written: BTreeMap<Path, Option<Ino>>,
 }
 
-struct Renewal {
-    ancestors: Ancestors,
-    /// The time of the newest file that the source touched.
-    source_time: Timestamp,
-    /// Whether the source is the side of some work tree.
-    reorders: bool,
-    /// Whether it knows the target's changes. If not, it needs a series that has dated them all.
-    has_looked: bool,
-}
-
 /// Turns the dates of one merge into times.
 pub struct Times {
-    earlier: Option<Series>,
-    reorders: bool,
     ranked: BTreeMap<Date, Timestamp>,
     written: u32,
-    /// With this merge.
-    pub series: Series,
+    pub stamp: Timestamp,
 }
 
 /// A path that a side has written, touched or removed.
@@ -96,41 +82,72 @@ impl Dates {
         table: &mut Table<'_, impl Ancestry>,
         git: &Git,
         origins: &Origins,
-        series: Option<&Series>,
+        base: &Files,
     ) -> Result<Self> {
         let mut dates = Self::default();
-        let brings_untracked = dates.date_changes(&Facts { table, git, origins }).await?;
+        let oldest_untracked = dates.date_changes(&Facts { table, git, origins }).await?;
         let is_brought_index = |(path, row): &(&Path, &Row)| {
             git.is_index(path) && row.changes_target() && row.result().is_some()
         };
         let indexes =
             Vec::from_iter(table.rows.iter().filter(is_brought_index).map(|it| it.0.clone()));
-        let (reorders, ancestors) = (origins.has_source(), names_of(table.usual_states()));
-        let (renews, must_look) = (brings_untracked || reorders, reorders || !indexes.is_empty());
-        if renews {
-            let touched = touched_in_source(table);
-            dates.renew(&Facts { table, git, origins }, &touched).await?;
-            let sources = table.rows.values().filter_map(|row| row.source.as_ref());
-            let source_time = sources.map(|it| it.inode.mtime).max().unwrap_or_default();
-            dates.renewal = Some(Renewal { ancestors, source_time, reorders, has_looked: false });
-        }
-        if !must_look && (!renews || series.is_some_and(|it| dates.can_continue(it))) {
+        let renews = oldest_untracked.is_some() || origins.has_source();
+        if !renews && indexes.is_empty() {
             return Ok(dates.in_gits_order());
         }
 
-        let reads = (!must_look).then(|| table.sides.target.reads());
-        let touched = touched_in_target(table, git, origins, renews).await?;
+        let ancestors = table.usual_ancestors();
+        let touched = touched_in_target(table, git, origins, renews, &ancestors).await?;
         let facts = Facts { table, git, origins };
         dates.date_indexes(&facts, indexes, &touched).await?;
-        if let Some(renewal) = &mut dates.renewal {
-            renewal.has_looked = true;
+        if renews {
+            let in_source = touched_in_source(&facts, oldest_untracked).await?;
+            dates.renew(&facts, &in_source).await?;
             dates.renew(&facts, &touched).await?;
-        }
-        // A plan that follows its target drops what it found here, so it does not rest on it.
-        if let Some(reads) = reads {
-            table.sides.target.forget_reads_after(reads);
+            let overtaken =
+                dates.overtaken(table, git, origins, base, &in_source, &touched).await?;
+            dates.renew(&Facts { table, git, origins }, &overtaken).await?;
         }
         Ok(dates.in_gits_order())
+    }
+
+    /// A tracked file that only the source touched may be an output that the target has yet to make
+    /// again. So it must not rise above an input that neither side touched. These are the tracked
+    /// files that it would pass, of those that have changed since the base.
+    async fn overtaken(
+        &self,
+        table: &mut Table<'_, impl Ancestry>,
+        git: &Git,
+        origins: &Origins,
+        base: &Files,
+        in_source: &[Touched],
+        in_target: &[Touched],
+    ) -> Result<Vec<Touched>> {
+        let own = BTreeSet::from_iter(in_target.iter().map(|it| &it.path));
+        let rising = in_source.iter().filter(|it| !it.is_dir() && !own.contains(&it.path));
+        let mut oldest = None;
+        for Touched { path, target, .. } in rising {
+            let Some((inode, date)) = target.and_then(|(ino, _)| self.unchanged.get(&ino)) else {
+                continue;
+            };
+            if matches!(date, Date::Ranked(Rank::Kept, _))
+                && origins.side(git, path).await? == Side::Target
+            {
+                oldest = oldest.into_iter().chain([inode.mtime]).min();
+            }
+        }
+        let Some(oldest) = oldest else { return Ok(Vec::new()) };
+        let mut overtaken = Vec::new();
+        for it in touched_in_target(table, git, origins, false, std::slice::from_ref(base)).await? {
+            if it.time > oldest
+                && it.target.is_some_and(|(ino, _)| !self.unchanged.contains_key(&ino))
+                && git.status(&it.path, it.is_dir()).await? == Status::Tracked
+                && origins.side(git, &it.path).await? == Side::Target
+            {
+                overtaken.push(it);
+            }
+        }
+        Ok(overtaken)
     }
 
     /// Git writes files in the order of their paths, and a directory changes after the files in it.
@@ -146,75 +163,29 @@ impl Dates {
         self
     }
 
-    /// Keeps only what is known of these inodes, since the target's other changes may be outdated.
-    pub fn forget_target(&mut self, is_kept: impl Fn(Ino) -> bool) {
-        self.unchanged.retain(|ino, _| is_kept(*ino));
-        if let Some(renewal) = &mut self.renewal {
-            renewal.has_looked = false;
-        }
-    }
-
-    pub fn needs_series(&self) -> bool {
-        self.renewal.as_ref().is_some_and(|it| !it.has_looked)
-    }
-
-    pub fn can_continue(&self, series: &Series) -> bool {
-        let has_room = |(rank, dates): (Rank, Vec<Date>)| series.has_room_for(rank, dates.len());
-        let is_late_enough = |it: &Renewal| {
-            it.source_time < series.start()
-                && (it.has_looked || series.is_complete_since(&it.ancestors))
-        };
-        self.renewal.as_ref().is_none_or(is_late_enough)
-            && self.ranks(Some(series)).into_iter().all(has_room)
-    }
-
-    pub fn renews(&self) -> bool {
-        self.renewal.is_some()
-    }
-
     /// Of a changed file's several names, the one that is most likely an input decides.
     pub fn of(&self, paths: &[Path]) -> Date {
         let date = |path| self.changed.get(path).copied().unwrap_or(Date::Stamp);
         paths.iter().map(date).max().unwrap_or(Date::Stamp)
     }
 
-    /// `earlier` is a series that it [can continue](Self::can_continue).
-    pub fn times(&self, stamp: Timestamp, earlier: Option<Series>) -> Times {
-        let written = self.written.len() as u32;
-        let mut series =
-            earlier.as_ref().map_or(Series::new(stamp), |it| it.continued(stamp, written));
-        let mut ranked = BTreeMap::new();
-        for (rank, dates) in self.ranks(earlier.as_ref()) {
-            let times = series.take(rank, dates.len());
-            ranked.extend(dates.into_iter().zip(times));
+    pub fn times(&self, stamp: Timestamp) -> Times {
+        let (stamp, mut ranked) = (with_room(stamp), BTreeMap::new());
+        let dates = BTreeSet::from_iter(
+            self.changed.values().chain(self.unchanged.values().map(|it| &it.1)),
+        );
+        for rank in [Rank::Untracked, Rank::Kept] {
+            let own = dates.iter().filter(|it| matches!(it, Date::Ranked(own, _) if *own == rank));
+            ranked.extend(own.clone().map(|it| **it).zip(rank.times(stamp, own.count())));
         }
-        if let Some(renewal) = &self.renewal {
-            series.complete(renewal.ancestors.clone());
-        }
-        Times { earlier, reorders: self.reorders(), ranked, written, series }
+        Times { ranked, written: self.written.len() as u32, stamp }
     }
 
-    /// The dates that each rank needs times for, in order.
-    fn ranks(&self, earlier: Option<&Series>) -> BTreeMap<Rank, Vec<Date>> {
-        let is_due = |(inode, date): &&(Inode, Date)| {
-            !is_dated(earlier, self.reorders(), *date, inode.mtime)
-        };
-        let due = self.unchanged.values().filter(is_due).map(|(_, date)| date);
-        let mut ranks = BTreeMap::<Rank, Vec<Date>>::new();
-        for date in BTreeSet::from_iter(self.changed.values().chain(due)) {
-            if let Date::Ranked(rank, _) = date {
-                ranks.entry(*rank).or_default().push(*date);
-            }
-        }
-        ranks
-    }
-
-    fn reorders(&self) -> bool {
-        self.renewal.as_ref().is_some_and(|it| it.reorders)
-    }
-
-    /// Says whether the merge brings a file that git does not track.
-    async fn date_changes(&mut self, facts: &Facts<'_, '_, impl Ancestry>) -> Result<bool> {
+    /// Of the files that the merge brings and git does not track, it gives the oldest time in the source.
+    async fn date_changes(
+        &mut self,
+        facts: &Facts<'_, '_, impl Ancestry>,
+    ) -> Result<Option<Timestamp>> {
         // A new name changes a file and its directory, so its old names have a say in their dates.
         let (mut files, mut dirs) = (Vec::new(), BTreeSet::new());
         for (path, row) in facts.table.rows.iter().rev() {
@@ -232,7 +203,7 @@ impl Dates {
         let has_repository = files.iter().zip(&looks).any(|((.., file), (status, _))| {
             !file.is_dir() && !matches!(status, Status::Ignored | Status::Outside)
         });
-        let mut brings_untracked = false;
+        let mut oldest_untracked = None;
         for ((path, row, file), (status, side)) in files.into_iter().zip(looks) {
             let is_made = matches!(row.outcome, Outcome::Make(_));
             if is_made {
@@ -268,10 +239,13 @@ impl Dates {
                 }
                 Status::Tracked | Status::Internal => continue,
             };
-            brings_untracked |= status > Status::Tracked && !file.is_dir() && row.changes_target();
+            if status > Status::Tracked && !file.is_dir() && row.changes_target() {
+                let written = row.source.as_ref().unwrap_or(file).inode.mtime;
+                oldest_untracked = oldest_untracked.into_iter().chain([written]).min();
+            }
             self.changed.insert(path.clone(), date);
         }
-        Ok(brings_untracked)
+        Ok(oldest_untracked)
     }
 
     /// Git trusts an entry whose stat data matches, unless the file is as new as the index. The
@@ -367,28 +341,11 @@ impl Times {
             Date::At(time) => time,
             Date::Ranked(..) => self.ranked[&date],
             Date::Written(index) => {
-                let stamp = self.series.stamp();
-                Timestamp { nanos: stamp.nanos - (self.written - index), ..stamp }
+                Timestamp { nanos: self.stamp.nanos - (self.written - index), ..self.stamp }
             }
-            Date::Stamp => self.series.stamp(),
+            Date::Stamp => self.stamp,
         }
     }
-
-    /// For a file that stays as it is. It is `None` if an earlier merge has dated it.
-    pub fn renewed(&self, date: Date, own: Timestamp) -> Option<Timestamp> {
-        let is_due = !is_dated(self.earlier.as_ref(), self.reorders, date, own);
-        is_due.then(|| self.of(date, own))
-    }
-}
-
-/// Taking the source's outputs puts the tracked files in a new order, which no earlier merge knew.
-fn is_dated(earlier: Option<&Series>, reorders: bool, date: Date, own: Timestamp) -> bool {
-    earlier.is_some_and(|series| match date {
-        Date::Ranked(rank, _) if rank == Rank::Untracked || !reorders => {
-            series.has_given(own, rank)
-        }
-        _ => false,
-    })
 }
 
 /// What is known of a touched path.
@@ -442,6 +399,7 @@ async fn touched_in_target(
     git: &Git,
     origins: &Origins,
     enters_untracked: bool,
+    since: &[Files],
 ) -> Result<Vec<Touched>> {
     let is_wanted = |path: Path, is_dir: bool| {
         let answer = async move {
@@ -456,7 +414,7 @@ async fn touched_in_target(
         };
         answer.boxed()
     };
-    let paths = table.target_changes_where(&table.usual_ancestors(), is_wanted).await?;
+    let paths = table.target_changes_where(since, is_wanted).await?;
     let (paths, target) = (Vec::from_iter(paths.into_keys()), &table.sides.target);
     target.job().charge(paths.len() as u64 * TOUCHED_BYTES).await?;
     let inodes = in_batches(&paths, |path| target.inode_at(path)).await?;
@@ -467,12 +425,22 @@ async fn touched_in_target(
     Ok(paths.into_iter().zip(inodes).map(touched).collect())
 }
 
-/// Only those that stay as the target has them.
-fn touched_in_source(table: &Table<'_, impl Ancestry>) -> Vec<Touched> {
-    let touched = table.touched_in_source.iter().filter_map(|path| {
-        let row = Some(&table.rows[path]).filter(|row| !row.changes_target())?;
-        let target = row.target.as_ref().map(|it| (it.ino, it.inode));
-        Some(Touched { path: path.clone(), target, time: row.source.as_ref()?.inode.mtime })
-    });
-    touched.collect()
+/// Only those that stay as the target has them. A tracked file that the source last touched before
+/// it wrote any of the untracked files is left out, since those have all seen it as it is.
+async fn touched_in_source(
+    facts: &Facts<'_, '_, impl Ancestry>,
+    oldest_untracked: Option<Timestamp>,
+) -> Result<Vec<Touched>> {
+    let mut found = Vec::new();
+    for path in &facts.table.touched_in_source {
+        let row = &facts.table.rows[path];
+        let Some(source) = row.source.as_ref().filter(|_| !row.changes_target()) else { continue };
+        let (target, time) = (row.target.as_ref().map(|it| (it.ino, it.inode)), source.inode.mtime);
+        let is_seen = !row.differs
+            && !source.is_dir()
+            && oldest_untracked.is_some_and(|it| time.max(source.inode.ctime) < it)
+            && facts.look_at(path, false).await? == (Status::Tracked, Side::Target);
+        found.extend((!is_seen).then(|| Touched { path: path.clone(), target, time }));
+    }
+    Ok(found)
 }

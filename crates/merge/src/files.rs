@@ -76,15 +76,6 @@ impl Files {
         &self.0.job
     }
 
-    pub fn reads(&self) -> ReadSet {
-        self.0.reads.lock().clone()
-    }
-
-    /// Forgets what was read since [`reads`](Self::reads) gave this.
-    pub fn forget_reads_after(&self, reads: ReadSet) {
-        *self.0.reads.lock() = reads;
-    }
-
     /// What has been read so far, and the tree for reads that nothing will ask about.
     pub fn finish(&self) -> (ReadSet, Tree) {
         (std::mem::take(&mut self.0.reads.lock()), self.0.tree.clone())

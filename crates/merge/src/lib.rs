@@ -31,7 +31,6 @@ mod read_set;
 mod resolve;
 mod row;
 mod scratch;
-mod series;
 mod stamp;
 mod structure;
 mod table;
@@ -47,7 +46,7 @@ use forklog_protocol::api::{Conflict, Decision, FilePath, Rule};
 use forklog_tree::{Chunks, Tree};
 use futures::future::BoxFuture;
 
-pub use ancestors::{Graph, Link, last_links_among, newest_common_ancestors};
+pub use ancestors::{Graph, Link, is_only_forked_from, last_links_among, newest_common_ancestors};
 pub use exclusion::Exclusion;
 pub use file::File;
 pub use git::{Record, Records, Staged, Status, WorkTrees};
@@ -55,8 +54,7 @@ pub use left_behind::LeftBehind;
 pub use lineage::{Ancestry, State};
 pub use lines::merge_lines;
 pub use policy::Policy;
-pub use series::Series;
-pub use stamp::choose_stamp;
+pub use stamp::{choose_stamp, newest_time};
 pub use write::Rewrite;
 
 use crate::batches::in_batches;
@@ -74,14 +72,14 @@ pub struct Inputs<'a, A> {
     pub job: &'a Arc<Reservation>,
     pub source: &'a State,
     pub target: &'a State,
+    /// What both sessions were created from.
+    pub base: &'a Snapshot,
     pub ancestry: &'a A,
     pub policy: &'a Policy,
     /// Names the git refs that keep the source's commits.
     pub source_session: SessionId,
     /// False if the target is about to move, so that the plan can follow it.
     pub may_fast_forward: bool,
-    /// What the merge that made the target's head gave, if nothing has run there or shares it.
-    pub series: Option<&'a Series>,
 }
 
 pub struct Plan {
@@ -115,12 +113,7 @@ impl Plan {
 
     /// The plan for a later state of its target, if the records since then changed nothing that it
     /// read. That is the plan that would be made anew, at a small part of the cost.
-    pub async fn follow(
-        self,
-        target: &State,
-        series: Option<&Series>,
-        ancestry: &impl Ancestry,
-    ) -> Result<Option<Self>> {
+    pub async fn follow(self, target: &State, ancestry: &impl Ancestry) -> Result<Option<Self>> {
         let (Action::Rewrite(rewrite), Some(basis)) = (self.action, &self.basis) else {
             return Ok(None);
         };
@@ -135,7 +128,7 @@ impl Plan {
         {
             return Ok(None);
         }
-        let rewrite = rewrite.after(records).await?.and_then(|it| it.within(series));
+        let rewrite = rewrite.after(records).await?;
         Ok(rewrite.map(|it| Self { action: Action::Rewrite(Box::new(it)), basis: None, ..self }))
     }
 
@@ -153,19 +146,10 @@ impl Plan {
 
 /// Works out a merge. It writes nothing, and the same inputs always give the same plan.
 pub fn plan(inputs: Inputs<'_, impl Ancestry>) -> BoxFuture<'_, Result<Plan>> {
-    Box::pin(async move {
-        match run_passes(&inputs, inputs.series).await? {
-            Some(plan) => Ok(plan),
-            None => Ok(run_passes(&inputs, None).await?.expect("it counted on no series")),
-        }
-    })
+    Box::pin(async move { run_passes(&inputs).await })
 }
 
-/// It is `None` if the plan counted on `series`, and in the end cannot continue it.
-async fn run_passes(
-    inputs: &Inputs<'_, impl Ancestry>,
-    series: Option<&Series>,
-) -> Result<Option<Plan>> {
+async fn run_passes(inputs: &Inputs<'_, impl Ancestry>) -> Result<Plan> {
     let Inputs { chunks, job, source, target, ancestry, policy, source_session, .. } = *inputs;
     let fast_forward = Plan::new(Action::FastForward, Vec::new());
     let lineage = Lineage::new(chunks, job, ancestry).await?;
@@ -175,13 +159,16 @@ async fn run_passes(
         lineage.ends_at(source, &source_tree),
         lineage.ends_at(target, &target_tree)
     )?;
-    if source_is_ancestor && lineage.is_at(source.position) && !lineage.has_exclusions() {
-        return Ok(Some(Plan::new(Action::Nothing, Vec::new())));
+    if source_is_ancestor
+        && !lineage.has_exclusions()
+        && ancestry.is_source_at(&lineage.usual_states()[0]).await?
+    {
+        return Ok(Plan::new(Action::Nothing, Vec::new()));
     }
     let target_is_ancestor = target_is_ancestor && inputs.may_fast_forward;
     let is_plain = policy.exclusion().is_empty() && !policy.is_for_code();
     if target_is_ancestor && !lineage.has_exclusions() && is_plain {
-        return Ok(Some(fast_forward));
+        return Ok(fast_forward);
     }
 
     let basis =
@@ -204,7 +191,7 @@ async fn run_passes(
         && !(policy.is_for_code() && git.is_in_mid_command(&table).await?)
     {
         let left_behind = left_behind(&table, &git, &kept).await?;
-        return Ok(Some(Plan { left_behind, ..fast_forward }));
+        return Ok(Plan { left_behind, ..fast_forward });
     }
 
     let (mut refused, mut origins) = (Vec::new(), Origins::default());
@@ -226,13 +213,14 @@ async fn run_passes(
 
     let (conflicts, decided) = report(&table.rows);
     if !conflicts.is_empty() {
-        return Ok(Some(Plan::new(Action::Refuse(conflicts), decided)));
+        return Ok(Plan::new(Action::Refuse(conflicts), decided));
     }
     let left_behind = left_behind(&table, &git, &kept).await?;
-    let dates = Dates::choose(&mut table, &git, &origins, series).await?;
-    let rewrite = Rewrite::new(&table.sides.target, table.rows, dates).await?;
-    let action = rewrite.within(series).map(|it| Action::Rewrite(Box::new(it)));
-    Ok(action.map(|action| Plan { action, decided, left_behind, basis }))
+    let base = Files::new(Tree::open(chunks.clone(), inputs.base), job.clone());
+    let dates = Dates::choose(&mut table, &git, &origins, &base).await?;
+    let ancestor = table.usual_states()[0].snapshot.clone();
+    let rewrite = Rewrite::new(&table.sides.target, table.rows, dates, ancestor).await?;
+    Ok(Plan { action: Action::Rewrite(Box::new(rewrite)), decided, left_behind, basis })
 }
 
 async fn left_behind(

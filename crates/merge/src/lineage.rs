@@ -15,6 +15,7 @@ use forklog_tree::{Chunks, Tree};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use crate::changes::are_identical;
 use crate::exclusion::{Cover, Covered, Exclusion, Surroundings};
 use crate::files::{Files, ITEM_BYTES, Memo};
 use crate::git::WorkTrees;
@@ -39,6 +40,9 @@ pub trait Ancestry: Sync {
         ignored: &BTreeSet<Exclusion>,
         met: &mut BTreeSet<Exclusion>,
     ) -> impl Future<Output = Result<Vec<State>>> + Send;
+
+    /// Whether the source [is only forked from](crate::is_only_forked_from) this ancestor.
+    fn is_source_at(&self, ancestor: &State) -> impl Future<Output = Result<bool>> + Send;
 
     /// Whether a link that the searches have passed [may hold a
     /// summary](Exclusion::may_hold_a_summary) as this exclusion, for all that its record tells.
@@ -121,11 +125,8 @@ impl<'a, A: Ancestry> Lineage<'a, A> {
         if ancestor.snapshot == state.snapshot {
             return Ok(true);
         }
-        self.usual.trees[0].tree().raw().same_as(tree.raw()).await
-    }
-
-    pub fn is_at(&self, position: Position) -> bool {
-        self.usual_states().iter().all(|ancestor| ancestor.position == position)
+        let files = Files::new(tree.clone(), self.searcher.job.clone());
+        Box::pin(are_identical(&self.usual.trees[0], &files)).await
     }
 
     pub fn has_exclusions(&self) -> bool {

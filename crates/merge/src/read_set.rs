@@ -6,7 +6,7 @@ use bytes::Bytes;
 use forklog_core::{Edits, Result};
 use forklog_tree::{Ino, Inode, Key, Kind};
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct ReadSet {
     /// It was read in a way that is not recorded, or too much of it was.
     is_everything: bool,

@@ -15,8 +15,9 @@ use crate::row::Row;
 use crate::table::Table;
 use crate::{Ancestry, in_batches};
 
-const DIRECTORIES: [&str; 7] =
-    ["/tmp/", "/var/tmp/", "/run/", "/var/log/", "/var/cache/", "/root/.cache/", "/home/*/.cache/"];
+const DIRECTORIES: [&str; 5] = ["/tmp/", "/var/tmp/", "/run/", "/var/log/", "/var/cache/"];
+/// Each shell and interpreter adds what was typed into it to a history.
+const IN_A_HOME: [&str; 2] = [".cache/", ".*_history"];
 /// Users past this point of `/etc/passwd` have their homes in `/home`, or none.
 const PASSWD_BYTES_MAX: usize = 16 << 10;
 
@@ -29,9 +30,11 @@ pub async fn directories_of(image: &Tree) -> Result<Globs> {
     let homes = passwd.split(|&byte| byte == b'\n').filter_map(|line| {
         line.split(|&byte| byte == b':').nth(5).filter(|home| home.starts_with(b"/"))
     });
-    let caches = homes.map(|home| format!("{}/.cache/", quote(home).trim_end_matches('/')));
-    let caches = BTreeSet::from_iter(caches);
-    Ok(Globs::new(DIRECTORIES.into_iter().chain(caches.iter().map(String::as_str))))
+    let homes = homes.map(|home| quote(home).trim_end_matches('/').to_owned());
+    let homes = BTreeSet::from_iter(homes.chain(["/root", "/home/*"].map(String::from)));
+    let own =
+        Vec::from_iter(homes.iter().flat_map(|home| IN_A_HOME.map(|it| format!("{home}/{it}"))));
+    Ok(Globs::new(DIRECTORIES.into_iter().chain(own.iter().map(String::as_str))))
 }
 
 /// Gives the rows that stay as the target has them.

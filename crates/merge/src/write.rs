@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_core::{Edits, Error, Result, Timestamp, compute};
+use forklog_core::{Edits, Error, Result, Snapshot, Timestamp, compute};
 use forklog_tree::{Entry, Ino, Inode, Key, Kind, Numbering, Tree};
 
 use crate::dates::{Date, Dates};
@@ -15,7 +15,6 @@ use crate::inodes::{Placed, UNNUMBERED, place};
 use crate::path::split;
 use crate::read_set::ReadSet;
 use crate::row::Rows;
-use crate::series::Series;
 
 /// A merge with no conflict, which lacks only its time.
 pub struct Rewrite {
@@ -26,8 +25,7 @@ pub struct Rewrite {
     numbering: Numbering,
     target: Tree,
     reads: ReadSet,
-    /// The merges before it whose times it shares.
-    series: Option<Series>,
+    ancestor: Snapshot,
 }
 
 /// Keys with their values, as one tree has them.
@@ -35,32 +33,28 @@ type Items = Vec<(Bytes, Bytes)>;
 type Edit = (Bytes, Option<Bytes>);
 
 impl Rewrite {
-    pub(crate) async fn new(target: &Files, rows: Rows, dates: Dates) -> Result<Self> {
+    pub(crate) async fn new(
+        target: &Files,
+        rows: Rows,
+        dates: Dates,
+        ancestor: Snapshot,
+    ) -> Result<Self> {
         let (mut placed, rows) = compute(move || (place(&rows), rows)).await;
         // A file's names may have parted into many inodes, and each gets its own keys.
         let written = placed.iter().filter(|it| it.is_changed || it.ino != Some(it.file.ino));
         target.job().charge(written.map(|it| 2 * it.file.weight()).sum()).await?;
         let (reads, target) = target.finish();
         let numbering = give_ids(&mut placed, &target).await?;
-        Ok(Self { rows, placed, dates, numbering, target, reads, series: None })
+        Ok(Self { rows, placed, dates, numbering, target, reads, ancestor })
     }
 
-    /// Continues the target's series if it can. It is `None` if it cannot, and was counting on that.
-    pub(crate) fn within(mut self, series: Option<&Series>) -> Option<Self> {
-        let is_in_the_clear = |series: &Series| {
-            !self.dates.renews() || !self.seconds_to_avoid().contains(&series.start().seconds)
-        };
-        self.series =
-            series.filter(|it| self.dates.can_continue(it) && is_in_the_clear(it)).cloned();
-        (self.series.is_some() || !self.dates.needs_series()).then_some(self)
+    /// One of the common ancestors. The stamp must follow what each side has written since.
+    pub fn ancestor(&self) -> &Snapshot {
+        &self.ancestor
     }
 
     pub(crate) fn has_read_everything(&self) -> bool {
         self.reads.is_everything()
-    }
-
-    pub fn continues_series(&self) -> bool {
-        self.series.is_some()
     }
 
     /// The same merge into the target after these later records, unless they change what it read.
@@ -77,10 +71,6 @@ impl Rewrite {
             Arc::make_mut(dir).inode = inode;
             self.dates.unchanged.entry(dir.ino).and_modify(|(old, _)| *old = inode);
         }
-        let rows = HashSet::<Ino>::from_iter(
-            self.rows.values().flat_map(|it| &it.target).map(|it| it.ino),
-        );
-        self.dates.forget_target(|ino| rows.contains(&ino));
         self.placed = place(&self.rows);
         // This runs in the merge's turn. Unless it must find unused ids, it needs only one key.
         let (needs_ids, next) =
@@ -102,20 +92,18 @@ impl Rewrite {
         seconds
     }
 
-    /// The edits in key order, and the series that the target's next merge may continue.
-    pub fn edits(self, stamp: Timestamp) -> Result<(Edits, Series)> {
-        let Self { rows, placed, dates, mut numbering, series, .. } = self;
+    /// The edits in key order.
+    pub fn edits(self, stamp: Timestamp) -> Result<Edits> {
+        let Self { rows, placed, dates, mut numbering, .. } = self;
         let mut edits = Vec::new();
         let directories = Directories::write(&rows, &placed, &mut edits)?;
         let targets = rows.into_values().filter_map(|row| row.target);
         let mut old_files: HashMap<Ino, Arc<File>> = targets.map(|it| (it.ino, it)).collect();
 
-        let (times, unused) = (dates.times(stamp, series), numbering);
-        let stamp = times.series.stamp();
-        let renewed = |ino| {
-            let (inode, date) = dates.unchanged.get(&ino)?;
-            times.renewed(*date, inode.mtime)
-        };
+        let (times, unused) = (dates.times(stamp), numbering);
+        let stamp = times.stamp;
+        let renewed =
+            |ino| dates.unchanged.get(&ino).map(|(inode, date)| times.of(*date, inode.mtime));
         for (ino, (inode, _)) in &dates.unchanged {
             if let Some(mtime) = renewed(*ino).filter(|_| !old_files.contains_key(ino)) {
                 let inode = Inode { mtime, ctime: stamp, ..*inode };
@@ -157,7 +145,7 @@ impl Rewrite {
             edits.push((Key::NextNumber.encode(), Some(numbering.encode())));
         }
         edits.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        Ok((edits.into_iter().collect(), times.series))
+        Ok(edits.into_iter().collect())
     }
 }
 

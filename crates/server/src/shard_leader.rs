@@ -11,9 +11,7 @@ use forklog_log::{Locks, Shard, Txn};
 use futures::future::try_join;
 
 use crate::handlers::{lifetimes, liveness};
-use crate::soft_state::{
-    Holders, InFlightCalls, MergeSeries, PulledNames, WaitingForks, Work, Workers,
-};
+use crate::soft_state::{Holders, InFlightCalls, PulledNames, WaitingForks, Work, Workers};
 use crate::{Node, collector};
 
 /// A shard that this server leads. It is dropped when the term ends.
@@ -26,7 +24,6 @@ pub struct ShardLeader {
     pub(crate) in_flight: InFlightCalls,
     /// One lock for each session that is being merged into.
     pub(crate) merge_turns: Locks,
-    pub(crate) merge_series: MergeSeries,
     pub(crate) pulled_names: PulledNames,
     pub(crate) collector: Collector,
     /// Keeps passes over one family apart.
@@ -50,7 +47,6 @@ impl ShardLeader {
             in_flight: InFlightCalls::default(),
             merge_turns: Locks::default(),
             pulled_names: PulledNames::default(),
-            merge_series: MergeSeries::default(),
         });
         led.shard.spawn(collector::run(led.clone(), led.node.collection));
         let timed = led.clone();

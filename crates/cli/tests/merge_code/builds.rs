@@ -278,3 +278,36 @@ fn a_watched_directory_is_newer_than_the_outputs_and_an_ignored_one_is_not() {
         assert_eq!(cluster.edit(&merged, show), "dropped kept 11", "{flags}");
     }
 }
+
+const COPYING_PROJECT: &str = r"printf 'out: in\n\tcp in out\n' > Makefile; echo old | tee in > out
+    touch -d @1000 in; git init -q; git add .; git commit -qm first";
+
+#[test]
+fn a_tracked_output_that_the_source_restored_stays_older_than_its_input() {
+    let cluster = Cluster::start();
+    let (restore, edit) = ("make -s; git checkout -q out", "echo new > in; git commit -qam new");
+    let in_base = cluster.session(&format!("{COPYING_PROJECT}; touch -d @2000 out; {edit}"));
+    let in_parent = cluster.session(COPYING_PROJECT);
+    cluster.edit(&in_parent, edit);
+    for (parent, source) in [
+        (&in_base, format!("{restore}; sleep 0.05; touch note")),
+        (&in_parent, format!("touch note; {restore}")),
+    ] {
+        let merged = pair(&cluster, parent, &source, "touch other", CODE).unwrap();
+        assert_eq!(cluster.edit(&merged, "make -s; cat out"), "new", "{source}");
+    }
+}
+
+#[test]
+fn an_edit_comes_after_an_output_from_a_clock_that_is_ahead() {
+    let cluster = Cluster::start();
+    let ignoring = format!("echo out > .gitignore; {COPYING_PROJECT}");
+    let parent = cluster.session(&ignoring);
+    let merge = |target| pair(&cluster, &parent, "echo new > in", target, CODE).unwrap();
+    let merged = merge("echo built > out; touch -d '+100 seconds' out");
+    assert_eq!(cluster.edit(&merged, "make -s 2> /dev/null; cat out"), "new");
+
+    // A file that was dated far ahead on purpose takes no other along.
+    let merged = merge("touch -d '+20 minutes' fixture");
+    assert_eq!(cluster.edit(&merged, "find in fixture -newermt '+3 minutes'"), "fixture");
+}

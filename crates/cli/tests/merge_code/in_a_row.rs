@@ -1,4 +1,4 @@
-//! Merges in a row share their times, until something runs in the target or descends from it.
+//! Builds after several merges in a row, and after a fork from between two of them.
 
 use crate::common::Cluster;
 use crate::{CODE, work};
@@ -13,7 +13,7 @@ fn merge(cluster: &Cluster, source: &str, target: &str) -> String {
 }
 
 #[test]
-fn later_winners_date_nothing_again_and_put_their_untracked_files_first() {
+fn later_winners_put_their_untracked_files_first() {
     let cluster = Cluster::start();
     let parent = cluster.session(PROJECT);
     let winners = cluster.fork(&parent, 3);
@@ -22,17 +22,16 @@ fn later_winners_date_nothing_again_and_put_their_untracked_files_first() {
     for (winner, script) in winners.iter().zip(scripts) {
         cluster.edit(winner, script);
     }
-    let points = Vec::from_iter(winners.iter().map(|it| merge(&cluster, it, &parent)));
-
-    let times = |at: &str| cluster.edit(&cluster.fork(at, 1)[0], "stat -c %y Makefile in first");
-    assert_eq!(times(&points[0]), times(&points[2]));
+    for winner in &winners {
+        merge(&cluster, winner, &parent);
+    }
     let order = "ls -rt app a.cfg out first Makefile in other | xargs";
     assert_eq!(cluster.edit(&parent, order), "app a.cfg out first Makefile in other");
     assert_eq!(cluster.edit(&parent, "make -s out app; cat out app | xargs"), "11 3 222");
 }
 
 #[test]
-fn a_build_in_the_target_or_a_later_one_in_the_source_ends_the_series() {
+fn a_build_between_two_merges_is_done_again() {
     let cluster = Cluster::start();
     let start = cluster.session(PROJECT);
     for (builds_in_target, expected) in [(true, "3 11"), (false, "11")] {
@@ -48,20 +47,26 @@ fn a_build_in_the_target_or_a_later_one_in_the_source_ends_the_series() {
 }
 
 #[test]
-fn a_session_that_descends_from_the_middle_ends_the_series() {
+fn a_session_may_descend_from_between_two_merges() {
     let cluster = Cluster::start();
     let start = cluster.session(PROJECT);
-    for is_fork in [true, false] {
+    for way in ["early fork", "late fork", "early merge", "late merge"] {
         let [parent, early, builder] = cluster.fork(&start, 3).try_into().unwrap();
         cluster.edit(&builder, "make -s out");
         work(&cluster, &parent, CODE, &["touch note", "echo 11 > in"]);
-        let middle = if is_fork { cluster.fork(&parent, 1).remove(0) } else { early };
-        if !is_fork {
-            merge(&cluster, &parent, &middle);
-        }
+        let between = format!("{parent}@{}", cluster.json(&format!("show {parent}"))["position"]);
+        let descend = || match way.ends_with("fork") {
+            true => cluster.fork(&between, 1).remove(0),
+            false => {
+                merge(&cluster, &between, &early);
+                early.clone()
+            }
+        };
+        let middle = way.starts_with("early").then(descend);
         merge(&cluster, &builder, &parent);
+        let middle = middle.unwrap_or_else(descend);
         cluster.edit(&middle, "touch own");
         merge(&cluster, &parent, &middle);
-        assert_eq!(cluster.edit(&middle, "make -s out; cat out"), "11", "{is_fork}");
+        assert_eq!(cluster.edit(&middle, "make -s out; cat out"), "11", "{way}");
     }
 }

@@ -65,6 +65,9 @@ fn in_an_image_the_target_keeps_its_logs_and_caches_but_work_trees_in_them_merge
 
     let asked = pair(&cluster, &parent, &source, &target, "--preset code --take-source /run");
     assert_eq!(cluster.edit(&asked.unwrap(), "cat run/f tmp/f"), "source\ntarget");
+    let typed = |text| format!("echo {text} | tee root/.bash_history > srv/db/.psql_history");
+    let merged = pair(&cluster, &parent, &typed("source"), &typed("target"), CODE).unwrap();
+    assert_eq!(cluster.edit(&merged, "cat root/.bash_history"), "target");
     // A side cannot name more homes, and the preset knows these places only in an image.
     let moved = |text| {
         format!("echo a:x:1:1::/opt: >> etc/passwd; mkdir opt/.cache; echo {text} > opt/.cache/f")

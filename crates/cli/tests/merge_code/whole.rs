@@ -119,6 +119,18 @@ fn an_unfinished_command_goes_with_the_side_that_leads() {
 }
 
 #[test]
+fn an_automatic_stash_that_git_may_have_pruned_gets_no_ref() {
+    let cluster = Cluster::start();
+    let parent = cluster.session(&format!("{PROJECT}; {}; git gc -q", commit("second")));
+    let rebase =
+        "echo draft > b; GIT_SEQUENCE_EDITOR='echo break >' git rebase -qi --autostash HEAD^";
+    let merge =
+        |target| pair(&cluster, &parent, &commit("s"), target, "--preset code --take-source '*'");
+    assert!(cluster.edit(&merge(rebase).unwrap(), LOG).contains("autostash"));
+    assert_eq!(merge(&format!("{rebase}; git gc -q --prune=now")), conflict(".git/HEAD"));
+}
+
+#[test]
 fn a_change_that_no_file_shows_arrives_staged() {
     let cluster = Cluster::start();
     let link =

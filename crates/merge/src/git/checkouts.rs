@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
+use super::layout::HEAD;
 use super::refs::Refs;
-use crate::path::Path;
+use crate::path::{Path, join};
 use crate::row::Side;
 
 /// The refs of one repository in the two sides and their ancestors.
@@ -79,7 +80,10 @@ impl Versions {
         let added_by = |side: Side| {
             let is_new = move |name: &&Path| {
                 !self.side(side.other()).checkouts.contains_key(*name)
-                    && self.ancestors.iter().any(|it| !it.checkouts.contains_key(*name))
+                    && match self.left_out.get(&join(name, HEAD)) {
+                        Some(earlier) => earlier.contains(&None),
+                        None => self.ancestors.iter().any(|it| !it.checkouts.contains_key(*name)),
+                    }
             };
             self.side(side).checkouts.keys().filter(is_new).map(move |name| (name.clone(), side))
         };

@@ -110,9 +110,36 @@ impl<A: Ancestry> Repository<'_, '_, A> {
             }
             saved.extend(dropped.into_iter().min_by_key(BTreeSet::len).into_iter().flatten());
         }
+        for side in Side::BOTH {
+            for (name, checkout) in &versions.side(side).checkouts {
+                for hash in checkout.stashed.iter().filter(|it| saved.contains(*it)) {
+                    if self.may_be_pruned(side, hash).await? {
+                        self.refuse(&join(name, HEAD)).await?;
+                    }
+                }
+            }
+        }
         for hash in saved {
             self.save_by_hash(&hash).await?;
         }
         Ok(())
+    }
+
+    /// A ref to a commit that lacks objects would make every `git gc` fail. An automatic stash is
+    /// known to be whole while it is loose and no pack has been written since.
+    async fn may_be_pruned(&self, side: Side, stash: &[u8]) -> Result<bool> {
+        let (files, objects) = (self.table.sides.of(side), join(self.dir, b"objects"));
+        let loose = join(&join(&objects, &stash[..2]), &stash[2..]);
+        let Some((_, commit)) = files.inode_at(&loose).await? else { return Ok(true) };
+        let packs = join(&objects, b"pack");
+        let Some(dir) = files.resolve(&packs).await? else { return Ok(false) };
+        for (path, _) in files.children(&packs, dir.ino).await? {
+            // Git dates a pack anew whenever it finds in it an object that it was about to write.
+            let index = files.inode_at(&path).await?.filter(|_| path.ends_with(b".idx"));
+            if index.is_some_and(|(_, index)| index.mtime >= commit.mtime) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -38,6 +38,8 @@ pub struct Checkout {
     rebased: Option<Bytes>,
     /// The commits that such a command will go back to, or has put uncommitted work into.
     pub held: Vec<Bytes>,
+    /// Those of the second kind, whose objects `git gc` does not spare.
+    pub stashed: Vec<Bytes>,
 }
 
 impl Refs {
@@ -153,7 +155,10 @@ impl Checkout {
         }
         for name in HOLDERS.iter().filter(|_| !checkout.unfinished.is_empty()) {
             let value = read_value(files, join(dir, name)).await?;
-            checkout.held.extend(is_hash(&value).then_some(value));
+            let hash = is_hash(&value).then_some(value);
+            let is_stash = name.to_ascii_lowercase().ends_with(b"autostash");
+            checkout.stashed.extend(hash.clone().filter(|_| is_stash));
+            checkout.held.extend(hash);
         }
         Ok(checkout)
     }

@@ -24,6 +24,10 @@ impl Ancestry for Ancestor {
         Ok(vec![self.0.clone()])
     }
 
+    async fn is_source_at(&self, _: &State) -> Result<bool> {
+        Ok(false)
+    }
+
     fn is_doubted(&self, _: &Exclusion) -> bool {
         false
     }
@@ -55,11 +59,11 @@ async fn chunks_read(files: usize) -> usize {
         job: &Reservation::unlimited().into(),
         source: &with_modes_changed(&base, last, &writer).await,
         target: &with_modes_changed(&base, others, &writer).await,
+        base: &snapshot.clone(),
         ancestry: &Ancestor(State { session: None, position: Position(0), snapshot }),
         policy: &Policy::new(&MergePolicy::default()).unwrap(),
         source_session: "s-0-1-2".parse().unwrap(),
         may_fast_forward: true,
-        series: None,
     };
     packs.reads.store(0, Ordering::SeqCst);
     assert!(matches!(forklog_merge::plan(inputs).await.unwrap().action, Action::Rewrite(_)));

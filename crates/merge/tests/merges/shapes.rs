@@ -79,7 +79,7 @@ async fn cost(shape: Shape, size: usize, job: Reservation) -> Result<Cost> {
         policy: &Policy::new(&policy)?,
         source_session: "s-0-1-2".parse().unwrap(),
         may_fast_forward: true,
-        series: None,
+        base: &states[0].snapshot,
     })
     .await?;
     let is_refused = matches!(plan.action, Action::Refuse(_));

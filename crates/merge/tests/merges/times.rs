@@ -63,25 +63,23 @@ async fn a_target_that_only_ever_pulls_keeps_all_times_however_the_trees_are_sto
     }
 }
 
-/// With no index, all that lies in the repository is untracked.
 #[tokio::test]
-async fn each_of_many_merges_in_a_row_writes_as_much_as_the_second() {
-    let repository = |fs: &mut Fs| {
-        [".git/HEAD", ".git/objects/x", ".git/refs/x"].iter().for_each(|path| fs.write(path, ""));
-    };
-    let mut world = World::new(0, repository).await;
-    let winners = Vec::from_iter((0..12).map(|_| world.fork(MAIN)));
-    for &session in winners.iter().chain(&[MAIN]) {
-        world.edit(session, |fs| fs.write(&format!("{session}/new"), "1")).await;
+async fn compaction_neither_stops_a_fast_forward_nor_touches_a_file() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, |fs| fs.write(".gitignore", "out")).await;
+        let source = world.fork(MAIN);
+        for round in 0..3 {
+            // Compaction moves this many bytes out of the map.
+            world.edit(source, |fs| fs.write(&round.to_string(), "x".repeat(2000))).await;
+            assert!(world.merge(source, MAIN).await.is_fast_forward, "seed {seed}");
+            world.compact([source, MAIN][seed as usize % 2]).await;
+        }
+        world.edit(source, |fs| fs.write("out", "1")).await;
+        world.edit(MAIN, |fs| fs.write("own", "1")).await;
+        let before = world.fs(MAIN).mtime("2");
+        world.merge(source, MAIN).await;
+        assert_eq!(world.fs(MAIN).mtime("2"), before, "seed {seed}");
     }
-    let own = world.fs(MAIN).mtime("0/new");
-    let mut answers = Vec::new();
-    for winner in winners {
-        answers.push(world.merge(winner, MAIN).await);
-    }
-    assert!(world.fs(MAIN).mtime("0/new") > own);
-    assert!(answers[1..].iter().all(|it| it.has_followed && it.edits == answers[1].edits));
-    assert!(answers[1].edits < answers[0].edits);
 }
 
 #[tokio::test(start_paused = true)]
@@ -91,14 +89,20 @@ async fn a_stamp_avoids_the_given_seconds_and_the_future() {
         let now = Duration::from_millis(100_250) + started.elapsed();
         Timestamp { seconds: now.as_secs() as i64, nanos: now.subsec_nanos() }
     };
-    let (env, long_ago) = (Env::seeded(0, Arc::new(clock)), Some(started - Duration::from_secs(1)));
+    let (env, long_ago) = (Env::seeded(0, Arc::new(clock)), started - Duration::from_secs(1));
     assert_eq!(
-        choose_stamp(&env, &[99, 101].into(), long_ago).await,
+        choose_stamp(&env, &[99, 101].into(), long_ago, at(0)).await,
         Timestamp { seconds: 100, nanos: 250_000_000 }
     );
     // The lower ranks come after the last build, and in the stamp's second.
-    assert_eq!(choose_stamp(&env, &[].into(), Some(started)).await.nanos, 254_000_000);
-    let next_second = choose_stamp(&env, &[100].into(), long_ago).await;
+    assert_eq!(choose_stamp(&env, &[].into(), started, at(0)).await.nanos, 254_000_000);
+    let next_second = choose_stamp(&env, &[100].into(), long_ago, at(0)).await;
     assert_eq!(next_second, Timestamp { nanos: 4_000_000, ..at(101) });
-    assert_eq!(choose_stamp(&env, &BTreeSet::from_iter(100..200), long_ago).await.seconds, 99);
+    assert_eq!(
+        choose_stamp(&env, &BTreeSet::from_iter(100..200), long_ago, at(0)).await.seconds,
+        99
+    );
+    // Only a file that is dated ahead takes it into the future.
+    let ahead = choose_stamp(&env, &[160].into(), long_ago, at(160)).await;
+    assert_eq!(ahead, Timestamp { nanos: 4_000_000, ..at(161) });
 }

@@ -3,9 +3,7 @@
 use std::collections::BTreeSet;
 
 use forklog_core::{Edits, Position, Reservation, Result, SessionId, Snapshot};
-use forklog_merge::{
-    Action, Ancestry, Exclusion, Graph, Inputs, Link, Plan, Policy, Series, State,
-};
+use forklog_merge::{Action, Ancestry, Exclusion, Graph, Inputs, Link, Plan, Policy, State};
 use forklog_protocol::api::{MergePolicy, Point};
 use forklog_tree::testing::{MemoryPacks, upload};
 use forklog_tree::{PackWriter, Tree};
@@ -22,8 +20,6 @@ pub struct Record {
     pub fs: Fs,
     snapshot: Snapshot,
     is_fork: bool,
-    /// What the merge that made it left for the next.
-    series: Option<Series>,
 }
 
 impl Record {
@@ -56,8 +52,6 @@ pub struct Answer {
     /// Whether a plan for an earlier state of the target still held.
     pub has_followed: bool,
     pub seconds_to_avoid: BTreeSet<i64>,
-    /// How many keys it changed.
-    pub edits: usize,
 }
 
 /// The first session, and the two that [`World::diverged`] forks from it.
@@ -77,8 +71,7 @@ impl World {
         let snapshot = stored::store(&writer, &mut rng, None, &fs).await;
         let point = Point { session: session_id(MAIN), position: Position(0) };
         let clock = fs.clock;
-        let records =
-            vec![Record { point, parents: Vec::new(), fs, snapshot, is_fork: false, series: None }];
+        let records = vec![Record { point, parents: Vec::new(), fs, snapshot, is_fork: false }];
         Self { records, heads: vec![0], clock, has_old_links: false, writer, rng }
     }
 
@@ -113,7 +106,7 @@ impl World {
         let point = Point { session: session_id(self.heads.len()), ..*point };
         let (parents, fs, snapshot) = (vec![(index, None)], fs.clone(), snapshot.clone());
         self.heads.push(self.records.len());
-        self.records.push(Record { point, parents, fs, snapshot, is_fork: true, series: None });
+        self.records.push(Record { point, parents, fs, snapshot, is_fork: true });
         self.heads.len() - 1
     }
 
@@ -163,7 +156,6 @@ impl World {
         exclusion.exclude.retain(|glob| !self.has_old_links || !glob.is_empty());
         let exclusion = plan.excludes().then_some(exclusion);
         answer.left_behind.clone_from(&plan.left_behind.globs);
-        let mut series = None;
         let snapshot = match plan.action {
             Action::Refuse(conflicts) => {
                 for it in &conflicts {
@@ -186,8 +178,7 @@ impl World {
             }
             Action::Rewrite(rewrite) => {
                 answer.seconds_to_avoid = rewrite.seconds_to_avoid();
-                let (edits, next) = rewrite.edits(stored::at(self.clock)).unwrap();
-                (answer.edits, series) = (edits.0.len(), Some(next));
+                let edits = rewrite.edits(stored::at(self.clock)).unwrap();
                 let mut snapshot = target.snapshot.clone();
                 snapshot.tail.push(edits);
                 snapshot
@@ -196,7 +187,6 @@ impl World {
         let fs = stored::load(&Tree::open(self.writer.chunks().clone(), &snapshot)).await;
         reference::check(&self.records, [from, self.heads[into]], policy, Ok(&fs));
         self.append(into, Some((from, exclusion)), fs, snapshot);
-        self.records[self.heads[into]].series = series;
         answer
     }
 
@@ -216,7 +206,7 @@ impl World {
             policy: &Policy::new(policy).unwrap(),
             source_session: source.point.session,
             may_fast_forward,
-            series: target.series.as_ref(),
+            base: &self.records[0].snapshot,
         };
         forklog_merge::plan(inputs).await.unwrap()
     }
@@ -233,9 +223,7 @@ impl World {
         let tips = Tips { world: self, tips: [source.point, target.point] };
         for earlier in earlier.into_iter().rev() {
             let plan = self.plan(source, earlier, policy, false).await;
-            if let Some(plan) =
-                plan.follow(&state(target), target.series.as_ref(), &tips).await.unwrap()
-            {
+            if let Some(plan) = plan.follow(&state(target), &tips).await.unwrap() {
                 return Some(plan);
             }
         }
@@ -253,13 +241,13 @@ impl World {
         let before = self.records[last].point;
         let point = Point { position: before.position.next(), ..before };
         let parents = [(last, None)].into_iter().chain(merged).collect();
-        self.records.push(Record { point, parents, fs, snapshot, is_fork: false, series: None });
+        self.records.push(Record { point, parents, fs, snapshot, is_fork: false });
     }
 }
 
 fn edits_of(plan: Plan) -> Option<Edits> {
     let Action::Rewrite(rewrite) = plan.action else { return None };
-    Some(rewrite.edits(stored::at(1 << 30)).unwrap().0)
+    Some(rewrite.edits(stored::at(1 << 30)).unwrap())
 }
 
 fn session_id(session: usize) -> SessionId {
@@ -308,6 +296,10 @@ impl Ancestry for Tips<'_> {
         let points =
             forklog_merge::newest_common_ancestors(self.world, self.tips, ignored, met).await?;
         Ok(self.world.records.iter().filter(|it| points.contains(&it.point)).map(state).collect())
+    }
+
+    async fn is_source_at(&self, ancestor: &State) -> Result<bool> {
+        forklog_merge::is_only_forked_from(self.world, self.tips[0], ancestor).await
     }
 
     fn is_doubted(&self, _: &Exclusion) -> bool {

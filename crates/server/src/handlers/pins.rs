@@ -87,7 +87,6 @@ async fn hold_point(led: Arc<ShardLeader>, HoldPoint { point, user }: HoldPoint)
 /// would keep every file that the tail had removed.
 async fn pin_point(led: &ShardLeader, mut txn: Txn, point: Point, user: UploadId) -> Result<Held> {
     let work = led.open_work(&mut txn, point.session.family).await?;
-    led.merge_series.end_if_within(point);
     let mut held = pins::hold(&mut txn, work.id, point).await?;
     if !held.snapshot.tail.is_empty() {
         txn.commit().await?;

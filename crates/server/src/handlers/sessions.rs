@@ -108,7 +108,6 @@ impl ShardLeader {
         let labels = Labels::from_iter(parent.labels.clone().into_iter().chain(labels.clone()));
         limits::check_fork(count, &labels)?;
         let changes = super::defaults::as_stored(changes)?;
-        self.merge_series.end_if_within(from);
         let children = sessions::fork(txn, &mut parent, from, count, &labels, now).await?;
         let asked = changes.or(&forklog_ledger::limits::of(txn, parent.id).await?.asked);
         let ids = Vec::from_iter(children.iter().map(|child| child.id));

@@ -3,7 +3,6 @@
 mod holders;
 mod hosts;
 mod in_flight;
-mod merge_series;
 mod mounts;
 mod pulled_names;
 mod waiting_forks;
@@ -12,7 +11,6 @@ mod workers;
 pub use holders::Holders;
 pub use hosts::{ANY_HOST, Demand, GRANT_IN_TRANSIT, Hosts, Need, Wanted};
 pub use in_flight::{InFlightCalls, InFlightKey};
-pub use merge_series::MergeSeries;
 pub use mounts::Mounts;
 pub use pulled_names::{LastNamed, PulledNames};
 pub use waiting_forks::WaitingForks;

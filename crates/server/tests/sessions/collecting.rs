@@ -268,6 +268,22 @@ async fn retention_deletes_only_what_is_neither_used_nor_held() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn retention_keeps_the_target_of_a_merge_that_brought_nothing() {
+    let retention = Some(60 * MINUTE);
+    let rig = Rig::collecting(Collection { retention, ..Collection::default() }).await;
+    let into = rig.session().await;
+    let source = rig.child(into).await;
+    sleep(50 * MINUTE).await;
+    let (from, policy) =
+        (At { session: source, when: When::Exactly(Position(0)) }, Default::default());
+    let merged = rig.ok(Merge { from, into, policy, dry_run: false, key: "k".into() }).await;
+    assert_eq!((merged.applied, merged.position), (true, Position(0)));
+    sleep(30 * MINUTE).await;
+    assert_eq!(rig.refused(Show { session: source }).await, NotFound);
+    rig.ok(Show { session: into }).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_last_leaf_of_a_deleted_or_trimmed_parent_takes_its_files_along() {
     for (is_trimmed, is_under_root) in [(false, false), (false, true), (true, false), (true, true)]
     {

@@ -1,7 +1,6 @@
 //! A stored map seen through edits that are not yet folded into it.
 
 use std::collections::BTreeSet;
-use std::future::ready;
 use std::iter::from_fn;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -141,20 +140,21 @@ impl Layered {
         start.try_flatten_stream().boxed()
     }
 
-    /// Whether they hold the same. Maps that differ mostly show it at one of two keys, however much
-    /// they differ.
-    pub async fn same_as(&self, other: &Self) -> Result<bool> {
+    /// A key at which they differ, if one of two probes finds one. Maps that differ mostly show it
+    /// so, however much they differ.
+    pub async fn quick_difference(&self, other: &Self) -> Result<Option<Bytes>> {
         let edited = other.edits().find(|(key, value)| self.edits.get(key) != Some(value));
-        let differs_at = async |key: Option<Bytes>| match key {
-            Some(key) => try_join(self.get(&key), other.get(&key)).await.map(|(a, b)| a != b),
-            None => Ok(false),
+        let if_it_differs = async |key: Option<Bytes>| match key {
+            Some(key) => {
+                let (own, others) = try_join(self.get(&key), other.get(&key)).await?;
+                Ok((own != others).then_some(key))
+            }
+            None => Ok(None),
         };
-        if differs_at(edited.map(|it| it.0.clone())).await?
-            || differs_at(self.map.probe(&other.map).await?).await?
-        {
-            return Ok(false);
+        match if_it_differs(edited.map(|it| it.0.clone())).await? {
+            None => if_it_differs(self.map.probe(&other.map).await?).await,
+            found => Ok(found),
         }
-        self.differences(other).try_all(|batch| ready(batch.is_empty())).await
     }
 
     /// Both values of each key that either side has edited, even if they are equal.

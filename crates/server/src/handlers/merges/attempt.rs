@@ -9,9 +9,9 @@ use forklog_ledger::history::{self, MergeRecord};
 use forklog_ledger::keys::IdempotencyKey;
 use forklog_ledger::pins::{self, Held};
 use forklog_ledger::sessions::{self, Session};
-use forklog_ledger::uploads;
+use forklog_ledger::{Writer, uploads};
 use forklog_log::Staged;
-use forklog_merge::{Exclusion, Policy, Series, State};
+use forklog_merge::{Exclusion, Policy, State};
 use forklog_protocol::api::{Merge, Merged, Point};
 use forklog_tree::{PackWriter, Tree};
 use futures::FutureExt;
@@ -30,7 +30,6 @@ pub struct Attempt {
     epoch: Epoch,
     /// When the target was first seen as it is, with no holder.
     idle_since: Instant,
-    series: Option<Series>,
 }
 
 /// What stays the same however the target moves.
@@ -59,10 +58,8 @@ impl Attempt {
         led.check_unheld(&session).await?;
         let work = led.open_work(&mut txn, call.into.family).await?;
         let target = pins::hold(&mut txn, work.id, session.at_head()).await?;
-        let series = led.merge_series.of(&session);
         let (source, opened) = if call.from.session.family == call.into.family {
             let point = sessions::get(&txn, call.from.session).await?.resolve(call.from.when)?;
-            led.merge_series.end_if_within(point);
             let source = pins::hold(&mut txn, work.id, point).await?;
             // Nothing is answered or stored before this is durable, so it can go with the record.
             (source, txn.stage_unsent()?.durable().boxed().shared())
@@ -83,12 +80,12 @@ impl Attempt {
         let writer = PackWriter::new(led.node.chunks.clone(), work.id);
         let (ancestors, doubted) = Default::default();
         let shared = Shared { led, call, policy, work, source, ancestors, doubted, writer, opened };
-        Ok(Self { shared: Arc::new(shared), target, epoch: session.epoch, idle_since, series })
+        Ok(Self { shared: Arc::new(shared), target, epoch: session.epoch, idle_since })
     }
 
     pub fn draft(&self) -> Draft {
         let (shared, target) = (self.shared.clone(), self.target.clone());
-        Draft { shared, target, idle_since: self.idle_since, series: self.series.clone() }
+        Draft { shared, target, idle_since: self.idle_since }
     }
 
     /// Holds the target as it is now.
@@ -97,7 +94,6 @@ impl Attempt {
         let mut txn = led.begin_on(call.into).await?;
         let session = sessions::get(&txn, call.into).await?;
         led.check_unheld(&session).await?;
-        self.series = led.merge_series.of(&session);
         if self.is_against(&session) {
             return Ok(());
         }
@@ -109,27 +105,17 @@ impl Attempt {
         Ok(())
     }
 
-    /// `None` if the target has moved or its series has ended, and the merge must be planned again.
+    /// `None` if the target has moved, and the merge must be planned again.
     pub async fn finish(
         &self,
         prepared: Prepared,
         keyed: &IdempotencyKey,
     ) -> Result<Option<(Merged, Staged)>> {
         let Shared { led, call, policy, work, source, .. } = &*self.shared;
-        let Prepared {
-            merged,
-            encoded,
-            is_recorded,
-            change,
-            excludes,
-            left_behind,
-            series,
-            continues_series,
-        } = prepared;
+        let Prepared { merged, encoded, is_recorded, change, excludes, left_behind } = prepared;
         let mut txn = led.begin_on(call.into).await?;
         let mut session = sessions::get(&txn, call.into).await?;
-        if !self.is_against(&session) || continues_series && led.merge_series.of(&session).is_none()
-        {
+        if !self.is_against(&session) {
             return Ok(None);
         }
         led.check_unheld(&session).await?;
@@ -144,7 +130,10 @@ impl Attempt {
                 exclusion: excludes.then(|| policy.exclusion_with(&left_behind)),
             };
             history::merge(&mut txn, &mut session, record, led.node.env.now()).await?;
-            led.merge_series.note(&session, series, continues_series);
+        } else if merged.applied {
+            // A target that is merged into is in use, even if nothing is new to it.
+            session.touched = led.node.env.now().seconds;
+            txn.set(session.id, &session);
         }
         assert_eq!(session.head, merged.position, "the answer names another position");
         if !call.dry_run {

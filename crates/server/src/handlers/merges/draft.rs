@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use forklog_core::{Change, ChunkRef, Edits, Reservation, Result, Snapshot, compute, offload};
+use forklog_core::{
+    Change, ChunkRef, Edits, Reservation, Result, Snapshot, Timestamp, compute, offload,
+};
 use forklog_ledger::pins::Held;
-use forklog_merge::{Action, Inputs, LeftBehind, Plan, Series, choose_stamp};
+use forklog_merge::{Action, Inputs, LeftBehind, Plan, Rewrite, choose_stamp, newest_time};
 use forklog_protocol::api::{FilePath, Merged, Point};
 use forklog_tree::Tree;
 use tokio::time::Instant;
@@ -39,7 +41,6 @@ pub struct Draft {
     pub target: Held,
     /// Nothing has run in the target since then, and the source's files are older.
     pub idle_since: Instant,
-    pub series: Option<Series>,
 }
 
 /// A plan, and the memory that it holds.
@@ -69,9 +70,6 @@ pub struct Prepared {
     pub change: Option<Change>,
     pub excludes: bool,
     pub left_behind: LeftBehind,
-    /// What the next merge may continue, and whether this one continues the last.
-    pub series: Option<Series>,
-    pub continues_series: bool,
 }
 
 impl Draft {
@@ -98,7 +96,7 @@ impl Draft {
         }
         offload(async move {
             let Planned { plan, job, .. } = early;
-            let plan = plan.follow(&state(&self.target), self.series.as_ref(), &self).await?;
+            let plan = plan.follow(&state(&self.target), &self).await?;
             tracing::debug!(%target, is_kept = plan.is_some(), "a plan followed its target");
             Ok(plan.map(|plan| Planned { plan, job, target, may_fast_forward: true }))
         })
@@ -134,7 +132,7 @@ impl Draft {
             policy,
             source_session: source.point.session,
             may_fast_forward,
-            series: self.series.as_ref(),
+            base: &Snapshot::of_root(self.target.base_root),
         })
         .await?;
         let (source, target, took) = (source.point, self.target.point, started.elapsed());
@@ -170,30 +168,25 @@ impl Draft {
         let (encoded, merged) = compute(move || (answer::encode(&merged), merged)).await;
         let encoded = encoded?;
 
-        let (mut series, mut continues_series) = (None, false);
         let change = match action {
             Action::FastForward if applied => self.fast_forward(job).await?,
             Action::Rewrite(rewrite) if applied => {
-                let (env, seconds) = (&self.shared.led.node.env, rewrite.seconds_to_avoid());
-                continues_series = rewrite.continues_series();
-                let idle_since = Some(self.idle_since).filter(|_| !continues_series);
-                let stamp = choose_stamp(env, &seconds, idle_since).await;
-                let (edits, next) = compute(move || rewrite.edits(stamp)).await?;
-                series = Some(next);
+                let stamp = self.stamp(&rewrite).await?;
+                let edits = compute(move || rewrite.edits(stamp)).await?;
                 self.change_by(edits, job).await?
             }
             _ => None,
         };
-        Ok(Prepared {
-            merged,
-            encoded,
-            is_recorded,
-            change,
-            excludes,
-            left_behind,
-            series,
-            continues_series,
-        })
+        Ok(Prepared { merged, encoded, is_recorded, change, excludes, left_behind })
+    }
+
+    async fn stamp(&self, rewrite: &Rewrite) -> Result<Timestamp> {
+        let (env, ancestor) = (&self.shared.led.node.env, self.tree(rewrite.ancestor()));
+        let [source, target] =
+            [&self.shared.source, &self.target].map(|it| self.tree(&it.snapshot));
+        let newest = |side| newest_time(&ancestor, side, env.now());
+        let (theirs, ours) = futures::try_join!(newest(&source), newest(&target))?;
+        Ok(choose_stamp(env, &rewrite.seconds_to_avoid(), self.idle_since, theirs.max(ours)).await)
     }
 
     async fn fast_forward(&self, job: &Reservation) -> Result<Option<Change>> {

@@ -8,7 +8,8 @@ use forklog_ledger::history::{self, Cause};
 use forklog_ledger::pins::{self, Held};
 use forklog_log::View;
 use forklog_merge::{
-    Ancestry, Exclusion, Graph, Link, State, last_links_among, newest_common_ancestors,
+    Ancestry, Exclusion, Graph, Link, State, is_only_forked_from, last_links_among,
+    newest_common_ancestors,
 };
 use forklog_protocol::api::Point;
 use forklog_protocol::call;
@@ -136,17 +137,23 @@ fn convert(links: Vec<history::Link>) -> Vec<Link> {
     links.into_iter().map(link).collect()
 }
 
+impl Draft {
+    fn graph(&self) -> Ledgers<'_> {
+        let Shared { led, source, doubted, .. } = &*self.shared;
+        let (own, tips) = (led.shard.view(), [source.point, self.target.point]);
+        Ledgers { led, own, others: Mutex::default(), tips, doubted }
+    }
+}
+
 impl Ancestry for Draft {
     async fn ancestors(
         &self,
         ignored: &BTreeSet<Exclusion>,
         met: &mut BTreeSet<Exclusion>,
     ) -> Result<Vec<State>> {
-        let Shared { led, source, ancestors, doubted, .. } = &*self.shared;
-        let (tips, mut states) = ([source, &self.target], Vec::new());
-        let (own, points) = (led.shard.view(), tips.map(|it| it.point));
-        let graph = Ledgers { led, own, others: Mutex::default(), tips: points, doubted };
-        for point in newest_common_ancestors(&graph, points, ignored, met).await? {
+        let Shared { source, ancestors, .. } = &*self.shared;
+        let (tips, graph, mut states) = ([source, &self.target], self.graph(), Vec::new());
+        for point in newest_common_ancestors(&graph, graph.tips, ignored, met).await? {
             let tip = tips.into_iter().find(|tip| tip.point == point);
             let known = tip.map(state).or_else(|| ancestors.lock().get(&point).cloned());
             let state = match known {
@@ -162,6 +169,10 @@ impl Ancestry for Draft {
             states.push(State { session: None, position: Position(0), snapshot });
         }
         Ok(states)
+    }
+
+    async fn is_source_at(&self, ancestor: &State) -> Result<bool> {
+        is_only_forked_from(&self.graph(), self.shared.source.point, ancestor).await
     }
 
     fn is_doubted(&self, exclusion: &Exclusion) -> bool {

@@ -101,9 +101,7 @@ async fn plan_and_take_turn(
         let (turn, early) = wait_for_turn(led, attempt, target, early).await?;
         attempt.follow_target().await?;
         let Some(early) = early else { return Ok((turn, None)) };
-        // After a fast-forward, one plan in its turn starts the series that all the others can follow.
-        let draft = attempt.draft();
-        let may_step_aside = plans_left > 0 && early.may_follow() && draft.series.is_some();
+        let (draft, may_step_aside) = (attempt.draft(), plans_left > 0 && early.may_follow());
         match draft.follow(early).await? {
             None if may_step_aside => {}
             followed => return Ok((turn, followed)),

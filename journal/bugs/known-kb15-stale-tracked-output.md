@@ -1,0 +1,41 @@
+# A merge lifted a tracked output above its input
+
+Seed 5021 of `checker.build_twin` found it. A tracked output was due to be made again. The source made it,
+restored it with `git checkout`, and wrote an untracked file. After the merge `make` kept the old output, which
+it does not after `git merge`.
+
+## Cause
+
+A merge that brings an untracked file dates all that the source touched, since that file may have been built
+from an edit that was undone. It kept the order only among the files that it dated.
+
+## Fix
+
+A file that the source last touched before it wrote any of the untracked files keeps its time, since those have
+all seen it as it is. One that must rise takes along the tracked files that are newer in the target and have
+changed since the base.
+
+## What is left
+
+The case stays open where the stale output and its input are both as in the base, and the source restored the
+output after it wrote an untracked file. Taking along the base's files too would close it. But a checkout is
+dated in the order of its paths, so one reverted edit would then date half of the tree again and rebuild it, and
+a tree of over 500,000 such paths could not be merged. That was weighed and not built.
+`scenarios/test_merge_limits.py` has the expected failure.
+
+The manual's other cases need to know which file is built from which, and times cannot say it:
+
+- An ignored input of one side stays behind or keeps its time, as with `git merge`, which does not touch it.
+- Two untracked files look the same whichever is the other's input, and the two readings need opposite orders. The same holds for any two files in no repository.
+- For a tracked output whose inputs each side changed, `git merge` writes both in the order of their paths, and is stale too.
+- A tool's own record of a build names contents, so no time makes a mixed build right.
+
+## Test
+
+`a_tracked_output_that_the_source_restored_stays_older_than_its_input` in
+`crates/cli/tests/merge_code/builds.rs`.
+
+## Cost
+
+Such a merge compares the target with its base, and the next build redoes what depends on the files that were
+taken along.

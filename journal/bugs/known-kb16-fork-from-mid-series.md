@@ -1,0 +1,23 @@
+# A fork from between two merges kept a stale output
+
+It was a stated limit, and the independent test of merges showed it with `make`. A position between two merges
+in a row was forked by its number, and the target was then merged into that fork.
+
+## Cause
+
+Merges in a row shared their times, so the position between them had the earlier files at their final times. A
+later merge then moved only the later files, past the inputs that they were older than.
+
+## Fix
+
+The series is gone, with the leader's memory of it. Each merge that brings an untracked file dates the target's
+changes afresh.
+
+## Test
+
+`a_session_may_descend_from_between_two_merges` in `crates/cli/tests/merge_code/in_a_row.rs`.
+
+## Cost
+
+Merges in a row that bring untracked files again cost what all the earlier ones brought, and racing ones are
+planned in their turns. [merges-in-a-row](../merges-in-a-row.md) has what the series had gained.
