@@ -61,3 +61,75 @@ class Counter(NopAgent):
     trial = harbor_trial(cluster, AGENT, "", "counter:Counter")
     assert trial["agent_execution"], trial
     promise(trial["exception_info"] or reward_of(trial) == 1)
+
+
+def separate_reward(
+    cluster: Cluster, artifact: str, solution: str, check: str, script: str = ""
+) -> float | None:
+    add_images(cluster, check, script)
+    trial = harbor_trial(cluster, f'artifacts = ["{artifact}"]\n{AGENT}{SEPARATE}', solution)
+    assert trial["verifier_result"], trial
+    return reward_of(trial)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A Harbor artifact that is a single file loses its mode, so a separate verifier cannot run"
+    " it and the reward is 0.",
+)
+def test_a_file_artifact_keeps_its_mode(cluster: Cluster) -> None:
+    artifact = "/work/out/tool" if TRIGGER else "/work/out"
+    solution = "mkdir /work/out; echo true > /work/out/tool; chmod 755 /work/out/tool"
+    promise(separate_reward(cluster, artifact, solution, "/work/out/tool") == 1)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="Harbor's download of an artifact directory stops at an absolute symlink, as in any"
+    " virtual environment, so files are missing and the reward is 0.",
+)
+def test_an_artifact_is_whole_after_an_absolute_link(cluster: Cluster) -> None:
+    # In whatever order they are listed, a file comes after one of the links.
+    link = f"ln -s {'/bin/sh' if TRIGGER else 'a'} b"
+    solution = f"for it in /work/{{1,2,3}}; do mkdir $it; cd $it; touch a; {link}; touch c; done"
+    promise(separate_reward(cluster, "/work", solution, "ls /work/{1,2,3}/{a,c}") == 1)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="Harbor's uploads drop files' times, so a separate verifier's `make` keeps stale outputs"
+    " and the reward is 0.",
+)
+def test_an_upload_keeps_the_order_of_times(cluster: Cluster) -> None:
+    solution = "cd /work; touch -d @1000 a.o b.c; touch -d @2000 a.c b.o"
+    times = "[ a.c -nt a.o -a b.o -nt b.c -a $(stat -c %Y a.o) = 1000 ]"
+    check = f"cd /work; {times if TRIGGER else 'ls a.c a.o b.c b.o'}"
+    promise(separate_reward(cluster, "/work", solution, check) == 1)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="Harbor drops every artifact directory of an image with no `tar`, and the reward is 0.",
+)
+def test_an_artifact_needs_no_tar(cluster: Cluster) -> None:
+    solution = "echo 42 > /work/answer" + "; rm /bin/tar" * TRIGGER
+    promise(separate_reward(cluster, "/work", solution, "grep 42 /work/answer") == 1)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="Harbor drops an artifact directory that holds a socket and a growing log, as a running"
+    " server leaves, and the reward is 0.",
+)
+def test_an_artifact_survives_a_running_server(cluster: Cluster) -> None:
+    Path("bind.c").write_text("""#include <sys/socket.h>
+        #include <sys/un.h>
+        int main(void) {
+            struct sockaddr_un name = {AF_UNIX, "socket"};
+            return bind(socket(AF_UNIX, SOCK_STREAM, 0), (void *)&name, sizeof name);
+        }""")
+    build = f"gcc -static -o bin/make-socket {cluster.scene.directory}/bind.c"
+    solution = f"""cd /work; echo 42 > answer; head -c 20000000 /dev/urandom > log
+        {"make-socket" * TRIGGER}
+        (while :; do echo tick >> log; sleep 0.01; done) > /dev/null 2>&1 &"""
+    promise(separate_reward(cluster, "/work", solution, "grep 42 /work/answer", build) == 1)

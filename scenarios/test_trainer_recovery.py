@@ -122,3 +122,45 @@ def test_a_rate_limit_spares_renewals(cluster: Cluster) -> None:
 
     error = raised(forklog.Fenced, lambda: asyncio.run(write_for_a_minute()))
     promise(not error, error)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="After `roll_back` or `take_over`, a child that had inherited its parent's `owner` has"
+    " files that belong to root.",
+)
+@pytest.mark.parametrize("way", ["roll_back", "take_over"])
+def test_a_recovered_child_keeps_its_owner(cluster: Cluster, way: str) -> None:
+    parent = cluster.resume(None, "--owner=1000:1000").session
+    with cluster.client() as client:
+        forks = client.spawn(parent, 1, **{} if TRIGGER else {"owner": (1000, 1000)})
+        assert (forks[0].path / "file").stat().st_uid == 1000
+        forks[0].write_file("step", "done")
+        if way == "roll_back":
+            forks.roll_back(0, forks[0].sync())
+        else:
+            forks.take_over(0, host="any")
+        owner = (forks[0].path / "file").stat().st_uid
+    promise(owner == 1000, owner)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="After a `roll_back` to a checkpoint at which the lost session was trimmed, `diff` omits"
+    " the steps before it.",
+)
+def test_a_diff_has_the_steps_before_a_roll_back(cluster: Cluster) -> None:
+    with cluster.client() as client:
+        forks = client.spawn(cluster.create(), 1)
+        for step in ("one", "two"):
+            forks[0].write_file(step, "done")
+            checkpoint = forks[0].sync()
+        if TRIGGER:
+            client.trim(checkpoint.session, before=checkpoint.position)
+        client.resume(forks[0].session, takeover=True).pause()
+        if raised(forklog.Trimmed, lambda: forks.roll_back(0, checkpoint)):
+            return
+        forks[0].write_file("three", "done")
+        forks[0].sync()
+        paths = sorted(str(change.path) for change in client.diff(forks[0].session))
+    promise(paths == ["one", "three", "two"], paths)

@@ -19,7 +19,7 @@ from inspect_ai.dataset import Sample
 from inspect_ai.solver import solver
 from inspect_ai.util import sandbox
 
-def evaluate(config, work, samples=None, **options):
+def evaluate(config, work, samples=None, scorer=None, **options):
     """Awaits `work(state)` as each sample's solver, and returns the log."""
     @solver
     def scripted():
@@ -27,7 +27,8 @@ def evaluate(config, work, samples=None, **options):
             await work(state)
             return state
         return solve
-    task = inspect_ai.Task(samples or [Sample("?")], solver=scripted(), sandbox=("forklog", config))
+    parts = {"solver": scripted(), "scorer": scorer, "sandbox": ("forklog", config)}
+    task = inspect_ai.Task(samples or [Sample("?")], **parts)
     return inspect_ai.eval(task, model="none/none", display="none", **options)[0]
 '''
 

@@ -1,0 +1,115 @@
+"""A lease ends only for a cause, and once it has ended nothing of it works."""
+
+import subprocess
+import sys
+import time
+
+from harness import TRIGGER, Cluster, Scene, known_issue, promise, within
+
+TRIES = 3
+
+
+@known_issue(
+    harm="wrong answer",
+    text="On a host that has not heard that a lease has ended, an `fsync` with nothing to save"
+    " succeeds after `fenced`.",
+)
+def test_an_empty_fsync_does_not_succeed_after_fenced(scene: Scene) -> None:
+    cluster = scene.up()
+    link = scene.link(cluster.address("host-0"))
+    cluster.call("cluster", "down")
+    cluster.call("cluster", "up", f"--host-arg=--advertise={link.url}")
+
+    def succeeds() -> bool:
+        link.to_server.set()
+        mount = cluster.resume()
+        write = "" if TRIGGER else "os.write(file, b'new'); "
+        program = f"import os; file = os.open('{mount.path}/file', os.O_RDWR); print(flush=True); "
+        program += f"input(); {write}os.fsync(file)"
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+        caller = scene.spawn(sys.executable, "-c", program, **pipes)
+        assert caller.stdin and caller.stdout and caller.stdout.readline()
+        link.to_server.clear()
+        cluster.call("cluster", "freeze", "host-0")
+        cluster.call("delete", mount.session, "--force")
+        assert cluster.run("--json", "sync", mount.lease).kind == "fenced"
+        with cluster.frozen("server-0"):
+            cluster.call("cluster", "thaw", "host-0")
+            caller.stdin.write(b"\n")
+            return within(10, lambda: caller.poll() is not None) and caller.returncode == 0
+
+    promise(not any(succeeds() for _ in range(TRIES if TRIGGER else 1)))
+
+
+@known_issue(
+    harm="loss",
+    text="A host that stands still for over 8 s can lose its leases, and their unsaved writes, to a"
+    " mere `sync`.",
+)
+def test_a_lease_outlasts_a_stall_of_its_host(cluster: Cluster) -> None:
+    mount = cluster.resume()
+    with cluster.frozen("host-0"):
+        sync = cluster.start("sync", mount.lease)
+        within(30 * TRIGGER, lambda: sync.poll() is not None)
+    assert sync.wait() in (0, 3), sync.communicate()
+    promise(sync.returncode == 0)
+
+
+@known_issue(
+    harm="loss",
+    text="A `resume --takeover` that fails has still ended the old holder's lease, and dropped its"
+    " unsaved writes.",
+)
+def test_a_failed_takeover_leaves_the_old_lease(scene: Scene) -> None:
+    cluster = scene.up(hosts=2)
+    mount = cluster.resume()
+    flags = ["--host=host-1", "--timeout=20", *["--takeover"] * TRIGGER]
+    with cluster.frozen("host-1"):
+        assert cluster.run("resume", mount.session, *flags).code
+    synced = cluster.run("--json", "sync", mount.lease)
+    assert synced.kind in ("ok", "fenced"), synced
+    promise(synced.kind == "ok", synced)
+
+
+@known_issue(
+    harm="loss",
+    text="Stores to a mapped file that pass the quota by as much again end the lease, and drop its"
+    " other unsaved writes.",
+)
+def test_stores_past_the_quota_leave_the_lease(scene: Scene) -> None:
+    cluster = scene.up("--host-arg=--quota-mib=8")
+    mount = cluster.resume()
+    program = f"""import mmap, os, sys
+file = os.open(sys.argv[1], os.O_RDWR)
+os.ftruncate(file, {(64 if TRIGGER else 4) << 20})
+with mmap.mmap(file, 0) as mapping:
+    mapping[:] = os.urandom(len(mapping))"""
+    words = [sys.executable, "-c", program, mount.path / "file"]
+    scene.spawn(*words, stderr=subprocess.DEVNULL).wait()
+    cluster.run("sync", mount.lease)
+    time.sleep(1)
+    promise(cluster.run("--json", "sync", mount.lease).kind != "fenced")
+
+
+@known_issue(
+    harm="loss",
+    text="If a host's token has expired for a moment, a `pause` fails and ends the lease as lost,"
+    " though its writes are saved.",
+)
+def test_a_pause_waits_for_a_new_token(cluster: Cluster) -> None:
+    mount, token = cluster.resume(), cluster.directory / "nodes/host-0/credentials/token"
+
+    def give(life: str) -> None:
+        new = token.with_name("new")
+        new.touch(0o600)
+        new.write_text(cluster.token("--scope=host", f"--expires={life}"))
+        new.replace(token)
+
+    (mount.path / "file").write_text("saved")
+    cluster.call("sync", mount.lease)
+    give("1s" if TRIGGER else "1h")
+    time.sleep(4)
+    pause = cluster.start("pause", mount.lease)
+    within(10, lambda: pause.poll() is not None)
+    give("1h")
+    promise(pause.wait() == 0, pause.communicate())

@@ -1,0 +1,152 @@
+"""A Harbor trial gets the reward that Docker would give, or none if forklog disturbed it."""
+
+import os
+import textwrap
+from pathlib import Path
+
+import pytest
+
+from harness import TRIGGER, Cluster, Reply, Request, Scene, known_issue, promise, sh
+from harness.labs import harbor_trial, reward_of, verifier, with_programs
+
+TOOLS = with_programs("bash", "tar")
+TASK = '[environment]\ndocker_image = "task"\nnetwork_mode = "no-network"\n'
+AGENT = """import asyncio, os, subprocess, threading
+from harbor.agents.nop import NopAgent
+
+def forklog(*words):
+    return subprocess.check_output([os.environ["FORKLOG_BIN"], *words])
+
+class Agent(NopAgent):
+    async def run(self, instruction, environment, context):
+"""
+
+
+def add_task(cluster: Cluster, check: str, script: str = "", **config: object) -> None:
+    cluster.image(TOOLS + script, "--name=task", **config)
+    sh(f"mkdir task; cd task; {verifier(check)}", Path())
+
+
+def agent(body: str) -> str:
+    Path("scripted.py").write_text(AGENT + textwrap.indent(textwrap.dedent(body), " " * 8))
+    return "scripted:Agent"
+
+
+def promise_reward(trial: dict, earned: float) -> None:
+    """A disturbed trial may also have no valid reward."""
+    assert trial["agent_execution"] or trial["step_results"], trial
+    reward = reward_of(trial) if trial["reward_valid"] else None
+    promise(reward == earned or (TRIGGER and reward is None), (reward, trial["exception_info"]))
+
+
+@known_issue(
+    harm="wrong answer",
+    text="If the host dies during a later step of a Harbor task, the trial gets the mean of the"
+    " earlier steps as a valid reward.",
+)
+def test_steps_before_a_hosts_death_are_not_scored(cluster: Cluster) -> None:
+    cluster.image(TOOLS, "--name=task")
+    for step, check in {"one": "true", "two": "false"}.items():
+        place = f"task/steps/{step}"
+        sh(f"mkdir -p {place}; cd {place}; echo {step} > instruction.md; {verifier(check)}", Path())
+    body = f"""
+        if {TRIGGER} and "two" in instruction:
+            forklog("cluster", "kill", "host-0")
+        await environment.exec("true")"""
+    steps = '[[steps]]\nname = "one"\n[[steps]]\nname = "two"\n'
+    promise_reward(harbor_trial(cluster, TASK + steps, "", agent(body)), 0.5)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="If no server answers while a Harbor agent's time runs out, the trial is scored as the"
+    " agent's timeout.",
+)
+def test_an_outage_of_the_servers_is_not_the_agents_timeout(cluster: Cluster) -> None:
+    add_task(cluster, "test -e /tmp/done")
+    body = f"""
+        if {TRIGGER}:
+            forklog("cluster", "freeze", "server-0")
+            threading.Timer(8, forklog, ["cluster", "thaw", "server-0"]).start()
+        await environment.exec("true")
+        await environment.exec("touch /tmp/done")"""
+    settings = f"{TASK}[agent]\ntimeout_sec = {5 if TRIGGER else 60}\n"
+    promise_reward(harbor_trial(cluster, settings, "", agent(body)), 1)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A command that gets `EIO` from damage in the store fails as if by its own doing, and its"
+    " trial is scored.",
+)
+def test_damage_in_the_store_is_not_scored(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    mark = os.urandom(64)
+    Path("data").write_bytes(os.urandom(4 << 20) + mark + os.urandom(4 << 20))
+    add_task(cluster, "test -e /tmp/done", f"cp {scene.directory}/data .")
+
+    def damage(request: Request) -> Reply:
+        reply = request.forward()
+        if TRIGGER and request.method == "GET":
+            reply.body = reply.body.replace(mark, bytes(len(mark)))
+        return reply
+
+    proxy.rule = damage
+    promise_reward(harbor_trial(cluster, TASK, "cat /data > /dev/null && touch /tmp/done"), 1)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="If Harbor's token expires shortly before it is replaced, the agent's command is denied"
+    " and the trial is scored.",
+)
+def test_an_expired_token_is_not_scored(scene: Scene, cluster: Cluster) -> None:
+    add_task(cluster, "test -e /tmp/done")
+    for name, life in {"token": "1h", "late": "1h", "early": "1s" if TRIGGER else "1h"}.items():
+        Path(name).write_text(cluster.token(f"--expires={life}"))
+    cluster.environment["FORKLOG_URL"] = cluster.url
+    cluster.environment["FORKLOG_TOKEN_FILE"] = str(scene.directory / "token")
+    body = """
+        os.replace("early", "token")
+        await asyncio.sleep(3)
+        try:
+            await environment.exec("touch /tmp/done")
+        finally:
+            os.replace("late", "token")
+            await asyncio.sleep(3)"""
+    promise_reward(harbor_trial(cluster, TASK, "", agent(body)), 1)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="Harbor and Inspect score a task whose entrypoint fails after its first 10 s, or whose"
+    " main command dies later.",
+)
+@pytest.mark.parametrize("start", ["", '"$@" &'], ids=["unready", "ready"])
+def test_a_task_whose_entrypoint_fails_is_not_scored(cluster: Cluster, start: str) -> None:
+    wait = "until [ -e /tmp/begun ]; do sleep 0.1; done; " * TRIGGER
+    script = f"{start * TRIGGER} {wait}touch /tmp/failed; exit 1"
+    add_task(cluster, "test -e /tmp/ready", Entrypoint=["sh", "-c", script, "sh"])
+    solution = "touch /tmp/begun; until [ -e /tmp/failed ]; do sleep 0.1; done; sleep 3"
+    trial = harbor_trial(cluster, TASK, solution)
+    promise(not trial["reward_valid"], reward_of(trial))
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A Harbor agent's timeout kills the services that its command had detached, which Docker"
+    " leaves, so the reward is 0.",
+)
+def test_an_agents_timeout_spares_its_daemon(cluster: Cluster) -> None:
+    add_task(cluster, "sleep 3; kill -0 $(cat /tmp/pid)")
+    daemon = "(setsid sh -c 'echo $$ > /tmp/pid; exec sleep 999' > /dev/null 2>&1 &)"
+    # Harbor's timeout cancels the call. The agent does so itself, once the daemon is surely up.
+    body = f"""
+        script = {daemon!r} + "; sleep 999" * {TRIGGER}
+        command = asyncio.create_task(environment.exec(script))
+        await environment.exec("until [ -s /tmp/pid ]; do sleep 0.1; done; sleep 1")
+        command.cancel()
+        await asyncio.wait([command])"""
+    trial = harbor_trial(cluster, TASK, "", agent(body))
+    assert trial["agent_execution"], trial
+    promise(reward_of(trial) == 1, trial["exception_info"])
