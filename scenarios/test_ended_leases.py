@@ -9,6 +9,14 @@ from harness import TRIGGER, Cluster, Scene, known_issue, promise, within
 TRIES = 3
 
 
+def replace_token(cluster: Cluster, path: str, life: str) -> None:
+    token = cluster.directory / "nodes" / path
+    new = token.with_name("new")
+    new.touch(0o600)
+    new.write_text(cluster.token("--scope=host", f"--expires={life}"))
+    new.replace(token)
+
+
 @known_issue(
     harm="wrong answer",
     text="On a host that has not heard that a lease has ended, an `fsync` with nothing to save"
@@ -97,19 +105,30 @@ with mmap.mmap(file, 0) as mapping:
     " though its writes are saved.",
 )
 def test_a_pause_waits_for_a_new_token(cluster: Cluster) -> None:
-    mount, token = cluster.resume(), cluster.directory / "nodes/host-0/credentials/token"
-
-    def give(life: str) -> None:
-        new = token.with_name("new")
-        new.touch(0o600)
-        new.write_text(cluster.token("--scope=host", f"--expires={life}"))
-        new.replace(token)
-
+    mount, token = cluster.resume(), "host-0/credentials/token"
     (mount.path / "file").write_text("saved")
     cluster.call("sync", mount.lease)
-    give("1s" if TRIGGER else "1h")
+    replace_token(cluster, token, "1s" if TRIGGER else "1h")
     time.sleep(4)
     pause = cluster.start("pause", mount.lease)
     within(10, lambda: pause.poll() is not None)
-    give("1h")
+    replace_token(cluster, token, "1h")
     promise(pause.wait() == 0, pause.communicate())
+
+
+@known_issue(
+    harm="other",
+    text="If a server's token for hosts has expired just when a mount's `ttl` runs out, that mount"
+    " is never paused, and cannot be renewed.",
+)
+def test_an_expiry_is_tried_again_after_a_denial(cluster: Cluster) -> None:
+    token = "server-0/credentials/host-token"
+
+    def is_paused() -> bool:
+        mount = cluster.resume(None, "--ttl=8s")
+        replace_token(cluster, token, "1s" if TRIGGER else "1h")
+        time.sleep(14)
+        replace_token(cluster, token, "1h")
+        return within(15, lambda: not cluster.call("show", mount.session)["holder"])
+
+    promise(all(is_paused() for _ in range(TRIES if TRIGGER else 1)))

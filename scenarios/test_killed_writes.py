@@ -1,0 +1,143 @@
+"""A write that is killed before its host has read it leaves bytes in the kernel's page."""
+
+import mmap
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from harness import TRIGGER, Cluster, Scene, known_issue, promise, within
+
+WRITE = "os.pwrite(file, b'new', 0)"
+TRIES = 6
+"""The steps are ordered by pauses, which a stall of the machine can undo."""
+
+
+class Step:
+    """Another process that runs `statement` on the open `file` when it is told to.
+
+    It is started beforehand, since a start closes the test's files, which waits for their host.
+    """
+
+    def __init__(self, scene: Scene, file: int, statement: str) -> None:
+        ready = "print(flush=True)"
+        program = f"import os; file = {file}; {ready}; input(); {ready}; {statement}"
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+        self.process = scene.spawn(sys.executable, "-c", program, pass_fds=[file], **pipes)
+        assert self.process.stdout and self.process.stdout.readline()
+
+    def begin(self) -> None:
+        """Returns once the statement is waiting, or has ended."""
+        assert self.process.stdin and self.process.stdout
+        os.write(self.process.stdin.fileno(), b"\n")
+        assert self.process.stdout.readline()
+        self._settle()
+
+    def _settle(self) -> None:
+        within(5, lambda: ") R " not in Path(f"/proc/{self.process.pid}/stat").read_text())
+        time.sleep(0.1)
+
+    def begin_and_kill(self) -> None:
+        self.begin()
+        self.process.kill()
+        self._settle()
+
+
+def stop(pid: int) -> None:
+    os.kill(pid, signal.SIGSTOP)
+    threads = Path(f"/proc/{pid}/task")
+
+    def is_stopped() -> bool:
+        with suppress(OSError):
+            return not any(") R " in it.read_text() for it in threads.glob("*/stat"))
+        return False
+
+    within(2, is_stopped)
+
+
+def descendants(pid: int) -> list[int]:
+    found = subprocess.run(["pgrep", "--parent", str(pid)], capture_output=True).stdout.split()
+    return [it for child in map(int, found) for it in (child, *descendants(child))]
+
+
+@known_issue(
+    harm="wrong answer",
+    text="If a rename waits for an `fsync`, a mapping of the renamed file can afterwards show a"
+    " killed write that no fork has.",
+)
+def test_after_fsync_a_mapping_shows_what_is_saved(scene: Scene, cluster: Cluster) -> None:
+    base, host = cluster.base("printf old | tee a > b"), cluster.pid("host-0")
+
+    def agree(stale: str, synced: str) -> bool:
+        mount = cluster.resume(cluster.create(base))
+        source, target = mount.path / stale, mount.path / synced
+        with source.open("r+b") as file, target.open("r+b") as other:
+            mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+            assert mapping[:] == b"old"
+            writer = Step(scene, file.fileno(), WRITE)
+            syncer = Step(scene, other.fileno(), "os.fsync(file)")
+            rename = f"os.rename('{source}', '{target}')" if TRIGGER else "pass"
+            renamer = Step(scene, file.fileno(), rename)
+            # The rename then needs no answer before it takes its locks.
+            assert all(it.exists() for it in (mount.path, source, target))
+            # And after this, a write goes to the page without a question first.
+            os.pwrite(file.fileno(), b"old", 0)
+            stop(host)
+            writer.begin_and_kill()
+            syncer.begin()
+            renamer.begin()
+            os.kill(host, signal.SIGCONT)
+            assert syncer.process.wait() == 0
+            with mapping:
+                shown = mapping[:].decode()
+            assert renamer.process.wait() == 0
+        return shown == cluster.cli("cat", mount.session, synced if TRIGGER else stale)
+
+    # The kernel locks the two files in the order of their addresses.
+    promise(all(agree(*names) for names in ["ab", "ba"] * (4 * TRIES if TRIGGER else 1)))
+
+
+@known_issue(
+    harm="crash or hang",
+    text="If a host is killed with its helpers while they drop a file's pages, calls in that mount"
+    " hang until another host starts there.",
+)
+def test_a_mount_fails_once_its_host_and_helpers_are_killed(scene: Scene) -> None:
+    def fails_at_once(name: str) -> bool:
+        cluster = scene.up(name=name)
+        mount = cluster.resume(cluster.create(cluster.base("head -c 24M /dev/urandom > file")))
+        host, file = cluster.pid("host-0"), os.open(mount.path / "file", os.O_RDWR)
+        os.posix_fadvise(file, 0, 0, os.POSIX_FADV_RANDOM)
+        os.pwrite(file, b"one", 0)
+        os.fsync(file)
+        writer, caller = Step(scene, file, WRITE), Step(scene, file, f"os.stat('{mount.path}/b')")
+        first, second = (Step(scene, file, f"os.pread(file, 1, {at << 20})") for at in (12, 20))
+        rewriter = Step(scene, file, "os.pwrite(file, b'two', 0); input()")
+        store = cluster.pid("store")
+        os.close(file)
+        rewriter.begin()
+        stop(store)
+        # This read keeps a page locked, so the dropping of pages waits for it.
+        first.begin()
+        stop(host)
+        writer.begin_and_kill()
+        os.kill(host, signal.SIGCONT)
+        within(3, lambda: len(descendants(host)) >= 2)
+        time.sleep(0.5)
+        helpers = descendants(host)
+        stop(host)
+        second.begin()
+        for pid in [*helpers * TRIGGER, host]:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        os.kill(store, signal.SIGCONT)
+        time.sleep(1)
+        caller.begin()
+        has_failed = within(15, lambda: caller.process.poll() is not None)
+        cluster.call("cluster", "restart", "host-0")
+        return has_failed
+
+    promise(all(fails_at_once(f"cluster-{n}") for n in range(TRIES if TRIGGER else 1)))
