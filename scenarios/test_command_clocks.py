@@ -39,11 +39,6 @@ def is_timed_out(done: Result) -> bool:
     return bool(done.json.get("timed_out"))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="An outage that holds back a command's input counts against its time limit, so it ends"
-    " as `timed_out`.",
-)
 def test_an_outage_that_holds_input_stops_the_clock(cluster: Cluster) -> None:
     mount = cluster.container()
 
@@ -61,11 +56,6 @@ def test_an_outage_that_holds_input_stops_the_clock(cluster: Cluster) -> None:
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="wrong answer",
-    text="A hundred commands that leave their input unread starve other leases' input and `put`,"
-    " and those commands end as `timed_out`.",
-)
 def test_unread_input_holds_up_no_other_lease(cluster: Cluster) -> None:
     image = cluster.image()
     mount, *others = (cluster.resume(cluster.create(image)) for _ in range(4))
@@ -116,11 +106,6 @@ def test_an_upgrade_stops_the_clock(cluster: Cluster) -> None:
     promise(not any(times_out() for _ in range(TRIES)))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A pause of a host's whole machine counts against time limits, so its commands end as"
-    " `timed_out`.",
-)
 def test_a_paused_machine_stops_the_clock(cluster: Cluster) -> None:
     def times_out() -> bool:
         mount, command = cluster.container(), Marked("echo; read line; :")
@@ -153,11 +138,6 @@ def test_a_slow_store_stops_the_clock(cluster: Cluster) -> None:
     promise(not is_timed_out(done), done.out)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="If a host cannot read the image from the store, `exec` ignores `--time-limit` and"
-    " `--timeout` for 90 s.",
-)
 def test_exec_returns_when_its_container_cannot_start(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     session, held = cluster.create(cluster.image()), []

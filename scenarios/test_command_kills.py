@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -19,11 +20,6 @@ def until(name: str) -> str:
     return f"until [ -e {name} ]; do sleep 0.1; done"
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A command with thousands of busy processes for each core runs on, and can write, after"
-    " `timed_out`.",
-)
 def test_a_busy_command_is_dead_when_it_has_timed_out(cluster: Cluster) -> None:
     mount, count = cluster.container("", "--cpus=0.25"), 1000 if TRIGGER else 5
     command = Marked(
@@ -41,11 +37,6 @@ def test_a_busy_command_is_dead_when_it_has_timed_out(cluster: Cluster) -> None:
     promise(not any(outlives(limit) for limit in (10, 30)))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="After `kill -9 -1` in a container, a daemon that the command starts outlives its time"
-    " limit.",
-)
 def test_a_time_limit_kills_a_daemon_after_kill_all(cluster: Cluster) -> None:
     mount = cluster.container()
     script = f"""{CONFINED}
@@ -56,11 +47,6 @@ def test_a_time_limit_kills_a_daemon_after_kill_all(cluster: Cluster) -> None:
     promise(within(4, lambda: cluster.exec(mount, f"kill -0 {pid}").code == 1))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`kill -9 -1` in a container hangs up a `--tty` command, which ends with 129 and loses"
-    " its later output.",
-)
 def test_a_terminal_survives_kill_all(cluster: Cluster) -> None:
     script = f"""{CONFINED}
         sleep 999 & kill -9 {"-1" if TRIGGER else "$!"}; sleep 3; echo after; exit 3"""
@@ -69,11 +55,6 @@ def test_a_terminal_survives_kill_all(cluster: Cluster) -> None:
     promise(done.code == 125 or (done.code == 3 and "after" in done.out), done)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If SIGTERM reaches both `run` and its command, `run` may report it as the command's own"
-    " exit, 143, instead of 125.",
-)
 def test_a_preempted_run_is_not_the_commands_doing(cluster: Cluster) -> None:
     session = cluster.create()
 
@@ -95,11 +76,6 @@ def test_a_preempted_run_is_not_the_commands_doing(cluster: Cluster) -> None:
     promise(all(preempt() == 125 for _ in range(30)))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="After SIGTERM makes `exec --key` end as `interrupted`, a repeat of the key reports exit"
-    " 137 as the command's own.",
-)
 def test_an_interrupted_key_stays_interrupted(cluster: Cluster) -> None:
     words = ["--json", "exec", cluster.container().lease, "--key=k", "--", "sh", "-c", "echo; cat"]
     caller = cluster.start(*words, stdin=subprocess.PIPE)
@@ -142,11 +118,6 @@ def test_a_memory_kill_is_marked_beside_another_command(cluster: Cluster) -> Non
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="wrong answer",
-    text="A host takes containers whose memory limits add up to more than it has, and the kernel's"
-    " kill is then reported as the command's own.",
-)
 def test_an_overfull_host_is_not_the_commands_doing(scene: Scene, cluster: Cluster) -> None:
     image = cluster.image()
     # Containers lie below or beside the host's cgroup, so the cap is one level above that.
@@ -183,3 +154,21 @@ def test_a_killed_shim_is_replaced(cluster: Cluster) -> None:
     if TRIGGER:
         os.kill(shim, signal.SIGKILL)
     promise(within(5, lambda: cluster.exec(mount, "true", "--timeout=10").code == 0))
+
+
+TRACED = """#include <signal.h>
+#include <sys/ptrace.h>
+void note(int signal) {}
+int main(void) {
+    signal(SIGUSR1, note);
+    ptrace(PTRACE_TRACEME, 0, 0, 0);
+    raise(SIGUSR1);
+    return 7;
+}"""
+
+
+def test_a_command_that_has_its_parent_trace_it_has_its_own_outcome(cluster: Cluster) -> None:
+    Path("traced.c").write_text(TRACED)
+    mount = cluster.container(f"gcc -static -o bin/traced {cluster.scene.directory}/traced.c")
+    done = cluster.run("exec", mount.lease, "--time-limit=60", "--", "traced")
+    promise(done.code == 7, done)

@@ -32,11 +32,6 @@ def test_siblings_share_no_lock_or_fifo(scene: Scene, cluster: Cluster, probe: s
     promise(code == 0)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If a host's cached copy of an `--image` is deleted or damaged, running containers lose"
-    " its files, and their commands fail as if by their own doing.",
-)
 def test_a_container_survives_an_emptied_cache(cluster: Cluster) -> None:
     mount, flag = cluster.resume(), f"--image={cluster.image('echo sound > etc/data')}"
     cluster.exec(mount, "true", flag).ok()
@@ -75,10 +70,6 @@ def test_enter_keeps_to_the_sessions_memory(cluster: Cluster) -> None:
     promise(done.code != 0, done)
 
 
-@known_issue(
-    harm="loss",
-    text="A `put` that fails, as at the quota, has removed the old file and left part of the new.",
-)
 def test_a_failed_put_leaves_the_old_file(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--quota-mib=8")
     mount, new = cluster.resume(), b"x" * ((20 if TRIGGER else 1) << 20)
@@ -87,3 +78,4 @@ def test_a_failed_put_leaves_the_old_file(scene: Scene) -> None:
     assert bool(done.code) == TRIGGER, done
     left = (mount.path / "file").read_bytes()
     promise(left == (b"first\n" if done.code else new), len(left))
+    assert [it.name for it in mount.path.iterdir()] == ["file"]

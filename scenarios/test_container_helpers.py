@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Scene, eventually, known_issue, promise, within
+from harness import TRIGGER, Cluster, Scene, eventually, promise, within
 from harness.processes import Marked, line_to_shim
 
 NEAR, FAR = "198.51.100.1", "198.51.100.2"
@@ -49,11 +49,6 @@ def apart(scene: Scene) -> Cluster:
     return cluster
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If a container is killed from outside between two commands, the next silently gets a new"
-    " one without its services, and the trial is scored.",
-)
 def test_a_caller_hears_of_a_dead_container(cluster: Cluster) -> None:
     mount, service = cluster.container(), Marked("(sleep 999; :) > /dev/null 2>&1 &")
     cluster.run("exec", mount.lease, *service.words).ok()
@@ -68,11 +63,6 @@ def test_a_caller_hears_of_a_dead_container(cluster: Cluster) -> None:
     promise(done.code != 1, done)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If a container's `slirp4netns` dies, it has no network from then on, and its commands"
-    " fail as if by their own doing.",
-)
 def test_a_dead_network_helper_is_not_the_commands_doing(scene: Scene, apart: Cluster) -> None:
     Path("page").write_text("text")
     scene.spawn(*apart.inside, "busybox", "httpd", "-f", "-p", f"{NEAR}:8000")
@@ -85,11 +75,6 @@ def test_a_dead_network_helper_is_not_the_commands_doing(scene: Scene, apart: Cl
     promise(within(8, lambda: apart.exec(mount, fetch).code in (0, 125)))
 
 
-@known_issue(
-    harm="security",
-    text="Once a container has sent a UDP datagram, any address can reach that socket, whatever its"
-    " `--network` allows.",
-)
 def test_only_listed_addresses_reach_a_udp_socket(scene: Scene, apart: Cluster) -> None:
     Path("ask.c").write_text(ASKER)
     build = f"gcc -static -o bin/ask {scene.directory}/ask.c"

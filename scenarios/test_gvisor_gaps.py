@@ -23,10 +23,6 @@ def test_a_fifo_is_saved(cluster: Cluster) -> None:
     promise(made.code or "work/pipe" in names, names)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Under gVisor, a command's daemon outlives its time limit and goes on writing.",
-)
 def test_a_time_limit_kills_a_daemon(cluster: Cluster) -> None:
     mount = cluster.container()
     daemon = "(setsid sh -c 'echo $$ > pid; exec sleep 999' > /dev/null 2>&1 &); sleep 999"

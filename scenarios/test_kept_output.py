@@ -5,11 +5,6 @@ import time
 from harness import TRIGGER, Cluster, eventually, known_issue, promise
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If a caller dies just before its command ends, the output that nobody was sent is dropped"
-    " after 72 MiB of other output.",
-)
 def test_output_that_nobody_was_sent_is_kept(cluster: Cluster) -> None:
     mount, commands = cluster.container(), []
     work = mount.path / "work"

@@ -2,11 +2,12 @@
 
 import base64
 import time
+from pathlib import Path
 from typing import Any
 
 import pytest
 
-from harness import TRIGGER, Cluster, Mount, Scene, eventually, promise
+from harness import TRIGGER, Cluster, Mount, Scene, eventually, promise, sh
 
 
 def ask(cluster: Cluster, name: str, body: dict[str, Any], series: int, number: int) -> str:
@@ -98,3 +99,34 @@ def test_a_server_that_is_silent_costs_a_command_one_wait(scene: Scene) -> None:
     flags = ["--time-limit=30", *cluster.through(link.url, cluster.url)]
     printed = cluster.exec(mount, "head -c 10000000 /dev/zero", *flags)
     promise((printed.code, len(printed.out)) == (0, 10_000_000), printed.err)
+
+
+def test_the_key_of_a_put_that_was_refused_part_way_never_passes_for_done(scene: Scene) -> None:
+    cluster = scene.up()
+    mount = cluster.resume()
+    sh("mkdir tree; for name in a b c d; do head -c 500K /dev/urandom > tree/$name; done", Path())
+    # This file is refused, after a call that has succeeded.
+    sh("mkdir -p tree/b/in", mount.path)
+    words = ["--json", "put", mount.lease, "tree", "tree"]
+    assert cluster.run(*words, "--key=k").kind == "invalid"
+    sh("rm -r tree", mount.path)
+    promise(cluster.run(*words, "--key=k").kind == "key_reused")
+    cluster.run(*words, "--key=other").ok()
+    sh(f"diff -r tree {mount.path}/tree", Path())
+
+
+def test_a_command_that_is_refused_is_never_said_to_have_started(scene: Scene) -> None:
+    """Its caller would send input, which could arrive when another command has the key."""
+    cluster = scene.up("--runtime=runc")
+    body = {"lease": cluster.container().lease, "command": ["sh"], "stdin_open": True}
+    for number in range(10):
+        refused = body | {"key": str(number), "cwd": "/missing"}
+        promise(ask(cluster, "exec", refused, number, 0) == "invalid")
+
+
+def test_a_kill_stops_the_next_command_of_a_refused_key(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc")
+    mount = cluster.container()
+    assert cluster.exec(mount, "true", "--key=k", "--cwd=/missing", "--json").kind == "invalid"
+    cluster.post("exec/kill", json={"lease": mount.lease, "key": "k"}).raise_for_status()
+    promise(cluster.exec(mount, "true", "--key=k", "--json").kind == "interrupted")

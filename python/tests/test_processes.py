@@ -83,7 +83,9 @@ def test_a_process_is_signalled_found_by_its_key_and_killed_with_its_block(clust
                 assert (await again.read()).stdout == b"heard\n"
                 with pytest.raises(forklog.Invalid):
                     await again.send_signal(65)
-            return await first.wait()
+            with pytest.raises(forklog.Interrupted):
+                await first.wait()
+            return await again.wait()
 
     done = asyncio.run(drive())
     assert (done.returncode, done.signal, done.stdout) == (137, 9, b"ready\nheard\n")

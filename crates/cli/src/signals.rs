@@ -42,6 +42,11 @@ impl Signals {
         *self.0.borrow()
     }
 
+    /// As [`Self::caught`], with one that its task has not yet passed on.
+    pub fn arrived(&self) -> Option<Signal> {
+        Signal::from_named_raw(LATEST.load(SeqCst))
+    }
+
     /// `None` if a signal comes before `work` is done.
     pub async fn unless_stopped<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {

@@ -21,6 +21,8 @@ pub struct Request {
     pub ids: Option<Ids>,
     /// Puts a terminal of this size between a detached command and its input and output.
     pub terminal: Option<Size>,
+    /// It marks the processes of a detached command, and no other in the container may have it.
+    pub number: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -33,6 +35,12 @@ pub struct Ids {
 impl Request {
     pub fn program(&self) -> &OsStr {
         self.words.first().map(OsString::as_os_str).unwrap_or_default()
+    }
+
+    /// For [`Killer::kill_marked`](crate::Killer::kill_marked). As a limit it is too large to matter,
+    /// and a shell that reads it in kibibytes and sets it again keeps it.
+    pub fn mark(&self) -> Option<u64> {
+        self.number.map(|number| (1 << 62) + (u64::from(number) << 10))
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -48,6 +56,8 @@ impl Request {
         }
         body.resize(body.len().next_multiple_of(4), 0);
         let mut header = Header {
+            mark: self.mark().unwrap_or(0),
+            unused: 0,
             version: VERSION,
             words: body.len() as u32 / 4,
             uid: *uid,

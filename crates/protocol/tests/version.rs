@@ -105,3 +105,26 @@ fn a_rotation_keeps_the_path_and_the_bytes_of_version_4() {
     let rotation = line_in(4, RotateUpload { lease, upload, position, root, unsaved }, upload);
     assert_eq!(rotation, include_str!("calls-v4.txt"));
 }
+
+#[test]
+fn a_call_to_a_shim_keeps_the_path_and_the_bytes_of_version_4() {
+    let limits = r#"{"cpus":1,"memory":67108864,"network":"out","runtime":"r","architecture":"a"}"#;
+    let (lease, limits) = ("l-1-2-3-4".parse().unwrap(), serde_json::from_str(limits).unwrap());
+    let call = ToShim { lease, name: "n".into(), body: "b".into(), image: None, limits };
+    let bytes = "01020304016e01620001000000000000f03f018080802001036f7574010172010161";
+    assert_eq!(line_in(4, call, "r".into()), format!("mount/shim {bytes} 0172\n"));
+}
+
+#[test]
+fn a_server_drops_what_an_older_host_does_not_know() {
+    use forklog_protocol::api::Exec;
+    use forklog_protocol::node::older_shims::{Adapted, adapt_after};
+    let body = br#"{"lease":"l-1-2-3-4","key":"k","command":["true"],
+        "attempt":{"series":1,"number":0,"oldest_awaited":0}}"#;
+    // An older shim reads the call as this type.
+    let refusal = Exec::WIRE.decode::<Exec>(body).unwrap_err();
+    let Ok(Adapted::Call(adapted)) = adapt_after(&refusal, Exec::NAME, body) else { panic!() };
+    assert_eq!(Exec::WIRE.decode::<Exec>(&adapted).unwrap().command, ["true"]);
+    let other = adapt_after(&Error::invalid("no such user"), Exec::NAME, body);
+    assert!(matches!(other, Ok(Adapted::Unchanged)));
+}

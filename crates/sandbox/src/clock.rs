@@ -1,12 +1,13 @@
 //! A command's clock, which stops while forklog keeps the command waiting.
 //!
-//! That takes two things at once: the store or the servers are failing the host, and the lease is
-//! waiting for them, in its mount or with output that nobody takes. Ordinary latency counts, or a
-//! loop of `fsync`s would escape its limit. So does an outage that the lease does not feel, or the
+//! That takes two things at once: a part of forklog is failing or standing still, and the command
+//! depends on it. A command depends on its host always, and on the store and the servers while its
+//! lease waits in the mount, or a stream of its own can move only through them. Ordinary latency counts,
+//! or a loop of `fsync`s would escape its limit. So does an outage that the lease does not feel, or the
 //! same program would get more time in one rollout than in another.
 //!
 //! The clock asks its host about both a few times a second, so a quick command asks nothing. A host
-//! that does not answer is frozen or being upgraded, and its mounts wait too.
+//! that does not answer stands still, and so has a machine on which the clock itself wakes late.
 
 use std::fs::File;
 use std::io;
@@ -20,7 +21,7 @@ use forklog_host::Host;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::registry::{ACCEPT_PAUSE, address, listen, registry_of};
 
@@ -30,12 +31,15 @@ const TICK: Duration = Duration::from_millis(250);
 const COUNT_INTERVAL: Duration = Duration::from_millis(150);
 /// A host that takes longer than this to answer has stood still. It may take as long again to settle.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// No load has a sleeper wait this long for a core, unless the command has had to wait too.
+const LATENESS_MAX: Duration = Duration::from_secs(1);
 const MESSAGE_BYTES_MAX: u64 = 1024;
 
 /// A shim outlives an upgrade of its host, so new fields of these two need defaults.
 #[derive(Serialize, Deserialize)]
 struct Question {
     lease: LeaseId,
+    /// Whether the command's output is full, or its input open and empty.
     is_backed_up: bool,
     /// Whether to wait until a silent service has answered or counts as failing.
     settles: bool,
@@ -43,7 +47,7 @@ struct Question {
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Answer {
-    /// For how long this host program has been failed in all.
+    /// For how long this host program has been failed, or has stood still, in all.
     outages: Duration,
     is_waiting: bool,
 }
@@ -112,20 +116,34 @@ impl Clock {
     ) -> Result<()> {
         (self.waited, self.asked) = (self.waited(), None);
         loop {
-            sleep(TICK.min(end.saturating_sub(self.elapsed()))).await;
+            self.sleep(TICK.min(end.saturating_sub(self.elapsed()))).await;
             let is_waiting = self.ask(end, is_backed_up(), false).await?;
             if self.elapsed() >= end && is_waiting {
                 // The wait may be for an outage that is too young to have been recognised.
-                sleep(COUNT_INTERVAL).await;
+                self.sleep(COUNT_INTERVAL).await;
                 self.ask(end, is_backed_up(), true).await?;
             }
             if self.elapsed() >= end {
                 return Ok(());
             }
             if self.patience().is_zero() {
-                return Err(self.interrupted("the store or the servers kept it waiting"));
+                return Err(self.interrupted("the store, the servers or its host kept it waiting"));
             }
         }
+    }
+
+    async fn sleep(&mut self, time: Duration) {
+        let due = Instant::now() + time;
+        sleep_until(due).await;
+        if due.elapsed() > LATENESS_MAX {
+            // It must not be charged, and then refunded as well.
+            let lateness = due.elapsed();
+            (self.waited, self.answered) = (self.waited + lateness, self.answered + lateness);
+        }
+    }
+
+    pub fn has_limit(&self) -> bool {
+        self.limits.time_limit.is_some()
     }
 
     /// For how much longer it may be stopped.

@@ -65,6 +65,7 @@ impl Invocation {
             directory: self.cwd.clone(),
             ids,
             terminal: None,
+            number: None,
         }
     }
 
@@ -121,15 +122,17 @@ impl Running {
     /// Waits for the command, and kills it at its time limit or at `stop`.
     pub async fn wait(&self, limits: Limits, stop: impl Future<Output = ()>) -> Result<Ending> {
         let mut clock = Clock::start(self.registry.clone(), self.lease, limits, false);
-        let mut ending = self.supervisor.wait(&mut clock, || false, stop).await?;
+        let ending = self.supervisor.wait(&mut clock, || false, stop).await;
+        let mut ending = ending.inspect_err(|_| reap(self.joiner))?;
         match &mut ending {
             Ending::Exited(outcome) | Ending::Killed(outcome) | Ending::NotStarted(outcome, _) => {
                 *outcome = outcome.after_waiting(clock.waited());
             }
-            Ending::Unknown => {}
+            Ending::Unconfirmed(_) | Ending::Unknown => {}
         }
-        // Until the supervisor has gone it holds the sandbox open, and so the mount.
-        if matches!(ending, Ending::Exited(_)) {
+        // Until the supervisor has gone it holds the sandbox open, and so the mount. The joiner then
+        // gives the terminal back.
+        if !matches!(ending, Ending::Unconfirmed(_)) {
             reap(self.joiner);
         }
         Ok(ending)

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use forklog_core::{Error, LeaseId, Result};
+use forklog_disk::remove_tree;
 use futures::future::join_all;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::io::Interest;
@@ -159,7 +160,7 @@ fn mark_ending(registry: &Path, lease: LeaseId) {
     let live = registry.join(lease.to_string());
     // Most leases that ran no command are done with here. A full disk may refuse a new name.
     if fs::remove_dir(&live).is_err() && fs::rename(&live, ending(registry, lease)).is_err() {
-        let _ = fs::remove_dir_all(live);
+        let _ = remove_tree(&live);
     }
 }
 
@@ -172,7 +173,7 @@ async fn kill(ending: PathBuf) {
 
 impl Drop for Registry {
     fn drop(&mut self) {
-        let _ = fs::remove_dir_all(&self.dir);
+        let _ = remove_tree(&self.dir);
     }
 }
 
@@ -180,7 +181,7 @@ struct RemoveOnDrop(PathBuf);
 
 impl Drop for RemoveOnDrop {
     fn drop(&mut self) {
-        let _ = fs::remove_dir_all(&self.0);
+        let _ = remove_tree(&self.0);
     }
 }
 

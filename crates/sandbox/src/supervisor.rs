@@ -3,21 +3,24 @@
 //! This is the one place that keeps a time limit, and that decides whose doing an ending was.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
-use forklog_init::{Order, Report, Request, Step};
+use forklog_init::{Found, Killer, Order, Report, Request, Step};
 use forklog_protocol::api::ExecOutcome;
 use parking_lot::Mutex;
 use rustix::net::{Shutdown, shutdown};
-use rustix::process::Signal;
 use tokio::net::UnixStream;
+use tokio::sync::SetOnce;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::clock::Clock;
 
-/// A killed process may wait in the kernel for as long as its mount does, and its caller must not.
-const KILL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A container's supervisor shares its cores with the command, and may get next to none of them.
+const HELP_AFTER: Duration = Duration::from_secs(1);
+const KILL_TIMEOUT: Duration = Duration::from_secs(15);
 /// More than any request that the kernel would run.
 const UNSENT_BYTES_MAX: usize = 8 << 20;
 /// As a shell has them.
@@ -29,6 +32,8 @@ pub struct Supervisor {
     socket: UnixStream,
     request: Request,
     unsent: Mutex<Vec<u8>>,
+    /// It is set once the command can no longer be refused.
+    pub entered: Arc<SetOnce<()>>,
 }
 
 pub enum Ending {
@@ -36,6 +41,8 @@ pub enum Ending {
     Exited(ExecOutcome),
     /// All of its processes were killed, at its limit or its caller's word.
     Killed(ExecOutcome),
+    /// It was to be killed, with this outcome, but some of its processes may still be running.
+    Unconfirmed(Result<ExecOutcome>),
     /// It could not start, which is its own failure. The line belongs on its standard error.
     NotStarted(ExecOutcome, String),
     /// The supervisor is gone, and has said nothing.
@@ -48,7 +55,8 @@ impl Supervisor {
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         let unsent = Mutex::new(request.encode());
-        let supervisor = Self { socket: ours.try_into()?, request, unsent };
+        let supervisor =
+            Self { socket: ours.try_into()?, request, unsent, entered: Arc::default() };
         supervisor.send_some();
         Ok((supervisor, theirs))
     }
@@ -74,11 +82,19 @@ impl Supervisor {
         let verdict = tokio::select! {
             biased;
             report = &mut report => return self.interpret(report),
-            () = stop => Ok(ExecOutcome::of_signal(Signal::KILL.as_raw() as u8)),
+            () = stop => Ok(ExecOutcome::of_kill()),
             limit = clock.run_out(is_backed_up) => limit.map(|()| ExecOutcome::at_time_limit()),
         };
         let _ = shutdown(&self.socket, Shutdown::Write);
-        match timeout(KILL_TIMEOUT, report).await {
+        let confirmed = async {
+            match timeout(HELP_AFTER, &mut report).await {
+                Ok(report) => report,
+                // Whatever is reported from here on may be the doing of this process.
+                Err(_) if self.kill_from_outside().await => None,
+                Err(_) => report.await,
+            }
+        };
+        match timeout(KILL_TIMEOUT, confirmed).await {
             Ok(Some(Report::Killed { cpu_microseconds })) => {
                 Ok(Ending::Killed(with_cpu(verdict?, cpu_microseconds)))
             }
@@ -86,13 +102,29 @@ impl Supervisor {
             Ok(report @ Some(Report::Exited { .. } | Report::Signalled { .. })) => {
                 self.interpret(report)
             }
-            _ => verdict.map(Ending::Killed),
+            Ok(_) => verdict.map(Ending::Killed),
+            Err(_) => Ok(Ending::Unconfirmed(verdict)),
         }
+    }
+
+    /// Returns false if none of the command's processes is in sight, as under gVisor.
+    async fn kill_from_outside(&self) -> bool {
+        let Some(mark) = self.request.mark() else { return false };
+        let (mut killer, mut has_found) = (Killer::default(), false);
+        while let Ok((found, used)) =
+            spawn_blocking(move || (killer.kill_marked(mark), killer)).await
+        {
+            if found != Found::Living {
+                return has_found;
+            }
+            (killer, has_found) = (used, true);
+        }
+        false
     }
 
     fn interpret(&self, report: Option<Report>) -> Result<Ending> {
         let (outcome, cpu_microseconds) = match report {
-            None | Some(Report::Killed { .. }) => return Ok(Ending::Unknown),
+            None | Some(Report::Entered | Report::Killed { .. }) => return Ok(Ending::Unknown),
             Some(Report::NotStarted { step, errno }) => return self.explain(step, errno),
             Some(Report::Exited { status, cpu_microseconds }) => {
                 (ExecOutcome::of_exit(status), cpu_microseconds)
@@ -136,6 +168,15 @@ impl Supervisor {
                 self.send_some().then_some(()).ok_or(io::ErrorKind::WouldBlock.into())
             });
         }
+        loop {
+            match self.receive().await? {
+                Report::Entered => _ = self.entered.set(()),
+                report => return Some(report),
+            }
+        }
+    }
+
+    async fn receive(&self) -> Option<Report> {
         let (mut bytes, mut len) = ([0; Report::BYTES], 0);
         while len < bytes.len() {
             self.socket.readable().await.ok()?;

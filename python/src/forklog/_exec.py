@@ -15,7 +15,7 @@ from typing import Any, Literal, NamedTuple, Self, TypedDict
 from ._config import StrPath, check_keywords, key_or_fresh
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand, Output, check_limits, conclude, gap
 from ._servers import PIECE_BYTES_MAX, Series, Servers, encoded, new_series
-from .errors import ForklogError, Invalid
+from .errors import ForklogError, Interrupted, Invalid
 
 Stream = Literal["stdout", "stderr"]
 STREAMS: tuple[Stream, Stream] = ("stdout", "stderr")
@@ -83,7 +83,7 @@ class AsyncProcess:
         self._polling: asyncio.Task[Any] | None = None
         self._reading, self._writing = asyncio.Lock(), asyncio.Lock()
         self._unsent, self._sent = bytearray(), 0
-        self._is_closed = False
+        self._is_closed = self._has_killed = False
 
     @property
     def ended(self) -> bool:
@@ -110,12 +110,14 @@ class AsyncProcess:
                 raise Invalid("the command's input is closed")
             self._unsent += data
             self._is_closed |= close
+            is_full = False
             while True:
-                piece = bytes(self._unsent[:PIECE_BYTES_MAX])
+                piece = b"" if is_full else bytes(self._unsent[:PIECE_BYTES_MAX])
                 is_last = self._is_closed and len(piece) == len(self._unsent)
                 body = {"offset": self._sent, "data_base64": encoded(piece), "close": is_last}
-                offset = (await self._call("exec/write", body))["offset"]
-                taken = min(offset - self._sent, len(self._unsent))
+                written = await self._call("exec/write", body)
+                is_full = written.get("full", False)
+                taken = min(written["offset"] - self._sent, len(self._unsent))
                 del self._unsent[:taken]
                 self._sent += taken
                 if not self._unsent and (is_last or not self._is_closed):
@@ -132,12 +134,15 @@ class AsyncProcess:
 
     async def kill(self) -> None:
         """Kills every process that it has started, unless it has exited."""
-        await self._servers.call("exec/kill", self._names)
+        self._has_killed = True
+        await self._call("exec/kill", {})
 
     async def wait(self) -> CompletedCommand:
         """Reads to the end, and returns or raises as `exec` does, with all of the output."""
         while self._outcome is None:
             await self.read()
+        if self._outcome.get("killed") and not self._has_killed:
+            raise Interrupted("the command was killed by a caller")
         stdout, stderr = self._outputs.values()
         return conclude(self._words, self._outcome, stdout, stderr, self._time_limit)
 

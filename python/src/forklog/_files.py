@@ -79,18 +79,19 @@ def _walk(top: Path, top_path: str) -> Iterator[Entry]:
     yield from reversed(read_only)
 
 
-def _batches(entries: Iterable[Entry]) -> Iterator[list[Entry]]:
+def _batches(entries: Iterable[Entry]) -> Iterator[tuple[list[Entry], bool]]:
+    """With each comes whether the next carries on with its last file."""
     batch: list[Entry] = []
     total = 0
     for entry in entries:
         size = JSON_BYTES_PER_ENTRY + len(entry.get("data_base64", ""))
         size += JSON_BYTES_PER_PATH_BYTE * len(entry["path_base64"])
         if batch and total + size > BATCH_BYTES_MAX:
-            yield batch
+            yield batch, entry.get("offset", 0) > 0
             batch, total = [], 0
         batch.append(entry)
         total += size
-    yield batch
+    yield batch, False
 
 
 async def put(
@@ -98,11 +99,12 @@ async def put(
 ) -> None:
     batches, key = _batches(entries), key_or_fresh(key)
     for number in itertools.count():
-        if not (files := await asyncio.to_thread(next, batches, None)):
+        files, goes_on = await asyncio.to_thread(lambda: next(batches, ([], False)))
+        if not files:
             return
         body = {"lease": lease, "owner": owner_field(owner), "files": files}
         try:
-            await servers.call("put", {**body, "key": f"{key}/{number}"})
+            await servers.call("put", {**body, "key": f"{key}/{number}{'+' * goes_on}"})
         except Unavailable as error:
             error.key = key
             raise

@@ -5,12 +5,17 @@ use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
+use rustix::io::Errno;
+
+const ACL: &str = "system.posix_acl_access";
+const ATTRIBUTE_BYTES_MAX: usize = 64 << 10;
 /// The kernel follows no more.
 const LINKS_MAX: usize = 40;
 /// The umask applies to it.
 const NEW_FILE_MODE: u32 = 0o666;
 
-/// Returns the number of bytes. A link is followed, and the new file has the old one's mode and owner.
+/// Returns the number of bytes. A link is followed, and the new file has the old one's rights and owner.
 pub fn write_whole(file: &Path, contents: &mut impl Read) -> io::Result<u64> {
     let old = match file.metadata() {
         Err(cause) if cause.kind() == ErrorKind::NotFound => None,
@@ -35,10 +40,25 @@ pub fn write_whole(file: &Path, contents: &mut impl Read) -> io::Result<u64> {
         let give = |uid| fchown(new.as_file(), uid, Some(old.gid()));
         let _ = give(Some(old.uid())).or_else(|_| give(None));
         new.as_file().set_permissions(mode)?;
+        copy_acl(&name, new.as_file())?;
     }
     // Some file systems report a full disk no sooner than this.
     new.as_file().sync_all()?;
     Ok(new.persist(name).map(|_| bytes)?)
+}
+
+/// With an ACL, a mode's bits for the group are only a mask. The new file may have inherited another.
+fn copy_acl(old: &Path, new: &File) -> io::Result<()> {
+    let mut acl = vec![0; ATTRIBUTE_BYTES_MAX];
+    let copied = match getxattr(old, ACL, &mut acl) {
+        Ok(len) => fsetxattr(new, ACL, &acl[..len], XattrFlags::empty()),
+        Err(Errno::NODATA) => fremovexattr(new, ACL),
+        Err(errno) => Err(errno),
+    };
+    match copied {
+        Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(()),
+        copied => Ok(copied?),
+    }
 }
 
 /// The name that a write to `file` would reach, which need not exist. `None` if the way leads through

@@ -1,6 +1,7 @@
 //! `exec`: a command in a container on a lease's host, from any machine.
 
-use std::io::{self, Read, Write};
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -11,7 +12,8 @@ use forklog_protocol::api::{
     Base64, ControlCommand, EXEC_TIMEOUT, Exec, ExecOutcome, KillCommand, PIECE_BYTES_MAX, Piece,
     ReadOutput, WriteInput,
 };
-use rustix::process::Signal;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::{Errno, read, write};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
@@ -99,27 +101,59 @@ struct Remote<'a> {
     is_truncated: &'a AtomicBool,
 }
 
+/// Why a command is no longer followed.
+enum Stop {
+    Remote(Error),
+    /// It is to be killed for this.
+    Local(String),
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Self::Remote(error)
+    }
+}
+
 impl Remote<'_> {
     async fn run(&self) -> Result<ExecOutcome> {
         let mut signals = Signals::catch()?;
         let raw_mode = self.call.terminal.and_then(|_| RawMode::enter());
         let outcome = tokio::select! {
             outcome = self.follow() => outcome,
-            signal = signals.next() => Err(interrupted(signal)),
+            signal = signals.next() => Err(Stop::Local(format!("on signal {}", signal.as_raw()))),
         };
         drop(raw_mode);
-        // After `unavailable` the caller may repeat the key, to carry on with the command.
-        if outcome
-            .as_ref()
-            .is_err_and(|it| matches!(it.kind, ErrorKind::Interrupted | ErrorKind::Internal))
-        {
-            let kill = KillCommand { lease: self.call.lease, key: self.call.key.clone() };
-            signals.unless_stopped(self.client.call(&kill)).await;
+        match outcome {
+            Ok(ExecOutcome { killed: true, .. }) => {
+                Err(Error::interrupted("the command was killed by a caller"))
+            }
+            Ok(outcome) => Ok(outcome),
+            Err(Stop::Remote(error)) if error.kind != ErrorKind::Internal => Err(error),
+            Err(Stop::Remote(error)) => self.kill(&mut signals).await.and(Err(error)),
+            Err(Stop::Local(cause)) => {
+                self.kill(&mut signals).await?;
+                Err(Error::interrupted(format!("the command was killed {cause}")))
+            }
         }
-        outcome
     }
 
-    async fn follow(&self) -> Result<ExecOutcome> {
+    async fn kill(&self, signals: &mut Signals) -> Result<()> {
+        let kill = KillCommand { lease: self.call.lease, key: self.call.key.clone() };
+        let why = match signals.unless_stopped(self.client.call_long(&kill)).await {
+            // The command has gone with its lease or its shim.
+            Some(Err(error))
+                if matches!(error.kind, ErrorKind::Fenced | ErrorKind::Interrupted) =>
+            {
+                return Err(error);
+            }
+            Some(Ok(_)) => return Ok(()),
+            Some(Err(error)) => error.message,
+            None => "another signal came".to_owned(),
+        };
+        Err(Error::unavailable(format!("the command was to be killed, but may be running: {why}")))
+    }
+
+    async fn follow(&self) -> Result<ExecOutcome, Stop> {
         let mut progress = self.client.call_long_until(&self.call, |it| it.started).await?;
         let receive = async {
             let (lease, key) = (self.call.lease, self.call.key.clone());
@@ -146,7 +180,7 @@ impl Remote<'_> {
         }
     }
 
-    async fn send_sizes(&self) -> Result<()> {
+    async fn send_sizes(&self) -> Result<(), Stop> {
         let mut changes = signal(SignalKind::window_change()).map_err(|it| broken("watch", &it))?;
         let mut told = self.call.terminal;
         loop {
@@ -160,17 +194,19 @@ impl Remote<'_> {
         }
     }
 
-    async fn send_input(&self) -> Result<()> {
+    async fn send_input(&self) -> Result<(), Stop> {
         let (mut pieces, mut offset) = (read_input(), 0);
         loop {
             let piece = pieces.recv().await.transpose().map_err(|cause| broken("read", &cause))?;
             let (start, close, data) = (offset, piece.is_none(), piece.unwrap_or_default());
-            let end = start + data.len() as u64;
+            let (end, mut is_full) = (start + data.len() as u64, false);
             loop {
-                let data_base64 = Base64::new(&data[(offset - start) as usize..]);
+                let rest = if is_full { &[] } else { &data[(offset - start) as usize..] };
                 let (lease, key) = (self.call.lease, self.call.key.clone());
-                let write = WriteInput { lease, key, offset, data_base64, close };
-                offset = self.client.call_long(&write).await?.offset.clamp(offset, end);
+                let write =
+                    WriteInput { lease, key, offset, data_base64: Base64::new(rest), close };
+                let written = self.client.call_long(&write).await?;
+                (offset, is_full) = (written.offset.clamp(offset, end), written.full);
                 if offset == end {
                     break;
                 }
@@ -193,10 +229,11 @@ fn read_input() -> mpsc::Receiver<io::Result<Vec<u8>>> {
     std::thread::spawn(move || {
         let mut buffer = vec![0; PIECE_BYTES_MAX];
         loop {
-            let piece = match io::stdin().read(&mut buffer) {
-                Ok(0) => break,
-                read => read.map(|len| buffer[..len].to_vec()),
-            };
+            let piece =
+                match patiently(io::stdin().as_fd(), PollFlags::IN, |fd| read(fd, &mut buffer)) {
+                    Ok(0) => break,
+                    read => read.map(|len| buffer[..len].to_vec()),
+                };
             if send.blocking_send(piece).is_err() {
                 break;
             }
@@ -206,7 +243,7 @@ fn read_input() -> mpsc::Receiver<io::Result<Vec<u8>>> {
 }
 
 /// Writes a piece out, off the runtime's thread since its reader may be slow, and moves `offset` on.
-async fn print(piece: &Piece, offset: &mut u64, to_stderr: bool) -> Result<()> {
+async fn print(piece: &Piece, offset: &mut u64, to_stderr: bool) -> Result<(), Stop> {
     let (mut data, dropped) = (piece.data_base64.bytes()?, piece.offset.saturating_sub(*offset));
     *offset = piece.offset + data.len() as u64;
     if dropped > 0 {
@@ -215,18 +252,35 @@ async fn print(piece: &Piece, offset: &mut u64, to_stderr: bool) -> Result<()> {
     if data.is_empty() {
         return Ok(());
     }
-    let write = move || match to_stderr {
-        true => io::stderr().write_all(&data),
-        false => io::stdout().write_all(&data).and_then(|()| io::stdout().flush()),
+    // The standard library's locks would keep a signal's error from being printed meanwhile.
+    let write_all = move || {
+        let (stdout, stderr, mut rest) = (io::stdout(), io::stderr(), &data[..]);
+        let stream = if to_stderr { stderr.as_fd() } else { stdout.as_fd() };
+        while !rest.is_empty() {
+            rest = &rest[patiently(stream, PollFlags::OUT, |fd| write(fd, rest))?..];
+        }
+        io::Result::Ok(())
     };
-    let written = tokio::task::spawn_blocking(write).await.unwrap_or_else(|it| Err(it.into()));
+    let written = tokio::task::spawn_blocking(write_all).await.unwrap_or_else(|it| Err(it.into()));
     written.map_err(|cause| broken("write", &cause))
 }
 
-fn broken(verb: &str, cause: &io::Error) -> Error {
-    Error::interrupted(format!("cannot {verb} a stream, so the command was killed: {cause}"))
+/// Whoever shares a stream may have made it non-blocking.
+fn patiently(
+    stream: BorrowedFd,
+    readiness: PollFlags,
+    mut call: impl FnMut(BorrowedFd) -> rustix::io::Result<usize>,
+) -> io::Result<usize> {
+    loop {
+        match call(stream) {
+            Err(Errno::AGAIN | Errno::INTR) => {
+                _ = poll(&mut [PollFd::new(&stream, readiness)], None)
+            }
+            done => return Ok(done?),
+        }
+    }
 }
 
-fn interrupted(signal: Signal) -> Error {
-    Error::interrupted(format!("the command was killed on signal {}", signal.as_raw()))
+fn broken(verb: &str, cause: &io::Error) -> Stop {
+    Stop::Local(format!("after a failure to {verb} a stream: {cause}"))
 }

@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 
 use forklog_client::Client;
 use forklog_core::{Error, ErrorKind, LeaseId, Result};
-use forklog_protocol::api::{Base64, FilePath, Get, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind};
+use forklog_protocol::api::{
+    Base64, FilePath, GOES_ON, Get, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind,
+};
 use serde_json::json;
 use tempfile::spooled_tempfile;
 
@@ -120,7 +122,7 @@ impl Upload {
         for dir in dirs.into_iter().rev().filter(|dir| dir.mode.is_some()) {
             self.add(dir).await?;
         }
-        self.send().await?;
+        self.send(false).await?;
         if !last.is_empty() {
             self.send_part("top-mode", last).await?;
         }
@@ -179,17 +181,17 @@ impl Upload {
     async fn add(&mut self, file: PutFile) -> Result<()> {
         let bytes = json!(file).to_string().len() + 1;
         if self.batch_bytes + bytes > BATCH_BYTES_MAX {
-            self.send().await?;
+            self.send(file.offset > 0).await?;
         }
         self.batch_bytes += bytes;
         self.call.files.push(file);
         Ok(())
     }
 
-    async fn send(&mut self) -> Result<()> {
+    async fn send(&mut self, goes_on: bool) -> Result<()> {
         let (number, files) = (self.batches, std::mem::take(&mut self.call.files));
         (self.batches, self.batch_bytes) = (number + 1, 0);
-        self.send_part(number, files).await
+        self.send_part(format!("{number}{}", if goes_on { GOES_ON } else { "" }), files).await
     }
 }
 

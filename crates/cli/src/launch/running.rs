@@ -13,7 +13,7 @@ use rustix::process::{Signal, getpgrp};
 use rustix::termios::tcgetpgrp;
 use tokio::sync::SetOnce;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Launcher, Purpose, Reporter};
 use crate::signals::Signals;
@@ -21,6 +21,8 @@ use crate::signals::Signals;
 /// How long the command may take to stop. Schedulers commonly kill 10 s or more after SIGTERM,
 /// and the pause has to fit in as well.
 const GRACE: Duration = Duration::from_secs(5);
+/// A scheduler may signal each process in turn, and the command before `run`.
+const SIGNAL_SPREAD: Duration = Duration::from_millis(250);
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Launcher<'_> {
@@ -85,6 +87,10 @@ impl Launcher<'_> {
                 let _ = std::io::stderr().write_all(line.as_bytes());
                 Ok(outcome)
             }
+            Ending::Unconfirmed(_) => {
+                Err(Error::unavailable("the command was to be killed, but may still be running")
+                    .with_hint("do not score it; pause the session to end its sandbox"))
+            }
             // A command may kill its own supervisor, as `kill -9 -1` does, and then dies with it.
             Ending::Unknown => {
                 match self.ask(move |_| Ok(sandbox.is_none_or(|it| it.is_alive()))).await? {
@@ -107,7 +113,7 @@ impl Launcher<'_> {
         let pass_signals_on = async {
             loop {
                 let signal = signals.next().await;
-                // A terminal sends Ctrl-C to the command too, and a second often means "hurry".
+                // A terminal's Ctrl-C reaches the command too, and a second often means "hurry".
                 if signal != Signal::INT || !is_in_foreground() {
                     running.signal(signal);
                 }
@@ -124,7 +130,18 @@ impl Launcher<'_> {
             ending = running.wait(limits, grace_is_over) => ending,
             never = pass_signals_on => never,
         };
-        if preempted.initialized() { Err(self.preempted()) } else { ending }
+        let is_preempted = |signals: &Signals| {
+            preempted.initialized()
+                || signals.arrived().is_some_and(|it| is_preemption(it, purpose))
+        };
+        let stops = [Signal::TERM, Signal::HUP].map(|signal| killed_by(signal).exit);
+        if matches!(&ending, Ok(Ending::Exited(outcome)) if stops.contains(&outcome.exit))
+            && purpose == Purpose::Run
+            && !is_preempted(signals)
+        {
+            let _ = timeout(SIGNAL_SPREAD, signals.next()).await;
+        }
+        if is_preempted(signals) { Err(self.preempted()) } else { ending }
     }
 
     fn preempted(&self) -> Error {

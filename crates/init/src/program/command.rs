@@ -5,7 +5,7 @@ use core::ffi::CStr;
 use super::confinement::confine;
 use super::supervisor::Attachment;
 use super::sys::{self, EACCES, EINVAL, ENOENT, ENOEXEC, ENOTDIR, Errno, Fd, Pages, Result};
-use super::wire::{Header, KEEP_IDS, Size, Step, VERSION};
+use super::wire::{Header, KEEP_IDS, Report, Size, Step, VERSION};
 
 /// Short of memory, the kernel should kill a command before the host, an init or a supervisor.
 const OOM_SCORE_ADJ: &[u8] = b"500";
@@ -35,8 +35,12 @@ impl Command {
         (rows > 0).then_some((Size { rows, columns }, uid))
     }
 
+    pub fn mark(&self) -> u64 {
+        self.header.mark
+    }
+
     /// Returns only if the command could not start.
-    pub fn exec(self, attachment: Attachment) -> (Step, Errno) {
+    pub fn exec(self, caller: Fd, attachment: Attachment) -> (Step, Errno) {
         let Header { uid, gid, groups, paths, arguments, variables, rows, .. } = self.header;
         let (groups, text) = self.body.0.split_at_mut(groups as usize);
         let mut strings = as_bytes(text)
@@ -71,6 +75,7 @@ impl Command {
         if let Err(failure) = prepared {
             return failure;
         }
+        Report::Entered.send(caller);
 
         // One word is left free before the arguments, for a shell, and a null one after each list.
         // SAFETY: zeroes are valid words.

@@ -1,4 +1,5 @@
-//! Process 1 of a container. It starts a supervisor for each command, and reaps orphans.
+//! Process 1 of a container. It starts a supervisor for each command, reaps orphans, and relays
+//! terminals.
 //!
 //! A command can kill its supervisor, as `kill -9 -1` does, but not this process. The command then
 //! becomes this one's child, and this one takes the supervisor's place. So the outcome is the same
@@ -8,9 +9,10 @@ use core::ffi::CStr;
 use core::sync::atomic::AtomicI32;
 use core::sync::atomic::Ordering::SeqCst;
 
-use super::process_tree::kill_trees;
-use super::supervisor::{Attachment, obey, supervise};
+use super::process_tree::{Found, Killer};
+use super::supervisor::{Attachment, Will, obey, stop_tracing, supervise};
 use super::sys::{self, Change, Child, ChildSignals, Fd, Pages, Pid, Polled, Result};
+use super::terminal::{QUIET_MS, Relay, Terminal};
 use super::wire::{Report, Step, VERSION};
 
 const CHANNEL: Fd = 0;
@@ -48,8 +50,14 @@ impl Slot {
 
 struct Init {
     slots: [Slot; SLOTS],
-    /// The id of each slot's command, which its supervisor's `fork` stores here.
-    commands: Pages<AtomicI32>,
+    /// Each slot's supervisor shares one.
+    wills: Pages<Will>,
+    /// A terminal may outlast its command, so a slot is given only a relay that is free.
+    relays: Pages<Relay>,
+    relay_of: [Option<usize>; SLOTS],
+    /// How many relays have ever been in use at once. The others' memory is never touched.
+    relays_used: usize,
+    terminals: Result<Fd>,
     signals: ChildSignals,
 }
 
@@ -63,9 +71,17 @@ pub fn serve(kept_open: Option<&CStr>) -> Result {
     (1..3).try_for_each(|stream| sys::dup_to(nowhere, stream))?;
     sys::close(nowhere);
     kept_open.map(|dir| sys::open(sys::AT_FDCWD, dir, sys::O_RDONLY)).transpose()?;
-    // SAFETY: zeroes are valid numbers.
-    let commands = unsafe { Pages::new(SLOTS, true) }?;
-    let mut init = Init { slots: [Slot::Free; SLOTS], commands, signals: ChildSignals::new()? };
+    let mut init = Init {
+        slots: [Slot::Free; SLOTS],
+        // SAFETY: zeroes are valid numbers.
+        wills: unsafe { Pages::new(SLOTS, true) }?,
+        // SAFETY: zeroes are a valid relay.
+        relays: unsafe { Pages::new(SLOTS, false) }?,
+        relay_of: [None; SLOTS],
+        relays_used: 0,
+        terminals: sys::open(sys::AT_FDCWD, c"/dev/pts", sys::O_RDONLY),
+        signals: ChildSignals::new()?,
+    };
     sys::send(CHANNEL, &VERSION.to_ne_bytes());
     while init.turn()? {}
     Ok(())
@@ -73,13 +89,18 @@ pub fn serve(kept_open: Option<&CStr>) -> Result {
 
 impl Init {
     fn turn(&mut self) -> Result<bool> {
-        let mut polled = [Polled::readable(-1); SLOTS + 2];
+        let mut polled = [Polled::readable(-1); 2 + 3 * SLOTS];
         (polled[0], polled[1]) = (Polled::readable(CHANNEL), Polled::readable(self.signals.0));
-        let (mut used, mut pause) = (2, None);
-        for (index, slot) in self.slots.iter().enumerate() {
+        let (first_caller, mut pause) = (2 + 2 * self.relays_used, None);
+        let mut used = first_caller;
+        for (relay, pair) in self.relays().iter().zip(polled[2..].as_chunks_mut().0) {
+            *pair = relay.awaited().unwrap_or(*pair);
+            pause = pause.or(relay.is_timed().then_some(QUIET_MS / 4));
+        }
+        for (at, slot) in (first_caller..).zip(&self.slots) {
             match slot {
                 Slot::Adopted { caller } => {
-                    (polled[index + 2], used) = (Polled::readable(*caller), index + 3);
+                    (polled[at], used) = (Polled::readable(*caller), at + 1)
                 }
                 Slot::Dying { .. } => pause = Some(KILL_PAUSE_MS),
                 Slot::Free | Slot::Supervised { .. } => {}
@@ -87,18 +108,23 @@ impl Init {
         }
         sys::poll(&mut polled[..used], pause);
 
+        for (relay, pair) in self.relays().iter_mut().zip(polled[2..].as_chunks().0) {
+            relay.advance(*pair);
+        }
         self.signals.clear();
         while let Ok(Some(child)) = sys::changed_child(None, sys::WSTOPPED) {
+            stop_tracing(&child);
             self.note(&child);
         }
         for index in 0..SLOTS {
-            self.stand_in(index, polled[index + 2].is_ready());
+            self.stand_in(index, polled[first_caller + index].is_ready());
         }
         if polled[0].is_ready() {
-            match sys::receive(CHANNEL, &mut [0; 4]) {
+            let mut text = [0; 8];
+            match sys::receive(CHANNEL, &mut text) {
                 Ok((0, _)) => return Ok(false),
-                Ok((_, [caller, input, output, errors, ..])) => {
-                    self.start(caller, [input, output, errors]);
+                Ok((len, [caller, input, output, errors, ..])) => {
+                    self.start(caller, [input, output, errors], text[..len] == *b"true");
                 }
                 Err(sys::EAGAIN) => {}
                 Err(errno) => return Err(errno),
@@ -107,13 +133,29 @@ impl Init {
         Ok(true)
     }
 
-    fn start(&mut self, caller: Fd, streams: [Fd; 3]) {
+    fn relays(&mut self) -> &mut [Relay] {
+        &mut self.relays.0[..self.relays_used]
+    }
+
+    fn terminal_of(&self, index: usize) -> Option<Terminal> {
+        self.relay_of[index].map(|relay| self.relays.0[relay].terminal)
+    }
+
+    fn start(&mut self, caller: Fd, mut streams: [Fd; 3], wants_terminal: bool) {
         let mut start = || {
             let index = self.slots.iter().position(|it| *it == Slot::Free).ok_or(sys::EAGAIN)?;
             if streams[2] < 0 {
                 return Err(sys::EMFILE);
             }
-            match sys::fork(&AtomicI32::new(0))? {
+            if wants_terminal {
+                let free = self.relays.0.iter().position(Relay::is_free).ok_or(sys::EAGAIN)?;
+                let terminal = Terminal::open(self.terminals?)?;
+                self.relays.0[free].start(terminal, [streams[0], streams[1]]);
+                (streams[0], streams[1]) = (-1, -1);
+                self.relay_of[index] = Some(free);
+                self.relays_used = self.relays_used.max(free + 1);
+            }
+            match sys::fork(&AtomicI32::new(0)).inspect_err(|_| self.free(index, None))? {
                 0 => self.become_supervisor(index, caller, streams),
                 supervisor => self.slots[index] = Slot::Supervised { caller, supervisor },
             }
@@ -126,39 +168,43 @@ impl Init {
         streams.into_iter().for_each(sys::close);
     }
 
-    fn become_supervisor(&self, index: usize, caller: Fd, streams: [Fd; 3]) -> ! {
+    fn become_supervisor(&mut self, index: usize, caller: Fd, streams: [Fd; 3]) -> ! {
+        let terminal = self.terminal_of(index);
+        let is_own = |fd| terminal.is_some_and(|it| [it.master, it.replica].contains(&fd));
+        let relayed = self.relays().iter().flat_map(Relay::descriptors);
+        relayed.filter(|fd| !is_own(*fd)).for_each(sys::close);
         self.slots.iter().filter_map(|slot| slot.caller()).for_each(sys::close);
         sys::close(self.signals.0);
         // The first of these replaces the channel.
         for (target, stream) in (0..).zip(streams) {
-            if sys::dup_to(stream, target).is_err() {
+            if sys::dup_to(terminal.map_or(stream, |it| it.replica), target).is_err() {
                 sys::exit(1);
             }
             sys::close(stream);
         }
-        supervise(caller, Attachment::Detached, &self.commands.0[index], |_| {
+        supervise(caller, Attachment::Detached, (&self.wills.0[index], terminal), |_| {
             (0..3).for_each(sys::close);
         })
     }
 
     fn note(&mut self, child: &Child) {
         for index in 0..SLOTS {
-            let (slot, command) = (self.slots[index], self.commands.0[index].load(SeqCst));
+            let (slot, command) = (self.slots[index], self.wills.0[index].command.load(SeqCst));
             match (slot, child.change) {
                 (Slot::Supervised { caller, supervisor }, change) if supervisor == child.id => {
                     match change {
                         // A stopped supervisor would neither report nor kill.
-                        Change::Stopped => sys::kill(supervisor, sys::SIGCONT),
+                        Change::Stopped(_) => sys::kill(supervisor, sys::SIGCONT),
                         Change::Exited(_) => self.free(index, None),
                         Change::Signalled(_) if command == 0 => {
-                            self.free(index, Some(Report::of(change, 0)));
+                            self.free(index, Report::of(change, 0));
                         }
                         Change::Signalled(_) => self.slots[index] = Slot::Adopted { caller },
                     }
                 }
-                (Slot::Free | Slot::Dying { .. }, _) | (_, Change::Stopped) => {}
+                (Slot::Free | Slot::Dying { .. }, _) | (_, Change::Stopped(_)) => {}
                 (_, change) if command == child.id => {
-                    self.free(index, Some(Report::of(change, child.cpu_microseconds)));
+                    self.free(index, Report::of(change, child.cpu_microseconds));
                 }
                 _ => {}
             }
@@ -166,17 +212,17 @@ impl Init {
     }
 
     /// Does what a slot's supervisor would, if that was killed. What the command has orphaned since
-    /// is known only by its session.
+    /// is known only by its mark and its session.
     fn stand_in(&mut self, index: usize, has_order: bool) {
-        let command = self.commands.0[index].load(SeqCst);
+        let will = &self.wills.0[index];
         if let Slot::Adopted { caller } = self.slots[index]
             && has_order
-            && !obey(caller, command, None)
+            && !obey(caller, will.command.load(SeqCst), self.terminal_of(index))
         {
             self.slots[index] = Slot::Dying { caller };
         }
         if matches!(self.slots[index], Slot::Dying { .. })
-            && !kill_trees(|process| process.id == command || process.session == command)
+            && Killer::default().kill_trees(|process| will.covers(process)) == Found::Nothing
         {
             self.free(index, Some(Report::Killed { cpu_microseconds: 0 }));
         }
@@ -187,6 +233,10 @@ impl Init {
             report.inspect(|report| report.send(caller));
             sys::close(caller);
         }
-        self.commands.0[index].store(0, SeqCst);
+        if let Some(relay) = self.relay_of[index].take() {
+            self.relays.0[relay].release();
+        }
+        self.wills.0[index].command.store(0, SeqCst);
+        self.wills.0[index].mark.store(0, SeqCst);
     }
 }

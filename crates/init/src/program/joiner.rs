@@ -1,14 +1,16 @@
 //! Starts the supervisor of one of `enter`'s commands, in its sandbox or in place.
 //!
 //! Joining a PID namespace takes effect for children, hence this process. It stays to reap the
-//! supervisor: a sandbox cannot finish ending until that is done, and the caller may be stopped.
+//! supervisor: a sandbox cannot finish ending until that is done, and the caller may be stopped. It
+//! also stands for the command in the caller's [`Job`].
 
 use core::sync::atomic::AtomicI32;
 
 use super::command::prefer_as_memory_victim;
 use super::confinement::confine;
+use super::job::{Job, leave_callers_group};
 use super::sandbox::give_up_network_powers;
-use super::supervisor::{Attachment, supervise};
+use super::supervisor::{Attachment, Will, supervise};
 use super::sys::{self, Change, ChildSignals, Fd, Polled, Result};
 use super::wire::{Report, Step};
 
@@ -24,29 +26,32 @@ fn try_join(caller: Fd, sandbox: Option<(Fd, usize)>) -> Result {
     // A caller that ignored this could not wait for children.
     sys::default_signal(sys::SIGCHLD);
     prefer_as_memory_victim();
-    let become_supervisor = || {
-        let let_go = |own| sys::close_all_but(caller, own);
-        supervise(caller, Attachment::Attached, &AtomicI32::new(0), let_go)
-    };
-    let Some((init, namespaces)) = sandbox else { become_supervisor() };
-    sys::setns(init, namespaces)?;
-    sys::close(init);
-    // No command may trace the supervisor. The command's `exec` undoes this.
-    sys::prctl(sys::PR_SET_DUMPABLE, 0)?;
-    give_up_network_powers()?;
-    confine()?;
-    let (signals, supervisor) = (ChildSignals::new()?, sys::fork(&AtomicI32::new(0))?);
-    if supervisor == 0 {
-        become_supervisor();
+    if let Some((init, namespaces)) = sandbox {
+        sys::setns(init, namespaces)?;
+        sys::close(init);
+        // No command may trace the supervisor. The command's `exec` undoes this.
+        sys::prctl(sys::PR_SET_DUMPABLE, 0)?;
+        give_up_network_powers()?;
+        confine()?;
     }
-    sys::close_all_but(signals.0, signals.0);
+    let signals = ChildSignals::with(u64::MAX)?;
+    let supervisor = sys::fork(&AtomicI32::new(0))?;
+    if supervisor == 0 {
+        leave_callers_group()?;
+        let let_go = |own| sys::close_all_but(caller, own);
+        supervise(caller, Attachment::Attached, (&Will::default(), None), let_go);
+    }
+    let mut job = Job::new(supervisor, signals.0);
     loop {
-        signals.clear();
-        match sys::changed_child(Some(supervisor), sys::WSTOPPED) {
+        while let Some(signal) = signals.take() {
+            job.pass_on(signal);
+        }
+        match sys::changed_child(Some(supervisor), sys::WSTOPPED).map(|it| it.map(|it| it.change)) {
             Ok(None) => sys::poll(&mut [Polled::readable(signals.0)], None),
-            // A command may stop its supervisor, which would then keep no time limit.
-            Ok(Some(child)) if child.change == Change::Stopped => {
-                sys::kill(supervisor, sys::SIGCONT)
+            Ok(Some(Change::Stopped(signal))) => {
+                // A stopped supervisor would keep no time limit.
+                sys::kill(supervisor, sys::SIGCONT);
+                job.note_stop(signal.into());
             }
             _ => return Ok(()),
         }

@@ -3,8 +3,9 @@
 mod command;
 mod confinement;
 mod container;
+mod job;
 mod joiner;
-mod process_tree;
+pub mod process_tree;
 pub mod sandbox;
 mod standby;
 mod supervisor;

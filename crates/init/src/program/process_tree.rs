@@ -2,7 +2,7 @@
 
 use core::ffi::CStr;
 
-use super::sys::{self, Fd, Pages, Pid};
+use super::sys::{self, Fd, Pages, Pid, Result};
 
 /// The kernel gives out no higher id.
 const IDS: usize = 1 << 22;
@@ -14,32 +14,93 @@ pub struct Process {
     pub id: Pid,
     pub parent: Pid,
     pub session: Pid,
+    pub mark: u64,
 }
 
-/// Kills the processes that are roots, and their descendants. Returns whether there were any.
-///
-/// `/proc` lists them by id, so parents nearly always come first. A process that has a lower id
-/// than its parent, or is forked meanwhile, is left for the next call.
-pub fn kill_trees(is_root: impl Fn(&Process) -> bool) -> bool {
-    // SAFETY: zeroes are valid words.
-    let Ok(doomed) = (unsafe { Pages::<u64>::new(IDS / 64, false) }) else { return true };
-    let mut highest = 0;
-    let has = |set: &[u64], id: Pid| set[id as usize % IDS / 64] & 1 << (id % 64) != 0;
-    each_process(|process| {
-        if is_root(&process) || has(doomed.0, process.parent) {
-            doomed.0[process.id as usize % IDS / 64] |= 1 << (process.id % 64);
-            highest = highest.max(process.id);
-        }
-    });
-    // Killing during the search would orphan processes before it had found them.
-    for id in (1..=highest).filter(|id| has(doomed.0, *id)) {
-        sys::kill(id, sys::SIGKILL);
+impl Process {
+    /// No process has the mark 0.
+    pub fn has(&self, mark: u64) -> bool {
+        mark != 0 && self.mark == mark
     }
-    highest > 0
 }
 
-fn each_process(mut visit: impl FnMut(Process)) {
-    let Ok(proc) = sys::open(sys::AT_FDCWD, c"/proc", sys::O_RDONLY) else { return };
+/// Marks this process and all that it starts, so that they can be found whoever adopts them.
+///
+/// The mark is the soft limit on resident memory, which Linux and gVisor hand down and show, and never
+/// enforce. A cgroup would do too, but gVisor has none, and programs would look in it for their limits.
+pub fn mark_as(mark: u64) {
+    if mark != 0 {
+        // Its processes are then known only by their parents and their session.
+        let _ = sys::set_soft_resident_limit(mark);
+    }
+}
+
+/// What one search has found to kill.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Found {
+    Nothing,
+    /// Earlier searches had killed them all. They run no more, but may wait in the kernel for long.
+    Dying,
+    /// There may be more.
+    Living,
+}
+
+#[derive(Default)]
+pub struct Killer {
+    killed: Option<Ids>,
+}
+
+impl Killer {
+    /// Kills a command's processes from outside its container.
+    pub fn kill_marked(&mut self, mark: u64) -> Found {
+        self.kill_trees(|process| process.has(mark))
+    }
+
+    /// Kills the processes that are roots, and their descendants.
+    ///
+    /// `/proc` lists them by id, so parents nearly always come first. A process that has a lower id
+    /// than its parent, or is forked meanwhile, is left for the next call.
+    pub(super) fn kill_trees(&mut self, is_root: impl Fn(&Process) -> bool) -> Found {
+        let Ok(mut doomed) = Ids::new() else { return Found::Living };
+        let mut highest = 0;
+        let search = each_process(|process| {
+            if is_root(&process) || doomed.has(process.parent) {
+                doomed.add(process.id);
+                highest = highest.max(process.id);
+            }
+        });
+        let mut found = if highest > 0 { Found::Dying } else { Found::Nothing };
+        // Killing during the search would orphan processes before it had found them.
+        for id in (1..=highest).filter(|id| doomed.has(*id)) {
+            sys::kill(id, sys::SIGKILL);
+            if !self.killed.as_ref().is_some_and(|killed| killed.has(id)) {
+                found = Found::Living;
+            }
+        }
+        self.killed = Some(doomed);
+        search.map_or(Found::Living, |()| found)
+    }
+}
+
+struct Ids(Pages<u64>);
+
+impl Ids {
+    fn new() -> Result<Self> {
+        // SAFETY: zeroes are valid words.
+        unsafe { Pages::new(IDS / 64, false) }.map(Self)
+    }
+
+    fn has(&self, id: Pid) -> bool {
+        self.0.0[id as usize % IDS / 64] & 1 << (id % 64) != 0
+    }
+
+    fn add(&mut self, id: Pid) {
+        self.0.0[id as usize % IDS / 64] |= 1 << (id % 64);
+    }
+}
+
+fn each_process(mut visit: impl FnMut(Process)) -> Result {
+    let proc = sys::open(sys::AT_FDCWD, c"/proc", sys::O_RDONLY)?;
     let mut buffer = [0; 4096];
     while let Ok(len @ 1..) = sys::read_directory(proc, &mut buffer) {
         let mut records = &buffer[..len];
@@ -53,10 +114,11 @@ fn each_process(mut visit: impl FnMut(Process)) {
         }
     }
     sys::close(proc);
+    Ok(())
 }
 
 fn read(proc: Fd, name: &[u8]) -> Option<Process> {
-    let (id, mut path, mut line) = (number(name)?, [0; 32], [0; 256]);
+    let (id, mut path, mut line) = (number(name)?, [0; 32], [0; 1024]);
     for (slot, byte) in path.iter_mut().zip(name.iter().chain(b"/stat")) {
         *slot = *byte;
     }
@@ -69,12 +131,17 @@ fn read(proc: Fd, name: &[u8]) -> Option<Process> {
 /// A program chooses its own name, which stands in parentheses before the fields.
 fn parse(id: Pid, stat: &[u8]) -> Option<Process> {
     let mut fields = stat.rsplit(|byte| *byte == b')').next()?.split(|byte| *byte == b' ');
-    Some(Process { id, parent: number(fields.nth(2)?)?, session: number(fields.nth(1)?)? })
+    let (parent, session) = (number(fields.nth(2)?)?, number(fields.nth(1)?)?);
+    Some(Process { id, parent, session, mark: fields.nth(18).and_then(large_number).unwrap_or(0) })
 }
 
 pub fn number(digits: &[u8]) -> Option<Pid> {
-    let add = |sum: Pid, digit: &u8| {
-        sum.checked_mul(10)?.checked_add(char::from(*digit).to_digit(10)? as Pid)
+    large_number(digits)?.try_into().ok()
+}
+
+fn large_number(digits: &[u8]) -> Option<u64> {
+    let add = |sum: u64, digit: &u8| {
+        sum.checked_mul(10)?.checked_add(char::from(*digit).to_digit(10)?.into())
     };
     digits.iter().try_fold(0, add)
 }

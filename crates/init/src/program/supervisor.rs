@@ -5,53 +5,66 @@
 //! too, and leaves background processes to the init. When the caller hangs up first it kills them
 //! all.
 
-use core::sync::atomic::AtomicI32;
 use core::sync::atomic::Ordering::SeqCst;
+use core::sync::atomic::{AtomicI32, AtomicU64};
 
 use super::command::Command;
-use super::process_tree::kill_trees;
-use super::sys::{self, ChildSignals, Fd, Pid, Polled, Result};
+use super::process_tree::{Found, Killer, Process, mark_as};
+use super::sys::{self, Change, Child, ChildSignals, Fd, Pid, Polled, Result};
 use super::terminal::Terminal;
 use super::wire::{Order, Report, Step};
 
-/// A killed process may wait in the kernel for as long as its host is frozen.
-const KILL_PAUSE_MAX_MS: u32 = 1000;
+/// A killed process may wait in the kernel for as long as its host is frozen. It is waited for until
+/// the pauses between searches have grown to this.
+const KILL_PAUSE_MAX_MS: u32 = 512;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Attachment {
-    /// The command keeps its caller's session and terminal, and starts as a shell would start it.
+    /// The command keeps its caller's session and terminal, in its supervisor's process group, and starts as a shell would start it.
     Attached,
     /// The command leads a session of its own, and starts as `docker exec` would start it.
     Detached,
 }
 
+/// What a supervisor leaves for a container's init, which takes its place if it is killed.
+#[derive(Default)]
+pub struct Will {
+    /// The command's id, until its end is reported.
+    pub command: AtomicI32,
+    pub mark: AtomicU64,
+}
+
 /// Runs the command that `caller` asks for, on this process's descriptors, and then exits.
 ///
-/// The process must have one thread and block every signal. `let_go` closes every descriptor but
-/// `caller` and the one that it is given. `told` holds the command's id until its end is reported.
+/// The process must have one thread and block every signal that could end it. `let_go` closes every
+/// descriptor of the command's but `caller` and the one that it is given.
 pub fn supervise(
     caller: Fd,
     attachment: Attachment,
-    told: &AtomicI32,
+    (will, terminal): (&Will, Option<Terminal>),
     let_go: impl FnOnce(Fd),
 ) -> ! {
+    let told = &will.command;
     let run = || {
         let command = Command::receive(caller)?;
-        // Older releases of gVisor have no subreapers. Orphans are then known only by their session.
+        will.mark.store(command.mark(), SeqCst);
+        mark_as(command.mark());
+        // Older releases of gVisor have no subreapers. Orphans are then known only by their mark.
         let _ = sys::prctl(sys::PR_SET_CHILD_SUBREAPER, 1);
-        let terminal = command.terminal().map(|(size, owner)| Terminal::open(size, owner, caller));
-        let terminal = terminal.transpose()?;
+        if let Some((terminal, (size, owner))) = terminal.zip(command.terminal()) {
+            terminal.prepare(size, owner);
+        }
         let signals = ChildSignals::new()?;
         // The command may wait for the mount before its `exec`, and must be killable meanwhile.
         let id = sys::fork(told)?;
         if id == 0 {
-            let (step, errno) = command.exec(attachment);
+            let (step, errno) = command.exec(caller, attachment);
             Report::NotStarted { step, errno }.send(caller);
             sys::exit(126);
         }
         drop(command);
         let_go(signals.0);
-        Ok(watch(caller, id, terminal, &signals))
+        Ok(watch(caller, will, terminal, &signals))
     };
     let outcome: Result<Report> = run();
     outcome.unwrap_or_else(|errno| Report::NotStarted { step: Step::Fork, errno }).send(caller);
@@ -65,25 +78,35 @@ pub fn supervise(
     sys::exit(0)
 }
 
-fn watch(caller: Fd, command: Pid, terminal: Option<Terminal>, signals: &ChildSignals) -> Report {
-    let mut has_hung_up = false;
+fn watch(caller: Fd, will: &Will, terminal: Option<Terminal>, signals: &ChildSignals) -> Report {
+    let (command, mut has_hung_up) = (will.command.load(SeqCst), false);
     loop {
         signals.clear();
         // The command is reaped only after the report. If this process is killed in between, a
         // container's init then still finds its status.
         while let Ok(Some(child)) = sys::changed_child(None, sys::WNOWAIT) {
-            if child.id == command {
-                let cpu = child.cpu_microseconds + sys::reaped_cpu_microseconds();
-                return Report::of(child.change, cpu);
+            let cpu = child.cpu_microseconds + sys::reaped_cpu_microseconds();
+            match Report::of(child.change, cpu) {
+                Some(report) if child.id == command => return report,
+                Some(_) => _ = sys::changed_child(Some(child.id), 0),
+                None => stop_tracing(&child),
             }
-            let _ = sys::changed_child(Some(child.id), 0);
         }
         if has_hung_up {
-            return kill_descendants(command, signals);
+            return kill_descendants(will, signals);
         }
         let mut polled = [Polled::readable(caller), Polled::readable(signals.0)];
         sys::poll(&mut polled, None);
         has_hung_up = polled[0].is_ready() && !obey(caller, command, terminal);
+    }
+}
+
+/// A process can make its parent its tracer, and then stops at every signal until that acts.
+pub(super) fn stop_tracing(child: &Child) {
+    if let Change::Stopped(signal) = child.change {
+        // A traced process traps after each `exec`, which would not have happened to it otherwise.
+        let signal = Some(signal.into()).filter(|it| *it != sys::SIGTRAP);
+        sys::stop_tracing(child.id, signal.unwrap_or(0));
     }
 }
 
@@ -97,10 +120,21 @@ pub(super) fn obey(caller: Fd, command: Pid, terminal: Option<Terminal>) -> bool
     true
 }
 
-fn kill_descendants(command: Pid, signals: &ChildSignals) -> Report {
-    let (own, mut pause) = (sys::getpid(), 1);
-    while kill_trees(|process| process.parent == own || process.session == command) {
-        sys::poll(&mut [], Some(pause));
+impl Will {
+    pub(super) fn covers(&self, process: &Process) -> bool {
+        let command = self.command.load(SeqCst);
+        process.id == command || process.session == command || process.has(self.mark.load(SeqCst))
+    }
+}
+
+fn kill_descendants(will: &Will, signals: &ChildSignals) -> Report {
+    let (own, mut pause, mut killer) = (sys::getpid(), 1, Killer::default());
+    loop {
+        match killer.kill_trees(|it| it.parent == own || it.id != own && will.covers(it)) {
+            Found::Nothing => break,
+            Found::Dying if pause == KILL_PAUSE_MAX_MS => break,
+            Found::Dying | Found::Living => sys::poll(&mut [], Some(pause)),
+        }
         pause = KILL_PAUSE_MAX_MS.min(pause * 2);
         signals.clear();
         while let Ok(Some(_)) = sys::changed_child(None, 0) {}

@@ -19,9 +19,13 @@ pub const EINVAL: Errno = 22;
 pub const EMFILE: Errno = 24;
 const EPIPE: Errno = 32;
 
+pub const SIGTRAP: i32 = 5;
 pub const SIGKILL: i32 = 9;
 pub const SIGCHLD: i32 = 17;
 pub const SIGCONT: i32 = 18;
+pub const SIGTSTP: i32 = 20;
+pub const SIGTTIN: i32 = 21;
+pub const SIGTTOU: i32 = 22;
 
 pub const O_RDONLY: usize = 0;
 pub const O_WRONLY: usize = 1;
@@ -75,14 +79,19 @@ numbers! {
     SYS_chdir = 80, 49;
     SYS_fchown = 93, 55;
     SYS_getrusage = 98, 165;
+    SYS_ptrace = 101, 117;
     SYS_setuid = 105, 146;
     SYS_setgid = 106, 144;
+    SYS_setpgid = 109, 154;
+    SYS_getppid = 110, 173;
     SYS_setsid = 112, 157;
     SYS_setgroups = 116, 159;
+    SYS_getpgid = 121, 155;
     SYS_capget = 125, 90;
     SYS_capset = 126, 91;
     SYS_prctl = 157, 167;
     SYS_getdents64 = 217, 61;
+    SYS_clock_gettime = 228, 113;
     SYS_exit_group = 231, 94;
     SYS_waitid = 247, 95;
     SYS_openat = 257, 56;
@@ -92,7 +101,7 @@ numbers! {
     SYS_accept4 = 288, 242;
     SYS_signalfd4 = 289, 74;
     SYS_dup3 = 292, 24;
-    SYS_pipe2 = 293, 59;
+    SYS_prlimit64 = 302, 261;
     SYS_setns = 308, 268;
     SYS_seccomp = 317, 277;
     SYS_pidfd_open = 434, 434;
@@ -160,6 +169,48 @@ pub fn kill(process: Pid, signal: i32) {
     }
 }
 
+pub fn kill_group(group: Pid, signal: i32) {
+    if group > 1 {
+        let _ = syscall!(SYS_kill, -group, signal);
+    }
+}
+
+pub fn parent() -> Pid {
+    syscall!(SYS_getppid).unwrap_or(0) as Pid
+}
+
+/// The process group of `process`, or of this one if that is 0.
+pub fn group_of(process: Pid) -> Pid {
+    syscall!(SYS_getpgid, process).unwrap_or(0) as Pid
+}
+
+/// Makes `process`, or this one if that is 0, the leader of a new process group.
+pub fn lead_group(process: Pid) -> Result {
+    syscall!(SYS_setpgid, process, 0).map(drop)
+}
+
+/// Lets go of a stopped process that has made this one its tracer, and gives it `signal`.
+pub fn stop_tracing(process: Pid, signal: i32) {
+    const PTRACE_DETACH: usize = 17;
+    let _ = syscall!(SYS_ptrace, PTRACE_DETACH, process, 0, signal);
+}
+
+pub fn set_soft_resident_limit(bytes: u64) -> Result {
+    const RLIMIT_RSS: usize = 5;
+    let mut limits = [0u64; 2];
+    syscall!(SYS_prlimit64, 0, RLIMIT_RSS, 0, &raw mut limits)?;
+    limits[0] = bytes;
+    syscall!(SYS_prlimit64, 0, RLIMIT_RSS, &raw const limits, 0).map(drop)
+}
+
+/// Since some moment in the past.
+pub fn milliseconds() -> u64 {
+    const CLOCK_MONOTONIC: usize = 1;
+    let mut time = [0u64; 2];
+    let _ = syscall!(SYS_clock_gettime, CLOCK_MONOTONIC, &raw mut time);
+    time[0] * 1000 + time[1] / 1_000_000
+}
+
 pub fn prctl(option: usize, value: usize) -> Result {
     syscall!(SYS_prctl, option, value).map(drop)
 }
@@ -211,8 +262,15 @@ pub fn add_call_filter(filter: &[Instruction]) -> Result {
 }
 
 pub fn block_signals(blocks: bool) {
+    block_only(if blocks { u64::MAX } else { 0 });
+}
+
+pub const fn signal_bit(signal: i32) -> u64 {
+    1 << (signal - 1)
+}
+
+pub fn block_only(set: u64) {
     const SIG_SETMASK: usize = 2;
-    let set = if blocks { u64::MAX } else { 0 };
     let _ = syscall!(SYS_rt_sigprocmask, SIG_SETMASK, &raw const set, 0, SIGNAL_SET_BYTES);
 }
 
@@ -228,12 +286,6 @@ pub fn open(dir: Fd, path: &CStr, flags: usize) -> Result<Fd> {
 
 pub fn exists(dir: Fd, path: &CStr) -> bool {
     syscall!(SYS_faccessat, dir, path.as_ptr()).is_ok()
-}
-
-/// The ends for reading and for writing.
-pub fn pipe() -> Result<[Fd; 2]> {
-    let mut ends = [0; 2];
-    syscall!(SYS_pipe2, &raw mut ends, O_CLOEXEC).map(|_| ends)
 }
 
 pub fn close(fd: Fd) {
@@ -329,6 +381,25 @@ pub fn resize_terminal(master: Fd, rows: u16, columns: u16) {
 pub fn take_control_of_terminal(terminal: Fd) {
     const TIOCSCTTY: usize = 0x540e;
     let _ = syscall!(SYS_ioctl, terminal, TIOCSCTTY);
+}
+
+/// Whether the kernel edits lines, and so takes Ctrl-D for itself.
+pub fn edits_lines(terminal: Fd) -> bool {
+    const TCGETS: usize = 0x5401;
+    const ICANON: u32 = 2;
+    let mut settings = [0u32; 16];
+    syscall!(SYS_ioctl, terminal, TCGETS, &raw mut settings).is_ok() && settings[3] & ICANON != 0
+}
+
+pub fn foreground_of(terminal: Fd) -> Result<Pid> {
+    const TIOCGPGRP: usize = 0x540f;
+    let mut group: Pid = 0;
+    syscall!(SYS_ioctl, terminal, TIOCGPGRP, &raw mut group).map(|_| group)
+}
+
+pub fn set_foreground(terminal: Fd, group: Pid) -> Result {
+    const TIOCSPGRP: usize = 0x5410;
+    syscall!(SYS_ioctl, terminal, TIOCSPGRP, &raw const group).map(drop)
 }
 
 pub fn set_owner(file: Fd, uid: u32) {
@@ -432,13 +503,25 @@ pub struct ChildSignals(pub Fd);
 
 impl ChildSignals {
     pub fn new() -> Result<Self> {
-        let (set, flags) = (1u64 << (SIGCHLD - 1), O_CLOEXEC | O_NONBLOCK);
+        Self::with(0)
+    }
+
+    /// As [`new`](Self::new), and for the signals in the set `others` too.
+    pub fn with(others: u64) -> Result<Self> {
+        let (set, flags) = (others | signal_bit(SIGCHLD), O_CLOEXEC | O_NONBLOCK);
         syscall!(SYS_signalfd4, -1i32, &raw const set, SIGNAL_SET_BYTES, flags)
             .map(|fd| Self(fd as Fd))
     }
 
     pub fn clear(&self) {
-        let _ = read(self.0, &mut [0; 128]);
+        self.take();
+    }
+
+    /// One signal that has come.
+    pub fn take(&self) -> Option<i32> {
+        let mut info = [0; 128];
+        read(self.0, &mut info).ok()?;
+        info.first_chunk().copied().map(i32::from_ne_bytes)
     }
 }
 
@@ -446,7 +529,8 @@ impl ChildSignals {
 pub enum Change {
     Exited(u8),
     Signalled(u8),
-    Stopped,
+    /// By this signal. A parent that is a tracer hears of that without asking.
+    Stopped(u8),
 }
 
 pub struct Child {
@@ -470,7 +554,7 @@ pub fn changed_child(only: Option<Pid>, flags: usize) -> Result<Option<Child>> {
         1 => Change::Exited(status as u8),
         // Older releases of gVisor report a stop as a kill, by a signal that cannot kill.
         2 | 3 if !matches!(status, 19..=22 | 0x7f) => Change::Signalled(status as u8),
-        _ => Change::Stopped,
+        _ => Change::Stopped(status as u8),
     };
     Ok((id != 0).then(|| Child { id, change, cpu_microseconds: cpu_microseconds(usage) }))
 }

@@ -1,82 +1,153 @@
 //! A pseudo-terminal between a command and its pipes.
 //!
 //! It has to be one of the container's own, for `/dev/tty` and job control to work, and gVisor lets
-//! no descriptor out. So a process inside copies between its master and the pipes. That process
-//! holds the output pipe until the terminal closes, which ends the output as for any command.
+//! no descriptor out. So the init, which no command can kill, copies between its master and the pipes.
+//! It holds the output pipe until the terminal closes, which ends the output as for any command.
 
 use core::ffi::CStr;
-use core::sync::atomic::AtomicI32;
 
-use super::sys::{self, AT_FDCWD, EAGAIN, Fd, O_NONBLOCK, O_RDWR_NOCTTY, Polled, Result};
+use super::sys::{self, EAGAIN, Fd, O_NONBLOCK, O_RDWR_NOCTTY, Polled, Result};
 use super::wire::Size;
 
-const INPUT: Fd = 0;
-const OUTPUT: Fd = 1;
 /// Ctrl-D. It first ends a line that is unfinished, and then the input.
 const END_OF_INPUT: u8 = 4;
 /// Once the command has exited, a terminal that is still open but quiet for this long is hung up.
-const QUIET_MS: u32 = 500;
+pub const QUIET_MS: u32 = 500;
+/// A shell that still has lines to run changes the terminal's mode again sooner than this.
+const SETTLED_MS: u64 = 100;
 
 #[derive(Clone, Copy)]
 pub struct Terminal {
-    master: Fd,
+    pub master: Fd,
+    pub replica: Fd,
 }
 
 impl Terminal {
-    /// Replaces this process's standard streams with a new terminal that leads to them.
-    pub fn open(size: Size, owner: u32, caller: Fd) -> Result<Self> {
-        let master = sys::open(AT_FDCWD, c"/dev/pts/ptmx", O_RDWR_NOCTTY | O_NONBLOCK)?;
-        let (terminal, path) = (Self { master }, replica_path(sys::unlock_terminal(master)?));
-        terminal.resize(size);
-        let path = CStr::from_bytes_until_nul(&path).unwrap_or_default();
-        let replica = sys::open(AT_FDCWD, path, O_RDWR_NOCTTY)?;
-        sys::set_owner(replica, owner);
-        let [lifeline, held] = sys::pipe()?;
-        if sys::fork(&AtomicI32::new(0))? == 0 {
-            [replica, caller, held].into_iter().for_each(sys::close);
-            terminal.relay(lifeline);
-        }
-        (0..3).try_for_each(|stream| sys::dup_to(replica, stream))?;
-        sys::close(replica);
-        Ok(terminal)
+    /// `dir` is `/dev/pts`. A path to that would lead through the workspace, and so could wait.
+    pub fn open(dir: Fd) -> Result<Self> {
+        let master = sys::open(dir, c"ptmx", O_RDWR_NOCTTY | O_NONBLOCK)?;
+        let open_replica = |number| {
+            let name = replica_name(number);
+            sys::open(dir, CStr::from_bytes_until_nul(&name).unwrap_or_default(), O_RDWR_NOCTTY)
+        };
+        let replica = sys::unlock_terminal(master).and_then(open_replica);
+        replica.map(|replica| Self { master, replica }).inspect_err(|_| sys::close(master))
+    }
+
+    pub fn prepare(self, size: Size, owner: u32) {
+        self.resize(size);
+        sys::set_owner(self.replica, owner);
     }
 
     pub fn resize(self, Size { rows, columns }: Size) {
         sys::resize_terminal(self.master, rows, columns);
     }
+}
 
-    /// The supervisor's exit closes `lifeline`.
-    fn relay(self, mut lifeline: Fd) -> ! {
-        [INPUT, OUTPUT].into_iter().for_each(sys::stop_blocking);
-        let (mut typed, mut shown) =
-            (Flow::new(INPUT, self.master), Flow::new(self.master, OUTPUT));
-        loop {
-            let mut polled = [typed.awaited(), shown.awaited(), Polled::readable(lifeline)];
-            let may_hang_up = lifeline < 0 && shown.unwritten.is_empty();
-            sys::poll(&mut polled, may_hang_up.then_some(QUIET_MS));
-            if !polled.into_iter().any(Polled::is_ready) {
-                sys::exit(0);
+/// Zeroes are one that is not in use.
+pub struct Relay {
+    is_open: bool,
+    /// Whether the command is running. The replica stays open so long, even if the command closes it.
+    is_held: bool,
+    /// Whether the kernel has edited lines since the input's end was typed. A program that then edits them
+    /// itself, as shells do, gets a NUL in its place.
+    may_lose_end: bool,
+    pub terminal: Terminal,
+    pipes: [Fd; 2],
+    typed: Flow,
+    shown: Flow,
+    last_active: u64,
+}
+
+impl Relay {
+    /// Takes over the terminal's descriptors, and the pipes.
+    pub fn start(&mut self, terminal: Terminal, pipes @ [input, output]: [Fd; 2]) {
+        pipes.into_iter().for_each(sys::stop_blocking);
+        let (typed, shown) =
+            (Flow::new(input, terminal.master), Flow::new(terminal.master, output));
+        *self = Self {
+            is_open: true,
+            is_held: true,
+            may_lose_end: false,
+            terminal,
+            pipes,
+            typed,
+            shown,
+            last_active: 0,
+        };
+    }
+
+    pub fn is_free(&self) -> bool {
+        !self.is_open && !self.is_held
+    }
+
+    /// The descriptors that it has.
+    pub fn descriptors(&self) -> impl Iterator<Item = Fd> {
+        let pipes = self.is_open.then_some(self.pipes).into_iter().flatten();
+        let master = (!self.is_free()).then_some(self.terminal.master);
+        pipes.chain(master).chain(self.is_held.then_some(self.terminal.replica))
+    }
+
+    /// The command has ended.
+    pub fn release(&mut self) {
+        sys::close(self.terminal.replica);
+        (self.is_held, self.last_active) = (false, sys::milliseconds());
+        if !self.is_open {
+            sys::close(self.terminal.master);
+        }
+    }
+
+    pub fn awaited(&self) -> Option<[Polled; 2]> {
+        self.is_open.then(|| [self.typed.awaited(), self.shown.awaited()])
+    }
+
+    /// Whether it must [`advance`](Self::advance) before long, even if nothing is ready.
+    pub fn is_timed(&self) -> bool {
+        self.may_hang_up() || self.is_open && self.is_held && self.typed.has_ended()
+    }
+
+    fn may_hang_up(&self) -> bool {
+        self.is_open && !self.is_held && self.shown.unwritten.is_empty()
+    }
+
+    /// Acts on what has become of the [`awaited`](Self::awaited).
+    pub fn advance(&mut self, [typed, shown]: [Polled; 2]) {
+        if !self.is_open {
+            return;
+        }
+        if typed.is_ready() && !self.typed.advance() {
+            self.typed.end_input();
+        }
+        let now = sys::milliseconds();
+        if typed.is_ready() || shown.is_ready() {
+            self.last_active = now;
+        }
+        if self.is_held && self.typed.has_ended() {
+            if sys::edits_lines(self.terminal.replica) {
+                self.may_lose_end = true;
+            } else if self.may_lose_end && now - self.last_active >= SETTLED_MS {
+                self.typed.repeat_end();
+                self.may_lose_end = false;
             }
-            if polled[2].is_ready() {
-                lifeline = -1;
-            }
-            if polled[0].is_ready() && !typed.advance() {
-                typed.end_input();
-            }
-            if polled[1].is_ready() && !shown.advance() {
-                sys::exit(0);
+        }
+        let has_closed = shown.is_ready() && !self.shown.advance();
+        if has_closed || self.may_hang_up() && now - self.last_active >= QUIET_MS.into() {
+            self.is_open = false;
+            self.pipes.into_iter().for_each(sys::close);
+            if !self.is_held {
+                sys::close(self.terminal.master);
             }
         }
     }
 }
 
-fn replica_path(number: u32) -> [u8; 20] {
-    let mut path = *b"/dev/pts/\0\0\0\0\0\0\0\0\0\0\0";
+fn replica_name(number: u32) -> [u8; 11] {
+    let mut name = [0; 11];
     let digits = number.max(1).ilog10();
-    for (slot, place) in path[9..].iter_mut().zip((0..=digits).rev()) {
+    for (slot, place) in name.iter_mut().zip((0..=digits).rev()) {
         *slot = b'0' + (number / 10u32.pow(place) % 10) as u8;
     }
-    path
+    name
 }
 
 /// Bytes on their way in one direction. Neither direction may wait for the other.
@@ -118,6 +189,14 @@ impl Flow {
         (self.from, self.unwritten) = (-1, 0..count);
         self.buffer[..count].fill(END_OF_INPUT);
     }
+
+    fn has_ended(&self) -> bool {
+        self.from < 0 && self.unwritten.is_empty()
+    }
+
+    fn repeat_end(&mut self) {
+        (self.buffer[0], self.unwritten) = (END_OF_INPUT, 0..1);
+    }
 }
 
 #[cfg(test)]
@@ -127,9 +206,9 @@ mod tests {
     #[test]
     fn a_replica_is_named_by_its_number() {
         for number in [0, 9, 10, 407, u32::MAX] {
-            let path = replica_path(number);
-            let path = CStr::from_bytes_until_nul(&path).unwrap();
-            assert_eq!(path.to_str().unwrap(), format!("/dev/pts/{number}"));
+            let name = replica_name(number);
+            let name = CStr::from_bytes_until_nul(&name).unwrap();
+            assert_eq!(name.to_str().unwrap(), number.to_string());
         }
     }
 }

@@ -2,19 +2,22 @@
 //! numbers in that machine's byte order.
 //!
 //! A container's init sends [`VERSION`] on its standard input once it is ready. Each message that it
-//! then gets there has four descriptors: a socket to a caller, and a command's standard streams.
+//! then gets there has four descriptors: a socket to a caller, and a command's standard streams. Its
+//! text is `true` if the command is to have a terminal.
 
 use super::sys::{self, Change, Errno, Fd};
 
 /// A container outlives an upgrade together with its shim, so today only equal versions meet. Both
 /// sides check, so that a mistake about that is a refusal.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// The start of a request. The groups follow, and then C strings: the working directory, the paths
 /// to try, the arguments and the variables.
 #[repr(C)]
 #[derive(Default)]
 pub struct Header {
+    /// See [`mark_as`](super::process_tree::mark_as).
+    pub mark: u64,
     pub version: u32,
     /// How many words follow.
     pub words: u32,
@@ -28,6 +31,7 @@ pub struct Header {
     /// With no rows it has no terminal.
     pub rows: u16,
     pub columns: u16,
+    pub unused: u32,
 }
 
 /// Of a terminal, in characters.
@@ -85,9 +89,11 @@ pub enum Step {
     Exec,
 }
 
-/// How a command ended. The first report counts.
+/// How a command ended. The first report counts, apart from `Entered`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Report {
+    /// It has its user and its directory, and so can no longer be refused.
+    Entered,
     Exited {
         status: u8,
         cpu_microseconds: u64,
@@ -96,7 +102,7 @@ pub enum Report {
         signal: u8,
         cpu_microseconds: u64,
     },
-    /// Its caller had it killed, and all of its processes are gone.
+    /// Its caller had it killed, and none of its processes can run again.
     Killed {
         cpu_microseconds: u64,
     },
@@ -109,11 +115,12 @@ pub enum Report {
 impl Report {
     pub const BYTES: usize = 16;
 
-    pub(super) fn of(change: Change, cpu_microseconds: u64) -> Self {
+    /// `None` if the change is no end.
+    pub(super) fn of(change: Change, cpu_microseconds: u64) -> Option<Self> {
         match change {
-            Change::Exited(status) => Self::Exited { status, cpu_microseconds },
-            Change::Signalled(signal) => Self::Signalled { signal, cpu_microseconds },
-            Change::Stopped => unreachable!(),
+            Change::Exited(status) => Some(Self::Exited { status, cpu_microseconds }),
+            Change::Signalled(signal) => Some(Self::Signalled { signal, cpu_microseconds }),
+            Change::Stopped(_) => None,
         }
     }
 
@@ -123,6 +130,7 @@ impl Report {
 
     fn encode(self) -> [u8; Self::BYTES] {
         let (kind, small, large) = match self {
+            Self::Entered => (4, 0, 0),
             Self::Exited { status, cpu_microseconds } => (0u8, status, cpu_microseconds),
             Self::Signalled { signal, cpu_microseconds } => (1, signal, cpu_microseconds),
             Self::Killed { cpu_microseconds } => (2, 0, cpu_microseconds),
@@ -139,6 +147,7 @@ impl Report {
             1 => Self::Signalled { signal: small, cpu_microseconds: large },
             2 => Self::Killed { cpu_microseconds: large },
             3 => Self::NotStarted { step: *steps.get(usize::from(small))?, errno: large as Errno },
+            4 => Self::Entered,
             _ => return None,
         })
     }
@@ -154,6 +163,7 @@ mod tests {
         let failures = [Step::Fork, Step::User, Step::Directory, Step::Exec]
             .map(|step| Report::NotStarted { step, errno: 40 });
         let ends = [
+            Report::Entered,
             Report::Exited { status: 255, cpu_microseconds },
             Report::Signalled { signal: 9, cpu_microseconds },
             Report::Killed { cpu_microseconds },

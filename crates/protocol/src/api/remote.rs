@@ -47,7 +47,7 @@ pub struct Exec {
     /// The start of its input.
     #[serde(default)]
     pub stdin_base64: Base64,
-    /// Whether `exec/write` brings more input. The call then answers without waiting.
+    /// Whether `exec/write` brings more input. The call then answers as soon as it has started.
     #[serde(default)]
     pub stdin_open: bool,
     /// Gives it a terminal of this size, whose output all comes as `stdout`.
@@ -67,7 +67,7 @@ pub struct TerminalSize {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ExecProgress {
-    /// If not, the host is still fetching the image: send `exec` again.
+    /// If not, the host is still fetching the image or the working directory: send `exec` again.
     pub started: bool,
     pub stdout: Piece,
     pub stderr: Piece,
@@ -82,7 +82,7 @@ pub struct Piece {
     pub data_base64: Base64,
 }
 
-/// How a command ended, when that was its own doing. It has either `exit` or `timed_out`.
+/// How a command ended. It has either `exit` or `timed_out`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct ExecOutcome {
@@ -94,6 +94,9 @@ pub struct ExecOutcome {
     pub signal: Option<u8>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub timed_out: bool,
+    /// `exec/kill` ended it, so its `exit` is not its own.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub killed: bool,
     /// It failed, and one of its processes was killed for the lease's memory.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub out_of_memory: bool,
@@ -119,6 +122,11 @@ impl ExecOutcome {
         Self { signal: Some(signal), ..Self::of_exit(128 + signal) }
     }
 
+    pub fn of_kill() -> Self {
+        const SIGKILL: u8 = 9;
+        Self { killed: true, ..Self::of_signal(SIGKILL) }
+    }
+
     pub fn at_time_limit() -> Self {
         Self { timed_out: true, ..Self::default() }
     }
@@ -141,7 +149,8 @@ pub struct ReadOutput {
 }
 call!(ReadOutput => ExecProgress, "exec/read", Json, Write, |c| [c.lease.session.family]);
 
-/// Gives a command as much of this input as it takes in 10 s. What it can no longer read is dropped.
+/// Gives a command this input, unless its host still holds too much. With no input, it waits up to 10 s
+/// for room. What the command can no longer read is dropped.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct WriteInput {
@@ -160,6 +169,9 @@ call!(WriteInput => InputWritten, "exec/write", Json, Write, |c| [c.lease.sessio
 pub struct InputWritten {
     /// How much of the input has been taken. Send the rest from here.
     pub offset: u64,
+    /// There was no room. Send no input until an answer lacks this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub full: bool,
 }
 
 /// Signals a command's first process, or resizes its terminal. It does nothing once that has exited.
@@ -176,7 +188,7 @@ pub struct ControlCommand {
 }
 call!(ControlCommand => Done, "exec/control", Json, Write, |c| [c.lease.session.family]);
 
-/// Kills a command's processes. If its `exec` has not arrived, it will never start.
+/// Kills a command's processes, and answers once none of them runs. If its `exec` has not arrived, it will never start.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct KillCommand {

@@ -14,13 +14,17 @@ use crate::call;
 pub struct Put {
     pub lease: LeaseId,
     /// It lasts as long as the lease. Give the calls that carry one file the keys `K/0`, `K/1` and so
-    /// on, and they fail if anything else takes its name between them.
+    /// on, and they fail if anything else takes its name between them. End a key with `+` if the next
+    /// call carries on with its last file, which then gets its name only once it is whole.
     pub key: String,
     /// Of what it makes. By default, that of the file that it replaces, or of the workspace's root.
     pub owner: Option<Owner>,
     pub files: Vec<PutFile>,
 }
 call!(Put => Done, "put", Json, Write, |c| [c.lease.session.family]);
+
+/// See [`Put::key`]. Unlike a field, nodes of earlier releases accept it.
+pub const GOES_ON: &str = "+";
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -1,6 +1,7 @@
 //! The calls between servers and hosts.
 
 mod containers;
+pub mod older_shims;
 mod to_host;
 mod to_server;
 

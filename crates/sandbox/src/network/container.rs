@@ -3,22 +3,28 @@
 
 use std::fs::{self, File};
 use std::io::{self, PipeWriter};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 
 use forklog_protocol::api::{LINK_LOCAL, Network};
 use ipnet::Ipv4Net;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
+use rustix::process::{PidfdFlags, pidfd_open};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use super::routes::Routes;
 use super::{GATEWAY, RESOLVER, RESOLVER_SETTINGS, filter};
 use super::{name_server_in, prepare_namespace, resolver_settings, start_helper, through_helper};
+use crate::process::exited;
 
 const INTERFACE: &str = "eth0";
 
 /// The way out lasts until this is dropped.
 pub struct ContainerNetwork {
     _lifeline: PipeWriter,
+    /// A pidfd.
+    helper: OwnedFd,
 }
 
 impl ContainerNetwork {
@@ -40,7 +46,16 @@ impl ContainerNetwork {
         for network in allowed.into_iter().filter(|it| !LINK_LOCAL.contains(it)) {
             routes.add(network, GATEWAY)?;
         }
-        Ok(Some(Self { _lifeline: held }))
+        Ok(Some(Self { _lifeline: held, helper: pidfd_open(helper, PidfdFlags::empty())? }))
+    }
+
+    pub fn is_alive(&self) -> bool {
+        poll(&mut [PollFd::new(&self.helper, PollFlags::IN)], Some(&Timespec::default())) != Ok(1)
+    }
+
+    /// It returns once the helper has exited.
+    pub fn closed(&self) -> io::Result<impl Future<Output = io::Result<()>> + use<>> {
+        self.helper.try_clone().map(exited)
     }
 
     /// The container's `resolv.conf`. A query can carry data to anywhere, so under a list of networks
@@ -65,6 +80,8 @@ fn make_namespace(path: &Path) -> io::Result<Routes> {
         unsafe { unshare_unsafe(UnshareFlags::NEWNET) }?;
         mount_bind("/proc/thread-self/ns/net", path)?;
         prepare_namespace()?;
+        // The helper lets any address answer a datagram. This drops what comes from one with no route.
+        fs::write("/proc/sys/net/ipv4/conf/all/rp_filter", "1")?;
         Routes::of_this_thread()
     };
     // The thread cannot come back from the namespace, so it must be a new one.

@@ -6,6 +6,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 
+use forklog_core::{Error, Result};
 use forklog_protocol::api::Network;
 use forklog_tree::ImageConfig;
 use oci_spec::runtime::Mount;
@@ -90,6 +91,24 @@ pub async fn prepare(
         plan.write_to(BUNDLE.as_ref()).map(|()| network)
     };
     tokio::task::spawn_blocking(finish).await?
+}
+
+/// Refuses a root in which a runtime would wait for ever, or fail with no word of why. Blocks.
+pub fn check_root(root: &Root) -> Result<()> {
+    let kind_of = |path: &str| {
+        let found = root.open(path.as_ref(), OFlags::PATH, Mode::empty());
+        found.and_then(|it| File::from(it).metadata()).ok().map(|it| it.file_type())
+    };
+    // It opens the first two, and mounts files on the others.
+    let is_unreadable = |path: &&str| kind_of(path).is_some_and(|it| !it.is_file());
+    let is_uncoverable = |path: &&str| kind_of(path).is_some_and(|it| it.is_dir());
+    let odd = (["/etc/passwd", "/etc/group"].into_iter().find(is_unreadable)).or_else(|| {
+        COVERED_PATHS.into_iter().filter(|it| it.starts_with("/etc")).find(is_uncoverable)
+    });
+    odd.map_or(Ok(()), |path| {
+        Err(Error::invalid(format!("no container can start, since {path} is not a file"))
+            .with_hint("replace it, with `put` or through a mount"))
+    })
 }
 
 /// An image may name a working directory that no layer has, and Docker makes it. A runtime would too,

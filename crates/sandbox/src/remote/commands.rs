@@ -1,8 +1,9 @@
 //! A lease's remote commands, by key.
 //!
 //! A key is recorded as its command starts, and kept with its outcome for as long as the shim lives,
-//! so no retry runs a command twice. Only a command that was refused before it ran gives its key up. The last of a finished command's output is never dropped before
-//! it has been sent. It is then kept for a while longer, since the answer may have been lost.
+//! so no retry runs a command twice. Only a command that was refused before it ran gives its key up.
+//! The last of a finished command's output is never dropped before it has been sent. It is then kept
+//! for a while longer, since the answer may have been lost.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -13,11 +14,11 @@ use forklog_core::retry::FOREVER;
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_init::Request;
 use forklog_protocol::api::{
-    ControlCommand, Done, EXEC_TIMEOUT, Exec, ExecProgress, InputWritten, KillCommand,
+    ControlCommand, Done, EXEC_TIMEOUT, Exec, ExecOutcome, ExecProgress, InputWritten, KillCommand,
     PIECE_BYTES_MAX, ReadOutput, TerminalSize, WriteInput,
 };
 use forklog_protocol::node::{Refusal, RefuseExec};
-use forklog_protocol::{Attempt, Attempted, Call, Router};
+use forklog_protocol::{Attempt, Attempted, Call, Router, while_wanted};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -26,6 +27,7 @@ use super::container::{Containers, StartContainer};
 use super::metrics::{Event, ShowUsage, Usage};
 use super::refusals::Refusals;
 use super::running::{Command, Launched};
+use super::streams::Input;
 use super::tenancy::Container;
 use crate::clock::Limits;
 
@@ -38,6 +40,11 @@ const UNSENT_BYTES_MAX: usize = 64 << 20;
 /// Enough for every command of a lease to lose its last answer at once, with two full buffers and
 /// what their pipes held.
 const SENT_BYTES_MAX: usize = RUNNING_MAX * 2 * (PIECE_BYTES_MAX + (64 << 10));
+/// A piece of input holds a server's memory while it waits for room. A command that is reading makes
+/// room sooner than this.
+const PIECE_WAIT_MAX: Duration = Duration::from_millis(100);
+/// Far more than a start takes, apart from outages, unless the runtime hangs.
+const START_TIME_MAX: Duration = Duration::from_secs(120);
 const SIGNAL_MAX: u8 = 64;
 const KEY_BYTES_MAX: usize = 1024;
 
@@ -75,7 +82,7 @@ impl Commands {
         let this = commands.clone();
         router.on(move |call| this.clone().write(call));
         let this = commands.clone();
-        router.on(move |call| std::future::ready(this.kill(&call)));
+        router.on(move |call| this.clone().kill(call));
         let this = commands.clone();
         router.on(move |call| std::future::ready(this.control(&call)));
         let this = commands.clone();
@@ -99,9 +106,8 @@ impl Commands {
         let command = match found {
             Some(command) => command,
             None => {
-                let request = self.containers.describe(&call).await?;
-                let container = self.containers.running().await?;
-                self.start((key, asked, attempt), &call, (&container, request, limits))?
+                let prepared = self.prepare(&call, limits).await;
+                self.start((key, asked, attempt), &call, prepared, limits)?
             }
         };
         if command.request.is_some_and(|first| first != asked) {
@@ -109,6 +115,26 @@ impl Commands {
         }
         let patience = if call.stdin_open { Duration::ZERO } else { WAIT_MAX };
         self.answer(key, &command, [0; 2], patience).await
+    }
+
+    /// The time that this takes is not the command's, but an outage may hold it up only for as long as
+    /// it may hold up the command.
+    async fn prepare(&self, call: &Exec, limits: Limits) -> Result<(Arc<Container>, Request)> {
+        let (containers, call) = (self.containers.clone(), call.clone());
+        // A container's start must not be dropped halfway.
+        let preparing = tokio::spawn(async move {
+            containers.check_image()?;
+            let request = containers.describe(&call).await?;
+            Ok((containers.running().await?, request))
+        });
+        let mut clock = self.containers.clock(limits);
+        tokio::select! {
+            prepared = preparing => prepared.map_err(|panic| Error::internal(panic.to_string()))?,
+            _ = clock.run_until(START_TIME_MAX, || false) => {
+                Err(Error::interrupted("the lease's container did not start in time")
+                    .with_hint("do not score it; it has not run"))
+            }
+        }
     }
 
     fn refuse(&self, Refusal { key, attempt, error }: Refusal) -> bool {
@@ -139,7 +165,7 @@ impl Commands {
         from: [u64; 2],
         patience: Duration,
     ) -> Result<ExecProgress> {
-        let progress = command.progress(from, patience).await;
+        let progress = while_wanted(async { Ok(command.progress(from, patience).await) }).await?;
         if !progress.as_ref().is_ok_and(|it| it.outcome.is_none()) {
             self.table.lock().note_sent(key);
         }
@@ -148,11 +174,16 @@ impl Commands {
 
     async fn write(self: Arc<Self>, call: WriteInput) -> Result<InputWritten> {
         let ((_, command), data) = (self.find(&call.key)?, call.data_base64.bytes()?);
-        let busy = |_| Error::unavailable("the command has not yet taken its earlier input");
-        let mut input = timeout(WAIT_MAX / 2, command.input.lock()).await.map_err(busy)?;
-        let write = command.feed(&mut input, call.offset, &data, call.close);
-        timeout(WAIT_MAX / 2, write).await.unwrap_or(Ok(()))?;
-        Ok(InputWritten { offset: input.offset })
+        let only_waits =
+            data.is_empty() && !call.close && call.offset == command.input.borrow().offset;
+        if only_waits || !data.is_empty() {
+            let patience = if only_waits { WAIT_MAX } else { PIECE_WAIT_MAX };
+            let _ = timeout(patience, command.input.subscribe().wait_for(|it| !it.is_full())).await;
+        }
+        let mut taken = Ok(false);
+        command.input.send_modify(|input| taken = input.take(call.offset, &data, call.close));
+        let input = command.input.borrow();
+        Ok(InputWritten { offset: input.offset, full: !taken? || only_waits && input.is_full() })
     }
 
     fn control(&self, call: &ControlCommand) -> Result<Done> {
@@ -163,16 +194,11 @@ impl Commands {
         Ok(Done {})
     }
 
-    fn kill(&self, call: &KillCommand) -> Result<Done> {
-        let (key, _) = fingerprints(&call.key, call)?;
-        let mut table = self.table.lock();
-        if let Some(command) = table.by_key.get(&key) {
-            command.killed.cancel();
-            table.note_sent(key);
-        } else if table.by_key.len() < KEYS_MAX {
-            table.by_key.insert(key, Command::killed_early());
-        }
-        Ok(Done {})
+    async fn kill(self: Arc<Self>, call: KillCommand) -> Result<Done> {
+        let (key, _) = fingerprints(&call.key, &call)?;
+        let Some(command) = self.table.lock().kill(key) else { return Ok(Done {}) };
+        let is_slow = |_| Error::unavailable("some of the command's processes are still running");
+        timeout(WAIT_MAX, command.ended()).await.map(|()| Done {}).map_err(is_slow)
     }
 
     fn find(&self, key: &str) -> Result<(Hash, Arc<Command>)> {
@@ -187,24 +213,34 @@ impl Commands {
         self: &Arc<Self>,
         (key, asked, attempt): (Hash, Hash, Option<Attempt>),
         call: &Exec,
-        (container, request, limits): (&Arc<Container>, Request, Limits),
+        prepared: Result<(Arc<Container>, Request)>,
+        limits: Limits,
     ) -> Result<Arc<Command>> {
-        let (data, mut table) = (call.stdin_base64.bytes()?, self.table.lock());
+        let (mut input, mut table) = (Input::default(), self.table.lock());
+        input.take(0, &call.stdin_base64.bytes()?, !call.stdin_open)?;
         if let Some(first) = table.started(key, attempt)? {
             return Ok(first);
         }
         table.check_room()?;
-        let (launched, input) = Launched::new(container, request, self.containers.clock(limits))
+        let (container, request) =
+            match prepared.and_then(|it| self.containers.tell_loss().map(|()| it)) {
+                Err(error) if error.kind == ErrorKind::Interrupted => {
+                    let command = Command::never_run(Some(asked), Err(error));
+                    table.by_key.insert(key, command.clone());
+                    self.containers.report(&Event::CommandEnded(None));
+                    return Ok(command);
+                }
+                prepared => prepared?,
+            };
+        let launched = Launched::new(&container, request, self.containers.clock(limits))
             .map_err(|cause| Error::unavailable(format!("cannot start the command: {cause}")))?;
         let command = Command::new(asked, attempt, &launched, input);
         table.by_key.insert(key, command.clone());
         table.running += 1;
-
-        let mut input = command.input.clone().try_lock_owned().expect("it is new");
-        let (fed, closes) = (command.clone(), !call.stdin_open);
-        tokio::spawn(async move { fed.feed(&mut input, 0, &data, closes).await });
         let (this, run) = (self.clone(), command.clone());
-        tokio::spawn(async move { run.run(launched, || this.retire(key, &run)).await });
+        tokio::spawn(async move {
+            run.run(launched, &this.containers, || this.retire(key, &run)).await
+        });
         Ok(command)
     }
 
@@ -233,6 +269,24 @@ impl Table {
             self.refusals.record(command.attempt, refusal);
         }
         self.refusals.check(attempt).map(|()| None)
+    }
+
+    /// Returns the command, if its `exec` has come.
+    fn kill(&mut self, key: Hash) -> Option<Arc<Command>> {
+        let command = self.by_key.get(&key).cloned();
+        if let Some((refused, refusal)) = command.as_ref().and_then(|it| Some((it, it.refusal()?)))
+        {
+            self.refusals.record(refused.attempt, refusal);
+        }
+        // A command that was refused has given its key up.
+        let command = command.filter(|it| it.refusal().is_none());
+        if let Some(command) = &command {
+            command.killed.cancel();
+            self.note_sent(key);
+        } else if self.by_key.len() < KEYS_MAX {
+            self.by_key.insert(key, Command::never_run(None, Ok(ExecOutcome::of_kill())));
+        }
+        command
     }
 
     fn check_room(&self) -> Result<()> {

@@ -1,5 +1,5 @@
 //! A lease's container. It starts with the mount or with the first command, and the next command
-//! starts it again if it has died.
+//! starts it again if it has died. If that was not its own doing, one command is told.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
@@ -17,8 +17,9 @@ use forklog_protocol::api::{Done, Exec, Network};
 use forklog_protocol::call;
 use forklog_tree::ImageConfig;
 use futures::FutureExt;
+use rustix::fs::{AtFlags, statat};
 use rustix::mount::{MountFlags, mount};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
@@ -68,12 +69,14 @@ pub struct Containers {
     /// The latest names that were found to stand for it.
     image_names: parking_lot::Mutex<VecDeque<String>>,
     current: Mutex<Option<Arc<Container>>>,
+    /// What the next command must be told.
+    loss: parking_lot::Mutex<Option<Error>>,
 }
 
 impl Containers {
     pub fn new(settings: Settings, registry: File) -> io::Result<Arc<Self>> {
         let children = Children::watch()?;
-        let (image, image_names, current) = Default::default();
+        let (image, image_names, current, loss) = Default::default();
         Ok(Arc::new(Self {
             settings,
             registry: registry.into(),
@@ -81,6 +84,7 @@ impl Containers {
             image,
             image_names,
             current,
+            loss,
         }))
     }
 
@@ -154,19 +158,24 @@ impl Containers {
             directory: cwd.components().collect(),
             ids: Some(Ids { uid: user.uid, gid: user.gid, groups: user.groups }),
             terminal: call.terminal.map(terminal_size),
+            number: None,
         })
     }
 
     /// The container, started if need be.
     pub async fn running(&self) -> Result<Arc<Container>> {
         let mut current = self.current.lock().await;
-        if let Some(container) = current.as_ref().filter(|it| it.is_alive()) {
-            return Ok(container.clone());
+        if let Some(container) = current.as_ref() {
+            let is_alive = container.is_alive();
+            // This also reads the last counts of a dead one, for which its commands may yet ask.
+            if let Some(loss) = container.untold_loss().await {
+                *self.loss.lock() = Some(loss);
+            }
+            if is_alive {
+                return Ok(container.clone());
+            }
         }
         if let Some(dead) = current.take() {
-            // Its commands may not yet have asked why it died.
-            dead.counters.kills();
-            dead.counters.refused_forks();
             self.delete(&dead.id).await;
         }
         let id = cgroups::container_id(&self.settings.mount_dir, self.settings.lease);
@@ -174,7 +183,7 @@ impl Containers {
         match self.create(&id).await {
             Ok(container) => {
                 self.report(&Event::ContainerStarted(began.elapsed()));
-                Ok(current.insert(Arc::new(container)).clone())
+                Ok(current.insert(container).clone())
             }
             Err(error) => {
                 self.report(&Event::ContainerFailed);
@@ -184,12 +193,26 @@ impl Containers {
         }
     }
 
+    /// The host's cache may be emptied at any time, and the kernel then takes the image's files away.
+    pub fn check_image(&self) -> Result<()> {
+        let has_gone =
+            |(_, dir): &(UseImage, File)| statat(dir, images::ROOT, AtFlags::empty()).is_err();
+        match self.image.get().is_some_and(has_gone) {
+            true => Err(Error::interrupted("the host's copy of the lease's image was removed")
+                .with_hint("do not score the command; pause and resume to run more")),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails once after processes that earlier commands left were lost, since later ones rely on them.
+    pub fn tell_loss(&self) -> Result<()> {
+        self.loss.lock().take().map_or(Ok(()), Err)
+    }
+
     pub async fn stop(&self) {
         let stop = async {
             if let Some(container) = self.current.lock().await.take() {
-                if container.exit.peek().is_none() {
-                    let _ = kill_process(container.process, Signal::KILL);
-                }
+                container.kill();
                 container.exit.clone().await;
                 // All else that such a runtime has made goes with this process.
                 let is_plain = self.runtime().is_ok_and(Runtime::leaves_only_cgroups);
@@ -223,10 +246,12 @@ impl Containers {
         }
     }
 
-    async fn create(&self, id: &str) -> Result<Container> {
+    async fn create(&self, id: &str) -> Result<Arc<Container>> {
         let (runtime, layout) = (self.runtime()?, self.layout()?);
         let limits = self.settings.container_limits()?;
         let has_network = limits.network != Network::None;
+        let check = move || bundle::check_root(&Root(File::open(layout.root).map_err(failed)?));
+        tokio::task::spawn_blocking(check).await.map_err(|panic| failed(panic.into()))??;
         let create = async {
             write_init()?;
             let network =
@@ -239,7 +264,8 @@ impl Containers {
             run.arg("run").stdin(inits_end).stdout(log.stream()?).stderr(log.stream()?);
             let started = self.detach(run, id).await?.ok_or_else(|| log.error())?;
             channel.greeted().await.map_err(|_| log.error())?;
-            Ok(Container::new(id, started, channel, network))
+            let container = Arc::new(Container::new(id, started, channel, network));
+            container.depend_on_network().map(|()| container)
         };
         create.await.map_err(failed)
     }

@@ -16,8 +16,27 @@ const VERSION_2_FILES: [&str; 3] = ["memory.events", "memory.peak", "memory.curr
 pub struct Counters {
     refused_forks: Counter,
     kills: Counter,
+    /// They grow when the container's own limit refuses it memory.
+    refusals: Vec<Counter>,
     peak: Counter,
     current: PathBuf,
+}
+
+/// What has happened to a container so far.
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    /// How many of its processes have been killed for lack of memory, its own or the machine's.
+    pub kills: u64,
+    /// `None` if the machine does not count them.
+    refusals: Option<u64>,
+    pub refused_forks: u64,
+}
+
+impl Counts {
+    /// Whether a process has been killed since `earlier`, although the container was within its limit.
+    pub fn has_foreign_kill(self, earlier: Self) -> bool {
+        self.kills > earlier.kills && self.refusals.is_some() && self.refusals == earlier.refusals
+    }
 }
 
 impl Counters {
@@ -32,7 +51,13 @@ impl Counters {
         };
         let dir = dir_of("memory");
         let [kills, peak, current] = find(":memory:").map_or(VERSION_2_FILES, |_| VERSION_1_FILES);
+        let refusals: &[_] = match find(":memory:") {
+            Some(_) => &[("memory.failcnt", ""), ("memory.memsw.failcnt", "")],
+            None => &[("memory.events", "oom ")],
+        };
+        let refusals = refusals.iter().map(|(name, label)| Counter::open(&dir.join(name), label));
         Self {
+            refusals: refusals.filter(|it| it.file.is_some()).collect(),
             refused_forks: Counter::open(&dir_of("pids").join("pids.events"), "max "),
             kills: Counter::open(&dir.join(kills), "oom_kill "),
             peak: Counter::open(&dir.join(peak), ""),
@@ -40,13 +65,11 @@ impl Counters {
         }
     }
 
-    /// How many of its processes have been killed for lack of memory.
-    pub fn kills(&self) -> u64 {
-        self.kills.read()
-    }
-
-    pub fn refused_forks(&self) -> u64 {
-        self.refused_forks.read()
+    pub fn counts(&self) -> Counts {
+        // A refusal comes before the kill that it causes, so it is read after.
+        let kills = self.kills.read();
+        let refusals = self.refusals.iter().map(Counter::read).reduce(|sum, it| sum + it);
+        Counts { kills, refusals, refused_forks: self.refused_forks.read() }
     }
 
     pub fn current_bytes(&self) -> u64 {

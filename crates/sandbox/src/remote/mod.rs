@@ -18,7 +18,6 @@ mod files;
 mod images;
 mod limits;
 mod metrics;
-mod older_shims;
 mod refusals;
 mod relay;
 mod rooted;

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result, Snapshot};
 use forklog_host::Host;
 use forklog_protocol::api::{Base64, Exec, ExecProgress, Limits};
+use forklog_protocol::node::older_shims::{self, Adapted};
 use forklog_protocol::node::{StartContainers, ToShim};
 use forklog_protocol::{Attempted, Call, Router, Wire, while_wanted};
 use forklog_tree::{Chunks, Kind, Tree};
@@ -26,7 +27,6 @@ use super::bundle::COVERED_PATHS;
 use super::container::{StartContainer, UseImage};
 use super::images::Images;
 use super::metrics::ContainerMetrics;
-use super::older_shims::{self, Adapted};
 use super::runtime::{Runtime, no_runtime};
 use super::{WAIT_MAX, shim};
 use crate::registry::{address, greeted};
@@ -109,7 +109,7 @@ impl Relay {
     /// Returns false if the image has not yet arrived.
     async fn bring_image(
         &self,
-        Attempted { call: Exec { lease, image: name, .. }, .. }: Attempted<Exec>,
+        Attempted { call: Exec { lease, image: name, time_limit, .. }, .. }: Attempted<Exec>,
         workspace: &Tree,
         limits: &Limits,
         image: &Snapshot,
@@ -123,11 +123,21 @@ impl Relay {
                 .with_hint("leave out --image"));
         }
         let tree = Tree::open(self.chunks.clone(), image);
-        let config = tree.image().await?.unwrap_or_default();
-        let Ok(unpacked) = timeout(WAIT_MAX, images.get(tree, image.root)).await else {
-            return Ok(false);
+        let unpack = async {
+            let config = tree.image().await?.unwrap_or_default();
+            images.get(tree, image.root).await.map(|unpacked| (config, unpacked))
         };
-        let (dir, _in_use) = unpacked?;
+        let outages = self.host.outages().total();
+        let Ok(unpacked) = timeout(WAIT_MAX, unpack).await else {
+            // A call with a time limit must return, and the caller's timeout sees to that.
+            return match time_limit.is_some()
+                && self.host.outages().total() > outages + WAIT_MAX / 2
+            {
+                true => Err(Error::unavailable("an outage keeps the image from the host")),
+                false => Ok(false),
+            };
+        };
+        let (config, (dir, _in_use)) = unpacked?;
         let call = UseImage::WIRE.encode(&UseImage { name: name.unwrap_or_default(), dir, config });
         self.send(lease, workspace, limits, UseImage::NAME, &call).await.map(|_| true)
     }
@@ -143,7 +153,9 @@ impl Relay {
         let mount = LeaseMount { lease, mount_dir: self.mount_dir.clone() };
         let answer = match ask_running_shim(&mount, name, body).await {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
-                self.start_shim_once(&mount, tree, limits).await?;
+                let is_slow = |_| Error::unavailable(format!("{lease} has no shim yet"));
+                let start = timeout(WAIT_MAX, self.start_shim_once(&mount, tree, limits));
+                start.await.map_err(is_slow)??;
                 ask_running_shim(&mount, name, body).await
             }
             answer => answer,

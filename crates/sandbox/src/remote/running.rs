@@ -17,13 +17,15 @@ use forklog_protocol::api::{
     ControlCommand, ExecOutcome, ExecProgress, PIECE_BYTES_MAX, TerminalSize,
 };
 use parking_lot::Mutex;
-use rustix::process::{Gid, Signal, Uid};
+use rustix::process::{Gid, Uid};
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use super::WAIT_MAX;
+use super::container::Containers;
 use super::streams::{Input, Output, drain, has_writer};
 use super::tenancy::{Container, Tenancy};
 use crate::clock::Clock;
@@ -47,8 +49,9 @@ pub struct Command {
     /// The copy of its `exec` that started it.
     pub attempt: Option<Attempt>,
     pub state: watch::Sender<State>,
-    pub input: Arc<tokio::sync::Mutex<Input>>,
+    pub input: watch::Sender<Input>,
     pub killed: CancellationToken,
+    entered: Arc<SetOnce<()>>,
     /// It is gone once the command's first process is.
     supervisor: Weak<Supervisor>,
     /// Hashes of the ids of its latest `exec/control` calls.
@@ -77,16 +80,13 @@ pub struct Launched {
     tenancy: Tenancy,
     supervisor: Arc<Supervisor>,
     clock: Clock,
+    input: pipe::Sender,
     outputs: [pipe::Receiver; 2],
 }
 
 impl Launched {
-    /// Returns the command's input too. Nothing has started if it fails.
-    pub fn new(
-        container: &Arc<Container>,
-        request: Request,
-        clock: Clock,
-    ) -> io::Result<(Self, pipe::Sender)> {
+    /// Nothing has started if it fails.
+    pub fn new(container: &Arc<Container>, request: Request, clock: Clock) -> io::Result<Self> {
         let [(stdin, input), (output, stdout), (errors, stderr)] =
             [io::pipe()?, io::pipe()?, io::pipe()?];
         let theirs: [OwnedFd; 3] = [stdin.into(), stdout.into(), stderr.into()];
@@ -102,9 +102,10 @@ impl Launched {
         let receiver = |end: io::PipeReader| pipe::Receiver::from_owned_fd(end.into());
         let (input, outputs) =
             (pipe::Sender::from_owned_fd(input.into())?, [receiver(output)?, receiver(errors)?]);
-        let (supervisor, socket) = Supervisor::new(request)?;
-        let tenancy = container.start(socket, theirs)?;
-        Ok((Self { tenancy, supervisor: supervisor.into(), clock, outputs }, input))
+        let (number, has_terminal) = (Some(container.next_number()), request.terminal.is_some());
+        let (supervisor, socket) = Supervisor::new(Request { number, ..request })?;
+        let tenancy = container.start(socket, theirs, has_terminal)?;
+        Ok(Self { tenancy, supervisor: supervisor.into(), clock, input, outputs })
     }
 }
 
@@ -113,17 +114,23 @@ impl Command {
         request: Hash,
         attempt: Option<Attempt>,
         launched: &Launched,
-        input: pipe::Sender,
+        input: Input,
     ) -> Arc<Self> {
         let (request, supervisor) = (Some(request), Arc::downgrade(&launched.supervisor));
-        let input = Arc::new(Input::new(Some(input)).into());
-        Arc::new(Self { request, attempt, input, supervisor, ..Self::default() })
+        let input = watch::Sender::new(input);
+        let entered = launched.supervisor.entered.clone();
+        Arc::new(Self { request, attempt, input, entered, supervisor, ..Self::default() })
     }
 
-    pub fn killed_early() -> Arc<Self> {
-        let outcome = Some(Ok(ExecOutcome::of_signal(Signal::KILL.as_raw() as u8)));
-        let state = watch::Sender::new(State { outcome, ..State::default() });
-        Arc::new(Self { state, ..Self::default() })
+    /// One that has its outcome without having run.
+    pub fn never_run(request: Option<Hash>, outcome: Result<ExecOutcome>) -> Arc<Self> {
+        let state = watch::Sender::new(State { outcome: Some(outcome), ..State::default() });
+        let input = watch::Sender::new(Input { is_closed: true, ..Input::default() });
+        Arc::new(Self { request, state, input, ..Self::default() })
+    }
+
+    pub async fn ended(&self) {
+        self.until(|state| state.outcome.is_some()).await;
     }
 
     /// Why it was never started, if that is known by now.
@@ -150,6 +157,9 @@ impl Command {
     }
 
     /// Waits up to `patience` for output past `from`, or for the end.
+    ///
+    /// A refused command frees its key. So none has `started` while it may yet be refused, or input that
+    /// was sent to it could reach the key's next command.
     pub async fn progress(&self, from: [u64; 2], patience: Duration) -> Result<ExecProgress> {
         let has = |bytes: usize| {
             move |state: &State| {
@@ -157,32 +167,66 @@ impl Command {
                 state.outcome.is_some() || outputs.any(|(it, from)| it.end() >= from + bytes as u64)
             }
         };
-        if !patience.is_zero() && timeout(patience, self.until(has(1))).await.is_ok() {
+        if patience.is_zero() {
+            tokio::select! {
+                _ = timeout(WAIT_MAX, self.entered.wait()) => {}
+                () = self.ended() => {}
+            }
+        } else if timeout(patience, self.until(has(1))).await.is_ok() {
             let _ = timeout(GATHER_TIME, self.until(has(PIECE_BYTES_MAX))).await;
         }
         let State { outputs: [stdout, stderr], outcome } = &*self.state.borrow();
         let outcome = outcome.clone().transpose()?;
         let (stdout, stderr) = (stdout.piece_from(from[0]), stderr.piece_from(from[1]));
-        Ok(ExecProgress { started: true, stdout, stderr, outcome })
+        let started = self.entered.initialized() || outcome.is_some();
+        Ok(ExecProgress { started, stdout, stderr, outcome })
     }
 
-    /// Input that comes after the command's end is dropped, though a background process has the pipe.
-    pub async fn feed(&self, input: &mut Input, at: u64, data: &[u8], closes: bool) -> Result<()> {
+    /// Moves its input to its pipe. What is left at the command's end is dropped, though a background
+    /// process has the pipe.
+    async fn feed(self: Arc<Self>, pipe: pipe::Sender) {
+        let mut changes = self.input.subscribe();
+        let write_all = async {
+            while changes
+                .wait_for(|it| !it.is_awaited())
+                .await
+                .is_ok_and(|it| !it.unwritten.is_empty())
+            {
+                pipe.writable().await?;
+                let written = pipe.try_write(self.input.borrow().unwritten.as_slices().0);
+                match written {
+                    Ok(len) => self.input.send_modify(|it| _ = it.unwritten.drain(..len)),
+                    Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => {}
+                    Err(cause) => return Err(cause),
+                }
+            }
+            Ok(())
+        };
         tokio::select! {
-            written = input.write(at, data, closes) => return written,
-            () = self.until(|state| state.outcome.is_some()) => input.close(),
+            _ = write_all => {}
+            () = self.ended() => {}
         }
-        input.write(at, data, closes).await
+        self.input.send_modify(Input::discard);
     }
 
     /// Calls `on_end` as soon as it has an outcome, and returns when its streams have closed.
-    pub async fn run(&self, launched: Launched, on_end: impl FnOnce()) {
-        let Launched { tenancy, supervisor, mut clock, outputs: [mut stdout, mut stderr] } =
+    pub async fn run(
+        self: &Arc<Self>,
+        launched: Launched,
+        containers: &Containers,
+        on_end: impl FnOnce(),
+    ) {
+        let Launched { tenancy, supervisor, mut clock, input, outputs: [mut stdout, mut stderr] } =
             launched;
+        tokio::spawn(self.clone().feed(input));
         let ending = {
             let pumps =
                 async { tokio::join!(self.pump(0, &mut stdout), self.pump(1, &mut stderr)) };
-            let is_backed_up = || self.state.borrow().is_backed_up();
+            // To say so has the host ask a server, which an idle shell should not keep doing.
+            let has_limit = clock.has_limit();
+            let is_backed_up = || {
+                self.state.borrow().is_backed_up() || has_limit && self.input.borrow().is_awaited()
+            };
             let waiting = supervisor.wait(&mut clock, is_backed_up, self.killed.cancelled());
             let mut waiting = std::pin::pin!(waiting);
             tokio::select! {
@@ -204,16 +248,18 @@ impl Command {
             }
             _ => {}
         }
+        let outcome = containers.check_image().and(outcome);
         self.state.send_modify(|state| {
             for (output, pipe) in state.outputs.iter_mut().zip([&stdout, &stderr]) {
                 output.push(&drain(pipe).unwrap_or_default());
                 output.data.shrink_to_fit();
             }
             state.outputs[STDERR].push(complaint.as_bytes());
+            let killed = self.killed.is_cancelled();
+            let outcome = outcome.map(|it| ExecOutcome { killed, ..it });
             state.outcome = Some(outcome.map(|it| it.after_waiting(clock.waited())));
         });
         on_end();
-        self.input.lock().await.close();
         // A background process would be killed by its next write if the pipes closed.
         let (mut nowhere, mut nor_here) = (tokio::io::sink(), tokio::io::sink());
         let _ = tokio::join!(

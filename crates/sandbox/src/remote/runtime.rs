@@ -45,6 +45,8 @@ pub struct RuntimeArgs {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Runtime {
     program: PathBuf,
+    /// What it calls itself, whatever its file is named.
+    kind: String,
     arguments: Vec<String>,
     pub offer: Offer,
     pub(crate) processes: u32,
@@ -66,8 +68,10 @@ impl RuntimeArgs {
             DirBuilder::new().recursive(true).mode(0o700).create(&dir).ok()?;
             dir.canonicalize().ok()
         });
+        let found = find(program)?;
         Ok(Some(Runtime {
-            program: find(program)?,
+            kind: kind_of(&found)?,
+            program: found,
             arguments: self.runtime_arg.clone(),
             offer: self.offer.offer(program),
             processes: self.container_processes,
@@ -115,7 +119,7 @@ impl Runtime {
             run(&["delete", "--force"])?;
             Ok(filter.ok().filter(|it| is_made && !it.is_empty()))
         };
-        let filter = self.program.ends_with(CRUN).then(|| self.try_out(compile));
+        let filter = (self.kind == CRUN).then(|| self.try_out(compile));
         Some(Base64::new(&filter?.ok()??))
     }
 
@@ -144,7 +148,7 @@ impl Runtime {
         };
         plan.write_to(bundle.path())?;
         let adapted = || {
-            if self.program.ends_with(CRUN) {
+            if self.kind == CRUN {
                 isolate_mounts()?;
                 self.adapt_mounts();
             }
@@ -163,7 +167,7 @@ impl Runtime {
     /// crun refuses a machine that has both versions of cgroups, although the second has no
     /// controller there. The thread must have a mount namespace of its own.
     pub(crate) fn adapt_mounts(&self) {
-        if self.program.ends_with(CRUN) && !cgroups::are_version_2() {
+        if self.kind == CRUN && !cgroups::are_version_2() {
             // It still writes there, so the place is covered, and not merely unmounted.
             let _ = mount("tmpfs", cgroups::HYBRID_MOUNT_POINT, "tmpfs", MountFlags::NODEV, None);
         }
@@ -171,7 +175,9 @@ impl Runtime {
 
     /// Whether deleting a container that has exited only removes its cgroups and its state.
     pub(crate) fn leaves_only_cgroups(&self) -> bool {
-        self.arguments.is_empty() && [RUNC, CRUN].iter().any(|it| self.program.ends_with(it))
+        // A script under another name may add arguments.
+        let is_plain = self.arguments.is_empty() && self.program.ends_with(&self.kind);
+        is_plain && [RUNC, CRUN].contains(&&*self.kind)
     }
 
     /// The runtime, working in `bundle` and keeping its state there.
@@ -188,7 +194,7 @@ impl Runtime {
     }
 
     pub(crate) fn is_gvisor(&self) -> bool {
-        self.program.ends_with(GVISOR)
+        self.kind == GVISOR
     }
 
     /// What it needs of the machine, wherever that lies.
@@ -200,6 +206,16 @@ impl Runtime {
 pub fn no_runtime() -> Error {
     Error::invalid("the lease's host runs no remote commands")
         .with_hint("start it, or `forklog cluster up`, with --runtime runc")
+}
+
+/// Each runtime's answer to `--version` starts with its own name.
+fn kind_of(program: &Path) -> Result<String> {
+    let mut ask = Command::new(program);
+    ask.env_clear().env("PATH", spec::DEFAULT_PATH).arg("--version").stdin(Stdio::piped());
+    let said = ask.output().map_err(|cause| {
+        Error::invalid(format!("{} cannot run a container: {cause}", program.display()))
+    })?;
+    Ok(String::from_utf8_lossy(&said.stdout).split_whitespace().next().unwrap_or_default().into())
 }
 
 fn find(program: &Path) -> Result<PathBuf> {

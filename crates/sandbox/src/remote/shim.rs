@@ -21,7 +21,7 @@ use rustix::io::Errno;
 use rustix::process::setsid;
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 
 use super::bundle::{COVERED_PATHS, WORKSPACE};
@@ -169,6 +169,22 @@ async fn answer(router: Arc<Router>, mut host: UnixStream) -> io::Result<()> {
     host.read_to_string(&mut call).await?;
     let Some((name, body)) = call.split_once('\n') else { return Ok(()) };
     let incoming = Incoming { caller: Caller::Admin, name, body: body.as_bytes() };
-    let reply: Result<_> = router.answer(incoming).await;
+    let reply: Result<_> = tokio::select! {
+        biased;
+        reply = router.answer(incoming) => reply,
+        // An answer that nobody gets must not count as sent.
+        Ok(()) = hung_up(&host) => return Ok(()),
+    };
     host.write_all(&postcard::to_stdvec(&reply).map_err(io::Error::other)?).await
+}
+
+/// Returns once the other end has closed the socket, and not merely ended its side.
+async fn hung_up(socket: &UnixStream) -> io::Result<()> {
+    // The socket's own readiness is needed for the answer.
+    let copy = std::os::unix::net::UnixStream::from(socket.as_fd().try_clone_to_owned()?);
+    let copy = UnixStream::from_std(copy)?;
+    while !copy.ready(Interest::WRITABLE).await?.is_write_closed() {
+        let _ = copy.try_io(Interest::WRITABLE, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+    }
+    Ok(())
 }

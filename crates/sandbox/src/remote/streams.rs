@@ -1,13 +1,16 @@
 //! A remote command's standard streams, addressed by offset so that any piece can be sent twice.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::AsFd;
 
 use forklog_core::{Error, Result};
 use forklog_protocol::api::{Base64, PIECE_BYTES_MAX, Piece};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
+
+/// An input that holds no more than this takes another piece.
+const ROOM_BELOW_BYTES: usize = 64 << 10;
 
 /// The end of what a command has written to one stream. Bytes that the caller has taken stay until
 /// their room is needed, so a repeated key gets all of a short output.
@@ -52,39 +55,46 @@ impl Output {
     }
 }
 
+/// What a caller has sent and the command's pipe has not yet taken. It waits here, and not in a call,
+/// which would hold a server's memory for as long as the command does not read.
 #[derive(Default)]
 pub struct Input {
-    /// `None` once the input has ended, or nobody can read it.
-    pipe: Option<pipe::Sender>,
+    pub unwritten: VecDeque<u8>,
+    /// How much has been taken from the caller.
     pub offset: u64,
+    /// Nothing more is kept, since the input has ended or nobody can read it.
+    pub is_closed: bool,
 }
 
 impl Input {
-    pub fn new(pipe: Option<pipe::Sender>) -> Self {
-        Self { pipe, offset: 0 }
+    pub fn is_full(&self) -> bool {
+        !self.is_closed && self.unwritten.len() > ROOM_BELOW_BYTES
     }
 
-    /// Writes whatever of `data` is new. If it is dropped, `offset` says how far it got.
-    pub async fn write(&mut self, offset: u64, data: &[u8], closes: bool) -> Result<()> {
-        if offset > self.offset {
-            return Err(Error::invalid(format!("the input has only {} bytes so far", self.offset)));
-        }
-        let end = offset + data.len() as u64;
-        while let Some(pipe) = self.pipe.as_mut().filter(|_| self.offset < end) {
-            match pipe.write(&data[(self.offset - offset) as usize..]).await {
-                Ok(written) => self.offset += written as u64,
-                Err(_) => self.close(),
-            }
-        }
-        self.offset = self.offset.max(end);
-        if closes {
-            self.close();
-        }
-        Ok(())
+    /// Whether a command that reads would wait for its caller.
+    pub fn is_awaited(&self) -> bool {
+        !self.is_closed && self.unwritten.is_empty()
     }
 
-    pub fn close(&mut self) {
-        self.pipe = None;
+    /// Takes whatever of `data` is new. Returns false if it has no room.
+    pub fn take(&mut self, offset: u64, data: &[u8], closes: bool) -> Result<bool> {
+        let known = self.offset.checked_sub(offset).ok_or_else(|| {
+            Error::invalid(format!("the input has only {} bytes so far", self.offset))
+        })?;
+        let new = data.get(known as usize..).unwrap_or_default();
+        if self.is_full() && !new.is_empty() {
+            return Ok(false);
+        }
+        if !self.is_closed {
+            self.unwritten.extend(new);
+        }
+        self.offset += new.len() as u64;
+        self.is_closed |= closes;
+        Ok(true)
+    }
+
+    pub fn discard(&mut self) {
+        (self.unwritten, self.is_closed) = (VecDeque::new(), true);
     }
 }
 

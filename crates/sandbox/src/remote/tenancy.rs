@@ -4,19 +4,20 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
 use forklog_protocol::api::ExecOutcome;
 use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
-use rustix::process::{Pid, Signal, WaitStatus};
+use rustix::process::{Pid, Signal, WaitStatus, kill_process};
 use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
 
-use super::counters::Counters;
+use super::counters::{Counters, Counts};
 use super::streams::has_writer;
 use crate::greeting;
 use crate::network::ContainerNetwork;
@@ -62,7 +63,11 @@ pub struct Container {
     /// How many commands have started, and how many have ended.
     started: AtomicU64,
     ended: AtomicU64,
-    _network: Option<ContainerNetwork>,
+    /// The counts for which a command has answered.
+    judged: Mutex<Counts>,
+    /// Whether a command's outcome has told of its death.
+    is_mourned: AtomicBool,
+    network: Option<ContainerNetwork>,
 }
 
 impl Container {
@@ -72,20 +77,91 @@ impl Container {
         channel: Channel,
         network: Option<ContainerNetwork>,
     ) -> Self {
+        let counters = Counters::of(process);
         Self {
+            judged: Mutex::new(counters.counts()),
+            is_mourned: AtomicBool::new(false),
             id: id.to_owned(),
             process,
             exit,
-            counters: Counters::of(process),
+            counters,
             channel,
             started: AtomicU64::new(0),
             ended: AtomicU64::new(0),
-            _network: network,
+            network,
         }
     }
 
     pub fn is_alive(&self) -> bool {
-        self.exit.peek().is_none() && has_writer(&self.channel.0)
+        self.exit.peek().is_none() && has_writer(&self.channel.0) && !self.is_cut_off()
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.network.as_ref().is_some_and(|it| !it.is_alive())
+    }
+
+    pub fn kill(&self) {
+        if self.exit.peek().is_none() {
+            let _ = kill_process(self.process, Signal::KILL);
+        }
+    }
+
+    /// Kills it if its way out closes, since its connections cannot be brought back.
+    pub fn depend_on_network(self: &Arc<Self>) -> io::Result<()> {
+        let Some(network) = &self.network else { return Ok(()) };
+        let (closed, this) = (network.closed()?, Arc::downgrade(self));
+        tokio::spawn(async move {
+            if let Some(this) = closed.await.ok().and_then(|()| this.upgrade()) {
+                this.kill();
+            }
+        });
+        Ok(())
+    }
+
+    /// What it has lost that was not its own doing, if no command has been told of that yet.
+    pub async fn untold_loss(&self) -> Option<Error> {
+        let (is_alive, now) = (self.is_alive(), self.counters.counts());
+        let before = std::mem::replace(&mut *self.judged.lock(), now);
+        if self.started.load(Relaxed) == 0 || self.is_mourned.load(Relaxed) {
+            None
+        } else if now.has_foreign_kill(before) {
+            Some(host_out_of_memory())
+        } else if !is_alive && self.own_death(before).await.is_none() {
+            Some(self.death("since its last command"))
+        } else {
+            None
+        }
+    }
+
+    /// What the commands in it should report, if it has died of their doing.
+    async fn own_death(&self, before: Counts) -> Option<ExecOutcome> {
+        let (now, killed) = (self.counters.counts(), ExecOutcome::of_signal(KILLED));
+        if self.is_cut_off() {
+            return None;
+        } else if now.kills > before.kills {
+            return Some(ExecOutcome { out_of_memory: true, ..killed });
+        }
+        // The limit on processes applies to gVisor's own threads, and it dies for want of one.
+        (now.refused_forks > before.refused_forks || self.was_killed_from_inside().await)
+            .then_some(killed)
+    }
+
+    /// Linux keeps a container's signals from its first process. gVisor does not, and then exits with
+    /// the status that a shell would give, whereas a kill from outside shows as a signal.
+    async fn was_killed_from_inside(&self) -> bool {
+        let exit = timeout(DEATH_TIMEOUT, self.exit.clone()).await;
+        exit.is_ok_and(|status| status.exit_status() == Some((128 + KILLED).into()))
+    }
+
+    fn death(&self, when: &str) -> Error {
+        let what = if self.is_cut_off() { "has lost its network" } else { "was killed" };
+        Error::interrupted(format!("the container {what} {when}"))
+            .with_hint("do not score it; the lease's next command gets a new container")
+    }
+
+    /// No two of its commands have the same.
+    pub fn next_number(&self) -> u32 {
+        self.started.load(Relaxed) as u32
     }
 
     /// Has the init start a supervisor on `socket`, with the command's standard `streams`.
@@ -93,69 +169,64 @@ impl Container {
         self: &Arc<Self>,
         socket: UnixStream,
         streams: [OwnedFd; 3],
+        has_terminal: bool,
     ) -> io::Result<Tenancy> {
-        let ([input, output, errors], kills) =
-            (streams.each_ref().map(AsFd::as_fd), self.counters.kills());
-        greeting::send(&self.channel.0, &(), &[socket.as_fd(), input, output, errors])?;
+        let ([input, output, errors], counts) =
+            (streams.each_ref().map(AsFd::as_fd), self.counters.counts());
+        greeting::send(&self.channel.0, &has_terminal, &[socket.as_fd(), input, output, errors])?;
         self.started.fetch_add(1, Relaxed);
-        Ok(Tenancy {
-            container: self.clone(),
-            kills,
-            refused_forks: self.counters.refused_forks(),
-            ended: self.ended.load(Relaxed),
-        })
+        Ok(Tenancy { container: self.clone(), counts, ended: self.ended.load(Relaxed) })
     }
 }
 
 /// One command's time in a container, with the container's counts at its start.
 pub struct Tenancy {
     container: Arc<Container>,
-    kills: u64,
-    refused_forks: u64,
+    counts: Counts,
     ended: u64,
 }
 
 impl Tenancy {
     /// Completes the outcome that the supervisor gave, or finds out why it gave none.
     pub async fn judge(self, ending: &Result<Ending>) -> Result<ExecOutcome> {
-        let Container { counters, started, ended, .. } = &*self.container;
+        let container @ Container { counters, started, ended, .. } = &*self.container;
         let was_alone = started.load(Relaxed) == self.ended + 1;
         ended.fetch_add(1, Relaxed);
-        let has_killed = || counters.kills() > self.kills;
+        if let Ok(Ending::Unconfirmed(_)) = ending {
+            container.kill();
+        }
+        let now = counters.counts();
+        if container.is_alive() {
+            *container.judged.lock() = now;
+        }
+        if matches!(ending, Ok(Ending::Unconfirmed(_) | Ending::Unknown)) || container.is_cut_off()
+        {
+            container.is_mourned.store(true, Relaxed);
+        }
         let mut outcome = match ending.as_ref().map_err(Error::clone)? {
+            _ if now.has_foreign_kill(self.counts) => return Err(host_out_of_memory()),
+            _ if container.is_cut_off() => return Err(container.death("under the command")),
             Ending::Killed(outcome) | Ending::NotStarted(outcome, _) => *outcome,
+            Ending::Unconfirmed(verdict) => verdict.clone()?,
             // The kernel does not say whom it killed. A shell passes a child's kill on as 137, and
             // `make` as any failure, which can be told from another command's only if there was none.
             Ending::Exited(outcome) => {
                 let is_suspect =
                     outcome.exit == Some(128 + KILLED) || was_alone && outcome.exit != Some(0);
-                ExecOutcome { out_of_memory: is_suspect && has_killed(), ..*outcome }
+                let has_killed = now.kills > self.counts.kills;
+                ExecOutcome { out_of_memory: is_suspect && has_killed, ..*outcome }
             }
-            Ending::Unknown if has_killed() => {
-                ExecOutcome { out_of_memory: true, ..ExecOutcome::of_signal(KILLED) }
-            }
-            // The limit on processes applies to gVisor's own threads, and it dies for want of one.
-            Ending::Unknown if counters.refused_forks() > self.refused_forks => {
-                ExecOutcome::of_signal(KILLED)
-            }
-            Ending::Unknown if self.was_killed_from_inside().await => {
-                ExecOutcome::of_signal(KILLED)
-            }
-            Ending::Unknown => {
-                return Err(Error::interrupted("the container was killed under the command")
-                    .with_hint(
-                        "do not score it; the lease's next command starts a new container",
-                    ));
-            }
+            Ending::Unknown => (container.own_death(self.counts).await)
+                .ok_or_else(|| container.death("under the command"))?,
         };
         outcome.peak_memory_bytes = Some(counters.peak_bytes()).filter(|bytes| *bytes > 0);
         Ok(outcome)
     }
+}
 
-    /// Linux keeps a container's signals from its first process. gVisor does not, and then exits with
-    /// the status that a shell would give, whereas a kill from outside shows as a signal.
-    async fn was_killed_from_inside(&self) -> bool {
-        let exit = timeout(DEATH_TIMEOUT, self.container.exit.clone()).await;
-        exit.is_ok_and(|status| status.exit_status() == Some((128 + KILLED).into()))
-    }
+fn host_out_of_memory() -> Error {
+    Error::interrupted(
+        "the host ran out of memory, and a process in the container was killed for it",
+    )
+    .with_hint("do not score it; give the host a lower --capacity")
 }

@@ -1,21 +1,26 @@
 //! `put`, which replaces each name as `tar` does, once for each key.
+//!
+//! A file that replaces another, or that takes several calls, is written beside its name and renamed
+//! when it is whole.
 
 use std::collections::HashMap;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, ErrorKind as Io};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{FileExt, MetadataExt, fchown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use blake3::Hash;
-use forklog_core::{Error, Result};
-use forklog_protocol::api::{Done, FilePath, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind};
+use forklog_core::{Error, ErrorKind, Result};
+use forklog_protocol::api::{
+    Done, FilePath, GOES_ON, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind,
+};
 use forklog_protocol::node::Refusal;
 use forklog_protocol::{Attempt, Attempted, Call};
 use rustix::fs::{AtFlags, FileType, Gid, Mode, OFlags, Stat, Uid};
-use rustix::fs::{chownat, fchmod, mkdirat, openat, statat, symlinkat, unlinkat};
+use rustix::fs::{chownat, fchmod, mkdirat, openat, renameat, statat, symlinkat, unlinkat};
 use rustix::io::Errno;
 use tokio::sync::{Mutex, Semaphore};
 
@@ -24,7 +29,7 @@ use super::{blocking, refusal};
 use crate::remote::commands::{fingerprints, key_reused};
 use crate::remote::refusals::Refusals;
 
-/// Every key lasts as long as the lease. This many take some 70 MB, and can carry 500 GB.
+/// Every key lasts as long as the lease. This many take some 80 MB, and can carry 500 GB.
 const KEYS_MAX: usize = 1_000_000;
 /// Bounds the calls that wait for a mount that is held up. Their callers may have given up long ago.
 const WAITING_BYTES_MAX: usize = 32 << 20;
@@ -44,14 +49,24 @@ pub struct Puts {
 
 #[derive(Default)]
 struct DonePuts {
-    /// The hash of each key's request.
-    requests: HashMap<ShortHash, ShortHash>,
-    /// The file that each series of calls may be half way through, with its inode number.
-    unfinished: HashMap<ShortHash, (ShortHash, u64)>,
+    /// The hash of each key's request, and how many times its series had been broken off by then.
+    requests: HashMap<ShortHash, (ShortHash, u32)>,
+    /// How many times a refusal has broken off each series. Its caller may then undo the earlier calls,
+    /// so a repeat of those must not pass for done.
+    breaks: HashMap<ShortHash, u32>,
+    /// The file that each series of calls may be half way through.
+    unfinished: HashMap<ShortHash, (ShortHash, Begun)>,
     refusals: Refusals,
 }
 
 type ShortHash = [u8; 16];
+
+#[derive(Clone, Copy)]
+struct Begun {
+    ino: u64,
+    /// The number in its temporary name, if it does not yet have its own.
+    draft: Option<u64>,
+}
 
 impl Puts {
     pub fn new(paths: Arc<Paths>) -> Arc<Self> {
@@ -72,13 +87,24 @@ impl Puts {
         let bytes = (FILE_OVERHEAD_BYTES + key.len() + error.message.len()).min(WAITING_BYTES_MAX);
         let busy = |_| Error::unavailable("too many puts wait for the lease");
         let _waiting = self.waiting.try_acquire_many(bytes as u32).map_err(busy)?;
-        let mut done = self.done.lock().await;
-        done.refusals.record(Some(attempt), error);
-        Ok(done.requests.contains_key(&shorten(blake3::hash(key.as_bytes()))))
+        Ok(self.done.lock().await.refuse(&key, Some(attempt), error))
     }
 }
 
 impl DonePuts {
+    /// Returns whether a call has taken the key.
+    fn refuse(&mut self, key: &str, attempt: Option<Attempt>, error: Error) -> bool {
+        let is_taken = self.requests.contains_key(&shorten(blake3::hash(key.as_bytes())));
+        if let Some(series) = series_of(key)
+            && !is_taken
+            && self.refusals.check(attempt).is_ok()
+        {
+            *self.breaks.entry(series).or_default() += 1;
+        }
+        self.refusals.record(attempt, error);
+        is_taken
+    }
+
     fn put(
         &mut self,
         paths: &Paths,
@@ -86,10 +112,18 @@ impl DonePuts {
         attempt: Option<Attempt>,
         keys_max: usize,
     ) -> Result<()> {
-        let (key, request) = fingerprints(&call.key, call)?;
+        let (key, goes_on) = (&call.key, call.key.ends_with(GOES_ON));
+        let (series, (key, request)) = (series_of(key), fingerprints(key, call)?);
         let (key, request) = (shorten(key), shorten(request));
-        if let Some(first) = self.requests.get(&key) {
-            return if *first == request { Ok(()) } else { Err(key_reused(&call.key)) };
+        let breaks = series.and_then(|it| self.breaks.get(&it).copied()).unwrap_or(0);
+        match self.requests.get(&key) {
+            Some((first, _)) if *first != request => return Err(key_reused(&call.key)),
+            Some((_, then)) if *then < breaks => {
+                let message = format!("the put with the key {:?} was refused part way", call.key);
+                return Err(Error::new(ErrorKind::KeyReused, message).with_hint("use a new key"));
+            }
+            Some(_) => return Ok(()),
+            None => {}
         }
         self.refusals.check(attempt)?;
         if self.requests.len() >= keys_max {
@@ -98,24 +132,31 @@ impl DonePuts {
         }
         let decode = |file: &PutFile| Ok((file.path.bytes()?, file.data_base64.bytes()?));
         let decoded = call.files.iter().map(decode).collect::<Result<Vec<_>>>()?;
-        let series = call.key.rsplit_once('/').map(|it| shorten(blake3::hash(it.0.as_bytes())));
         let mut unfinished = series.and_then(|series| self.unfinished.get(&series).copied());
         let top = FilePath::new(b".");
         let writer = Writer::new(paths, call.owner).map_err(|it| refusal("open", &top, &it))?;
-        for (file, (path, data)) in call.files.iter().zip(decoded) {
+        for (at, (file, (path, data))) in call.files.iter().zip(decoded).enumerate() {
+            let goes_on = call.files.get(at + 1).map_or(goes_on, |next| {
+                next.offset > 0 && next.path.bytes().is_ok_and(|next| next == path)
+            });
             let name = shorten(blake3::hash(&path));
             let begun = unfinished.filter(|it| it.0 == name).map(|it| it.1);
-            let written = writer.write(&path, file, &data, begun);
-            let ino = written.map_err(|cause| refusal("write", &file.path, &cause))?;
-            unfinished = ino.filter(|_| data.len() >= PIECE_BYTES_MAX).map(|ino| (name, ino));
+            let written = writer.write(&path, file, &data, begun, goes_on);
+            let begun = written.map_err(|cause| refusal("write", &file.path, &cause))?;
+            let may_go_on = goes_on || data.len() >= PIECE_BYTES_MAX;
+            unfinished = begun.filter(|_| may_go_on).map(|begun| (name, begun));
         }
         match series.zip(unfinished) {
             Some((series, unfinished)) => _ = self.unfinished.insert(series, unfinished),
             None => _ = series.and_then(|series| self.unfinished.remove(&series)),
         }
-        self.requests.insert(key, request);
+        self.requests.insert(key, (request, breaks));
         Ok(())
     }
+}
+
+fn series_of(key: &str) -> Option<ShortHash> {
+    key.rsplit_once('/').map(|it| shorten(blake3::hash(it.0.as_bytes())))
 }
 
 fn shorten(hash: Hash) -> ShortHash {
@@ -138,33 +179,47 @@ impl<'a> Writer<'a> {
         Ok(Self { root, owner, root_owner: Owner { uid: top.uid(), gid: top.gid() } })
     }
 
-    /// Returns the inode number of a regular file. `begun` is the one that its earlier pieces went to.
+    /// Returns a regular file. `begun` is the one that its earlier pieces went to.
     fn write(
         &self,
         path: &[u8],
         entry: &PutFile,
         data: &[u8],
-        begun: Option<u64>,
-    ) -> io::Result<Option<u64>> {
+        begun: Option<Begun>,
+        goes_on: bool,
+    ) -> io::Result<Option<Begun>> {
         let last_name = path.rsplit(|&byte| byte == b'/').next();
         if entry.kind != PutKind::Directory && matches!(last_name, Some(b"" | b"." | b"..")) {
             return Err(io::Error::other("the path is a directory's; add the name of the file"));
         }
         let path = self.root.resolve(path, LastLink::Keep)?;
-        let written = File::from(match entry.kind {
+        let set_mode = |written: &File| match entry.mode {
+            Some(mode) => fchmod(written, Mode::from(mode & PERMISSION_BITS)),
+            None => Ok(()),
+        };
+        let (file, mut draft) = match entry.kind {
             PutKind::Symlink => return self.symlink(&path, data).map(|()| None),
-            PutKind::Directory => self.directory(&path)?,
-            PutKind::File if entry.offset == 0 => self.new_file(&path)?,
-            PutKind::File => self.begun_file(&path, begun)?.into(),
-        });
-        let is_file = entry.kind == PutKind::File;
-        if is_file {
-            written.write_all_at(data, entry.offset)?;
+            PutKind::Directory => {
+                return Ok(set_mode(&self.directory(&path)?.into()).map(|()| None)?);
+            }
+            PutKind::File if entry.offset == 0 => self.new_file(&path, goes_on)?,
+            PutKind::File => (self.begun_file(&path, begun)?, begun.and_then(|it| it.draft)),
+        };
+        let is_new = entry.offset == 0 || draft.is_some();
+        let mut fill = || {
+            file.write_all_at(data, entry.offset)?;
+            set_mode(&file)?;
+            if let Some(number) = draft.filter(|_| !goes_on) {
+                self.name(&path)?.take_from(&draft_name(number))?;
+                draft = None;
+            }
+            Ok(Some(Begun { ino: file.metadata()?.ino(), draft }))
+        };
+        let filled = fill();
+        if filled.is_err() && is_new {
+            let _ = self.name(&path_of(&path, draft)).and_then(|it| it.remove());
         }
-        if let Some(mode) = entry.mode {
-            fchmod(&written, Mode::from(mode & PERMISSION_BITS))?;
-        }
-        is_file.then(|| Ok(written.metadata()?.ino())).transpose()
+        filled
     }
 
     fn directory(&self, path: &Path) -> io::Result<OwnedFd> {
@@ -178,20 +233,24 @@ impl<'a> Writer<'a> {
     }
 
     /// What the call leaves out is taken from a file that it replaces, as an editor would do.
-    fn new_file(&self, path: &Path) -> io::Result<OwnedFd> {
+    fn new_file(&self, path: &Path, goes_on: bool) -> io::Result<(File, Option<u64>)> {
         let name = self.name(path)?;
-        let old = name.remove()?.filter(|old| kind_of(old).is_file() && old.st_nlink == 1);
+        let old = name.status()?;
+        let draft = (goes_on || old.is_some()).then(rand::random);
+        let old = old.filter(|old| kind_of(old).is_file() && old.st_nlink == 1);
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        let new = openat(&name.0, name.1, flags, Mode::RUSR | Mode::WUSR)?;
+        let first_name = draft.map_or_else(|| name.1.to_owned(), draft_name);
+        let new = openat(&name.0, first_name, flags, Mode::RUSR | Mode::WUSR)?;
         let owner = old.map_or(self.root_owner, |old| Owner { uid: old.st_uid, gid: old.st_gid });
         let mode = old.map_or(FILE_MODE, |old| old.st_mode & PERMISSION_BITS);
-        adopt(&new, self.owner.unwrap_or(owner), mode).map(|()| new)
+        adopt(&new, self.owner.unwrap_or(owner), mode).map(|()| (new.into(), draft))
     }
 
-    fn begun_file(&self, path: &Path, begun: Option<u64>) -> io::Result<File> {
-        let file = self.root.open_file(path, OFlags::WRONLY)?;
+    fn begun_file(&self, path: &Path, begun: Option<Begun>) -> io::Result<File> {
+        let path = path_of(path, begun.and_then(|it| it.draft));
+        let file = self.root.open_file(&path, OFlags::WRONLY)?;
         let status = file.metadata()?;
-        if status.nlink() != 1 || begun.is_some_and(|ino| ino != status.ino()) {
+        if status.nlink() != 1 || begun.is_some_and(|it| it.ino != status.ino()) {
             return Err(io::Error::other("it was replaced or linked between two of its pieces"));
         }
         Ok(file)
@@ -235,6 +294,14 @@ impl Name<'_> {
         }
     }
 
+    /// Gives the name to a file beside it.
+    fn take_from(&self, draft: &OsStr) -> io::Result<()> {
+        if self.status()?.is_some_and(|old| kind_of(&old).is_dir()) {
+            self.remove()?;
+        }
+        Ok(renameat(&self.0, draft, &self.0, self.1)?)
+    }
+
     /// Returns what had the name. A directory goes only if it is empty.
     fn remove(&self) -> io::Result<Option<Stat>> {
         let Some(old) = self.status()? else { return Ok(None) };
@@ -245,6 +312,14 @@ impl Name<'_> {
             Err(errno) => Err(errno.into()),
         }
     }
+}
+
+fn draft_name(number: u64) -> OsString {
+    format!(".forklog-put-{number:016x}").into()
+}
+
+fn path_of(path: &Path, draft: Option<u64>) -> PathBuf {
+    draft.map_or_else(|| path.to_owned(), |number| path.with_file_name(draft_name(number)))
 }
 
 fn kind_of(status: &Stat) -> FileType {

@@ -1,10 +1,11 @@
 //! A shim outlives upgrades of its host, and refuses a field or a call that it does not know.
 
 use bytes::Bytes;
-use forklog_core::{Error, Result};
-use forklog_protocol::api::{ControlCommand, Exec, Put};
-use forklog_protocol::node::{Refusal, RefuseExec, RefusePut};
-use forklog_protocol::{Attempted, Call, Wire};
+use forklog_core::{Error, ErrorKind, Result};
+
+use super::{Refusal, RefuseExec, RefusePut};
+use crate::api::{ControlCommand, Exec, Put};
+use crate::{Attempted, Call, Wire};
 
 /// The first version that remembers refusals.
 const WITH_REFUSALS: u32 = 3;
@@ -14,6 +15,17 @@ pub enum Adapted {
     Call(Bytes),
     /// The shim is not to be asked.
     Answer(Bytes),
+}
+
+/// A host that is older than its server adapts nothing. This is what to do instead, if that may be
+/// why it has given the `refusal`.
+pub fn adapt_after(refusal: &Error, name: &str, body: &[u8]) -> Result<Adapted> {
+    let signs = ["unknown field `attempt`", "has no call named"];
+    match refusal.kind == ErrorKind::Invalid && signs.iter().any(|it| refusal.message.contains(it))
+    {
+        true => adapt(Some(WITH_REFUSALS - 1), name, body),
+        false => Ok(Adapted::Unchanged),
+    }
 }
 
 /// A shim of the first release names no `version`. It has no terminals, and no clock that could stop.

@@ -1,0 +1,15 @@
+# A container that was killed between commands was silently replaced
+
+**Found by** an independent test of containers.
+
+**How it showed.** The next command ran in a new one without its services, and the trial was scored.
+
+**Cause.** Only a running command heard of the death.
+
+**Fix.** If no command was told, and the death was not its own doing, the next is `interrupted` without running. The one after that gets a new container.
+
+**Test.** `test_a_caller_hears_of_a_dead_container` in `scenarios/test_container_helpers.py`.
+
+**Cost.** None.
+
+**Options that lost, and what is left.** A sandbox of `enter` that is killed between commands is still replaced with no word.
