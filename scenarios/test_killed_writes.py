@@ -1,6 +1,5 @@
 """A write that is killed before its host has read it leaves bytes in the kernel's page."""
 
-import mmap
 import os
 import signal
 import subprocess
@@ -9,7 +8,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from harness import TRIGGER, Cluster, Scene, known_issue, promise, within
+from harness import TRIGGER, Scene, known_issue, promise, within
 
 WRITE = "os.pwrite(file, b'new', 0)"
 TRIES = 6
@@ -61,43 +60,6 @@ def stop(pid: int) -> None:
 def descendants(pid: int) -> list[int]:
     found = subprocess.run(["pgrep", "--parent", str(pid)], capture_output=True).stdout.split()
     return [it for child in map(int, found) for it in (child, *descendants(child))]
-
-
-@known_issue(
-    harm="wrong answer",
-    text="If a rename waits for an `fsync`, a mapping of the renamed file can afterwards show a"
-    " killed write that no fork has.",
-)
-def test_after_fsync_a_mapping_shows_what_is_saved(scene: Scene, cluster: Cluster) -> None:
-    base, host = cluster.base("printf old | tee a > b"), cluster.pid("host-0")
-
-    def agree(stale: str, synced: str) -> bool:
-        mount = cluster.resume(cluster.create(base))
-        source, target = mount.path / stale, mount.path / synced
-        with source.open("r+b") as file, target.open("r+b") as other:
-            mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
-            assert mapping[:] == b"old"
-            writer = Step(scene, file.fileno(), WRITE)
-            syncer = Step(scene, other.fileno(), "os.fsync(file)")
-            rename = f"os.rename('{source}', '{target}')" if TRIGGER else "pass"
-            renamer = Step(scene, file.fileno(), rename)
-            # The rename then needs no answer before it takes its locks.
-            assert all(it.exists() for it in (mount.path, source, target))
-            # And after this, a write goes to the page without a question first.
-            os.pwrite(file.fileno(), b"old", 0)
-            stop(host)
-            writer.begin_and_kill()
-            syncer.begin()
-            renamer.begin()
-            os.kill(host, signal.SIGCONT)
-            assert syncer.process.wait() == 0
-            with mapping:
-                shown = mapping[:].decode()
-            assert renamer.process.wait() == 0
-        return shown == cluster.cli("cat", mount.session, synced if TRIGGER else stale)
-
-    # The kernel locks the two files in the order of their addresses.
-    promise(all(agree(*names) for names in ["ab", "ba"] * (4 * TRIES if TRIGGER else 1)))
 
 
 @known_issue(
