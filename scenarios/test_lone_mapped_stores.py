@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness import TRIGGER, Cluster, Scene, known_issue, promise, within
 
-TRIES = 10
+TRIES = 100 if TRIGGER else 3
 STORE = """
 import mmap, os, sys, time
 mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
@@ -49,10 +49,10 @@ def test_a_lone_mapped_store_is_saved_within_seconds(scene: Scene, cluster: Clus
 )
 def test_a_mapped_store_moves_mtime(scene: Scene, cluster: Cluster) -> None:
     mount = cluster.resume(cluster.create(cluster.base(FILES)))
-    times = []
-    for name in range(TRIES):
-        path = mount.path / str(name)
+
+    def moves(path: Path) -> bool:
         assert path.stat().st_mtime == 1000
         store(scene, path)
-        times.append(path.stat().st_mtime)
-    promise(1000 not in times, times)
+        return path.stat().st_mtime != 1000
+
+    promise(all(moves(mount.path / str(name)) for name in range(TRIES)))
