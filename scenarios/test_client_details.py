@@ -39,10 +39,6 @@ def test_import_dir_keeps_every_hard_link(cluster: Cluster) -> None:
     promise(links == [2] * 4, links)
 
 
-@known_issue(
-    harm="other",
-    text="`pull` takes a registry's 429 as final if its body has an unusual error code.",
-)
 def test_pull_waits_out_any_rate_limit(scene: Scene) -> None:
     with serving(scene.directory) as registry:
         proxy = scene.proxy(f"http://{registry.address}")
