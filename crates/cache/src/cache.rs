@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::ahead::Guesser;
 use crate::arrivals::Arrivals;
@@ -58,6 +58,8 @@ pub(crate) struct Shared {
     pub peer_pace: Pace,
     /// Pays for passing over a slow peer.
     pub hedges: Budget,
+    /// The earliest time at which a read may try the store, although its owners wait for it.
+    pub next_store_trial: Mutex<Instant>,
     pub fan_out_trees: Mutex<FanOutTrees>,
     pub counters: Counters,
     pub read_ahead: ReadAhead,
@@ -126,6 +128,7 @@ impl HostCache {
             peers: Peers::new(own.clone()).into(),
             peer_pace: Pace::new(Duration::from_millis(30), 80e6),
             hedges: Budget::new(FREE_HEDGES_PER_SECOND),
+            next_store_trial: Instant::now().into(),
             fan_out_trees: Mutex::default(),
             counters: Counters::default(),
             read_ahead: config.read_ahead,

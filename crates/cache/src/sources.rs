@@ -3,7 +3,8 @@
 //! Each is asked when the one before lacks the block or fails. One that is only slow is waited for,
 //! because under load everything is slow, and if every host then turned to the store it would send
 //! each block once for each host. A slow source is passed over only while this host finds the store
-//! quick, and only as often as the budget for hedges allows.
+//! quick, and only as often as the budget for hedges allows. Peers may also be alone in lacking the
+//! store, so a read that they keep waiting tries it now and then.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use forklog_core::{Error, Result};
 use forklog_protocol::{Address, Call};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::block::{BLOCK_BYTES, BlockId};
 use crate::cache::{Shared, count};
@@ -32,6 +33,10 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 const RELAY_WAITS_MAX: u32 = 3;
 /// A peer whose cache is too small may evict a block between getting it and being asked for it.
 const ASKS_MAX: u32 = 3;
+/// How long a read waits for its peers before it tries the store, and how often a host does so.
+const TRIAL_INTERVAL: Duration = Duration::from_secs(3);
+/// A trial that was slow has added to the store's load, so the next one waits for longer.
+const SLOW_TRIAL_INTERVAL: Duration = Duration::from_secs(30);
 
 /// One block, as it is being asked of one source and its relays.
 struct Request<'a> {
@@ -60,9 +65,49 @@ impl Shared {
             self.ask_or(owner, Role::Owner, request(), from_deputy).await
         };
         let writer = self.peers.lock().writer(block);
-        let fetched = self.ask_or(writer, Role::Writer, request(), Box::pin(from_owners)).await?;
+        let asking = self.ask_or(writer, Role::Writer, request(), Box::pin(from_owners));
+        let trials = async {
+            loop {
+                sleep(TRIAL_INTERVAL).await;
+                if let Some(block) = self.try_store(block, interest).await {
+                    return block;
+                }
+            }
+        };
+        let fetched = tokio::select! {
+            biased;
+            fetched = asking => match fetched {
+                Err(error) => Some(Box::pin(self.try_store(block, interest)).await.ok_or(error)?),
+                Ok(fetched) => fetched,
+            },
+            block = Box::pin(trials) => Some(block),
+        };
         self.hedges.succeeded();
         Ok(fetched)
+    }
+
+    /// Finds out whether the store fails only the block's owners, and avoids them if so.
+    async fn try_store(&self, block: BlockId, interest: &Interest) -> Option<Block> {
+        let (owners, started) = (self.owners(block), Instant::now());
+        // A store that is refusing this host's requests is what holds the owners up too.
+        if owners[0].is_none() || interest.priority()?.is_speculative() || self.is_sparing() {
+            return None;
+        }
+        {
+            let next = &mut *self.next_store_trial.lock();
+            if started < *next {
+                return None;
+            }
+            *next = started + SLOW_TRIAL_INTERVAL;
+        }
+        // A store that is slow for everyone must not be made to send the whole block again.
+        let fetched = timeout(HOLD, self.ask_store(block, interest)).await.ok()?;
+        *self.next_store_trial.lock() = Instant::now() + TRIAL_INTERVAL;
+        let block = fetched.ok()??;
+        for owner in owners.iter().flatten() {
+            self.peers.lock().note(owner, PeerOutcome::Failed);
+        }
+        Some(block)
     }
 
     pub async fn ask_store(&self, block: BlockId, interest: &Interest) -> Fetched {

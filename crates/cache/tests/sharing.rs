@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use forklog_cache::{BLOCK_BYTES, Config, HostCache, ReadAhead};
+use forklog_core::retry::retry;
 use forklog_core::{ChunkRef, ErrorKind, Freshness, Packs, Store, StorePacks};
 use forklog_protocol::node::Files;
 use futures::future::try_join_all;
@@ -140,6 +141,22 @@ async fn an_outage_is_unavailable_and_leaves_no_trace() {
     }
     world.outage.store(false, Relaxed);
     read_in_turn(&hosts[0], every_block(2)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_that_have_lost_the_store_do_not_hold_up_a_host_that_has_it() {
+    for health in [Health::StoreRefuses, Health::StoreSilent] {
+        let world = World::new(7);
+        world.store_packs(1, 5).await;
+        let hosts = world.hosts(3, on_demand);
+        (1..3).for_each(|peer| *world.node(peer).health.lock() = health);
+        for chunk in every_block(5) {
+            let read = retry(Duration::from_secs(10), || read(&hosts[0], chunk)).await;
+            assert_eq!(read, Ok(()), "{health:?}");
+            // The host is otherwise quiet, so it has no recent read of its own to go by.
+            tokio::time::sleep(Duration::from_secs(70)).await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

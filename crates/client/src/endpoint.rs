@@ -117,6 +117,13 @@ pub fn addresses(urls: &str) -> Result<Vec<Address>> {
     if found.is_empty() {
         return Err(Error::invalid("the list of servers is empty"));
     }
+    let has_scheme = |url: &str| ["https://", "http://"].iter().any(|it| url.starts_with(it));
+    // Otherwise it would fail only the calls that come to it, perhaps long after the start.
+    if let Some(url) = found.iter().find(|url| !has_scheme(&url.0.to_ascii_lowercase())) {
+        return Err(Error::invalid(format!(
+            "{url} is not a usable URL: it must start with https://, or http:// on loopback"
+        )));
+    }
     Ok(found)
 }
 

@@ -171,6 +171,10 @@ impl Sender<'_> {
         for (server, shards) in &self.servers.members {
             known.learn_leader(server, shards);
         }
+        for lease in reply.ended.0.into_iter().flatten() {
+            // If this fails, a later heartbeat lists the lease again.
+            let _ = self.host.revoke(lease);
+        }
         self.peers_version = reply.peers_version;
         if let Some(hosts) = reply.peers {
             self.host.hints.set_hosts(hosts);

@@ -7,16 +7,17 @@ use std::time::Duration;
 use forklog_core::{Env, Error, LeaseId, Outages, Position, Result};
 use forklog_protocol::api::Owner;
 use forklog_protocol::node::{
-    AfterFlush, Drain, Files, Flush, HostReport, HostRun, HostStatus, Mount, Offer, Power, Prepare,
-    Probe, Revoke,
+    Drain, Files, Flush, HostReport, HostRun, HostStatus, Mount, Offer, Power, Prepare, Probe,
+    Revoke,
 };
 use forklog_protocol::{Address, Router, Servers};
 use forklog_tree::Chunks;
 use forklog_workspace::{Limits, Mounter, Resources, Workspace};
+use futures::FutureExt;
 use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -233,14 +234,32 @@ impl Host {
     /// Saves, releases and unmounts every lease. Whatever is not saved within `patience` is
     /// dropped as in a crash, and the error says so.
     pub async fn shutdown(&self, patience: Duration) -> Result<()> {
+        self.shutdown_unless(sleep(patience), patience).await
+    }
+
+    /// As [`Self::shutdown`], but it goes on saving until `give_up`. Only releases are left after
+    /// `patience`.
+    pub async fn shutdown_unless(
+        &self,
+        give_up: impl Future<Output = ()>,
+        patience: Duration,
+    ) -> Result<()> {
         self.set_draining(true);
-        let leases = self.0.table.close();
-        let pauses =
-            leases.iter().map(|lease| timeout(patience, lease.flush(AfterFlush::Pause, None)));
-        let outcomes = join_all(pauses).await;
+        let (leases, give_up) = (self.0.table.close(), give_up.shared());
+        let pause = async |lease: &Arc<Lease>| {
+            tokio::select! {
+                biased;
+                is_paused = lease.pause_to_stop(patience) => is_paused,
+                () = give_up.clone() => false,
+            }
+        };
+        let mut pauses = Vec::new();
+        for lease in &leases {
+            pauses.push(pause(lease));
+        }
         let mut unsaved = Vec::new();
-        for (lease, outcome) in leases.iter().zip(outcomes) {
-            if !matches!(outcome, Ok(Ok(_))) {
+        for (is_paused, lease) in join_all(pauses).await.into_iter().zip(&leases) {
+            if !is_paused {
                 let _ = self.0.revoke(lease.id);
                 unsaved.push(lease.id.to_string());
             }

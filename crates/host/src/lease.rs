@@ -16,7 +16,8 @@ use forklog_workspace::{Mounted, Workspace};
 use futures::FutureExt;
 use futures::future::join_all;
 use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::endings;
 use crate::hand_over::Frozen;
@@ -35,6 +36,8 @@ pub struct Lease {
     confirming: Mutex<()>,
     /// Whether a server is known to have committed its end.
     is_end_committed: AtomicBool,
+    /// Cancelled once its last save has succeeded.
+    all_saved: CancellationToken,
 }
 
 /// A lease only ever moves down this list. Calls move it to `Pausing` or `Lost`, and its own task
@@ -86,8 +89,8 @@ impl Life {
 impl Lease {
     pub fn start(host: &Arc<Shared>, grant: Grant, inherited: Option<Frozen>) -> Arc<Self> {
         let life = watch::Sender::new(Life::Mounting);
-        let (confirming, is_end_committed) = Default::default();
-        let lease = Arc::new(Self { id: grant.lease, grant, life, confirming, is_end_committed });
+        let (id, (confirming, is_end_committed, all_saved)) = (grant.lease, Default::default());
+        let lease = Arc::new(Self { id, grant, life, confirming, is_end_committed, all_saved });
         host.tenures.spawn(lease.clone().tenure(host.clone(), inherited));
         lease
     }
@@ -150,6 +153,20 @@ impl Lease {
         match saved {
             Some(position) => Ok(position),
             None => answer_after(self.id, self.ended().await, then),
+        }
+    }
+
+    /// Pauses it, and gives whether that succeeded. The last save is waited for however long it takes,
+    /// and the release for `patience`, since no write depends on that.
+    pub async fn pause_to_stop(&self, patience: Duration) -> bool {
+        let overdue = async {
+            self.all_saved.cancelled().await;
+            sleep(patience).await;
+        };
+        tokio::select! {
+            biased;
+            paused = self.flush(AfterFlush::Pause, None) => paused.is_ok(),
+            () = overdue => false,
         }
     }
 
@@ -341,6 +358,7 @@ impl Lease {
             return Err(cause);
         }
         let position = workspace.close().await?;
+        self.all_saved.cancel();
         // Every write is saved, so the pause has succeeded however the lease now ends.
         tokio::select! {
             biased;

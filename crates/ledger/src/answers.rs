@@ -1,7 +1,8 @@
 //! What a call that goes by a base's name came to, kept for the other copies of that call.
 //!
-//! Such a call has no key, and its name may stand for another base by the time that a late copy
-//! arrives. So the first copy stores its answer under the series, and the others only repeat it.
+//! Such a call has no key, or one that goes with its base. By the time that a late copy arrives, its
+//! name may be free or stand for another base. So the first copy stores its answer under the series,
+//! and the others only repeat it.
 
 use forklog_core::{Namespace, Result, Timestamp};
 use forklog_log::Txn;

@@ -63,6 +63,10 @@ impl Credentials {
         Ok(credentials)
     }
 
+    pub(crate) fn is_of_node(&self) -> bool {
+        self.current().texts.token_keys.is_some()
+    }
+
     pub(crate) fn has_certificate(&self) -> bool {
         self.current().server_tls.is_some()
     }
@@ -80,6 +84,7 @@ async fn keep_fresh(credentials: Weak<RwLock<Arc<Loaded>>>, dir: PathBuf) {
     while let Some(current) = credentials.upgrade() {
         let reloaded = Texts::read(&dir).and_then(|texts| {
             if texts != current.read().texts {
+                texts.require_all_of(&current.read().texts)?;
                 *current.write() = Arc::new(Loaded::parse(texts)?);
                 tracing::info!("reloaded credentials");
             }
@@ -106,6 +111,21 @@ impl Texts {
             ca: file(CA)?,
             tls: file(TLS)?,
         })
+    }
+
+    /// A directory that is being copied lacks some files, and has others still empty.
+    fn require_all_of(&self, old: &Self) -> Result<()> {
+        let lacking =
+            std::iter::zip(old.filled(), self.filled()).find(|(old, new)| old.1 && !new.1);
+        lacking.map_or(Ok(()), |((name, _), _)| {
+            Err(Error::invalid(format!("{name} is now missing or empty")))
+        })
+    }
+
+    fn filled(&self) -> [(&'static str, bool); 5] {
+        let Self { token, host_token, token_keys, ca, tls } = self;
+        [(TOKEN, token), (HOST_TOKEN, host_token), (TOKEN_KEYS, token_keys), (CA, ca), (TLS, tls)]
+            .map(|(name, text)| (name, text.as_deref().is_some_and(|it| !bare(it).is_empty())))
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::flow::Progress;
-use forklog_core::{Error, Result, is_loopback};
+use forklog_core::{Error, ErrorKind, Result, is_loopback};
 use forklog_protocol::version::{explain_refusal, version_of};
 use forklog_protocol::{Address, Net, Transport};
 use futures::FutureExt;
@@ -178,7 +178,13 @@ async fn forget_when_idle(connections: Weak<Connections>, to: Address) -> Option
 
 async fn open(to: Address, credentials: Credentials) -> Result<Sender> {
     let opened = tokio::time::timeout(SILENCE_MAX, dial(&to, &credentials)).await;
-    opened.map_err(|_| out_of_reach(&to, "it does not answer"))?
+    let opened = opened.map_err(|_| out_of_reach(&to, "it does not answer"))?;
+    // A client's user can correct an address at once. A node has other addresses to try, and would
+    // take any lasting error for the callee's refusal, which can end a lease.
+    opened.map_err(|error| match credentials.is_of_node() {
+        true => Error { kind: ErrorKind::Unavailable, ..error },
+        false => error,
+    })
 }
 
 async fn dial(to: &Address, credentials: &Credentials) -> Result<Sender> {

@@ -83,6 +83,39 @@ async fn a_node_with_only_an_admin_token_does_not_start() {
 }
 
 #[tokio::test]
+async fn credentials_that_are_half_copied_are_not_taken() {
+    let cluster = Cluster::new();
+    let dir = cluster.0.path().join("host");
+    let credentials = cluster.credentials("host");
+    let mut router = Router::default();
+    router.on(async |Append| Ok(()));
+    let node = serve(routes(Arc::new(router), &credentials, &Throttle::default())).await;
+    let net = connect(&credentials, &Throttle::default());
+    for (file, text) in [("token", None), ("token-keys", Some(""))] {
+        let (path, aside) = (dir.join(file), dir.join("aside"));
+        std::fs::rename(&path, &aside).unwrap();
+        text.inspect(|text| std::fs::write(&path, text).unwrap());
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        tokio::time::resume();
+        assert_eq!(net.call(&node, &Append).await, Ok(()), "{file}");
+        std::fs::rename(aside, path).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_address_that_a_node_cannot_use_is_no_answer_to_its_call() {
+    let cluster = Cluster::new();
+    let client = connect(&Credentials::of_client("x", None).unwrap(), &Throttle::default());
+    // The host has no certificate with which to check the second.
+    for address in ["127.0.0.1:1", "https://127.0.0.1:1"].map(|url| Address(url.into())) {
+        let refusal = cluster.net("host").call(&address, &Append).await.unwrap_err();
+        assert_eq!(refusal.kind, ErrorKind::Unavailable, "{refusal}");
+        assert_eq!(client.call(&address, &Append).await.unwrap_err().kind, ErrorKind::Invalid);
+    }
+}
+
+#[tokio::test]
 async fn a_call_of_an_older_version_between_nodes_is_refused_unread() {
     let cluster = Cluster::new();
     let mut router = Router::default();

@@ -42,6 +42,7 @@ fn what_an_older_host_needs_to_save_and_leave_is_unchanged() {
         }),
         peers_version: 18,
         peers: Some(vec![address]),
+        ended: Trailing(None),
     };
     let mount =
         MountReport { lease, path: "p".into(), position, unsaved_bytes: 19, uploaded_bytes: 20 };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_client::Client;
 use forklog_core::{ErrorKind, LeaseId, Result};
-use forklog_protocol::api::{KillCommand, Resumed, Save, Spawn};
+use forklog_protocol::api::{KillCommand, Resume, Resumed, Save, Spawn};
 use forklog_protocol::{Address, Call};
 use forklog_sim::fleet::{Fleet, OWNER, Shape};
 use forklog_sim::world::{Life, Process, World};
@@ -76,7 +76,7 @@ async fn recover(rig: &Rig) -> Duration {
 
 #[test]
 fn a_killed_host() {
-    for_many_seeds("killed", 2 * SECOND, async |rig| {
+    for_many_seeds("killed", 4 * SECOND, async |rig| {
         rig.fleet.kill(&rig.mount.host);
         recover(&rig).await
     });
@@ -146,5 +146,68 @@ fn a_leader_that_is_cut_off_from_the_store() {
         let other = servers.into_iter().find(|it| *it != rig.leader).unwrap();
         net.call(&other, &call).await.unwrap();
         started.elapsed()
+    });
+}
+
+fn addresses(names: impl Iterator<Item = String>) -> Vec<Address> {
+    names.map(|name| Address(name.into())).collect()
+}
+
+/// Each server has its turn, since both sides race to drop each other.
+#[test]
+fn a_server_that_is_cut_off_from_its_peers_and_one_host_ends_no_lease_of_that_host() {
+    for_many_seeds("cut off with most hosts", SECOND, async |rig| {
+        let (servers, host) = (addresses(rig.fleet.server_names()), &rig.mount.host);
+        for victim in &servers {
+            let others = servers.iter().cloned().chain([Address(host.as_str().into())]);
+            let others = others.filter(|it| it != victim);
+            rig.cut(others.flat_map(|it| [(victim.clone(), it.clone()), (it, victim.clone())]));
+            sleep(20 * SECOND).await;
+            let refusal = rig.client.resume(rig.mount.session, Some("any")).await.unwrap_err();
+            assert_eq!(refusal.kind, ErrorKind::Held);
+            *rig.fleet.world.net_weather.lock() = Default::default();
+            sleep(10 * SECOND).await;
+        }
+        let started = Instant::now();
+        rig.client.call(&Save { lease: rig.mount.lease }).await.unwrap();
+        started.elapsed()
+    });
+}
+
+#[test]
+fn a_leader_that_can_be_called_and_can_call_nobody() {
+    for_many_seeds("cannot call out", 3 * SECOND, async |rig| {
+        let others = addresses(rig.fleet.names()).into_iter().filter(|it| *it != rig.leader);
+        let blocked = others.map(|other| (rig.leader.clone(), other));
+        rig.fleet.world.net_weather.lock().blocked_calls.extend(blocked);
+        let (end, mut longest) = (Instant::now() + 20 * SECOND, Duration::ZERO);
+        while let started = Instant::now()
+            && started < end
+        {
+            rig.client.call(&Save { lease: rig.mount.lease }).await.unwrap();
+            longest = longest.max(started.elapsed());
+        }
+        longest
+    });
+}
+
+#[test]
+fn a_host_that_cannot_be_called_hears_of_a_lost_lease_in_a_heartbeats_reply() {
+    for_many_seeds("told by a reply", 3 * SECOND, async |rig| {
+        let (Resumed { session, lease, host, .. }, fleet) = (&rig.mount, &rig.fleet);
+        let servers = addresses(fleet.server_names()).into_iter();
+        let blocked = servers.map(|server| (server, Address(host.as_str().into())));
+        fleet.world.net_weather.lock().blocked_calls.extend(blocked);
+        let other = fleet.host_names().find(|it| it != host).unwrap();
+        let takeover = format!(
+            r#"{{"session": "{session}", "host": "{other}", "takeover": true, "key": "k"}}"#
+        );
+        let takeover: Resume = Resume::WIRE.decode(takeover.as_bytes()).unwrap();
+        rig.client.call(&takeover).await.unwrap();
+        let lost = Instant::now();
+        while fleet.mount_of(*lease).is_some() && lost.elapsed() < 20 * SECOND {
+            sleep(SECOND / 20).await;
+        }
+        lost.elapsed()
     });
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use forklog_core::retry::retry_while;
 use forklog_core::{Error, ErrorKind, Result};
+use futures::TryFutureExt;
 
 use crate::Errno;
 
@@ -51,4 +52,16 @@ pub async fn persist<T, F: Future<Output = Result<T>>>(step: impl FnMut() -> F) 
         is_passing(cause)
     };
     retry_while(step, should_repeat).await
+}
+
+/// As [`persist`], for a call to the lease's leader. Damage that the leader meets is to its own log
+/// or caches, which an operator or the next leader can mend, and says nothing against the save.
+pub async fn persist_call<T, F: Future<Output = Result<T>>>(
+    mut call: impl FnMut() -> F,
+) -> Result<T> {
+    let passing = |error: Error| match error.kind {
+        ErrorKind::Corrupt | ErrorKind::Internal => Error { kind: ErrorKind::Unavailable, ..error },
+        _ => error,
+    };
+    persist(|| call().map_err(passing)).await
 }

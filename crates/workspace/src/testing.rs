@@ -35,6 +35,8 @@ pub struct FakeSession {
     pub tickets: Mutex<Vec<(Ticket, Position)>>,
     /// The leases that their host has ended without a release, each with whether it was mounted.
     pub abandoned: Mutex<Vec<(LeaseId, bool)>>,
+    /// What it answers every call with, while it is set.
+    pub refusal: Mutex<Option<Error>>,
     /// Makes it answer as a release from before rotations.
     pub is_too_old_to_rotate: AtomicBool,
 }
@@ -67,6 +69,7 @@ impl FakeSession {
             stalled: watch::Sender::new(false),
             tickets: Mutex::default(),
             abandoned: Mutex::default(),
+            refusal: Mutex::default(),
             is_too_old_to_rotate: AtomicBool::new(false),
         })
     }
@@ -255,6 +258,7 @@ impl Log {
 impl Transport for FakeSession {
     async fn send(&self, _: &Address, name: &str, body: Bytes) -> Result<Bytes> {
         let _ = self.stalled.subscribe().wait_for(|stalled| !stalled).await;
+        self.refusal.lock().clone().map_or(Ok(()), Err)?;
         let wire = Append::WIRE;
         match name {
             Append::NAME => Ok(wire.encode(&self.append(wire.decode(&body)?).await?)),

@@ -13,7 +13,7 @@ use forklog_protocol::api::{
     Base64, Exec, ExecOutcome, ExecProgress, PIECE_BYTES_MAX, Piece, ReadOutput,
 };
 use forklog_protocol::node::ToShim;
-use forklog_protocol::{Call, Router};
+use forklog_protocol::{Attempted, Call, Router};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -104,7 +104,7 @@ impl Shims {
     async fn answer(self: Arc<Self>, ToShim { lease, name, body, .. }: ToShim) -> Result<Bytes> {
         self.host.live_workspace(lease).await?;
         let (key, from) = if name == Exec::NAME {
-            let Exec { key, command, .. } = Exec::WIRE.decode(&body)?;
+            let Exec { key, command, .. } = Exec::WIRE.decode::<Attempted<Exec>>(&body)?.call;
             self.start(&key, Exec::WIRE.decode(command[0].as_bytes())?);
             (key, 0)
         } else {

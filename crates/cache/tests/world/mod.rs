@@ -83,6 +83,10 @@ pub enum Health {
     Frozen,
     /// Answers small calls at once, and takes seconds to send a block.
     Slow,
+    /// Its own requests to the store fail.
+    StoreRefuses,
+    /// They get no answer.
+    StoreSilent,
     /// Flips every byte of the blocks that it sends.
     Corrupt,
 }
@@ -188,7 +192,7 @@ impl Transport for Port {
         match health {
             Health::Dead => return Err(Error::unavailable("connection refused")),
             Health::Frozen => std::future::pending().await,
-            Health::Well | Health::Slow | Health::Corrupt => {}
+            _ => {}
         }
         let mut reply = router.answer(Incoming { caller: Caller::Host, name, body: &body }).await?;
         if health == Health::Slow && reply.len() > 1000 {
@@ -212,7 +216,10 @@ impl Store for Port {
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
-        if self.world.outage.load(Relaxed) {
+        let health = *self.node.health.lock();
+        if health == Health::StoreSilent {
+            return std::future::pending().await;
+        } else if health == Health::StoreRefuses || self.world.outage.load(Relaxed) {
             return Err(Error::unavailable("the store is down"));
         }
         let Ok(_connection) = self.world.connections.get().map(Semaphore::try_acquire).transpose()

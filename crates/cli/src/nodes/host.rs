@@ -21,6 +21,7 @@ use forklog_sandbox::{
 };
 use forklog_store::StoreArgs;
 use forklog_tree::Chunks;
+use futures::FutureExt;
 
 use super::live_upgrade::LiveUpgrade;
 use super::mebibytes;
@@ -219,7 +220,14 @@ impl HostArgs {
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
         signals.unless_stopped(upgrade.serve(&host, socket.as_fd(), patience)).await;
         tracing::info!("saving and releasing every mount");
-        host.shutdown(patience).await
+        let told_again = async {
+            tokio::time::sleep(patience).await;
+            tracing::warn!("still saving; another signal drops the writes that are unsaved");
+            // Some supervisors send each signal twice, so one that has come already does not count.
+            let _ = signals.next().now_or_never();
+            signals.next().await;
+        };
+        host.shutdown_unless(told_again, patience).await
     }
 }
 

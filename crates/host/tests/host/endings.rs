@@ -40,3 +40,18 @@ async fn a_mount_that_is_not_adopted_may_have_lost_writes() {
     sleep(MOMENT).await;
     assert_eq!(*new.session.abandoned.lock(), [(grant.lease, true)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_save_outlasts_damage_that_its_leader_meets() {
+    for trouble in [Error::corrupt("a checkpoint is missing"), Error::internal("a task failed")] {
+        let rig = Rig::start().await;
+        let (grant, _) = rig.resume_and_write().await;
+        *rig.session.refusal.lock() = Some(trouble);
+        let mend = async {
+            sleep(10 * LEASE_TERM).await;
+            rig.session.refusal.lock().take();
+        };
+        let (saved, ()) = tokio::join!(rig.flush(&grant, AfterFlush::CarryOn), mend);
+        assert_eq!(saved, Ok(Position(1)));
+    }
+}

@@ -162,6 +162,26 @@ async fn shutdown_saves_releases_and_unmounts() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn shutdown_outlasts_an_outage_only_for_writes_that_are_unsaved() {
+    for is_saved in [false, true] {
+        let rig = Rig::start().await;
+        let (grant, _) = rig.resume_and_write().await;
+        if is_saved {
+            rig.flush(&grant, AfterFlush::CarryOn).await.unwrap();
+        }
+        rig.session.stall(true);
+        let mut stop = std::pin::pin!(rig.host.shutdown_unless(std::future::pending(), LEASE_TERM));
+        assert_eq!(timeout(100 * LEASE_TERM, &mut stop).await.is_ok(), is_saved);
+        if !is_saved {
+            rig.session.stall(false);
+            stop.await.unwrap();
+            assert!(!rig.session.is_held());
+        }
+        assert_eq!(rig.session.position(), Position(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn shutdown_names_what_it_could_not_save() {
     let rig = Rig::start().await;
     let (grant, _) = rig.resume_and_write().await;

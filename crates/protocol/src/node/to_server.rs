@@ -92,7 +92,7 @@ impl BareHeartbeat {
 }
 
 /// The last field of a message, which an older node neither writes nor reads.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Trailing<T>(pub Option<T>);
 
 impl<T: Serialize> Serialize for Trailing<T> {
@@ -146,6 +146,8 @@ pub struct HeartbeatReply {
     pub peers_version: u64,
     /// The live hosts of the caller's cell, unless it already has this version.
     pub peers: Option<Vec<Address>>,
+    /// Leases of the heartbeat that have durably ended, and that no call to the host could revoke.
+    pub ended: Trailing<Vec<LeaseId>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use forklog_core::ShardId;
+use forklog_protocol::Address;
 use serde::{Deserialize, Serialize};
 
 use super::roster::{Member, Roster, Suspicion};
@@ -18,6 +19,10 @@ const WORRYING: u32 = 3;
 const FAILED: u32 = 6;
 /// A server that reaches nobody is probably the one cut off, so it lets the others act first.
 const FAILED_IF_ALONE: u32 = 12;
+/// Of two servers that have lost each other, one that has lost a host too waits this much longer.
+const HANDICAP: u32 = 2;
+/// A live outsider renews its doubt several times in this long.
+const COMPANY_LASTS: u32 = 20;
 /// Time for a live member to read a doubt and clear it.
 const UNANSWERED: u32 = 7;
 /// A server that was dropped must be sound for this long, so that a sick one does not come and go.
@@ -29,7 +34,8 @@ pub struct Report {
     pub run: u64,
     pub revision: u64,
     pub leads: Vec<ShardId>,
-    pub has_lost_store: bool,
+    /// It answers, but cannot lead: it has lost the store, or its own calls reach nobody.
+    pub is_unfit: bool,
     /// The shards that it should lead and finds damaged, each with the cause.
     pub damaged: BTreeMap<ShardId, String>,
 }
@@ -76,8 +82,10 @@ pub struct FailureDetector {
     me: Member,
     peers: BTreeMap<String, Peer>,
     store: PeerState,
-    /// `None` until a host has been asked.
-    hosts: Option<PeerState>,
+    /// The hosts that were last asked.
+    hosts: BTreeMap<Address, PeerState>,
+    /// Ticks since the last sign of another server: an answer, or the doubt of one that reaches hosts.
+    alone_for: u32,
     /// The revision with a doubt in it, and for how long it has stood.
     doubted: (u64, u32),
     was_member: bool,
@@ -88,13 +96,14 @@ impl FailureDetector {
     pub fn new(name: String, me: Member) -> Self {
         let (peers, mut store, hosts, doubted) = <(_, PeerState, _, _)>::default();
         store.heard();
-        Self { name, me, peers, store, hosts, doubted, was_member: false, is_leaving: false }
+        let (alone_for, was_member, is_leaving) = (u32::MAX, false, false);
+        Self { name, me, peers, store, hosts, alone_for, doubted, was_member, is_leaving }
     }
 
     pub fn heard_peer(&mut self, name: &str, report: Report) {
         if let Some(peer) = self.peers.get_mut(name).filter(|peer| peer.run == report.run) {
             peer.link.heard();
-            (peer.report, peer.refusals) = (Some(report), 0);
+            (peer.report, peer.refusals, self.alone_for) = (Some(report), 0, 0);
         }
     }
 
@@ -106,16 +115,31 @@ impl FailureDetector {
         self.store.heard();
     }
 
-    pub fn asked_hosts(&mut self) {
-        self.hosts.get_or_insert_default();
+    pub fn asked_hosts(&mut self, hosts: &[Address]) {
+        let link =
+            |host: &Address| (host.clone(), self.hosts.get(host).copied().unwrap_or_default());
+        self.hosts = hosts.iter().map(link).collect();
     }
 
-    pub fn heard_host(&mut self) {
-        self.hosts.get_or_insert_default().heard();
+    pub fn heard_host(&mut self, host: &Address) {
+        self.hosts.get_mut(host).into_iter().for_each(PeerState::heard);
     }
 
     pub fn has_lost_store(&self) -> bool {
         self.store.silent > FAILED
+    }
+
+    pub fn is_unfit(&self) -> bool {
+        let reaches_no_peer =
+            !self.peers.is_empty() && self.peers.values().all(|peer| peer.link.silent > FAILED);
+        self.has_lost_store() || (reaches_no_peer && !self.is_trusted())
+    }
+
+    /// Whether it reaches no other server, although one has lately been alive. A host's silence
+    /// then shows nothing.
+    pub fn may_be_cut_off(&self) -> bool {
+        self.peers.values().all(|peer| peer.link.silent >= WORRYING)
+            && self.alone_for <= COMPANY_LASTS
     }
 
     /// Whether a peer that is answering said that it leads `shard`.
@@ -143,7 +167,12 @@ impl FailureDetector {
             self.peers.entry(name.clone()).or_insert(new).link.tick();
         }
         self.store.tick();
-        self.hosts.iter_mut().for_each(PeerState::tick);
+        self.hosts.values_mut().for_each(PeerState::tick);
+        if self.is_member(roster) && roster.doubt.is_some_and(|doubt| doubt.is_in_touch) {
+            self.alone_for = 0;
+        } else if self.store.sound > 0 {
+            self.alone_for = self.alone_for.saturating_add(1);
+        }
         // A doubt ages only while the store answers, or a member could not have cleared it.
         let has_stood = self.doubted.0 == roster.revision && self.store.sound > 0;
         self.doubted =
@@ -166,19 +195,19 @@ impl FailureDetector {
     }
 
     fn judge_as_member(&self, roster: &Roster) -> Option<Verdict> {
-        // With no host and no third server to ask, there is no telling who is cut off.
-        let is_untestable = self.hosts.is_none() && self.peers.len() == 1;
-        let is_trusted = self.is_in_touch() || is_untestable;
+        let is_trusted = self.is_trusted();
+        let misses_host = self.peers.len() == 1 && self.hosts.values().any(|it| it.sound == 0);
+        let handicap = if misses_host { HANDICAP } else { 0 };
         // After an outage everyone has lost the store, and the first to get it back must wait.
         let is_failed = |peer: &Peer| {
-            let has_lost_store = peer.report.as_ref().is_some_and(|said| said.has_lost_store);
+            let is_unfit = peer.report.as_ref().is_some_and(|said| said.is_unfit);
             let limit = match (is_trusted, peer.refusals >= WORRYING) {
                 (false, _) => FAILED_IF_ALONE,
-                (true, false) => FAILED,
+                (true, false) => FAILED + handicap,
                 // A server that is only starved of CPU never refuses.
-                (true, true) => WORRYING,
+                (true, true) => WORRYING + handicap,
             };
-            peer.link.silent > limit || (has_lost_store && self.store.sound > FAILED)
+            peer.link.silent > limit || (is_unfit && self.store.sound > FAILED)
         };
         let failed = self.peers.iter().filter(|(_, peer)| is_failed(peer));
         let failed: Vec<_> = failed.map(|(name, _)| name.clone()).collect();
@@ -201,8 +230,7 @@ impl FailureDetector {
             return (!roster.members.contains_key(&self.name)).then_some(Verdict::Join);
         }
         let is_useless = |peer: &Peer| {
-            peer.link.silent > WORRYING
-                || peer.report.as_ref().is_some_and(|said| said.has_lost_store)
+            peer.link.silent > WORRYING || peer.report.as_ref().is_some_and(|said| said.is_unfit)
         };
         if !knows_everyone || self.peers.is_empty() || !self.peers.values().all(is_useless) {
             return None;
@@ -218,8 +246,18 @@ impl FailureDetector {
         }
     }
 
+    /// Whether a peer's silence is more likely that peer's trouble than this server's own.
+    fn is_trusted(&self) -> bool {
+        match self.peers.len() {
+            // With no host and no third server to ask, there is no telling who is cut off.
+            ..=1 => self.hosts.is_empty() || self.is_in_touch(),
+            // Peers seldom fail together, so it takes more than a host to vouch for that.
+            _ => self.peers.values().any(|peer| peer.link.sound > 0),
+        }
+    }
+
     fn is_in_touch(&self) -> bool {
         let links = self.peers.values().map(|peer| &peer.link);
-        links.chain(&self.hosts).any(|link| link.sound > 0)
+        links.chain(self.hosts.values()).any(|link| link.sound > 0)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::retry::retry;
-use forklog_core::{Result, ShardId};
+use forklog_core::{Result, Service, ShardId};
 use forklog_protocol::node::HostStatus;
 use forklog_protocol::{Address, call};
 use futures::future::{join, join_all};
@@ -41,9 +41,9 @@ pub async fn answer_ping(node: Arc<Node>, ping: Ping) -> Result<Report> {
         tokio::spawn(async move { node.cluster.catch_up(ping.revision).await });
     }
     let leads = node.led().iter().map(|led| led.shard.id()).collect();
-    let has_lost_store = node.cluster.detector.lock().has_lost_store();
+    let is_unfit = node.cluster.detector.lock().is_unfit();
     let damaged = node.cluster.damaged();
-    Ok(Report { run: node.cluster.me.run, revision, leads, has_lost_store, damaged })
+    Ok(Report { run: node.cluster.me.run, revision, leads, is_unfit, damaged })
 }
 
 /// The loop never waits for anything but its tick, since ticks are how silence is measured.
@@ -68,8 +68,8 @@ pub async fn keep_membership(node: Arc<Node>) {
             witnesses = live;
         }
         if detector.needs_witnesses(&roster) {
+            detector.asked_hosts(&witnesses);
             for host in &witnesses {
-                detector.asked_hosts();
                 probes.spawn(ping_host(node.clone(), host.clone()));
             }
         }
@@ -82,7 +82,8 @@ pub async fn keep_membership(node: Arc<Node>) {
 }
 
 async fn read_store(node: Arc<Node>) {
-    if node.cluster.refresh().await.is_ok() {
+    // A client whose renewal waits for the store on another server may send none to this one.
+    if node.stalled_renewals.watch(Service::StoreReads, node.cluster.refresh()).await.is_ok() {
         node.cluster.detector.lock().heard_store();
     }
 }
@@ -118,7 +119,7 @@ async fn ping_members(node: Arc<Node>) {
 async fn ping_host(node: Arc<Node>, host: Address) {
     let answer = timeout(PING_TIMEOUT, node.net.call(&host, &HostStatus {})).await;
     if answer.is_ok_and(|answer| !answer.is_err_and(|error| error.is_retryable())) {
-        node.cluster.detector.lock().heard_host();
+        node.cluster.detector.lock().heard_host(&host);
     }
 }
 

@@ -146,6 +146,11 @@ impl Cluster {
         }
     }
 
+    /// Whether hosts that are silent here may be heard by servers that this one cannot reach.
+    pub fn may_be_cut_off(&self) -> bool {
+        self.detector.lock().may_be_cut_off()
+    }
+
     fn set_left_behind(&self, is_so: bool) {
         // Those who watch the roster also wait for a shard to come or go for this reason.
         self.roster.send_if_modified(|_| self.is_left_behind.swap(is_so, SeqCst) != is_so);

@@ -7,11 +7,12 @@ use forklog_core::{Error, Result};
 use forklog_ledger::hosts::{Heard, Name};
 use forklog_ledger::{Reader, Writer};
 use forklog_protocol::api::{BASES_SHARD, HostList, ListHosts};
-use forklog_protocol::node::{BaseHint, Heartbeat, HeartbeatReply, ServerList};
+use forklog_protocol::node::{BaseHint, Heartbeat, HeartbeatReply, ServerList, Trailing};
 use forklog_protocol::{call, namespace};
 use serde::{Deserialize, Serialize};
 
-use super::{NO_FAMILY_LOCK, relay};
+use super::NO_FAMILY_LOCK;
+use super::relay::{self, revocations};
 use crate::soft_state::ANY_HOST;
 use crate::{Node, Routes, ShardLeader};
 
@@ -24,7 +25,7 @@ call!(WasHeard => bool, "server/was-heard", Binary, Admin);
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), was_heard);
-    routes.on_any(heartbeat).on_any(relay::receive);
+    routes.on_any(heartbeat).on_any(relay::receive).on_any(revocations::receive);
     routes.on_any(list_hosts);
 }
 
@@ -41,6 +42,7 @@ async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
     let (name, revision, known_peers) =
         (beat.host.name.clone(), beat.servers_revision, beat.peers_version);
     let is_news = hear(&node, &node.led(), beat.clone());
+    let ended = node.relay.revocations.among(&beat.leases);
     node.relay.pass_on(beat, is_news).await;
 
     let (roster, cell) = (node.cluster.roster(), node.hosts.cell_of(&name));
@@ -54,6 +56,7 @@ async fn heartbeat(node: Arc<Node>, beat: Heartbeat) -> Result<HeartbeatReply> {
             .then(|| ServerList { revision: roster.revision, members: members.collect() }),
         peers_version: cell.as_ref().map_or(known_peers, |cell| cell.version),
         peers: cell.filter(|cell| cell.version != known_peers).map(|cell| cell.addresses.clone()),
+        ended: Trailing((!ended.is_empty()).then_some(ended)),
     })
 }
 

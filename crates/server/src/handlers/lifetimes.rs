@@ -7,7 +7,7 @@
 //! being paused.
 //!
 //! A client that is waiting for the answer to one renewal may send no other. So the terms of all
-//! leases stand still for as long as the store holds up renewals on their server.
+//! leases stand still for as long as the store holds up their server's renewals, or its own reads.
 
 use std::sync::Arc;
 use std::time::Duration;

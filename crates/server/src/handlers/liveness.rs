@@ -6,12 +6,12 @@ use std::time::Duration;
 use forklog_core::limits::LEASE_TERM;
 use forklog_core::{ErrorKind, LeaseId};
 use forklog_ledger::leases;
-use forklog_protocol::Address;
-use forklog_protocol::node::{Heartbeat, HostRun, Revoke};
+use forklog_protocol::node::{Heartbeat, HostRun};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use super::heartbeats;
+pub(super) use super::relay::revocations::revoke;
 use crate::ShardLeader;
 use crate::host_calls::Finding;
 
@@ -19,7 +19,6 @@ use crate::host_calls::Finding;
 const FINDING_LASTS: Duration = Duration::from_secs(1);
 /// A holder whose lease has lapsed is still given this long to answer, since it may have just woken.
 const LAST_CHANCE: Duration = Duration::from_millis(300);
-const REVOKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A new leader must look up every lease of its shard, and should leave room for saves meanwhile.
 const CHECKS_AT_ONCE: usize = 128;
 
@@ -35,8 +34,10 @@ impl ShardLeader {
             // Two live hosts may have been given one name, so only the old address can tell.
             node.check_host(&host.address, Duration::ZERO).await;
         }
+        // The host may be in good touch with the servers that this one cannot reach.
+        let is_sure = || !node.cluster.may_be_cut_off() || node.is_replaced(host);
         if is_gone() {
-            return true;
+            return is_sure();
         } else if self.holders.is_live(lease) {
             return false;
         }
@@ -50,13 +51,13 @@ impl ShardLeader {
             }
             _ => {}
         }
-        !self.holders.is_live(lease)
+        !self.holders.is_live(lease) && is_sure()
     }
 
     /// As [`Self::has_lapsed`], after a call to the host has failed. If its port refuses
-    /// connections, a second will tell, and that is sooner than the caller would ask again.
+    /// connections, its next heartbeat will tell, and that is sooner than the caller would ask again.
     pub(crate) async fn has_lapsed_on_failure(&self, lease: LeaseId, host: &HostRun) -> bool {
-        self.node.wait_out_refusals(host).await;
+        self.node.wait_out_refusals(host, self.holders.last_heard(lease)).await;
         self.has_lapsed(lease, host).await
     }
 
@@ -76,7 +77,7 @@ impl ShardLeader {
         let (node, host) = (self.node.clone(), host.clone());
         tokio::spawn(async move {
             node.check_host(&host.address, FINDING_LASTS / 4).await;
-            node.wait_out_refusals(&host).await;
+            node.wait_out_refusals(&host, Instant::now()).await;
         });
     }
 }
@@ -108,8 +109,4 @@ pub async fn revoke_ended_leases(led: Arc<ShardLeader>) {
             }
         }
     }
-}
-
-pub(super) async fn revoke(led: Arc<ShardLeader>, lease: LeaseId, host: Address) {
-    let _ = timeout(REVOKE_TIMEOUT, led.node.call_host(&host, &Revoke { lease })).await;
 }

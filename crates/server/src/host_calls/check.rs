@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::limits::LEASE_TERM;
+use forklog_core::limits::{HEARTBEAT_INTERVAL, LEASE_TERM};
 use forklog_core::{Error, Result};
 use forklog_protocol::node::{Heartbeat, Probe};
 use forklog_protocol::{Address, Call, Net};
@@ -17,8 +17,10 @@ use super::patience::Patience;
 
 /// With the lease's term, this bounds how long a frozen host's sessions stay `held`.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A port that refuses for this long has no process. One refusal may be a restart or an upgrade.
+/// One refusal may be a restart or an upgrade.
 const REFUSALS_UNTIL_GONE: Duration = Duration::from_secs(1);
+/// A firewall can refuse for a live host too, so its heartbeat must also be well overdue.
+pub const SILENCE_UNTIL_GONE: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_secs(1));
 /// Refusals further apart than this say nothing of the time between them.
 const REFUSAL_GAP_MAX: Duration = Duration::from_millis(400);
 
@@ -49,8 +51,9 @@ struct State {
     answered: Option<Instant>,
     /// When the present series of refusals began, and when the last of them was seen.
     refusals: Option<(Instant, Instant)>,
-    /// Since when no process has had the port, and since when the one with this run has had it.
+    /// The port has refused for long enough to blame a host that has been silent since this time.
     vacant: Option<Instant>,
+    /// Since when the process with this run has had the port.
     run: Option<(u64, Instant)>,
 }
 
@@ -90,10 +93,15 @@ impl Link {
         matches!(*self.checked.borrow(), Some((Finding::Refused, _)))
     }
 
-    /// Since when the port has had no process, or one with another run.
+    /// This run has ended, unless it has been heard from since the time that is given.
     pub fn gone_since(&self, run: u64) -> Option<Instant> {
-        let state = self.state.lock();
-        state.vacant.or(state.run.filter(|(found, _)| *found != run).map(|(_, since)| since))
+        self.replaced_since(run).max(self.state.lock().vacant)
+    }
+
+    /// When a process with another run was found to have the port.
+    pub fn replaced_since(&self, run: u64) -> Option<Instant> {
+        let found = self.state.lock().run;
+        found.filter(|(found, _)| *found != run).map(|(_, since)| since)
     }
 
     /// Gives the finding of a check that ended within `age`, or else of the next one to end.
@@ -204,7 +212,7 @@ impl State {
                 let first = refusals.map_or(began, |(first, _)| first);
                 self.refusals = Some((first, now));
                 if began - first >= REFUSALS_UNTIL_GONE {
-                    self.vacant = Some(began - REFUSALS_UNTIL_GONE);
+                    self.vacant = began.checked_sub(SILENCE_UNTIL_GONE);
                 }
             }
             Finding::Failed | Finding::Silent => {}

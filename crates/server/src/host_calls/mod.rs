@@ -36,7 +36,8 @@ const DETOUR_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const ANSWER_LASTS: Duration = Duration::from_secs(3);
 const REFUSAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A host that goes on refusing for this long, and is not gone, must be sending heartbeats.
-const REFUSALS_TIMEOUT: Duration = Duration::from_millis(1600);
+const REFUSALS_TIMEOUT: Duration =
+    check::SILENCE_UNTIL_GONE.saturating_add(Duration::from_millis(600));
 const ROUTES_PER_CALL_MAX: usize = 4;
 const WITNESSES_MAX: usize = 2;
 /// A link that nothing has used for this long is forgotten.
@@ -114,11 +115,11 @@ impl Node {
     }
 
     /// If the host's port has just refused a connection, keeps trying it until that run of the host
-    /// answers or counts as gone.
-    pub(crate) async fn wait_out_refusals(&self, host: &HostRun) {
+    /// answers, or counts as gone although it was alive at `heard`.
+    pub(crate) async fn wait_out_refusals(&self, host: &HostRun, heard: Instant) {
         let (link, started) = (self.host_links.to(&host.address), Instant::now());
         while link.is_refused()
-            && self.gone_since(host).is_none()
+            && self.gone_since(host).is_none_or(|since| since < heard)
             && started.elapsed() < REFUSALS_TIMEOUT
         {
             self.hosts.suspect(host);
@@ -137,6 +138,12 @@ impl Node {
     pub(crate) fn gone_since(&self, host: &HostRun) -> Option<Instant> {
         let since = self.host_links.to(&host.address).gone_since(host.run)?;
         self.hosts.last_heard(host).is_none_or(|heard| heard <= since).then_some(since)
+    }
+
+    /// Whether a check has found another process at the host's address.
+    pub(crate) fn is_replaced(&self, host: &HostRun) -> bool {
+        let since = self.host_links.to(&host.address).replaced_since(host.run);
+        since.is_some() && self.hosts.last_heard(host) <= since
     }
 
     async fn check_while_quiet<T>(&self, link: &Arc<Link>) -> T {

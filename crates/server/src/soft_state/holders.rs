@@ -16,8 +16,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-const TICK: Duration = Duration::from_secs(1);
-const TICKS_PER_PRUNING: u64 = 60;
+const TICK: Duration = Duration::from_millis(250);
+const TICKS_PER_PRUNING: u64 = 240;
+/// Ticks that are further apart than this show that the process was frozen.
+const TICK_GAP_MAX: Duration = TICK.saturating_mul(2);
 /// How long a look-up is trusted, and how long a lease's end may take to be committed.
 const RECHECK_AFTER: Duration = Duration::from_secs(60);
 
@@ -34,6 +36,8 @@ struct State {
     /// Since when this leader could have heard heartbeats, without a break.
     listening_since: Instant,
     ticked: Instant,
+    /// No term ends before this, so that the renewals which a freeze has held up can arrive.
+    caught_up_at: Instant,
 }
 
 struct Entry {
@@ -79,6 +83,13 @@ impl State {
         if self.ticked.elapsed() > LEASE_TERM / 2 { Instant::now() } else { self.listening_since }
     }
 
+    fn caught_up_at(&self) -> Instant {
+        match self.ticked.elapsed() {
+            gap if gap > TICK_GAP_MAX => Instant::now() + gap.min(LEASE_TERM / 2),
+            _ => self.caught_up_at,
+        }
+    }
+
     /// Notes a sign of life. The lease may have no entry, if its host was silent or we are new.
     fn hear_of(&mut self, lease: LeaseId) -> &mut Entry {
         let entry = self.entry(lease);
@@ -102,6 +113,7 @@ impl Holders {
             unchecked: BTreeMap::new(),
             listening_since: Instant::now(),
             ticked: Instant::now(),
+            caught_up_at: Instant::now(),
         };
         Self { state: Mutex::new(state), claimed: Notify::new(), stalled_renewals }
     }
@@ -111,6 +123,7 @@ impl Holders {
         for tick in 1_u64.. {
             sleep(TICK).await;
             let mut state = self.state.lock();
+            state.caught_up_at = state.caught_up_at();
             (state.listening_since, state.ticked) = (state.listening_since(), Instant::now());
             if tick.is_multiple_of(TICKS_PER_PRUNING) {
                 let State { entries, unchecked, .. } = &mut *state;
@@ -159,9 +172,12 @@ impl Holders {
         self.with(lease, restart).unwrap_or(true)
     }
 
-    /// Gives each lease once. A leader that has just woken gives every one a fresh term.
+    /// Gives each lease once. A leader that has woken from a long freeze gives every one a fresh term.
     pub fn take_expired(&self) -> Vec<LeaseId> {
         let mut state = self.state.lock();
+        if state.caught_up_at() > Instant::now() {
+            return Vec::new();
+        }
         let (listened, now, mut expired) =
             (state.listening_since().elapsed(), self.term_clock(), Vec::new());
         for (lease, entry) in state.entries.iter_mut().filter(|(_, entry)| !entry.mounting) {

@@ -171,8 +171,7 @@ async fn every_shard_follows_a_name_as_soon_as_it_moves_or_its_base_is_deleted()
     rig.delete(&of_old).await;
     rig.ok(DeleteBase { base: old.to_string() }).await;
     rig.ok(Gc {}).await;
-    // The one row is the answer to the delete by name.
-    assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 1));
+    assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
 }
 
 #[tokio::test(start_paused = true)]

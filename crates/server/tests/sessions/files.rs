@@ -210,6 +210,12 @@ impl Rig {
             let found = led.shard.scan(all, usize::MAX).await.unwrap();
             rows += found.iter().filter(|(key, _)| !b"chmn".contains(&key[0])).count();
         }
-        rows
+        rows - self.answers().await
+    }
+
+    /// The rows that stop late copies of calls. They go after a week, and not with what they name.
+    pub async fn answers(&self) -> usize {
+        let range = Bytes::from_static(b"kanswer")..Bytes::from_static(b"kanswes");
+        self.shard(BASES_SHARD).scan(range, usize::MAX).await.unwrap().len()
     }
 }

@@ -444,7 +444,7 @@ async fn a_resume_that_no_host_could_mount_holds_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lease_lapses_after_a_second_of_refusals_and_no_sooner() {
+async fn a_lease_lapses_after_a_second_of_refusals_and_three_of_silence_and_no_sooner() {
     const SECOND: Duration = Duration::from_secs(1);
     let rig = Rig::start().await;
     let (called, idle) = (rig.session().await, rig.session().await);
@@ -461,11 +461,27 @@ async fn a_lease_lapses_after_a_second_of_refusals_and_no_sooner() {
         exec().await.unwrap();
     }
 
+    rig.wires.beat().await;
     rig.set_health("a", Health::Refusing);
     let killed = Instant::now();
     assert_eq!(exec().await.unwrap_err().kind, Fenced);
-    assert!((SECOND..SECOND * 5 / 4).contains(&killed.elapsed()), "{:?}", killed.elapsed());
+    assert!((3 * SECOND..SECOND * 13 / 4).contains(&killed.elapsed()), "{:?}", killed.elapsed());
     assert_eq!(rig.ok(rig.resume(idle, None)).await.host, "b");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_whose_heartbeats_arrive_keeps_its_lease_however_long_its_port_refuses() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let lease = rig.mount(session).await.lease;
+    rig.set_health("a", Health::Firewalled);
+    for _ in 0..20 {
+        assert_eq!(rig.refused(Save { lease }).await, Unavailable);
+        assert_eq!(rig.refused(rig.resume(session, Some("b"))).await, Held);
+        sleep(Duration::from_millis(130)).await;
+    }
+    rig.set_health("a", Health::Well);
+    rig.ok(Save { lease }).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -476,7 +492,7 @@ async fn a_resume_that_waits_finds_out_that_the_holder_is_gone() {
     rig.set_health("a", Health::Refusing);
     let killed = Instant::now();
     rig.client().resume_when_free(session, Some("any")).await.unwrap();
-    assert!(killed.elapsed() < LEASE_TERM / 4);
+    assert!(killed.elapsed() < LEASE_TERM / 4 + HEARTBEAT_INTERVAL);
 }
 
 #[tokio::test(start_paused = true)]

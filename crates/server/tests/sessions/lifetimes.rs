@@ -105,6 +105,47 @@ async fn terms_stand_still_while_the_store_holds_up_a_clients_renewals() {
     }
 }
 
+/// Its client's one renewal is waiting on another server meanwhile.
+#[tokio::test(start_paused = true)]
+async fn terms_stand_still_in_an_outage_in_which_no_renewal_arrives() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let lease = rig.ok(Resume { ttl_ms: TTL_MS, ..rig.resume(session, None) }).await.lease;
+    let outage = rig.store.outage.write().await;
+    sleep(3 * TTL).await;
+    drop(outage);
+    sleep(TTL / 2).await;
+    rig.ok(Renew { lease }).await;
+    sleep(TTL * 11 / 10).await;
+    assert!(!is_held(&rig, session).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_freeze_of_the_server_uses_up_no_term() {
+    const TTL: Duration = Duration::from_secs(2);
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let lease = rig.ok(Resume { ttl_ms: Some(2000), ..rig.resume(session, None) }).await.lease;
+    // The clock jumps, and no task runs meanwhile.
+    tokio::time::advance(TTL * 11 / 10).await;
+    sleep(TTL / 4).await;
+    rig.ok(Renew { lease }).await;
+    sleep(TTL * 3 / 2).await;
+    assert!(!is_held(&rig, session).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_resume_is_no_renewal() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let resume = Resume { ttl_ms: TTL_MS, ..rig.resume(session, None) };
+    rig.ok(resume.clone()).await;
+    sleep(TTL * 3 / 4).await;
+    rig.ok(resume).await;
+    sleep(TTL / 2).await;
+    assert!(!is_held(&rig, session).await);
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_call_renews_many_leases_and_says_which_it_could_not() {
     let rig = Rig::start().await;

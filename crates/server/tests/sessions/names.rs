@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::BaseId;
+use forklog_core::{BaseId, ErrorKind};
 use forklog_protocol::api::*;
 use forklog_protocol::{Attempt, Attempted};
 use forklog_server::Collection;
@@ -83,6 +83,22 @@ async fn a_late_copy_of_a_pull_leaves_the_name_where_it_is() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_late_copy_of_a_commit_does_not_make_its_deleted_base_again() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let commit = rig.commit(session, "best");
+    // The second finds the key used already.
+    let first = rig.ok(copy(&commit, 1, 1)).await.base;
+    assert_eq!(rig.ok(copy(&commit, 2, 1)).await.base, first);
+    rig.ok(DeleteBase { base: "best".into() }).await;
+    rig.write(session, &[("newer", 10)]).await;
+    for series in [1, 2] {
+        assert_eq!(rig.ok(copy(&commit, series, 0)).await.base, first);
+    }
+    assert_eq!(rig.refused(ShowBase { base: "best".into() }).await, ErrorKind::NotFound);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_pull_does_not_take_the_name_from_one_that_saw_the_tag_later() {
     let rig = Arc::new(Rig::start().await);
     let tag = serve_pulls(&rig);
@@ -112,13 +128,12 @@ async fn plain_pulls_give_the_base_that_was_last_stored_afresh() {
 #[tokio::test(start_paused = true)]
 async fn an_answer_is_kept_for_a_week() {
     let rig = Rig::collecting(Collection::default()).await;
-    let rows = rig.rows().await;
     rig.import(Some("best"), &[]).await;
     rig.ok(DeleteBase { base: "best".into() }).await;
     for (days, answers) in [(6, 1), (2, 0)] {
         tokio::time::advance(days * DAY).await;
         sleep(60 * SECOND).await;
         rig.ok(Gc {}).await;
-        assert_eq!(rig.rows().await, rows + answers);
+        assert_eq!((rig.rows().await, rig.answers().await), (0, answers));
     }
 }

@@ -33,6 +33,8 @@ pub enum Health {
     Killed,
     /// Its machine is up, and refuses connections.
     Refusing,
+    /// A firewall refuses the connections that are made to it, and its heartbeats arrive.
+    Firewalled,
     /// Calls are never answered.
     Frozen,
     /// It answers, but its heartbeats do not arrive.
@@ -285,9 +287,10 @@ impl Wires {
         C::WIRE.decode(&self.send(&Address("server".into()), C::NAME, C::WIRE.encode(call)).await?)
     }
 
-    async fn beat(&self) {
+    pub async fn beat(&self) {
         let beat = |(name, host): (&String, &FakeHost)| {
-            matches!(host.health, Health::Well | Health::Broken).then(|| host.heartbeat(name))
+            matches!(host.health, Health::Well | Health::Broken | Health::Firewalled)
+                .then(|| host.heartbeat(name))
         };
         let beats: Vec<_> = self.hosts.lock().iter().filter_map(beat).collect();
         for beat in beats {
@@ -371,7 +374,9 @@ impl Transport for Wires {
                 }
             }
             (Some(Health::Killed), _) => Err(Error::unavailable("no route to host")),
-            (Some(Health::Refusing), _) => Err(Error::refused("connection refused")),
+            (Some(Health::Refusing | Health::Firewalled), _) => {
+                Err(Error::refused("connection refused"))
+            }
             (Some(Health::Frozen), _) => {
                 sleep(Duration::from_secs(4)).await;
                 Err(Error::unavailable("no answer"))

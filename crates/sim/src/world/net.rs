@@ -27,6 +27,8 @@ pub struct NetWeather {
     pub fault_rate: f64,
     /// Nothing goes from the first of each pair to the second.
     pub cuts: BTreeSet<(Address, Address)>,
+    /// The first of each pair cannot call the second, but can answer it, as behind a firewall.
+    pub blocked_calls: BTreeSet<(Address, Address)>,
     /// The nodes whose own link is slow, for calls and for the store.
     pub links: BTreeMap<Address, Arc<Link>>,
 }
@@ -111,6 +113,10 @@ impl Transport for Process {
         world.note(format_args!("{} calls {name} on {to} {}", self.address, digest(&body)));
         let failed = || Err(Error::unavailable(format!("cannot reach {to}")));
         let Some(listener) = world.listeners.lock().get(to).cloned() else { return failed() };
+        if world.net_weather.lock().blocked_calls.contains(&(self.address.clone(), to.clone())) {
+            sleep(KEEP_ALIVES_MISSED_MAX * KEEP_ALIVE_INTERVAL).await;
+            return failed();
+        }
         let other = &listener.process;
         if other.life() == Life::Dead && !self.is_cut_from(other) && !other.is_cut_from(self) {
             sleep(2 * world.latency(LATENCY)).await;

@@ -15,7 +15,7 @@ use super::record::{data_fits_inline, flatten, names_chunks, net_edits};
 use super::rewrites::{self, Rewritten};
 use super::rotation::{is_served, list_unsaved};
 use super::uploader::Uploader;
-use crate::fault::persist;
+use crate::fault::{persist, persist_call};
 use crate::pieces::Cut;
 use crate::view::View;
 use crate::workspace::Shared;
@@ -144,7 +144,7 @@ impl Log {
         persist(|| writer.flush()).await?;
         let (lease, upload, position) = (self.lease, writer.upload(), self.position);
         let rotate = RotateUpload { lease, upload, position, root, unsaved };
-        writer.move_to(persist(|| self.servers.call(&rotate, CALL_TIMEOUT)).await?);
+        writer.move_to(persist_call(|| self.servers.call(&rotate, CALL_TIMEOUT)).await?);
         Ok(())
     }
 
@@ -204,7 +204,7 @@ impl Log {
     async fn append(&mut self, change: Change, tickets: Vec<Ticket>) -> Result<()> {
         let tickets = Trailing((!tickets.is_empty()).then_some(tickets));
         let append = Append { lease: self.lease, after: self.position, change, tickets };
-        self.position = persist(|| self.servers.call(&append, CALL_TIMEOUT)).await?;
+        self.position = persist_call(|| self.servers.call(&append, CALL_TIMEOUT)).await?;
         if let Change::Root(_) = append.change {
             self.folding = None;
         }
@@ -221,7 +221,7 @@ impl Log {
         let task = tokio::spawn(async move {
             let fold = Fold { lease, position, root: persist(|| tree.fold(&writer)).await? };
             persist(|| writer.flush()).await?;
-            persist(|| servers.call(&fold, CALL_TIMEOUT)).await?;
+            persist_call(|| servers.call(&fold, CALL_TIMEOUT)).await?;
             Ok(fold.root)
         });
         let records = self.snapshot.tail.len();

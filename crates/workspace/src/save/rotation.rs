@@ -14,7 +14,7 @@ use forklog_protocol::node::RotateUpload;
 use forklog_tree::{Ino, Key, Layered, Map, PackWriter, Tree};
 
 use super::log::CALL_TIMEOUT;
-use crate::fault::persist;
+use crate::fault::{persist, persist_call};
 use crate::pieces::WHOLE_FILE;
 use crate::workspace::Shared;
 
@@ -59,7 +59,7 @@ pub async fn is_served(
 ) -> Result<bool> {
     let upload = UploadId { family: lease.session.family, number: 0 };
     let question = RotateUpload { lease, upload, position, root, unsaved: None };
-    Ok(persist(|| servers.call_if_served(&question, CALL_TIMEOUT)).await?.is_some())
+    Ok(persist_call(|| servers.call_if_served(&question, CALL_TIMEOUT)).await?.is_some())
 }
 
 /// Writes the tree that names every chunk that the view refers to apart from its saved files, unless

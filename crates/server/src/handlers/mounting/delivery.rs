@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use super::assignments::{Assignment, by_host, mount};
 use super::placement::{DisclosedTo, Moving, Place, Placement};
 use super::{Plan, Request, session_of};
+use crate::handlers::liveness::revoke;
 use crate::soft_state::Wanted;
 
 /// A session that this many hosts have failed to mount probably fails on all of them.
@@ -43,7 +44,7 @@ impl Request<'_> {
         }
         staged.durable().await?;
         for (address, lease) in revoked {
-            self.tell(&address, Revoke { lease });
+            tokio::spawn(revoke(self.led.clone(), lease, address));
         }
 
         let mounts = self.mount_all(&mut placement, groups, moving).await?;

@@ -4,6 +4,8 @@
 //! small part of what its heartbeats would as separate calls. A lost batch is not sent again,
 //! since newer heartbeats follow, and a leader asks a host directly before it trusts a silence.
 
+pub(super) mod revocations;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use self::revocations::Revocations;
 use super::heartbeats;
 use crate::Node;
 
@@ -41,6 +44,8 @@ pub struct Relay {
     has_news: Notify,
     /// Since when every batch has failed to reach every other server.
     failing_since: Mutex<Option<Instant>>,
+    /// What goes the other way, from servers to hosts.
+    pub(super) revocations: Revocations,
 }
 
 #[derive(Default)]
@@ -88,6 +93,7 @@ pub async fn run(node: Arc<Node>) {
             () = sleep(GATHER) => {}
         }
         while sends.try_join_next().is_some() {}
+        node.relay.revocations.forget_old();
         let roster = node.cluster.roster();
         let others = Vec::from_iter(roster.members.values().filter(|it| **it != node.cluster.me));
         // A server that has just joined can place sessions at once, if it is told of every host.

@@ -1,0 +1,15 @@
+# A server that could not call out kept its shards
+
+**Found by** the independent test of histories.
+
+**How it showed.** One of three servers could be called and reached the store, but its own calls to servers and hosts were dropped. Syncs in its shards hung for as long as that lasted, and it dropped a healthy server from the roster every 3.5 s.
+
+**Cause.** Only silence or a lost store got a server dropped, and this one answered every ping. The simulation could not show it, since its cuts stop packets in one direction, and so stop answers too.
+
+**Fix.** The flag by which a ping's answer says that the store is lost now also says that the server's own calls reach nobody. Its peers drop it for either, those of earlier releases too. It cannot rejoin until it can call them.
+
+**What was rejected.** Refusing pings would have needed no flag, but after a general outage of the network every server would refuse every other.
+
+**Test.** `a_leader_that_can_be_called_and_can_call_nobody` in `crates/sim/tests/lost_hosts.rs`. The simulated network can now block calls and pass answers.
+
+**Cost.** None.

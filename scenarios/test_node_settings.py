@@ -1,0 +1,36 @@
+"""A node's settings are wrong, or are changed under it, and its leases lose nothing."""
+
+import subprocess
+import time
+from pathlib import Path
+
+from harness import BINARY, TRIGGER, Cluster, Result, Scene, eventually, promise
+
+
+def words_of(cluster: Cluster, node: str) -> list[str]:
+    return Path(f"/proc/{cluster.pid(node)}/cmdline").read_text().split("\0")[1:-1]
+
+
+def test_a_host_refuses_a_server_address_with_no_scheme(scene: Scene) -> None:
+    cluster = scene.up()
+    words = words_of(cluster, "host-0")
+    words[words.index("--servers") + 1] += ",127.0.0.1:1" if TRIGGER else ""
+    checked = Result.of(scene.spawn(BINARY, *words, "--check", stderr=subprocess.PIPE))
+    promise(checked.code == 2 * TRIGGER, checked)
+
+
+def test_a_stopping_host_saves_once_a_server_is_back(scene: Scene) -> None:
+    cluster = scene.up("--host-arg=--timeout=1")
+    mount = cluster.resume()
+    if TRIGGER:
+        cluster.call("cluster", "freeze", "server-0")
+    (mount.path / "file").write_text("new")
+    pid = cluster.pid("host-0")
+    # Some supervisors send it twice.
+    for _ in range(2):
+        subprocess.run(["kill", "-TERM", str(pid)], check=False)
+    time.sleep(4)
+    cluster.call("cluster", "thaw", "server-0")
+    eventually(lambda: not cluster.nodes()["host-0"]["pid"])
+    saved = cluster.run("cat", f"{mount.session}@saved", "file")
+    promise(saved.out == "new", saved)
