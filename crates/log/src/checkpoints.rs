@@ -44,10 +44,11 @@ pub fn is_checkpoint(pack: PackId) -> bool {
 }
 
 impl Checkpointer {
+    /// `shard` must not have committed anything since its fence.
     pub fn new(shard: Shard, driver: Driver, head: Head) -> Self {
         let upload = UploadId { family: family(shard.id()), number: head.term.into() };
         let writer = PackWriter::new(shard.backend().chunks.clone(), upload);
-        let cleaner = Cleaner::new(shard.backend().clone(), shard.id());
+        let cleaner = Cleaner::new(shard.backend().clone(), shard.id(), shard.last_durable());
         Self { shard, driver, head, writer, cleaner }
     }
 

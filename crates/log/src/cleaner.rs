@@ -6,6 +6,8 @@
 //!
 //! All of this is safe even for a leader that was deposed long ago: its successors start from its
 //! last head, and write only above its floor and under later terms.
+//!
+//! A listing has no checksum. It only suggests what to look at, and never decides what may go.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
@@ -13,16 +15,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::retry::{retry, retry_slow};
-use forklog_core::{Listed, PackId, Result, ShardId};
+use forklog_core::{ErrorKind, Listed, PackId, Result, ShardId};
 use forklog_tree::Map;
 use forklog_tree::pack::INDEX_ROW_BYTES;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::checkpoints::family;
 use crate::fencing::{Head, Slot};
+use crate::reading::Objects;
 use crate::segments::IndexEntry;
 use crate::{Backend, format, segments};
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+const READS_AT_ONCE: usize = 8;
 /// What is live moves out of any pack that is less than this much in use.
 const LIVE_PERCENT_MIN: u64 = 75;
 /// A survey is due once one in this many of the stored bytes may be dead.
@@ -31,6 +36,8 @@ const BYTES_PER_DEAD_BYTE: u64 = 8;
 pub struct Cleaner {
     backend: Backend,
     shard: ShardId,
+    /// This leader's own. It wrote every later slot up to its floor, and none of them is a fence.
+    fence: Slot,
     /// How many more bytes may die before a survey, once that is known.
     allowance: Option<u64>,
     /// Checkpoints that have been replaced, but that a reader may still hold.
@@ -52,9 +59,9 @@ struct Sparse {
 }
 
 impl Cleaner {
-    pub fn new(backend: Backend, shard: ShardId) -> Self {
+    pub fn new(backend: Backend, shard: ShardId, fence: Slot) -> Self {
         let (allowance, replaced, dead, sparse, cleaned) = Default::default();
-        Self { backend, shard, allowance, replaced, dead, sparse, cleaned }
+        Self { backend, shard, fence, allowance, replaced, dead, sparse, cleaned }
     }
 
     pub fn note_replaced(&mut self, checkpoint: &Arc<Map>) {
@@ -108,15 +115,7 @@ impl Cleaner {
             self.survey(head, current).await?;
             self.cleaned = Slot::default();
         }
-        let is_spent = |object: &Listed| {
-            let is_fence = object.size == format::FENCE_BYTES;
-            format::slot_of_key(&object.key).is_some_and(|slot| head.may_delete(slot, is_fence))
-        };
-        let prefix = format::slot_prefix(self.shard);
-        let after = format::slot_key(self.shard, self.cleaned);
-        let slots =
-            retry_slow(STORE_TIMEOUT, || self.backend.store.list_after(&prefix, &after)).await?;
-        let mut unused = Vec::from_iter(slots.into_iter().filter(is_spent).map(|slot| slot.key));
+        let mut unused = self.spent_slots(head).await?;
         let is_unread = |maps: &[Weak<Map>]| maps.iter().all(|map| map.strong_count() == 0);
         for (packs, _) in self.dead.extract_if(.., |(_, maps)| is_unread(maps)) {
             unused.extend(packs.iter().map(|pack| pack.key()));
@@ -127,6 +126,28 @@ impl Cleaner {
         }
         self.cleaned = head.floor;
         Ok(())
+    }
+
+    async fn spent_slots(&self, head: &Head) -> Result<Vec<String>> {
+        let objects = &Objects { store: self.backend.store.clone(), shard: self.shard };
+        let prefix = format::slot_prefix(self.shard);
+        let after = format::slot_key(self.shard, self.cleaned);
+        let listed =
+            retry_slow(STORE_TIMEOUT, || objects.store.list_after(&prefix, &after)).await?;
+        let likely = Vec::from_iter(listed.iter().filter_map(|object| {
+            let looks_like_fence = object.size == format::FENCE_BYTES;
+            format::slot_of_key(&object.key).filter(|slot| head.may_delete(*slot, looks_like_fence))
+        }));
+        let key_if_spent = |slot| async move {
+            let is_spent = slot > self.fence
+                || match objects.slot(slot).await {
+                    Err(damage) if damage.kind == ErrorKind::Corrupt => false,
+                    body => body?.is_some_and(|body| head.may_delete(slot, body.stamp().is_fence)),
+                };
+            Ok(is_spent.then(|| format::slot_key(self.shard, slot)))
+        };
+        let keys = stream::iter(likely).map(key_if_spent).buffered(READS_AT_ONCE);
+        keys.try_filter_map(|key| async { Ok(key) }).try_collect().await
     }
 
     /// The size of the shard's slots and of its checkpoints' packs.
@@ -167,7 +188,10 @@ impl Cleaner {
     }
 
     async fn packs(&self) -> Result<Vec<(PackId, u64)>> {
-        let pack = |it: Listed| Some((it.key.rsplit('/').next()?.parse().ok()?, it.size));
+        let pack = |it: Listed| {
+            let pack: PackId = it.key.rsplit('/').next()?.parse().ok()?;
+            (pack.upload.family == family(self.shard)).then_some((pack, it.size))
+        };
         let listed = self.list(&family(self.shard).pack_prefix()).await?;
         Ok(listed.into_iter().filter_map(pack).collect())
     }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use forklog_core::retry::retry_slow;
-use forklog_core::{Listed, PackId, Result, ShardId, thin_key};
+use forklog_core::{Error, Listed, PackId, Result, ShardId, thin_key};
 use forklog_ledger::uploads;
 use forklog_log::{StoredLog, gone_back, is_checkpoint};
 
@@ -27,11 +27,17 @@ pub async fn require_no_later_packs(node: &Node, shard: ShardId) -> Result<()> {
             let log = StoredLog::read(node.store.clone(), node.chunks.clone(), shard).await?;
             last_upload = uploads::last_number(&log).await?;
             if latest.upload.number > last_upload {
+                let key = latest.key();
+                // A listing has no checksum.
+                let exists = || node.store.has_any(&key);
+                if !retry_slow(STORE_TIMEOUT, exists).await? {
+                    return Err(Error::unavailable(format!("{key} was listed, and is not there")));
+                }
                 let remedy = format!(
                     "move away each {prefix}FAMILY/p-SHARD-FAMILY-UPLOAD-INDEX whose FAMILY is not 0 \
                      and whose UPLOAD is above {last_upload:x}, in hexadecimal"
                 );
-                return Err(gone_back(shard, format_args!("{} is newer", latest.key()), &remedy));
+                return Err(gone_back(shard, format_args!("{key} is newer"), &remedy));
             }
         }
         match next {
