@@ -4,7 +4,7 @@ import os
 import threading
 import time
 
-from harness import TRIGGER, Reply, Request, Result, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Reply, Request, Result, Scene, eventually, promise
 
 MISSING = Reply(404, b"<Error><Code>NoSuchKey</Code></Error>")
 
@@ -33,11 +33,6 @@ def test_a_lease_outlasts_a_closed_shard(scene: Scene) -> None:
     promise(synced.kind == "ok" and cluster.cli("cat", mount.session, "file") == "new", synced)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`check` drops the damage that it found, and exits 0, if the session is compacted while"
-    " it reads.",
-)
 def test_check_reports_damage_through_a_compaction(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy()
     mount, written = cluster.resume(), []

@@ -33,6 +33,8 @@ const TREES_AT_ONCE: usize = 128;
 const FAMILIES_AT_ONCE: usize = 16;
 /// Pages are examined together until they have this many needs.
 const GROUP_NEEDS: usize = 8 * TREES_AT_ONCE;
+/// How often a page is examined, if each time what was found damaged has been replaced meanwhile.
+const ROUNDS_MAX: usize = 8;
 const BATCHES_AT_ONCE: u32 = 4;
 const PERMITS_PER_BATCH: u32 = 1024;
 // The parts of a job's limit that one batch of reads, the cache of nodes, and the memory of sound
@@ -180,18 +182,29 @@ impl Checker<'_> {
                     group.push(page);
                 }
             }
+            let begun = group.iter().filter(|page| page.list.first == 0).count();
+            self.pages(group).await?;
+            if !self.visits.lock().is_following {
+                self.found.lock().families += begun as u64;
+            }
+        }
+        Ok(())
+    }
+
+    async fn pages(&self, mut group: Vec<Page>) -> Result<()> {
+        for _ in 0..ROUNDS_MAX {
             // Trees that fit in a job's memory one by one may not fit together.
             let damaged = match self.damaged(&group, TREES_AT_ONCE).await {
                 Err(error) if error.kind == ErrorKind::Invalid => self.damaged(&group, 1).await,
                 damaged => damaged,
             };
-            self.report(&group, damaged?).await?;
-            if !self.visits.lock().is_following {
-                let begun = group.iter().filter(|page| page.list.first == 0).count();
-                self.found.lock().families += begun as u64;
+            group = self.report(&group, damaged?).await?;
+            if group.is_empty() {
+                return Ok(());
             }
         }
-        Ok(())
+        let family = group[0].list.family;
+        Err(Error::unavailable(format!("{family} changes faster than its damage is read")))
     }
 
     /// The leader reserves memory to answer, so the check must hold none while it asks.
@@ -200,12 +213,23 @@ impl Checker<'_> {
         Ok(Page { list: ListNeeds { last: Some(last), ..list }, needs })
     }
 
-    async fn report(&self, group: &[Page], damaged: BTreeMap<&Need, Vec<Damage>>) -> Result<()> {
+    /// Gives back, as they are now, the pages that have let go of all that was found damaged. That
+    /// was the collector's to delete, but whatever took its place may name the same chunks.
+    async fn report(
+        &self,
+        group: &[Page],
+        damaged: BTreeMap<&Need, Vec<Damage>>,
+    ) -> Result<Vec<Page>> {
+        let mut changed = Vec::new();
         let names_files = !self.visits.lock().is_following;
         let is_harmed = |page: &&Page| page.needs.keys().any(|need| damaged.contains_key(need));
         for page in group.iter().filter(is_harmed) {
-            // What the ledger has let go meanwhile was the collector's to delete.
-            for (need, at) in self.list(page.list).await?.needs {
+            let now = self.list(page.list).await?;
+            if !is_harmed(&&now) {
+                changed.push(now);
+                continue;
+            }
+            for (need, at) in now.needs {
                 let problem = |(file, error): &Damage| Problem {
                     at: at.clone(),
                     file: file.clone().filter(|_| names_files),
@@ -217,7 +241,7 @@ impl Checker<'_> {
                 found.problems.extend(damage.take(room).map(problem));
             }
         }
-        Ok(())
+        Ok(changed)
     }
 
     async fn damaged<'p>(
