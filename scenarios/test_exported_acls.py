@@ -5,14 +5,9 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from harness import BINARY, TRIGGER, Cluster, Result, Scene, known_issue, promise, sh
+from harness import BINARY, TRIGGER, Cluster, Result, Scene, promise, sh
 
 
-@known_issue(
-    harm="wrong answer",
-    text="An `export` into a directory with a default ACL gives every file that ACL, even with"
-    " `--privileged`, and does not say so.",
-)
 def test_an_export_inherits_no_acl(cluster: Cluster) -> None:
     base = cluster.base("echo secret > file; chmod 640 file")
     sh("mkdir team" + "; setfacl -d -m u:4242:rwx team" * TRIGGER, Path())
@@ -21,11 +16,6 @@ def test_an_export_inherits_no_acl(cluster: Cluster) -> None:
     promise(done.code or "system.posix_acl_access" not in os.listxattr("team/out/file"))
 
 
-@known_issue(
-    harm="other",
-    text="An ordinary user's `export` fails at a read-only file that has both an ACL and a"
-    " `user.` attribute.",
-)
 def test_a_user_exports_a_read_only_file_with_an_acl(scene: Scene, cluster: Cluster) -> None:
     script = "echo text > file; setfattr -n user.a -v 1 file; chmod 444 file"
     base = cluster.base(script + "; setfacl -m u:4242:r file" * TRIGGER)

@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use super::root::{Place, Root};
 use super::walk::{Name, Walk};
 use super::{Attributes, OnProgress, Progress, batches, in_parallel};
-use forklog_tree::{Extent, Ino, Inode, Kind, Tree, is_acl};
+use forklog_tree::{ACCESS_ACL, DEFAULT_ACL, Extent, Ino, Inode, Kind, Tree, is_acl};
 
 /// With the size of a batch, this bounds the file data in memory.
 const FETCHES_AT_ONCE: usize = 16;
@@ -67,6 +67,7 @@ pub async fn export(tree: &Tree, top: Ino, dir: &Path, options: ExportOptions) -
 
     // Everything stays private to this user until its bytes are in place.
     std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(unusable)?;
+    remove_acls(dir).map_err(unusable)?;
     let root = Root::open(dir, "export to")?;
     let in_batches = |names: &[Arc<Planned>]| batches(names.to_vec(), |_| 0);
     // The directories go in one batch, since each must wait for the one above it.
@@ -85,6 +86,17 @@ pub async fn export(tree: &Tree, top: Ino, dir: &Path, options: ExportOptions) -
     exported.restricted.sort();
     exported.restricted.dedup();
     Ok(exported)
+}
+
+/// Whatever is made in `dir` would inherit them, as `dir` may have.
+fn remove_acls(dir: &Path) -> io::Result<()> {
+    for name in [DEFAULT_ACL, ACCESS_ACL] {
+        // Removing needs rights that reading does not, even where there is nothing to remove.
+        if fs::getxattr(dir, name, &mut [0; 0][..]).is_ok() {
+            fs::removexattr(dir, name)?;
+        }
+    }
+    Ok(())
 }
 
 /// Every name in depth-first order, starting with `top`.
@@ -205,7 +217,10 @@ fn finish_all(root: &Root, names: &[Arc<Planned>], privileged: bool) -> Result<V
                 }
                 outcome => outcome?,
             }
-            for (name, value) in &attributes.xattrs {
+            // An ACL may take away this user's right to set the others.
+            let (acls, others): (Vec<_>, Vec<_>) =
+                attributes.xattrs.iter().partition(|(name, _)| is_acl(name));
+            for (name, value) in others.into_iter().chain(acls) {
                 match fs::lsetxattr(place.proc_path(), &name[..], value, XattrFlags::empty()) {
                     // A mount holds more than ext4 does, and some file systems hold none. Dropping
                     // an ACL would give the file's group what only its mask had.

@@ -62,9 +62,7 @@ pub(super) async fn replacements(
     let mut replacements = Replacements::new();
     // An image is the root of its container, so none of its paths leads out.
     if !draft.is_image {
-        if options.at.is_none() {
-            venvs::check(draft, contents, &at).await?;
-        }
+        venvs::check(draft, contents, options.at.as_ref()).await?;
         replacements = git_links::confine(draft, contents, &at).await?;
     }
     if let Some(owner) = options.refresh_git_index {

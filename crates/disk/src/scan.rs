@@ -41,6 +41,30 @@ pub(super) struct Found {
 
 /// The top directory, and then the contents of each directory together, in depth-first order.
 pub(super) async fn scan(root: &Arc<Root>) -> Result<Vec<Found>> {
+    let all = walk(root).await?;
+    require_same_names(root, &all).await?;
+    Ok(compute(move || in_order(all)).await)
+}
+
+/// A file that moved from a directory that was yet to be listed to one that had been is in neither
+/// listing. If no directory has changed since its own, they all held at one moment.
+async fn require_same_names(root: &Arc<Root>, all: &[Found]) -> Result<()> {
+    let dirs = all.iter().filter(|found| found.inode.kind == Kind::Directory);
+    let dirs = Vec::from_iter(dirs.map(|it| (it.location.clone(), it.identity, it.inode)));
+    let (root, batches) = (root.clone(), dirs.chunks(NAMES_PER_BATCH).map(<[_]>::to_vec).collect());
+    let check = move |batch: Vec<(Location, _, Inode)>| {
+        let mut cursor = root.cursor();
+        batch.iter().try_for_each(|(location, identity, inode)| {
+            cursor.at(location, |place| {
+                let now = fs::statat(place.dir, place.name, AtFlags::SYMLINK_NOFOLLOW)?;
+                require_unchanged(&now, *identity, inode)
+            })
+        })
+    };
+    in_parallel(batches, check).try_collect().await
+}
+
+async fn walk(root: &Arc<Root>) -> Result<Vec<Found>> {
     let mut all = Vec::new();
     let mut pending = vec![Location::default()];
     while !pending.is_empty() {
@@ -53,7 +77,7 @@ pub(super) async fn scan(root: &Arc<Root>) -> Result<Vec<Found>> {
             pending.extend(left);
         }
     }
-    Ok(compute(move || in_order(all)).await)
+    Ok(all)
 }
 
 /// Also returns the names that it came upon and left for later.
@@ -239,13 +263,40 @@ impl Found {
     }
 
     fn check_unchanged(&self, file: &File) -> io::Result<()> {
-        let (now, Inode { size, mtime, ctime, kind, .. }) = (fs::fstat(file)?, self.inode);
-        let time = |seconds, nanos| Timestamp { seconds, nanos: nanos as u32 };
-        let times = [time(now.st_mtime, now.st_mtime_nsec), time(now.st_ctime, now.st_ctime_nsec)];
-        let has_size = kind != Kind::File || now.st_size as u64 == size;
-        match has_size && (now.st_dev, now.st_ino) == self.identity && times == [mtime, ctime] {
-            true => Ok(()),
-            false => Err(io::Error::other("it changed during the import")),
-        }
+        require_unchanged(&fs::fstat(file)?, self.identity, &self.inode)
+    }
+}
+
+fn require_unchanged(now: &fs::Stat, identity: (u64, u64), inode: &Inode) -> io::Result<()> {
+    let Inode { size, mtime, ctime, kind, .. } = *inode;
+    let time = |seconds, nanos| Timestamp { seconds, nanos: nanos as u32 };
+    let times = [time(now.st_mtime, now.st_mtime_nsec), time(now.st_ctime, now.st_ctime_nsec)];
+    let has_size = kind != Kind::File || now.st_size as u64 == size;
+    match has_size && (now.st_dev, now.st_ino) == identity && times == [mtime, ctime] {
+        true => Ok(()),
+        false => Err(io::Error::other("it changed during the import")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_name_that_arrives_after_its_directory_was_listed_fails_the_scan() {
+        let top = tempfile::tempdir().unwrap();
+        let done = top.path().join("done");
+        std::fs::create_dir(&done).unwrap();
+        // The change must show however coarse the file system's clock is.
+        File::open(&done).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        let root = Root::open(top.path(), "import").unwrap();
+        let all = walk(&root).await.unwrap();
+        require_same_names(&root, &all).await.unwrap();
+
+        File::create(done.join("moved")).unwrap();
+        let error = require_same_names(&root, &all).await.unwrap_err();
+        assert!(error.message.ends_with("done\": it changed during the import"), "{error}");
     }
 }

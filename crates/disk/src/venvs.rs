@@ -18,7 +18,7 @@ const SCRIPT_BYTES_MAX: u64 = 64 << 10;
 const READS_AT_ONCE: usize = 32;
 
 /// A kind of file that records a path.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Record {
     Script,
     /// A `.pth` file lists directories to import from.
@@ -29,7 +29,12 @@ enum Record {
     DirectUrl,
 }
 
-pub(super) async fn check(draft: &Draft, contents: &impl Contents, at: &FixedPath) -> Result<()> {
+pub(super) async fn check(
+    draft: &Draft,
+    contents: &impl Contents,
+    given: Option<&FixedPath>,
+) -> Result<()> {
+    let at = &given.cloned().unwrap_or_default();
     for env in [&b"pyvenv.cfg"[..], b"conda-meta"].map(|name| draft.holders_of(name)).concat() {
         let env_path = &draft.path_of(env);
         let check = |(file, record): (Ino, Record)| async move {
@@ -48,7 +53,9 @@ pub(super) async fn check(draft: &Draft, contents: &impl Contents, at: &FixedPat
                  the environment was made, as in --at \"$PWD\"; or remove the environment",
             ))
         };
-        let checks = stream::iter(records_in(draft, env)).map(check);
+        // Whoever gives the path may also mean to use sources that lie outside it.
+        let is_due = |(_, record): &(Ino, Record)| given.is_none() || *record == Record::Script;
+        let checks = stream::iter(records_in(draft, env).into_iter().filter(is_due)).map(check);
         checks.buffered(READS_AT_ONCE).try_collect::<()>().await?;
     }
     Ok(())

@@ -26,7 +26,20 @@ async fn an_environment_that_names_the_original_needs_a_fixed_path() {
             assert!(record == real || error.message.contains("\"/home/my project"), "{error}");
             assert!(error.hint.unwrap().contains("--at"));
         }
-        assert!(both_imports(source.path(), at(source.path())).await.iter().all(Result::is_ok));
+        let made_at = if record == real { source.path() } else { Path::new("/home/my project") };
+        assert!(both_imports(source.path(), at(made_at)).await.iter().all(Result::is_ok));
+    }
+}
+
+#[tokio::test]
+async fn an_environment_needs_the_fixed_path_that_it_was_made_at() {
+    for (index, record) in RECORDS.into_iter().enumerate() {
+        let source = made_by(&format!("top=/home/project; {SITE}; {record}"));
+        // The others name sources, which may be meant to lie elsewhere.
+        let names_itself = index < 5;
+        for outcome in both_imports(source.path(), at(Path::new("/home/porject"))).await {
+            assert_eq!(outcome.is_err(), names_itself, "{record}");
+        }
     }
 }
 
