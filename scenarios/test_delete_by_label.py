@@ -1,27 +1,49 @@
-"""`delete --label` says truly what it changed."""
+"""A deletion of many sessions says truly what it changed."""
 
-from harness import TRIGGER, Cluster, Scene, known_issue, promise
+import threading
+
+import pytest
+
+import forklog
+from harness import TRIGGER, Cluster, Scene, promise
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If a session is resumed during `delete --label`, the command deletes others and then"
-    " exits with 3, which says that nothing changed.",
-)
-def test_a_refused_delete_by_label_deleted_nothing(scene: Scene, cluster: Cluster) -> None:
+def url_that_resumes(session: str, scene: Scene, cluster: Cluster) -> str:
+    """It holds back every copy of the session's deletion until the session is mounted."""
+    link, turn, mounts = scene.link(cluster.url), threading.Lock(), []
+
+    def resume_before_its_deletion(data: bytes) -> None:
+        # Only a deletion is numbered.
+        if TRIGGER and session.encode() in data and b'"attempt"' in data:
+            with turn:
+                if not mounts:
+                    mounts.append(cluster.resume(session))
+
+    link.watch = resume_before_its_deletion
+    return link.url
+
+
+@pytest.mark.parametrize("by", ["label", "ids", "python"])
+def test_a_refused_deletion_deleted_nothing(scene: Scene, cluster: Cluster, by: str) -> None:
     def labelled() -> list[str]:
         return [it["session"] for it in cluster.call("list", "--label=run=1")["sessions"]]
 
     cluster.call("fork", cluster.create(), "-n", 4, "--label=run=1")
-    children, link, mounts = labelled(), scene.link(cluster.url), []
+    children = labelled()
+    url = url_that_resumes(children[-1], scene, cluster)
 
-    def resume_before_its_deletion(data: bytes) -> None:
-        if children[-1].encode() in data and not mounts:
-            mounts.append(cluster.resume(children[-1]))
+    def delete() -> str:
+        if by != "python":
+            named = children if by == "ids" else ["--label=run=1"]
+            return cluster.run(*cluster.through(url), "--json", "delete", *named).kind
+        client = cluster.client(url, token=cluster.admin_token)
+        with client, pytest.raises(forklog.ForklogError) as raised:
+            client.delete_labelled({"run": "1"})
+        return raised.value.kind
 
-    link.watch = resume_before_its_deletion
-    if not TRIGGER:
-        mounts.append(cluster.resume(children[-1]))
-    done = cluster.run(*cluster.through(link.url), "delete", "--label=run=1")
-    assert mounts, done
-    promise(done.code != 3 or labelled() == children, (done, labelled()))
+    if TRIGGER:
+        promise(delete() == "unavailable")
+    else:
+        cluster.resume(children[-1])
+    promise(delete() == "held")
+    promise(labelled() == (children[-1:] if TRIGGER else children))

@@ -22,6 +22,7 @@ use forklog_protocol::{Address, Call, Servers};
 
 pub use endpoint::{ClusterDir, Endpoint, addresses};
 pub use import::Import;
+pub use lifetimes::{delete_each, stopped_after};
 pub use mount::{Found, LEASE_VARIABLE, WORKSPACE_VARIABLE, find_mount};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use forklog_core::{Error, LeaseId, Result, SessionId};
 use forklog_protocol::api::{Delete, Labels, ListSessions, Renew, Renewed, SessionInfo};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 
 use crate::Client;
 
@@ -31,16 +32,29 @@ impl Client {
     }
 
     /// Deletes every session that has all of `labels`, forks that are made meanwhile included.
-    /// Without `force` it is `Held`, and deletes none, if one of them is mounted when it begins.
+    /// Without `force` it is `Held`, and deletes none, if one of them is mounted when it begins. A
+    /// refusal that comes after the first deletion is `Unavailable`.
     pub async fn delete_labelled(&self, labels: &Labels, force: bool) -> Result<Vec<SessionId>> {
         if labels.is_empty() {
             return Err(Error::invalid("every session has all of no labels; give one at least"));
         }
         let mut deleted = Vec::new();
+        match self.delete_until_none(labels, force, &mut deleted).await {
+            Ok(()) => Ok(deleted),
+            Err(error) => Err(stopped_after(deleted.len(), error)),
+        }
+    }
+
+    async fn delete_until_none(
+        &self,
+        labels: &Labels,
+        force: bool,
+        deleted: &mut Vec<SessionId>,
+    ) -> Result<()> {
         loop {
             let found = self.labelled(labels).await?;
             if found.is_empty() {
-                return Ok(deleted);
+                return Ok(());
             }
             let held = |it: &SessionInfo| it.holder.clone().filter(|holder| holder.live && !force);
             if let Some(holder) = found.iter().find_map(held) {
@@ -51,11 +65,10 @@ impl Client {
                 ))
                 .with_hint("--force ends the leases first"));
             }
-            let ids = Vec::from_iter(found.iter().map(|info| info.session));
-            let delete = |session| async move { self.call(&Delete { session, force }).await };
-            let deletes = stream::iter(ids.clone()).map(delete).buffered(DELETES_AT_ONCE);
-            deletes.try_for_each(|_| async { Ok(()) }).await?;
-            deleted.extend(ids);
+            let delete = |&SessionInfo { session, .. }| async move {
+                self.call(&Delete { session, force }).await.map(|_| session)
+            };
+            delete_each(&found, delete, deleted).await?;
         }
     }
 
@@ -71,4 +84,36 @@ impl Client {
             }
         }
     }
+}
+
+/// Runs many deletions at once, and adds their results to `deleted` in order. After an error it
+/// begins no more, but waits for those that have begun, so that none happens unseen.
+pub async fn delete_each<'a, I, T, F: Future<Output = Result<T>>>(
+    items: &'a [I],
+    mut delete: impl FnMut(&'a I) -> F,
+    deleted: &mut Vec<T>,
+) -> Result<()> {
+    let (mut waiting, mut running, mut outcome) = (items.iter(), FuturesOrdered::new(), Ok(()));
+    loop {
+        let room = if outcome.is_ok() { DELETES_AT_ONCE - running.len() } else { 0 };
+        for item in waiting.by_ref().take(room) {
+            running.push_back(delete(item));
+        }
+        match running.next().await {
+            Some(Ok(done)) => deleted.push(done),
+            // A deletion whose outcome is unknown outweighs any refusal.
+            Some(Err(error)) if outcome.is_ok() || error.is_retryable() => outcome = Err(error),
+            Some(Err(_)) => {}
+            None => return outcome,
+        }
+    }
+}
+
+/// The error of a request that had made `count` deletions. A refusal would say that nothing changed.
+pub fn stopped_after(count: usize, error: Error) -> Error {
+    if count == 0 {
+        return error;
+    }
+    Error::unavailable(format!("{count} were deleted, and then: {error}"))
+        .with_hint(error.hint.unwrap_or_else(|| "run it again for the rest".into()))
 }

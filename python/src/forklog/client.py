@@ -375,10 +375,21 @@ class AsyncClient:
         """Deletes every session that has all of `labels`, and returns their ids.
 
         Without `force` it raises `Held`, and deletes none, if one is mounted when it begins.
+        A refusal that comes after the first deletion raises `Unavailable`.
         """
         if not labels:
             raise Invalid("every session has all of no labels", "give one at least")
         deleted: list[str] = []
+        try:
+            await self._delete_until_none(labels, force, deleted)
+        except ForklogError as error:
+            if not deleted:
+                raise
+            message = f"{len(deleted)} were deleted, and then: {error.message}"
+            raise Unavailable(message, error.hint or "call it again for the rest") from error
+        return deleted
+
+    async def _delete_until_none(self, labels: Labels, force: bool, deleted: list[str]) -> None:
         # Forks inherit labels, so more may have been made meanwhile.
         while found := [info async for info in self.sessions(labels)]:
             for info in found:
@@ -387,9 +398,12 @@ class AsyncClient:
                     raise Held(message, "`force=True` ends the leases first")
             for start in range(0, len(found), DELETES_AT_ONCE):
                 batch = [info.session for info in found[start : start + DELETES_AT_ONCE]]
-                await asyncio.gather(*(self.delete(session, force=force) for session in batch))
-                deleted += batch
-        return deleted
+                calls = [self.delete(session, force=force) for session in batch]
+                outcomes = await asyncio.gather(*calls, return_exceptions=True)
+                deleted += [it for it, error in zip(batch, outcomes, strict=True) if error is None]
+                # A deletion whose outcome is unknown outweighs any refusal.
+                if errors := [error for error in outcomes if error is not None]:
+                    raise max(errors, key=lambda error: isinstance(error, Unavailable))
 
     async def delete_base(self, base: str) -> None:
         """Deletes a base that no session uses."""

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use forklog_client::Client;
+use forklog_client::{Client, delete_each, stopped_after};
 use forklog_core::{BaseId, ErrorKind, Result, SessionId};
 use forklog_protocol::api::{Delete, DeleteBase, Deleted, ListSessions, Show, ShowBase};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,8 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::flags::Labels;
 use crate::report::Report;
 
-/// Enough for many deletions to share each commit.
-const AT_ONCE: usize = 64;
+const LOOKUPS_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
 pub struct DeleteArgs {
@@ -29,6 +28,8 @@ pub struct DeleteArgs {
 /// first, so that a refusal finds nothing changed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
+    /// Only a deletion tells what is already deleted from what never was, and it changes nothing.
+    Absent,
     Doubtful,
     Session,
     /// After the sessions, which may be the last to use it.
@@ -58,16 +59,15 @@ impl DeleteArgs {
         let mut order: Vec<_> = turns.into_iter().zip(self.names.iter().enumerate()).collect();
         order.sort();
 
-        let mut deleted = vec![String::new(); order.len()];
+        let (mut deleted, mut count) = (vec![String::new(); order.len()], 0);
         for group in order.chunk_by(|a, b| a.0 == b.0) {
-            let ids = each(group, |(_, (_, name))| delete(client, name, force)).await.map_err(
-                |error| match group[0].0 > Turn::Session
-                    && order.iter().any(|it| it.0 == Turn::Session)
-                {
-                    true => error.with_hint("the sessions that were named are deleted"),
-                    false => error,
-                },
-            )?;
+            let mut ids = Vec::new();
+            let outcome =
+                delete_each(group, |(_, (_, name))| delete(client, name, force), &mut ids).await;
+            if group[0].0 != Turn::Absent {
+                count += ids.len();
+            }
+            outcome.map_err(|error| stopped_after(count, error))?;
             group.iter().zip(ids).for_each(|((_, (index, _)), id)| deleted[*index] = id);
         }
         Ok(Report::lines(&Deleted { deleted: deleted.clone() }, deleted))
@@ -78,7 +78,7 @@ async fn each<'a, I, T, F: Future<Output = Result<T>>>(
     items: &'a [I],
     work: impl FnMut(&'a I) -> F,
 ) -> Result<Vec<T>> {
-    stream::iter(items).map(work).buffered(AT_ONCE).try_collect().await
+    stream::iter(items).map(work).buffered(LOOKUPS_AT_ONCE).try_collect().await
 }
 
 async fn turn_of(client: &Client, name: &str, force: bool) -> Result<Turn> {
@@ -91,9 +91,8 @@ async fn turn_of(client: &Client, name: &str, force: bool) -> Result<Turn> {
             client.call(&ShowBase { base: name.to_owned() }).await.map(|it| Turn::Base(it.base))
         }
     };
-    // Only a deletion tells what is already deleted from what never was.
     turn.or_else(
-        |error| if error.kind == ErrorKind::NotFound { Ok(Turn::Doubtful) } else { Err(error) },
+        |error| if error.kind == ErrorKind::NotFound { Ok(Turn::Absent) } else { Err(error) },
     )
 }
 
