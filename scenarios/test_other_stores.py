@@ -1,12 +1,13 @@
 """Nodes that are given another store than the rest of their cluster."""
 
 import signal
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
 from buckets import Bucket, Node
-from harness import PATIENCE, TRIGGER, Scene, eventually, promise, sh, within
+from harness import PATIENCE, TRIGGER, Reply, Request, Scene, eventually, promise, sh, within
 
 SAVE = "head -c 1M /dev/urandom > result; sync result; cksum < result"
 
@@ -94,3 +95,17 @@ def test_an_outage_of_the_store_undoes_no_proof(scene: Scene) -> None:
     with cluster.frozen("store"):
         drained = cluster.run("cluster", "drain", "host-0", "--timeout=30")
     promise(drained.code == 0 and mount.lease in drained.out, drained)
+
+
+@pytest.mark.parametrize("says", ['expiry-date="Fri, 1 Jan 2100 00:00:00 GMT"', "NotImplemented"])
+def test_a_bucket_that_expires_objects_is_refused(scene: Scene, says: str) -> None:
+    def add_header(request: Request) -> Reply:
+        reply = request.forward()
+        return replace(reply, headers=reply.headers | {"x-amz-expiration": says})
+
+    store, cluster = scene.store(), scene.cluster()
+    proxy = scene.proxy(store.url)
+    proxy.rule = add_header
+    cluster.environment |= store.keys
+    up = cluster.run("cluster", "up", "--servers=1", "--hosts=1", f"--store={proxy.url}/forklog")
+    promise(up.code == 0 if says == "NotImplemented" else "lifecycle rule" in up.err, up)

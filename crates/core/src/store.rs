@@ -7,6 +7,10 @@ use bytes::Bytes;
 
 use crate::Result;
 
+/// A starting server tries its store on keys under this. A store refuses to write one if it would
+/// then expire by a rule of the bucket, as the cluster's other objects would.
+pub const TRIAL_PREFIX: &str = "cluster/checks/";
+
 /// An object's entity tag.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Version(pub String);

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use forklog_core::flow::Progress;
-use forklog_core::{Error, Result};
+use forklog_core::{Error, Result, TRIAL_PREFIX};
 use futures::{TryStreamExt, stream};
 use http_body_util::BodyExt;
 use object_store::ClientOptions;
@@ -27,6 +27,9 @@ use crate::StoreArgs;
 const IDLE_MAX: Duration = Duration::from_secs(15);
 /// An upload reports progress each time that its connection takes this much more.
 const PIECE_BYTES: usize = 128 << 10;
+
+/// The code of a [`Refusal`] that stands for a trial write which the store says that it will expire.
+pub const WOULD_EXPIRE: &str = "with an expiry date";
 
 #[derive(Debug, thiserror::Error)]
 #[error("status {status} {code}")]
@@ -120,11 +123,17 @@ impl HttpService for Http {
         // every refusal may already have picked it, and a read is safe to send again.
         let again = (request.method() == reqwest::Method::GET).then(|| request.clone());
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
+        let is_trial =
+            request.method() == reqwest::Method::PUT && request.uri().path().contains(TRIAL_PREFIX);
         let is_stale = |kind| matches!(kind, HttpErrorKind::Request | HttpErrorKind::Interrupted);
         let response = match (self.send(request).await, again) {
             (Err(error), Some(again)) if is_stale(error.kind()) => self.send(again).await?,
             (outcome, _) => outcome?,
         };
+        if is_trial && has_expiry_date(&response) {
+            let refusal = Refusal { status: response.status().as_u16(), code: WOULD_EXPIRE.into() };
+            return Err(HttpError::new(HttpErrorKind::Unknown, refusal));
+        }
         if response.status().is_success() {
             return if is_listing { whole_page(response).await } else { Ok(response) };
         }
@@ -134,6 +143,12 @@ impl HttpService for Http {
         let code = element(&body, "Code").to_owned();
         Err(HttpError::new(HttpErrorKind::Unknown, Refusal { status, code }))
     }
+}
+
+/// S3 Express sends the header too, but only says `NotImplemented` in it.
+fn has_expiry_date(response: &HttpResponse) -> bool {
+    let expiration = response.headers().get("x-amz-expiration").and_then(|it| it.to_str().ok());
+    expiration.is_some_and(|it| it.contains("expiry-date"))
 }
 
 /// Refuses what is no page of a listing, or says that more follow and not how to get them.

@@ -16,7 +16,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion};
 use parking_lot::Mutex;
 
-use crate::http::{Http, Refusal, causes};
+use crate::http::{Http, Refusal, WOULD_EXPIRE, causes};
 use crate::{Location, StoreArgs, identity};
 
 /// Fifty times the p99 of a small request.
@@ -154,6 +154,9 @@ impl S3Store {
             Some((_, "NoSuchBucket")) => {
                 Error::invalid(message).with_hint("create the bucket, or correct --store")
             }
+            Some((_, WOULD_EXPIRE)) => Error::invalid(message).with_hint(
+                "a lifecycle rule would delete the cluster's data; keep it off this prefix",
+            ),
             // A machine that wakes from a pause has an old clock, but only for a moment.
             Some((_, "RequestTimeTooSkewed")) => {
                 Error::unavailable(message).with_hint("check this machine's clock")

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::retry::{hedge, retry};
-use forklog_core::{Condition, Env, Error, PutOutcome, Result, Store, Version};
+use forklog_core::{Condition, Env, Error, PutOutcome, Result, Store, TRIAL_PREFIX, Version};
 use futures::future::{join, try_join3, try_join4};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -22,7 +22,6 @@ use tokio::time::timeout;
 
 use super::START_TIMEOUT;
 
-const PREFIX: &str = "cluster/checks/";
 /// MinIO with two pools fails about one race in three, and so passes this many once in 10^11.
 const CREATE_RACES: usize = 64;
 const SWAP_RACES: usize = 16;
@@ -40,7 +39,7 @@ const ORIGINAL: &[u8] = b"0123456789";
 
 /// Tries conditional writes, ranges, listings and deletes, on keys of its own.
 pub async fn require_sound_store(store: &dyn Store, env: &Env) -> Result<()> {
-    let prefix = format!("{PREFIX}{:016x}/", env.random());
+    let prefix = format!("{TRIAL_PREFIX}{:016x}/", env.random());
     let check = Check { store, prefix, keys: Mutex::default() };
     let outcome = try_join3(
         repeat(CREATE_RACES, || check.race_creates()),
