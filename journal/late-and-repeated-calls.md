@@ -41,7 +41,7 @@ Five things stop a copy:
 | `import/write` | id | finds [equal bytes](bugs/import-corrupts-its-own-base.md) | `fenced` once the import is over. A stray pack is collected. |
 | `import/finish` | id, key | gives the same base | The same, and `fenced` after its delete. A refusal closes the import. |
 | `import/touch`, `import/share`, `import/index` | id | changes nothing more | Refused once the import is over, or its base gone. |
-| `cluster/drain` | | sets the same state | **A late `--undo` reopens a host that has been drained again.** |
+| `cluster/drain` | series | changes nothing, and gives the current state | The host carries out only the first copy of a series. |
 | `cluster/add-shards` | | changes nothing | Names a total, and is refused if there are more by then. |
 | `gc`, `check` | | runs again | The same. Neither touches what is retained. |
 | `show`, `show-base`, `list`, `list-bases`, `log`, `graph`, `ls`, `cat`, `diff`, `get`, `exec/read`, `du`, `usage`, `unsaved`, `hosts`, `cluster/status`, `check/progress`, `files/open`, `files/chunks`, `pack/read` | | reads again | The same. One of a bare session also has its holder save. |
@@ -69,7 +69,7 @@ A copy that its caller did not number has only the guards that need no series. A
 | `mount/flush` | Saves again. | Gets the lease's ending. One that overtakes its `mount/open` by over 0.5 s ends that lease before it has a write. |
 | `mount/revoke`, and a lease in a heartbeat's reply | Does nothing. | Is sent only for an end that is committed, and so is always true. |
 | `mount/shim` | As the call that it carries. | The same. |
-| `mount/drain` | As `cluster/drain`. | The same. |
+| `mount/set-draining` | As `cluster/drain`. | The same. `mount/drain`, which earlier releases use, has no series. |
 | `mount/prepare`, `mount/start-containers` | Hints. | Hints. |
 | `mount/probe`, `mount/status` | Read. | Read. |
 

@@ -87,17 +87,19 @@ class Node:
         return cls._start(cluster, "server", name, url or _beside(cluster, 0), f"--store={store}")
 
     @classmethod
-    def host(cls, cluster: Cluster, name: str, *flags: str) -> "Node":
+    def host(cls, cluster: Cluster, name: str, *flags: str, program: object = BINARY) -> "Node":
         own = [f"--servers={cluster.address('server-0')}", f"--mount-dir={name}"]
-        return cls._start(cluster, "host", name, _beside(cluster, 1), *own, *flags)
+        return cls._start(cluster, "host", name, _beside(cluster, 1), *own, *flags, program=program)
 
     @classmethod
-    def _start(cls, cluster: Cluster, role: str, name: str, url: str, *flags: str) -> "Node":
+    def _start(
+        cls, cluster: Cluster, role: str, name: str, url: str, *flags: str, program: object = BINARY
+    ) -> "Node":
         credentials = cluster.directory / "nodes" / f"{role}-0" / "credentials"
         own = [f"--name={name}", f"--credentials={credentials}", f"--listen={urlsplit(url).netloc}"]
         with (cluster.scene.directory / f"{name}.log").open("w") as log:
             options = {"env": cluster.environment, "stdout": log, "stderr": log}
-            return cls(cluster.scene.spawn(BINARY, role, *own, *flags, **options), url)
+            return cls(cluster.scene.spawn(program, role, *own, *flags, **options), url)
 
     def is_ready(self) -> bool:
         with closing(http.client.HTTPConnection(urlsplit(self.url).netloc)) as connection:

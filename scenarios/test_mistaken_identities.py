@@ -1,16 +1,12 @@
 """A call reaches only the cluster, host or family that it was meant for, and only if accepted."""
 
+import json
 import shutil
 from pathlib import Path
 
-from harness import BINARY, TRIGGER, Cluster, Scene, eventually, known_issue, promise
+from harness import BINARY, TRIGGER, Cluster, Scene, eventually, known_issue, promise, sh
 
 
-@known_issue(
-    harm="loss",
-    text="With `--url` naming one cluster, `sync PATH` or `pause PATH` of another cluster's mount"
-    " succeeds on an unrelated lease with the same id, and saves nothing.",
-)
 def test_a_path_is_never_taken_for_another_clusters_lease(scene: Scene) -> None:
     own, other = scene.up(), scene.up(name="other")
     mount, twin = own.resume(), other.resume()
@@ -20,11 +16,28 @@ def test_a_path_is_never_taken_for_another_clusters_lease(scene: Scene) -> None:
     promise(other.call("show", twin.session)["holder"], done)
 
 
-@known_issue(
-    harm="security",
-    text="After a restore, ids are given out again, so a family token from after the backup reaches"
-    " another namespace's new sessions.",
-)
+def test_only_the_named_clusters_mount_is_saved_or_entered(scene: Scene) -> None:
+    own, other = scene.up(), scene.up(name="other")
+    mount, twin = own.resume(), other.resume()
+    other.call("pause", twin.lease)
+    sh(f"mkdir bind; mount --bind {mount.path} bind", Path())
+
+    def kinds(cluster: Cluster, *commands: list[object]) -> set[str]:
+        # The host does not know this address, so only the servers can tell.
+        flags = [*cluster.through(scene.link(cluster.url).url), "--json"]
+        return {own.run(*flags, *words, env=scene.environment).kind for words in commands}
+
+    commands = [["sync", mount.path], ["sync", "bind"], ["pause", mount.path]]
+    assert kinds(own, *commands[:2]) == {"ok"}
+    promise(kinds(other, *commands) == {"not_found"})
+    # Other tests' clusters may have this id too, which makes it `invalid`.
+    promise(kinds(other, ["enter", mount.lease, "--", "true"]) <= {"not_found", "invalid"})
+    sh("umount bind", Path())
+    own.call("cluster", "kill", "host-0")
+    promise(kinds(other, commands[2]) == {"not_found"})
+    promise(kinds(own, commands[2]) == {"fenced"})
+
+
 def test_a_restore_gives_a_family_token_no_other_family(scene: Scene) -> None:
     cluster = scene.up()
     bucket = cluster.directory / "nodes/store/disk"
@@ -52,12 +65,9 @@ def test_a_restore_gives_a_family_token_no_other_family(scene: Scene) -> None:
     cluster.call("cluster", "up")
     read = cluster.run("cat", session_of("b"), "secret", **family)
     promise(read.out != "b", read)
+    promise(TRIGGER or cluster.run("cat", first, "secret", **family).out == "a")
 
 
-@known_issue(
-    harm="wrong answer",
-    text="`cluster drain` of a dead host drains whichever host now has its address.",
-)
 def test_a_drain_reaches_only_the_named_host(scene: Scene, cluster: Cluster) -> None:
     words = Path(f"/proc/{cluster.pid('host-0')}/cmdline").read_text().split("\0")[1:-1]
     words[words.index("--name") + 1] = "heir"
@@ -87,3 +97,12 @@ def test_a_refused_resume_changes_no_owner(cluster: Cluster) -> None:
     forked = cluster.run("fork", mount.session, "--resume")
     assert forked.code in (0, 2), forked
     promise(forked.code == 0, forked)
+
+
+def test_a_late_copy_of_an_undo_ends_no_later_drain(scene: Scene, cluster: Cluster) -> None:
+    link, sent = scene.link(cluster.url), bytearray()
+    link.watch = sent.extend
+    cluster.call(*cluster.through(link.url), "cluster", "drain", "host-0", "--undo")
+    undo, _ = json.JSONDecoder().raw_decode(sent[sent.index(b'{"host"') :].decode("latin-1"))
+    cluster.call("cluster", "drain", "host-0", "--wait")
+    promise(cluster.post("cluster/drain", json=undo).json()["draining"])

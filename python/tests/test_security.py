@@ -14,7 +14,7 @@ import forklog
 
 READS = """list show log graph list-bases show-base ls cat diff check export hosts unsaved
     cluster/status files/open files/chunks pack/read du get check/progress
-    cluster/strangers"""
+    cluster/strangers is-own-mount"""
 WRITES = """create resume sync pause fork spawn merge delete delete-base trim gc
     import import/begin import/write import/touch import/finish
     import/share import/index pull commit renew renew-many

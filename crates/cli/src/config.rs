@@ -4,7 +4,8 @@
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
-use clap::{ArgAction, Command};
+use clap::parser::ValueSource;
+use clap::{Arg, ArgAction, ArgMatches, Command};
 use forklog_core::{Error, Result};
 use toml::{Table, Value};
 
@@ -19,34 +20,47 @@ pub fn find(words: &[OsString]) -> Option<PathBuf> {
     named.or_else(from_env).map(PathBuf::from).or_else(users)
 }
 
-pub fn apply(command: Command, path: &Path) -> Result<Command> {
+pub fn apply(command: Command, path: &Path, words: &[OsString]) -> Result<Command> {
     let invalid = |cause: String| Error::invalid(format!("{}: {}", path.display(), cause.trim()));
     let text = forklog_core::text::read_text(path).map_err(|cause| invalid(cause.to_string()))?;
     let table = text.parse::<Table>().map_err(|cause| {
         let before = &text.as_bytes()[..cause.span().map_or(0, |span| span.start)];
         invalid(format!("line {}: {}", before.split(|&it| it == b'\n').count(), cause.message()))
     })?;
-    with_defaults(command, &table, "").map_err(invalid)
+    let given = command.clone().ignore_errors(true).try_get_matches_from(words).ok();
+    with_defaults(command, &table, "", given.as_ref()).map_err(invalid)
 }
 
 /// A table is named after a subcommand, as in `[host]` or `[cluster.up]`.
-fn with_defaults(mut command: Command, table: &Table, section: &str) -> Result<Command, String> {
+fn with_defaults(
+    mut command: Command,
+    table: &Table,
+    section: &str,
+    given: Option<&ArgMatches>,
+) -> Result<Command, String> {
     for (name, value) in table {
         let setting = format!("{section}{name}");
         command = match value {
             Value::Table(inner) => {
                 let unknown = || format!("[{setting}] is not a command");
                 let subcommand = command.find_subcommand(name).ok_or_else(unknown)?.clone();
-                let subcommand = with_defaults(subcommand, inner, &format!("{setting}."))?;
+                let given = given.and_then(|given| given.subcommand_matches(name));
+                let subcommand = with_defaults(subcommand, inner, &format!("{setting}."), given)?;
                 command.mut_subcommand(name, |_| subcommand)
             }
-            _ => with_default(command, name, value).map_err(|why| format!("`{setting}` {why}"))?,
+            _ => with_default(command, name, value, given)
+                .map_err(|why| format!("`{setting}` {why}"))?,
         };
     }
     Ok(command)
 }
 
-fn with_default(command: Command, name: &str, value: &Value) -> Result<Command, String> {
+fn with_default(
+    command: Command,
+    name: &str,
+    value: &Value,
+    given: Option<&ArgMatches>,
+) -> Result<Command, String> {
     let flag = command.get_arguments().find(|flag| flag.get_long() == Some(name));
     let flag = flag.ok_or_else(|| {
         let names: Vec<_> = command.get_arguments().filter_map(|flag| flag.get_long()).collect();
@@ -61,7 +75,7 @@ fn with_default(command: Command, name: &str, value: &Value) -> Result<Command, 
     };
     // Checked now, since clap takes a bad default for a bug in the program.
     for value in &values {
-        let alone = clap::Arg::new("value").value_parser(flag.get_value_parser().clone());
+        let alone = Arg::new("value").value_parser(flag.get_value_parser().clone());
         let alone = alone.value_delimiter(flag.get_value_delimiter());
         let words = ["forklog", "--", value];
         if let Err(error) = Command::new("forklog").arg(alone).try_get_matches_from(words) {
@@ -69,8 +83,20 @@ fn with_default(command: Command, name: &str, value: &Value) -> Result<Command, 
             return Err(format!("cannot be {value:?}{}", cause.unwrap_or_default()));
         }
     }
+    if given.is_some_and(|given| is_ruled_out(&command, flag, given)) {
+        return Ok(command);
+    }
     let id = flag.get_id().clone();
     Ok(command.mut_arg(id, |flag| flag.required(false).default_values(values)))
+}
+
+/// Whether a flag or a variable was given that cannot go with `flag`. Clap lets any default pass.
+fn is_ruled_out(command: &Command, flag: &Arg, given: &ArgMatches) -> bool {
+    let excludes = |one, other: &Arg| command.get_arg_conflicts_with(one).contains(&other);
+    command.get_arguments().any(|other| {
+        given.value_source(other.get_id().as_str()) > Some(ValueSource::DefaultValue)
+            && (excludes(flag, other) || excludes(other, flag))
+    })
 }
 
 fn text_of(value: &Value) -> String {

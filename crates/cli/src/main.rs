@@ -5,6 +5,7 @@ mod commands;
 mod config;
 mod context;
 mod launch;
+mod nameplate;
 mod nodes;
 mod progress;
 mod report;
@@ -75,7 +76,7 @@ fn is_exec(words: &[OsString]) -> bool {
 
 fn definition(words: &[OsString]) -> Result<clap::Command> {
     match config::find(words) {
-        Some(file) => config::apply(Cli::command(), &file),
+        Some(file) => config::apply(Cli::command(), &file, words),
         None if words.get(1).is_some_and(|word| word == "enter") => Ok(enter_alone()),
         None => Ok(Cli::command()),
     }

@@ -262,11 +262,12 @@ fn a_host_that_is_short_of_descriptors_refuses_new_mounts_and_keeps_saving() {
     assert!(refusal.contains("open files"), "{refusal}");
     let mount_dir = mounts[0].path.ancestors().nth(2).unwrap();
     // Besides one entry for each lease, the first holds the second, and that the host's sockets.
-    // Each lease that has ended leaves a tombstone.
+    // The first also has the host's nameplate, and each lease that has ended leaves a tombstone.
     let dirs = [mount_dir.to_owned(), mount_dir.join(".sandboxes")];
     let count = |dir| {
         let entries = fs::read_dir(dir).unwrap().flatten().filter(|it| it.path() != dirs[1]);
         entries
+            .filter(|it| it.file_name() != ".nameplate")
             .filter(|it| !it.file_type().is_ok_and(|it| it.is_socket() || it.is_symlink()))
             .count()
     };
@@ -290,10 +291,10 @@ fn a_host_with_no_descriptor_left_still_removes_a_mount_whole() {
     cluster.sh(&format!("prlimit --pid {pid} --nofile=8:"));
     cluster.pause(&mount);
     let mount_dir = mount.path.ancestors().nth(2).unwrap();
-    // Only the registry of sandboxes stays, and the lease's tombstone.
+    // Only the registry of sandboxes stays, with the host's nameplate and the lease's tombstone.
     let has_tombstone = || mount.path.parent().unwrap().is_symlink();
     eventually("it is gone", || {
-        (has_tombstone() && fs::read_dir(mount_dir).unwrap().count() == 2).then_some(())
+        (has_tombstone() && fs::read_dir(mount_dir).unwrap().count() == 3).then_some(())
     });
     cluster.sh(&format!("prlimit --pid {pid} --nofile=1024:"));
 }

@@ -9,8 +9,10 @@ use forklog_protocol::Caller;
 
 use crate::{LocalCluster, Node, files};
 
-/// The variables that give a real bucket's keys, as they were at the last `up` that had any.
+/// The variables that give a real bucket's keys, each as it was at the last `up` that had it.
 const STORE_ENV: &str = "store-env.json";
+/// These belong together, so new keys also replace the old ones' session token.
+const KEYS: [&str; 3] = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"];
 /// Nodes look for new credentials once a second.
 const RELOAD_MAX: Duration = Duration::from_millis(2500);
 
@@ -44,11 +46,17 @@ impl LocalCluster {
     pub(crate) fn make_secrets(&self) -> Result<()> {
         let secrets = self.secrets_dir();
         self.issue_tokens(&Authority::open_or_create(&secrets)?)?;
-        let store_env: BTreeMap<_, _> = store_variables().collect();
-        if self.layout.store.is_some() && !store_env.is_empty() {
-            files::write_json(&secrets.join(STORE_ENV), &store_env)?;
+        let mut given: BTreeMap<_, _> = store_variables().collect();
+        if self.layout.store.is_none() || given.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let mut saved = self.saved_store_variables()?;
+        let has_keys = KEYS[..2].iter().all(|name| given.contains_key(*name));
+        let outdated = if has_keys { &mut saved } else { &mut given };
+        outdated.retain(|name, _| !KEYS.contains(&name.as_str()));
+        saved.extend(given);
+        saved.retain(|_, value| !value.is_empty());
+        files::write_json(&secrets.join(STORE_ENV), &saved)
     }
 
     pub(crate) fn saved_store_variables(&self) -> Result<BTreeMap<String, String>> {

@@ -35,6 +35,13 @@ pub struct Timestamp {
     pub nanos: u32,
 }
 
+impl Timestamp {
+    /// Since the Unix epoch, and 0 for any earlier time.
+    pub fn millis(self) -> u64 {
+        u64::try_from(self.seconds).map_or(0, |it| it * 1000 + u64::from(self.nanos / 1_000_000))
+    }
+}
+
 pub type Clock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
 
 #[derive(Clone)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, ErrorKind, LeaseId, Result};
-use forklog_protocol::node::Grant;
+use forklog_protocol::node::{Grant, Trailing};
 use forklog_workspace::WorkspaceState;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedRwLockWriteGuard;
 use tokio::time::timeout;
 
+use crate::drains::Drains;
 use crate::host::Shared;
 use crate::lease::Lease;
 use crate::table::Ending;
@@ -53,6 +54,7 @@ pub struct HostState {
     pub(crate) draining: bool,
     pub(crate) held: Vec<(Grant, Frozen)>,
     pub(crate) ended: Vec<(LeaseId, Ending)>,
+    pub(crate) drains: Trailing<Drains>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -160,6 +162,7 @@ pub async fn prepare(host: &Shared, patience: Duration) -> Result<(HostState, St
             draining: *host.draining.borrow(),
             held: held.into_iter().flatten().filter(is_held).collect(),
             ended: host.table.endings(),
+            drains: Trailing(Some(host.drains.lock().clone())),
         };
         Ok((host_state, standstill))
     };

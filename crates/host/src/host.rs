@@ -5,10 +5,10 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use forklog_core::{Env, Error, LeaseId, Outages, Position, Result};
-use forklog_protocol::api::Owner;
+use forklog_protocol::api::{Draining, Owner};
 use forklog_protocol::node::{
     Drain, Files, Flush, HostReport, HostRun, HostStatus, Mount, Offer, Power, Prepare, Probe,
-    Revoke,
+    Revoke, SetDraining, Trailing,
 };
 use forklog_protocol::{Address, Router, Servers};
 use forklog_tree::Chunks;
@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::drains::Drains;
 use crate::hand_over::{self, HandOvers, HostState, Standstill};
 use crate::hints::{Hints, Peers};
 use crate::lease::{Lease, answer_after};
@@ -74,6 +75,7 @@ pub(crate) struct Shared {
     pub hints: Hints,
     pub table: Table,
     pub draining: watch::Sender<bool>,
+    pub drains: Mutex<Drains>,
     pub power: Mutex<Option<Power>>,
     /// The sequence number of the next heartbeat.
     pub heartbeats: AtomicU64,
@@ -92,8 +94,8 @@ pub(crate) struct Shared {
 impl Host {
     pub fn start(config: Config, parts: Parts) -> Self {
         let (hand_overs, draining, held, ended) = Default::default();
-        let host_state = HostState { run: parts.env.random(), hand_overs, draining, held, ended };
-        Self::with(config, parts, host_state)
+        let (run, drains) = (parts.env.random(), Trailing(None));
+        Self::with(config, parts, HostState { run, hand_overs, draining, held, ended, drains })
     }
 
     /// Carries on where [`hand_over`](Self::hand_over) stopped.
@@ -104,7 +106,7 @@ impl Host {
     }
 
     fn with(config: Config, parts: Parts, host_state: HostState) -> Self {
-        let HostState { run, hand_overs, draining, held, ended } = host_state;
+        let HostState { run, hand_overs, draining, held, ended, drains } = host_state;
         let Parts { env, servers, chunks, mounter, sandboxes, peers } = parts;
         let (name, address) = (config.name.clone(), config.address.clone());
         let shared = Arc::new(Shared {
@@ -117,6 +119,7 @@ impl Host {
             hints: Hints::new(peers),
             table: Table::default(),
             draining: watch::Sender::new(draining),
+            drains: Mutex::new(drains.0.unwrap_or_default()),
             calls: Arc::default(),
             is_sealed: Arc::default(),
             hand_overs: Mutex::new(hand_overs.clone()),
@@ -153,9 +156,11 @@ impl Host {
         let host = self.clone();
         router.on(move |HostStatus {}| std::future::ready(Ok(host.status())));
         let host = self.clone();
+        router.on(move |call: SetDraining| std::future::ready(host.drain(call)));
+        let host = self.clone();
         router.on(move |Drain { draining }| {
-            host.set_draining(draining);
-            std::future::ready(Ok(host.status()))
+            let drained = host.0.admit().map(|_call| host.set_draining(draining));
+            std::future::ready(drained.map(|()| host.status()))
         });
     }
 
@@ -272,6 +277,20 @@ impl Host {
             true => Ok(()),
             false => Err(Error::unavailable(format!("could not save {}", unsaved.join(", ")))),
         }
+    }
+
+    fn drain(&self, SetDraining { host, draining, series }: SetDraining) -> Result<Draining> {
+        if host != self.0.run.name {
+            return Err(SetDraining::astray(&host, &self.0.run.name));
+        }
+        // A successor would not hear of a change that is made during the hand-over.
+        let _call = self.0.admit()?;
+        let mut drains = self.0.drains.lock();
+        if drains.admit(series, draining) {
+            self.set_draining(draining);
+        }
+        // The table also has the leases that are still being mounted.
+        Ok(Draining { host, draining: *self.0.draining.borrow(), leases: self.0.table.ids() })
     }
 
     async fn prepare(self, Prepare { files, mounts }: Prepare) -> Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! It knows nothing of sockets, object stores or kernels: those come in through [`Parts`].
 
+mod drains;
 mod endings;
 mod hand_over;
 mod heartbeat;

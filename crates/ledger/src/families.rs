@@ -6,6 +6,7 @@ use bytes::Bytes;
 use forklog_core::{BaseId, ChunkRef, Error, FamilyId, Namespace, Result};
 use forklog_log::{Txn, WHOLE_GROUP};
 use forklog_protocol::api::Limits;
+use forklog_protocol::node::Trailing;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Digest;
@@ -25,6 +26,10 @@ pub struct Family {
     /// The cluster's default [limits](crate::limits). `None` if no session of the family has any.
     #[serde(skip)]
     pub defaults: Option<Limits>,
+    /// When the server that made it had started, in milliseconds since 1970. It ends the row, where
+    /// an older server passes over it.
+    #[serde(skip)]
+    pub era_ms: Option<u64>,
 }
 
 /// The version of a family's row that goes on with its `defaults`. An older server reads this row
@@ -40,18 +45,20 @@ impl Row for Family {
     }
 
     fn encode(&self) -> Bytes {
+        let era = Trailing(self.era_ms);
         match &self.defaults {
-            Some(defaults) => table::encode_as(VERSION_WITH_LIMITS, &(self, defaults.store())),
-            None => table::encode(self),
+            Some(defaults) => table::encode_as(VERSION_WITH_LIMITS, &(self, defaults.store(), era)),
+            None => table::encode(&(self, era)),
         }
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
         if bytes.first() < Some(&VERSION_WITH_LIMITS) {
-            return table::decode(bytes);
+            let (family, Trailing(era_ms)) = table::decode(bytes)?;
+            return Ok(Self { era_ms, ..family });
         }
-        let (family, defaults) = table::decode_as(VERSION_WITH_LIMITS, bytes)?;
-        Ok(Self { defaults: Some(Limits::load(defaults)), ..family })
+        let (family, defaults, Trailing(era_ms)) = table::decode_as(VERSION_WITH_LIMITS, bytes)?;
+        Ok(Self { defaults: Some(Limits::load(defaults)), era_ms, ..family })
     }
 }
 
@@ -83,6 +90,13 @@ pub async fn was_allocated(from: &impl Reader, family: FamilyId) -> Result<bool>
 /// The family of a session that is known to exist.
 pub async fn get(from: &impl Reader, family: FamilyId) -> Result<Family> {
     from.row(family).await?.ok_or_else(|| Error::corrupt(format!("family {family} is missing")))
+}
+
+/// Records the [era](Family::era_ms) of a family that `txn` has just made.
+pub async fn set_era(txn: &mut Txn, id: FamilyId, era_ms: u64) -> Result<()> {
+    let family = Family { era_ms: Some(era_ms), ..get(txn, id).await? };
+    txn.set(id, &family);
+    Ok(())
 }
 
 /// Adds the family's lock to `txn`, to change the counts in its row. The row is first read into

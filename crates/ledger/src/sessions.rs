@@ -108,9 +108,10 @@ pub async fn create(
     let hold = Hold { point: None, recipe: SnapshotRef::of_root(base_root) };
     txn.set((proxy, user), &Pin { user, holds: vec![hold], runs: Vec::new() });
     txn.set((proxy, user), &Use::WhileFamilyLasts);
+    let (sessions_made, sessions_left, defaults, era_ms) = (FIRST, 1, None, None);
     txn.set(
         family,
-        &Family { base, base_root, sessions_made: FIRST, sessions_left: 1, key, defaults: None },
+        &Family { base, base_root, sessions_made, sessions_left, key, defaults, era_ms },
     );
 
     let id = SessionId { family, number: FIRST };

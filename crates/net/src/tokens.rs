@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{Error, Result};
+use forklog_core::{Env, Error, Result};
 use forklog_protocol::Caller;
 use governor::clock::DefaultClock;
 use jsonwebtoken::{
@@ -45,6 +45,9 @@ struct Claims {
     /// Signatures are deterministic, so without this equal grants would share one allowance.
     #[serde(default)]
     jti: String,
+    /// Only for a family, whose id a restored cluster may give out again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    issued_ms: Option<u64>,
 }
 
 /// Nodes show the other scopes, and nothing may hold up their heartbeats and appends.
@@ -57,7 +60,9 @@ pub fn sign(pkcs8_key: &[u8], Grant { scope, lifetime, rate }: Grant) -> Result<
         return Err(Error::invalid("admin and host tokens have no rate"));
     }
     let exp = lifetime.map(|lifetime| get_current_timestamp().saturating_add(lifetime.as_secs()));
-    let claims = Claims { scope, exp, rate, jti: format!("{:016x}", rand::random::<u64>()) };
+    let issued_ms = matches!(scope, Caller::Family(_)).then(|| Env::real().now().millis());
+    let jti = format!("{:016x}", rand::random::<u64>());
+    let claims = Claims { scope, exp, rate, jti, issued_ms };
     let key = EncodingKey::from_ed_der(pkcs8_key);
     jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &key)
         .map_err(|error| Error::invalid(format!("cannot sign with the token key: {error}")))
@@ -110,7 +115,10 @@ impl Verifier {
             Error::denied("the token is not one of this cluster's")
                 .with_hint("its signing key may have been retired; ask for a new token")
         })?;
-        let claims = token.claims;
+        let mut claims = token.claims;
+        if let Caller::Family(own) = &mut claims.scope {
+            own.issued_ms = claims.issued_ms;
+        }
         let rate = is_limited(claims.scope).then(|| claims.rate.unwrap_or(DEFAULT_RATE));
         let allowance = rate.map(|rate| Allowance::new(rate, DefaultClock::default()));
         Ok(Arc::new(Verified { claims, allowance }))

@@ -14,7 +14,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
 
 use crate::api::{
-    Commit, Create, Delete, DeleteBase, Exec, Fork, Merge, Pull, Put, Resume, Spawn, Trim,
+    Commit, Create, Delete, DeleteBase, DrainHost, Exec, Fork, Merge, Pull, Put, Resume, Spawn,
+    Trim,
 };
 use crate::{Access, Call, Wire};
 
@@ -31,9 +32,9 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    /// The calls that take one: those that a leader may refuse now and allow later, and those that
-    /// go by a base's name.
-    pub const CALLS: [&str; 12] = [
+    /// The calls that take one: those that a leader may refuse now and allow later, those that go
+    /// by a base's name, and one that a later request undoes.
+    pub const CALLS: [&str; 13] = [
         Create::NAME,
         Resume::NAME,
         Spawn::NAME,
@@ -46,6 +47,7 @@ impl Attempt {
         Exec::NAME,
         Put::NAME,
         Pull::NAME,
+        DrainHost::NAME,
     ];
 }
 

@@ -93,7 +93,7 @@ pub enum Caller {
     Host,
     Client,
     ReadOnly,
-    Family(FamilyId),
+    Family(FamilyToken),
     /// A client within one namespace. A release that knows no namespaces cannot read this scope, and
     /// so refuses the token.
     Team {
@@ -102,12 +102,29 @@ pub enum Caller {
     },
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct FamilyToken {
+    pub family: FamilyId,
+    /// When it was signed, in milliseconds since 1970. Whoever verifies the token fills this in.
+    #[serde(skip)]
+    pub issued_ms: Option<u64>,
+}
+
+impl From<FamilyId> for Caller {
+    fn from(family: FamilyId) -> Self {
+        Self::Family(FamilyToken { family, issued_ms: None })
+    }
+}
+
 impl Caller {
     /// A team may do nothing by this test. Only a [`Router`](crate::Router) knows what is a team's.
     pub fn may(self, access: Access, families: &[FamilyId]) -> bool {
         self.has(access)
             && match self {
-                Self::Family(own) => !families.is_empty() && families.iter().all(|it| *it == own),
+                Self::Family(own) => {
+                    !families.is_empty() && families.iter().all(|it| *it == own.family)
+                }
                 Self::Team { .. } => false,
                 _ => true,
             }

@@ -14,7 +14,7 @@ mod servers;
 pub mod version;
 
 pub use attempt::{Attempt, Attempted, Series};
-pub use call::{Access, Address, Call, Caller, Net, Transport, Wire};
+pub use call::{Access, Address, Call, Caller, FamilyToken, Net, Transport, Wire};
 pub use namespaces::{in_namespace, namespace};
 pub use router::{Incoming, Router, Served, not_allowed, while_wanted};
 pub use servers::Servers;

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
 use crate::namespaces::confine;
-use crate::{Access, Call, Caller, Wire, in_namespace, namespace};
+use crate::{Access, Call, Caller, FamilyToken, Wire, in_namespace, namespace};
 
 /// A call that a router answers.
 #[derive(Clone, Copy, Debug, serde::Serialize)]
@@ -33,11 +33,13 @@ pub struct Incoming<'a> {
 type Answer = BoxFuture<'static, Result<Bytes>>;
 type Handler = Box<dyn Fn(Caller, Namespace, &[u8]) -> Result<Answer> + Send + Sync>;
 type Resolver = Box<dyn Fn(NamespaceName) -> BoxFuture<'static, Result<Namespace>> + Send + Sync>;
+type Vetter = Box<dyn Fn(FamilyToken) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 #[derive(Default)]
 pub struct Router {
     handlers: BTreeMap<&'static str, (Served, Handler)>,
     resolver: Option<Resolver>,
+    vetter: Option<Vetter>,
 }
 
 impl Router {
@@ -72,6 +74,14 @@ impl Router {
         self.resolver = Some(Box::new(move |name| resolve(name).boxed()));
     }
 
+    /// Has `vet` pass each call that is made with a family's token.
+    pub fn vet_family_tokens<F>(&mut self, vet: impl Fn(FamilyToken) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        self.vetter = Some(Box::new(move |token| vet(token).boxed()));
+    }
+
     fn add<C: Call>(&mut self, handler: impl Fn(C) -> Answer + Send + Sync + 'static) -> &mut Self {
         let checked: Handler = Box::new(move |caller, namespace, body| {
             let call: C = C::WIRE.decode(body)?;
@@ -96,6 +106,9 @@ impl Router {
     /// The handler runs to its end even if the caller goes away, so none is cut off halfway. It can
     /// mark the parts that may be cut off with [`while_wanted`].
     pub async fn answer(&self, incoming: Incoming<'_>) -> Result<Bytes> {
+        if let (Caller::Family(token), Some(vet)) = (incoming.caller, &self.vetter) {
+            vet(token).await?;
+        }
         let namespace = match (incoming.caller, &self.resolver) {
             (Caller::Team { namespace, .. }, Some(resolve)) => resolve(namespace).await?,
             (Caller::Team { .. }, None) => return Err(not_allowed(incoming.name)),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, ErrorKind, Namespace, NamespaceName, Result, ShardId};
-use forklog_protocol::{Call, Router, call, in_namespace, namespace, while_wanted};
+use forklog_protocol::{Call, FamilyToken, Router, call, in_namespace, namespace, while_wanted};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
@@ -152,6 +152,16 @@ impl Routes {
     {
         let node = self.node.clone();
         self.router.resolve_namespaces(move |name| resolve(node.clone(), name));
+    }
+
+    pub(crate) fn vet_family_tokens<F>(
+        &mut self,
+        vet: impl Fn(Arc<Node>, FamilyToken) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let node = self.node.clone();
+        self.router.vet_family_tokens(move |token| vet(node.clone(), token));
     }
 
     pub(crate) fn finish(mut self) -> Router {

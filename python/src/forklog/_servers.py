@@ -41,7 +41,7 @@ PIECE_BYTES_MAX = 512 << 10
 IDLE_MAX = 60.0
 # The calls that a server may refuse now and allow later.
 NUMBERED = {"create", "resume", "spawn", "fork", "merge", "commit", "trim", "delete", "delete-base"}
-NUMBERED |= {"exec", "put", "pull"}
+NUMBERED |= {"exec", "put", "pull", "cluster/drain"}
 
 # Trainers seed the shared generator, and expect nothing else to draw from it.
 _chance = random.SystemRandom()

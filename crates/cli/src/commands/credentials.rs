@@ -107,7 +107,7 @@ impl TokenArgs {
     }
 
     fn grant(&self) -> Result<Grant> {
-        let scope = self.family.map(Caller::Family).unwrap_or(match self.scope {
+        let scope = self.family.map(Caller::from).unwrap_or(match self.scope {
             Scope::Admin => Caller::Admin,
             Scope::Host => Caller::Host,
             Scope::Client => Caller::Client,

@@ -1,15 +1,16 @@
 //! `enter`: a command in a mount that is already there.
 
 use std::ffi::OsString;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use forklog_client::{Found, find_mount};
 use forklog_core::{Error, LeaseId, Result};
 use forklog_sandbox::LeaseMount;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::context::Context;
 use crate::launch::{LaunchFlags, Launcher, Purpose, Reporter, refuse_in_sandbox};
+use crate::nameplate::Nameplate;
 use crate::report::Report;
 use crate::signals::Signals;
 
@@ -49,7 +50,7 @@ impl EnterArgs {
     }
 }
 
-/// It asks only the kernel and the mount, and so needs no token and no server.
+/// A path needs no token and no server, since only the kernel and the mount are asked.
 async fn locate(given: &Path, cx: &Context) -> Result<LeaseMount> {
     refuse_in_sandbox("enter")?;
     if let Some(mount) = LeaseMount::at(given) {
@@ -59,16 +60,31 @@ async fn locate(given: &Path, cx: &Context) -> Result<LeaseMount> {
     let found = if let Some(dir) = mount_dir {
         dir.canonicalize().ok().map(|mount_dir| LeaseMount { lease, mount_dir })
     } else if given.as_os_str() == lease.to_string().as_str() {
-        locate_by_id(lease, cx)?
+        let found = locate_by_id(lease, cx)?;
+        // Without a token there is no cluster that the caller could mean.
+        if let Some(nameplate) = found.as_ref().and_then(|mount| Nameplate::of(&mount.mount_dir))
+            && let Ok(client) = cx.client()
+        {
+            nameplate.require_cluster_of(&client, lease).await?;
+        }
+        found
     } else {
-        // It is a path in a bind of the mount.
-        let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
-        LeaseMount::search(lease, |mount| device(&mount.path()) == device(given))?
+        bound_at(given, lease)?
     };
     found.ok_or_else(|| {
         Error::not_found(format!("lease {lease} has no mount on this machine"))
             .with_hint(format!("`forklog show {}` says who holds the session", lease.session))
     })
+}
+
+/// The mount of which `path` is in a bind.
+pub(super) fn bound_at(path: &Path, lease: LeaseId) -> Result<Option<LeaseMount>> {
+    // A mount that is frozen would hold up a question that reached it.
+    let device = |path: &Path| {
+        let stat = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+        Some((stat.stx_dev_major, stat.stx_dev_minor))
+    };
+    LeaseMount::search(lease, |mount| device(&mount.path()) == device(path))
 }
 
 /// Every cluster counts its leases from 1, so another on this machine may have the same id.

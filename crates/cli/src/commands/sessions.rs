@@ -9,9 +9,11 @@ use forklog_protocol::api::{
 };
 
 use super::delete::DeleteArgs;
+use super::enter::bound_at;
 use super::flags::{Key, Labels, LimitFlags, Ttl, fsync, owner};
 use crate::context::Context;
 use crate::launch::refuse_in_sandbox;
+use crate::nameplate::Nameplate;
 use crate::report::Report;
 
 #[derive(clap::Subcommand)]
@@ -204,6 +206,15 @@ impl MountArg {
         if cx.endpoint.urls().is_none() && found.mount_dir.as_deref().is_some_and(is_foreign) {
             return Err(Error::not_found(format!("{} is another cluster's", self.mount.display()))
                 .with_hint("set FORKLOG_CLUSTER to the directory of the one that mounted it"));
+        }
+        let mount_dir = match found.mount_dir {
+            None if self.mount.as_os_str() != found.lease.to_string().as_str() => {
+                bound_at(&self.mount, found.lease)?.map(|mount| mount.mount_dir)
+            }
+            spelled => spelled,
+        };
+        if let Some(nameplate) = mount_dir.as_deref().and_then(Nameplate::of) {
+            nameplate.require_cluster_of(&cx.client()?, found.lease).await?;
         }
         Ok(found.lease)
     }

@@ -30,6 +30,7 @@ use super::monitor::{Vitals, monitored};
 use super::strangers::check_store;
 use crate::commands::flags::{own_user, owner};
 use crate::launch::named_secrets;
+use crate::nameplate::Nameplate;
 use crate::signals::Signals;
 
 /// A program that the last host was just starting may share its lock for a moment.
@@ -98,7 +99,7 @@ impl HostArgs {
     /// Refuses the settings that [`Self::run`] would, as far as that is known without starting.
     pub async fn check(&self, patience: Duration) -> Result<()> {
         let store = self.store.open()?;
-        let seeds = addresses(&self.servers.join(","))?;
+        let mut servers = addresses(&self.servers.join(","))?;
         let credentials = self.listen.check()?;
         self.containers.open(None)?.map(|runtime| runtime.check()).transpose()?;
         if LiveUpgrade::accept_offer(&self.identity())? {
@@ -110,7 +111,14 @@ impl HostArgs {
             // One on another store could save nothing, and so could never hand over again.
             let same_store = SameStore::of_host(&self.name(), store);
             let net = forklog_net::connect_node(&same_store, &credentials, &Throttle::default());
-            check_store(&same_store, &net, &seeds, patience).await?;
+            let known = LiveUpgrade::known_servers();
+            servers.extend(known.iter().flatten().cloned());
+            let is_answered = check_store(&same_store, &net, &servers, patience).await?;
+            // An earlier release passes on no servers, and may be working through others than these.
+            if !is_answered && known.is_none() {
+                return Err(Error::unavailable("none of the host's --servers answers")
+                    .with_hint("name one that runs, and ask for the upgrade again"));
+            }
         }
         Ok(())
     }
@@ -164,6 +172,14 @@ impl HostArgs {
         runtime.as_ref().filter(|_| host_state.is_none()).map(|it| it.check()).transpose()?;
         let mount_dir = self.mount_dir.canonicalize().unwrap_or_else(|_| self.mount_dir.clone());
         let registry = Registry::open(&self.mount_dir, &inherited, &self.secrets())?;
+        let (host, servers) = (name.clone(), seeds.clone());
+        match (Nameplate { host, address: address.clone(), servers }).put_up(&self.mount_dir) {
+            // Stopping after an upgrade would end every mount.
+            Err(cause) if host_state.is_some() => {
+                tracing::warn!(%cause, "keeping the old nameplate")
+            }
+            written => written?,
+        }
         let quota = LayerQuota { bytes: mebibytes(self.quota_mib), inodes: self.quota_inodes };
         let _disks = LayerDisks::serve(&mount_dir, self.cache.cache_dir.as_deref(), quota)?;
         let mounts = MountArgs { must_hear_syncfs: !self.allow_unheard_syncfs, ..self.mounts };
@@ -177,9 +193,11 @@ impl HostArgs {
             Some(_) => Arc::new(CgroupSweeper::new(registry, &mount_dir, &inherited)),
             None => Arc::new(registry),
         };
+        let servers = Servers::new(net, seeds).with_outages(cache.outages());
+        servers.learn_members(&LiveUpgrade::known_servers().unwrap_or_default());
         let parts = Parts {
             env: Env::real(),
-            servers: Servers::new(net, seeds).with_outages(cache.outages()),
+            servers: servers.clone(),
             chunks: chunk_cache(&cache, self.chunk_memory_mib),
             mounter: fuse,
             sandboxes: vec![sandboxes],
@@ -218,7 +236,7 @@ impl HostArgs {
         let routes = same_store.guard(forklog_net::routes(router.into(), &credentials, &throttle));
         let vitals = Arc::new(HostVitals { host: host.clone(), cache, containers });
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
-        signals.unless_stopped(upgrade.serve(&host, socket.as_fd(), patience)).await;
+        signals.unless_stopped(upgrade.serve(&host, &servers, socket.as_fd(), patience)).await;
         tracing::info!("saving and releasing every mount");
         let told_again = async {
             tokio::time::sleep(patience).await;

@@ -3,18 +3,23 @@
 //! It keeps its listening socket too. Servers take a port that refuses connections for a dead host,
 //! so callers must wait in the socket's backlog however long the new program takes to start.
 
+use std::ffi::{CStr, OsStr};
 use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
 use forklog_host::{Host, HostState, LEGACY_FORMAT};
 use forklog_mount::FROZEN_FORMAT;
+use forklog_protocol::version::NODE_VERSION;
+use forklog_protocol::{Address, Servers};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -26,8 +31,13 @@ use crate::signals::holding_back;
 const HEIR: &str = "FORKLOG_HEIR";
 /// Set with it, to the descriptor of the listening socket.
 const HEIRS_SOCKET: &str = "FORKLOG_HEIRS_SOCKET";
+/// Set for a trial and for a heir, to the servers that the host knows. Its seeds may all be gone.
+const KNOWN_SERVERS: &str = "FORKLOG_HAND_OVER_SERVERS";
 /// A program that does not say this in its trial would find its own port taken.
 const ADOPTS_SOCKET: &str = "adopts the listening socket";
+/// Comes before a program's [`NODE_VERSION`] in its trial. Shims and sandboxes outlive a hand-over,
+/// and a host of an earlier version would not give them what they ask for, such as their clocks.
+const SPEAKS_VERSION: &str = "speaks version ";
 /// Set for the trial of a new program, to the format in which the running one would hand over.
 const OFFERED_FORMAT: &str = "FORKLOG_HAND_OVER_FORMAT";
 /// Set with it, to the settings that must not change under the mounts.
@@ -46,7 +56,7 @@ pub struct LiveUpgrade {
 
 impl LiveUpgrade {
     pub fn listen(identity: String) -> Result<Self> {
-        let program = std::env::current_exe().map_err(failed("find this program"))?;
+        let program = program_as_started().map_err(failed("find this program"))?;
         let requests = signal(SignalKind::user_defined2()).map_err(failed("catch SIGUSR2"))?;
         Ok(Self { program, identity, requests })
     }
@@ -77,11 +87,23 @@ impl LiveUpgrade {
         Ok(Some(socket))
     }
 
+    /// The servers that the last program knew. `None` if there was none, or of an earlier release.
+    pub fn known_servers() -> Option<Vec<Address>> {
+        let is_successor = is_heir() || std::env::var_os(OFFERED_FORMAT).is_some();
+        serde_json::from_str(&std::env::var(KNOWN_SERVERS).ok().filter(|_| is_successor)?).ok()
+    }
+
     /// Hands over when asked to. If that fails, the host carries on.
-    pub async fn serve(mut self, host: &Host, socket: BorrowedFd<'_>, patience: Duration) {
+    pub async fn serve(
+        mut self,
+        host: &Host,
+        servers: &Servers,
+        socket: BorrowedFd<'_>,
+        patience: Duration,
+    ) {
         while self.requests.recv().await.is_some() {
             tracing::info!(program = %self.program.display(), "handing over");
-            let Err(cause) = self.hand_over(host, socket, patience).await;
+            let Err(cause) = self.hand_over(host, servers, socket, patience).await;
             tracing::error!(%cause, "could not hand over; carrying on");
             host.note_failed_hand_over(cause);
         }
@@ -90,16 +112,23 @@ impl LiveUpgrade {
     async fn hand_over(
         &self,
         host: &Host,
+        servers: &Servers,
         socket: BorrowedFd<'_>,
         patience: Duration,
     ) -> Result<std::convert::Infallible> {
-        let adopts_socket = self.try_successor(patience).await?;
+        let tried = self.versions_of_files();
+        let adopts_socket = self.try_successor(servers, patience).await?;
         let (host_state, _standstill) = host.hand_over(patience).await?;
+        // Saving may have taken long, and a program that fails now takes every mount with it.
+        if self.versions_of_files() != tried {
+            let message = "the program or its configuration has changed since it was tried";
+            return Err(Error::invalid(message).with_hint("ask for the upgrade again"));
+        }
         let exec = || {
             let mut file = File::from(memfd_create("legacy", MemfdFlags::CLOEXEC)?);
             file.write_all(&host_state.encode())?;
             file.rewind()?;
-            let mut heir = self.command();
+            let mut heir = self.command(servers);
             heir.env(HEIR, std::process::id().to_string()).env_remove(HEIRS_SOCKET).stdin(file);
             // Unlike the original, the copy stays open in an `exec`.
             let copy = adopts_socket.then(|| rustix::io::dup(socket)).transpose()?;
@@ -111,8 +140,8 @@ impl LiveUpgrade {
 
     /// Once this program is gone, a new one that stops would take every mount with it. Returns
     /// whether it adopts the listening socket.
-    async fn try_successor(&self, patience: Duration) -> Result<bool> {
-        let mut trial = tokio::process::Command::from(self.command());
+    async fn try_successor(&self, servers: &Servers, patience: Duration) -> Result<bool> {
+        let mut trial = tokio::process::Command::from(self.command(servers));
         trial.arg("--check").env(OFFERED_FORMAT, format()).env(OFFERED_IDENTITY, &self.identity);
         trial.stdin(Stdio::null()).kill_on_drop(true);
         let output =
@@ -125,8 +154,10 @@ impl LiveUpgrade {
             return Err(Error::invalid(format!("{program} would not start: {}", why.trim())));
         }
         // A program that knows nothing of the offer passes the check, and says nothing.
-        let says = |words: &str| String::from_utf8_lossy(&stdout).lines().any(|line| line == words);
-        if !says(&acceptance(&format())) {
+        let stdout = String::from_utf8_lossy(&stdout);
+        let says = |words: &str| stdout.lines().any(|line| line == words);
+        let version = stdout.lines().find_map(|it| it.strip_prefix(SPEAKS_VERSION)?.parse().ok());
+        if !says(&acceptance(&format())) || version < Some(NODE_VERSION) {
             return Err(incompatible(program));
         }
         Ok(says(ADOPTS_SOCKET))
@@ -143,7 +174,8 @@ impl LiveUpgrade {
                     let message = format!("an upgrade cannot change {running} to {identity}");
                     return Err(Error::invalid(message).with_hint(RESTART_HINT));
                 }
-                writeln!(io::stdout(), "{}\n{ADOPTS_SOCKET}", acceptance(&offered))
+                let adopts = acceptance(&offered);
+                writeln!(io::stdout(), "{adopts}\n{ADOPTS_SOCKET}\n{SPEAKS_VERSION}{NODE_VERSION}")
                     .map_err(failed("answer the host"))?;
                 Ok(true)
             }
@@ -152,11 +184,31 @@ impl LiveUpgrade {
         }
     }
 
-    fn command(&self) -> Command {
+    fn command(&self, servers: &Servers) -> Command {
+        let known = serde_json::to_string(&servers.addresses()).expect("addresses are text");
         let mut command = Command::new(&self.program);
-        command.args(std::env::args_os().skip(1));
+        command.args(std::env::args_os().skip(1)).env(KNOWN_SERVERS, known);
         command
     }
+
+    /// Something that changes whenever the program or its configuration is written or replaced.
+    fn versions_of_files(&self) -> impl PartialEq + use<> {
+        let config = crate::config::find(&Vec::from_iter(std::env::args_os()));
+        let program = self.program.metadata().ok();
+        let program = program.map(|it| (it.dev(), it.ino(), it.len(), it.modified().ok()));
+        (program, config.and_then(|path| std::fs::read(path).ok()))
+    }
+}
+
+/// The path that was executed, with its symlinks, since an upgrade may move one of those.
+fn program_as_started() -> io::Result<PathBuf> {
+    let real = std::env::current_exe()?;
+    // SAFETY: the kernel gives every process this entry, a string that lasts as long as it does.
+    let given = unsafe { CStr::from_ptr(libc::getauxval(libc::AT_EXECFN) as *const libc::c_char) };
+    let given = std::path::absolute(Path::new(OsStr::from_bytes(given.to_bytes())))?;
+    // A descriptor's path would always lead to the old file.
+    let is_lasting = !given.starts_with("/proc") && !given.starts_with("/dev/fd");
+    Ok(if is_lasting && given.canonicalize().is_ok_and(|it| it == real) { given } else { real })
 }
 
 pub fn is_heir() -> bool {

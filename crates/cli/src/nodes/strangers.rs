@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_net::{Refusal, SameStore};
 use forklog_protocol::same_store::Greet;
-use forklog_protocol::version::API_VERSION;
+use forklog_protocol::version::{API_VERSION, lacks_call};
 use forklog_protocol::{Address, Net};
 use forklog_server::Node;
 use futures::StreamExt;
@@ -50,13 +50,13 @@ async fn refuse_while_astray(
 }
 
 /// Refuses a host's settings if they fail the proof, and pass it with no server. An outage, or
-/// servers of an older release, decide nothing.
+/// servers of an older release, decide nothing. Returns whether any server answered.
 pub async fn check_store(
     same_store: &SameStore,
     net: &Net,
     servers: &[Address],
     patience: Duration,
-) -> Result<()> {
+) -> Result<bool> {
     // The running host gives the whole trial its patience.
     let patience = GREETING_TIMEOUT.min(patience / 3);
     let outcome = greet_any(net, servers, patience).await;
@@ -64,13 +64,14 @@ pub async fn check_store(
     outcome
 }
 
-async fn greet_any(net: &Net, servers: &[Address], patience: Duration) -> Result<()> {
+async fn greet_any(net: &Net, servers: &[Address], patience: Duration) -> Result<bool> {
     let greet = |to| timeout(patience, net.call(to, &Greet {}));
     let (mut answers, mut outcome) =
-        (FuturesUnordered::from_iter(servers.iter().map(greet)), Ok(()));
+        (FuturesUnordered::from_iter(servers.iter().map(greet)), Ok(false));
     while let Some(answer) = answers.next().await {
         match answer {
-            Ok(Ok(())) => return Ok(()),
+            Ok(Ok(())) => return Ok(true),
+            Ok(Err(error)) if lacks_call(&error) => outcome = outcome.map(|_| true),
             Ok(Err(failure)) if SameStore::is_failure(&failure) => {
                 outcome = Err(Error { kind: ErrorKind::Invalid, ..failure });
             }

@@ -17,7 +17,7 @@ use forklog_core::{Env, Error, ErrorKind, LeaseId, Position, Result};
 use forklog_host::{Config, Host, HostState, Limits, Parts, Sandboxes};
 use forklog_protocol::node::{
     AfterFlush, Drain, Flush, Grant, Heartbeat, HeartbeatReply, HostRun, Mount, Probe, Revoke,
-    ServerList,
+    ServerList, SetDraining,
 };
 use forklog_protocol::{Address, Call, Caller, Incoming, Net, Router, Servers, Transport};
 use forklog_workspace::testing::{FakeSession, OWNER};

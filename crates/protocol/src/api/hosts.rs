@@ -4,7 +4,7 @@ use forklog_core::{LeaseId, SessionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::call;
+use crate::{Address, call};
 
 /// Starts or stops draining a host, until it restarts. A draining host is given no new sessions,
 /// and keeps those that it has.
@@ -39,3 +39,13 @@ pub struct Unsaved {
     /// What the holder has uploaded since it resumed the session.
     pub uploaded_bytes: u64,
 }
+
+/// Asks whether a mount of `lease` by this host can be one of this cluster's. Every cluster counts
+/// its leases from 1, so the id alone does not tell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsOwnMount {
+    pub lease: LeaseId,
+    pub host: String,
+    pub address: Address,
+}
+call!(IsOwnMount => bool, "is-own-mount", Binary, Read, |c| [c.lease.session.family]);

@@ -1,11 +1,11 @@
 //! What a server asks of hosts.
 
 use bytes::Bytes;
-use forklog_core::{ChunkRef, LeaseId, Position, Snapshot, UploadId};
+use forklog_core::{ChunkRef, Error, LeaseId, Position, Snapshot, UploadId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Heartbeat, HostRun, Trailing};
-use crate::api::{Fsync, Limits, Owner};
+use crate::api::{Draining, Fsync, Limits, Owner};
 use crate::{Address, call};
 
 /// What a committed acquire gives its holder.
@@ -131,6 +131,24 @@ pub struct HostStatus {}
 call!(HostStatus => HostReport, "mount/status", Binary, Host);
 
 /// Starts or stops draining. A draining host is given no new sessions, and keeps those it has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetDraining {
+    /// Another host may have taken this one's address.
+    pub host: String,
+    pub draining: bool,
+    /// Shared by the copies of one request, of which only the first changes anything.
+    pub series: u64,
+}
+call!(SetDraining => Draining, "mount/set-draining", Binary, Host);
+
+impl SetDraining {
+    /// The error for a call that was meant for `host`, and reached `other`.
+    pub fn astray(host: &str, other: &str) -> Error {
+        Error::unavailable(format!("host {host} is out of reach; {other} now has its address"))
+    }
+}
+
+/// What takes the place of [`SetDraining`] while the server or the host is of an earlier release.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Drain {
     pub draining: bool,

@@ -43,6 +43,8 @@ const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Cluster {
     pub name: String,
     pub me: Member,
+    /// When this server started, in milliseconds since 1970.
+    pub opened_ms: u64,
     store: Arc<dyn Store>,
     roster: watch::Sender<Arc<Roster>>,
     /// Held by the one read that is fetching a revision that a peer mentioned.
@@ -76,6 +78,7 @@ impl Cluster {
             name: config.name.clone(),
             detector: Mutex::new(FailureDetector::new(config.name.clone(), me.clone())),
             me,
+            opened_ms: env.now().millis(),
             store,
             roster: watch::Sender::new(Arc::new(first_roster)),
             catching_up: Default::default(),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Error, Result, ShardId};
-use forklog_ledger::families::ShardCount;
+use forklog_ledger::families::{self, ShardCount};
 use forklog_ledger::keys::{Digest, IdempotencyKey, Scope};
 use forklog_ledger::{Reader, Writer, finish, mirrors, sessions};
 use forklog_protocol::api::{Create, Created};
@@ -105,6 +105,7 @@ async fn create_here(led: &ShardLeader, call: Create, keyed: IdempotencyKey) -> 
         let mirror = mirrors::find(&txn, &base).await?.ok_or_else(changed)?;
         let now = led.node.env.now();
         let session = sessions::create(&mut txn, mirror, &call.labels, keyed.key, now).await?;
+        families::set_era(&mut txn, session.family, led.node.cluster.opened_ms).await?;
         forklog_ledger::limits::ask(&mut txn, &[session], as_stored(&call.limits)?).await?;
         led.settle_limits(&mut txn, session).await?;
         keyed.record(&mut txn, &session);

@@ -6,7 +6,9 @@ use forklog_core::{Error, Result};
 use forklog_ledger::hosts::Name;
 use forklog_ledger::sessions;
 use forklog_protocol::api::{DrainHost, Draining, ShowUnsaved, Unsaved};
-use forklog_protocol::node::{Drain, HostStatus};
+use forklog_protocol::node::{Drain, HostStatus, SetDraining};
+use forklog_protocol::version::lacks_call;
+use forklog_protocol::{Address, Attempted};
 
 use super::heartbeats::may_exist;
 use crate::{Node, Routes, ShardLeader};
@@ -15,7 +17,8 @@ pub fn register(routes: &mut Routes) {
     routes.on_any(drain).on_leader(show_unsaved);
 }
 
-async fn drain(node: Arc<Node>, DrainHost { host, draining }: DrainHost) -> Result<Draining> {
+async fn drain(node: Arc<Node>, request: Attempted<DrainHost>) -> Result<Draining> {
+    let Attempted { call: DrainHost { host, draining }, attempt } = request;
     let address = match node.hosts.address_of(&host) {
         Ok(address) => address,
         // A server that has not joined the cluster yet hears of no host.
@@ -24,7 +27,20 @@ async fn drain(node: Arc<Node>, DrainHost { host, draining }: DrainHost) -> Resu
         }
         Err(error) => return Err(error),
     };
-    let report = node.call_host(&address, &Drain { draining }).await?;
+    let series = attempt.map_or_else(|| node.env.random(), |attempt| attempt.series);
+    match node.call_host(&address, &SetDraining { host: host.clone(), draining, series }).await {
+        Err(error) if lacks_call(&error) => drain_older(&node, &address, host, draining).await,
+        answer => answer,
+    }
+}
+
+/// A host is often drained in order to be upgraded.
+async fn drain_older(node: &Node, at: &Address, host: String, draining: bool) -> Result<Draining> {
+    let found = node.call_host(at, &HostStatus {}).await?.name;
+    if found != host {
+        return Err(SetDraining::astray(&host, &found));
+    }
+    let report = node.call_host(at, &Drain { draining }).await?;
     let leases = report.mounts.iter().map(|mount| mount.lease).collect();
     Ok(Draining { host, draining: report.draining, leases })
 }

@@ -1,0 +1,107 @@
+"""A host that is reloaded goes on saving, as the new program or as the old."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from buckets import Bucket, Node
+from harness import BINARY, TRIGGER, Scene, eventually, promise, sh, within
+
+
+def reload(host: Node) -> None:
+    host.process.send_signal(signal.SIGUSR2)
+
+
+def outcome(name: str) -> str:
+    def read() -> str:
+        log = Path(f"{name}.log").read_text()
+        if log.count("starting a host") == 2:
+            return "reloaded"
+        return "refused" if "could not hand over" in log else ""
+
+    within(60, read)
+    return read()
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+def test_a_reload_keeps_the_servers_that_the_host_has_learned(scene: Scene, is_older: bool) -> None:
+    bucket, program = Bucket(scene), Path("forklog").absolute()
+    cluster = bucket.up("c", servers=2)
+    shutil.copy(BINARY, program)
+    host = Node.host(cluster, "extra", f"--store={bucket.url('c')}", program=program)
+    eventually(host.is_ready)
+    mount = cluster.resume(host="extra")
+    if TRIGGER:
+        cluster.call("cluster", "kill", "server-0")
+    (mount.path / "before").write_text("saved")
+    cluster.call("sync", mount.lease)
+    if is_older:
+        # An earlier release tells its successor of no servers.
+        program.unlink()
+        program.write_text(f'#!/bin/sh\nunset FORKLOG_HAND_OVER_SERVERS; exec {BINARY} "$@"\n')
+        program.chmod(0o755)
+    reload(host)
+    promise(outcome("extra") == ("refused" if is_older and TRIGGER else "reloaded"))
+    (mount.path / "after").write_text("saved")
+    promise(cluster.run("pause", mount.lease).code == 0)
+    assert host.stop() == 0
+
+
+def test_a_reload_follows_a_symlink_that_was_moved(scene: Scene) -> None:
+    bucket, link = Bucket(scene), Path("forklog").absolute()
+    cluster, newer = bucket.up("c"), Path(shutil.copy(BINARY, "newer")).absolute()
+    link.symlink_to(BINARY)
+    host = Node.host(cluster, "extra", f"--store={bucket.url('c')}", program=link)
+    eventually(host.is_ready)
+    link.unlink()
+    link.symlink_to(newer)
+    reload(host)
+    assert outcome("extra") == "reloaded"
+    running = Path(f"/proc/{host.process.pid}/exe").readlink()
+    host.stop()
+    promise(running == newer, running)
+
+
+def test_a_reload_starts_nothing_that_it_has_not_tried(scene: Scene) -> None:
+    bucket, program = Bucket(scene), Path("forklog").absolute()
+    cluster, config = bucket.up("c"), Path("host.toml").absolute()
+    config.write_text(f'[host]\nstore = "{bucket.url("c")}"\n')
+    shutil.copy(BINARY, program)
+    host = Node.host(cluster, "extra", f"--config={config}", program=program)
+    eventually(host.is_ready)
+    mount = cluster.resume(host="extra")
+    program.unlink()
+    # This puts the operator's edit between the trial and the start.
+    edit = f"echo 'capacty = 1' >> {config}" if TRIGGER else ":"
+    script = f'case "$*" in *--check) {BINARY} "$@" && {edit};; *) exec {BINARY} "$@";; esac'
+    program.write_text(f"#!/bin/sh\n{script}\n")
+    program.chmod(0o755)
+    reload(host)
+    promise(outcome("extra") == ("refused" if TRIGGER else "reloaded"))
+    cluster.call("pause", mount.lease)
+    assert host.stop() == 0
+
+
+def test_a_users_host_refuses_a_reload_that_would_end_a_private_mount(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c")
+    own = Path("own").absolute()
+    shutil.copytree(cluster.directory / "nodes/host-0/credentials", own / "credentials")
+    shutil.copy(BINARY, own / "forklog")
+    sh("chown -R 65534:65534 .", own)
+    words = ["host", "--name=own", "--listen=127.0.0.1:0", "--allow-unheard-syncfs"]
+    words += [f"--credentials={own}/credentials", f"--mount-dir={own}/mounts"]
+    words += [f"--servers={cluster.url}", f"--store={bucket.url('c')}"]
+    user = {"user": 65534, "group": 65534, "extra_groups": [], "env": cluster.environment}
+    with Path("own.log").open("w") as log:
+        host = Node(scene.spawn(own / "forklog", *words, stderr=log, **user), "")
+    session = cluster.create(cluster.base(f"chmod {300 if TRIGGER else 700} ."))
+    resume = ["resume", session, "--host=own", "--key=k"]
+    eventually(lambda: cluster.run(*resume).code == 0)
+    lease = cluster.call(*resume)["lease"]
+    reload(host)
+    promise(outcome("own") == ("refused" if TRIGGER else "reloaded"))
+    cluster.call("pause", lease)
+    assert host.stop() == 0
