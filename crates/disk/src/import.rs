@@ -21,7 +21,7 @@ use super::scan::{Found, scan, xattrs_of};
 use super::sharing::{Catalog, Digest, SAMPLES, Shared, samples};
 use super::{Attributes, BATCH_BYTES, OnProgress, Progress, Xattrs};
 use super::{batches, can_hold, in_parallel};
-use forklog_tree::bulk::{Cutter, Item, Known, Piece, hashes_of, store_map};
+use forklog_tree::bulk::{Cutter, Item, Known, Piece, hashes_of};
 use forklog_tree::{
     EXTENT_BYTES_MAX, FixedPath, INLINE_BYTES_MAX, Ino, Key, Kind, PackWriter, name_hash,
 };
@@ -74,7 +74,7 @@ pub async fn import(dir: &Path, writer: &PackWriter, options: ImportOptions) -> 
     items.extend(
         extents.into_iter().chain(replaced).chain(options.at.as_ref().map(FixedPath::item)),
     );
-    store_map(items, shared.likeliest(), writer).await
+    shared.store(items, shared.likeliest(), writer).await
 }
 
 /// Also returns the first name that was found for each inode.

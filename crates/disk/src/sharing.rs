@@ -3,16 +3,16 @@
 //! An import names its contents by a few digests: those of its layers, and of a sample of its data.
 //! The [`Catalog`] answers with bases that gave the same digests. That is only a hint. What is used
 //! again is found by its own hash in the tree of such a base, which the catalog has pinned, and
-//! only if its pack is still in the store.
+//! only if its pack is still in the store. An import ends by reading all that it has used again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use forklog_core::{ChunkHash, ChunkRef, ErrorKind, Freshness, PackId};
+use forklog_core::{ChunkHash, ChunkRef, Error, ErrorKind, Freshness, PackId};
 use forklog_core::{Reservation, Result, Snapshot};
-use forklog_tree::bulk::Known;
-use forklog_tree::{Chunks, Reached, Tree};
+use forklog_tree::bulk::{Item, Known, store_map};
+use forklog_tree::{Chunks, PackWriter, Reached, Tree, batches, read_verified};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::ImportOptions;
@@ -21,6 +21,10 @@ use crate::ImportOptions;
 pub(crate) const SAMPLES: usize = 16;
 
 const PROBES_AT_ONCE: usize = 64;
+
+/// A server answers reads this small with no reservation, so they never wait behind their own import.
+const CHECKED_BYTES: u64 = 1 << 20;
+const CHECKS_AT_ONCE: usize = 8;
 
 pub type Digest = [u8; 32];
 
@@ -79,6 +83,37 @@ impl<'a> Shared<'a> {
         self.trees.first()
     }
 
+    /// As [`store_map`]. It fails unless the store has the right bytes for all that the tree shares.
+    pub async fn store(
+        &self,
+        items: Vec<Item>,
+        like: Option<&Tree>,
+        writer: &PackWriter,
+    ) -> Result<ChunkRef> {
+        let root = store_map(items, like, writer).await?;
+        if self.trees.is_empty() {
+            return Ok(root);
+        }
+        let tree = Tree::open(self.chunks.clone(), &Snapshot::of_root(root));
+        let reached = tree.reach_within(self.job, |_| true).await?;
+        let shared = reached.chunks().filter(|chunk| chunk.pack.upload != writer.upload());
+        let reads = batches(shared.copied(), CHECKED_BYTES, |chunk| chunk.stored_len.into());
+        self.job.charge(CHECKED_BYTES * reads.len().min(CHECKS_AT_ONCE) as u64).await?;
+        let check = async |batch: Vec<ChunkRef>| {
+            let outcomes = read_verified(&**self.chunks.packs(), &batch).await;
+            outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))
+        };
+        let checks = Vec::from_iter(reads.into_iter().map(check));
+        match stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect().await {
+            Err(error) if error.kind == ErrorKind::Corrupt => Err(Error::corrupt(format!(
+                "the import would share damaged data of another base: {}",
+                error.message
+            ))
+            .with_hint("`--no-share` stores it afresh, and `forklog check` names that base")),
+            checked => checked.map(|()| root),
+        }
+    }
+
     async fn add(&mut self, roots: Vec<ChunkRef>) -> Result<()> {
         for root in roots {
             if !self.seen.insert(root) {
@@ -102,7 +137,7 @@ impl<'a> Shared<'a> {
     }
 
     /// Asks the store for the last byte that is needed of each pack, which also finds one that is cut
-    /// short. Reading every chunk would cost as much as storing it again.
+    /// short. Reading every chunk here would fetch whole bases, of which little may be used.
     async fn lost_packs(&self, reached: &Reached) -> Result<BTreeSet<PackId>> {
         let last_chunks = BTreeMap::from_iter(reached.chunks().map(|chunk| (chunk.pack, *chunk)));
         let probe = async |last: ChunkRef| {

@@ -83,20 +83,23 @@ struct Named {
     is_live: bool,
 }
 
-/// A base that still exists comes before one that was deleted.
-async fn find_name(from: &impl Reader, namespace: Namespace, name: &str) -> Result<Option<Named>> {
-    let (short, mut deleted) = (shortest(name), None);
+/// The rows that a name has, beginning with that of the way in which it was typed.
+async fn rows_of(from: &impl Reader, namespace: Namespace, name: &str) -> Result<Vec<Named>> {
+    let (short, mut rows) = (shortest(name), Vec::new());
     let mut spellings = vec![name.to_owned(), short.to_owned(), format!("{short}{DEFAULT_TAG}")];
     spellings.dedup();
     for key in spellings.iter().map(|it| qualified(namespace, it)) {
         if let Some(BaseName(base)) = from.row(key.clone()).await? {
-            if from.row::<Base>(base).await?.is_some() {
-                return Ok(Some(Named { key, base, is_live: true }));
-            }
-            deleted = deleted.or(Some(Named { key, base, is_live: false }));
+            rows.push(Named { key, base, is_live: from.row::<Base>(base).await?.is_some() });
         }
     }
-    Ok(deleted)
+    Ok(rows)
+}
+
+/// The first row decides even if its base is deleted. An earlier release may have given another
+/// spelling to another base, which the repeat of a `delete` must not reach.
+async fn find_name(from: &impl Reader, namespace: Namespace, name: &str) -> Result<Option<Named>> {
+    Ok(rows_of(from, namespace, name).await?.into_iter().next())
 }
 
 /// Leaves out the registry, the path and the tag that Docker would fill in.
@@ -146,8 +149,16 @@ async fn just_made(txn: &Txn, id: BaseId) -> Result<Base> {
 
 async fn set_name(txn: &mut Txn, name: &str, id: BaseId) -> Result<()> {
     let namespace = id.0.namespace();
-    let held = find_name(txn, namespace, name).await?.filter(|it| it.is_live).map(|it| it.key);
-    txn.set(held.unwrap_or_else(|| qualified(namespace, shortest(name))), &BaseName(id));
+    let rows = rows_of(txn, namespace, name).await?;
+    for deleted in rows.iter().filter(|it| !it.is_live) {
+        txn.unset::<BaseName>(deleted.key.clone());
+    }
+    // The shortest spelling may belong to another base, which keeps it.
+    let key = match rows.iter().any(|it| it.is_live) {
+        true => rows[0].key.clone(),
+        false => qualified(namespace, shortest(name)),
+    };
+    txn.set(key, &BaseName(id));
     Ok(())
 }
 
@@ -314,4 +325,50 @@ pub async fn list(
     limit: usize,
 ) -> Result<Vec<Base>> {
     from.rows(Key::new(BASES).range_within(namespace, after.map(Base::key)), limit).await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::ops::Range;
+
+    use bytes::Bytes;
+    use forklog_core::{ChunkHash, PackId};
+
+    use super::*;
+
+    struct Rows(BTreeMap<Vec<u8>, Bytes>);
+
+    impl Reader for Rows {
+        async fn get_bytes(&self, key: &[u8]) -> Result<Option<Bytes>> {
+            Ok(self.0.get(key).cloned())
+        }
+
+        async fn scan_bytes(&self, range: Range<Bytes>, max: usize) -> Result<Vec<(Bytes, Bytes)>> {
+            let rows = self.0.range(range.start.to_vec()..range.end.to_vec()).take(max);
+            Ok(rows.map(|(key, row)| (key.clone().into(), row.clone())).collect())
+        }
+    }
+
+    #[tokio::test]
+    async fn a_deleted_bases_name_does_not_lead_to_the_base_of_another_spelling() {
+        let [deleted, live]: [BaseId; 2] = ["b-0-1", "b-0-2"].map(|id| id.parse().unwrap());
+        let pack = PackId { upload: UploadId { family: live.0, number: 0 }, index: 0 };
+        let root = ChunkRef { pack, offset: 0, stored_len: 0, len: 0, hash: ChunkHash([0; 32]) };
+        let [key, request] = [keys::Digest([0; 16]); 2];
+        let keyed = IdempotencyKey { scope: Scope::Shard, key, request };
+        let import = Import { keyed, name: None, from: None };
+        for (gone, kept) in [("x", "x:latest"), ("x:latest", "x"), ("docker.io/library/x", "x")] {
+            let base = Base { id: live, root, import: import.clone(), created: 0 };
+            let rows = Rows(BTreeMap::from([
+                (BaseName::key(gone.into()).to_vec(), BaseName(deleted).encode()),
+                (BaseName::key(kept.into()).to_vec(), BaseName(live).encode()),
+                (Base::key(live).to_vec(), base.encode()),
+            ]));
+            for (name, id) in [(gone, deleted), (kept, live)] {
+                let name = Spelling::new(Namespace::ROOT, name).unwrap();
+                assert_eq!(identify(&rows, &name).await.unwrap(), id);
+            }
+        }
+    }
 }

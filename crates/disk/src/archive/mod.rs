@@ -21,7 +21,6 @@ pub(crate) use self::unpacked::Unpacked;
 use super::sharing::Shared;
 use super::{ImportOptions, Quoted};
 use forklog_tree::PackWriter;
-use forklog_tree::bulk::store_map;
 
 const BLOCK_BYTES: usize = 512;
 /// Each member carries its whole path, so an archive of nested directories grows as the square of
@@ -44,12 +43,8 @@ pub async fn import_archive(
     for member in members {
         unpacked.add(member, job).await?;
     }
-    store_map(
-        unpacked.into_items(&shared.known, writer, &options, job).await?,
-        shared.likeliest(),
-        writer,
-    )
-    .await
+    let items = unpacked.into_items(&shared.known, writer, &options, job).await?;
+    shared.store(items, shared.likeliest(), writer).await
 }
 
 /// The zeros that follow `len` bytes.

@@ -18,7 +18,6 @@ use std::path::Path;
 use bytes::Bytes;
 use forklog_core::{ChunkRef, Error, Reservation, Result};
 use forklog_tree::PackWriter;
-use forklog_tree::bulk::store_map;
 use tokio::io::AsyncRead;
 
 pub use self::documents::{INDEX_TYPES, MANIFEST_TYPES};
@@ -112,7 +111,7 @@ async fn build(
     let mut items = unpacked.into_items(&layers.shared.known, writer, options, job).await?;
     items.extend(layers.keep(&all, &items).await?);
     items.extend([config.item(), details.item()]);
-    store_map(items, like.as_ref(), writer).await
+    layers.shared.store(items, like.as_ref(), writer).await
 }
 
 fn damaged(cause: impl std::fmt::Display) -> Error {

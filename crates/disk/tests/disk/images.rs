@@ -144,6 +144,32 @@ async fn an_import_depends_on_no_pack_that_is_lost_or_cut_short() {
 }
 
 #[tokio::test]
+async fn an_import_that_would_share_damaged_bytes_is_refused() {
+    let text = noise(0, 1 << 20);
+    let (image, dir) = (layout(&[layer(&[file("a", &text)])]), tempdir().unwrap());
+    std::fs::write(dir.path().join("a"), &text).unwrap();
+    let (saved, archive) = (tar(image.path(), "."), tar(dir.path(), "."));
+    let images = [Input::Image(image.path()), Input::ImageStream(&saved)];
+    for input in images.into_iter().chain([Input::Directory(dir.path()), Input::Archive(&archive)])
+    {
+        let store = Store::new();
+        store.import(input).await.unwrap();
+        {
+            let packs = &mut *store.packs.packs.lock();
+            let data = packs.values_mut().max_by_key(|pack| pack.len()).unwrap();
+            let mut damaged = data.to_vec();
+            damaged[data.len() / 2] ^= 1;
+            *data = damaged.into();
+        }
+        let refusal = store.import(input).await.err().expect("it shared the damage");
+        assert!(refusal.hint.is_some_and(|hint| hint.contains("--no-share")));
+        let afresh = ImportOptions { no_share: true, ..ImportOptions::default() };
+        let (tree, _) = store.import_with(input, &Selection::default(), afresh).await.unwrap();
+        assert!(text_at(&tree, "a").await.unwrap() == text);
+    }
+}
+
+#[tokio::test]
 async fn whiteouts_hide_only_lower_layers_and_links_stay_inside() {
     let lower = layer(&[
         file("d/old", "1"),
