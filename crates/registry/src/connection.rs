@@ -121,10 +121,12 @@ impl Connection {
         let response = send(self.credential().await?.apply(request)).await?;
         // A place to which the registry has redirected us must not say where the password goes.
         let is_own = Some(response.url().origin()) == origin;
-        if response.status() != StatusCode::UNAUTHORIZED || !is_own {
-            return successful(response).await;
-        }
-        let fresh = self.log_in(&response).await?;
+        let fresh = match response.status() {
+            StatusCode::UNAUTHORIZED if is_own => self.log_in(&response).await?,
+            // Some registries say this of an expired token, and give no challenge with it.
+            StatusCode::FORBIDDEN if is_own => self.log_in(&self.greet().await?).await?,
+            _ => return successful(response).await,
+        };
         *self.credential.lock().await = Some(fresh.clone());
         successful(send(fresh.apply(finish(self.client.get(&url)))).await?).await
     }
@@ -134,8 +136,11 @@ impl Connection {
         if let Some(credential) = known {
             return Ok(credential.clone());
         }
-        let greeting = persist(|| send(self.client.get(format!("{}/v2/", self.url)))).await?;
-        Ok(known.insert(self.log_in(&greeting).await?).clone())
+        Ok(known.insert(self.log_in(&self.greet().await?).await?).clone())
+    }
+
+    async fn greet(&self) -> Result<Response> {
+        persist(|| send(self.client.get(format!("{}/v2/", self.url)))).await
     }
 
     async fn log_in(&self, challenge: &Response) -> Result<Credential> {
