@@ -11,10 +11,6 @@ def as_user(mount: Mount, script: str) -> str:
     return subprocess.check_output(["sh", "-ec", script], cwd=mount.path, text=True, **ids).strip()
 
 
-@known_issue(
-    harm="wrong answer",
-    text="After a user's write drops a file's set-id bits, `stat` in the mount still shows them.",
-)
 def test_stat_shows_that_a_write_dropped_set_id_bits(cluster: Cluster) -> None:
     mount = cluster.resume(None, "--owner=1000:1000")
     change = "echo more >> $name" if TRIGGER else "truncate -s 1 $name"
@@ -45,10 +41,6 @@ def test_a_chown_to_the_same_owner_drops_set_id_bits(cluster: Cluster) -> None:
     promise(not path.stat().st_mode & 0o4000, oct(path.stat().st_mode))
 
 
-@known_issue(
-    harm="other",
-    text="An ordinary user can list the names of a file's `trusted.` attributes, unlike on ext4.",
-)
 def test_a_user_lists_no_trusted_attributes(cluster: Cluster) -> None:
     mount = cluster.resume()
     for name in ["user.a", "trusted.a"] if TRIGGER else ["user.a"]:

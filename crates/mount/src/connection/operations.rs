@@ -116,7 +116,9 @@ impl Operation<'_> {
                 fit(room, vec![files.get_xattr(ino, self.args.name()?).await?])
             }
             opcode::LISTXATTR => {
-                let names = files.list_xattrs(ino).await?.into_iter();
+                // The kernel guards the values of these, but leaves their names to the file system.
+                let may_see = |name: &Bytes| self.header.uid == 0 || !name.starts_with(b"trusted.");
+                let names = files.list_xattrs(ino).await?.into_iter().filter(may_see);
                 let list = names.flat_map(|name| [name, Bytes::from_static(b"\0")]);
                 fit(self.args.take()?, list.collect())
             }

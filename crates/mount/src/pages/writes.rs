@@ -15,6 +15,8 @@ use crate::connection::Connection;
 use crate::fuse::abi::{self, Args, InHeader, WriteKind};
 use crate::fuse::{Answer, answer_with, ino_of};
 
+const SET_IDS: u32 = libc::S_ISUID | libc::S_ISGID;
+
 impl Connection {
     pub async fn write(&self, header: InHeader, mut args: Args<'_>, files: &Workspace) -> Answer {
         let request: abi::TransferIn = args.take()?;
@@ -25,6 +27,7 @@ impl Connection {
             WriteKind::Cached if self.takes_no_pages.is_cancelled() => return Err(Errno::ROFS),
             WriteKind::Cached => {
                 let drops = request.flags & abi::WRITE_KILL_SUIDGID != 0;
+                let is_set_id = drops && files.getattr(ino).await?.mode & SET_IDS != 0;
                 let write = |touches| files.write_as(touches, ino, range.start, data, drops);
                 let written = tokio::select! {
                     biased;
@@ -36,6 +39,10 @@ impl Connection {
                     None => write(Touches::MappedPages).await?,
                 }
                 self.stale.note_size(ino, range.end);
+                if is_set_id {
+                    // After a write the kernel takes only the size and the times for changed.
+                    let _ = self.device.invalidate_attributes(ino);
+                }
             }
             WriteKind::WriteBack => {
                 self.write_order.wait_for_earlier(header, range.clone()).await;
