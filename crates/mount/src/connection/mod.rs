@@ -152,6 +152,8 @@ impl Connection {
                 self.hears_syncfs.store(true, Ordering::Relaxed);
                 Ok(Vec::new())
             }
+            // A flush only wanted the file's lock.
+            opcode::LSEEK if self.is_self_call(header) => Err(Errno::NXIO),
             _ => match self.answer_aliases(header, args) {
                 Some(answer) => answer,
                 None => return self.serve_files(header, args),

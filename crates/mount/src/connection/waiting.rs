@@ -90,7 +90,7 @@ impl Waiting {
         self.closed.cancel();
     }
 
-    pub fn any(&self, is_chosen: fn(&Waiter) -> bool) -> bool {
+    pub fn any(&self, is_chosen: impl Fn(&Waiter) -> bool) -> bool {
         self.requests.lock().values().any(is_chosen)
     }
 

@@ -30,11 +30,19 @@ impl Mount {
     /// Has the kernel write its dirty pages to the workspace, and keep them cached.
     pub async fn flush_mapped_pages(self: &Arc<Self>) -> Result<()> {
         let open_files = self.connection.open_files.lock().as_ref().map(OpenFiles::nodes);
-        let nodes = match open_files {
-            Some(nodes) => nodes,
-            None if self.flush_by_syncfs().await? => return Ok(()),
-            None => self.known_files().await?,
-        };
+        match open_files {
+            Some(nodes) if nodes.is_empty() => self.write_back_files(nodes).await,
+            Some(nodes) => {
+                self.write_back_files(nodes.clone()).await?;
+                self.await_held_pages(nodes).await?;
+                self.write_back_files(Vec::new()).await
+            }
+            None if self.flush_by_syncfs().await? => Ok(()),
+            None => self.write_back_files(self.known_files().await?).await,
+        }
+    }
+
+    async fn write_back_files(self: &Arc<Self>, nodes: Vec<u64>) -> Result<()> {
         self.write_back(move |root| nodes.into_iter().try_for_each(|node| write_back(root, node)))
             .await
             .map(drop)
@@ -89,10 +97,7 @@ impl Mount {
                 Ok(rustix::fs::fstatfs(root).map(drop)?)
             })
         };
-        blocking(call).await.map_err(|error| match error.raw_os_error() {
-            Some(_) => Error::fenced(format!("the mount was aborted: {error}")),
-            None => failed(error),
-        })?;
+        blocking(call).await.map_err(flush_failed)?;
         let requests = self.connection.background.begun() - answered;
         self.connection.waiting.answered(|waiter| waiter.writes_pages).await;
         Ok(requests)
@@ -129,5 +134,12 @@ impl Mount {
             tokio::task::coop::consume_budget().await;
         }
         Ok(nodes)
+    }
+}
+
+pub(super) fn flush_failed(error: io::Error) -> Error {
+    match error.raw_os_error() {
+        Some(_) => Error::fenced(format!("the mount was aborted: {error}")),
+        None => failed(error),
     }
 }

@@ -9,6 +9,7 @@ mod background;
 mod ending;
 mod eviction;
 mod flush;
+mod held_pages;
 mod invalidator;
 mod open_files;
 mod stale;

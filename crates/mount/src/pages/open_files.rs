@@ -73,8 +73,9 @@ struct Handle {
     generation: u32,
 }
 
-/// Has the kernel write back the dirty pages of one node of the mount that `root` is in.
-pub fn write_back(root: BorrowedFd<'_>, node: u64) -> io::Result<()> {
+/// Opens one node of the mount that `root` is in. It is `None` if the kernel has forgotten the file,
+/// and so has none of its pages.
+pub fn open_node(root: BorrowedFd<'_>, node: u64) -> io::Result<Option<OwnedFd>> {
     let (node_high, node_low) = ((node >> 32) as u32, node as u32);
     let handle = Handle { bytes: 12, kind: FILEID_INO64_GEN, node_high, node_low, generation: 0 };
     let (root, flags) = (root.as_raw_fd(), libc::O_RDONLY | libc::O_CLOEXEC);
@@ -82,11 +83,15 @@ pub fn write_back(root: BorrowedFd<'_>, node: u64) -> io::Result<()> {
     let fd = unsafe { libc::syscall(libc::SYS_open_by_handle_at, root, &raw const handle, flags) };
     if fd < 0 {
         let error = io::Error::last_os_error();
-        // The kernel has forgotten the file since, and so has none of its pages.
-        return if error.raw_os_error() == Some(libc::ESTALE) { Ok(()) } else { Err(error) };
+        return if error.raw_os_error() == Some(libc::ESTALE) { Ok(None) } else { Err(error) };
     }
     // SAFETY: the descriptor is new, and nothing else has it.
-    let file = unsafe { OwnedFd::from_raw_fd(fd as i32) };
+    Ok(Some(unsafe { OwnedFd::from_raw_fd(fd as i32) }))
+}
+
+/// Has the kernel write back the dirty pages of one node of the mount that `root` is in.
+pub fn write_back(root: BorrowedFd<'_>, node: u64) -> io::Result<()> {
+    let Some(file) = open_node(root, node)? else { return Ok(()) };
     // SAFETY: the call takes no pointer.
     let write = || unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, WRITE_AND_WAIT) };
     // An earlier error is reported once, before anything is written. The workspace knows of any

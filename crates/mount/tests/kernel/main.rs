@@ -7,6 +7,7 @@ mod failures;
 mod files;
 mod mapped_pages;
 mod mapping;
+mod old_kernels;
 mod permissions;
 mod races;
 mod rig;

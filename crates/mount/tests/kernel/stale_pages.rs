@@ -18,6 +18,18 @@ fn kill_a_write(
     mapping: &Mapping,
     meanwhile: impl FnOnce(),
 ) {
+    kill_a_write_and(rig, session, path, mapping, meanwhile, || ());
+}
+
+/// `once_killed` runs before the host reads another request.
+pub fn kill_a_write_and(
+    rig: &Rig,
+    session: &Session<'_>,
+    path: &Path,
+    mapping: &Mapping,
+    meanwhile: impl FnOnce(),
+    once_killed: impl FnOnce(),
+) {
     let go: &std::sync::atomic::AtomicU64 = shared();
     let writer = Program::start(|ready| {
         let file = open(path, 0);
@@ -33,6 +45,7 @@ fn kill_a_write(
     wait_until("the page has the bytes", || mapping.load(0..6) == b"doomed");
     writer.kill();
     wait_until("it takes its request back", || writer.is_exiting());
+    once_killed();
     rig.runtime.block_on(async { session.mounted.thaw() });
 }
 

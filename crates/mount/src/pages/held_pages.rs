@@ -1,0 +1,92 @@
+//! Waits for the page writes that a truncation or an `fsync` is holding back.
+//!
+//! Both stop their file's write-back for a while, and kernels before 6.16 call a page written as soon
+//! as it is in that queue. They do so with the file's lock held, so its pages are on their way once we
+//! have had that lock, or once a call that has it is waiting for our answer.
+
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use forklog_core::Result;
+use rustix::fs::{SeekFrom, seek};
+use tokio::time::Instant;
+
+use super::flush::flush_failed;
+use super::open_files::open_node;
+use crate::fuse::abi::opcode;
+use crate::mount::{Mount, blocking, poll_until};
+
+/// A call that changes names locks files which its request does not number, so a lock that does not
+/// come while one waits is taken to be that call's.
+const NAMING_STALL: Duration = Duration::from_millis(250);
+/// A `rename` can also hold one lock while it waits, unseen, for that of an `fsync`.
+const FSYNC_STALL: Duration = Duration::from_secs(5);
+
+impl Mount {
+    pub(super) async fn await_held_pages(self: &Arc<Self>, mut nodes: Vec<u64>) -> Result<()> {
+        loop {
+            nodes.retain(|node| !self.is_locked_by_request(*node));
+            // In an upgrade no self-call may wait for a program. The successor gets the pages.
+            let running = self.connection.evictions.clone().try_read_owned();
+            let Some(running) = running.ok().filter(|_| !nodes.is_empty()) else { return Ok(()) };
+            let (this, all, next) = (self.clone(), nodes.clone(), Arc::new(AtomicUsize::new(0)));
+            let progress = Arc::downgrade(&next);
+            let lock_each = blocking(move || {
+                let _running = running;
+                this.root.call(move |root| {
+                    for (index, node) in all.into_iter().enumerate() {
+                        let Some(()) = progress.upgrade().map(|it| it.store(index, SeqCst)) else {
+                            break;
+                        };
+                        lock_once(root, node)?;
+                    }
+                    Ok(())
+                })
+            });
+            let stuck = tokio::select! {
+                locked = lock_each => return locked.map_err(flush_failed),
+                stuck = self.lock_out_of_reach(&nodes, &next) => stuck,
+            };
+            nodes.drain(..=stuck);
+        }
+    }
+
+    /// Returns the index in `next` once the lock of that node may be waiting for this very flush.
+    async fn lock_out_of_reach(&self, nodes: &[u64], next: &AtomicUsize) -> usize {
+        let waiting = &self.connection.waiting;
+        let has_waiting = |opcodes: &[u32]| waiting.any(|it| opcodes.contains(&it.header.opcode));
+        let naming = [opcode::LINK, opcode::UNLINK, opcode::RENAME, opcode::RENAME2];
+        loop {
+            let (index, since) = (next.load(SeqCst), Instant::now());
+            let is_out_of_reach = || {
+                self.is_locked_by_request(nodes[index])
+                    || since.elapsed() > NAMING_STALL && has_waiting(&naming)
+                    || since.elapsed() > FSYNC_STALL && waiting.any(|it| !it.writes_pages)
+            };
+            poll_until(|| next.load(SeqCst) != index || is_out_of_reach()).await;
+            if next.load(SeqCst) == index {
+                return index;
+            }
+        }
+    }
+
+    fn is_locked_by_request(&self, node: u64) -> bool {
+        use opcode::{FALLOCATE, FSYNC, GETXATTR, LSEEK, REMOVEXATTR, SETATTR, SETXATTR, WRITE};
+        let locking = [FALLOCATE, FSYNC, GETXATTR, LSEEK, REMOVEXATTR, SETATTR, SETXATTR, WRITE];
+        self.connection.waiting.any(|it| {
+            it.header.node == node && !it.writes_pages && locking.contains(&it.header.opcode)
+        })
+    }
+}
+
+fn lock_once(root: BorrowedFd<'_>, node: u64) -> io::Result<()> {
+    if let Some(file) = open_node(root, node)? {
+        // The kernel takes the lock to ask this, and a self-call's question is refused at once.
+        let _ = seek(file, SeekFrom::Data(0));
+    }
+    Ok(())
+}

@@ -1,0 +1,128 @@
+//! Races that recent kernels settle by themselves. `scenarios/test_old_kernels.py` runs them on an older one.
+
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use forklog_core::Snapshot;
+use forklog_mount::MountArgs;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use crate::mapping::{Mapping, PAGE, Program, shared};
+use crate::rig::{Rig, Session, me, open, wait_until};
+use crate::stale_pages::kill_a_write_and;
+
+/// A mount of the kind that such kernels have.
+fn mount_with_doorbell(rig: &Rig) -> Session<'_> {
+    let args = MountArgs { hear_syncfs_by_doorbell: true, ..MountArgs::default() };
+    rig.mount(&rig.host("doorbell", args), Snapshot::of_root(rig.base), me())
+}
+
+#[test]
+fn a_refused_write_undoes_no_store_to_its_page() {
+    let mut rig = Rig::new(&[]);
+    rig.limits.quota_bytes = PAGE as u64;
+    let session = mount_with_doorbell(&rig);
+    let path = session.path.join("file");
+    Program::run(|| {
+        std::fs::write(session.path.join("full"), [1; PAGE]).unwrap();
+        open(&path, libc::O_CREAT).set_len(PAGE as u64).unwrap();
+    });
+    let mapping = Mapping::new(&path);
+    mapping.store(0, b"stored");
+    // This keeps evictions waiting, so the read is sure to come first.
+    rig.runtime.block_on(session.mounted.quiesce()).unwrap();
+    Program::run(|| {
+        let file = open(&path, 0);
+        let _ = file.write_at(b"refused", 100);
+        file.read_exact_at(&mut [0], 0).unwrap();
+    });
+    rig.runtime.block_on(async { session.mounted.thaw() });
+    session.save();
+    assert_eq!(&session.saved_file("file").unwrap()[..6], b"stored", "a store was lost");
+}
+
+#[test]
+fn a_killed_write_undoes_no_store_to_its_page() {
+    let rig = Rig::new(&[("file", &[b'-'; PAGE])]);
+    let session = mount_with_doorbell(&rig);
+    let path = session.path.join("file");
+    let mapping = Mapping::new(&path);
+    let go: &AtomicU64 = shared();
+    let reader = Program::start(|report| {
+        let file = open(&path, 0);
+        report.store(1, SeqCst);
+        wait_until("the write is killed", || go.load(SeqCst) == 1);
+        file.read_exact_at(&mut [0], 0).unwrap();
+        report.store(2, SeqCst);
+    });
+    kill_a_write_and(
+        &rig,
+        &session,
+        &path,
+        &mapping,
+        || {
+            mapping.store(100, b"stored");
+        },
+        || {
+            go.store(1, SeqCst);
+            wait_until("it reads", || {
+                reader.report() == 2 || reader.is_blocked_in(libc::SYS_pread64)
+            });
+        },
+    );
+    wait_until("it has read", || reader.report() == 2);
+    session.save();
+    assert_eq!(&session.saved_file("file").unwrap()[100..106], b"stored", "a store was lost");
+}
+
+/// Moves the calling process to the last processor that it may use, under a scheduling policy.
+fn run_under(policy: i32) {
+    let (allowed, mut last) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    last.set((0..CpuSet::MAX_CPU).rfind(|cpu| allowed.is_set(*cpu)).unwrap());
+    sched_setaffinity(None, &last).unwrap();
+    let priority = libc::sched_param { sched_priority: (policy == libc::SCHED_FIFO).into() };
+    // SAFETY: the call only reads the priority.
+    assert_eq!(unsafe { libc::sched_setscheduler(0, policy, &priority) }, 0);
+}
+
+#[test]
+fn a_save_has_the_stores_that_a_truncation_holds_back() {
+    let rig = Rig::new(&[("file", &[0; 2 * PAGE])]);
+    let session = mount_with_doorbell(&rig);
+    let path = session.path.join("file");
+    let mapping = Mapping::new(&path);
+    mapping.store(0, b"first");
+    mapping.store(PAGE, b"second");
+    let is_frozen: &AtomicU64 = shared();
+    let truncation = Program::start(|report| {
+        let file = open(&path, 0);
+        // After a write, the kernel no longer asks for the file's capabilities.
+        file.write_all_at(b"first", 0).unwrap();
+        report.store(1, SeqCst);
+        wait_until("the mount is frozen", || is_frozen.load(SeqCst) == 1);
+        // SAFETY: the call takes no pointer.
+        unsafe {
+            libc::sync_file_range(file.as_raw_fd(), 0, PAGE as i64, libc::SYNC_FILE_RANGE_WRITE)
+        };
+        run_under(libc::SCHED_IDLE);
+        // This stops the file's write-back, and then waits for that of the first page.
+        file.set_len(3 * PAGE as u64).unwrap();
+    });
+    rig.runtime.block_on(session.mounted.freeze()).unwrap();
+    is_frozen.store(1, SeqCst);
+    wait_until("the truncation waits", || truncation.is_blocked_in(libc::SYS_ftruncate));
+    let _rival = Program::start(|report| {
+        run_under(libc::SCHED_OTHER);
+        // SAFETY: the call takes no pointer.
+        unsafe { libc::nice(-20) };
+        report.store(1, SeqCst);
+        let started = std::time::Instant::now();
+        while started.elapsed().as_secs() < 5 {}
+    });
+    rig.runtime.block_on(async { session.mounted.thaw() });
+    session.save();
+    let saved = session.saved_file("file").unwrap();
+    assert_eq!(&saved[PAGE..][..6], b"second", "a store was lost");
+}

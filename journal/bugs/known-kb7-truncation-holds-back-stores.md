@@ -1,0 +1,17 @@
+# A save missed the stores that a truncation held back
+
+**Found by** reading the kernel. It had never been shown.
+
+**How it showed.** A test starves a truncating thread just after it has stopped its file's write-back. On Linux 6.1 and 6.12 the save then succeeded without an earlier store, in its first run on each.
+
+**Cause.** Those kernels call a page written as soon as it is queued for the file, and the truncation holds that queue. An `fsync` holds it too.
+
+**Fix.** Both hold the file's lock meanwhile. After starting the write-back, a flush takes the lock of each file that is open for writing, by an `lseek` that the host refuses at once. A waiting request that has the lock serves as well, since it may be waiting for this very save.
+
+**What failed.** The first version used `SEEK_END`. That fetches the attributes, after which the kernel asks for capabilities before the next write, and a test that relies on it not asking hung on both kernels. It also forgot that a program's own `lseek` holds the lock while it waits for a flush.
+
+**What is left.** An `unlink`, a `link` or a `rename` locks a file that its request does not number, and a `rename` can hold one lock while it waits unseen for an `fsync`. So the flush gives up a lock after 250 ms beside one of the first three, and after 5 s beside any waiting call. A thread that is starved for that long can still be missed. A host that is not root cannot open files by number, and is as it was.
+
+**Test.** `a_save_has_the_stores_that_a_truncation_holds_back` in `crates/mount/tests/kernel/old_kernels.rs`, which `scenarios/test_old_kernels.py` runs under Debian's kernel.
+
+**Cost.** Before Linux 6.18, two more calls into the mount for each save that finds a file open for reading and writing, and up to those two waits. It was not timed. Later kernels pay nothing.

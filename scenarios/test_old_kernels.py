@@ -1,0 +1,71 @@
+"""What only kernels before Linux 6.18 can get wrong."""
+
+import contextlib
+import ctypes
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import TRIGGER, Scene, eventually, known_issue, promise, sh
+
+CLONE = Path(__file__).parents[1]
+KERNEL = "/opt/forklog-labs/kernel.deb"
+
+
+def loses_a_store(test: str) -> bool:
+    """Runs one of the mount's own tests on Debian's kernel, which is 6.1 or 6.12."""
+    built = sh("cargo test --workspace --test kernel --no-run --message-format json", CLONE)
+    programs = [
+        it["executable"] for it in map(json.loads, built.splitlines()) if it.get("executable")
+    ]
+    (program,) = [it for it in programs if Path(it).name.startswith("kernel-")]
+    inside = [CLONE / "scripts/on-kernel", KERNEL] * TRIGGER
+    ran = subprocess.run([*inside, program, test], capture_output=True, text=True)
+    assert "a store was lost" in ran.stdout or " 1 passed;" in ran.stdout, ran
+    return ran.returncode != 0
+
+
+def test_a_save_has_the_stores_that_a_truncation_holds_back() -> None:
+    promise(not loses_a_store("a_save_has_the_stores_that_a_truncation_holds_back"))
+
+
+@known_issue(
+    harm="loss",
+    text="On Linux 6.1 and 6.12, a `write` that is refused or killed, followed at once by a `read`,"
+    " undoes the unsaved `mmap` stores in the same page.",
+)
+@pytest.mark.parametrize("ending", ["refused", "killed"])
+def test_a_failed_write_undoes_no_store(ending: str) -> None:
+    promise(not loses_a_store(f"a_{ending}_write_undoes_no_store_to_its_page"))
+
+
+@known_issue(
+    harm="loss",
+    text="Before Linux 6.18, once a host has died, only the first `syncfs` is sure to fail. A "
+    "later one on an open descriptor can return 0 with nothing saved. `fsync` always fails.",
+)
+def test_every_syncfs_fails_once_the_host_is_dead(scene: Scene) -> None:
+    # The flag has a host hear the call through a loop device, as it must on those kernels.
+    cluster = scene.up(*["--host-arg=--hear-syncfs-by-doorbell"] * TRIGGER)
+    mount = cluster.resume()
+    root = os.open(mount.path, os.O_RDONLY)
+    scene.cleanup.callback(os.close, root)
+    # From its first call on, a recent kernel treats such a mount as an old one does.
+    assert ctypes.CDLL(None).syncfs(root) == 0
+    with cluster.frozen("server-0"):
+        (mount.path / "unsaved").write_text("lost")
+        os.kill(cluster.pid("host-0"), signal.SIGKILL)
+
+        def is_dead() -> bool:
+            with contextlib.suppress(OSError):
+                os.statvfs(root)
+                return False
+            return True
+
+        eventually(is_dead)
+    codes = [ctypes.CDLL(None).syncfs(root) for _ in range(3)]
+    promise(0 not in codes, codes)
