@@ -78,11 +78,6 @@ def test_unread_input_holds_up_no_other_lease(cluster: Cluster) -> None:
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="wrong answer",
-    text="While a host's upgrade waits for other mounts to save, a command's clock runs on, and it"
-    " can end as `timed_out`.",
-)
 def test_an_upgrade_stops_the_clock(cluster: Cluster) -> None:
     mount, early, late = cluster.container(), cluster.resume(), cluster.resume()
     script = "echo; for step in $(seq 80); do echo $step > step; sleep 0.1; done"

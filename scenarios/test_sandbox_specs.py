@@ -3,16 +3,12 @@
 import json
 from pathlib import Path
 from subprocess import PIPE
+from uuid import uuid4
 
 from harness import TRIGGER, Cluster, Result, Scene, known_issue, promise, sh, within
 from images import busybox_layer
 
 
-@known_issue(
-    harm="security",
-    text="`enter --spec` with `--share` or `--private` of a directory shows the caller's token file"
-    " if that lies below it.",
-)
 def test_a_spec_hides_a_token_below_a_shared_path(cluster: Cluster) -> None:
     sh("mkdir home other; install -m 600 cluster/token home/token", Path())
     token, shared = Path("home/token").resolve(), Path("home" if TRIGGER else "other").resolve()
@@ -54,4 +50,4 @@ def test_sync_saves_in_a_callers_own_gvisor(scene: Scene) -> None:
         assert Result.of(run).ok().out == "synced\n"
         return not has_returned
 
-    promise(all(is_saved(f"try-{n}") for n in range(3 if TRIGGER else 1)))
+    promise(all(is_saved(uuid4().hex) for _ in range(3 if TRIGGER else 1)))

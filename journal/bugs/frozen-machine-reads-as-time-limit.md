@@ -6,7 +6,7 @@
 
 **Cause.** The clock noticed a standstill only while it was waiting for its host.
 
-**Fix.** A clock that wakes over 1 s late has stood still itself, and counts that time as waited.
+**Fix.** A clock that wakes over 2 s late has stood still itself, and counts that time as waited.
 
 **Test.** `test_a_paused_machine_stops_the_clock` in `scenarios/test_command_clocks.py`.
 

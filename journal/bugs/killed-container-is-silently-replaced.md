@@ -6,10 +6,8 @@
 
 **Cause.** Only a running command heard of the death.
 
-**Fix.** If no command was told, and the death was not its own doing, the next is `interrupted` without running. The one after that gets a new container.
+**Fix.** If no command was told, and the death was not its own doing, the next is `interrupted` without running. The one after that gets a new container. A sandbox of `enter` had the same fault, and has the same fix.
 
-**Test.** `test_a_caller_hears_of_a_dead_container` in `scenarios/test_container_helpers.py`.
+**Test.** `test_a_caller_hears_of_a_dead_container` in `scenarios/test_container_helpers.py`, and `one_command_hears_of_a_sandbox_that_was_killed_before_it` in `crates/cli/tests/commands/endings.rs`.
 
 **Cost.** None.
-
-**Options that lost, and what is left.** A sandbox of `enter` that is killed between commands is still replaced with no word.

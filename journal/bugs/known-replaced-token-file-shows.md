@@ -12,4 +12,4 @@
 
 **Cost.** A mount for each other entry of that directory. A sandbox no longer sees entries that the machine later adds or replaces there.
 
-**Options that lost, and what is left.** Covering again before each command would leave a running one free to read. Landlock cannot leave out one name, and forbids mounts. forklog's own directories get only the watch, since a stand-in for `/etc` in every sandbox would do more harm than good. Where there is only the watch, a process can read the secret before it is killed. `--spec` still hides nothing.
+**Options that lost, and what is left.** Covering again before each command would leave a running one free to read. Landlock cannot leave out one name, and forbids mounts. forklog's own directories get only the watch, since a stand-in for `/etc` in every sandbox would do more harm than good. Where there is only the watch, a process can read the secret before it is killed.

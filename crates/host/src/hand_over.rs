@@ -15,7 +15,7 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedRwLockWriteGuard;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::drains::Drains;
 use crate::host::Shared;
@@ -88,7 +88,22 @@ impl HostState {
 pub struct Standstill {
     leases: Vec<Arc<Lease>>,
     is_sealed: Arc<Mutex<bool>>,
+    count: Arc<Mutex<Standstills>>,
     _calls: OwnedRwLockWriteGuard<()>,
+}
+
+/// The time that they have taken, which is no command's.
+#[derive(Default)]
+pub struct Standstills {
+    past: Duration,
+    since: Option<Instant>,
+}
+
+impl Standstills {
+    /// Also says whether one is going on.
+    pub fn total(&self) -> (Duration, bool) {
+        (self.past + self.since.map_or(Duration::ZERO, |it| it.elapsed()), self.since.is_some())
+    }
 }
 
 impl Standstill {
@@ -112,6 +127,8 @@ impl Standstill {
 impl Drop for Standstill {
     fn drop(&mut self) {
         *self.is_sealed.lock() = false;
+        let count = &mut *self.count.lock();
+        *count = Standstills { past: count.total().0, since: None };
         self.leases.iter().for_each(|lease| lease.thaw());
     }
 }
@@ -146,7 +163,8 @@ pub async fn prepare(host: &Shared, patience: Duration) -> Result<(HostState, St
         let _calls = host.calls.clone().write_owned().await;
         host.mounter.expect_none().await;
         let (leases, is_sealed) = (host.table.leases(), host.is_sealed.clone());
-        let standstill = Standstill { leases, is_sealed, _calls };
+        host.standstills.lock().since = Some(Instant::now());
+        let standstill = Standstill { leases, is_sealed, count: host.standstills.clone(), _calls };
         let mut held = Vec::new();
         for is_slow in [true, false] {
             let due = standstill.leases.iter().filter(|lease| slow.contains(&lease.id) == is_slow);

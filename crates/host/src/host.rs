@@ -86,6 +86,7 @@ pub(crate) struct Shared {
     pub calls: Arc<RwLock<()>>,
     /// Set for the last moment of a hand-over, when what the successor inherits is fixed.
     pub is_sealed: Arc<Mutex<bool>>,
+    pub standstills: Arc<Mutex<hand_over::Standstills>>,
     pub hand_overs: Mutex<HandOvers>,
     /// One task for each lease, which ends once it is unmounted.
     pub tenures: TaskTracker,
@@ -122,6 +123,7 @@ impl Host {
             drains: Mutex::new(drains.0.unwrap_or_default()),
             calls: Arc::default(),
             is_sealed: Arc::default(),
+            standstills: Arc::default(),
             hand_overs: Mutex::new(hand_overs.clone()),
             heartbeats: AtomicU64::new(u64::from(hand_overs.successors) << 40),
             known: CancellationToken::new(),
@@ -207,6 +209,11 @@ impl Host {
             tokio::spawn(lease.clone().confirm(self.0.clone()));
         }
         Ok((self.outages().total(), lease.is_waiting()))
+    }
+
+    /// For how long in all its mounts have stood still for a hand-over, and whether they do now.
+    pub fn standstills(&self) -> (Duration, bool) {
+        self.0.standstills.lock().total()
     }
 
     /// Succeeds only if the lease has not begun to end.

@@ -29,10 +29,9 @@ const SOCKET: &str = "outages";
 const TICK: Duration = Duration::from_millis(250);
 /// The host's count of an outage grows at least once in this time.
 const COUNT_INTERVAL: Duration = Duration::from_millis(150);
-/// A host that takes longer than this to answer has stood still. It may take as long again to settle.
+/// A host that takes longer than this to answer has stood still, and so has a clock that wakes this
+/// late. A host may take as long again to settle.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
-/// No load has a sleeper wait this long for a core, unless the command has had to wait too.
-const LATENESS_MAX: Duration = Duration::from_secs(1);
 const MESSAGE_BYTES_MAX: u64 = 1024;
 
 /// A shim outlives an upgrade of its host, so new fields of these two need defaults.
@@ -135,7 +134,7 @@ impl Clock {
     async fn sleep(&mut self, time: Duration) {
         let due = Instant::now() + time;
         sleep_until(due).await;
-        if due.elapsed() > LATENESS_MAX {
+        if due.elapsed() > SILENCE_MAX {
             // It must not be charged, and then refunded as well.
             let lateness = due.elapsed();
             (self.waited, self.answered) = (self.waited + lateness, self.answered + lateness);
@@ -224,10 +223,10 @@ async fn answer(host: Host, mut caller: UnixStream) -> io::Result<()> {
     let Question { lease, is_backed_up, settles } =
         timeout(SILENCE_MAX, receive(&mut caller)).await??;
     // The end of a lease kills its commands.
-    let (mut outages, is_waiting) = host.outage_of(lease, is_backed_up).unwrap_or_default();
-    if settles {
-        outages = host.outages().settled().await;
-    }
+    let (_, is_waiting) = host.outage_of(lease, is_backed_up).unwrap_or_default();
+    let outages = if settles { host.outages().settled().await } else { host.outages().total() };
+    let (standstills, stands_still) = host.standstills();
+    let (outages, is_waiting) = (outages + standstills, is_waiting || stands_still);
     send(&mut caller, &Answer { outages, is_waiting: is_waiting || is_backed_up }).await
 }
 

@@ -1,6 +1,7 @@
 //! Finds a lease's mount on this machine, and asks it about the lease. None of that needs a token.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use forklog_core::{Error, LeaseId, Position, Result};
 use forklog_mount::{MOUNT_POINT, mount_dir_of, mount_table};
@@ -92,6 +93,17 @@ impl LeaseMount {
             }
             _ => Error::lease_ended(self.lease),
         }
+    }
+}
+
+/// Fails if the mount that `path` is in has given any program an error for damage in the store, since a
+/// command `started`. Nothing tells whose request that was, and a command may rely on another's server.
+pub fn check_undamaged(path: &Path, started: Instant) -> Result<()> {
+    let since = attribute(path, LIVE_XATTR).ok().and_then(|text| text.parse().ok());
+    match since.is_some_and(|it| Duration::from_millis(it) <= started.elapsed()) {
+        true => Err(Error::interrupted("the workspace met damaged data under the command")
+            .with_hint("do not score it; `forklog check` finds the damage")),
+        false => Ok(()),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Finds a lease's sandbox, or makes it.
 
 use std::fs::{self, File};
+use std::io::ErrorKind::AlreadyExists;
 use std::io::{self, PipeWriter, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::{UnixListener, UnixStream};
@@ -23,7 +24,7 @@ use crate::registry::{HostGreeting, Registry, address, ask_host, listen, registr
 use crate::secrets::Secrets;
 use crate::sharing::Sharing;
 use crate::user_namespace::{RootNamespaces, map_own_ids};
-use crate::view::{Inside, View, Watch, leave_mount_namespace};
+use crate::view::{Inside, View, Watch, hidden_paths, leave_mount_namespace};
 use crate::{greeting, init, network};
 
 /// A host's socket is closed for a moment in an upgrade, and an init may die as it is called.
@@ -94,9 +95,28 @@ impl Sandbox {
         };
         if !sandbox.is_new {
             sandbox.check_view()?;
+        } else if File::create_new(sandbox.trace()).is_err_and(|it| it.kind() == AlreadyExists) {
+            return Err(Error::interrupted("the sandbox was killed since its last command")
+                .with_hint("do not score the command; the lease's next one gets a new sandbox"));
         }
         let shows = |path: &Path| Inside::of(&sandbox.init).is_ok_and(|it| it.has_machines(path));
         sandbox.description.sharing.check_gives(sharing, mount.lease, shows).map(|()| sandbox)
+    }
+
+    /// A file that is there from a sandbox's start until a command is told of its death. Later commands
+    /// rely on what earlier ones have left in it.
+    fn trace(&self) -> PathBuf {
+        self.mount.registration().join(format!("{}.made", geteuid().as_raw()))
+    }
+
+    /// Blocks.
+    pub fn check_alive(&self) -> Result<()> {
+        if self.is_alive() {
+            return Ok(());
+        }
+        let _ = fs::remove_file(self.trace());
+        Err(Error::interrupted("the sandbox was killed under the command")
+            .with_hint("do not score it; the lease's next command makes a new one"))
     }
 
     /// Ends the sandbox, and fails, if the machine's files have come to show where they must not.
@@ -109,6 +129,7 @@ impl Sandbox {
             // A sandbox that has died shows nothing, and its commands hear of that by themselves.
             Ok(None) | Err(_) => return Ok(()),
         };
+        let _ = fs::remove_file(self.trace());
         let _ = pidfd_send_signal(&self.init, Signal::KILL);
         // The next command must not find it still listening.
         let _ = poll(&mut [PollFd::new(&self.init, PollFlags::IN)], Some(&END_TIMEOUT));
@@ -134,7 +155,7 @@ impl Sandbox {
     }
 
     /// Blocks while the init is being killed.
-    pub fn is_alive(&self) -> bool {
+    fn is_alive(&self) -> bool {
         let dir = File::open(self.mount.registration());
         let identity = |init: &OwnedFd| rustix::fs::fstat(init).map(|it| it.st_ino);
         let greeted = dir.and_then(|dir| greet(UnixStream::connect(own_address(&dir))?));
@@ -177,6 +198,16 @@ pub async fn try_out() -> Result<Option<String>> {
 
 fn own_address(registration: &File) -> PathBuf {
     address(registration, geteuid().as_raw().to_string())
+}
+
+/// The real names of all that another sandbox for the lease must cover, of the `secrets` and its host's.
+/// Blocks.
+pub fn to_cover(mount: &LeaseMount, sharing: &Sharing, secrets: &Secrets) -> Result<Vec<PathBuf>> {
+    let registry = File::open(registry_of(&mount.mount_dir)).map_err(unreachable)?;
+    let mut all = ask_host(&registry).map_err(unreachable)?.secrets;
+    all.extend(secrets);
+    all.resolve();
+    hidden_paths(sharing, &all).map_err(|cause| Error::invalid(cause.to_string()))
 }
 
 /// Of several first commands, one gets the listener and starts the init. The connections of all

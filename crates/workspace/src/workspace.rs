@@ -11,7 +11,7 @@ use forklog_tree::{Ino, Tree};
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::SetOnce;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing};
 use crate::read_ahead::Streams;
@@ -39,14 +39,16 @@ pub(crate) struct Shared {
     /// Once set, every operation and every save fails.
     pub failure: SetOnce<Error>,
     pub streams: Mutex<Streams>,
+    /// When an operation last failed for damage in the store.
+    pub last_damage: Mutex<Option<Instant>>,
     owner: Owner,
 }
 
 impl Shared {
     fn new(view: View, owner: Owner) -> Arc<Self> {
         let view = RwLock::new(Arc::new(view));
-        let (write_lock, failure, streams) = Default::default();
-        Arc::new(Self { view, write_lock, failure, streams, owner })
+        let (write_lock, failure, streams, last_damage) = Default::default();
+        Arc::new(Self { view, write_lock, failure, streams, last_damage, owner })
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -350,6 +352,7 @@ impl Workspace {
             }
             Fault::Store(cause) => {
                 Box::pin(self.explain_damage(cause)).await;
+                *self.shared.last_damage.lock() = Some(Instant::now());
                 Err(Errno::IO)
             }
         }

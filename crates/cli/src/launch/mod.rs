@@ -16,7 +16,7 @@ use std::time::Duration;
 use forklog_client::{LEASE_VARIABLE, WORKSPACE_VARIABLE};
 use forklog_core::retry::FOREVER;
 use forklog_core::{Error, Result};
-use forklog_sandbox::{LeaseMount, Sandbox, Sharing};
+use forklog_sandbox::{LeaseMount, Sandbox, Sharing, to_cover};
 use serde_json::Value;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
@@ -70,7 +70,12 @@ impl<'a> Launcher<'a> {
 
     /// `cwd`, `env` and `mounts`, as in an OCI runtime's `config.json`, and `share_net`.
     pub fn spec(&self) -> Result<Value> {
-        spec::of(&self.mount.path(), &self.root, &self.cwd(), self.variables(), &self.sharing()?)
+        let sharing = self.sharing()?;
+        let hidden = match sharing.paths.is_empty() && sharing.private.is_empty() {
+            true => Vec::new(),
+            false => to_cover(&self.mount, &sharing, &secrets::paths(self.cx, &self.flags.secret))?,
+        };
+        spec::of(&self.mount.path(), &self.root, &self.cwd(), self.variables(), &sharing, &hidden)
     }
 
     async fn open_sandbox(&self) -> Result<Arc<Sandbox>> {

@@ -3,11 +3,11 @@
 use std::ffi::OsString;
 use std::io::Write;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_protocol::api::ExecOutcome;
-use forklog_sandbox::{Ending, Invocation, LeaseMount, Limits, Running, Sandbox};
+use forklog_sandbox::{Ending, Invocation, LeaseMount, Limits, Running, Sandbox, check_undamaged};
 use futures::future::OptionFuture;
 use rustix::process::{Signal, getpgrp};
 use rustix::termios::tcgetpgrp;
@@ -33,6 +33,7 @@ impl Launcher<'_> {
         signals: &mut Signals,
         reporter: &mut Reporter,
     ) -> Result<ExecOutcome> {
+        let started = Instant::now();
         let outcome = self.run_unchecked(words, purpose, signals, reporter).await;
         // The end of a lease can make a command, or its start, fail in any way at all.
         match (self.ask(LeaseMount::check_live).await, outcome) {
@@ -40,6 +41,10 @@ impl Launcher<'_> {
             (Err(silent), Ok(ExecOutcome { exit: Some(_), .. })) => {
                 Err(silent.with_hint("the command has ended, but its lease may have ended first"))
             }
+            (Ok(()), Ok(outcome)) => self
+                .ask(move |mount| check_undamaged(&mount.path(), started))
+                .await
+                .map(|()| outcome),
             (_, outcome) => outcome,
         }
     }
@@ -93,11 +98,8 @@ impl Launcher<'_> {
             }
             // A command may kill its own supervisor, as `kill -9 -1` does, and then dies with it.
             Ending::Unknown => {
-                match self.ask(move |_| Ok(sandbox.is_none_or(|it| it.is_alive()))).await? {
-                    true => Ok(killed_by(Signal::KILL)),
-                    false => Err(Error::interrupted("the sandbox was killed under the command")
-                        .with_hint("do not score it; the lease's next command makes a new one")),
-                }
+                self.ask(move |_| sandbox.map_or(Ok(()), |it| it.check_alive())).await?;
+                Ok(killed_by(Signal::KILL))
             }
         }
     }

@@ -117,6 +117,19 @@ fn a_killed_sandbox_is_not_the_commands_failure_and_is_made_again() {
 }
 
 #[test]
+fn one_command_hears_of_a_sandbox_that_was_killed_before_it() {
+    let cluster = Cluster::with(SMALL);
+    let (lease, (sleep, _)) = (cluster.resume(&cluster.session(""), "").lease, unique_sleep());
+    cluster.ok(&format!("enter {lease} -- sh -c '{sleep} > /dev/null 2>&1 &'"));
+    let find = || cluster.try_sh(&format!("pgrep -xf '{sleep}'")).stdout.trim().parse::<u32>().ok();
+    let service = eventually("it sleeps", find);
+    cluster.sh(&format!("kill -KILL $(pgrep --ns {service} --nslist pid -x forklog-init)"));
+    eventually("it is dead", || find().is_none().then_some(()));
+    assert_eq!(cluster.forklog(&format!("enter {lease} -- true")).code, 125);
+    assert_eq!(cluster.ok(&format!("enter {lease} -- echo again")), "again");
+}
+
+#[test]
 fn a_command_keeps_its_own_exit_code_whatever_that_is() {
     let cluster = Cluster::with(SMALL);
     let mount = cluster.resume(&cluster.session(""), "");

@@ -34,6 +34,7 @@ use super::shim::Settings;
 use super::tenancy::{Channel, Container, Exit};
 use super::{cgroups, images, spec};
 use crate::clock::{Clock, Limits};
+use crate::mount::check_undamaged;
 use crate::process::ErrorLog;
 
 const INIT: &str = "/tmp/init";
@@ -191,6 +192,13 @@ impl Containers {
                 Err(error)
             }
         }
+    }
+
+    /// Fails if forklog has failed the files of a command since it `started`.
+    pub async fn check_files(&self, started: Instant) -> Result<()> {
+        let check = move || check_undamaged(WORKSPACE.as_ref(), started);
+        tokio::task::spawn_blocking(check).await.map_err(|panic| failed(panic.into()))??;
+        self.check_image()
     }
 
     /// The host's cache may be emptied at any time, and the kernel then takes the image's files away.

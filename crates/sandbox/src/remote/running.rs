@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use blake3::Hash;
 use forklog_core::{Error, ErrorKind, Result};
@@ -80,6 +80,7 @@ pub struct Launched {
     tenancy: Tenancy,
     supervisor: Arc<Supervisor>,
     clock: Clock,
+    started: Instant,
     input: pipe::Sender,
     outputs: [pipe::Receiver; 2],
 }
@@ -104,8 +105,9 @@ impl Launched {
             (pipe::Sender::from_owned_fd(input.into())?, [receiver(output)?, receiver(errors)?]);
         let (number, has_terminal) = (Some(container.next_number()), request.terminal.is_some());
         let (supervisor, socket) = Supervisor::new(Request { number, ..request })?;
+        let started = Instant::now();
         let tenancy = container.start(socket, theirs, has_terminal)?;
-        Ok(Self { tenancy, supervisor: supervisor.into(), clock, input, outputs })
+        Ok(Self { tenancy, supervisor: supervisor.into(), clock, started, input, outputs })
     }
 }
 
@@ -216,8 +218,14 @@ impl Command {
         containers: &Containers,
         on_end: impl FnOnce(),
     ) {
-        let Launched { tenancy, supervisor, mut clock, input, outputs: [mut stdout, mut stderr] } =
-            launched;
+        let Launched {
+            tenancy,
+            supervisor,
+            mut clock,
+            started,
+            input,
+            outputs: [mut stdout, mut stderr],
+        } = launched;
         tokio::spawn(self.clone().feed(input));
         let ending = {
             let pumps =
@@ -248,7 +256,10 @@ impl Command {
             }
             _ => {}
         }
-        let outcome = containers.check_image().and(outcome);
+        let outcome = match outcome {
+            Ok(outcome) => containers.check_files(started).await.map(|()| outcome),
+            Err(error) => Err(error),
+        };
         self.state.send_modify(|state| {
             for (output, pipe) in state.outputs.iter_mut().zip([&stdout, &stderr]) {
                 output.push(&drain(pipe).unwrap_or_default());

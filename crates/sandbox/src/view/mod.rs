@@ -31,6 +31,7 @@ use self::layer_disks::DiskRequest;
 pub use self::layer_disks::{LayerDisks, LayerQuota};
 use self::layers::Layers;
 use self::plan::{Machine, Plan, Source, Step};
+pub(crate) use self::rules::hidden_paths;
 use self::rules::{Rule, Rules};
 use self::watch::Name;
 pub(crate) use self::watch::{Inside, Watch};

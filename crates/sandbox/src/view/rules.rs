@@ -54,6 +54,13 @@ pub struct Rules {
     pub stand_ins: BTreeSet<PathBuf>,
 }
 
+/// What a sandbox hides of the `secrets`, which must have been resolved.
+pub fn hidden_paths(sharing: &Sharing, secrets: &Secrets) -> io::Result<Vec<PathBuf>> {
+    let Rules { by_path, secrets, .. } = Rules::of_sandbox(sharing, secrets, &BTreeSet::new())?;
+    let holders = by_path.into_iter().filter(|it| it.1 == Rule::Hidden).map(|it| it.0);
+    Ok(secrets.into_iter().chain(holders).filter(|it| it.exists()).collect())
+}
+
 impl Rules {
     /// The `secrets` must have been resolved.
     pub fn of_sandbox(

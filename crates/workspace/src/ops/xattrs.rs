@@ -18,7 +18,8 @@ const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
 const LEASE_XATTR: &[u8] = b"user.forklog.lease";
 /// The same holds for this one, which gives the path at which programs should see the workspace.
 const FIXED_PATH_XATTR: &[u8] = b"user.forklog.at";
-/// Reading this fails once the lease is known to be lost.
+/// Reading this fails once the lease is known to be lost. If an operation has failed for damage in the
+/// store, it gives the milliseconds since the last did.
 const LIVE_XATTR: &[u8] = b"system.forklog.live";
 /// Reading this saves, and gives the position. It serves `forklog sync` where there is no token.
 const SYNC_XATTR: &[u8] = b"system.forklog.sync";
@@ -33,7 +34,9 @@ impl Workspace {
             return Ok(path.await?.to_string().into());
         }
         if name == LIVE_XATTR {
-            return self.query(|_| async { Ok(Bytes::new()) }).await;
+            self.query(|_| async { Ok(()) }).await?;
+            let since = self.shared.last_damage.lock().map(|at| at.elapsed().as_millis());
+            return Ok(since.map(|it| it.to_string().into()).unwrap_or_default());
         }
         if name == SYNC_XATTR {
             return Ok(Box::pin(self.save()).await.or(Err(Errno::IO))?.to_string().into());
