@@ -186,7 +186,10 @@ impl Workspace {
     /// Saves for the last time. Every change is either in that save or fails with `EROFS`. A store
     /// to a mapped page cannot be given an error, so the pages are taken away first.
     pub async fn close(&self) -> Result<Position> {
-        if let Some(mount) = self.leased()?.mount() {
+        let saver = self.leased()?;
+        // The mount is about to refuse writes, after which a truncation must not be saved either.
+        saver.begin_to_close();
+        if let Some(mount) = saver.mount() {
             tokio::select! {
                 biased;
                 cause = self.failed() => return Err(cause),
@@ -304,6 +307,7 @@ impl Workspace {
                 drop(view);
                 if let Ok(Plan { steps, answer }) = planned {
                     self.check_alive()?;
+                    saver.check_takes(touches)?;
                     if !saver.has_room_for_orphans(touches) && self.grows_orphans(&steps) {
                         drop(writing);
                         Box::pin(saver.await_room_for_orphans(touches)).await?;

@@ -82,6 +82,7 @@ pub struct Saver {
     saw_mmap_writes: AtomicBool,
     /// Whether mapped pages have come too late for the last cut of all.
     lost_mmap_writes: AtomicBool,
+    is_closing: AtomicBool,
     phase: watch::Sender<Phase>,
     /// Held by each flush that is not for a cut. None of those could end while frozen.
     query_flushing: Arc<tokio::sync::Mutex<()>>,
@@ -149,6 +150,7 @@ impl Saver {
             gate: Gate::default(),
             saw_mmap_writes: AtomicBool::default(),
             lost_mmap_writes: AtomicBool::default(),
+            is_closing: AtomicBool::default(),
             phase: watch::Sender::new(Phase::Running),
             query_flushing: Arc::default(),
             query_flushes_begun: AtomicU64::default(),
@@ -347,6 +349,15 @@ impl Saver {
         if self.gate.is_shut() {
             Box::pin(self.gate.pass(touches)).await;
         }
+    }
+
+    /// From now on only the stores that programs have already made can change the workspace.
+    pub fn begin_to_close(&self) {
+        self.is_closing.store(true, SeqCst);
+    }
+
+    pub fn check_takes(&self, touches: Touches) -> FsResult<()> {
+        ensure(touches == Touches::MappedPages || !self.is_closing.load(SeqCst), Errno::ROFS)
     }
 
     pub fn note_lost_mmap_writes(&self) {

@@ -127,3 +127,40 @@ async fn no_save_after_the_last_succeeds_once_a_store_is_lost() {
     }
     assert!(workspace.close().await.is_ok());
 }
+
+/// A mount that takes a second to withdraw its pages, during which it would refuse every write.
+struct SlowWithdrawal;
+
+#[async_trait]
+impl Mounted for SlowWithdrawal {
+    fn path(&self) -> String {
+        unreachable!()
+    }
+
+    async fn flush_mapped_pages(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn withdraw_pages(&self) {
+        sleep(Duration::from_secs(1)).await;
+    }
+
+    async fn unmount(&self) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_its_pages_are_withdrawn_a_workspace_takes_only_their_stores() {
+    let session = FakeSession::new(&[]).await;
+    let workspace = session.resume();
+    let mount: Arc<dyn Mounted> = Arc::new(SlowWithdrawal);
+    workspace.attach(&mount);
+    let ino = put(&workspace, "file", b"old").await;
+    let program = async {
+        sleep(Duration::from_millis(1)).await;
+        let truncation = SetAttr { size: Some(0), ..SetAttr::default() };
+        assert_eq!(workspace.setattr(ino, truncation).await.err(), Some(Errno::ROFS));
+        workspace.write_back(ino, 0, b"new").await.unwrap();
+    };
+    tokio::join!(workspace.close(), program).0.unwrap();
+    assert_eq!(get(&session.saved(), "file").await.unwrap(), &b"new"[..]);
+}
