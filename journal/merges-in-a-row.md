@@ -1,5 +1,7 @@
 # Merges in a row
 
+The series that this describes was later removed, because of [its hole](bugs/known-kb16-fork-from-mid-series.md).
+
 ## The problem
 
 Sixteen winners of 100 files each took 180 to 320 ms a merge on Linux's tree, and 3 s for the last of

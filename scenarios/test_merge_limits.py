@@ -1,6 +1,26 @@
-"""Merges that are refused, or leave a build stale, where git's would not."""
+"""Merges at the limits of clocks, histories and time."""
 
-from harness import TRIGGER, Cluster, known_issue, promise, sh
+from pathlib import Path
+
+from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
+
+# The kernel dates the files of a mount, so only the server's clock can be set apart.
+SLOW_SERVER = """
+#define _GNU_SOURCE
+#include <string.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+static int lag;
+__attribute__((constructor)) static void start(int count, char **words) {
+    for (int at = 1; at < count; at++) if (!strcmp(words[at], "server")) lag = 300;
+}
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int status = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec -= lag;
+    return status;
+}
+"""
 
 
 def work(cluster: Cluster, session: str, script: str) -> str:
@@ -62,3 +82,18 @@ def test_a_slow_merge_outlasts_the_timeout(cluster: Cluster) -> None:
         timeout = f"--timeout={3 if TRIGGER else 600}"
         done = cluster.run(timeout, "merge", source, "--into", target, "--lines")
     promise(done.code == 0, done)
+
+
+def test_an_edit_comes_after_an_output_from_a_clock_that_is_ahead(scene: Scene) -> None:
+    Path("slow.c").write_text(SLOW_SERVER)
+    sh("cc -shared -fPIC -o slow.so slow.c", Path())
+    cluster = scene.up(env={"LD_PRELOAD": str(Path("slow.so").resolve())})
+    project = r"""printf 'out: in\n\tcp in out\n' > Makefile; echo old > in; echo out > .gitignore
+        git init -q; git add .; git -c user.name=a -c user.email=a commit -qm a"""
+    target = cluster.create(cluster.base(project))
+    (source,) = cluster.call("fork", target)["children"]
+    built_at = int(work(cluster, target, "make -s; stat -c %Y out"))
+    work(cluster, source, "echo new > in")
+    cluster.call("merge", source, "--into", target, "--preset=code")
+    assert cluster.call("show", target)["touched"] < built_at, "the clocks agree"
+    promise(work(cluster, target, "make -s; cat out") == "new\n")

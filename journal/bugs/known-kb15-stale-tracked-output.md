@@ -30,6 +30,9 @@ The manual's other cases need to know which file is built from which, and times 
 - For a tracked output whose inputs each side changed, `git merge` writes both in the order of their paths, and is stale too.
 - A tool's own record of a build names contents, so no time makes a mixed build right.
 
+Seed 5021 passes now. Seed 7221 fails with and without this fix. By our reading it is one of those cases: an
+untracked file is an input of a tracked output, and git's side of the comparison never gets that file.
+
 ## Test
 
 `a_tracked_output_that_the_source_restored_stays_older_than_its_input` in

@@ -9,20 +9,24 @@ The stamp came from the server's clock alone.
 
 ## Fix
 
-The stamp and its ranks come after the newest time that either side has written since the ancestor, if that is
-at most 30 minutes ahead.
+The stamp and its ranks come after the newest time that a clock has given a file on either side since the
+ancestor, if that is at most 30 minutes ahead. That is the earlier of a file's modification and change times.
 
-At first every such time counted. But then one fixture that a test had dated ahead would take all merged files
-into the future, where an untracked output hides later edits of its input. A clock that is ahead shows in the
-change time too, so a time counts only up to two minutes past that.
+## A wrong first fix
+
+The test that found it stood in for the skew with `touch -d`, so the first fix counted a modification time of up
+to two minutes past the change time. A review showed what that costs with clocks that agree: one fixture that a
+test had dated ahead took all merged files into the future, where `make` missed later edits and `ninja` failed.
+Such a fixture cannot be told from the stand-in's output, so no rule serves both. A file that was dated ahead by
+hand now counts for nothing, as with `git merge`, and the test sets a real clock apart.
 
 ## Test
 
-`an_edit_comes_after_an_output_from_a_clock_that_is_ahead` in `crates/cli/tests/merge_code/builds.rs`, and
-`a_stamp_avoids_the_given_seconds_and_the_future` in `crates/merge/tests/merges/times.rs`. Both date a file
-ahead, and neither skews a real clock.
+`test_an_edit_comes_after_an_output_from_a_clock_that_is_ahead` in `scenarios/test_merge_limits.py` runs the
+server five minutes behind. `a_file_that_is_dated_ahead_takes_no_other_into_the_future` in
+`crates/cli/tests/merge_code/builds.rs` shows the first fix's fault.
 
 ## Cost
 
 Every true merge reads the keys that the target has changed since the ancestor, in its turn, and waits up to 5
-ms after the merge before it. A file that is dated up to two minutes ahead takes the merged files along.
+ms after the merge before it.

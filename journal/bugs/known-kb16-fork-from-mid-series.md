@@ -21,3 +21,7 @@ changes afresh.
 
 Merges in a row that bring untracked files again cost what all the earlier ones brought, and racing ones are
 planned in their turns. [merges-in-a-row](../merges-in-a-row.md) has what the series had gained.
+
+A review merged winners of 300 untracked files each into one target at once, with debug builds on a loaded
+machine and one run of each. 32 winners went from 0.8 s and 2.0 MB stored to 2.5 s and 5.7 MB, and 96 from 2.9 s
+and 6.4 MB to 20.3 s and 48 MB.

@@ -18,9 +18,6 @@ const LEAD_NANOS: u32 = 4 * RANK_NANOS;
 const STEP_NANOS: u32 = 1000;
 /// S3 refuses a node whose clock is 15 minutes off, so no two differ by more than this.
 const SKEW_SECONDS_MAX: i64 = 30 * 60;
-/// A copy may keep a time that another machine's clock gave. A file that lies further past its own
-/// change time was dated so on purpose, and must not take the merge's files into the future.
-const COPIED_SKEW_SECONDS_MAX: i64 = 2 * 60;
 /// A stamp that would lie further ahead than this is not waited for.
 const WAIT_NANOS_MAX: i128 = 50_000_000;
 const SECOND_NANOS: u32 = 1_000_000_000;
@@ -49,7 +46,7 @@ pub fn with_room(stamp: Timestamp) -> Timestamp {
     Timestamp { nanos: stamp.nanos.max(LEAD_NANOS), ..stamp }
 }
 
-/// The newest time that `side` has given a file since `ancestor`, of those that a clock could have
+/// The newest time that a clock of `side` has given a file since `ancestor`, of those that one could have
 /// shown by `now`. It reads only the keys that differ, and finds no paths.
 pub async fn newest_time(ancestor: &Tree, side: &Tree, now: Timestamp) -> Result<Timestamp> {
     let (mut newest, mut differences) =
@@ -58,9 +55,10 @@ pub async fn newest_time(ancestor: &Tree, side: &Tree, now: Timestamp) -> Result
         for difference in batch {
             if let (Key::Inode(_), Some(value)) = (Key::decode(&difference.key)?, difference.new) {
                 let Inode { mtime, ctime, .. } = Inode::decode(&value)?;
-                let by_its_host = ctime.seconds.saturating_add(COPIED_SKEW_SECONDS_MAX);
-                if mtime.seconds <= by_its_host.min(now.seconds + SKEW_SECONDS_MAX) {
-                    newest = newest.max(mtime);
+                // A program can date a file as it likes, but only a clock gives a change time.
+                let time = mtime.min(ctime);
+                if time.seconds <= now.seconds + SKEW_SECONDS_MAX {
+                    newest = newest.max(time);
                 }
             }
         }

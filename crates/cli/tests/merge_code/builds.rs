@@ -299,15 +299,11 @@ fn a_tracked_output_that_the_source_restored_stays_older_than_its_input() {
 }
 
 #[test]
-fn an_edit_comes_after_an_output_from_a_clock_that_is_ahead() {
+fn a_file_that_is_dated_ahead_takes_no_other_into_the_future() {
     let cluster = Cluster::start();
-    let ignoring = format!("echo out > .gitignore; {COPYING_PROJECT}");
-    let parent = cluster.session(&ignoring);
-    let merge = |target| pair(&cluster, &parent, "echo new > in", target, CODE).unwrap();
-    let merged = merge("echo built > out; touch -d '+100 seconds' out");
-    assert_eq!(cluster.edit(&merged, "make -s 2> /dev/null; cat out"), "new");
-
-    // A file that was dated far ahead on purpose takes no other along.
-    let merged = merge("touch -d '+20 minutes' fixture");
-    assert_eq!(cluster.edit(&merged, "find in fixture -newermt '+3 minutes'"), "fixture");
+    let parent = cluster.session(COPYING_PROJECT);
+    let ahead = |name| format!("touch -d '+100 seconds' {name}");
+    let source = format!("echo new > in; {}", ahead("theirs"));
+    let merged = pair(&cluster, &parent, &source, &ahead("ours"), CODE).unwrap();
+    assert_eq!(cluster.edit(&merged, "find in -newermt '+1 second'"), "");
 }

@@ -102,7 +102,7 @@ async fn a_stamp_avoids_the_given_seconds_and_the_future() {
         choose_stamp(&env, &BTreeSet::from_iter(100..200), long_ago, at(0)).await.seconds,
         99
     );
-    // Only a file that is dated ahead takes it into the future.
+    // Only a host's clock that is ahead takes it into the future.
     let ahead = choose_stamp(&env, &[160].into(), long_ago, at(160)).await;
     assert_eq!(ahead, Timestamp { nanos: 4_000_000, ..at(161) });
 }
