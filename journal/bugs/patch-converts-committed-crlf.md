@@ -12,8 +12,8 @@ equal bytes for equal blobs, whatever the indexes and attributes said.
 ## Fix
 
 The patch now decides as git does. A file that the index's stat data vouches for is its staged blob. Any other
-is converted, and the staged blob is found by its id: in either tree, or loose in the repository. If it is
-needed and lies in a pack, the patch is refused with the file's name. Files with equal bytes are compared if
+is converted, and the staged blob is found by its id: in either tree, or in the repository. If it is needed and
+cannot be read, the patch is refused with the file's name. Files with equal bytes are compared if
 their entries or attributes differ.
 
 ## Test
@@ -24,4 +24,3 @@ their entries or attributes differ.
 ## Cost
 
 A changed file of up to 32 MiB that is staged is hashed, and a change to attributes visits every path below it.
-The refusal also comes where the packed blob has LF, and the old patch was right.

@@ -115,7 +115,14 @@ fn a_patch_has_the_line_ends_that_git_records() {
     let (auto, text) = ("echo '* text=auto' > .gitattributes", "echo '* text' > .gitattributes");
     let (grow, settle) =
         (r"printf 'c\r\n' >> ", "touch -d @2000 f; git add -A; git commit -q --allow-empty -m two");
+    // Git keeps the largest version whole, so the staged one is a delta.
+    let shrink = r"seq 30000 | sed 's/$/\r/' > f
+        for it in 1 2 3 4; do sed -i ${it}000d f; git add -A 2> /dev/null; git commit -qm less; done";
+    let (by_offset, by_id) = ("git gc -q", "git -c repack.useDeltaBaseOffset=false gc -q");
     let stories = [
+        (format!("{auto}; {shrink}; {by_offset}; {grow} f"), format!("{grow} f")),
+        (format!("{auto}; git rm -q f; {shrink}; {by_id}; {grow} f"), format!("{grow} f")),
+        (format!("{auto}; {settle}; {by_offset}"), format!("git mv f g; {grow} g; true")),
         (format!("{auto}; {settle}; {grow} f"), format!("{grow} f")),
         (format!("{auto}; {settle}"), format!("git mv f g; {grow} g")),
         ("true".into(), format!("{auto}; git add --renormalize .; git commit -qm two")),
@@ -137,11 +144,38 @@ fn a_patch_has_the_line_ends_that_git_records() {
         let applied = cluster.edit(&old, &format!("{record} > /dev/null; {apply}; git write-tree"));
         assert_eq!(applied, cluster.edit(&new, record), "{before}, then {after}");
 
-        // A blob in a pack cannot be read.
-        if after.starts_with("git mv") {
-            cluster.edit(&asked, &format!("git gc -q; {after}"));
+        if after.ends_with(" g") {
+            cluster.edit(&asked, &format!("{after}; rm -r .git/objects/??"));
             assert!(cluster.refused(&format!("diff {asked} -p"), "invalid").contains("line ends"));
         }
+    }
+}
+
+#[test]
+fn a_patch_follows_the_settings_that_a_repository_includes() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let session = cluster.session(
+        r"git init -q; git config include.path ../settings/first; mkdir settings; ln -s f link
+        printf '[include]\npath = second\n' > settings/first; printf 'a\r\n' > f
+        printf '[core]\nautocrlf = true\nsymlinks = false\n' > settings/second
+        git add -A 2> /dev/null; git commit -qm one",
+    );
+    cluster.edit(&session, r"printf 'b\r\n' >> f; rm link; printf elsewhere > link");
+    let lines = cluster
+        .sh(&format!("forklog diff {session} -p | grep -E '^[ +]\\w|mode' | cat -v | xargs"));
+    assert_eq!(lines, "a +b +elsewhere");
+}
+
+#[test]
+fn a_marked_file_with_others_in_its_way_is_named() {
+    let cluster = Cluster::with("--servers 1 --hosts 1");
+    let start = cluster.session(
+        "git init -q; mkdir dir; echo x > dir/f; git add .; git update-index --assume-unchanged dir/f",
+    );
+    for change in ["rm dir/f; mkdir dir/f; echo y > dir/f/new", "rm -r dir; echo y > dir"] {
+        let session = cluster.fork(&start, 1).remove(0);
+        cluster.edit(&session, change);
+        assert!(cluster.refused(&format!("diff {session} -p"), "invalid").contains("dir/f"));
     }
 }
 

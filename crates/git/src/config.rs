@@ -96,6 +96,12 @@ impl Config {
     }
 }
 
+impl FromIterator<Setting> for Config {
+    fn from_iter<T: IntoIterator<Item = Setting>>(settings: T) -> Self {
+        Self { settings: Vec::from_iter(settings) }
+    }
+}
+
 /// This is room for a hundred thousand settings under headers of a usual length.
 const HEADER_COPIES_BYTES_MAX: usize = 32 << 20;
 

@@ -6,6 +6,7 @@
 //! here, so an answer may only make a merge keep more, refuse more, or date a file differently. The
 //! one exception is [`Status::Ignored`], by which the preset leaves files behind.
 
+mod blobs;
 mod checkouts;
 mod commits;
 mod config;

@@ -327,15 +327,7 @@ impl WorkTrees {
     async fn follow(&self, dir: &[u8], pointer: &[u8]) -> Result<Option<Path>> {
         let is_absolute = pointer.starts_with(b"/");
         let whole = join(if is_absolute { b"" } else { dir }, without_line_end(pointer));
-        let mut names = Vec::new();
-        for name in whole.split(|&byte| byte == b'/') {
-            match name {
-                b"" | b"." => {}
-                b".." if names.pop().is_none() => return Ok(None),
-                b".." => {}
-                _ => names.push(name),
-            }
-        }
+        let Some(names) = names_of(&whole) else { return Ok(None) };
         for skipped in 0..if is_absolute { names.len() } else { 1 } {
             let path = names[skipped..].join(&b'/');
             if let Some(entry) = self.files.resolve(&path).await?
@@ -403,6 +395,19 @@ impl WorkTrees {
         };
         try_join(read(first), read(second)).await.map(<[Bytes; 2]>::from)
     }
+}
+
+/// The names that are left of a path without its dots. It is `None` if those lead out of the tree.
+fn names_of(path: &[u8]) -> Option<Vec<&[u8]>> {
+    let mut names = Vec::new();
+    for name in path.split(|&byte| byte == b'/') {
+        match name {
+            b"" | b"." => {}
+            b".." => _ = names.pop()?,
+            _ => names.push(name),
+        }
+    }
+    Some(names)
 }
 
 impl Rules {

@@ -6,28 +6,32 @@
 //! names one inside it.
 
 use std::collections::BTreeSet;
-use std::io::Read;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flate2::read::ZlibDecoder;
 use forklog_core::{Error, Reservation, Result};
 use forklog_git::index::{Entry as IndexEntry, Flags, Stat};
-use forklog_git::{Config, Conversion, GITLINK_MODE, Hash, to_hex};
+use forklog_git::{Config, Conversion, GITLINK_MODE, Hash};
 use forklog_tree::{Entry, Kind, Quoted, Tree};
 
+use super::super::blobs::Blobs;
 use super::super::config;
 use super::super::layout::INDEX;
 use super::super::refs::Refs;
-use super::{Checkout, RULES_BYTES_MAX, Status, WorkTrees};
+use super::{Checkout, RULES_BYTES_MAX, Status, WorkTrees, names_of};
 use crate::files::{ITEM_BYTES, Memo};
 use crate::globs::Globs;
 use crate::path::{Path, below, join, parents, relative, split};
 
+/// Git follows includes ten deep.
+const CONFIG_FILES_MAX: usize = 32;
+const SYMLINK_MODE: u32 = 0o120_000;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
     Nothing,
-    /// The file or symlink in the work tree. With `core.fileMode` off, a file has the mode given.
+    /// The file or symlink in the work tree. With `core.fileMode` or `core.symlinks` off, a file has
+    /// the mode given.
     WorkTree {
         entry: Entry,
         mode: Option<u32>,
@@ -117,10 +121,24 @@ impl Records {
                 return Ok(hidden);
             }
             let is_new_directory = kind == Some(Kind::Directory) && staged.is_none();
-            let is_frozen = settings.hides(relative(&checkout.top, path), is_new_directory)
-                || staged.as_ref().is_some_and(|(.., flags)| settings.skips(*flags, entry));
+            let is_hidden = settings.hides(relative(&checkout.top, path), is_new_directory);
+            let is_marked =
+                staged.as_ref().is_some_and(|(.., flags)| settings.skips(*flags, entry));
             let staged = staged.map(|(id, mode, _)| (id, mode));
-            if is_frozen {
+            let staged_mode = staged.as_ref().map(|it| it.1);
+            // Git drops such an entry if it adds anything in its way, which only a walk could tell.
+            if is_marked
+                && !is_hidden
+                && staged_mode != Some(GITLINK_MODE)
+                && self.is_displaced(path, kind).await?
+            {
+                let cause = format!(
+                    "no patch can be given for {}: other files are in the way of one that only its index has",
+                    Quoted(path)
+                );
+                return Err(Error::invalid(cause)
+                    .with_hint("name other paths to compare, or take git's mark off it"));
+            } else if is_hidden || is_marked {
                 return Ok(staged.map_or(Record::Nothing, |(id, mode)| Record::Object { id, mode }));
             } else if kind == Some(Kind::Directory) && !self.is_named_top(path).await? {
                 let known = staged.filter(|it| it.1 == GITLINK_MODE).map(|it| it.0);
@@ -129,9 +147,12 @@ impl Records {
                 return Ok(
                     id.map_or(Record::Nothing, |id| Record::Object { id, mode: GITLINK_MODE })
                 );
+            } else if staged_mode == Some(SYMLINK_MODE)
+                && settings.config.boolean("core.symlinks") == Some(false)
+            {
+                mode = staged_mode;
             } else if settings.config.boolean("core.filemode") == Some(false) {
-                mode =
-                    Some(staged.map(|it| it.1).filter(|&it| it == 0o100_755).unwrap_or(0o100_644));
+                mode = Some(staged_mode.filter(|&it| it == 0o100_755).unwrap_or(0o100_644));
             }
         }
         Ok(blob.map_or(Record::Nothing, |entry| Record::WorkTree { entry, mode }))
@@ -169,20 +190,11 @@ impl Records {
         Ok(Some(Staged { id: entry.id.to_vec(), is_trusted }))
     }
 
-    /// A blob of the repository that holds `path`, if it is in no pack and has at most `limit` bytes.
-    /// The caller answers for twice that much memory.
-    pub async fn loose_blob(&self, path: &[u8], id: &[u8], limit: u64) -> Result<Option<Bytes>> {
-        const HEADER_BYTES_MAX: u64 = 32;
-        let (files, hex) = (&self.trees.files, to_hex(id));
+    /// A blob of the repository that holds `path`, if it has at most `limit` bytes. The caller answers
+    /// for four times that much memory.
+    pub async fn stored_blob(&self, path: &[u8], id: &[u8], limit: u64) -> Result<Option<Bytes>> {
         let Some(checkout) = self.checkout_of(path).await? else { return Ok(None) };
-        let name = format!("objects/{}/{}", &hex[..2], &hex[2..]);
-        let file = files.at(&join(&checkout.common_dir, name.as_bytes())).await?;
-        let Some(file) = file.filter(|it| it.is_regular()) else { return Ok(None) };
-        let (stored, mut object) = (file.read(files.chunks(), limit).await?, Vec::new());
-        _ = ZlibDecoder::new(&stored[..]).take(limit + HEADER_BYTES_MAX).read_to_end(&mut object);
-        let start = object.iter().position(|&byte| byte == 0).map_or(0, |end| end + 1);
-        let is_whole = object[..start] == *format!("blob {}\0", object.len() - start).as_bytes();
-        Ok(is_whole.then(|| Bytes::from(object).slice(start..)))
+        Box::pin(Blobs::new(&self.trees.files, limit).read(&checkout.common_dir, id)).await
     }
 
     pub async fn conversion(&self, path: &[u8]) -> Result<Conversion> {
@@ -262,7 +274,7 @@ impl Records {
         };
         Ok((&old.sparse, &old.excludes, &old.attributes)
             == (&new.sparse, &new.excludes, &new.attributes)
-            && ["core.filemode", "core.autocrlf"].into_iter().all(is_kept))
+            && ["core.filemode", "core.symlinks", "core.autocrlf"].into_iter().all(is_kept))
     }
 
     async fn checkout_of(&self, path: &[u8]) -> Result<Option<Arc<Checkout>>> {
@@ -324,17 +336,13 @@ impl Records {
     async fn settings(&self, checkout: &Checkout) -> Result<Arc<Settings>> {
         let (files, Checkout { git_dir, common_dir, .. }) = (&self.trees.files, checkout);
         let read = async || {
-            let shared = files.read(&join(common_dir, config::FILE), config::BYTES_MAX).await?;
-            let own = files.read(&join(git_dir, b"config.worktree"), config::BYTES_MAX).await?;
             let shown =
                 files.read(&join(git_dir, b"info/sparse-checkout"), RULES_BYTES_MAX).await?;
-            files
-                .job()
-                .charge(ITEM_BYTES * (shared.len() + own.len() + shown.len()) as u64)
-                .await?;
-            let mut config = Config::parse(&shared).unwrap_or_default();
+            files.job().charge(ITEM_BYTES * shown.len() as u64).await?;
+            let mut config = self.read_config(join(common_dir, config::FILE)).await?;
             if config.boolean("extensions.worktreeconfig") == Some(true) {
-                config = Config::parse(&[&shared[..], b"\n", &own].concat()).unwrap_or(config);
+                let own = self.read_config(join(git_dir, b"config.worktree")).await?;
+                config = config.settings().iter().chain(own.settings()).cloned().collect();
             }
             let is_sparse =
                 config.boolean("core.sparsecheckout") == Some(true) && !shown.is_empty();
@@ -346,6 +354,45 @@ impl Records {
             Ok(Arc::new(Settings { config, sparse, excludes, attributes }))
         };
         self.settings.get(checkout.top.clone(), read).await
+    }
+
+    /// With the files that it always includes by a relative path, each in its place.
+    async fn read_config(&self, path: Path) -> Result<Config> {
+        let (files, mut settings) = (&self.trees.files, Vec::new());
+        let (mut next, mut unread, mut reads) = (Some(path), Vec::new(), 0);
+        loop {
+            if let Some(path) = next.take() {
+                reads += 1;
+                if reads > CONFIG_FILES_MAX {
+                    let cause =
+                        format!("git's settings include too many files, up to {}", Quoted(&path));
+                    return Err(Error::invalid(cause));
+                }
+                let text = files.read(&path, config::BYTES_MAX).await?;
+                files.job().charge(ITEM_BYTES * text.len() as u64).await?;
+                let dir = Arc::<[u8]>::from(split(&path).map_or(&b""[..], |(dir, _)| dir));
+                let config = Config::parse(&text).unwrap_or_default();
+                unread.extend(config.settings().iter().rev().map(|it| (dir.clone(), it.clone())));
+            }
+            let Some((dir, setting)) = unread.pop() else { return Ok(Config::from_iter(settings)) };
+            let is_relative = |path: &&Vec<u8>| !path.starts_with(b"/") && !path.starts_with(b"~");
+            let included = setting.value.as_ref().filter(|_| setting.key == b"include.path");
+            next = included
+                .filter(is_relative)
+                .and_then(|it| Some(names_of(&join(&dir, it))?.join(&b'/')));
+            settings.push(setting);
+        }
+    }
+
+    /// Whether the tree has a directory where the index has the file `path`, or no directory where
+    /// it has one above it.
+    async fn is_displaced(&self, path: &[u8], kind: Option<Kind>) -> Result<bool> {
+        for dir in parents(path).filter(|_| kind.is_none()) {
+            if let Some(entry) = self.trees.files.resolve(dir).await? {
+                return Ok(entry.kind != Kind::Directory);
+            }
+        }
+        Ok(kind == Some(Kind::Directory))
     }
 }
 

@@ -20,7 +20,7 @@ const CONVERTED_BYTES_MAX: u64 = 32 << 20;
 /// The file, its blob, and a step in between.
 const CONVERSION_COPIES: u64 = 3;
 /// A staged blob that is read from the repository may be this much larger than its file.
-const STAGED_EXTRA_BYTES: u64 = 1 << 20;
+const STAGED_EXTRA_BYTES: u64 = 512 << 10;
 
 /// Whether git looks in a directory, in the old tree and in the new.
 pub type Reached = [bool; 2];
@@ -280,9 +280,9 @@ impl<'a> GitView<'a> {
             return contents.read(0..contents.size()).await;
         }
         let cause = "its line ends depend on a staged blob that only git can read";
-        self.job.charge(2 * limit).await?;
-        let staged = self.sides[side].loose_blob(path, id, limit).await;
-        self.job.refund(2 * limit);
+        self.job.charge(4 * limit).await?;
+        let staged = self.sides[side].stored_blob(path, id, limit).await;
+        self.job.refund(4 * limit);
         staged?.ok_or_else(|| refusal(path, cause))
     }
 }
