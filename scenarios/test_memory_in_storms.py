@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Scene, known_issue, promise, within
+from harness import TRIGGER, Cluster, Scene, promise, within
 from harness.loads import Storm, import_over_http2, tar_of
 
 pytestmark = pytest.mark.heavy
@@ -45,11 +45,6 @@ def survives(cluster: Cluster, group: Path, name: str, body: dict, count: int) -
     return True
 
 
-@known_issue(
-    harm="crash or hang",
-    text="Some hundreds of `list` calls at once, on a cluster with thousands of sessions, take a"
-    " server past its memory.",
-)
 def test_a_server_survives_many_listings(cluster: Cluster, group: Path) -> None:
     base = cluster.base()
     for _ in range(24):
@@ -57,11 +52,6 @@ def test_a_server_survives_many_listings(cluster: Cluster, group: Path) -> None:
     promise(survives(cluster, group, "list", {}, 900 if TRIGGER else 8))
 
 
-@known_issue(
-    harm="crash or hang",
-    text="Renewals of tens of thousands of leases take a server past its memory, above all while"
-    " the store is out.",
-)
 def test_a_server_survives_renewals_in_an_outage(cluster: Cluster, group: Path) -> None:
     # One machine cannot mount 40,000 sessions, so one lease stands for them all.
     batch = {"leases": [cluster.resume(None, "--ttl=10m").lease] * 1000}
@@ -75,20 +65,11 @@ def test_a_server_survives_renewals_in_an_outage(cluster: Cluster, group: Path) 
     promise(not has_died)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="A hundred or so read requests of 32 MiB at once, which any token may send, take a server"
-    " past its memory.",
-)
 def test_a_server_survives_large_requests(cluster: Cluster, group: Path) -> None:
     with Storm(cluster, "pack/read", bytes((32 << 20) - 1), 80 if TRIGGER else 4):
         promise(not within(5, lambda: has_killed(group)))
 
 
-@known_issue(
-    harm="crash or hang",
-    text="Hundreds of imports that wait for their turn over HTTP/2 take a server past its memory.",
-)
 def test_a_server_survives_waiting_imports(cluster: Cluster, group: Path) -> None:
     archive = tar_of({"data": os.urandom(12 << 20)})
     with ThreadPoolExecutor(80) as callers, cluster.faults("--mb-per-second=1"):
@@ -100,11 +81,6 @@ def test_a_server_survives_waiting_imports(cluster: Cluster, group: Path) -> Non
     promise(not has_died)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="Thousands of `get` calls at once take a host past its memory, and the"
-    " kernel kills it or a lease's shim.",
-)
 def test_a_host_survives_many_gets(scene: Scene) -> None:
     flags = [f"--host-arg=--{it}-memory-mib=128" for it in ("cache", "chunk", "unsaved")]
     cluster = scene.up(*flags)

@@ -8,11 +8,6 @@ from harness import TRIGGER, Reply, Request, Scene, eventually, known_issue, pro
 from harness.loads import is_alive
 
 
-@known_issue(
-    harm="crash or hang",
-    text="If the store answers a bulk delete with an error whose key is empty, each server that"
-    " meets it aborts.",
-)
 def test_a_bulk_deletes_error_may_name_no_key(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy()
     mount, keys = cluster.resume(), []

@@ -13,7 +13,7 @@ from uuid import uuid4
 import httpx
 import pytest
 
-from harness import TRIGGER, Cluster, Scene, eventually, known_issue, promise, within
+from harness import TRIGGER, Cluster, Scene, eventually, promise, within
 from harness.loads import connect, import_over_http2, request, tar_of
 from harness.paced_registry import PacedRegistry
 
@@ -46,11 +46,6 @@ def reserved_mib(cluster: Cluster) -> float:
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="crash or hang",
-    text="Four pulls of images that share a large new layer can deadlock their server, which then"
-    " pulls, imports and exports nothing until it is restarted.",
-)
 def test_pulls_that_share_a_layer_all_end(scene: Scene, registry: PacedRegistry) -> None:
     old, new = layer("usr", 10_000 if TRIGGER else 10), layer("opt", 20_000)
     system, size = registry.add("system", old), new.stat().st_size
@@ -83,11 +78,6 @@ def test_pulls_that_share_a_layer_all_end(scene: Scene, registry: PacedRegistry)
     promise(all(all_end(f"cluster-{n}") for n in range(TRIES if TRIGGER else 1)))
 
 
-@known_issue(
-    harm="crash or hang",
-    text="Four pulls from a slow registry block every import and export over HTTP on their server,"
-    " even after their callers have left.",
-)
 def test_slow_pulls_leave_room_for_an_export(scene: Scene, registry: PacedRegistry) -> None:
     cluster = scene.up(f"--allow-registry=http://{registry.address}")
     base, begun, count = cluster.base(), set(), 4 if TRIGGER else 1
@@ -110,11 +100,6 @@ def test_slow_pulls_leave_room_for_an_export(scene: Scene, registry: PacedRegist
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="crash or hang",
-    text="Sixteen or more large imports on one HTTP/2 connection stall each other, and some are"
-    " refused as too slow.",
-)
 def test_imports_on_one_connection_all_arrive(cluster: Cluster) -> None:
     archive = tar_of({"data": bytes(24 << 20)})
 
@@ -130,11 +115,6 @@ def test_imports_on_one_connection_all_arrive(cluster: Cluster) -> None:
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="crash or hang",
-    text="A few small archives with many-lined `direct_url.json` files keep a server's threads busy"
-    " for minutes, so `ls`, merges and diffs wait.",
-)
 def test_an_odd_archive_holds_up_no_listing(scene: Scene) -> None:
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-4:]))
     cluster = scene.cluster(inside=["taskset", "--cpu-list", cores])
@@ -157,11 +137,6 @@ def test_an_odd_archive_holds_up_no_listing(scene: Scene) -> None:
     promise(not was_stuck)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="A host with a limit on processes takes mounts until it has no thread left to save with,"
-    " and then no `fsync` or `pause` returns.",
-)
 def test_a_host_keeps_threads_for_saving(scene: Scene) -> None:
     cluster = scene.up()
     session, mounts = cluster.create(cluster.base("head -c 3M /dev/urandom > file")), []

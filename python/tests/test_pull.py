@@ -7,13 +7,15 @@ import os
 import re
 import shutil
 import subprocess
+import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
+import httpx
 import pytest
 from images import write_image
 from registry import LOGIN, Proxy, log_in, serving
-from rig import BINARY, REPOSITORY, kind_of, running, sh
+from rig import BINARY, REPOSITORY, eventually, kind_of, running, sh
 
 import forklog
 
@@ -134,6 +136,45 @@ def test_callers_at_once_fetch_each_layer_once(cluster, proxy, push):
     assert bases == list(by_command) * 16
     assert len(set(bases)) == 4
     assert 5 < layers_sent(proxy) < 5.5
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_pulls_that_wait_leave_room_for_others(cluster, client, registry, proxy, push, is_shared):
+    """A server has four turns. Pulls that wait for another's layer must hold none."""
+    base = client.pull(push("quick", "quick")).base
+    references = [push(tag, *["lower"] * is_shared, tag) for tag in "abcd"]
+    other, layers = push("other", "other"), set()
+    for reference in references:
+        name, tag = reference.split("/", 1)[1].split(":")
+        url = f"http://{registry.address}/v2/{name}/manifests/{tag}"
+        accept = {"accept": "application/vnd.oci.image.manifest.v1+json"}
+        manifest = httpx.get(url, auth=LOGIN, headers=accept).json()
+        layers |= {layer["digest"] for layer in manifest["layers"]}
+    release, asked = threading.Event(), set()
+
+    def hold_layers(path):
+        if path.rsplit("/", 1)[1] in layers:
+            release.wait()
+        elif "/blobs/" in path:
+            asked.add(path)
+
+    proxy.trouble = hold_layers
+    with ThreadPoolExecutor() as pool:
+        try:
+            pulls = [pool.submit(cluster.cli, "pull", it) for it in references]
+            eventually(lambda: len(asked) == len(references))
+            for _ in range(5):
+                for url in (cluster.directory / "url").read_text().strip().split(","):
+                    export = {"json": {"at": base, "path": ""}, "timeout": 60}
+                    done = cluster.request(
+                        "POST", f"{url}/v1/export", cluster.admin_token, **export
+                    )
+                    done.raise_for_status()
+            if is_shared:
+                client.pull(other)
+        finally:
+            release.set()
+        assert len({it.result() for it in pulls}) == len(references)
 
 
 @pytest.mark.parametrize("wants_token", [False, True])

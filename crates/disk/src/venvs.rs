@@ -39,8 +39,10 @@ pub(super) async fn check(
         let env_path = &draft.path_of(env);
         let check = |(file, record): (Ino, Record)| async move {
             let text = contents.read_whole(draft, file, SCRIPT_BYTES_MAX).await?;
-            let lines = text.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii);
-            let mut named = lines.filter_map(|line| record.named(line, &text, env_path, draft));
+            tokio::task::coop::consume_budget().await;
+            let is_one_record = matches!(record, Record::DirectUrl);
+            let lines = text.split(|&byte| byte == b'\n' && !is_one_record).map(<[u8]>::trim_ascii);
+            let mut named = lines.filter_map(|line| record.named(line, env_path, draft));
             // A whole root file system has its own absolute paths in it.
             let is_foreign = |path: &Vec<u8>| within(at, path).is_none() && !is_rooted(draft, path);
             let Some(path) = named.find(is_foreign) else { return Ok(()) };
@@ -82,8 +84,9 @@ fn records_in(draft: &Draft, env: Ino) -> Vec<(Ino, Record)> {
 }
 
 impl Record {
-    /// The absolute path that one line of `text` gives for something that should be in the import.
-    fn named(self, line: &[u8], text: &[u8], env: &[u8], draft: &Draft) -> Option<Vec<u8>> {
+    /// The absolute path that one line, or all of a JSON file, gives for something that should be in
+    /// the import.
+    fn named(self, line: &[u8], env: &[u8], draft: &Draft) -> Option<Vec<u8>> {
         let from_slash = &line[line.iter().position(|&byte| byte == b'/')?..];
         let quoted = from_slash.split(|byte| b"\"'".contains(byte)).next()?;
         match self {
@@ -101,7 +104,7 @@ impl Record {
             }
             Self::EggLink if line == from_slash => Some(line.to_vec()),
             Self::DirectUrl => {
-                let json: serde_json::Value = serde_json::from_slice(text).ok()?;
+                let json: serde_json::Value = serde_json::from_slice(line).ok()?;
                 let path = json["url"].as_str()?.strip_prefix("file://")?;
                 let is_editable = json["dir_info"]["editable"] == true;
                 is_editable.then(|| percent_encoding::percent_decode_str(path).collect())

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::Result;
+use forklog_core::{Error, Result};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
@@ -81,7 +81,7 @@ impl Blanks {
 
     async fn make(self: Arc<Self>) -> Result<Arc<Mount>> {
         let (_permit, context) = (self.making.acquire().await, self.context.clone());
-        blocking(move || Mount::new(&context)).await
+        blocking(move || check_threads().and_then(|()| Mount::new(&context))).await
     }
 
     async fn remove_those_expired_by(&self, time: Instant) {
@@ -92,4 +92,21 @@ impl Blanks {
             blocking(move || drop(mount)).await;
         }
     }
+}
+
+/// Each mount keeps a thread, and must leave some for saving. A limit may be that of any cgroup above
+/// the host, which it cannot read, so it tries to start them.
+fn check_threads() -> Result<()> {
+    const RESERVED_THREADS: usize = 8;
+    const STACK_BYTES: usize = 64 << 10;
+    let start = |_| {
+        let (alive, ended) = std::sync::mpsc::channel::<()>();
+        let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
+        thread.spawn(move || ended.recv()).map(|_| alive)
+    };
+    let started: std::io::Result<Vec<_>> = (0..RESERVED_THREADS).map(start).collect();
+    started.map(drop).map_err(|_| {
+        Error::unavailable("the host is near its limit on processes")
+            .with_hint("pause some of its sessions, or raise `pids.max`, TasksMax or `ulimit -u`")
+    })
 }

@@ -31,7 +31,10 @@ pub use tokens::{Grant, token_id};
 pub use transport::{connect, connect_node};
 
 /// Room for a few packs in flight, so that one large call does not hold up the small ones.
-const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+pub const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
+/// What a node may leave unread of the requests that wait for a turn. Each of its connections has
+/// this much more room, so that those cannot stop the requests beside them.
+pub const UNREAD_BYTES_MAX: u32 = 256 << 20;
 /// HTTP/2's default of 16 KiB would cost a system call for every 16 KiB of a pack.
 const FRAME_BYTES: u32 = 256 << 10;

@@ -13,7 +13,7 @@ use crate::handlers::pulls::Puller;
 use crate::handlers::relay::Relay;
 use crate::host_calls::HostLinks;
 use crate::routes::{self, LeaderHandler};
-use crate::soft_state::{Hosts, Mounts};
+use crate::soft_state::{Hosts, Mounts, Pages};
 use crate::{Collection, ShardLeader};
 
 pub struct Node {
@@ -31,6 +31,7 @@ pub struct Node {
     pub(crate) host_links: HostLinks,
     pub(crate) relay: Relay,
     pub(crate) mounts: Mounts,
+    pub(crate) pages: Pages,
     /// The time for which renewals have been held up here, which no time to live counts.
     pub(crate) stalled_renewals: Outages,
     pub(crate) cluster: Cluster,

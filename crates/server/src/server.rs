@@ -89,6 +89,7 @@ impl Server {
             host_links: Default::default(),
             relay: Default::default(),
             mounts: Default::default(),
+            pages: Default::default(),
             stalled_renewals: Outages::after_silence(handlers::lifetimes::STALL_MIN),
             puller: Default::default(),
             leader_handlers: Default::default(),

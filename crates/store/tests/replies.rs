@@ -54,6 +54,16 @@ async fn a_delete_that_fails_for_one_key_fails() {
 }
 
 #[tokio::test]
+async fn a_delete_fails_for_an_error_that_names_no_key_of_its_own() {
+    for (tag, key) in [("Error", ""), ("Error", "other"), ("s3:Error", "other")] {
+        let details = format!("<Key>{key}</Key><Code>InternalError</Code><Message>sorry</Message>");
+        let reply = format!("<DeleteResult><{tag}>{details}</{tag}></DeleteResult>");
+        let error = scripted(vec![(200, reply)]).delete(&["a".into()]).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Unavailable);
+    }
+}
+
+#[tokio::test]
 async fn a_conflict_between_conditional_writes_is_a_refusal_and_is_not_sent_again() {
     for condition in [Condition::Absent, Condition::Matches(Version("\"tag\"".into()))] {
         let conflict = "<Error><Code>ConditionalRequestConflict</Code></Error>";

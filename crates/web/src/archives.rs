@@ -5,6 +5,7 @@ use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::http::HeaderMap;
+use axum::http::Version;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
@@ -26,6 +27,7 @@ use tokio_util::io::StreamReader;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Transfers;
+use crate::turns::Turn;
 
 /// Enough to plan the export of most workspaces without waiting a second time.
 const PLAN_BYTES: u64 = 8 << 20;
@@ -91,12 +93,14 @@ pub fn routes(transfers: Transfers, credentials: &Credentials, chunks: Chunks) -
 async fn import(
     State(archives): State<Archives>,
     query: Result<Query<ImportQuery>, QueryRejection>,
+    version: Version,
     headers: HeaderMap,
     body: Body,
 ) -> Result<axum::Json<Imported>, Refusal> {
     let client = archives.client(&headers, Access::Write, "import")?;
     let Query(query) = query.map_err(|cause| Error::invalid(cause.body_text()))?;
-    Ok(axum::Json(archives.import(client, query, body).await?))
+    let unread = archives.transfers.count_unread(version, &body)?;
+    Ok(axum::Json(archives.import(client, query, body, unread).await?))
 }
 
 async fn export(State(archives): State<Archives>, request: Request) -> Result<Response, Refusal> {
@@ -105,7 +109,13 @@ async fn export(State(archives): State<Archives>, request: Request) -> Result<Re
 }
 
 impl Archives {
-    async fn import(&self, client: Client, query: ImportQuery, body: Body) -> Result<Imported> {
+    async fn import(
+        &self,
+        client: Client,
+        query: ImportQuery,
+        body: Body,
+        unread: Turn,
+    ) -> Result<Imported> {
         let ImportQuery { key, name, from, no_share, at, refresh_git_index, oci, .. } = query;
         let ImportQuery { tag, platform, source, .. } = query;
         if (tag.is_some() || platform.is_some()) && !oci {
@@ -134,6 +144,7 @@ impl Archives {
         let build = |writer, options| {
             offload(async move {
                 let input = StreamReader::new(transfers.turns.wait().await?.receive(body));
+                drop(unread);
                 let job = transfers.reserve_for_import().await?;
                 let options = ImportOptions { no_share, refresh_git_index, ..options };
                 match oci {

@@ -15,8 +15,8 @@ use forklog_core::{Error, Result};
 use forklog_net::Refusal;
 use forklog_protocol::Call;
 use forklog_protocol::api::{
-    DiffFiles, Exec, Get, ListFiles, Put, ReadChunks, ReadFile, ReadOutput, ReadPack, WriteInput,
-    WritePack,
+    DiffFiles, Exec, Get, Graph, ListBases, ListFiles, ListSessions, Log, Put, ReadChunks,
+    ReadFile, ReadOutput, ReadPack, RenewMany, WriteInput, WritePack,
 };
 use futures::{StreamExt, stream};
 
@@ -28,6 +28,12 @@ const PACK_BYTES_MAX: usize = 512 << 20;
 /// A server holds some four copies of a request that it passes to a host. This is about a hundred
 /// whole pieces of files.
 const FOR_HOSTS_BYTES_MAX: usize = 64 << 20;
+/// For the requests of all other calls that clients make.
+const REQUEST_BYTES_MAX: usize = 128 << 20;
+/// Renewals have room of their own, for those of over a million leases.
+const RENEWAL_BYTES_MAX: usize = 32 << 20;
+/// A host makes each reply whole before a server can count it.
+const GETS_AT_ONCE: usize = 64;
 /// No JSON request is larger.
 const JSON_BYTES_MAX: u32 = 1 << 20;
 /// A request that is no larger is bounded by the number of calls, so commands start beside any `put`.
@@ -37,7 +43,11 @@ const BYTES_PER_SECOND_MIN: u32 = 32 << 10;
 /// A reply is copied out in parts of this size, and one that is no larger is not counted.
 const PART_BYTES: usize = 64 << 10;
 
-const READS: [&str; 8] = [
+const READS: [&str; 12] = [
+    ListSessions::NAME,
+    ListBases::NAME,
+    Log::NAME,
+    Graph::NAME,
     ListFiles::NAME,
     ReadFile::NAME,
     DiffFiles::NAME,
@@ -50,20 +60,33 @@ const READS: [&str; 8] = [
 
 const FOR_HOSTS: [&str; 3] = [Put::NAME, Exec::NAME, WriteInput::NAME];
 
-/// There is one turn for each byte.
+/// Only nodes make these calls. Saves and heartbeats are among them, and must always have room.
+const OF_NODES: [&str; 4] = ["host/", "server/", "cluster/", "cache/"];
+/// Of the other calls, only these can be larger than JSON may be.
+const BINARY: [&str; 3] = ["import/", "pack/", "files/"];
+
+/// There is one turn for each byte, and for each `get`.
 #[derive(Clone)]
 struct Buffers {
     replies: Turns,
     packs: Turns,
     for_hosts: Turns,
+    renewals: Turns,
+    requests: Turns,
+    gets: Turns,
 }
 
 /// `calls` are the routes of a server's calls.
 pub fn bound_buffers(calls: axum::Router) -> axum::Router {
     let turns = |bytes| Turns::new(bytes, BYTES_PER_SECOND_MIN);
-    let [replies, packs, for_hosts] =
-        [REPLY_BYTES_MAX, PACK_BYTES_MAX, FOR_HOSTS_BYTES_MAX].map(turns);
-    let buffers = Buffers { replies, packs, for_hosts };
+    let buffers = Buffers {
+        replies: turns(REPLY_BYTES_MAX),
+        packs: turns(PACK_BYTES_MAX),
+        for_hosts: turns(FOR_HOSTS_BYTES_MAX),
+        renewals: turns(RENEWAL_BYTES_MAX),
+        requests: turns(REQUEST_BYTES_MAX),
+        gets: turns(GETS_AT_ONCE),
+    };
     calls.layer(from_fn_with_state(buffers, count))
 }
 
@@ -72,13 +95,24 @@ async fn count(
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    let name = request.uri().path().strip_prefix("/v1/").unwrap_or_default();
-    let [is_read, is_pack] = [READS.contains(&name), name == WritePack::NAME];
-    let (request, _turn) = match FOR_HOSTS.contains(&name) {
-        true => hold_request(&buffers.for_hosts, request).await?,
-        false => (request, None),
+    let versioned = request.uri().path().strip_prefix("/v").and_then(|it| it.split_once('/'));
+    let name = versioned.map_or("", |(_, name)| name);
+    let is_among = |starts: &[&str]| starts.iter().any(|start| name.starts_with(start));
+    let [is_read, is_pack, is_get] =
+        [READS.contains(&name), name == WritePack::NAME, name == Get::NAME];
+    let limit = if is_among(&BINARY) { MESSAGE_BYTES_MAX as u32 } else { JSON_BYTES_MAX };
+    let turns = match name {
+        _ if is_pack || is_among(&OF_NODES) => None,
+        _ if FOR_HOSTS.contains(&name) => Some(&buffers.for_hosts),
+        RenewMany::NAME => Some(&buffers.renewals),
+        _ => Some(&buffers.requests),
+    };
+    let (request, _turn) = match turns {
+        Some(turns) => hold_request(turns, request, limit).await?,
+        None => (request, None),
     };
     if is_read {
+        let _get = if is_get { Some(buffers.gets.wait().await?) } else { None };
         return Ok(hold_reply(&buffers.replies, next.run(request).await).await?);
     }
     // A request that says that it is too large is refused unread.
@@ -92,9 +126,13 @@ async fn count(
     Ok(written.await.map_err(|cause| Error::internal(cause.to_string()))?)
 }
 
-async fn hold_request(turns: &Turns, request: Request) -> Result<(Request, Option<Turn>)> {
-    let len = bytes_of(request.body()).min(JSON_BYTES_MAX);
-    if len <= SMALL_REQUEST_BYTES || request.body().size_hint().lower() > JSON_BYTES_MAX.into() {
+async fn hold_request(
+    turns: &Turns,
+    request: Request,
+    limit: u32,
+) -> Result<(Request, Option<Turn>)> {
+    let len = bytes_of(request.body()).min(limit);
+    if len <= SMALL_REQUEST_BYTES || request.body().size_hint().lower() > limit.into() {
         return Ok((request, None));
     }
     match turns.take(len) {
@@ -147,32 +185,54 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn the_requests_that_wait_for_hosts_are_bounded() {
-        let (arrived, host) = (Arc::new(AtomicUsize::new(0)), Arc::new(Semaphore::new(0)));
+    /// Sends `calls` to a server that answers none until all are sent, and gives how many bytes it
+    /// had read by then.
+    async fn bytes_let_in(calls: impl Iterator<Item = (&'static str, usize)>) -> usize {
+        let (arrived, gate) = (Arc::new(AtomicUsize::new(0)), Arc::new(Semaphore::new(0)));
         let pass_on = {
-            let (arrived, host) = (arrived.clone(), host.clone());
+            let (arrived, gate) = (arrived.clone(), gate.clone());
             move |body: Bytes| async move {
                 arrived.fetch_add(body.len(), Relaxed);
-                drop(host.acquire().await);
+                drop(gate.acquire().await);
             }
         };
-        let calls = bound_buffers(axum::Router::new().fallback(pass_on));
-        let send = |name: &str, len: usize| {
-            let request = Request::post(format!("/v1/{name}")).body(Body::from(vec![0; len]));
-            Box::pin(maybe_done(calls.clone().oneshot(request.unwrap())))
+        let (server, zeros) =
+            (bound_buffers(axum::Router::new().fallback(pass_on)), Bytes::from(vec![0; 2 << 20]));
+        let send = |(name, len): (&str, usize)| {
+            let request = Request::post(format!("/v1/{name}")).body(Body::from(zeros.slice(..len)));
+            Box::pin(maybe_done(server.clone().oneshot(request.unwrap())))
         };
-        let mut sent = Vec::from_iter((0..300).map(|n| send(FOR_HOSTS[n % 3], 512 << 10)));
-        sent.push(send(Exec::NAME, 100));
+        let calls = Vec::from_iter(calls);
+        let mut sent = Vec::from_iter(calls.iter().copied().map(send));
         for call in &mut sent {
             _ = futures::poll!(tokio::task::coop::unconstrained(call));
         }
-        assert_eq!(arrived.load(Relaxed), FOR_HOSTS_BYTES_MAX + 100);
+        let let_in = arrived.load(Relaxed);
 
-        host.close();
+        gate.close();
         futures::future::join_all(sent).await;
-        send(Put::NAME, 512 << 10).await;
-        assert_eq!(arrived.load(Relaxed), FOR_HOSTS_BYTES_MAX + 100 + (512 << 10));
+        let before = arrived.load(Relaxed);
+        send(calls[0]).await;
+        assert_eq!(arrived.load(Relaxed), before + calls[0].1, "the room did not come back");
+        let_in
+    }
+
+    #[tokio::test]
+    async fn the_requests_that_wait_for_hosts_are_bounded() {
+        let calls = (0..300).map(|n| (FOR_HOSTS[n % 3], 512 << 10)).chain([(Exec::NAME, 100)]);
+        assert_eq!(bytes_let_in(calls).await, FOR_HOSTS_BYTES_MAX + 100);
+    }
+
+    #[tokio::test]
+    async fn large_requests_are_bounded_and_leave_room_for_saves_and_renewals() {
+        let flood = (0..300).map(|n| [(ReadPack::NAME, 2 << 20), ("fork", 1 << 20)][n / 250]);
+        let spared = [("host/append", 1 << 20), (RenewMany::NAME, 1 << 20)];
+        assert_eq!(bytes_let_in(flood.chain(spared)).await, REQUEST_BYTES_MAX + (2 << 20));
+    }
+
+    #[tokio::test]
+    async fn few_gets_reach_the_hosts_at_once() {
+        assert_eq!(bytes_let_in((0..2000).map(|_| (Get::NAME, 1))).await, GETS_AT_ONCE);
     }
 
     #[tokio::test(start_paused = true)]

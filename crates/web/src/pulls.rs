@@ -8,7 +8,9 @@
 //! The rest of a pull is shared by the digest that was found.
 
 use std::collections::HashMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use forklog_core::{Namespace, Result};
@@ -17,6 +19,7 @@ use forklog_log::{Guard, Locks};
 use forklog_protocol::Caller;
 use forklog_protocol::api::{BeginImport, Pull, Pulled, PulledImage};
 use forklog_registry::{Allowed, Connection, Reference, docker_login};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -93,13 +96,22 @@ impl Pulls {
         let begin = BeginImport { key, ..usual.clone() };
         // An image keeps its own owners, so any ids will do.
         let refresh_git_index = call.refresh_git_index.then_some(GitOwner { uid: 0, gid: 0 });
-        let claims = HeldLayers { all: &self.layers, namespace, held: Mutex::default() };
+        let (held, has_waited) = Default::default();
+        let claims = HeldLayers { all: &self.layers, namespace, held, has_waited };
         let (transfers, held) = (&self.transfers, &claims);
         let build = |writer, options| async move {
-            let _turn = transfers.turns.wait().await?;
-            let job = transfers.reserve_for_import().await?;
             let options = ImportOptions { no_share: call.no_share, refresh_git_index, ..options };
-            image.import(held, &writer, options, &job).await
+            loop {
+                let (turn, job) =
+                    (transfers.turn_for_pull().await?, transfers.reserve_for_import().await?);
+                match image.import(held, &writer, options.clone(), &job).await? {
+                    ControlFlow::Break(root) => return Ok(root),
+                    ControlFlow::Continue(layers) => {
+                        drop((turn, job));
+                        held.wait_for(layers).await?;
+                    }
+                }
+            }
         };
         let client = transfers.client(Caller::Client, Some(namespace));
         let base = client.import_with(begin, None, build).await?;
@@ -112,14 +124,33 @@ struct HeldLayers<'a> {
     all: &'a Locks<(Namespace, Digest)>,
     namespace: Namespace,
     held: Mutex<HashMap<Digest, Guard<(Namespace, Digest)>>>,
+    /// A pull waits only once. If it then lacks yet another layer that is claimed, both fetch it.
+    has_waited: AtomicBool,
 }
 
-#[async_trait::async_trait]
-impl Claims for HeldLayers<'_> {
-    async fn take(&self, layer: Digest) -> Result<()> {
-        let guard = self.all.acquire((self.namespace, layer)).await?;
-        self.held.lock().insert(layer, guard);
+impl HeldLayers<'_> {
+    /// It starts with none and takes them in order, so that no two pulls wait for each other.
+    async fn wait_for(&self, layers: Vec<Digest>) -> Result<()> {
+        self.held.lock().clear();
+        self.has_waited.store(true, Ordering::Relaxed);
+        for layer in layers {
+            let guard = self.all.acquire((self.namespace, layer)).await?;
+            self.held.lock().insert(layer, guard);
+        }
         Ok(())
+    }
+}
+
+impl Claims for HeldLayers<'_> {
+    fn take(&self, layer: Digest) -> bool {
+        if self.has_waited.load(Ordering::Relaxed) {
+            return true;
+        }
+        let Some(Ok(guard)) = self.all.acquire((self.namespace, layer)).now_or_never() else {
+            return false;
+        };
+        self.held.lock().insert(layer, guard);
+        true
     }
 
     fn release(&self, layer: &Digest) {

@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use axum::body::{Body, HttpBody};
+use axum::http::Version;
 use bytes::Bytes;
 use forklog_client::Client;
 use forklog_core::{Namespace, Reservation, Result, WorkBudget};
+use forklog_net::{STREAM_WINDOW_BYTES, UNREAD_BYTES_MAX};
 use forklog_protocol::{Address, Caller, Incoming, Net, Router, Servers, Transport};
 
-use crate::turns::Turns;
+use crate::turns::{Turn, Turns};
 
 /// What an import holds of its file data: the batches being cut, and the packs not yet stored.
 const IMPORT_BUFFER_BYTES: u64 = 96 << 20;
@@ -19,6 +22,10 @@ pub struct Transfers {
     calls: Arc<Router>,
     pub(crate) work: WorkBudget,
     pub(crate) turns: Turns,
+    /// A pull has no caller to drop for being slow, so pulls leave one of the turns to the others.
+    pulls: Turns,
+    /// One for each byte that HTTP/2 lets the callers of waiting imports send unasked.
+    unread: Turns,
 }
 
 impl Transfers {
@@ -26,7 +33,19 @@ impl Transfers {
         // A transfer lasts as long as its other end likes, so together they leave room for merges.
         let count = (work.job_bytes_max() / 2 / IMPORT_BUFFER_BYTES).max(1);
         let turns = Turns::new(count as usize, BYTES_PER_SECOND_MIN).drawing_on(work.clone());
-        Self { calls, work, turns }
+        let pulls = Turns::new((count as usize - 1).max(1), BYTES_PER_SECOND_MIN);
+        let unread = Turns::new(UNREAD_BYTES_MAX as usize, BYTES_PER_SECOND_MIN);
+        Self { calls, work, turns, pulls, unread }
+    }
+
+    pub(crate) async fn turn_for_pull(&self) -> Result<[Turn; 2]> {
+        Ok([self.pulls.wait().await?, self.turns.wait().await?])
+    }
+
+    /// Counts what the server holds of a body until its import has a turn.
+    pub(crate) fn count_unread(&self, version: Version, body: &Body) -> Result<Turn> {
+        let window = if version == Version::HTTP_2 { STREAM_WINDOW_BYTES } else { 0 };
+        self.unread.take(body.size_hint().upper().unwrap_or(u64::MAX).min(window.into()) as u32)
     }
 
     /// The reservation must end with the import's reading, before the server reserves to check the tree.

@@ -30,6 +30,7 @@ pub struct Selection {
     pub platform: Option<Platform>,
 }
 
+#[derive(Clone)]
 pub struct Image {
     pub config_name: String,
     pub config: ImageConfig,
@@ -39,6 +40,7 @@ pub struct Image {
 }
 
 /// What an image claims of one layer.
+#[derive(Clone)]
 pub struct Named {
     pub name: String,
     /// The SHA-256 of the file, if its name gives one.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::ControlFlow;
 
 use async_trait::async_trait;
 use bytes::{Bytes, BytesMut};
@@ -26,10 +27,10 @@ pub trait Repository: Send + Sync {
 }
 
 /// Keeps pulls that run at the same time from each fetching a layer that they have in common.
-#[async_trait]
 pub trait Claims: Send + Sync {
-    /// Waits until no other pull has the layer, and has it until the new base can be found.
-    async fn take(&self, layer: Digest) -> Result<()>;
+    /// Has the layer until the new base can be found, and says false if the import should wait for
+    /// another pull that has it.
+    fn take(&self, layer: Digest) -> bool;
 
     fn release(&self, layer: &Digest);
 }
@@ -39,6 +40,7 @@ pub struct RemoteImage<'a> {
     image: Image,
 }
 
+#[derive(Clone)]
 struct Remote<'a> {
     repository: &'a dyn Repository,
     /// What the reference stands for, and its digest.
@@ -61,29 +63,32 @@ impl<'a> RemoteImage<'a> {
         digest_of(&self.image.config_name)
     }
 
-    /// It charges `job` for what grows with the image.
+    /// It charges `job` for what grows with the image. If another pull has a layer that it lacks, it
+    /// gives all that it lacks, in order. That pull may need this one's memory, so the caller must
+    /// give up `job` before it waits for them and tries again.
     pub async fn import(
-        self,
+        &self,
         claims: &dyn Claims,
         writer: &PackWriter,
         options: ImportOptions,
         job: &Reservation,
-    ) -> Result<ChunkRef> {
+    ) -> Result<ControlFlow<ChunkRef, Vec<Digest>>> {
         let mut layers = Layers::new(&options, writer, job).await?;
-        // Claims are taken in order, so that no two pulls wait for each other.
         let all =
             Vec::from_iter(BTreeSet::from_iter(self.image.layers.iter().map(|it| it.diff_id)));
         layers.find(&all).await?;
         let claimed = layers.not_found(&all).await?;
-        for layer in &claimed {
-            claims.take(*layer).await?;
+        if !claimed.iter().all(|layer| claims.take(*layer)) {
+            return Ok(ControlFlow::Continue(claimed));
         }
         layers.find(&claimed).await?;
         let missing = layers.not_found(&claimed).await?;
-        for layer in claimed.iter().filter(|it| !missing.contains(it)) {
+        for layer in all.iter().filter(|it| !missing.contains(it)) {
             claims.release(layer);
         }
-        build(self.source, self.image, layers, &options).await
+        build(self.source.clone(), self.image.clone(), layers, &options)
+            .await
+            .map(ControlFlow::Break)
     }
 }
 

@@ -23,7 +23,7 @@ const VERSION: u8 = 1;
 const STRIDE_BYTES: u64 = 1 << 36;
 /// The chunks that no file has start here, past the lists of as many layers as an image may have.
 const HIDDEN_OFFSET: u64 = 1024 * STRIDE_BYTES;
-/// A list takes no more than this many times its stored size in memory, here and in a draft.
+/// A list takes no more than this many times its stored size in memory while it is read.
 const MEMORY_PER_BYTE: u64 = 8;
 
 /// The layers of one tree, the lowest first.
@@ -82,6 +82,9 @@ impl Contents {
         let bytes = tree.chunks().read_extents(&extents, start..start + len).await?;
         let List { samples, members } = postcard::from_bytes(&bytes).map_err(|_| malformed())?;
         let mut members = members.into_iter().map(Member::decode).collect::<Result<Vec<_>>>()?;
+        // Long paths take far less than that, and an image must fit as well as when it was first read.
+        drop(bytes);
+        job.refund((MEMORY_PER_BYTE * len).saturating_sub(cost_of(&members)));
         for (_, extent) in members.iter_mut().flat_map(|it| &mut it.extents) {
             if let Extent::Chunk { chunk, .. } = extent {
                 let Some(kept) = known.get(&chunk.hash) else { return Ok(None) };
@@ -103,10 +106,7 @@ pub async fn items(
 ) -> Result<Vec<Item>> {
     let (mut items, mut rows) = (Vec::new(), Vec::new());
     for (position, Layer { digest, diff_id, samples, members }) in layers.iter().enumerate() {
-        let bytes = members
-            .iter()
-            .map(|it| it.cost() + EXTENT_COST_BYTES * it.extents.len())
-            .sum::<usize>() as u64;
+        let bytes = cost_of(members);
         job.charge(bytes).await?;
         let list = List {
             samples: samples.clone(),
@@ -135,6 +135,10 @@ pub async fn items(
     let table = postcard::to_extend(&Contents(rows), vec![VERSION]).expect("its lengths are known");
     items.push((table_key(), table.into()));
     Ok(items)
+}
+
+fn cost_of(members: &[Listed]) -> u64 {
+    members.iter().map(|it| (it.cost() + EXTENT_COST_BYTES * it.extents.len()) as u64).sum()
 }
 
 impl Member {

@@ -57,3 +57,16 @@ async fn an_environment_that_names_no_original_is_imported() {
         }
     }
 }
+
+#[tokio::test]
+async fn records_of_many_lines_are_each_read_once() {
+    let source = made_by(&format!(
+        r#"{SITE}; (echo [; yes '"/",' | head -n 12000; echo '0]') > record
+        for it in $(seq 200); do mkdir $site/$it.dist-info; cp record $site/$it.dist-info/direct_url.json; done"#
+    ));
+    // Reading a record again for each of its lines would take a quarter of an hour.
+    let imports = both_imports(source.path(), ImportOptions::default());
+    let outcomes =
+        tokio::time::timeout(std::time::Duration::from_secs(120), imports).await.unwrap();
+    assert!(outcomes.iter().all(Result::is_ok));
+}

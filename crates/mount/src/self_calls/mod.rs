@@ -25,6 +25,9 @@ pub use self::reaper::Reaper;
 
 type Call = Box<dyn FnOnce() + Send>;
 
+/// These make the calls for which no thread can be started, so that a host at its limit still saves.
+const STANDING_THREADS: usize = 4;
+
 #[derive(Clone)]
 pub struct SelfCalls {
     calls: Sender<Call>,
@@ -38,12 +41,19 @@ impl SelfCalls {
         let (report, started) = mpsc::channel();
         std::thread::Builder::new().name("fuse-self-calls".into()).spawn(move || {
             block_signals();
-            let reaper = leave_descriptors_behind(None).and_then(|()| Reaper::start());
-            let may_call = reaper.is_ok();
-            let _ = report.send(reaper);
-            for call in queue.iter().take_while(|_| may_call) {
-                // A new thread shares this one's table. If there is none, `run` fails.
-                let _ = std::thread::Builder::new().name("fuse-self-call".into()).spawn(call);
+            let helpers = leave_descriptors_behind(None)
+                .and_then(|()| Ok((Reaper::start()?, start_standing_threads()?)));
+            let standing = helpers.as_ref().ok().map(|(_, standing)| standing.clone());
+            let _ = report.send(helpers.map(|(reaper, _)| reaper));
+            let Some(standing) = standing else { return };
+            for call in queue {
+                // A new thread shares this one's table. It gets its call only once it is there.
+                let (give, take) = mpsc::channel::<Call>();
+                let thread = std::thread::Builder::new().name("fuse-self-call".into());
+                let _ = match thread.spawn(move || take.recv().map(|call| call())) {
+                    Ok(_) => give.send(call),
+                    Err(_) => standing.send(call),
+                };
             }
         })?;
         let reaper = started.recv().map_err(io::Error::other)??;
@@ -79,7 +89,7 @@ impl SelfCalls {
     ) -> io::Result<T> {
         let (report, outcome) = mpsc::channel();
         self.spawn(move || drop(report.send(call())));
-        outcome.recv().map_err(|_| io::Error::other("could not start a thread"))?
+        outcome.recv().map_err(|_| io::Error::other("the host is shutting down"))?
     }
 
     fn spawn(&self, call: impl FnOnce() + Send + 'static) {
@@ -91,6 +101,17 @@ impl SelfCalls {
             threads.lock().remove(&thread);
         }));
     }
+}
+
+fn start_standing_threads() -> io::Result<Sender<Call>> {
+    let (calls, queue) = mpsc::channel::<Call>();
+    let queue = Arc::new(Mutex::new(queue));
+    for _ in 0..STANDING_THREADS {
+        let queue = queue.clone();
+        let serve = move || std::iter::from_fn(|| queue.lock().recv().ok()).for_each(|call| call());
+        std::thread::Builder::new().name("fuse-self-call".into()).spawn(serve)?;
+    }
+    Ok(calls)
 }
 
 /// Leaves signals to the daemon's other threads. Those that this one starts inherit that.

@@ -24,7 +24,9 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::watchdog::{Verdict, Watchdog};
-use crate::{CONNECTION_WINDOW_BYTES, Credentials, FRAME_BYTES, STREAM_WINDOW_BYTES};
+use crate::{
+    CONNECTION_WINDOW_BYTES, Credentials, FRAME_BYTES, STREAM_WINDOW_BYTES, UNREAD_BYTES_MAX,
+};
 
 /// Every host connects at once when a server starts.
 const BACKLOG: u32 = 8192;
@@ -201,7 +203,7 @@ async fn converse(
         // A hedged call cancels its slower copies, which must not look like a flood of resets.
         .max_pending_accept_reset_streams(CALLS_PER_CONNECTION_MAX as usize)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES + UNREAD_BYTES_MAX)
         .max_frame_size(FRAME_BYTES);
     let (routes, watchdog) = (TowerToHyperService::new(routes), Watchdog::default());
     let service = service_fn(|request: hyper::Request<Incoming>| {

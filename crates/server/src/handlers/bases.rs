@@ -53,11 +53,14 @@ pub(super) async fn with_files<T, F: Future<Output = Result<T>>>(
 
 async fn list_bases(led: Arc<ShardLeader>, call: ListBases) -> Result<BasePage> {
     let limit = limits::page_size(call.limit)?;
-    let view = led.shard.view();
-    let found = bases::list(&view, namespace()?, call.after, limit).await?;
-    let next = found.get(limit - 1).map(|last| last.id);
-    let bases = try_join_all(found.iter().map(|base| describe(&view, base))).await;
-    led.confirmed(bases.map(|bases| BasePage { bases, next })).await
+    let read = async {
+        let view = led.shard.view();
+        let found = bases::list(&view, namespace()?, call.after, limit).await?;
+        let next = found.get(limit - 1).map(|last| last.id);
+        let bases = try_join_all(found.iter().map(|base| describe(&view, base))).await?;
+        Ok(BasePage { bases, next })
+    };
+    led.page(limit, read, |page| page.bases.len()).await
 }
 
 async fn show_base(led: Arc<ShardLeader>, call: ShowBase) -> Result<BaseInfo> {

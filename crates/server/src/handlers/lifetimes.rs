@@ -9,17 +9,21 @@
 //! A client that is waiting for the answer to one renewal may send no other. So the terms of all
 //! leases stand still for as long as the store holds up their server's renewals, or its own reads.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry};
-use forklog_core::{Error, ErrorKind, LeaseId, Result, Service};
+use forklog_core::{Error, ErrorKind, LeaseId, Result, Service, ShardId};
 use forklog_ledger::finish;
 use forklog_ledger::leases::{self, Terms};
-use forklog_log::Txn;
+use forklog_log::{Txn, View};
 use forklog_protocol::api::{Renew, RenewMany, Renewed, RenewedMany};
+use forklog_protocol::call;
 use forklog_protocol::node::AfterFlush;
 use futures::future::join_all;
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -32,10 +36,38 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// Half of the shortest term. A client can miss no term in less.
 pub const STALL_MIN: Duration = Duration::from_millis(500);
 const BATCH_TIMEOUT: Duration = Duration::from_secs(2);
+const READS_AT_ONCE: usize = 128;
 const EXPIRED: Option<u64> = Some(0);
+
+/// One call for all of a batch's leases in a shard, since each call waits for the store with a task of
+/// its own.
+#[derive(Serialize, Deserialize)]
+struct RenewInShard {
+    shard: ShardId,
+    leases: Vec<LeaseId>,
+}
+call!(RenewInShard => Vec<Standing>, "server/renew", Binary, Admin);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Standing {
+    Renewed,
+    Ended,
+    Unknown,
+}
+
+impl Standing {
+    fn of<T>(answer: Result<T>) -> Self {
+        match answer.map_err(|error| error.kind) {
+            Ok(_) => Self::Renewed,
+            Err(ErrorKind::Fenced | ErrorKind::NotFound) => Self::Ended,
+            Err(_) => Self::Unknown,
+        }
+    }
+}
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader(renew).on_any(renew_many);
+    routes.on_leader_of(|_, call: &RenewInShard| Ok(call.shard), renew_in_shard);
 }
 
 async fn renew_many(node: Arc<Node>, RenewMany { leases }: RenewMany) -> Result<RenewedMany> {
@@ -45,35 +77,66 @@ async fn renew_many(node: Arc<Node>, RenewMany { leases }: RenewMany) -> Result<
             RenewMany::LEASES_MAX
         )));
     }
-    let renew = async |lease: LeaseId| {
-        timeout(BATCH_TIMEOUT, node.call(lease.session.shard(), &Renew { lease })).await
+    let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+    leases.iter().for_each(|lease| by_shard.entry(lease.session.shard()).or_default().push(*lease));
+    let ask = async |(shard, leases): (ShardId, Vec<LeaseId>)| {
+        let call = RenewInShard { shard, leases };
+        let standings = timeout(BATCH_TIMEOUT, ask_leader(&node, &call)).await.unwrap_or_default();
+        call.leases.into_iter().zip(standings)
     };
-    let answers = join_all(leases.iter().copied().map(renew)).await;
-    let mut renewed = RenewedMany::default();
-    for (lease, answer) in leases.into_iter().zip(answers) {
-        match answer.map(|answer| answer.map_err(|error| error.kind)) {
-            Ok(Ok(_)) => {}
-            Ok(Err(ErrorKind::Fenced | ErrorKind::NotFound)) => renewed.ended.push(lease),
-            _ => renewed.unavailable.push(lease),
+    let answers = join_all(by_shard.into_iter().map(ask)).await;
+    let (standings, mut renewed) =
+        (BTreeMap::from_iter(answers.into_iter().flatten()), RenewedMany::default());
+    for lease in leases {
+        match standings.get(&lease) {
+            Some(Standing::Renewed) => {}
+            Some(Standing::Ended) => renewed.ended.push(lease),
+            Some(Standing::Unknown) | None => renewed.unavailable.push(lease),
         }
     }
     Ok(renewed)
 }
 
+async fn ask_leader(node: &Node, call: &RenewInShard) -> Vec<Standing> {
+    let renew =
+        async |&lease: &LeaseId| Standing::of(node.call(call.shard, &Renew { lease }).await);
+    match node.call(call.shard, call).await {
+        Ok(standings) => standings,
+        // Leases must outlast an upgrade in which their leader is the last to be replaced.
+        Err(error) if error.hint == Error::too_old("").hint => {
+            join_all(call.leases.iter().map(renew)).await
+        }
+        failure => vec![Standing::of(failure); call.leases.len()],
+    }
+}
+
 /// It counts from its arrival, so that a slow store cannot make a living client lose its mount.
 async fn renew(led: Arc<ShardLeader>, Renew { lease }: Renew) -> Result<Renewed> {
-    let is_in_time = led.holders.restart_ttl(lease);
+    let (is_in_time, view) = (led.holders.restart_ttl(lease), led.shard.view());
+    confirm_renewal(&led, read_terms(&view, lease, is_in_time)).await
+}
+
+async fn renew_in_shard(led: Arc<ShardLeader>, call: RenewInShard) -> Result<Vec<Standing>> {
+    let arrivals =
+        Vec::from_iter(call.leases.into_iter().map(|it| (it, led.holders.restart_ttl(it))));
     let view = led.shard.view();
-    let read = async {
-        if let Err(error) = leases::current(&view, lease).await {
-            let is_over = error.kind == ErrorKind::Fenced;
-            return Err(if is_over { leases::fenced_at(&view, lease).await? } else { error });
-        }
-        Ok(leases::terms(&view, lease.session).await?.ttl_ms)
-    };
+    let reads =
+        stream::iter(arrivals).map(|(lease, is_in_time)| read_terms(&view, lease, is_in_time));
+    let standings = reads.buffered(READS_AT_ONCE).map(Standing::of).collect();
+    confirm_renewal(&led, async { Ok(standings.await) }).await
+}
+
+async fn confirm_renewal<T>(led: &ShardLeader, read: impl Future<Output = Result<T>>) -> Result<T> {
     let service = Service::Leader(Some(led.shard.id()));
-    let ttl_ms = async { led.confirmed(read.await).await };
-    let ttl_ms = led.node.stalled_renewals.watch(service, ttl_ms).await?;
+    led.node.stalled_renewals.watch(service, async { led.confirmed(read.await).await }).await
+}
+
+async fn read_terms(view: &View, lease: LeaseId, is_in_time: bool) -> Result<Renewed> {
+    if let Err(error) = leases::current(view, lease).await {
+        let is_over = error.kind == ErrorKind::Fenced;
+        return Err(if is_over { leases::fenced_at(view, lease).await? } else { error });
+    }
+    let ttl_ms = leases::terms(view, lease.session).await?.ttl_ms;
     if !is_in_time || ttl_ms == EXPIRED {
         return Err(Error::unavailable(format!("lease {lease} expired, and is being paused")));
     }

@@ -37,7 +37,7 @@ pub async fn list(node: Arc<Node>, call: ListSessions) -> Result<SessionPage> {
     let limit = limits::page_size(call.limit)?;
     let mut shards = node.all_shards().await?;
     shards.retain(|shard| call.after.is_none_or(|after| *shard >= after.shard()));
-    let mut sessions = Vec::new();
+    let (_turn, mut sessions) = (node.pages.list().await?, Vec::new());
     for shards in shards.chunks(SHARDS_AT_ONCE) {
         let ask = |&shard| {
             let after = call.after.filter(|after| after.shard() == shard);
@@ -58,11 +58,13 @@ pub async fn list(node: Arc<Node>, call: ListSessions) -> Result<SessionPage> {
 }
 
 async fn list_shard(led: Arc<ShardLeader>, call: ListShard) -> Result<SessionPage> {
-    let view = led.shard.view();
-    let (found, next) =
-        sessions::list(&view, namespace()?, &call.labels, call.after, call.limit).await?;
-    let sessions = describe_all(&led, &view, found).await;
-    led.confirmed(sessions.map(|sessions| SessionPage { sessions, next })).await
+    let read = async {
+        let view = led.shard.view();
+        let (found, next) =
+            sessions::list(&view, namespace()?, &call.labels, call.after, call.limit).await?;
+        Ok(SessionPage { sessions: describe_all(&led, &view, found).await?, next })
+    };
+    led.page(call.limit, read, |page| page.sessions.len()).await
 }
 
 async fn show(led: Arc<ShardLeader>, call: Show) -> Result<SessionInfo> {
@@ -73,8 +75,8 @@ async fn show(led: Arc<ShardLeader>, call: Show) -> Result<SessionInfo> {
 
 async fn log(led: Arc<ShardLeader>, call: Log) -> Result<LogPage> {
     let limit = limits::page_size(call.limit)? as u64;
-    let view = led.shard.view();
     let read = async {
+        let view = led.shard.view();
         let session = sessions::get(&view, call.session).await?;
         let last = session.resolve(call.from.map_or(When::Saved, When::Exactly))?.position;
         let first = Position(last.0.saturating_sub(limit - 1)).max(session.oldest);
@@ -83,13 +85,13 @@ async fn log(led: Arc<ShardLeader>, call: Log) -> Result<LogPage> {
         let next = (first > session.oldest).then(|| Position(first.0 - 1));
         Ok(LogPage { session: session.id, records, next })
     };
-    led.confirmed(read.await).await
+    led.page(limit as usize, read, |page| page.records.len()).await
 }
 
 async fn graph(led: Arc<ShardLeader>, call: Graph) -> Result<GraphPage> {
     let limit = limits::page_size(call.limit)?;
-    let view = led.shard.view();
     let read = async {
+        let view = led.shard.view();
         let family = sessions::get(&view, call.session).await?.id.family;
         let found = sessions::of_family(&view, family, call.after, limit).await?;
         let next = found.get(limit - 1).map(|last| last.id);
@@ -104,7 +106,7 @@ async fn graph(led: Arc<ShardLeader>, call: Graph) -> Result<GraphPage> {
         }
         Ok(GraphPage { sessions: describe_all(&led, &view, found).await?, edges, next })
     };
-    led.confirmed(read.await).await
+    led.page(limit, read, |page| page.sessions.len().max(page.edges.len())).await
 }
 
 async fn describe_all(

@@ -18,6 +18,7 @@ use forklog_core::{Error, Result};
 use forklog_protocol::api::{Base64, Get, Got, PIECE_BYTES_MAX};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
+use tokio::sync::Semaphore;
 
 use super::paths::{LastLink, Paths};
 use super::{blocking, refusal};
@@ -29,10 +30,13 @@ const READINGS_MAX: usize = 1024;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often a file that is changing is read, for one call.
 const ATTEMPTS_MAX: usize = 4;
+/// Each takes a thread, and several copies of its piece.
+const READS_AT_ONCE: usize = 16;
 
 pub struct Gets {
     paths: Arc<Paths>,
     readings: Mutex<Readings>,
+    turns: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -56,11 +60,17 @@ struct Reading {
 
 impl Gets {
     pub fn new(paths: Arc<Paths>) -> Arc<Self> {
-        Arc::new(Self { paths, readings: Mutex::default() })
+        Arc::new(Self {
+            paths,
+            readings: Mutex::default(),
+            turns: Semaphore::new(READS_AT_ONCE).into(),
+        })
     }
 
     pub async fn get(self: Arc<Self>, call: Get) -> Result<Got> {
+        let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
         blocking(move || {
+            let _turn = turn;
             let got = match &call.version {
                 Some(version) => self.next_piece(version, call.offset),
                 None => self.first_piece(&call.path.bytes()?, call.offset),
