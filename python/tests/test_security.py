@@ -31,7 +31,7 @@ def name_in(path):
 def version_of(name):
     if not name.startswith(BETWEEN_NODES):
         return 1
-    if name == "host/rotate-upload":
+    if name in ("host/rotate-upload", "mount/shim"):
         return 4
     return 2 if name in STILL_VERSION_2.split() else 5
 
@@ -126,6 +126,17 @@ def calls_on(session, lease, base):
     }
 
 
+def in_binary(lease):
+    """Each number of the id is a varint."""
+    encoded = bytearray()
+    for number in (int(part, 16) for part in lease.split("-")[1:]):
+        while number > 0x7F:
+            encoded.append(number & 0x7F | 0x80)
+            number >>= 7
+        encoded.append(number)
+    return bytes(encoded)
+
+
 def test_a_family_token_reaches_nothing_outside_its_family(cluster, client, session, tmp_path):
     base = client.show(session).base
     own = client.create(base)
@@ -138,7 +149,10 @@ def test_a_family_token_reaches_nothing_outside_its_family(cluster, client, sess
                 if name.startswith(("import/", "files/", "pack/")) or path == "/openapi.json":
                     continue
                 query = {"key": "k"} if name == "import" else {}
-                reply = cluster.request(method, url, token, json=requests.get(name), params=query)
+                body = {"json": requests.get(name)}
+                if name == "is-own-mount":
+                    body = {"content": in_binary(other.lease) + b"\x01h\x01a"}
+                reply = cluster.request(method, url, token, params=query, **body)
                 assert kind_of(reply) == "denied", f"{path}: {reply.text}"
 
     with cluster.client(token=token) as confined:
