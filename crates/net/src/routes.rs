@@ -111,17 +111,20 @@ pub fn authorize(
     access: Access,
     name: &str,
 ) -> Result<Caller, Refusal> {
-    let caller = authenticate(credentials, headers)?;
+    let caller = credentials.current().verifier.admit_call(required_bearer(headers)?, name)?;
     if caller.has(access) { Ok(caller) } else { Err(not_allowed(name).into()) }
 }
 
 /// Who the bearer token says is calling. The call counts against the token's rate.
 pub fn authenticate(credentials: &Credentials, headers: &HeaderMap) -> Result<Caller, Refusal> {
-    let token = bearer(headers).ok_or_else(|| {
+    credentials.current().verifier.admit(required_bearer(headers)?)
+}
+
+fn required_bearer(headers: &HeaderMap) -> Result<&str> {
+    bearer(headers).ok_or_else(|| {
         Error::denied("this call needs a token")
             .with_hint("set FORKLOG_TOKEN, or send `Authorization: Bearer TOKEN`")
-    })?;
-    credentials.current().verifier.admit(token)
+    })
 }
 
 pub(crate) fn bearer(headers: &HeaderMap) -> Option<&str> {

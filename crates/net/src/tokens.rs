@@ -76,6 +76,8 @@ pub fn token_id(token: &str) -> String {
 struct Verified {
     claims: Claims,
     allowance: Option<Allowance>,
+    /// Renewals are counted apart, or a client that is past its rate would lose its mounts.
+    renewals: Option<Allowance>,
 }
 
 pub struct Verifier {
@@ -95,12 +97,18 @@ impl Verifier {
 
     /// Counts one call by the holder of `token`.
     pub fn admit(&self, token: &str) -> Result<Caller, Refusal> {
+        self.admit_call(token, "")
+    }
+
+    /// As [`Self::admit`], for the call with this name.
+    pub(crate) fn admit_call(&self, token: &str, name: &str) -> Result<Caller, Refusal> {
         let verified = self.verified.get_or_insert_with(token, || self.verify(token))?;
         if verified.claims.exp.is_some_and(|exp| exp <= get_current_timestamp()) {
             let expired = Error::denied("the token has expired").with_hint("ask for a new token");
             return Err(expired.into());
         }
-        if let Some(allowance) = &verified.allowance {
+        let is_renewal = matches!(name, "renew" | "renew-many");
+        if let Some(allowance) = if is_renewal { &verified.renewals } else { &verified.allowance } {
             allowance.spend().map_err(|wait| too_often(allowance.rate, wait))?;
         }
         Ok(verified.claims.scope)
@@ -120,8 +128,8 @@ impl Verifier {
             own.issued_ms = claims.issued_ms;
         }
         let rate = is_limited(claims.scope).then(|| claims.rate.unwrap_or(DEFAULT_RATE));
-        let allowance = rate.map(|rate| Allowance::new(rate, DefaultClock::default()));
-        Ok(Arc::new(Verified { claims, allowance }))
+        let allowance = || rate.map(|rate| Allowance::new(rate, DefaultClock::default()));
+        Ok(Arc::new(Verified { claims, allowance: allowance(), renewals: allowance() }))
     }
 }
 

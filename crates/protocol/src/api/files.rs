@@ -113,7 +113,7 @@ pub struct DiffFiles {
     pub from: Option<Subject>,
     pub to: Subject,
     /// Only these paths and what is under them. By default, everything.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "FilePath::strict_list")]
     pub paths: Vec<FilePath>,
     /// Adds a patch to each change.
     #[serde(default)]

@@ -21,6 +21,20 @@ pub struct FilePath {
 }
 
 impl FilePath {
+    /// Refuses unknown fields, which the type itself must not: it is flattened into others.
+    pub(super) fn strict_list<'de, D: serde::Deserializer<'de>>(
+        from: D,
+    ) -> std::result::Result<Vec<Self>, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Strict {
+            path: String,
+            path_base64: Option<String>,
+        }
+        let list = Vec::<Strict>::deserialize(from)?.into_iter();
+        Ok(list.map(|Strict { path, path_base64 }| Self { path, path_base64 }).collect())
+    }
+
     pub fn new(bytes: &[u8]) -> Self {
         Self {
             path: String::from_utf8_lossy(bytes).into_owned(),

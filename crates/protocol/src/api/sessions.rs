@@ -33,6 +33,7 @@ pub struct Created {
 
 /// The user and group that a mount shows as owning the files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Owner {
     pub uid: u32,
     pub gid: u32,
@@ -177,6 +178,9 @@ pub struct Spawned {
     pub parent: SessionId,
     pub position: Position,
     pub children: Vec<Resumed>,
+    /// That of the mounts, whether it was asked for or inherited. A later `resume` must give it again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<Owner>,
 }
 
 /// Deletes a session that nobody holds. Its forks live on.

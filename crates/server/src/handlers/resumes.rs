@@ -89,7 +89,7 @@ async fn spawn(led: Arc<ShardLeader>, call: Spawn, attempt: Attempt) -> Result<S
     }
     .await;
     match request.carry_out(txn, plan).await {
-        Ok((position, children)) => Ok(Spawned { parent, position, children }),
+        Ok((position, children)) => Ok(Spawned { parent, position, children, owner }),
         Err(error) if error.is_retryable() => Err(error),
         // Only this tells the caller of children that it must now resume or delete.
         Err(error) => Err(match request.sessions().await {

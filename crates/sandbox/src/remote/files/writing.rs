@@ -237,7 +237,7 @@ impl<'a> Writer<'a> {
         let name = self.name(path)?;
         let old = name.status()?;
         let draft = (goes_on || old.is_some()).then(rand::random);
-        let old = old.filter(|old| kind_of(old).is_file() && old.st_nlink == 1);
+        let old = old.filter(|old| kind_of(old).is_file());
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let first_name = draft.map_or_else(|| name.1.to_owned(), draft_name);
         let new = openat(&name.0, first_name, flags, Mode::RUSR | Mode::WUSR)?;
