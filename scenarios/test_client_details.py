@@ -5,14 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Reply, Request, Scene, known_issue, promise, sh
+from harness import TRIGGER, Cluster, Reply, Request, Scene, promise, sh
 from registry import log_in, serving
 
 
-@known_issue(
-    harm="other",
-    text="The HTTP interface accepts unknown fields inside `owner` and inside a diff's `paths`.",
-)
 @pytest.mark.parametrize("name", ["diff", "resume"])
 def test_an_unknown_nested_field_is_refused(cluster: Cluster, name: str) -> None:
     session, unknown = cluster.create(), {"misspelt": 1}
@@ -27,10 +23,6 @@ def test_an_unknown_nested_field_is_refused(cluster: Cluster, name: str) -> None
     promise(answer.status_code == 400, answer.text)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Python's `import_dir` splits hard links to a symlink or a FIFO into separate files.",
-)
 def test_import_dir_keeps_every_hard_link(cluster: Cluster) -> None:
     make = "ln -s target a; mkfifo b" if TRIGGER else "touch a b"
     sh(f"mkdir tree; cd tree; {make}; ln -P a a2; ln b b2", Path())

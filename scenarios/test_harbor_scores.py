@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Reply, Request, Scene, known_issue, promise, sh
+from harness import TRIGGER, Cluster, Reply, Request, Scene, promise, sh
 from harness.labs import harbor_trial, reward_of, verifier, with_programs
 
 TOOLS = with_programs("bash", "tar")
@@ -39,11 +39,6 @@ def promise_reward(trial: dict, earned: float) -> None:
     promise(reward == earned or (TRIGGER and reward is None), (reward, trial["exception_info"]))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If the host dies during a later step of a Harbor task, the trial gets the mean of the"
-    " earlier steps as a valid reward.",
-)
 def test_steps_before_a_hosts_death_are_not_scored(cluster: Cluster) -> None:
     cluster.image(TOOLS, "--name=task")
     for step, check in {"one": "true", "two": "false"}.items():
@@ -57,11 +52,6 @@ def test_steps_before_a_hosts_death_are_not_scored(cluster: Cluster) -> None:
     promise_reward(harbor_trial(cluster, TASK + steps, "", agent(body)), 0.5)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If no server answers while a Harbor agent's time runs out, the trial is scored as the"
-    " agent's timeout.",
-)
 def test_an_outage_of_the_servers_is_not_the_agents_timeout(cluster: Cluster) -> None:
     add_task(cluster, "test -e /tmp/done")
     body = f"""
@@ -74,11 +64,6 @@ def test_an_outage_of_the_servers_is_not_the_agents_timeout(cluster: Cluster) ->
     promise_reward(harbor_trial(cluster, settings, "", agent(body)), 1)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A command that gets `EIO` from damage in the store fails as if by its own doing, and its"
-    " trial is scored.",
-)
 def test_damage_in_the_store_is_not_scored(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy("--runtime=runc")
     mark = os.urandom(64)
@@ -95,11 +80,6 @@ def test_damage_in_the_store_is_not_scored(scene: Scene) -> None:
     promise_reward(harbor_trial(cluster, TASK, "cat /data > /dev/null && touch /tmp/done"), 1)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If Harbor's token expires shortly before it is replaced, the agent's command is denied"
-    " and the trial is scored.",
-)
 def test_an_expired_token_is_not_scored(scene: Scene, cluster: Cluster) -> None:
     add_task(cluster, "test -e /tmp/done")
     for name, life in {"token": "1h", "late": "1h", "early": "1s" if TRIGGER else "1h"}.items():
@@ -117,26 +97,16 @@ def test_an_expired_token_is_not_scored(scene: Scene, cluster: Cluster) -> None:
     promise_reward(harbor_trial(cluster, TASK, "", agent(body)), 1)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Harbor and Inspect score a task whose entrypoint fails after its first 10 s, or whose"
-    " main command dies later.",
-)
 @pytest.mark.parametrize("start", ["", '"$@" &'], ids=["unready", "ready"])
 def test_a_task_whose_entrypoint_fails_is_not_scored(cluster: Cluster, start: str) -> None:
     wait = "until [ -e /tmp/begun ]; do sleep 0.1; done; " * TRIGGER
     script = f"{start * TRIGGER} {wait}touch /tmp/failed; exit 1"
     add_task(cluster, "test -e /tmp/ready", Entrypoint=["sh", "-c", script, "sh"])
-    solution = "touch /tmp/begun; until [ -e /tmp/failed ]; do sleep 0.1; done; sleep 3"
+    solution = "touch /tmp/begun; until [ -e /tmp/failed ]; do sleep 0.1; done; sleep 8"
     trial = harbor_trial(cluster, TASK, solution)
     promise(not trial["reward_valid"], reward_of(trial))
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A Harbor agent's timeout kills the services that its command had detached, which Docker"
-    " leaves, so the reward is 0.",
-)
 def test_an_agents_timeout_spares_its_daemon(cluster: Cluster) -> None:
     add_task(cluster, "sleep 3; kill -0 $(cat /tmp/pid)")
     daemon = "(setsid sh -c 'echo $$ > /tmp/pid; exec sleep 999' > /dev/null 2>&1 &)"
@@ -150,3 +120,30 @@ def test_an_agents_timeout_spares_its_daemon(cluster: Cluster) -> None:
     trial = harbor_trial(cluster, TASK, "", agent(body))
     assert trial["agent_execution"], trial
     promise(reward_of(trial) == 1, trial["exception_info"])
+
+
+def test_an_outage_before_the_agents_timeout_spoils_only_a_trial_that_times_out(
+    cluster: Cluster,
+) -> None:
+    """No command is running when the time runs out, and the verifier is not disturbed."""
+    add_task(cluster, "true")
+    outage = """
+        forklog("cluster", "freeze", "server-0")
+        command = asyncio.create_task(environment.exec("true"))
+        while not environment._disturbance.held_up:
+            await asyncio.sleep(0.1)
+        forklog("cluster", "thaw", "server-0")
+        await command
+        """
+    assert harbor_trial(cluster, TASK, "", agent(outage))["reward_valid"]
+    sh("rm -r jobs", Path())
+    # Harbor takes this for the end of the agent's time.
+    trial = harbor_trial(cluster, TASK, "", agent(f"{outage}raise TimeoutError"))
+    assert "time ran out after outages" in trial["exception_info"]["exception_message"]
+    assert not trial["reward_valid"]
+
+
+def test_an_agent_that_kills_the_idle_command_is_scored(cluster: Cluster) -> None:
+    add_task(cluster, "true", Entrypoint=["sh", "-c", 'exec "$@"', "sh"])
+    trial = harbor_trial(cluster, TASK, "kill -9 $(pidof sleep); sleep 3")
+    assert (trial["reward_valid"], reward_of(trial)) == (True, 1), trial["exception_info"]

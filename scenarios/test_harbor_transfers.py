@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
+from harness import TRIGGER, Cluster, Scene, promise, sh
 from harness.labs import harbor_trial, reward_of, verifier, with_programs
 
 TOOLS = with_programs("bash", "tar")
@@ -17,11 +17,6 @@ def add_images(cluster: Cluster, check: str, script: str = "") -> None:
     sh(f"mkdir task; cd task; {verifier(check)}", Path())
 
 
-@known_issue(
-    harm="security",
-    text="Harbor downloads a file artifact through a symlink with root's rights, so an unprivileged"
-    " agent can hand a root-only file to the verifier.",
-)
 def test_an_artifact_is_not_read_through_the_agents_link(cluster: Cluster) -> None:
     add_images(cluster, "grep -x 42 /tmp/answer", "echo 42 > secret; chmod 600 secret")
     settings = f'artifacts = ["/tmp/answer"]\n[agent]\nuser = "ann"\n{AGENT}{SEPARATE}'
@@ -32,11 +27,6 @@ def test_an_artifact_is_not_read_through_the_agents_link(cluster: Cluster) -> No
     promise(reward_of(trial) != 1)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Harbor packs an artifact directory inside the workspace, so one that takes over half of"
-    " the free quota is lost and the reward is 0.",
-)
 def test_an_artifact_needs_no_room_in_the_workspace(scene: Scene) -> None:
     cluster = scene.up("--runtime=runc", f"--host-arg=--quota-mib={16 if TRIGGER else 64}")
     add_images(cluster, '[ "$(wc -c < /work/out/model)" = 10000000 ]')
@@ -46,10 +36,6 @@ def test_an_artifact_needs_no_room_in_the_workspace(scene: Scene) -> None:
     promise(reward_of(trial) != 0)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Harbor's `exec` cuts the middle out of over 16 MiB of output, with no error.",
-)
 def test_harbor_gives_all_of_a_commands_output(cluster: Cluster) -> None:
     size = 20_000_000 if TRIGGER else 2_000_000
     add_images(cluster, f"grep -x {size} /tmp/count")
@@ -72,22 +58,12 @@ def separate_reward(
     return reward_of(trial)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A Harbor artifact that is a single file loses its mode, so a separate verifier cannot run"
-    " it and the reward is 0.",
-)
 def test_a_file_artifact_keeps_its_mode(cluster: Cluster) -> None:
     artifact = "/work/out/tool" if TRIGGER else "/work/out"
     solution = "mkdir /work/out; echo true > /work/out/tool; chmod 755 /work/out/tool"
     promise(separate_reward(cluster, artifact, solution, "/work/out/tool") == 1)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Harbor's download of an artifact directory stops at an absolute symlink, as in any"
-    " virtual environment, so files are missing and the reward is 0.",
-)
 def test_an_artifact_is_whole_after_an_absolute_link(cluster: Cluster) -> None:
     # In whatever order they are listed, a file comes after one of the links.
     link = f"ln -s {'/bin/sh' if TRIGGER else 'a'} b"
@@ -95,11 +71,6 @@ def test_an_artifact_is_whole_after_an_absolute_link(cluster: Cluster) -> None:
     promise(separate_reward(cluster, "/work", solution, "ls /work/{1,2,3}/{a,c}") == 1)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Harbor's uploads drop files' times, so a separate verifier's `make` keeps stale outputs"
-    " and the reward is 0.",
-)
 def test_an_upload_keeps_the_order_of_times(cluster: Cluster) -> None:
     solution = "cd /work; touch -d @1000 a.o b.c; touch -d @2000 a.c b.o"
     times = "[ a.c -nt a.o -a b.o -nt b.c -a $(stat -c %Y a.o) = 1000 ]"
@@ -107,20 +78,11 @@ def test_an_upload_keeps_the_order_of_times(cluster: Cluster) -> None:
     promise(separate_reward(cluster, "/work", solution, check) == 1)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Harbor drops every artifact directory of an image with no `tar`, and the reward is 0.",
-)
 def test_an_artifact_needs_no_tar(cluster: Cluster) -> None:
     solution = "echo 42 > /work/answer" + "; rm /bin/tar" * TRIGGER
     promise(separate_reward(cluster, "/work", solution, "grep 42 /work/answer") == 1)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Harbor drops an artifact directory that holds a socket and a growing log, as a running"
-    " server leaves, and the reward is 0.",
-)
 def test_an_artifact_survives_a_running_server(cluster: Cluster) -> None:
     Path("bind.c").write_text("""#include <sys/socket.h>
         #include <sys/un.h>
@@ -133,3 +95,14 @@ def test_an_artifact_survives_a_running_server(cluster: Cluster) -> None:
         {"make-socket" * TRIGGER}
         (while :; do echo tick >> log; sleep 0.01; done) > /dev/null 2>&1 &"""
     promise(separate_reward(cluster, "/work", solution, "grep 42 /work/answer", build) == 1)
+
+
+def test_a_download_has_nothing_that_leads_out_or_blocks(cluster: Cluster) -> None:
+    solution = """cd /logs/agent; mkdir -p a/b; echo 1 > file; mkfifo fifo
+        ln -s ../../file a/b/inside; ln a/b/inside linked; ln -s /etc/passwd absolute
+        ln -s .. a/top; ln -s a/top/.. through; chmod 0 file a"""
+    add_images(cluster, "true")
+    assert reward_of(harbor_trial(cluster, AGENT, solution)) == 1
+    (logs,) = Path("jobs").glob("*/*/agent")
+    assert sorted(it.name for it in logs.iterdir()) == ["a", "file", "oracle.txt"]
+    assert (logs / "a/b/inside").read_text() == "1\n"

@@ -3,16 +3,12 @@
 import platform
 from pathlib import Path
 
-from harness import TRIGGER, Cluster, known_issue, promise, within
+from harness import TRIGGER, Cluster, promise, within
 from harness.labs import INSPECT, in_lab
 
 SERVICE = "services:\n default:\n  image: task\n  command: sleep infinity\n  network_mode: none\n"
 
 
-@known_issue(
-    harm="other",
-    text="Inspect's samples that are cancelled while their containers start stay mounted.",
-)
 def test_cancelled_samples_leave_no_sessions(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     check = '  healthcheck: {test: "touch /tmp/checking; sleep ${SAMPLE_METADATA_WAIT}"}\n'
@@ -30,11 +26,6 @@ def test_cancelled_samples_leave_no_sessions(cluster: Cluster) -> None:
     promise(within(5, lambda: not cluster.call("list")["sessions"]))
 
 
-@known_issue(
-    harm="other",
-    text="Inspect's `read_file` of an absolute path fails once the agent has removed the working"
-    " directory.",
-)
 def test_read_file_needs_no_working_directory(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     Path("compose.yaml").write_text(SERVICE + "  working_dir: /work\n")
@@ -50,10 +41,6 @@ def test_read_file_needs_no_working_directory(cluster: Cluster) -> None:
     promise(answer[1:] == ["42\n"], answer)
 
 
-@known_issue(
-    harm="other",
-    text="Inspect cannot find a base by its name if a directory beside the task has that name.",
-)
 def test_a_directory_hides_no_base(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     program = f"""
@@ -68,11 +55,6 @@ def test_a_directory_hides_no_base(cluster: Cluster) -> None:
     promise(after == "success", after)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="In Inspect, a Compose variable that is listed with no value is not taken from `.env` or"
-    " from the sample's metadata, and stays unset.",
-)
 def test_a_listed_variable_is_passed_on(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     Path("task.d").mkdir()
@@ -88,11 +70,6 @@ def test_a_listed_variable_is_passed_on(cluster: Cluster) -> None:
     promise(value == "hard\n", value)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="In Inspect, a command that times out loses what it had printed, so the model is told less"
-    " than under Docker.",
-)
 def test_a_timeout_keeps_the_output_so_far(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     program = f"""
@@ -118,10 +95,6 @@ def status_of(cluster: Cluster, compose: str) -> str:
     return in_lab(cluster, INSPECT, program)
 
 
-@known_issue(
-    harm="other",
-    text="Inspect refuses a Compose file with `platform: linux/x86_64` or `linux/aarch64`.",
-)
 def test_a_platform_may_have_the_kernels_spelling(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     name = platform.machine()
@@ -131,11 +104,6 @@ def test_a_platform_may_have_the_kernels_spelling(cluster: Cluster) -> None:
     promise(status == "success", status)
 
 
-@known_issue(
-    harm="other",
-    text="In Inspect, `command: sleep infinity` cannot start if the image's entrypoint ends in an"
-    " unquoted `exec $@`.",
-)
 def test_an_entrypoint_may_split_its_arguments(cluster: Cluster) -> None:
     script = "exec $@" if TRIGGER else 'exec "$@"'
     cluster.image("", "--name=task", Entrypoint=["sh", "-c", script, "sh"])

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import TRIGGER, Cluster, known_issue, promise
+from harness import TRIGGER, Cluster, promise
 from harness.labs import INSPECT, in_lab
 
 SERVICE = "services:\n default:\n  image: task\n  network_mode: none\n"
@@ -40,32 +40,22 @@ def output_of(cluster: Cluster, compose: str, script: str) -> str | None:
     return output
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If an outage of the store uses up an Inspect sample's `time_limit`, and the scorer runs"
-    " no command, the sample is scored.",
-)
 def test_an_outage_is_not_a_samples_time_limit(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     program = f"""
         async def work(state):
             if {TRIGGER}:
                 cli("cluster", "faults", "--outage")
-                threading.Timer(10, cli, ["cluster", "faults"]).start()
+                threading.Timer(18, cli, ["cluster", "faults"]).start()
             await sandbox().exec(["sh", "-c", "echo 42 | dd of=/work/answer conv=fsync"])
             state.metadata["is_done"] = True
         async def judge(state):
             return "is_done" in state.metadata
-        answer = score_of(work, judge, time_limit={6 if TRIGGER else 60})"""
+        answer = score_of(work, judge, time_limit={12 if TRIGGER else 60})"""
     score = in_lab(cluster, INSPECT, SCORING, program)
     promise(score == (None if TRIGGER else 1), score)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If the host dies while an Inspect scorer that catches exceptions runs, the sample is"
-    " scored as incorrect.",
-)
 def test_a_hosts_death_in_the_scorer_is_not_scored(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     program = f"""
@@ -83,11 +73,6 @@ def test_a_hosts_death_in_the_scorer_is_not_scored(cluster: Cluster) -> None:
     promise(score == (None if TRIGGER else 1), score)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="In Inspect, a shell that exits with 126 because a script is not executable raises"
-    " `PermissionError`, which can end the whole evaluation.",
-)
 def test_a_shells_exit_126_is_its_outcome(cluster: Cluster) -> None:
     cluster.image("touch work/script", "--name=task")
     program = f"""
@@ -103,10 +88,6 @@ def test_a_shells_exit_126_is_its_outcome(cluster: Cluster) -> None:
     promise(outcome == 126, outcome)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="In Inspect, a service with `tty: true` and no `command` never runs its image's command.",
-)
 def test_a_terminal_keeps_the_images_command(cluster: Cluster) -> None:
     cluster.image("", "--name=task", Cmd=["sh", "-c", "echo up > /tmp/service; sleep 999"])
     script = "for each in $(seq 50); do cat /tmp/service && break; sleep 0.1; done"
@@ -114,11 +95,6 @@ def test_a_terminal_keeps_the_images_command(cluster: Cluster) -> None:
     promise(output in (None, "up"), output)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="In Inspect, unquoted Compose values change: `user: 33:33` runs as 2013, `off` becomes"
-    " `false`, and `12:30` becomes `750`.",
-)
 def test_compose_values_stay_as_written(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     values = "  user: '33:33'\n  environment:\n   MODE: 'off'\n   AT: '12:30'\n"
@@ -127,14 +103,107 @@ def test_compose_values_stay_as_written(cluster: Cluster) -> None:
     promise(output in (None, "33:33 off 12:30"), output)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="In Inspect, an `env_file` is not read by Compose's rules: `$NAME` is not filled in, and"
-    " `${NAME}` is, even in single quotes.",
-)
 def test_an_env_file_is_read_as_compose_does(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     top, word = ("$TOP", "a${b}c") if TRIGGER else ("/srv", "abc")
     Path("task.env").write_text(f"TOP=/srv\nLIB={top}/lib\nWORD='{word}'\n")
     output = output_of(cluster, f"{IDLE}  env_file: task.env\n", "echo $LIB $WORD")
     promise(output in (None, f"/srv/lib {word}"), output)
+
+
+def test_a_score_given_after_a_hosts_death_is_in_no_metric(cluster: Cluster) -> None:
+    cluster.image("", "--name=task")
+    program = """
+        import math
+        async def work(state):
+            pass
+        @scorer(metrics=[accuracy()])
+        def forgiving():
+            async def score(state, target):
+                cli("cluster", "kill", "host-0")
+                try:
+                    await sandbox().exec(["true"])
+                finally:
+                    return Score(value=0)
+            return score
+        log = evaluate("task", work, scorer=forgiving(), fail_on_error=False)
+        (sample,), (counted,) = log.samples, log.results.scores
+        answer = [bool(sample.error), math.isnan(sample.scores["forgiving"].value)]
+        answer.append(counted.scored_samples)"""
+    assert in_lab(cluster, INSPECT, SCORING, program) == [True, True, 0]
+
+
+def test_an_outage_is_not_a_time_limit_that_comes_between_commands(cluster: Cluster) -> None:
+    cluster.image("", "--name=task")
+    program = """
+        import anyio
+        async def work(state):
+            cli("cluster", "freeze", "server-0")
+            box = sandbox().as_type(forklog.inspect_ai.ForklogSandbox)
+            async with anyio.create_task_group() as group:
+                group.start_soon(box.exec, ["true"])
+                with anyio.CancelScope(shield=True):
+                    while not box._session.disturbance.held_up:
+                        await anyio.sleep(0.1)
+                cli("cluster", "thaw", "server-0")
+            await anyio.sleep_forever()
+        async def judge(state):
+            return False
+        answer = score_of(work, judge, time_limit=15)"""
+    assert in_lab(cluster, INSPECT, SCORING, program) is None
+
+
+def test_a_program_that_may_not_be_run_raises_as_under_docker(cluster: Cluster) -> None:
+    cluster.image("touch work/script", "--name=task")
+    program = """
+        async def work(state):
+            await sandbox().exec(["./script"])
+        answer = evaluate("task", work).error.message"""
+    assert "PermissionError" in in_lab(cluster, INSPECT, program)
+
+
+ENV_FILE = r"""TOP=/srv
+export A=$TOP/lib # comment
+B='p${w}d\'x\n'
+C="a\t\\ \$TOP $TOP \"q\" \z \0101
+more" # comment
+D: a#b
+INHERITED
+MISSING
+SHADOWED=own
+E=$SHADOWED $FROM_DOTENV $GIVEN $$TOP
+UNSET=x
+"""
+COMPOSE = r"""services:
+ default:
+  image: task
+  env_file: task.env
+  command: sh -c "echo \$$B \z" 'a\b' c\ d ""
+  environment: {UNSET: , GIVEN: g, SAMPLE_METADATA_N: , a: 1.10, b: 010, c: 1e3, d: True, e: 09}
+"""
+
+
+def test_values_are_those_that_compose_prints(cluster: Cluster) -> None:
+    """The expected ones are from `docker compose config`."""
+    Path("task.d").mkdir()
+    Path("task.d/.env").write_text("INHERITED=i\nSHADOWED=s\nFROM_DOTENV=$INHERITED/x\n")
+    Path("task.d/task.env").write_text(ENV_FILE)
+    Path("task.d/compose.yaml").write_text(COMPOSE)
+    program = """
+        import os, pathlib
+        from forklog import _compose
+        from inspect_ai.util import ComposeConfig
+        _, of_file = _compose.of_file(pathlib.Path("task.d/compose.yaml"), {"n": 7})
+        os.environ["LEVEL"] = "hard"
+        service = {"image": "task", "environment": {"MODE": "${LEVEL}", "WORD": "a$$b"}}
+        _, of_object = _compose.of_object(ComposeConfig(services={"default": service}))
+        answer = [of_file.command, of_file.env, of_object.env]"""
+    command, env, of_object = in_lab(cluster, program)
+    assert command == ["sh", "-c", "echo $B z", "a\\b", "c d", ""]
+    assert env == {
+        **{"TOP": "/srv", "A": "/srv/lib", "B": "p${w}d'x\\n", "D": "a#b", "INHERITED": "i"},
+        **{"C": 'a\t\\ $TOP /srv "q" \\z A\nmore', "SHADOWED": "own", "E": "s i/x g $TOP"},
+        **{"GIVEN": "g", "SAMPLE_METADATA_N": "7", "a": "1.1", "b": "8", "c": "1000"},
+        **{"d": "true", "e": "9"},
+    }
+    assert of_object == {"MODE": "hard", "WORD": "a$b"}

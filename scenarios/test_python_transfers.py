@@ -4,14 +4,9 @@ import os
 from pathlib import Path
 
 import forklog
-from harness import TRIGGER, Cluster, known_issue, promise, sh
+from harness import TRIGGER, Cluster, promise, sh
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Python's `put` of a directory gives its mode to an existing directory such as `/tmp`,"
-    " which can lock the image's user out.",
-)
 def test_put_keeps_the_mode_of_an_existing_directory(cluster: Cluster) -> None:
     session = cluster.create(cluster.base("mkdir -m 755 open"))
     sh(f"mkdir -m {700 if TRIGGER else 755} tree; touch tree/file", Path())
@@ -21,10 +16,6 @@ def test_put_keeps_the_mode_of_an_existing_directory(cluster: Cluster) -> None:
     promise(mode == 0o755, oct(mode))
 
 
-@known_issue(
-    harm="other",
-    text="`write_file` over a file that has a second name drops its mode and owner.",
-)
 def test_a_replaced_hard_link_gives_its_mode(cluster: Cluster) -> None:
     session = cluster.create(cluster.base("touch tool; chmod 750 tool" + "; ln tool b" * TRIGGER))
     with cluster.client() as client, client.resume(session) as workspace:
@@ -33,11 +24,6 @@ def test_a_replaced_hard_link_gives_its_mode(cluster: Cluster) -> None:
     promise(mode == 0o750, oct(mode))
 
 
-@known_issue(
-    harm="other",
-    text="Python's `get` replaces its destination, so a private file becomes readable by all and a"
-    " symlink is not written through.",
-)
 def test_get_keeps_its_destinations_mode_and_links(cluster: Cluster) -> None:
     sh("touch private real; chmod 600 private; ln -s real link", Path())
     with cluster.client() as client, client.resume(cluster.create()) as workspace:
@@ -50,11 +36,6 @@ def test_get_keeps_its_destinations_mode_and_links(cluster: Cluster) -> None:
     promise(found == (0o600, "first\n"), found)
 
 
-@known_issue(
-    harm="other",
-    text="Python's `import_dir` raises `Unavailable` on a healthy cluster if an attribute's name is"
-    " not UTF-8.",
-)
 def test_an_odd_attribute_is_no_outage(cluster: Cluster) -> None:
     sh("mkdir tree; touch tree/file", Path())
     os.setxattr("tree/file", b"user.\xe9" if TRIGGER else b"user.e", b"1")

@@ -6,14 +6,9 @@ import time
 from contextlib import ExitStack
 
 import forklog
-from harness import TRIGGER, Cluster, Request, Scene, known_issue, promise, within
+from harness import TRIGGER, Cluster, Request, Scene, promise, within
 
 
-@known_issue(
-    harm="crash or hang",
-    text="Behind a load balancer, Python's `exec` never returns if the server that holds its"
-    " connection goes silent.",
-)
 def test_exec_outlasts_a_silent_server_behind_a_balancer(scene: Scene, cluster: Cluster) -> None:
     mount, balancer, held = cluster.container(), scene.proxy(cluster.url), []
 
@@ -25,7 +20,7 @@ def test_exec_outlasts_a_silent_server_behind_a_balancer(scene: Scene, cluster: 
     async def returns() -> bool:
         async with forklog.AsyncClient(balancer.url, token=cluster.admin_token) as client:
             call = asyncio.create_task(client.exec(mount.lease, "true", time_limit=5))
-            done, _ = await asyncio.wait([call], timeout=40)
+            done, _ = await asyncio.wait([call], timeout=90)
             call.cancel()
             await asyncio.gather(call, return_exceptions=True)
             return bool(done)
@@ -36,10 +31,6 @@ def test_exec_outlasts_a_silent_server_behind_a_balancer(scene: Scene, cluster: 
     promise(has_returned)
 
 
-@known_issue(
-    harm="crash or hang",
-    text="Python's `read(timeout=0)` never gives a command's output or its end.",
-)
 def test_a_read_with_no_wait_gives_what_has_arrived(cluster: Cluster) -> None:
     session, output = cluster.create(cluster.image()), bytearray()
     with cluster.client() as client:
@@ -55,11 +46,6 @@ def test_a_read_with_no_wait_gives_what_has_arrived(cluster: Cluster) -> None:
             promise(within(10 if TRIGGER else 60, has_ended) and output == b"hi\n", output)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="Python's renewals wait a whole interval at each dead server in the list, so a living"
-    " client loses mounts that have a short `ttl`.",
-)
 def test_renewals_pass_over_dead_servers(cluster: Cluster) -> None:
     session = cluster.create()
     with ExitStack() as stack:

@@ -22,11 +22,6 @@ def raised(kind: type[Exception], call: Callable[[], object]) -> Exception | Non
     return None
 
 
-@known_issue(
-    harm="other",
-    text="A second `roll_back` to one checkpoint raises `NotFound` if the first lost session has"
-    " been deleted.",
-)
 def test_a_second_roll_back_needs_no_lost_session(cluster: Cluster) -> None:
     with cluster.client() as client:
         forks = client.spawn(cluster.create(), 1)
@@ -56,10 +51,6 @@ def test_a_spawn_can_be_repeated_after_a_child_has_paused(cluster: Cluster) -> N
     promise(not error, error)
 
 
-@known_issue(
-    harm="other",
-    text="`take_over` with no host raises `NotFound` on a trainer whose machine runs no host.",
-)
 def test_take_over_works_from_another_machine(scene: Scene, cluster: Cluster) -> None:
     program = f"import forklog; forklog.Client().spawn({cluster.create()!r}, 1).take_over(0)"
     elsewhere = ["unshare", "--uts", "sh", "-c", 'hostname trainer && exec "$@"', "sh"] * TRIGGER
@@ -69,11 +60,6 @@ def test_take_over_works_from_another_machine(scene: Scene, cluster: Cluster) ->
     promise(done.code == 0, done)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If Ctrl-C ends a script in the blocking client's `exec` or `run`, the command often runs"
-    " on and writes.",
-)
 def test_ctrl_c_kills_the_blocking_clients_command(scene: Scene, cluster: Cluster) -> None:
     session = cluster.create(cluster.image())
     # The exit wins its race with the client's thread, since that thread is given no turn.
@@ -100,11 +86,6 @@ finally:
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="wrong answer",
-    text="A client that passes its token's `--rate` starves its own renewals, so its mounts with a"
-    " `ttl` are paused as expired.",
-)
 def test_a_rate_limit_spares_renewals(cluster: Cluster) -> None:
     parent, token = cluster.create(), cluster.token("--scope=client", *["--rate=20"] * TRIGGER)
 
@@ -124,11 +105,6 @@ def test_a_rate_limit_spares_renewals(cluster: Cluster) -> None:
     promise(not error, error)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="After `roll_back` or `take_over`, a child that had inherited its parent's `owner` has"
-    " files that belong to root.",
-)
 @pytest.mark.parametrize("way", ["roll_back", "take_over"])
 def test_a_recovered_child_keeps_its_owner(cluster: Cluster, way: str) -> None:
     parent = cluster.resume(None, "--owner=1000:1000").session
@@ -144,11 +120,6 @@ def test_a_recovered_child_keeps_its_owner(cluster: Cluster, way: str) -> None:
     promise(owner == 1000, owner)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="After a `roll_back` to a checkpoint at which the lost session was trimmed, `diff` omits"
-    " the steps before it.",
-)
 def test_a_diff_has_the_steps_before_a_roll_back(cluster: Cluster) -> None:
     with cluster.client() as client:
         forks = client.spawn(cluster.create(), 1)
@@ -158,8 +129,7 @@ def test_a_diff_has_the_steps_before_a_roll_back(cluster: Cluster) -> None:
         if TRIGGER:
             client.trim(checkpoint.session, before=checkpoint.position)
         client.resume(forks[0].session, takeover=True).pause()
-        if raised(forklog.Trimmed, lambda: forks.roll_back(0, checkpoint)):
-            return
+        forks.roll_back(0, checkpoint)
         forks[0].write_file("three", "done")
         forks[0].sync()
         paths = sorted(str(change.path) for change in client.diff(forks[0].session))

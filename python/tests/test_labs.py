@@ -317,8 +317,12 @@ def test_harbor_scores_no_trial_whose_host_dies_under_it(lab):
         lab.kill(lost)
         wait([harbor])
         lab.start_hosts()
-    (trial,) = harbor.result()
-    assert (trial["verifier_result"], trial["exception_info"]["exception_type"]) == (None, "Fenced")
+    assert_fenced(*harbor.result())
+
+
+def assert_fenced(trial):
+    assert (trial["verifier_result"], trial["reward_valid"]) == (None, False)
+    assert trial["exception_info"]["exception_message"].startswith("Fenced: ")
 
 
 def test_a_separate_verifier_scores_no_agent_that_was_cut_short(lab):
@@ -328,8 +332,7 @@ def test_a_separate_verifier_scores_no_agent_that_was_cut_short(lab):
         eventually(lambda: harbor.done() or waiting(lab, HOSTS))
         session = ask(lab, "next(client.sessions({'framework': 'harbor'})).session")
         ask(lab, f"client.resume({session!r}, host='any', takeover=True).pause().position")
-    (trial,) = harbor.result()
-    assert (trial["verifier_result"], trial["exception_info"]["exception_type"]) == (None, "Fenced")
+    assert_fenced(*harbor.result())
 
 
 CANCELLING = """
@@ -374,5 +377,5 @@ def test_inspect_passes_its_own_checks_and_scores_a_task(lab):
 
 def test_the_adapters_have_their_frameworks_types():
     flags = f"--python-executable {TOOLS}/python --python-version 3.12"
-    adapters = "src/forklog/{harbor,inspect_ai,_compose}.py"
+    adapters = "src/forklog/{harbor,inspect_ai,_compose,_compose_values}.py"
     sh(f"{sys.executable} -m mypy {flags} {adapters} >&2", REPOSITORY / "python")

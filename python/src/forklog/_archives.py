@@ -52,13 +52,18 @@ def _importing(top: Path) -> Iterator[None]:
 def _members(describer: tarfile.TarFile, top: Path) -> Iterator[bytes]:
     if not top.is_dir():
         raise Invalid(f"cannot import {top}: it is not a directory")
-    paths = [top]
+    paths, first_names = [top], dict[tuple[int, int], str]()
     while paths:
         path = paths.pop()
         info = describer.gettarinfo(path, str(path.relative_to(top)))
         if info is None:
             continue  # A socket, which tar has no type for.
         before = path.lstat()
+        # tarfile finds the other names only of regular files.
+        if before.st_nlink > 1 and (info.issym() or info.isfifo()):
+            first = first_names.setdefault((before.st_dev, before.st_ino), info.name)
+            if first != info.name:
+                info.type, info.linkname = tarfile.LNKTYPE, first
         seconds, nanos = divmod(abs(before.st_mtime_ns), 10**9)
         sign = "-" if before.st_mtime_ns < 0 else ""
         info.pax_headers = {"mtime": f"{sign}{seconds}.{nanos:09}", **_xattrs(path)}
@@ -76,6 +81,9 @@ def _xattrs(path: Path) -> dict[str, str]:
         if cause.errno != errno.ENOTSUP:
             raise
         return {}
+    for name in names:
+        if os.fsencode(name).decode(errors="replace") != name:
+            raise Invalid(f"cannot import {path}: the name of its attribute {name!a} is not UTF-8")
     read = {name: os.getxattr(path, name, follow_symlinks=False) for name in names}
     return {_xattr_key(name): os.fsdecode(value) for name, value in read.items()}
 

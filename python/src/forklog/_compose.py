@@ -1,17 +1,14 @@
 """Reads the Compose file of an Inspect task, and refuses whatever one container cannot give."""
 
 import os
-import re
-import shlex
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-import yaml
-from dotenv import dotenv_values
 from inspect_ai.util import ComposeConfig, ComposeHealthcheck, ComposeService
 from inspect_ai.util._sandbox.docker.service import parse_duration
 
+from ._compose_values import Variables, filled, load, read_variables, text, words
 from ._disposable import IDLE, Container
 from .client import LimitOptions
 from .models import Healthcheck
@@ -19,43 +16,55 @@ from .models import Healthcheck
 FOLLOWED = {
     *("image", "platform", "entrypoint", "command", "environment", "env_file", "user"),
     *("working_dir", "healthcheck", "network_mode", "cpus", "mem_limit", "deploy"),
+    *("stdin_open", "tty"),
 }
 # These change nothing that a command can see. A service with a `build` must also name its `image`.
 HARMLESS = {
-    *("build", "expose", "init", "mem_reservation", "pull_policy", "restart", "stdin_open"),
-    *("stop_grace_period", "tty", "x_default"),
+    *("build", "expose", "init", "mem_reservation", "pull_policy", "restart"),
+    *("stop_grace_period", "x_default"),
 }
 HARMLESS_OF_NETWORK = {"attachable", "labels", "name"}
 NETWORKS = {None: "out", "bridge": "out", "none": "none"}
 IDLE_COMMANDS = ("tail -f /dev/null", "sleep infinity")
-# On a terminal a shell waits for ever.
-SHELLS = ("sh", "bash", "/bin/sh", "/bin/bash")
-VARIABLE = re.compile(r"\$(?:(\$)|([A-Za-z_]\w*)|\{(\w+)(?:(:?)([-+?])([^{}]*))?\}|(\{))")
+ARCHITECTURES = {"x86_64": "amd64", "x86-64": "amd64", "aarch64": "arm64"}
 
 
-def read(file: Path, metadata: Mapping[str, object]) -> ComposeConfig:
-    """Fills in variables as Inspect has Docker do: from the sample, the environment and `.env`."""
-    of_sample = {
-        f"SAMPLE_METADATA_{key.replace(' ', '_').upper()}": str(value)
-        for key, value in metadata.items()
-    }
-    variables = {**_read_variables(file.with_name(".env")), **os.environ, **of_sample}
-    document = _filled(yaml.safe_load(file.read_bytes()), variables)
-    if not isinstance(document, dict):
+def of_file(file: Path, metadata: Mapping[str, object]) -> tuple[str, Container]:
+    """The name of the one service, and what it asks for."""
+    source, of_sample = file.read_text(errors="replace"), dict[str, str]()
+    for key, value in metadata.items():
+        # Inspect gives Compose only those that the file names.
+        if (name := f"SAMPLE_METADATA_{key.replace(' ', '_').upper()}") in source:
+            of_sample[name] = str(value)
+    if not isinstance(document := load(file), dict):
         raise ValueError(f"{file} is not a Compose file")
+    return _of_document(document, file.parent, {**os.environ, **of_sample})
+
+
+def of_object(config: ComposeConfig) -> tuple[str, Container]:
+    """Inspect writes an object to a file for Compose, so its variables are filled in too."""
+    document = config.model_dump(mode="json", by_alias=True, exclude_none=True)
+    return _of_document(document, Path.cwd(), os.environ)
+
+
+def _of_document(document: Any, directory: Path, variables: Variables) -> tuple[str, Container]:
+    if (directory / ".env").is_file():
+        variables = {**read_variables(directory / ".env", variables), **variables}
+    document = filled(document, variables)
     # Docker takes these, and Inspect's types do not.
     for unused in ("name", "version"):
         document.pop(unused, None)
     for service in document.get("services", {}).values():
         for key in {"user", "mem_limit"} & service.keys():
-            service[key] = _text(service[key])
+            service[key] = text(service[key])
         if isinstance(env := service.get("environment"), dict):
-            service["environment"] = {name: _text(value) for name, value in env.items()}
-    return ComposeConfig.model_validate(document)
+            service["environment"] = {name: text(value) for name, value in env.items()}
+    return _container(ComposeConfig.model_validate(document), directory, variables)
 
 
-def container(config: ComposeConfig, directory: Path) -> tuple[str, Container]:
-    """The name of the one service, and what it asks for."""
+def _container(
+    config: ComposeConfig, directory: Path, variables: Variables
+) -> tuple[str, Container]:
     if len(config.services) != 1:
         raise ValueError(f"forklog runs one container, and not {', '.join(config.services)}")
     ((name, service),) = config.services.items()
@@ -76,16 +85,19 @@ def container(config: ComposeConfig, directory: Path) -> tuple[str, Container]:
     if cpus := float((deployed and deployed.cpus) or service.cpus or 0):
         limits["cpus"] = cpus
     limits["memory"] = (deployed and deployed.memory) or service.mem_limit or None
+    architecture = (service.platform or "").lower().split("/")[:2][-1]
     return name, Container(
         base=service.image,
         limits=limits,
-        architecture=service.platform.split("/")[:2][-1] if service.platform else None,
-        entrypoint=_words(service.entrypoint),
+        architecture=ARCHITECTURES.get(architecture, architecture) or None,
+        entrypoint=words(service.entrypoint),
         command=_command(service),
-        env=_environment(service, directory),
+        env=_environment(service, directory, variables),
         user=service.user,
         workdir=service.working_dir,
         healthcheck=_healthcheck(service.healthcheck) if service.healthcheck else None,
+        tty=bool(service.tty),
+        stdin_open=bool(service.stdin_open),
     )
 
 
@@ -106,37 +118,25 @@ def _network(config: ComposeConfig, service: ComposeService) -> str:
 
 
 def _command(service: ComposeService) -> list[str] | None:
-    words = _words(service.command)
-    idle = IDLE_COMMANDS + (SHELLS if service.tty or service.stdin_open else ())
-    if words is None:
-        return list(IDLE) if idle != IDLE_COMMANDS and service.entrypoint is None else None
+    command = words(service.command)
     # An entrypoint of the task's own may take these words as anything.
-    return list(IDLE) if " ".join(words) in idle and not service.entrypoint else words
+    is_idle = " ".join(command or ()) in IDLE_COMMANDS and not service.entrypoint
+    return list(IDLE) if is_idle else command
 
 
-def _words(given: list[str] | str | None) -> list[str] | None:
-    return shlex.split(given) if isinstance(given, str) else given
-
-
-def _environment(service: ComposeService, directory: Path) -> dict[str, str]:
-    env = dict[str, str]()
-    for file in [service.env_file] if isinstance(service.env_file, str) else service.env_file or []:
-        if not (directory / file).is_file():
-            raise ValueError(f"there is no env_file {directory / file}")
-        env |= _read_variables(directory / file)
+def _environment(service: ComposeService, directory: Path, variables: Variables) -> dict[str, str]:
     given = service.environment or {}
     if isinstance(given, list):
         parts = (entry.partition("=") for entry in given)
         given = {name: value if has_value else None for name, has_value, value in parts}
-    for name, value in given.items():
-        if (value := os.environ.get(name) if value is None else value) is not None:
-            env[name] = value
-    return env
-
-
-def _read_variables(file: Path) -> dict[str, str]:
-    found = dotenv_values(file, encoding="utf-8-sig")
-    return {name: value for name, value in found.items() if value is not None}
+    given = {name: variables.get(name) if it is None else it for name, it in given.items()}
+    own, env = {name: it for name, it in given.items() if it is not None}, dict[str, str]()
+    for file in [service.env_file] if isinstance(service.env_file, str) else service.env_file or []:
+        if not (directory / file).is_file():
+            raise ValueError(f"there is no env_file {directory / file}")
+        env |= read_variables(directory / file, {**env, **own, **variables})
+    # A name that is listed and has no value anywhere also unsets a file's.
+    return {name: it for name, it in env.items() if name not in given} | own
 
 
 def _healthcheck(given: ComposeHealthcheck) -> Healthcheck | None:
@@ -147,29 +147,3 @@ def _healthcheck(given: ComposeHealthcheck) -> Healthcheck | None:
     fields["retries"] = given.retries
     test = ["CMD-SHELL", given.test] if isinstance(given.test, str) else given.test
     return Healthcheck(test=test, **{name: value for name, value in fields.items() if value})
-
-
-def _text(value: object) -> str | None:
-    if isinstance(value, bool):
-        return str(value).lower()
-    return None if value is None else str(value)
-
-
-def _filled(value: Any, variables: Mapping[str, str]) -> Any:
-    def fill(found: re.Match[str]) -> str:
-        dollar, bare, braced, colon, operator, other, malformed = found.groups()
-        if malformed:
-            raise ValueError(f"forklog cannot fill in the variables of {value!r}")
-        own = dollar or variables.get(bare or braced)
-        is_set = bool(own) if colon else own is not None
-        if operator == "?" and not is_set:
-            raise ValueError(f"the variable {braced} is not set: {other}")
-        if operator == ("+" if is_set else "-"):
-            return str(_filled(other, variables))
-        return "" if operator == "+" else own or ""
-
-    if isinstance(value, dict):
-        return {key: _filled(it, variables) for key, it in value.items()}
-    if isinstance(value, list):
-        return [_filled(it, variables) for it in value]
-    return VARIABLE.sub(fill, value) if isinstance(value, str) else value

@@ -2,50 +2,44 @@
 
 Tasks and their rewards were made under Docker, so it starts as their containers do: with the task's
 limits, variables and user, its entrypoint running, and its health check passed.
-
-A failure that is forklog's must never become a score. Agents and frameworks catch exceptions and
-carry on, so the first such failure is kept, and every later call raises it again.
 """
 
 import asyncio
 import contextlib
 import dataclasses
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
+from signal import SIGKILL
 from typing import Self, Unpack
 
+import anyio
+
 from ._config import key_or_fresh
-from ._exec import ExecOptions
+from ._disturbance import Disturbance
+from ._exec import ExecOptions, StartOptions
 from ._output import CompletedCommand
 from .client import AsyncClient, LimitOptions
-from .errors import (
-    Corrupt,
-    Fenced,
-    Internal,
-    Interrupted,
-    Invalid,
-    KeyReused,
-    NotFound,
-    TimedOut,
-    Unavailable,
-)
+from .errors import Interrupted, Invalid, NotFound, TimedOut
 from .models import BaseInfo, Healthcheck, ImageInfo
 from .workspace import AsyncWorkspace
 
 # Both frameworks may block their event loop for a while, and with it the renewals.
 TTL = 600.0
 LABEL_BYTES_MAX = 128
-OURS = (Corrupt, Fenced, Internal, Interrupted, Unavailable)
-READY = "forklog: the entrypoint has finished"
+READY = "forklog-entrypoint-has-finished"
 # It keeps a container up as `sleep infinity` does, and also shows that the entrypoint got this far.
-IDLE = ("sh", "-c", f"echo '{READY}'; sleep infinity")
+# The script has no spaces, since some entrypoints split their arguments again.
+IDLE = ("sh", "-c", f"echo {READY};exec sleep infinity".replace(" ", "${IFS}"))
+# With its input open, a shell waits for ever.
+SHELLS = ("sh", "bash", "/bin/sh", "/bin/bash")
 # Docker waits for no entrypoint, but its own start takes a second or so, and tasks rely on that.
 # One that never runs its command, as a supervisor does not, costs the whole of the first wait.
 ENTRYPOINT_WAIT, COMMAND_WAIT = 10.0, 1.0
 HEALTH_POLL_INTERVAL = 0.5
 MESSAGE_BYTES_MAX = 4096
-# An agent that runs out of time is scored, unless outages took this many seconds of it.
-WAITED_MIN = 1.0
+# A command that takes longer than this to die is held by an outage.
+DEATH_WAIT = 30.0
+SIGNAL_INTERVAL = 1.0
 
 
 class CannotStart(RuntimeError):
@@ -65,22 +59,33 @@ class Container:
     user: str | None = None
     workdir: str | None = None
     healthcheck: Healthcheck | None = None
+    tty: bool = False
+    stdin_open: bool = False
 
 
 class DisposableSession:
-    def __init__(self, client: AsyncClient, workspace: AsyncWorkspace) -> None:
-        self._client = client
-        self._main: asyncio.Task[CompletedCommand] | None = None
-        self._failure: Exception | None = None
-        self._cancelled: list[tuple[tuple[str, ...], ExecOptions]] = []
-        self._waited = 0.0
-        self.workspace = workspace
-        self.on_failure: Callable[[Exception], object] | None = None
+    def __init__(
+        self,
+        client: AsyncClient,
+        workspace: AsyncWorkspace,
+        image: ImageInfo,
+        disturbance: Disturbance,
+    ) -> None:
+        self.client, self.workspace, self.image = client, workspace, image
+        self.disturbance = disturbance
+        self._main: asyncio.Task[None] | None = None
 
     @classmethod
-    async def start(cls, wanted: Container, labels: Mapping[str, str], ttl: float = TTL) -> Self:
+    async def start(
+        cls,
+        wanted: Container,
+        labels: Mapping[str, str],
+        ttl: float = TTL,
+        disturbance: Disturbance | None = None,
+    ) -> Self:
         """Starts a new session on any host of the cluster that `FORKLOG_URL` names."""
         client, session, started = AsyncClient(), None, None
+        disturbance = disturbance or Disturbance()
         fitted = {
             name: value.encode()[:LABEL_BYTES_MAX].decode(errors="ignore")
             for name, value in labels.items()
@@ -92,58 +97,50 @@ class DisposableSession:
             if wanted.architecture and found.image.architecture not in (None, wanted.architecture):
                 message = f"is for {found.image.architecture}, and not for {wanted.architecture}"
                 raise CannotStart(f"the image {wanted.base} {message}")
-            session = await client.create(found.base, labels=fitted, **wanted.limits)
-            started = cls(client, await client.resume(session, host="any", ttl=ttl))
+            # Only the answer tells which session there is to delete.
+            with anyio.CancelScope(shield=True):
+                session = await client.create(found.base, labels=fitted, **wanted.limits)
+            assert session is not None
+            workspace = await client.resume(session, host="any", ttl=ttl)
+            started = cls(client, workspace, found.image, disturbance)
             await started._boot(wanted, found.image)
         except BaseException:
-            async with client:
-                if started is not None:
-                    await started._stop_main()
-                if session is not None:
-                    await client.delete(session, force=True)
+            with anyio.CancelScope(shield=True):
+                async with client:
+                    if started is not None:
+                        await started._stop_main()
+                    if session is not None:
+                        await client.delete(session, force=True)
             raise
+        client._servers.on_delay = started._note_delay
         return started
 
     async def end(self, *, keep: bool = False) -> None:
         """Deletes the session, or pauses it so that it can be looked at or resumed."""
-        async with self._client:
-            await self._stop_main()
-            if keep:
-                await self.workspace.pause()
-            else:
-                await self._client.delete(self.workspace.session, force=True)
-
-    @contextlib.contextmanager
-    def guarded(self) -> Iterator[AsyncWorkspace]:
-        """Every use of the workspace goes through this."""
-        self.check()
-        try:
-            yield self.workspace
-        except (*OURS, CannotStart) as failure:
-            self._failure = self._failure or failure
-            if self.on_failure is not None:
-                self.on_failure(failure)
-            raise
-
-    def check(self) -> None:
-        if self._failure is not None:
-            raise self._failure
+        self.client._servers.on_delay = None
+        with anyio.CancelScope(shield=True):
+            async with self.client:
+                await self._stop_main()
+                if keep:
+                    await self.workspace.pause()
+                else:
+                    await self.client.delete(self.workspace.session, force=True)
 
     async def exec(self, *words: str, **options: Unpack[ExecOptions]) -> CompletedCommand:
-        with self.guarded() as workspace:
-            await self._judge_cancelled()
-            options["key"] = key_or_fresh(None)
+        with self.disturbance.watching(Invalid, TimedOut):
+            options["key"] = key = key_or_fresh(None)
+            running = asyncio.create_task(self._exec(words, options))
             try:
-                done = await workspace.exec(*words, **options)
+                await asyncio.wait([running])
             except asyncio.CancelledError:
-                self._cancelled.append((words, options))
+                with anyio.CancelScope(shield=True):
+                    await self._cut_short(running, key)
                 raise
-            self._waited += done.waited_seconds
-            return done
+            return running.result()
 
     async def require(self, *words: str, **options: Unpack[ExecOptions]) -> bytes:
         """Runs a command without which the task cannot be scored, and returns its output."""
-        with self.guarded():
+        with self.disturbance.watching():
             try:
                 done = await self.exec(*words, **options)
             except Invalid as refusal:
@@ -152,17 +149,39 @@ class DisposableSession:
                 raise CannotStart(f"the container cannot run {words[0]}: {_describe(done)}")
             return done.stdout
 
-    async def _judge_cancelled(self) -> None:
-        """A framework cancels a command at the agent's time limit, which no outage puts off."""
-        while self._cancelled:
-            words, options = self._cancelled.pop()
-            # The first kill may not have arrived. After this one, the key only gives the outcome.
-            names = {"lease": self.workspace.lease, "key": options["key"]}
-            await self._client._call("exec/kill", names)
-            with contextlib.suppress(Invalid, KeyReused, TimedOut):
-                self._waited += (await self.workspace.exec(*words, **options)).waited_seconds
-            if self._waited >= WAITED_MIN:
-                raise Interrupted(f"the agent's time ran out after an outage of {self._waited} s")
+    def _note_delay(self, seconds: float) -> None:
+        self.disturbance.held_up += seconds
+
+    async def _exec(self, words: Sequence[str], options: ExecOptions) -> CompletedCommand:
+        with self.disturbance.watching(Invalid, TimedOut):
+            try:
+                done = await self.workspace.exec(*words, **options)
+            except TimedOut as timeout:
+                self._note_delay(timeout.waited_seconds)
+                raise
+            self._note_delay(done.waited_seconds)
+            return done
+
+    async def _cut_short(self, running: asyncio.Task[CompletedCommand], key: str) -> None:
+        """Kills only the first process, since Docker leaves a cancelled command's services running.
+
+        The outcome then tells for how long outages had held it up.
+        """
+        order = {"lease": self.workspace.lease, "key": key, "signal": int(SIGKILL)}
+        try:
+            async with asyncio.timeout(DEATH_WAIT):
+                while not running.done():
+                    # The host may not have heard of the command yet.
+                    with contextlib.suppress(Invalid, NotFound):
+                        await self.client._call("exec/control", {**order, "id": key_or_fresh(None)})
+                    await asyncio.wait([running], timeout=SIGNAL_INTERVAL)
+        except TimeoutError:
+            self.disturbance.record(Interrupted("an outage holds a command that was cancelled"))
+        except Exception as failure:
+            self.disturbance.record(failure)
+        finally:
+            running.cancel()
+            await asyncio.gather(running, return_exceptions=True)
 
     async def _boot(self, wanted: Container, image: ImageInfo) -> None:
         if wanted.workdir:
@@ -173,33 +192,47 @@ class DisposableSession:
         entrypoint, command = wanted.entrypoint, wanted.command
         if command is None:
             command = image.cmd if entrypoint is None else None
+        is_interactive = wanted.tty or wanted.stdin_open
+        if is_interactive and not entrypoint and " ".join(command or ()) in SHELLS:
+            command = IDLE
         words = [
             *((image.entrypoint if entrypoint is None else entrypoint) or ()),
             *(command or ()),
         ]
         if words and tuple(words) != IDLE:
-            await self._start_main(words, options)
+            await self._start_main(words, wanted)
         if healthcheck := wanted.healthcheck or image.healthcheck:
             await self._wait_until_healthy(healthcheck, options)
-        if self._main is not None and self._main.done():
-            raise CannotStart(f"its first command, {words}, {_describe(self._main.result())}")
+        self.disturbance.check()
 
-    async def _start_main(self, words: list[str], options: ExecOptions) -> None:
-        ready, tails = asyncio.Event(), dict[str, bytes]()
-
-        def watch(stream: str, data: bytes) -> None:
-            seen = tails.get(stream, b"") + data
-            tails[stream] = seen[-len(READY) - 1 :]
-            # A script that traces its commands prints the words too, with no line break after them.
-            if f"{READY}\n".encode() in seen:
-                ready.set()
-
-        options = options | {"on_output": watch, "output_limit": MESSAGE_BYTES_MAX}
-        self._main = asyncio.create_task(self.exec(*words, **options))
+    async def _start_main(self, words: list[str], wanted: Container) -> None:
+        ready = asyncio.Event()
+        self._main = asyncio.create_task(self._run_main(words, wanted, ready))
         self._main.add_done_callback(lambda _: ready.set())
         is_idle = tuple(words[-len(IDLE) :]) == IDLE
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(ready.wait(), ENTRYPOINT_WAIT if is_idle else COMMAND_WAIT)
+
+    async def _run_main(self, words: list[str], wanted: Container, ready: asyncio.Event) -> None:
+        """Under Docker its end is the container's, so the task then has no score."""
+        options = StartOptions(env=wanted.env, user=wanted.user, cwd=wanted.workdir, tty=wanted.tty)
+        options["output_limit"], tail = MESSAGE_BYTES_MAX, b""
+        try:
+            async with await self.workspace.start(*words, **options) as process:
+                if not (wanted.tty or wanted.stdin_open):
+                    await process.write(b"", close=True)
+                async for printed in process:
+                    seen = (tail + printed.stdout + printed.stderr).replace(b"\r", b"")
+                    tail = seen[-len(READY) :]
+                    # A script that traces its commands prints the word too, but no line break.
+                    if f"{READY}\n".encode() in seen:
+                        ready.set()
+                done = await process.wait()
+            # Docker's process 1 would have ignored the signal, and an idle one is not missed.
+            if not (ready.is_set() and done.signal):
+                raise CannotStart(f"its first command, {words}, {_describe(done)}")
+        except Exception as failure:
+            self.disturbance.record(failure)
 
     async def _stop_main(self) -> None:
         if self._main is not None:
@@ -218,7 +251,7 @@ class DisposableSession:
         deadline = time.monotonic() + check.start_period + check.retries * check.interval
         options = options | {"time_limit": check.timeout, "output_limit": MESSAGE_BYTES_MAX}
         tries = 0
-        while self._main is None or not self._main.done():
+        while True:
             try:
                 done = await self.exec(*words, **options)
                 if done.returncode == 0:

@@ -182,7 +182,9 @@ class AsyncProcess:
         offsets = {f"{name}_offset": len(output) for name, output in self._outputs.items()}
         polling = self._polling or asyncio.create_task(self._call("exec/read", offsets))
         self._polling = polling
-        await asyncio.wait([polling])
+        # Even a wait for a task that is done gives way, and so to a timeout of 0.
+        if not polling.done():
+            await asyncio.wait([polling])
         self._polling = None
         return polling.result()
 

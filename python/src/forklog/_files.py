@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import errno
 import itertools
 import os
 import stat
@@ -13,7 +14,7 @@ from typing import IO, Any
 
 from ._config import StrPath, key_or_fresh
 from ._servers import PIECE_BYTES_MAX, Servers, encoded
-from .errors import Invalid, NotFound, Unavailable
+from .errors import Invalid, KeyReused, NotFound, Unavailable
 
 Entry = dict[str, Any]
 Owner = tuple[int, int]
@@ -23,6 +24,7 @@ BATCH_BYTES_MAX = 900 << 10
 # JSON may spell one byte of a path in six, and the path is sent twice.
 JSON_BYTES_PER_PATH_BYTE = 8
 JSON_BYTES_PER_ENTRY = 128
+ACL = "system.posix_acl_access"
 
 
 def path_fields(path: StrPath) -> dict[str, str]:
@@ -46,10 +48,17 @@ def entries_of_file(file: IO[bytes], path: StrPath, mode: int | None) -> Iterato
         offset, piece = offset + len(piece), following
 
 
-def entries_of(source: StrPath, path: StrPath) -> Iterator[Entry]:
-    """It follows `source` if that is a symlink, and none below it."""
+def entries_of(source: StrPath, path: StrPath, *, keeps_top: bool) -> Iterator[Entry]:
+    """It follows `source` if that is a symlink, and none below it.
+
+    With `keeps_top`, the directory at `path` keeps its mode.
+    """
+    top = path_fields(path)
     try:
-        yield from _walk(Path(source).resolve(strict=True), os.fspath(path))
+        for entry in _walk(Path(source).resolve(strict=True), os.fspath(path)):
+            if keeps_top and entry["path_base64"] == top["path_base64"]:
+                entry["mode"] = None
+            yield entry
     except OSError as cause:
         kind = NotFound if isinstance(cause, FileNotFoundError) else Invalid
         raise kind(f"cannot put {source}: {cause}") from None
@@ -92,6 +101,48 @@ def _batches(entries: Iterable[Entry]) -> Iterator[tuple[list[Entry], bool]]:
         batch.append(entry)
         total += size
     yield batch, False
+
+
+async def put_tree(
+    servers: Servers,
+    lease: str,
+    source: StrPath,
+    path: StrPath,
+    owner: Owner | None,
+    key: str | None,
+) -> None:
+    """A directory gives its mode only to one that it makes, and so not to such as `/tmp`."""
+    key, exists = key_or_fresh(key), False
+    try:
+        if await asyncio.to_thread(Path(source).is_dir):
+            exists = await _found_directory(servers, lease, path, owner, key)
+    except Unavailable as error:
+        error.key = key
+        raise
+    await put(servers, lease, entries_of(source, path, keeps_top=exists), owner, key)
+
+
+async def _found_directory(
+    servers: Servers, lease: str, path: StrPath, owner: Owner | None, key: str
+) -> bool:
+    """Whether `path` was a directory when this key was first used."""
+    try:
+        await servers.call("get", {"lease": lease, **path_fields(path)})
+        exists = False
+    except NotFound:
+        exists = False
+    except Invalid:
+        exists = True  # A directory is no file to get.
+    # The host keeps the finding, as the request of a key.
+    made = [] if exists else [{**path_fields(path), "kind": "directory", "mode": stat.S_IRWXU}]
+    body = {"lease": lease, "owner": owner_field(owner), "files": made, "key": f"{key}/top"}
+    try:
+        await servers.call("put", body)
+    except KeyReused as error:
+        if "refused part way" in error.message:
+            raise
+        return not exists
+    return exists
 
 
 async def put(
@@ -137,3 +188,42 @@ def replacing(destination: Path) -> Iterator[IO[bytes]]:
         partial.replace(destination)
     finally:
         partial.unlink(missing_ok=True)
+
+
+@contextlib.contextmanager
+def overwriting(destination: Path) -> Iterator[IO[bytes]]:
+    """As `replacing`, but it follows a link, and the new file has the old one's rights."""
+    try:
+        old = destination.stat()
+    except FileNotFoundError:
+        old = None
+    if old is not None and not stat.S_ISREG(old.st_mode):
+        # A pipe or a device has no name that could be taken over.
+        with destination.open("wb") as stream:
+            yield stream
+        return
+    real = destination.resolve()
+    if old is not None and not os.access(real, os.W_OK):
+        raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), str(destination))
+    with replacing(real) as file:
+        if old is not None:
+            _give_rights(file.fileno(), real, old)
+        yield file
+
+
+def _give_rights(new: int, path: Path, old: os.stat_result) -> None:
+    # Only root can give a file away, but a member can keep its group.
+    for ids in ((-1, old.st_gid), (old.st_uid, -1)):
+        with contextlib.suppress(OSError):
+            os.fchown(new, *ids)
+    # With an ACL, a mode's bits for the group are only a mask. The new file may inherit another.
+    if hasattr(os, "listxattr"):
+        try:
+            if ACL in os.listxattr(path):
+                os.setxattr(new, ACL, os.getxattr(path, ACL))
+            elif ACL in os.listxattr(new):
+                os.removexattr(new, ACL)
+        except OSError as cause:
+            if cause.errno != errno.ENOTSUP:
+                raise
+    os.fchmod(new, old.st_mode & 0o777)

@@ -22,6 +22,8 @@ BATCH_MAX = 1000
 RESEND_AFTER = 2.5
 # A renewal goes this much of its interval early, if it can then share a call.
 EARLINESS = 0.25
+# After a failure the next server is tried this soon, and after a whole round of them less eagerly.
+RETRY_AFTER, RETRY_ROUND_AFTER = 0.02, 0.25
 # How long the first renewals of leases that start together may gather.
 GATHER = 0.02
 
@@ -33,6 +35,7 @@ class _Term:
     # The first renewal is at once, since the term began while other forks were mounting.
     due: float = 0.0
     is_answered: bool = True
+    failures: int = 0
 
 
 class Renewals:
@@ -87,9 +90,20 @@ class Renewals:
             async with asyncio.timeout(RESEND_AFTER):
                 reply = await self._servers.ask(server, "renew-many", {"leases": leases})
         except (ForklogError, TimeoutError, ValueError):
-            return  # Even a refusal may pass, as when the token's file is replaced.
+            # Even a refusal may pass, as when the token's file is replaced.
+            return self._retry_soon(server, leases)
+        self._first_server = server
         for lease in reply["ended"]:
             self.stop(lease)
         for lease in set(leases).difference(reply["unavailable"]):
             if term := self._terms.get(lease):
-                term.due, term.is_answered = sent + term.interval, True
+                term.due, term.is_answered, term.failures = sent + term.interval, True, 0
+
+    def _retry_soon(self, server: int, leases: list[str]) -> None:
+        now = time.monotonic()
+        for lease in leases:
+            if (term := self._terms.get(lease)) and term.server == server and not term.is_answered:
+                term.failures += 1
+                pause = RETRY_AFTER if term.failures % self._servers.count else RETRY_ROUND_AFTER
+                term.due = min(term.due, now + pause)
+        self._started.set()

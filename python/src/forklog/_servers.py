@@ -35,6 +35,9 @@ URGENT_CALLS_AT_ONCE = 64
 # take neither a descriptor each nor every turn.
 WAITING = ("exec", "exec/read", "exec/write")
 WAITING_CALLS_APART = 448
+# A host answers each call about a command within 15 s. Behind a load balancer only this shows that
+# a server has gone silent, since a probe may reach another.
+COMMAND_CALL_MAX = 25.0
 # The most bytes that one call carries of a stream or a file.
 PIECE_BYTES_MAX = 512 << 10
 # Well short of the 90 s after which a server closes an idle connection.
@@ -68,6 +71,8 @@ class Servers:
     def __init__(self, endpoint: Endpoint, timeout: float) -> None:
         self.timeout = timeout
         self.count = len(endpoint.urls)
+        self.on_delay: Callable[[float], object] | None = None
+        """Gets the seconds that each failed attempt took, with the pause after it."""
         self._endpoint = endpoint
         # The one in use comes first. Any server passes a call on to the right leader.
         self._urls = _chance.sample(endpoint.urls, len(endpoint.urls))
@@ -128,6 +133,15 @@ class Servers:
         return await self._ask(self._endpoint.urls[server], name, body)
 
     async def _ask(self, url: str, name: str, body: Mapping[str, Any]) -> Any:
+        try:
+            async with asyncio.timeout(COMMAND_CALL_MAX if name.startswith("exec") else None):
+                return await self._send(url, name, body)
+        except TimeoutError:
+            if self._multiplexer:
+                self._multiplexer.forget(url)
+            raise
+
+    async def _send(self, url: str, name: str, body: Mapping[str, Any]) -> Any:
         content, waits = json.dumps(body).encode(), name in WAITING
         if waits and self._waiting_apart >= WAITING_CALLS_APART:
             status, reply = await self._multiplexed().post(url, f"/v1/{name}", content)
@@ -179,7 +193,7 @@ class Servers:
         deadline = None if long else time.monotonic() + self.timeout
         backoff = BACKOFF_FIRST
         while True:
-            url = self._urls[0]
+            url, began = self._urls[0], time.monotonic()
             try:
                 return await self._while_alive(url, attempt(url), None if long else deadline)
             except Unavailable as error:
@@ -188,6 +202,8 @@ class Servers:
                     self._urls.append(self._urls.pop(0))
                 deadline = deadline or time.monotonic() + self.timeout
                 pause = backoff * _chance.uniform(0.5, 1)
+                if self.on_delay is not None:
+                    self.on_delay(time.monotonic() - began + pause)
                 if time.monotonic() + pause >= deadline:
                     error.key = key
                     raise

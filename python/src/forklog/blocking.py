@@ -20,6 +20,9 @@ T = TypeVar("T")
 U = TypeVar("U")
 P = ParamSpec("P")
 
+# A second Ctrl-C ends this wait sooner.
+CLEAN_UP_WAIT = 30.0
+
 
 @functools.cache
 def _loop_of(pid: int) -> asyncio.AbstractEventLoop:
@@ -38,11 +41,21 @@ class _Facade(Generic[A]):
         if os.getpid() != self._pid:
             work.close()
             raise Invalid("this client belongs to the parent process", "make one in each process")
-        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        has_ended = threading.Event()
+
+        async def watched() -> T:
+            try:
+                return await work
+            finally:
+                has_ended.set()
+
+        future = asyncio.run_coroutine_threadsafe(watched(), self._loop)
         try:
             return future.result()
         finally:
-            future.cancel()  # After Ctrl-C.
+            # After Ctrl-C the process may exit at once, and the call has yet to kill its command.
+            if future.cancel():
+                has_ended.wait(CLEAN_UP_WAIT)
 
 
 def _making(

@@ -288,7 +288,7 @@ class AsyncClient:
         key: str | None = None,
     ) -> None:
         """As `AsyncWorkspace.put`."""
-        await _files.put(self._servers, lease, _files.entries_of(source, path), owner, key)
+        await _files.put_tree(self._servers, lease, source, path, owner, key)
 
     async def read_file(self, lease: str, path: StrPath, *, limit: int | None = None) -> bytes:
         """As `AsyncWorkspace.read_file`."""
@@ -300,7 +300,7 @@ class AsyncClient:
     ) -> None:
         """As `AsyncWorkspace.get`."""
         limit = GET_BYTES_MAX if limit is None else limit
-        with _files.replacing(Path(destination)) as file:
+        with _files.overwriting(Path(destination)) as file:
             async for piece in _files.pieces(self._servers, lease, path, limit):
                 await asyncio.to_thread(file.write, piece)
 
@@ -338,6 +338,8 @@ class AsyncClient:
         body = {**_forking(at, count, labels, key), **_mounting(owner, fsync, ttl)}
         body |= {"hosts": as_list(hosts), **_limiting(limits)}
         reply = await self._call_saving("spawn", body, at)
+        if given := reply.get("owner"):
+            owner = (given["uid"], given["gid"])
         children = [self._workspace(child, owner, fsync, ttl) for child in reply["children"]]
         parent = Point(session=reply["parent"], position=reply["position"])
         return AsyncWorkspaces(self, parent, children, labels, limits)

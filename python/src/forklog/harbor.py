@@ -3,9 +3,9 @@
 Each trial is a session of the base that is named as its task's `docker_image`.
 """
 
-import asyncio
-import os
+import contextlib
 import weakref
+from collections.abc import Generator, Iterator
 from pathlib import Path
 from uuid import UUID
 
@@ -19,12 +19,26 @@ from harbor.environments.options import EnvironmentOptions
 from harbor.models.trial.config import ResourceMode
 from pydantic import Field
 
+from . import _copies
 from ._disposable import TTL, CannotStart, Container, DisposableSession
+from ._disturbance import Disturbance
 from .client import LimitOptions
 from .errors import Invalid, TimedOut
 from .workspace import AsyncWorkspace
 
 CANNOT_RUN = 126
+# Of each stream. Docker's provider has no limit but its machine's memory.
+OUTPUT_BYTES_MAX = 256 << 20
+
+
+# Harbor tells by an exception's name whether a reward is valid, and takes it to be so after any
+# name that it does not know. These two are among its names for failures of the infrastructure.
+class RuntimeRequestError(RuntimeError):
+    """forklog has disturbed the trial. Its cause says how."""
+
+
+class SandboxBuildFailedError(ValueError):
+    """The task asks for an environment that forklog cannot make."""
 
 
 class ForklogOptions(EnvironmentOptions):
@@ -46,6 +60,7 @@ class ForklogEnvironment(BaseEnvironment):
     options_model = ForklogOptions
     options: ForklogOptions
     _session: DisposableSession | None = None
+    _disturbance: Disturbance | None = None
     _is_running = False
 
     @staticmethod
@@ -89,31 +104,36 @@ class ForklogEnvironment(BaseEnvironment):
 
     def _validate_definition(self) -> None:
         if (self.environment_dir / COMPOSE_FILE_NAME).exists():
-            raise ValueError(f"forklog runs one container, and cannot follow {COMPOSE_FILE_NAME}")
+            message = f"forklog runs one container, and cannot follow {COMPOSE_FILE_NAME}"
+            raise SandboxBuildFailedError(message)
         if self._host_mounts:
-            raise ValueError("forklog runs on other machines, and can mount nothing of this one")
+            message = "forklog runs on other machines, and can mount nothing of this one"
+            raise SandboxBuildFailedError(message)
         if not self._base:
             option = "base" if self._enable_environment_dir_upload else "verifier_base"
-            raise ValueError(
+            raise SandboxBuildFailedError(
                 f"forklog builds no Dockerfile: build the image of {self.environment_dir}, and"
                 f" name it as the docker_image or with `--ek {option}=NAME`"
             )
 
     async def start(self, force_build: bool) -> None:
         if force_build and (self.environment_dir / DOCKERFILE_NAME).exists():
-            raise ValueError("forklog builds no image: import the new one with --from")
+            raise SandboxBuildFailedError("forklog builds no image: import the new one with --from")
+        disturbance = Disturbance()
         if self.context_id is not None:
-            # A separate verifier would score whatever was left of an agent that forklog cut short.
-            first = _FIRST_OF_TRIAL.setdefault(self.context_id, self)
-            if first is not self and first._session is not None:
-                first._session.check()
+            disturbance = _DISTURBANCES.setdefault(self.context_id, disturbance)
+        self._disturbance = disturbance
+        with self._reporting(), disturbance.watching():
+            await self._start(disturbance)
+
+    async def _start(self, disturbance: Disturbance) -> None:
         labels = {"framework": "harbor", "task": self.environment_name, "trial": self.session_id}
         wanted = Container(self._base, self._limits(), env=self._startup_env())
-        self._session = await DisposableSession.start(wanted, labels, self.options.ttl)
+        self._session = await DisposableSession.start(wanted, labels, self.options.ttl, disturbance)
         self._is_running, self._checked_users = True, set[str | int | None]()
         await self._check_storage()
         if workdir := self.task_env_config.workdir:
-            await self._make_directory(workdir)
+            await self._running.require("mkdir", "-p", "--", workdir, user=0, cwd="/")
         await self._check_user()
         await self._upload_environment_dir_after_start()
         made = await self.ensure_dirs(self._mount_targets(writable_only=True))
@@ -121,9 +141,36 @@ class ForklogEnvironment(BaseEnvironment):
             raise CannotStart(f"cannot make the directories for logs: {made.stderr}")
 
     async def stop(self, delete: bool) -> None:
+        """Harbor records what this raises, also after steps whose rewards it has averaged."""
         was_running, self._is_running = self._is_running, False
-        if was_running and self._session is not None:
-            await self._session.end(keep=not delete)
+        with self._reporting():
+            if was_running and self._session is not None:
+                await self._session.end(keep=not delete)
+
+    @contextlib.contextmanager
+    def with_default_user(self, user: str | int | None) -> Generator[None]:
+        """Harbor runs each phase of a trial in this, so here its time limit shows."""
+        with self._reporting(), super().with_default_user(user):
+            try:
+                yield
+            except TimeoutError:
+                if self._disturbance is not None:
+                    self._disturbance.time_ran_out()
+                raise
+
+    @contextlib.contextmanager
+    def _reporting(self) -> Iterator[None]:
+        """A disturbance takes the place of any result or error, but not of a cancellation."""
+        try:
+            yield
+        except Exception:
+            self._raise_if_disturbed()
+            raise
+        self._raise_if_disturbed()
+
+    def _raise_if_disturbed(self) -> None:
+        if self._disturbance is not None and (cause := self._disturbance.failure) is not None:
+            raise RuntimeRequestError(f"{type(cause).__name__}: {cause}") from cause
 
     async def exec(
         self,
@@ -133,15 +180,20 @@ class ForklogEnvironment(BaseEnvironment):
         timeout_sec: int | None = None,
         user: str | int | None = None,
     ) -> ExecResult:
-        await self._check_user()
         try:
-            done = await self._running.exec(
-                *("bash", "-c", command),
-                cwd=cwd or self.task_env_config.workdir,
-                env=self._merge_env(env),
-                user=self._resolve_user(user),
-                time_limit=timeout_sec or None,
-            )
+            with self._reporting():
+                await self._check_user()
+                done = await self._running.exec(
+                    *("bash", "-c", command),
+                    cwd=cwd or self.task_env_config.workdir,
+                    env=self._merge_env(env),
+                    user=self._resolve_user(user),
+                    time_limit=timeout_sec or None,
+                    output_limit=OUTPUT_BYTES_MAX,
+                )
+                if done.truncated:
+                    message = f"output was left out: a stream may have {OUTPUT_BYTES_MAX} bytes"
+                    self._running.disturbance.record(Invalid(message))
         except TimedOut as cause:
             # Harbor would take a TimeoutError for the end of the agent's own time.
             raise RuntimeError(f"Command timed out after {timeout_sec} seconds") from cause
@@ -152,41 +204,19 @@ class ForklogEnvironment(BaseEnvironment):
         return ExecResult(stdout=stdout, stderr=stderr, return_code=done.returncode)
 
     async def upload_file(self, source_path: Path | str, target_path: str) -> None:
-        with self._running.guarded() as workspace:
-            await workspace.put(source_path, target_path)
+        with self._reporting():
+            await _copies.upload(self._running, Path(source_path), target_path)
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
-        """The target keeps its own mode, since the source is often a private temporary copy."""
-        await self._make_directory(target_dir)
-        for name in await asyncio.to_thread(os.listdir, source_dir):
-            await self._upload_entry(Path(source_dir, name), f"{target_dir}/{name}")
+        await self.upload_file(source_dir, target_dir)
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
-        await asyncio.to_thread(Path(target_path).parent.mkdir, parents=True, exist_ok=True)
-        with self._running.guarded() as workspace:
-            await workspace.get(source_path, target_path)
+        with self._reporting():
+            await _copies.download_file(self._running, source_path, Path(target_path))
 
     async def download_dir(self, source_dir: str, target_dir: Path | str) -> None:
-        await self.download_dir_with_exclusions(
-            source_dir=source_dir, target_dir=target_dir, exclude=[]
-        )
-
-    async def _upload_entry(self, source: Path, target: str) -> None:
-        """`put` would follow a source that is itself a symlink."""
-        if await asyncio.to_thread(source.is_symlink):
-            link = await asyncio.to_thread(os.readlink, source)
-            await self._as_root("ln", "-sfn", "--", link, target)
-        else:
-            await self.upload_file(source, target)
-
-    async def _make_directory(self, path: str) -> None:
-        await self._as_root("mkdir", "-p", "--", path)
-
-    async def _as_root(self, *words: str) -> bytes:
-        done = await self._running.exec(*words, user=0, cwd="/")
-        if done.returncode != 0:
-            raise RuntimeError(f"{words[0]} failed: {done.stderr.decode(errors='replace')}")
-        return done.stdout
+        with self._reporting():
+            await _copies.download_directory(self._running, source_dir, Path(target_dir))
 
     def _limits(self) -> LimitOptions:
         limits = LimitOptions(cpus=self._resource_limit_value("cpu", auto_mode=ResourceMode.LIMIT))
@@ -217,5 +247,5 @@ class ForklogEnvironment(BaseEnvironment):
             self._checked_users.add(user)
 
 
-# The agent's environment of each trial that is under way.
-_FIRST_OF_TRIAL = weakref.WeakValueDictionary[UUID, ForklogEnvironment]()
+# An agent and its separate verifiers have environments of their own, and share one of these.
+_DISTURBANCES = weakref.WeakValueDictionary[UUID, Disturbance]()

@@ -6,13 +6,17 @@ because Inspect wants them read and written with one user's permissions.
 
 import errno
 import json
+import math
 import os
+import re
 import shlex
 from pathlib import Path, PurePosixPath
 from typing import Literal, Unpack, overload
 
-import anyio
+from inspect_ai.event import SampleLimitEvent
+from inspect_ai.log import transcript
 from inspect_ai.log._samples import sample_active
+from inspect_ai.solver._task_state import sample_state
 from inspect_ai.util import (
     ComposeConfig,
     ExecResult,
@@ -20,6 +24,7 @@ from inspect_ai.util import (
     SandboxEnvironment,
     SandboxEnvironmentConfigType,
     SandboxEnvironmentLimits,
+    SandboxTimeoutError,
     SandboxUserUnsupportedError,
     is_compose_yaml,
     is_dockerfile,
@@ -28,9 +33,10 @@ from inspect_ai.util import (
 
 from . import _compose
 from ._disposable import Container, DisposableSession
+from ._disturbance import Disturbance
 from ._exec import ExecOptions
 from ._output import CompletedCommand
-from .errors import Invalid
+from .errors import Invalid, TimedOut
 
 # An image's PATH may name a directory in which the agent can put programs for root to run.
 SYSTEM_ENV = {"PATH": "/usr/sbin:/usr/bin:/sbin:/bin", "LC_ALL": "C"}
@@ -39,6 +45,8 @@ COMMAND_JSON_BYTES_MAX = 512 << 10
 # Reading a FIFO that the agent left would otherwise never end.
 FILE_TIME_LIMIT = 600
 CANNOT_RUN = 126
+# All that a command prints if its own program may not be run. A shell has other words for a script.
+NOT_ALLOWED = re.compile(r"error: cannot run .*: Permission denied \(os error 13\)\n")
 # Inspect looks for these beside a task. A Dockerfile is listed so that it is not ignored.
 CONFIG_FILES = [
     "compose.yaml",
@@ -75,7 +83,7 @@ class ForklogSandbox(SandboxEnvironment):
         session = await DisposableSession.start(container, labels)
         if (sample := sample_active()) is not None:
             # This ends the sample with the error, even if its solver catches that.
-            session.on_failure = sample.sentinel_failed
+            session.disturbance.on_failure = sample.sentinel_failed
         return {name: cls(session, container)}
 
     @classmethod
@@ -88,7 +96,10 @@ class ForklogSandbox(SandboxEnvironment):
     ) -> None:
         for environment in environments.values():
             session = environment.as_type(cls)._session
-            with anyio.CancelScope(shield=True):
+            try:
+                if not interrupted:
+                    _withdraw_scores_if_disturbed(session.disturbance)
+            finally:
                 await session.end()
 
     async def exec(
@@ -118,15 +129,15 @@ class ForklogSandbox(SandboxEnvironment):
         except Invalid as refusal:
             # The sandbox ran a command at its start, so the fault is in these arguments.
             return ExecResult(False, CANNOT_RUN, "", str(refusal))
+        except TimedOut as cause:
+            so_far = (cause.stdout + cause.stderr).decode(errors="replace") or None
+            message = f"Command timed out after {timeout} seconds"
+            raise SandboxTimeoutError(message, so_far, reason="command") from cause
         stdout, stderr = (it.decode(errors="replace") for it in (done.stdout, done.stderr))
         if done.truncated:
             limit = SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE_STR
             raise OutputLimitExceededError(limit, stdout + stderr)
-        if (
-            done.returncode == CANNOT_RUN
-            and "permission denied" in stderr.lower()
-            and cmd[0] in stderr
-        ):
+        if done.returncode == CANNOT_RUN and not stdout and NOT_ALLOWED.fullmatch(stderr):
             raise PermissionError(errno.EACCES, stderr.strip(), cmd[0])
         return ExecResult(done.returncode == 0, done.returncode, stdout, stderr)
 
@@ -134,7 +145,8 @@ class ForklogSandbox(SandboxEnvironment):
         self, file: str, contents: str | bytes, *, user: str | None = None
     ) -> None:
         script = 'mkdir -p -- "$(dirname -- "$1")" && cat > "$1"'
-        _check(await self._shell(script, file, stdin=_as_bytes(contents), user=user), file)
+        done = await self._shell(script, self._absolute(file), stdin=_as_bytes(contents), user=user)
+        _check(done, file)
 
     @overload
     async def read_file(
@@ -153,11 +165,16 @@ class ForklogSandbox(SandboxEnvironment):
         # Messages share the limit on output, so a small one must not cut them.
         kept = max(limit + 1, 1 << 16)
         script = f'head -c {limit + 1} < "$1"'
-        done = await self._shell(script, file, user=user, output_limit=kept)
+        done = await self._shell(script, self._absolute(file), user=user, output_limit=kept)
         _check(done, file)
         if len(done.stdout) > limit:
             raise OutputLimitExceededError(SandboxEnvironmentLimits.MAX_READ_FILE_SIZE_STR, None)
         return done.stdout.decode() if text else done.stdout
+
+    def _absolute(self, file: str) -> str:
+        """The working directory may be gone or closed to the user, so commands run in `/`."""
+        workdir = self._container.workdir or self._session.image.working_dir
+        return str(PurePosixPath("/", workdir, file))
 
     async def _as_script(self, cmd: list[str], user: str | None) -> list[str]:
         script = f'/bin/rm -f -- "$0"; exec {shlex.join(cmd)}'.encode()
@@ -169,7 +186,7 @@ class ForklogSandbox(SandboxEnvironment):
     async def _shell(
         self, script: str, *arguments: str, **options: Unpack[ExecOptions]
     ) -> CompletedCommand:
-        options |= {"env": SYSTEM_ENV, "time_limit": FILE_TIME_LIMIT}
+        options |= {"env": SYSTEM_ENV, "time_limit": FILE_TIME_LIMIT, "cwd": "/"}
         try:
             return await self._exec("/bin/sh", "-c", script, "sh", *arguments, **options)
         except Invalid as refusal:
@@ -186,18 +203,42 @@ class ForklogSandbox(SandboxEnvironment):
         return await self._session.exec(*words, **options)
 
 
+def _withdraw_scores_if_disturbed(disturbance: Disturbance) -> None:
+    """Inspect scores after a time limit, and keeps a score even if the sample then has an error."""
+    if sample_active() is None:
+        return
+    limits = (it.type for it in transcript().events if isinstance(it, SampleLimitEvent))
+    if {"time", "working"}.intersection(limits):
+        disturbance.time_ran_out()
+    if disturbance.failure is None:
+        return
+    if (state := sample_state()) is not None:
+        for score in (state.scores or {}).values():
+            score.value = math.nan  # This is Inspect's mark for no score, which metrics skip.
+    raise disturbance.failure
+
+
 def _container(
     config: SandboxEnvironmentConfigType | None, metadata: dict[str, str]
 ) -> tuple[str, Container]:
     if isinstance(config, ComposeConfig):
-        return _compose.container(config, Path.cwd())
+        return _compose.of_object(config)
     if not isinstance(config, str):
         raise ValueError('name a base or a Compose file: sandbox=("forklog", "NAME")')
     if is_dockerfile(config):
         raise ValueError("forklog builds no Dockerfile: build it, and name its image instead")
     if is_compose_yaml(config) or config.endswith((".yaml", ".yml")):
-        return _compose.container(_compose.read(Path(config), metadata), Path(config).parent)
-    return "default", Container(config)
+        return _compose.of_file(Path(config), metadata)
+    return "default", Container(_as_written(config))
+
+
+def _as_written(base: str) -> str:
+    """Inspect takes a name for a path, and makes it absolute, if the task's directory has it."""
+    path = Path(base)
+    if not path.is_absolute():
+        return base
+    places = (it for it in path.parents if it == Path.cwd() or any(it.glob("*.py")))
+    return str(path.relative_to(next(places, path.parent)))
 
 
 def _as_bytes(data: str | bytes) -> bytes:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import os
 import shutil
 from collections.abc import Iterator, Mapping, Sequence
@@ -15,7 +16,7 @@ from ._config import StrPath, as_list, check_keywords, secret_paths
 from ._exec import AsyncProcess, ExecOptions, StartOptions
 from ._files import Owner
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand
-from .errors import ForklogError, Invalid, Trimmed
+from .errors import ForklogError, Invalid, NotFound, Trimmed
 from .models import Point, Resumed
 
 if TYPE_CHECKING:
@@ -222,6 +223,8 @@ class AsyncWorkspaces(_Pausing):
         self._labels = dict(labels or {})
         self._limits: LimitOptions = deepcopy(limits) or {}
         self._abandoned: list[AsyncWorkspace] = []
+        # Where each checkpoint's files are in the session that last carried on from it.
+        self._copies: dict[Point, Point] = {}
 
     def __len__(self) -> int:
         return len(self._children)
@@ -241,23 +244,34 @@ class AsyncWorkspaces(_Pausing):
         child's old session is left for the caller to delete.
         """
         lost = self._children[index]
-        if session := await self._replay(checkpoint):
-            fork = await self._client.resume(
-                session, host=host or "any", owner=lost.owner, fsync=lost.fsync, ttl=lost.ttl
-            )
-        else:
-            (fork,) = await self._client.spawn(
-                checkpoint,
-                1,
-                hosts=[host] if host else [],
-                owner=lost.owner,
-                fsync=lost.fsync,
-                ttl=lost.ttl,
-                labels=self._labels,
-                **self._limits,
-            )
+        try:
+            fork = await self._carry_on(lost, checkpoint, host)
+        except NotFound:
+            if checkpoint not in self._copies:
+                raise
+            fork = await self._carry_on(lost, self._copies[checkpoint], host)
+        self._copies[checkpoint] = Point(session=fork.session, position=fork.position)
         self._children[index] = fork
         self._abandoned.append(lost)
+        return fork
+
+    async def _carry_on(
+        self, lost: AsyncWorkspace, checkpoint: Point, host: str | None
+    ) -> AsyncWorkspace:
+        if session := await self._replay(checkpoint):
+            return await self._client.resume(
+                session, host=host or "any", owner=lost.owner, fsync=lost.fsync, ttl=lost.ttl
+            )
+        (fork,) = await self._client.spawn(
+            checkpoint,
+            1,
+            hosts=[host] if host else [],
+            owner=lost.owner,
+            fsync=lost.fsync,
+            ttl=lost.ttl,
+            labels=self._labels,
+            **self._limits,
+        )
         return fork
 
     async def _replay(self, checkpoint: Point) -> str | None:
@@ -272,10 +286,20 @@ class AsyncWorkspaces(_Pausing):
             return None
         start = Point(session=checkpoint.session, position=parent.position)
         try:
-            forked = await self._client.fork(start, labels=self._labels, **self._limits)
+            return await self._fast_forward(start, checkpoint)
         except Trimmed:
-            return None
-        (session,) = forked.children
+            pass
+        # The session that the child was forked from may still have the files of its start.
+        with contextlib.suppress(NotFound, Trimmed):
+            session = await self._fast_forward(self.parent, checkpoint)
+            if await anext(self._client.diff(session, since=checkpoint), None) is None:
+                return session
+            await self._client.delete(session)
+        message = f"the start of {checkpoint.session} is gone, so its diff would lack steps"
+        raise Trimmed(message, f"`spawn` {checkpoint} instead")
+
+    async def _fast_forward(self, start: Point, checkpoint: Point) -> str:
+        (session,) = (await self._client.fork(start, labels=self._labels, **self._limits)).children
         if not (await self._client.merge(checkpoint, session)).applied:
             raise Invalid(f"{checkpoint} conflicts with its own start", "`spawn` it instead")
         return session
@@ -284,11 +308,22 @@ class AsyncWorkspaces(_Pausing):
         """Replaces a preempted child with a new mount of what it last saved.
 
         A save can fall in the middle of a command, so `roll_back` is usually what a trainer wants.
+        With no `host`, it mounts on this machine if that runs one, and otherwise on any.
         """
         lost = self._children[index]
-        moved = await self._client.resume(
-            lost.session, host=host, takeover=True, owner=lost.owner, fsync=lost.fsync, ttl=lost.ttl
-        )
+        try:
+            moved = await self._client.resume(
+                lost.session,
+                host=host,
+                takeover=True,
+                owner=lost.owner,
+                fsync=lost.fsync,
+                ttl=lost.ttl,
+            )
+        except NotFound:
+            if host is not None:
+                raise
+            return await self.take_over(index, host="any")
         self._children[index] = moved
         return moved
 

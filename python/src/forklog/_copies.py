@@ -1,0 +1,138 @@
+"""Files in and out of a trial's container, as `docker cp` moves them.
+
+A download reads a saved position, so it needs no room or packing tool in the container, and no
+running program can change a file under it. It leaves out whatever could lead a framework astray on
+this machine: FIFOs, and symlinks that may point out of the destination.
+"""
+
+import asyncio
+import errno
+import os
+import shlex
+import stat
+import tempfile
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path, PurePosixPath
+
+from . import _files
+from ._disposable import DisposableSession
+from .client import GET_BYTES_MAX, READ_BYTES_MAX
+from .errors import Invalid
+from .models import FileInfo, Point
+
+# Well within the kernel's limit on arguments, even if each path is as long as it can be.
+PATHS_PER_TOUCH = 100
+
+
+async def upload(session: DisposableSession, source: Path, target: str) -> None:
+    """A directory's files go into `target`, whose own mode and time stay as they are."""
+    source = await asyncio.to_thread(source.resolve, strict=True)
+    place, is_directory = PurePosixPath("/", target), await asyncio.to_thread(source.is_dir)
+    if is_directory:
+        await session.require("mkdir", "-p", "--", str(place), user=0, cwd="/")
+    # The agent may have put something in the way, which would stop Docker too.
+    with session.disturbance.watching(Invalid):
+        await session.workspace.put(source, f"{place}/" if is_directory else place)
+    if script := await asyncio.to_thread(_touching, source, place):
+        await session.require("/bin/sh", "-e", stdin=script, user=0, cwd="/")
+
+
+def _touching(source: Path, target: PurePosixPath) -> bytes:
+    """A script that gives the copies their times, in whole seconds as under Docker."""
+    by_time = defaultdict[int, list[str]](list)
+    for path in _below(source) if source.is_dir() else [source]:
+        copy = target / path.relative_to(source)
+        by_time[int(path.lstat().st_mtime)].append(shlex.quote(str(copy)))
+    lines = [
+        f"touch -c -h -d @{seconds} {' '.join(paths[at : at + PATHS_PER_TOUCH])}\n"
+        for seconds, paths in by_time.items()
+        for at in range(0, len(paths), PATHS_PER_TOUCH)
+    ]
+    return os.fsencode("".join(lines))
+
+
+def _below(top: Path) -> Iterator[Path]:
+    """A directory comes before its files, and is opened only after it has been given."""
+    waiting = [top]
+    while waiting:
+        for path in list(waiting.pop().iterdir()):
+            is_directory = stat.S_ISDIR(path.lstat().st_mode)
+            yield path
+            if is_directory:
+                waiting.append(path)
+
+
+async def download_directory(session: DisposableSession, source: str, target: Path) -> None:
+    at, real = await _saved(session, source)
+    with session.disturbance.watching():
+        await asyncio.to_thread(target.mkdir, parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(prefix=".forklog-", dir=target) as staging:
+            await session.client.export(at, Path(staging, "files"), path=real)
+            await asyncio.to_thread(_move_into, Path(staging, "files"), target)
+
+
+def _move_into(staged: Path, target: Path) -> None:
+    directories = []
+    staged.chmod(stat.S_IRWXU)
+    for path in _below(staged):
+        name, status = path.relative_to(staged), path.lstat()
+        copy = target / name
+        if stat.S_ISDIR(status.st_mode):
+            path.chmod(stat.S_IRWXU)
+            if copy.is_symlink() or not copy.is_dir():
+                copy.unlink(missing_ok=True)
+                copy.mkdir()
+            directories.append((copy, status))
+        elif stat.S_ISREG(status.st_mode):
+            path.chmod(status.st_mode | stat.S_IRUSR)
+            path.replace(copy)
+        elif stat.S_ISLNK(status.st_mode) and _stays_inside(path.readlink(), len(name.parts) - 1):
+            path.replace(copy)
+    for copy, status in directories:
+        copy.chmod(status.st_mode | stat.S_IRWXU)
+        os.utime(copy, ns=(status.st_mtime_ns, status.st_mtime_ns))
+
+
+def _stays_inside(link: Path, depth: int) -> bool:
+    """It may go up only at its start, so no other such link can change how far that leads."""
+    ups = link.parts.count("..")
+    return not link.is_absolute() and ups <= depth and ".." not in link.parts[ups:]
+
+
+async def download_file(session: DisposableSession, source: str, target: Path) -> None:
+    """A symlink is not followed, since root could read through it what the agent cannot."""
+    wanted = PurePosixPath("/", source)
+    at, parent = await _saved(session, str(wanted.parent))
+    with session.disturbance.watching():
+        async for info in session.client.ls(at, parent):
+            if PurePosixPath(info.path).name == wanted.name and info.kind == "file":
+                path = str(PurePosixPath(parent, wanted.name))
+                return await _fetch(session, at, path, info, target)
+    raise FileNotFoundError(errno.ENOENT, "No such regular file", source)
+
+
+async def _fetch(
+    session: DisposableSession, at: Point, path: str, info: FileInfo, target: Path
+) -> None:
+    if info.size > GET_BYTES_MAX:
+        raise Invalid(f"/{path} has {info.size} bytes, and a download at most {GET_BYTES_MAX}")
+    await asyncio.to_thread(target.parent.mkdir, parents=True, exist_ok=True)
+    with _files.replacing(target) as file:
+        for offset in range(0, info.size, READ_BYTES_MAX):
+            piece = await session.client.read(at, path, offset=offset, length=READ_BYTES_MAX)
+            await asyncio.to_thread(file.write, piece)
+        file.flush()
+        os.fchmod(file.fileno(), info.mode & 0o777 | stat.S_IRUSR)
+        os.utime(file.fileno(), (info.mtime.seconds, info.mtime.seconds))
+
+
+async def _saved(session: DisposableSession, directory: str) -> tuple[Point, str]:
+    """Saves the workspace, and finds where in it a directory of the container is."""
+    script = 'cd -P "$1" && pwd -P'
+    words = ("/bin/sh", "-c", script, "sh", str(PurePosixPath("/", directory)))
+    found = await session.exec(*words, user=0, cwd="/")
+    if found.returncode != 0:
+        raise FileNotFoundError(errno.ENOENT, "No such directory", directory)
+    with session.disturbance.watching():
+        return await session.workspace.sync(), os.fsdecode(found.stdout[:-1]).lstrip("/")
