@@ -10,4 +10,4 @@
 
 **Test.** `a_get_that_fills_the_disk_leaves_the_old_file_and_no_other` in `crates/cli/tests/remote/files.rs`. Its neighbour holds links, modes and descriptors to what they were.
 
-**Cost.** An `fsync`, and room for both files. The directory must be writable, a file that is a mount point of its own is refused, and other hard links keep the old bytes. A `get` that is killed leaves its temporary file.
+**Cost.** An `fsync`, and room for both files. Other hard links keep the old bytes. A `get` that is killed leaves its temporary file.
