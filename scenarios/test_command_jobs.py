@@ -100,6 +100,11 @@ def test_a_script_gets_the_terminal_back(shell: Shell) -> None:
     shell.expect("is 8")
 
 
+def test_it_reads_the_terminal_in_a_substitution(shell: Shell) -> None:
+    shell.type("echo is $(($($ENTER head -n 1) + 1))\n7\n")
+    shell.expect("is 8")
+
+
 def test_ctrl_c_reaches_a_script_and_its_command(shell: Shell) -> None:
     command, script = Marked(f"echo $((1 + 1)) runs; {WAIT}"), Path("script").absolute()
     quoted = " ".join(f"'{word}'" for word in command.words[1:])

@@ -14,6 +14,8 @@ const OUTPUT: Fd = 1;
 /// The supervisor calls this. It stops with its group, which is how the joiner hears of that.
 pub fn leave_callers_group() -> Result {
     sys::lead_group(0)?;
+    // A shell ignores these in `$(...)`, and a read of the terminal would then fail with no stop.
+    [SIGTTIN, SIGTTOU].into_iter().for_each(sys::default_signal);
     sys::block_only(!(signal_bit(SIGTSTP) | signal_bit(SIGTTIN) | signal_bit(SIGTTOU)));
     Ok(())
 }
