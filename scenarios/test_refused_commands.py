@@ -130,3 +130,11 @@ def test_a_kill_stops_the_next_command_of_a_refused_key(scene: Scene) -> None:
     assert cluster.exec(mount, "true", "--key=k", "--cwd=/missing", "--json").kind == "invalid"
     cluster.post("exec/kill", json={"lease": mount.lease, "key": "k"}).raise_for_status()
     promise(cluster.exec(mount, "true", "--key=k", "--json").kind == "interrupted")
+
+
+@pytest.mark.parametrize("key", ["c++", "task/c++", "task/7+"])
+def test_a_key_that_merely_ends_with_a_plus_holds_no_file_back(scene: Scene, key: str) -> None:
+    cluster = scene.up()
+    mount = cluster.resume()
+    assert ask(cluster, "put", put_of(mount, "new") | {"key": key}, 1, 0) == "ok"
+    promise((mount.path / "file").read_text() == "new")

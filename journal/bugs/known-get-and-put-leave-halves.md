@@ -6,7 +6,7 @@
 
 **Cause.** It removed the name, and then wrote the pieces.
 
-**Fix.** A file that replaces another, or takes several calls, is written beside its name and renamed when it is whole. A client ends a key with `+` to say that the file goes on. Older nodes would have refused a new field.
+**Fix.** A file that replaces another, or takes several calls, is written beside its name and renamed when it is whole. A client ends a key with `+file-goes-on+` to say that the file goes on. Older nodes would have refused a new field.
 
 **Test.** `test_a_failed_put_leaves_the_old_file` in `scenarios/test_command_surroundings.py`.
 

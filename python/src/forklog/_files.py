@@ -24,6 +24,8 @@ BATCH_BYTES_MAX = 900 << 10
 # JSON may spell one byte of a path in six, and the path is sent twice.
 JSON_BYTES_PER_PATH_BYTE = 8
 JSON_BYTES_PER_ENTRY = 128
+# It ends the key of a call whose last file the next call carries on with.
+GOES_ON = "+file-goes-on+"
 ACL = "system.posix_acl_access"
 
 
@@ -155,7 +157,7 @@ async def put(
             return
         body = {"lease": lease, "owner": owner_field(owner), "files": files}
         try:
-            await servers.call("put", {**body, "key": f"{key}/{number}{'+' * goes_on}"})
+            await servers.call("put", {**body, "key": f"{key}/{number}{GOES_ON * goes_on}"})
         except Unavailable as error:
             error.key = key
             raise

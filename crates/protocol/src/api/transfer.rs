@@ -14,8 +14,9 @@ use crate::call;
 pub struct Put {
     pub lease: LeaseId,
     /// It lasts as long as the lease. Give the calls that carry one file the keys `K/0`, `K/1` and so
-    /// on, and they fail if anything else takes its name between them. End a key with `+` if the next
-    /// call carries on with its last file, which then gets its name only once it is whole.
+    /// on, and they fail if anything else takes its name between them. End a key with
+    /// `+file-goes-on+` if the next call carries on with its last file, which then gets its name only
+    /// once it is whole.
     pub key: String,
     /// Of what it makes. By default, that of the file that it replaces, or of the workspace's root.
     pub owner: Option<Owner>,
@@ -23,8 +24,9 @@ pub struct Put {
 }
 call!(Put => Done, "put", Json, Write, |c| [c.lease.session.family]);
 
-/// See [`Put::key`]. Unlike a field, nodes of earlier releases accept it.
-pub const GOES_ON: &str = "+";
+/// See [`Put::key`]. Unlike a field, nodes of earlier releases accept it. Keys are free text, so it must
+/// be nothing that one could end with by chance.
+pub const GOES_ON: &str = "+file-goes-on+";
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
