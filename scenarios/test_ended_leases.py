@@ -99,11 +99,6 @@ with mmap.mmap(file, 0) as mapping:
     promise(cluster.run("--json", "sync", mount.lease).kind != "fenced")
 
 
-@known_issue(
-    harm="loss",
-    text="If a host's token has expired for a moment, a `pause` fails and ends the lease as lost,"
-    " though its writes are saved.",
-)
 def test_a_pause_waits_for_a_new_token(cluster: Cluster) -> None:
     mount, token = cluster.resume(), "host-0/credentials/token"
     (mount.path / "file").write_text("saved")
@@ -116,11 +111,6 @@ def test_a_pause_waits_for_a_new_token(cluster: Cluster) -> None:
     promise(pause.wait() == 0, pause.communicate())
 
 
-@known_issue(
-    harm="other",
-    text="If a server's token for hosts has expired just when a mount's `ttl` runs out, that mount"
-    " is never paused, and cannot be renewed.",
-)
 def test_an_expiry_is_tried_again_after_a_denial(cluster: Cluster) -> None:
     token = "server-0/credentials/host-token"
 

@@ -4,6 +4,8 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 from harness import BINARY, TRIGGER, Cluster, Result, Scene, eventually, promise
 
 
@@ -34,3 +36,13 @@ def test_a_stopping_host_saves_once_a_server_is_back(scene: Scene) -> None:
     eventually(lambda: not cluster.nodes()["host-0"]["pid"])
     saved = cluster.run("cat", f"{mount.session}@saved", "file")
     promise(saved.out == "new", saved)
+
+
+@pytest.mark.parametrize("name", ["default_request_timeout", "max_request_timeout"])
+def test_a_host_refuses_a_kernel_that_would_abort_its_mounts(scene: Scene, name: str) -> None:
+    # Only the cluster's own commands see this setting, and the kernel's stays as it is.
+    script = f"""mount -t tmpfs none /proc/sys/fs; mkdir /proc/sys/fs/fuse
+        echo {60 * TRIGGER} > /proc/sys/fs/fuse/{name}; exec "$@" """
+    inside = ["unshare", "--mount", "--propagation=private", "sh", "-ec", script, "sh"]
+    started = scene.cluster(inside=inside).run("cluster", "up", "--servers=1", "--hosts=1")
+    promise((started.code, name in started.err) == (2 * TRIGGER, TRIGGER), started)

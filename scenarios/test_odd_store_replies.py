@@ -66,11 +66,6 @@ def test_a_store_that_keeps_damaged_bodies_loses_no_save(scene: Scene) -> None:
     promise(read.code == 0, read.err)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If a write to the log loses its reply, and a proxy then answers reads with 405, a call"
-    " that took effect is refused as `invalid`.",
-)
 def test_a_call_that_applied_is_not_refused(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy()
     session, lost, refusals = cluster.create(), [], []

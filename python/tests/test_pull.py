@@ -123,6 +123,34 @@ def test_a_name_follows_its_tag_and_only_new_layers_are_fetched(client, proxy, p
         client.create(reference)
 
 
+def test_a_pull_that_begins_after_its_tag_has_moved_gives_the_new_image(
+    client, proxy, push, tmp_path
+):
+    reference, is_fetching, may_go_on = push("1", "old"), threading.Event(), threading.Event()
+
+    def hold_first_blob(path):
+        if "/blobs/" in path and not is_fetching.is_set():
+            is_fetching.set()
+            may_go_on.wait(60)
+
+    proxy.trouble = hold_first_blob
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(client.pull, reference)
+        assert is_fetching.wait(60)
+        push("1", "new")
+        second = client.pull(reference).base
+        may_go_on.set()
+        assert first.result().base != second
+    assert client.read(reference, "new") == (tmp_path / "new").read_bytes()
+
+
+def test_a_plain_pull_gives_the_base_that_was_stored_afresh(client, push):
+    reference = push("1", "a")
+    client.create(client.pull(reference).base)
+    afresh = client.pull(reference, share=False).base
+    assert client.pull(reference).base == client.show_base(reference).base == afresh
+
+
 def test_callers_at_once_fetch_each_layer_once(cluster, proxy, push):
     references = [push(tag, "lower", tag) for tag in "abcd"]
 

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use forklog_core::retry::FOREVER;
+use forklog_core::retry::{FOREVER, retry_while};
 use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
 use forklog_protocol::node::{AfterFlush, ConfirmLease, Grant, MountReport, Release, Ticket};
 use forklog_workspace::{Mounted, Workspace};
@@ -370,7 +370,10 @@ impl Lease {
 
     /// This says that every write is saved, so only a lease whose last save has succeeded sends it.
     async fn release(&self, host: &Shared) {
-        let answer = host.resources.servers().call(&Release { lease: self.id }, FOREVER).await;
+        let (servers, call) = (host.resources.servers(), Release { lease: self.id });
+        // An expired token passes, and without a release the session would count as having lost writes.
+        let is_denied = |error: &Error| error.kind == ErrorKind::Denied;
+        let answer = retry_while(|| servers.call(&call, FOREVER), is_denied).await;
         if answer.err().is_none_or(|error| error.kind == ErrorKind::Fenced) {
             self.note_committed_end();
         }

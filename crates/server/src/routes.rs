@@ -204,11 +204,12 @@ fn answer_here(
 }
 
 /// A shard that does not open may do so at the next try, or once it is repaired. A host would take
-/// any other answer than `Unavailable` for the end of its lease, and drop its unsaved writes.
+/// any other answer than `Unavailable` for the end of its lease, and drop its unsaved writes. A client
+/// would take the store's refusal for that of its call, of which an earlier copy may have applied.
 async fn term_for(node: &Node, shard: ShardId, call: &str) -> Result<Option<Arc<ShardLeader>>> {
-    node.cluster.term_of(shard).await.map_err(|error| match call.starts_with("host/") {
-        true => Error { kind: ErrorKind::Unavailable, ..error },
-        false => error,
+    node.cluster.term_of(shard).await.map_err(|error| match error.kind {
+        ErrorKind::Corrupt | ErrorKind::NotFound if !call.starts_with("host/") => error,
+        _ => Error { kind: ErrorKind::Unavailable, ..error },
     })
 }
 

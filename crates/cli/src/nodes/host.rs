@@ -37,8 +37,11 @@ use crate::signals::Signals;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
-#[command(after_help = "On SIGTERM it saves and releases every mount, for at most --timeout.
-On SIGUSR2 it starts its program file afresh and keeps every mount, which is how to upgrade it.")]
+#[command(
+    after_help = "On SIGTERM it saves and releases every mount, however long the saves take. After --timeout, another
+signal makes it drop what is unsaved.
+On SIGUSR2 it starts its program file afresh and keeps every mount, which is how to upgrade it."
+)]
 pub struct HostArgs {
     /// Unique among the hosts [default: this machine's name]
     #[arg(long)]
@@ -152,6 +155,8 @@ impl HostArgs {
             LiveUpgrade::host_state()?,
             LiveUpgrade::socket()?,
         );
+        // Stopping after an upgrade would end the very mounts that this check protects.
+        host_state.is_none().then(check_request_timeouts).transpose()?;
         let inherited = host_state.as_ref().map(HostState::leases).unwrap_or_default();
         let (metrics, throttle) = (Metrics::default(), Throttle::new(self.gbit_max));
         let store = throttle.store(metrics.measure(self.store.open()?));
@@ -259,6 +264,21 @@ fn check_syncfs(is_heard: bool, may_go_unheard: bool) -> Result<()> {
                 "run it as root, with loop devices; \
                  or pass --allow-unheard-syncfs, if no program relies on those calls",
             ));
+        }
+    }
+    Ok(())
+}
+
+/// With either setting, the kernel aborts a mount in which a call waits out an outage.
+fn check_request_timeouts() -> Result<()> {
+    for name in ["default_request_timeout", "max_request_timeout"] {
+        // Older kernels have neither.
+        let seconds = std::fs::read_to_string(format!("/proc/sys/fs/fuse/{name}")).ok();
+        if let Some(seconds @ 1..) = seconds.and_then(|text| text.trim().parse::<u32>().ok()) {
+            return Err(Error::invalid(format!(
+                "this host cannot run safely: the kernel would abort its mounts in an outage of {seconds} s"
+            ))
+            .with_hint(format!("set the sysctl fs.fuse.{name} to 0")));
         }
     }
     Ok(())

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::retry::{FOREVER, retry};
+use forklog_core::retry::retry_while;
 use forklog_core::{Error, ErrorKind, LeaseId, Result, Service, ShardId};
 use forklog_ledger::finish;
 use forklog_ledger::leases::{self, Terms};
@@ -165,7 +165,9 @@ async fn pause(led: Arc<ShardLeader>, lease: LeaseId) {
         finish(txn, marked).await?;
         saves::flush(led.clone(), lease, AfterFlush::Pause).await
     };
-    match retry(FOREVER, attempt).await {
+    // Nothing else would try again, and an expired token or key passes once it is replaced.
+    let is_passing = |error: &Error| error.is_retryable() || error.kind == ErrorKind::Denied;
+    match retry_while(attempt, is_passing).await {
         Ok(saved) => {
             tracing::info!(%lease, position = %saved.position, "paused a mount that nobody renewed");
         }

@@ -133,6 +133,24 @@ async fn a_closed_shard_gives_its_hosts_no_cause_to_end_their_leases() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_stores_refusal_of_a_shards_log_is_not_passed_off_as_that_of_a_call() {
+    for refusal in [Error::invalid("405 Method Not Allowed"), Error::denied("403 Forbidden")] {
+        let rig = Rig::start().await;
+        let session = session_apart(&rig).await;
+        let head = format!("log/{}/head", session.shard());
+        rig.store
+            .reads
+            .start(move |key, _| if key == head { Err(refusal.clone()) } else { Ok(()) });
+        let meanwhile = async {
+            sleep(Duration::from_secs(2)).await;
+            assert_eq!(rig.refused(rig.fork(session, 1)).await, Unavailable);
+            rig.store.reads.stop();
+        };
+        tokio::join!(rig.restart_server(), meanwhile);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_refusal_of_a_request_for_a_pack_is_final() {
     let refuse_thrice = || {
         let mut refusals = (0..3).map(|_| Error::invalid("405 Method Not Allowed"));

@@ -1,0 +1,53 @@
+# Admitted limits of leases and saves
+
+The manual and this journal admitted each of these. This says why it is still there, or what was done to find it.
+
+## No fix is possible
+
+**A call that is under way may succeed after another was told `fenced`.** Its success was decided before the
+lease's end, and only its answer is late. A server cannot take back an answer that the network is carrying.
+Each call still takes effect at one moment between its start and its answer.
+
+**A call that ended in `unavailable` may apply later.** Its caller could reach nobody, and so could not tell
+anybody to stop its copies. Repeating its key gives the outcome. Likewise a copy that its caller did not number
+cannot be told from a new try.
+
+**A takeover that fails has ended the old lease.** The new mount must start from the last position that the old
+holder can ever save, so the fence comes first, and the new host can fail after any check that is made before it.
+Asking that host first would make this rarer, and was not built. `pause` and then `resume` loses nothing.
+
+**A node that is starved looks like one that is dead.** No message tells the two apart. A server loses its
+shards after 1.5 s, which costs a takeover and no data. A host's lease lapses after 7 s, and even then ends only
+if somebody calls on it. Any other limit only moves the line, and slows every real recovery by as much.
+
+**A machine-wide `sync` waits for a host that is frozen or has no store.** The kernel sends it to each mount as
+it does `syncfs`, and an early answer would say that writes are saved which are not.
+
+**A caller in another PID namespace gets `EINTR` 30 s after a signal that it handled.** The kernel
+[does not say which signal it was](flushes-that-miss-nothing.md#callers-that-the-host-cannot-see). The
+alternative is a program that cannot be killed for the length of an outage.
+
+## Not tried
+
+| limit | why |
+|---|---|
+| A `create` that is repeated after its session's delete makes another. | [Storing its answer](bugs/repeated-delete-base-takes-new-base.md) would stop the late copies of one series, for one more row for each new family. It loses no data. |
+| Before Linux 6.18, a program that waits in `syncfs` cannot be killed. | The kernel is waiting for a write to the loop device, which is the only way to hear the call there. |
+| A save waits while programs keep more mapped ranges dirty than the kernel queues. | Root's host already asks for the longest queue that the protocol allows. |
+| On Linux 6.1, a listing that races a write and an eviction may leave stale attributes. | It was found by reading, and has never been shown. |
+| Files made under 0.1.0 can overflow a 32-bit program, or share an inode number. | [Renumbering them](inode-numbers.md) would make a fork differ from its parent. |
+| A mount's idle-priority thread can be starved while it holds a lock. | A minder ends that at its second look. [The longest `fsync` measured](idle-hosts.md) was 100 ms. |
+
+## Seen once, and never explained
+
+One overloaded run of `bench scale` gave [a fork that lacked a finished write](late-review.md), and in another,
+[children whose paths had been returned were fenced](storm-admission.md). Neither kept its logs.
+
+Every way in which a fork skips its holder's save was read again: a lease that is still being mounted, a key that
+is used, a holder that has lapsed, and a ticket. None skips a finished write now. A fourth way to the first
+result had been [found and fixed](bugs/fork-during-failing-resume.md) meanwhile: a fork whose flush was overtaken
+by a new lease went on without it. A storm that moved sessions could have met that, but nothing shows that it did.
+
+`forklog bench scale --share 20` was then run with ten seeds, tied to two cores of a machine whose load was 104 to
+142 on 32. It checks its forks' bytes and its commands' outcomes. All ten were right. That is no proof, and the
+causes stay unconfirmed.
