@@ -1,5 +1,6 @@
 """Nodes that are given another store than the rest of their cluster."""
 
+import os
 import signal
 from dataclasses import replace
 from pathlib import Path
@@ -67,10 +68,12 @@ def test_a_server_on_the_wrong_prefix_ends_no_lease_and_misleads_no_client(scene
         sh(SAVE, mount.path)
 
 
-@pytest.mark.parametrize("typo", [("/forklog/", "/froklog/"), ("/prod", "/prdo")])
-def test_a_reload_onto_another_store_is_refused(scene: Scene, typo: tuple[str, str]) -> None:
+@pytest.mark.parametrize("typo", [("/forklog/", "/froklog/"), ("/prod", "/prdo"), None])
+def test_a_reload_onto_another_store_is_refused(scene: Scene, typo: tuple[str, str] | None) -> None:
     bucket, config, log = Bucket(scene), Path("host.toml"), Path("extra.log")
     cluster, store = bucket.up("prod"), bucket.url("prod")
+    # Nothing listens on that port of the cluster's own address.
+    typo = typo or (bucket.store.url, f"{cluster.url.rsplit(':', 1)[0]}:17399")
     config.write_text(f'[host]\nstore = "{store}"\n')
     host = Node.host(cluster, "extra", f"--config={config.absolute()}")
     eventually(host.is_ready)
@@ -109,3 +112,43 @@ def test_a_bucket_that_expires_objects_is_refused(scene: Scene, says: str) -> No
     cluster.environment |= store.keys
     up = cluster.run("cluster", "up", "--servers=1", "--hosts=1", f"--store={proxy.url}/forklog")
     promise(up.code == 0 if says == "NotImplemented" else "lifecycle rule" in up.err, up)
+
+
+@pytest.mark.heavy
+def test_a_host_without_the_store_keeps_its_leases_under_a_new_server(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster, proxy = bucket.up("c"), scene.proxy(bucket.store.url)
+    host = Node.host(cluster, "extra", f"--store={proxy.url}/forklog/c")
+    eventually(host.is_ready)
+    mount, data = cluster.resume(host="extra"), os.urandom(1 << 20)
+    # The next write must find all that it needs in the host's memory.
+    sh("echo first > work; sync work", mount.path)
+    Path("data").write_bytes(data)
+    proxy.rule = lambda _: Reply(503)
+    writer = scene.spawn("cp", "data", mount.path / "work")
+    if TRIGGER:
+        cluster.call("cluster", "restart", "server-0")
+
+    def is_taken() -> bool:
+        return cluster.run("resume", mount.session, "--host=host-0").code == 0
+
+    # That is nearly two terms of a lease.
+    was_taken = within(15, is_taken)
+    proxy.rule = lambda _: None
+    writer.wait(PATIENCE)
+    paused = cluster.run("pause", mount.lease)
+    host.stop()
+    promise(not was_taken and paused.code == 0, paused)
+    promise((cluster.resume(mount.session).path / "work").read_bytes() == data)
+
+
+def test_a_host_that_was_left_behind_silences_no_server(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("old")
+    session, address = cluster.create(), cluster.address("server-0")
+    cluster.call("cluster", "kill", "server-0")
+    bucket.copy("old", "new")
+    server = Node.server(cluster, "server-0", bucket.url("new"), address)
+    eventually(lambda: "on another store" in Path("server-0.log").read_text())
+    promise(within(60, server.is_ready))
+    cluster.call("show", session)

@@ -105,3 +105,27 @@ def test_a_users_host_refuses_a_reload_that_would_end_a_private_mount(scene: Sce
     promise(outcome("own") == ("refused" if TRIGGER else "reloaded"))
     cluster.call("pause", lease)
     assert host.stop() == 0
+
+
+def test_a_disk_that_fills_after_the_trial_ends_no_mount(scene: Scene) -> None:
+    bucket, program, disk = Bucket(scene), Path("forklog").absolute(), Path("extra").absolute()
+    cluster = bucket.up("c")
+    sh("mkdir extra; mount -t tmpfs -o size=4m,nr_inodes=200 small extra", Path())
+    shutil.copy(BINARY, program)
+    host = Node.host(cluster, "extra", f"--store={bucket.url('c')}", program=program)
+    eventually(host.is_ready)
+    mount = cluster.resume(host="extra")
+    # Another program takes all the room, with that of the sockets which the host replaces.
+    fill = f"find {disk}/.sandboxes -maxdepth 1 -type s -delete; n=0"
+    fill += f"; while touch {disk}/filler-$n 2>/dev/null; do n=$((n + 1)); done"
+    program.unlink()
+    script = f'case "$*" in *--check) ;; *) {fill if TRIGGER else ":"};; esac; exec {BINARY} "$@"'
+    program.write_text(f"#!/bin/sh\n{script}\n")
+    program.chmod(0o755)
+    reload(host)
+    promise(outcome("extra") == "reloaded")
+    cluster.call("sync", mount.lease)
+    sh("rm -f filler-*", disk)
+    eventually(lambda: cluster.enter(mount, "true").code == 0)
+    cluster.call("pause", mount.lease)
+    assert host.stop() == 0

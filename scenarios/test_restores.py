@@ -2,12 +2,13 @@
 
 import json
 import os
+import time
 from pathlib import Path
 
 import pytest
 
 from buckets import Bucket
-from harness import TRIGGER, Cluster, Mount, Reply, Scene, known_issue, promise, sh
+from harness import TRIGGER, Cluster, Mount, Reply, Request, Scene, known_issue, promise, sh
 
 
 def save(cluster: Cluster, session: str, text: str) -> Mount:
@@ -189,3 +190,23 @@ def test_a_purge_enters_no_mount(scene: Scene) -> None:
     purged = cluster.run("cluster", "down", "--purge")
     sh("umount cluster/nodes/other", Path())
     promise((kept / "file").exists(), purged)
+
+
+def test_a_cold_start_gets_past_a_page_whose_token_fails(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy()
+    session, asked = cluster.create(), []
+
+    def give_one_bad_token(request: Request) -> Reply | None:
+        if "continuation-token=bad" in request.path:
+            asked.append(time.monotonic())
+            return Reply(500)
+        if "prefix=packs%2F0%2F" in request.path and not asked:
+            token = b"<NextContinuationToken>bad</NextContinuationToken>"
+            return Reply(200, b"<ListBucketResult>" + token + b"</ListBucketResult>")
+        return None
+
+    cluster.call("cluster", "kill", "server-0")
+    proxy.rule = give_one_bad_token
+    cluster.call("cluster", "restart", "server-0")
+    cluster.call("show", session)
+    promise(asked[-1] - asked[0] < 20)

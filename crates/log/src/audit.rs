@@ -25,6 +25,7 @@ pub struct StoredLog {
     edits: Vec<Edit>,
     /// The first slot that it lacks.
     end: Slot,
+    term: u32,
 }
 
 impl StoredLog {
@@ -56,7 +57,12 @@ impl StoredLog {
             Some(root) => Map::open(chunks, root),
             None => Map::empty(chunks),
         };
-        Ok(Self { checkpoint, edits: tail.edits_before(end), end })
+        Ok(Self { checkpoint, edits: tail.edits_before(end), end, term: head.term })
+    }
+
+    /// That of its last leader, which names the packs of that leader's checkpoints.
+    pub fn term(&self) -> u32 {
+        self.term
     }
 
     /// The last number that the counter gave out, or 0.

@@ -18,6 +18,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use forklog_core::retry::{hedge, retry};
 use forklog_core::{Condition, Error, Result, Store, overdue_after};
+use forklog_protocol::node::{Heartbeat, Probe};
 use forklog_protocol::same_store::{Greet, ListStrangers, ProveStore};
 use forklog_protocol::{Address, Call, Net, Router};
 use futures::FutureExt;
@@ -42,6 +43,8 @@ const VERDICT_LASTS: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// Long enough to span a stranger's next attempt.
 const STRANGER_LASTS: Duration = Duration::from_secs(10);
+/// Two heartbeats. A host whose servers have stopped says nothing of which store is the cluster's.
+const HEARD_LASTS: Duration = Duration::from_secs(4);
 
 type Attempt = Shared<BoxFuture<'static, Result<()>>>;
 
@@ -62,6 +65,8 @@ struct Inner {
     strangers: Mutex<BTreeMap<String, Instant>>,
     /// When a host of another server last failed.
     disowned_at: Mutex<Option<Instant>>,
+    /// When a server last answered this host's heartbeat.
+    heard_at: Mutex<Option<Instant>>,
     /// Shared by the tasks that delete the objects of finished attempts.
     deleting: Arc<RwLock<()>>,
 }
@@ -91,6 +96,7 @@ impl SameStore {
             attempts: Mutex::default(),
             strangers: Mutex::default(),
             disowned_at: Mutex::default(),
+            heard_at: Mutex::default(),
             deleting: Arc::default(),
         }))
     }
@@ -131,6 +137,20 @@ impl SameStore {
         drop(self.0.deleting.write().await);
     }
 
+    /// Fails unless this node can write to its store.
+    pub async fn try_store(&self, patience: Duration) -> Result<()> {
+        let (store, keys) = (&self.0.store, [key_of(rand::random())]);
+        retry(patience, || store.put(&keys[0], Bytes::new(), Condition::Always)).await?;
+        let _ = retry(patience, || store.delete(&keys)).await;
+        Ok(())
+    }
+
+    pub(crate) fn note_reply(&self, name: &str) {
+        if name == Heartbeat::NAME {
+            *self.0.heard_at.lock() = Some(Instant::now());
+        }
+    }
+
     pub(crate) fn header(&self) -> HeaderValue {
         self.0.process.into()
     }
@@ -152,15 +172,16 @@ impl SameStore {
     }
 
     async fn attempt(self, net: Net, to: Address) -> Result<()> {
-        let Inner { process, title, is_host, log_store, partners, .. } = &*self.0;
+        let Inner { process, title, is_host, log_store, partners, heard_at, .. } = &*self.0;
         let call = ProveStore {
             nonce: rand::random(),
             has_log_store: log_store.is_some(),
             caller: *process,
             title: title.clone(),
-            is_host_of_another: *is_host && !partners.is_empty(),
+            is_host_of_another: *is_host
+                && heard_at.lock().is_some_and(|at| at.elapsed() < HEARD_LASTS),
         };
-        let key = &key_of(&call);
+        let key = &key_of(call.nonce);
         let writes = self.stores(&call).map(|store| {
             let put = move || store.put(key, Bytes::new(), Condition::Always);
             hedge(STORE_TIMEOUT, overdue_after(0), put)
@@ -187,7 +208,7 @@ impl SameStore {
     }
 
     async fn examine(self, call: ProveStore) -> Result<Option<u64>> {
-        let key = &key_of(&call);
+        let key = &key_of(call.nonce);
         let reads = self
             .stores(&call)
             .map(|store| hedge(STORE_TIMEOUT, overdue_after(0), move || store.get(key)));
@@ -231,16 +252,19 @@ impl SameStore {
 
 /// Hosts learn of each other only from servers that have passed, and check each block that they
 /// share against its hash. A proof for every pair of them would cost the square of their number.
+///
+/// A probe changes nothing on its host. It is how a host that cannot reach the store, and so can prove
+/// nothing, keeps its leases under a server that it has not met.
 pub(crate) fn needs_proof(name: &str) -> bool {
-    name != ProveStore::NAME && !name.starts_with("cache/")
+    ![ProveStore::NAME, Probe::NAME].contains(&name) && !name.starts_with("cache/")
 }
 
 pub(crate) fn process_in(headers: &HeaderMap) -> Option<u64> {
     headers.get(PROCESS)?.to_str().ok()?.parse().ok()
 }
 
-fn key_of(call: &ProveStore) -> String {
-    format!("cluster/proofs/{:032x}", call.nonce)
+fn key_of(nonce: u128) -> String {
+    format!("cluster/proofs/{nonce:032x}")
 }
 
 async fn challenge_strangers(

@@ -90,7 +90,10 @@ impl Transport for Http {
             answer = self.exchange(to, name, body).await?;
         }
         match answer {
-            Answer::Reply(reply) => Ok(reply),
+            Answer::Reply(reply) => {
+                self.same_store.iter().for_each(|same_store| same_store.note_reply(name));
+                Ok(reply)
+            }
             Answer::Challenge(_) => Err(out_of_reach(to, "another process now answers there")),
         }
     }

@@ -20,10 +20,10 @@ use forklog_core::{Error, LeaseId, Result};
 use forklog_host::Host;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{UnixListener, UnixStream};
+use tokio::net::UnixStream;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::registry::{ACCEPT_PAUSE, address, listen, registry_of};
+use crate::registry::{ACCEPT_PAUSE, address, bind_patiently, listen_async};
 
 const SOCKET: &str = "outages";
 const TICK: Duration = Duration::from_millis(250);
@@ -205,10 +205,9 @@ async fn ask(registry: &File, question: &Question) -> Answer {
 
 /// Answers the clocks of all the host's commands, for as long as the runtime lasts.
 pub fn serve(host: Host, mount_dir: &Path) -> io::Result<()> {
-    let listener = listen(&address(&File::open(registry_of(mount_dir))?, SOCKET))?;
-    listener.set_nonblocking(true)?;
-    let listener = UnixListener::from_std(listener)?;
+    let listener = bind_patiently(mount_dir, SOCKET, listen_async)?;
     tokio::spawn(async move {
+        let listener = listener.await;
         loop {
             match listener.accept().await {
                 Ok((caller, _)) => _ = tokio::spawn(answer(host.clone(), caller)),

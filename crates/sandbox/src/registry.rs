@@ -14,6 +14,7 @@
 use std::ffi::OsString;
 use std::fs::{self, File, Permissions};
 use std::io;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
@@ -60,6 +61,39 @@ pub fn listen(address: &Path) -> io::Result<std::os::unix::net::UnixListener> {
     let listener = std::os::unix::net::UnixListener::bind(address)?;
     fs::set_permissions(address, Permissions::from_mode(0o666))?;
     Ok(listener)
+}
+
+/// Binds one of the host's own sockets at once, or else as soon as the disk has room for it. A host
+/// that stopped for want of room after an upgrade would take its mounts with it.
+pub fn bind_patiently<T>(
+    mount_dir: &Path,
+    name: &'static str,
+    bind: fn(&Path) -> io::Result<T>,
+) -> io::Result<impl Future<Output = T> + use<T>> {
+    let registry = File::open(registry_of(mount_dir))?;
+    let mut bound = match bind(&address(&registry, name)) {
+        Err(cause) if matches!(cause.kind(), StorageFull | QuotaExceeded) => {
+            tracing::error!(%cause, name, "commands cannot start until there is room for a socket");
+            None
+        }
+        bound => Some(bound?),
+    };
+    Ok(async move {
+        loop {
+            if let Some(socket) = bound {
+                return socket;
+            }
+            tokio::time::sleep(ACCEPT_PAUSE).await;
+            bound = bind(&address(&registry, name)).ok();
+        }
+    })
+}
+
+/// As [`listen`], for a task.
+pub fn listen_async(address: &Path) -> io::Result<UnixListener> {
+    let listener = listen(address)?;
+    listener.set_nonblocking(true)?;
+    UnixListener::from_std(listener)
 }
 
 pub fn is_listed(registry: impl AsFd, lease: LeaseId) -> bool {
@@ -123,10 +157,9 @@ impl Registry {
                     _ => {}
                 }
             }
-            let listener = listen(&address(&File::open(&dir)?, HOST_SOCKET))?;
-            listener.set_nonblocking(true)?;
+            let listener = bind_patiently(mount_dir, HOST_SOCKET, listen_async)?;
             let fds = [greeting::own_pidfd()?, bare_namespace()?];
-            let greeter = greet(UnixListener::from_std(listener)?, fds, messages);
+            let greeter = async move { greet(listener.await, fds, messages).await };
             Ok(AbortOnDropHandle::new(tokio::spawn(greeter)))
         };
         Ok(Self { _greeter: start().map_err(|cause| unusable(&dir, &cause))?, dir })

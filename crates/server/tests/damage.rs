@@ -162,7 +162,7 @@ async fn assert_refused(store: &Arc<MemoryStore>) {
 
 #[tokio::test(start_paused = true)]
 async fn a_log_that_is_older_than_a_pack_stays_closed_until_the_pack_is_gone() {
-    for later in ["packs/0/1/p-0-1-2-0", "packs/0/9/p-0-9-10-3"] {
+    for later in ["packs/0/1/p-0-1-2-0", "packs/0/9/p-0-9-10-3", "packs/0/0/p-0-0-9-0"] {
         let store = used_store(2).await;
         store.put(later, "data".into(), Condition::Absent).await.unwrap();
         assert_refused(&store).await;

@@ -113,6 +113,10 @@ impl HostArgs {
             check_syncfs(tried?, self.allow_unheard_syncfs)?;
             // One on another store could save nothing, and so could never hand over again.
             let same_store = SameStore::of_host(&self.name(), store);
+            // A mistyped address looks like an outage, which only proven settings may ride out.
+            if !LiveUpgrade::keeps_store(&self.store_settings()) {
+                same_store.try_store(patience / 6).await?;
+            }
             let net = forklog_net::connect_node(&same_store, &credentials, &Throttle::default());
             let known = LiveUpgrade::known_servers();
             servers.extend(known.iter().flatten().cloned());
@@ -124,6 +128,11 @@ impl HostArgs {
             }
         }
         Ok(())
+    }
+
+    /// As a hash, since a proxy's URL may hold a password.
+    fn store_settings(&self) -> String {
+        forklog_net::token_id(&format!("{:?}", self.store))
     }
 
     fn name(&self) -> String {
@@ -151,7 +160,7 @@ impl HostArgs {
 
     pub async fn run(self, signals: &mut Signals, patience: Duration) -> Result<()> {
         let (upgrade, host_state, socket) = (
-            LiveUpgrade::listen(self.identity())?,
+            LiveUpgrade::listen(self.identity(), self.store_settings())?,
             LiveUpgrade::host_state()?,
             LiveUpgrade::socket()?,
         );

@@ -42,6 +42,8 @@ const SPEAKS_VERSION: &str = "speaks version ";
 const OFFERED_FORMAT: &str = "FORKLOG_HAND_OVER_FORMAT";
 /// Set with it, to the settings that must not change under the mounts.
 const OFFERED_IDENTITY: &str = "FORKLOG_HAND_OVER_IDENTITY";
+/// Set with it, to a hash of the settings by which the running program reaches its store.
+const OFFERED_STORE: &str = "FORKLOG_HAND_OVER_STORE";
 /// Ends the format. A program without it stops at a tombstone or a sealed directory, and so must
 /// fail its trial. What such a program hands over can be adopted.
 const SEALS_PLACES: &str = "+sealed";
@@ -51,14 +53,15 @@ pub struct LiveUpgrade {
     /// Noted at the start, since the kernel's answer changes once the file is replaced.
     program: PathBuf,
     identity: String,
+    store: String,
     requests: Signal,
 }
 
 impl LiveUpgrade {
-    pub fn listen(identity: String) -> Result<Self> {
+    pub fn listen(identity: String, store: String) -> Result<Self> {
         let program = program_as_started().map_err(failed("find this program"))?;
         let requests = signal(SignalKind::user_defined2()).map_err(failed("catch SIGUSR2"))?;
-        Ok(Self { program, identity, requests })
+        Ok(Self { program, identity, store, requests })
     }
 
     /// What this process held before its `exec`, if it has had one.
@@ -85,6 +88,11 @@ impl LiveUpgrade {
         fcntl_setfd(&socket, FdFlags::CLOEXEC)
             .map_err(|cause| failed("keep the listening socket")(cause.into()))?;
         Ok(Some(socket))
+    }
+
+    /// In a trial, whether the running program is known to have the same settings for its store.
+    pub fn keeps_store(store: &str) -> bool {
+        std::env::var(OFFERED_STORE).is_ok_and(|running| running == store)
     }
 
     /// The servers that the last program knew. `None` if there was none, or of an earlier release.
@@ -143,7 +151,7 @@ impl LiveUpgrade {
     async fn try_successor(&self, servers: &Servers, patience: Duration) -> Result<bool> {
         let mut trial = tokio::process::Command::from(self.command(servers));
         trial.arg("--check").env(OFFERED_FORMAT, format()).env(OFFERED_IDENTITY, &self.identity);
-        trial.stdin(Stdio::null()).kill_on_drop(true);
+        trial.env(OFFERED_STORE, &self.store).stdin(Stdio::null()).kill_on_drop(true);
         let output =
             timeout(patience, trial.output()).await.unwrap_or_else(|late| Err(late.into()));
         let Output { status, stdout, stderr } = output.map_err(failed("run the new program"))?;

@@ -23,7 +23,7 @@ use tokio::time::timeout;
 
 use super::relay::ask_running_shim;
 use crate::LeaseMount;
-use crate::registry::{address, registry_of};
+use crate::registry::{address, bind_patiently, registry_of};
 
 const SOCKET: &str = "events";
 const EVENT_BYTES_MAX: usize = 1024;
@@ -108,13 +108,15 @@ pub struct ContainerMetrics {
 impl ContainerMetrics {
     /// It counts for as long as the runtime lasts.
     pub fn listen(mount_dir: &Path) -> io::Result<Self> {
-        let registry = File::open(registry_of(mount_dir))?;
-        let (path, totals) = (address(&registry, SOCKET), Arc::<Mutex<Totals>>::default());
-        let _ = fs::remove_file(&path);
-        let (socket, counted) = (tokio::net::UnixDatagram::bind(&path)?, totals.clone());
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o600))?;
+        let socket = bind_patiently(mount_dir, SOCKET, |path| {
+            let _ = fs::remove_file(path);
+            let socket = tokio::net::UnixDatagram::bind(path)?;
+            fs::set_permissions(path, fs::Permissions::from_mode(0o600)).map(|()| socket)
+        })?;
+        let totals = Arc::<Mutex<Totals>>::default();
+        let counted = totals.clone();
         tokio::spawn(async move {
-            let mut bytes = [0; EVENT_BYTES_MAX];
+            let (socket, mut bytes) = (socket.await, [0; EVENT_BYTES_MAX]);
             while let Ok(len) = socket.recv(&mut bytes).await {
                 if let Ok(event) = serde_json::from_slice(&bytes[..len]) {
                     counted.lock().add(&event);

@@ -28,7 +28,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::file_systems::{FileSystem, NO_PRIVILEGE};
 use crate::greeting;
 use crate::mount::LeaseMount;
-use crate::registry::{ACCEPT_PAUSE, address, listen, registry_of};
+use crate::registry::{ACCEPT_PAUSE, address, bind_patiently, listen_async, registry_of};
 
 const SOCKET: &str = "layers";
 const DEFAULT_DIR: &str = "/var/tmp";
@@ -77,12 +77,10 @@ pub struct LayerDisks {
 impl LayerDisks {
     /// Keeps the disks in the cache's `dir`, if there is one. The host's registry must be open.
     pub fn serve(mount_dir: &Path, dir: Option<&Path>, quota: LayerQuota) -> Result<Self> {
-        let (dir, quota) = (dir.unwrap_or(Path::new(DEFAULT_DIR)), quota.feasible());
-        let listener = File::open(registry_of(mount_dir))
-            .and_then(|registry| listen(&address(&registry, SOCKET)))
-            .and_then(|it| it.set_nonblocking(true).and_then(|()| UnixListener::from_std(it)))
+        let (dir, quota) = (dir.unwrap_or(Path::new(DEFAULT_DIR)).to_owned(), quota.feasible());
+        let listener = bind_patiently(mount_dir, SOCKET, listen_async)
             .map_err(|cause| Error::unavailable(format!("cannot serve sandboxes: {cause}")))?;
-        let server = tokio::spawn(answer(listener, dir.to_owned(), quota));
+        let server = tokio::spawn(async move { answer(listener.await, dir, quota).await });
         Ok(Self { _server: AbortOnDropHandle::new(server) })
     }
 }
