@@ -193,7 +193,7 @@ def test_pulls_that_wait_leave_room_for_others(cluster, client, registry, proxy,
             eventually(lambda: len(asked) == len(references))
             for _ in range(5):
                 for url in (cluster.directory / "url").read_text().strip().split(","):
-                    export = {"json": {"at": base, "path": ""}, "timeout": 60}
+                    export = {"json": {"at": base, "path": ""}, "timeout": 20}
                     done = cluster.request(
                         "POST", f"{url}/v1/export", cluster.admin_token, **export
                     )
