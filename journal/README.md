@@ -4,6 +4,9 @@ One entry for each design decision: the problem, the options with their numbers,
 the bugs that checks found. Entries describe the code as it was when they were written;
 [docs/](../docs) describes it as it is. Commit `41cd7a3`, the *baseline commit*, is the first working version.
 
+[bugs/](bugs) has one entry for each bug that was found in `9e01e68` or in a fix of it: who found it, how it showed,
+its cause, its fix, what failed on the way, its test and its cost.
+
 ## The log and its servers
 
 - [log-on-the-store](log-on-the-store.md): group commits as create-only objects, and what a slot holds
