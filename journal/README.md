@@ -28,6 +28,8 @@ its cause, its fix, what failed on the way, its test and its cost.
 - [fencing-hosts](fencing-hosts.md): epochs, heartbeats, and a host that dies during a resume
 - [heartbeats](heartbeats.md): why a healthy host lost its leases, relayed heartbeats, and cells
 - [compaction-and-the-tail](compaction-and-the-tail.md): a resume that costs the same at any depth
+- [late-and-repeated-calls](late-and-repeated-calls.md): what each call does if it arrives late or twice
+- [limits-of-leases](limits-of-leases.md): the admitted limits of leases and saves, and which can be lifted
 - [keys](keys.md): making a repeated call act once
 - [garbage-collection](garbage-collection.md): freeing space with no clock and no grace period
 - [collecting-by-session](collecting-by-session.md): passes that cost what changed, in a family of a million

@@ -95,10 +95,11 @@ impl<'a> Shared<'a> {
             return Ok(root);
         }
         let tree = Tree::open(self.chunks.clone(), &Snapshot::of_root(root));
-        let reached = tree.reach_within(self.job, |_| true).await?;
+        // The check takes the room of the items and of the writer's packs, which are gone by now
+        // and are still charged.
+        let reached = tree.reach_within(&Reservation::unlimited(), |_| true).await?;
         let shared = reached.chunks().filter(|chunk| chunk.pack.upload != writer.upload());
         let reads = batches(shared.copied(), CHECKED_BYTES, |chunk| chunk.stored_len.into());
-        self.job.charge(CHECKED_BYTES * reads.len().min(CHECKS_AT_ONCE) as u64).await?;
         let check = async |batch: Vec<ChunkRef>| {
             let outcomes = read_verified(&**self.chunks.packs(), &batch).await;
             outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))
