@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Options that lost, and what is left.** The tester also saw this with an `/etc/passwd` that is a directory or has a line of over 64 KiB. That was not tried again, and this change does nothing about it.
+**Options that lost, and what is left.** The independent test also showed this with an `/etc/passwd` that is a directory or has a line of over 64 KiB. That was not tried again, and this change does nothing about it.
