@@ -1,0 +1,24 @@
+# What the fixes cost a rollout
+
+`9e01e68` and `b83897e` ran in turn, three times each, as release builds on one virtual machine with 32 cores that ran
+nothing else. Each rollout had 32 children of the Python task.
+
+```sh
+scripts/rollout-tasks DIR python
+forklog bench rollout --scale full --seed 4417 --tasks DIR --python python3 --case warm,host-killed
+```
+
+| seconds, in the order of the runs | `9e01e68` | `b83897e` |
+|---|---|---|
+| cold: ready, p99 | 0.53, 0.46, 0.40 | 0.44, 0.47, 0.50 |
+| warm: ready, p99 | 0.32, 0.39, 0.40 | 0.46, 0.34, 0.39 |
+| warm: the episode, p50 | 3.29, 3.32, 3.38 | 3.35, 3.18, 3.80 |
+| warm: the episode, p99 | 3.75, 4.16, 3.79 | 4.45, 3.79, 4.34 |
+| a host is killed: its children hear `fenced`, p99 | 1.20, 1.28, 1.22 | 3.05, 3.09, 3.09 |
+| the same: ready, p99 | 1.98, 1.81, 1.81 | 3.84, 3.64, 3.76 |
+| CPU of the whole run, with its import and its rival | 1,150, 1,062, 1,094 | 1,156, 1,134, 1,177 |
+
+Noticing a killed host takes 1.9 s longer, which is the price of [not ending a live one's leases](bugs/rejected-port-ends-live-lease.md).
+With no fault the ranges overlap, and the worst warm run is 12% slower at p50. In the first and third runs of `b83897e` the
+machine waited about 90 s for its processors, and in the others 11 to 32 s. So these runs neither show nor rule out a cost of a
+few percent. Storms, merges and imports were not timed by themselves.
