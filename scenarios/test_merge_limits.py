@@ -92,8 +92,9 @@ def test_an_edit_comes_after_an_output_from_a_clock_that_is_ahead(scene: Scene) 
         git init -q; git add .; git -c user.name=a -c user.email=a commit -qm a"""
     target = cluster.create(cluster.base(project))
     (source,) = cluster.call("fork", target)["children"]
+    # The edit comes first, so that no time of the source's is late enough for the merge.
+    work(cluster, source, "echo new > in; sleep 2")
     built_at = int(work(cluster, target, "make -s; stat -c %Y out"))
-    work(cluster, source, "echo new > in")
     cluster.call("merge", source, "--into", target, "--preset=code")
     assert cluster.call("show", target)["touched"] < built_at, "the clocks agree"
     promise(work(cluster, target, "make -s; cat out") == "new\n")

@@ -20,7 +20,7 @@ def test_exec_outlasts_a_silent_server_behind_a_balancer(scene: Scene, cluster: 
     async def returns() -> bool:
         async with forklog.AsyncClient(balancer.url, token=cluster.admin_token) as client:
             call = asyncio.create_task(client.exec(mount.lease, "true", time_limit=5))
-            done, _ = await asyncio.wait([call], timeout=90)
+            done, _ = await asyncio.wait([call], timeout=40)
             call.cancel()
             await asyncio.gather(call, return_exceptions=True)
             return bool(done)
