@@ -54,3 +54,4 @@ def test_gvisor_never_gets_the_real_null_device(scene: Scene) -> None:
     cluster = scene.up("--runtime=runsc")
     cluster.container()
     assert not Path(f"/proc/{cluster.pid('host-0')}/root/dev/null").samefile("/dev/null")
+    assert scene.spawn("sh", "-c", "! [ /dev/stdin -ef /dev/null ]").wait() == 0

@@ -3,13 +3,14 @@
 import json
 import os
 import re
+import stat
 import subprocess
 import sys
 import tempfile
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, BinaryIO, Self
 
 from rig import BINARY, PATIENCE, eventually
 
@@ -41,6 +42,7 @@ class Scene:
             directory.chmod(0o755)
         self.cleanup = ExitStack()
         """It unwinds after the clusters have stopped."""
+        self._null = self.cleanup.enter_context(_new_null(self.directory))
         self.environment = {
             name: value
             for name, value in os.environ.items()
@@ -93,7 +95,7 @@ class Scene:
 
     def spawn(self, *words: object, is_service: bool = False, **options: Any) -> subprocess.Popen:
         """Starts a process group. It is killed before the clusters stop, or a service after."""
-        defaults = {"stdin": subprocess.DEVNULL, "env": self.environment, "cwd": self.directory}
+        defaults = {"stdin": self._null, "env": self.environment, "cwd": self.directory}
         command = [str(word) for word in words]
         process = subprocess.Popen(command, start_new_session=True, **defaults | options)
         self._note("service" if is_service else "group", process.pid, janitor.start_of(process.pid))
@@ -154,6 +156,16 @@ class Scene:
     def _note(self, *note: object) -> None:
         assert self._janitor.stdin
         os.write(self._janitor.stdin.fileno(), f"{json.dumps(note)}\n".encode())
+
+
+def _new_null(directory: Path) -> BinaryIO:
+    """A null device with no name. gVisor changes the owner of its input, in any namespace."""
+    path = directory / "null"
+    os.mknod(path, stat.S_IFCHR | 0o666, os.stat(os.devnull).st_rdev)
+    try:
+        return path.open("rb")
+    finally:
+        path.unlink()
 
 
 def _reap(process: subprocess.Popen) -> None:
