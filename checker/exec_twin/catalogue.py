@@ -44,6 +44,9 @@ def _output() -> list[Command]:
         _bash("input is empty", "cat; read line; echo $?"),
         Command("a script on the input", ("bash",), b"echo one\nread x\ntwo\necho $x\nexit 9\n"),
         _bash("a broken pipe", "yes | head -1; echo ${PIPESTATUS[@]}"),
+        _bash("an ignored broken pipe", "trap '' PIPE; yes | tail -c 0; echo ${PIPESTATUS[@]}"),
+        _bash("a sink that cannot be opened", "yes | cat >/missing/file; echo ${PIPESTATUS[@]}"),
+        _bash("a long tail", "seq 900000 | tail -c 3000000"),
         _bash("a terminal of its own", "script -qec 'tty; test -t 1' /dev/null </dev/null"),
     ]
 
@@ -51,8 +54,8 @@ def _output() -> list[Command]:
 def _signals() -> list[Command]:
     # These signal every process in sight, so they first make sure that they are in a container.
     inside = f"[ $(readlink /proc/self/ns/pid) != '{os.readlink('/proc/self/ns/pid')}' ] || exit 99"
-    # Bash would report each death with a process id.
-    inside += "; exec 2>/dev/null"
+    # Bash would report the death of a job of its own, with a process id.
+    child, gone = "sleep 1000 & disown", "while [ -e /proc/$! ]; do :; done; echo alive"
     names = ("HUP", "INT", "QUIT", "ABRT", "KILL", "SEGV", "PIPE", "TERM", "USR2", "RTMIN")
     return [
         *(
@@ -72,10 +75,8 @@ def _signals() -> list[Command]:
             " kill -STOP $$; echo woke",
         ),
         _bash("timeout", "timeout 0.1 sleep 5; echo $?"),
-        _bash("it kills all others", f"{inside}; sleep 1000 & kill -9 -1; wait; echo alive"),
-        _bash(
-            "pkill", f"{inside}; sleep 1000 & until pkill -x sleep; do :; done; wait; echo alive"
-        ),
+        _bash("it kills all others", f"{inside}; {child}; kill -9 -1; {gone}"),
+        _bash("pkill", f"{inside}; {child}; until pkill -x sleep; do :; done; {gone}"),
         _bash("it kills the first process", f"{inside}; kill -9 1; kill -STOP 1; echo alive"),
         _bash(
             "orphans are reaped",
@@ -208,7 +209,12 @@ def _tools() -> list[Command]:
     printf '%s\\n' 'Package: p' 'Version: 1' 'Architecture: all' 'Maintainer: a' 'Description: p' \\
         >p/DEBIAN/control
     dpkg-deb -b p >/dev/null; dpkg --log=/dev/null -i p.deb; rm p.deb; packaged"""
+    links = """mkdir /srv/links; cd /srv/links; echo a >a; echo b >b; ln -s . c; ln -s b d
+    ln -f a b; ln -sfn a c; ln -f a d; ln -f missing a; stat -c '%N %h' *; cat *"""
+    stuck = "mkdir -p /tmp/stuck/a; cd /tmp/stuck; touch a/b c; chmod 500 a; rm -rf $PWD; ls -R"
     return [
+        _bash("links are forced", links),
+        _bash("a removal is partly refused", stuck, "agent"),
         _bash("git", f"export HOME=/home/agent; {git}", "agent"),
         _bash("dpkg", package),
         _bash("tar", "tar -C /usr -c lib/git-core sbin | tar -C /srv -xp; diff -r /{usr,srv}/sbin"),
