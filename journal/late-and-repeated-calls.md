@@ -44,7 +44,7 @@ Five things stop a copy:
 | `cluster/drain` | series | changes nothing, and gives the current state | The host carries out only the first copy of a series. |
 | `cluster/add-shards` | | changes nothing | Names a total, and is refused if there are more by then. |
 | `gc`, `check` | | runs again | The same. Neither touches what is retained. |
-| `show`, `show-base`, `list`, `list-bases`, `log`, `graph`, `ls`, `cat`, `diff`, `get`, `exec/read`, `du`, `usage`, `unsaved`, `hosts`, `cluster/status`, `check/progress`, `files/open`, `files/chunks`, `pack/read` | | reads again | The same. One of a bare session also has its holder save. |
+| `show`, `show-base`, `list`, `list-bases`, `log`, `graph`, `ls`, `cat`, `diff`, `get`, `exec/read`, `du`, `usage`, `unsaved`, `hosts`, `is-own-mount`, `cluster/status`, `cluster/strangers`, `check/progress`, `files/open`, `files/chunks`, `pack/read` | | reads again | The same. One of a bare session also has its holder save. |
 
 A copy that its caller did not number has only the guards that need no series. A call that ended in
 `unavailable` may still apply, once, since no copy of it has been answered.
@@ -58,7 +58,8 @@ A copy that its caller did not number has only the guards that need no series. A
 | `host/rotate-upload` | Gives the lease's present upload. | The same, since it names the upload that it closes. |
 | `host/release` | Gives the same position. | The same, or `fenced` if the lease was taken first. [Only a saved lease sends it](bugs/release-without-a-save.md). |
 | `host/abandon` | Succeeds. | Changes nothing unless that lease is still that run's. |
-| `host/confirm-lease` | Reads. | Reads. |
+| `host/confirm-lease`, `host/greet` | Reads. | Reads. |
+| `host/prove-store` | Finds the same object. | Finds it deleted, and so names its caller a stranger for 10 s. That undoes no proof. |
 | `host/heartbeat` | Counts as a sign of life. | The same, so it can put a lapse off by one term. Its sequence number keeps it from replacing newer news of the host. A lease that it lists is looked up, and revoked if it has ended. |
 
 ## From servers to hosts
@@ -77,15 +78,16 @@ A copy that its caller did not number has only the guards that need no series. A
 
 | call | a second or a late copy |
 |---|---|
-| `server/forward`, `server/to-host` | As the call that it carries. A server that sends a call to a second leader numbers it as a second copy. |
+| `server/pass-on`, `server/forward`, `server/to-host` | As the call that it carries. A server that sends a call to a second leader numbers it as a second copy. |
 | `server/create-in` | As `create`. A call only moves to higher shards, so every copy meets the first. |
 | `server/hold-at`, `server/hold-point`, `server/grant-mirror`, `server/pin-again` | Pins for an upload that is named by id. If that has closed meanwhile, the pin is dropped when its owner next asks. |
 | `server/unpin`, `server/revoke-mirror` | Names an upload that is done with, and can never be used again. |
 | `server/find-namespace`, `server/repair-mirrors` | Finds the work done. |
+| `server/renew` | As `renew-many`. |
 | `server/collect` | Collects again. |
 | `server/ping`, `server/heartbeats` | Advice. A ping's answer counts only for the run that gave it. |
 | `server/undelivered-revocation` | As `mount/revoke`. |
-| `server/ask-pin`, `server/was-heard`, `server/list`, `server/usage`, `server/needs`, `server/grants`, `server/links-below`, `server/forked-from` | Read. |
+| `server/ask-pin`, `server/was-heard`, `server/list`, `server/usage`, `server/list-needs`, `server/find-era`, `server/has-pin`, `server/audit-log`, `server/grants`, `server/links-below`, `server/forked-from` | Read. |
 | `cache/get`, `cache/await`, `cache/working-set`, `cache/forget` | Read, or cost one more fetch. Every chunk is checked against its hash. |
 
 ## How it is tested

@@ -1,4 +1,4 @@
-# Servers of two releases pass no calls to each other (open)
+# Servers of two releases passed no calls to each other
 
 **Found by** two independent reviews of the fixes. Raising the nodes' version to 5 caused it, so it shows only in the upgrade from 9e01e68.
 
@@ -6,4 +6,14 @@
 
 **Cause.** `server/forward` is refused across versions, in both directions. The leader sees no outage, so clocks and terms run on.
 
-**What is left.** No fix has been tried, and there is no test, which needs the old program. The lead is to keep `server/forward` at the path and bytes of version 4 for the calls of clients, as was done for `mount/shim`. It must still respect the proof that two nodes share a store.
+**Fix.** `server/forward` keeps the path and the bytes of version 4, and is used when either server is of that release. Two servers of this one use `server/pass-on`. Every serialized type was compared between the releases. Of the calls that travel inside, only the reply to `server/needs` had changed, so that call has a new name. An old leader is sent `exec`, `put` and `pull` again without their numbers, and a family's token is not asked its age there.
+
+The version had also been keeping a server on a copy of the bucket from a live cluster of the other release, which cannot [prove its store](server-on-a-copy-joins-the-original.md). So a server sends to an old leader only once that one's roster lists it, by name and address. It takes the old call only while it has such a peer.
+
+**What was rejected.** Only changing the path would let a rehearsal of the upgrade, on a copy, delete the original's sessions.
+
+**What is left.** A server that is restarted on a copy, under its own name and address, is listed by old peers until they drop it, which takes 1.5 s. `check` is `unavailable` until all servers are upgraded.
+
+**Tests.** `crates/server/tests/two_releases.rs`, whose wires make one server look old. With the real program of 9e01e68, both reviews' cases passed five times of five: no command timed out, and none of 24 mounts was paused.
+
+**Cost.** Two more calls for each old peer, once. Until a leader is upgraded, `exec` and `put` take two calls to it.

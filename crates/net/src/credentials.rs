@@ -6,8 +6,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
-use forklog_protocol::Caller;
+use forklog_protocol::api::ClusterStatus;
 use forklog_protocol::version::is_between_servers;
+use forklog_protocol::{Call, Caller};
 use hyper::header::HeaderValue;
 use parking_lot::RwLock;
 use rustls::crypto::aws_lc_rs;
@@ -140,7 +141,8 @@ fn read(path: &Path) -> Result<Option<String>> {
 impl Loaded {
     /// A server shows its admin token only with the calls that it sends to other servers.
     pub fn token_for(&self, call: &str) -> Option<&HeaderValue> {
-        self.host_token.as_ref().filter(|_| !is_between_servers(call)).or(self.token.as_ref())
+        let is_for_a_server = is_between_servers(call) || call == ClusterStatus::NAME;
+        self.host_token.as_ref().filter(|_| !is_for_a_server).or(self.token.as_ref())
     }
 
     fn parse(texts: Texts) -> Result<Self> {

@@ -49,6 +49,18 @@ impl Attempt {
         Pull::NAME,
         DrainHost::NAME,
     ];
+
+    /// Whether the refusal is that of an earlier release, which takes a number with fewer calls.
+    pub fn is_unknown_in(refusal: &Error) -> bool {
+        refusal.message.contains("unknown field `attempt`")
+    }
+
+    /// The same call without its number.
+    pub fn removed_from(call: &[u8]) -> Result<Bytes> {
+        let mut members: Map<_, _> = Wire::Json.decode(call)?;
+        members.remove("attempt");
+        Ok(Wire::Json.encode(&members))
+    }
 }
 
 /// A call with an optional `attempt` among its own members.
@@ -121,8 +133,7 @@ impl<'a, C: Call> Series<'a, C> {
         let (copy, oldest_awaited) = Awaited::next(sent);
         let attempt = Some(Attempt { series, number: copy.number, oldest_awaited });
         let mut reply = send(Wire::Json.encode(&Attempted { call: self.call, attempt })).await;
-        // A server of an earlier release takes a number with fewer calls.
-        if reply.as_ref().is_err_and(|error| error.message.contains("unknown field `attempt`")) {
+        if reply.as_ref().is_err_and(Attempt::is_unknown_in) {
             reply = send(C::WIRE.encode(self.call)).await;
         }
         match reply {

@@ -29,8 +29,9 @@ const AS_IN_VERSION_2: [&str; 12] = [
     "server/ping",
 ];
 /// These keep the path and the bytes of version 4. A host that has begun a rotation saves nothing more
-/// until it is answered, and a command whose streams cannot move uses up its time limit.
-const AS_IN_VERSION_4: [&str; 2] = ["host/rotate-upload", "mount/shim"];
+/// until it is answered, a command whose streams cannot move uses up its time limit, and a mount
+/// whose renewals do not reach its leader is paused.
+const AS_IN_VERSION_4: [&str; 3] = ["host/rotate-upload", "mount/shim", "server/forward"];
 const UPGRADE_THAT_NODE: &str = "upgrade forklog on that node";
 
 /// A node's answer to a path that it does not serve. Callers recognise it, so it never changes.

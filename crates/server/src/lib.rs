@@ -6,6 +6,7 @@
 
 mod cluster;
 mod collector;
+mod forwarding;
 mod handlers;
 mod host_calls;
 mod inspect;

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, ErrorKind, Namespace, NamespaceName, Result, ShardId};
-use forklog_protocol::{Call, FamilyToken, Router, call, in_namespace, namespace, while_wanted};
+use forklog_protocol::{Call, FamilyToken, Router, in_namespace, namespace, while_wanted};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use crate::forwarding::{Forward, OlderForward};
 use crate::{Node, ShardLeader};
 
 /// When a leader cannot be reached, waiting for its successor beats the caller's backing off.
@@ -19,20 +19,6 @@ const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(1200);
 
 pub type LeaderHandler =
     Box<dyn Fn(Arc<ShardLeader>, &[u8]) -> Result<BoxFuture<'static, Result<Bytes>>> + Send + Sync>;
-
-/// A call whose caller's rights have been checked. It is never passed on, so it cannot loop.
-#[derive(Serialize, Deserialize)]
-struct Forward {
-    shard: ShardId,
-    /// The sender's roster, which may be the first news of the receiver's new shard.
-    revision: u64,
-    /// `None` for work that no caller asked for.
-    namespace: Option<Namespace>,
-    name: String,
-    body: Bytes,
-}
-// The inner error is the handler's. The outer one means that no leader was reached.
-call!(Forward => Result<Bytes>, "server/forward", Binary, Admin);
 
 /// Where handlers are registered.
 pub struct Routes {
@@ -165,17 +151,23 @@ impl Routes {
     }
 
     pub(crate) fn finish(mut self) -> Router {
-        self.on_any(|node, Forward { shard, revision, namespace, name, body }| async move {
-            node.cluster.catch_up(revision).await;
-            let led = term_for(&node, shard, &name).await?.ok_or_else(|| {
-                Error::unavailable(format!("shard {shard} is moving to another server"))
-            })?;
-            Ok(in_namespace(namespace, answer_here(&node, led, &name, &body)).await)
+        self.on_any(answer_forward).on_any(|node, OlderForward(call)| async move {
+            node.cluster.catch_up(call.revision).await;
+            node.require_older_peer().await?;
+            answer_forward(node, call).await
         });
         let first = self.node.leader_handlers.set(self.leader_handlers).is_ok();
         assert!(first, "a node has one set of routes");
         self.router
     }
+}
+
+async fn answer_forward(node: Arc<Node>, call: Forward) -> Result<Result<Bytes>> {
+    let Forward { shard, revision, namespace, name, body } = call;
+    node.cluster.catch_up(revision).await;
+    let moving = || Error::unavailable(format!("shard {shard} is moving to another server"));
+    let led = term_for(&node, shard, &name).await?.ok_or_else(moving)?;
+    Ok(in_namespace(namespace, answer_here(&node, led, &name, &body)).await)
 }
 
 pub async fn call_leader<C: Call>(node: &Node, shard: ShardId, call: &C) -> Result<C::Reply> {
@@ -236,7 +228,7 @@ async fn reach_leader<C: Call>(
         let (namespace, name, body) = (namespace().ok(), C::NAME.to_owned(), body());
         let forward = Forward { shard, revision: roster.revision, namespace, name, body };
         let send = async {
-            let reply = node.net.call(&leader.address, &forward).await;
+            let reply = node.forward(leader, forward).await;
             if reply.as_ref().is_err_and(Error::is_retryable) {
                 sleep(SUCCESSOR_TIMEOUT).await;
             }

@@ -28,7 +28,8 @@ use forklog_log::read_object;
 pub use leadership::lead_assigned_shards;
 pub use membership::{keep_membership, leave};
 use parking_lot::Mutex;
-use roster::{Member, Roster};
+pub(crate) use roster::Member;
+use roster::Roster;
 use tokio::sync::watch;
 use tokio::time::timeout;
 

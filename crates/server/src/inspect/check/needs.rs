@@ -31,7 +31,7 @@ pub struct ListNeeds {
     /// By default, as many as fill a page.
     pub last: Option<u64>,
 }
-call!(ListNeeds => Needs, "server/needs", Binary, Admin, |c| [c.family]);
+call!(ListNeeds => Needs, "server/list-needs", Binary, Admin, |c| [c.family]);
 
 #[derive(Serialize, Deserialize)]
 pub struct Needs {
