@@ -1,6 +1,6 @@
 # Stores to mapped pages, and cuts
 
-The gate's timeouts and its limit of three flushes were later [replaced](one-path-for-file-data.md#the-gate-stays).
+The gate's timeouts and its limit of three flushes were later [replaced](one-path-for-file-data.md#the-gate-stays). So were the answers to [a store over quota](bugs/stores-past-the-quota-end-the-lease.md) and to [a store alone](bugs/known-lone-store-waits-for-save.md).
 
 ## Problem
 

@@ -79,11 +79,6 @@ def test_a_failed_takeover_leaves_the_old_lease(scene: Scene) -> None:
     promise(synced.kind == "ok", synced)
 
 
-@known_issue(
-    harm="loss",
-    text="Stores to a mapped file that pass the quota by as much again end the lease, and drop its"
-    " other unsaved writes.",
-)
 def test_stores_past_the_quota_leave_the_lease(scene: Scene) -> None:
     cluster = scene.up("--host-arg=--quota-mib=8")
     mount = cluster.resume()

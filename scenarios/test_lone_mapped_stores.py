@@ -27,11 +27,6 @@ def store(scene: Scene, path: Path) -> None:
     assert program.stdout and program.stdout.readline()
 
 
-@known_issue(
-    harm="loss",
-    text="A store to a mapped file with no other write waits about 30 s for a save, not a few,"
-    " and is lost if the host dies meanwhile.",
-)
 def test_a_lone_mapped_store_is_saved_within_seconds(scene: Scene, cluster: Cluster) -> None:
     mount = cluster.resume(cluster.create(cluster.base(FILES)))
 
@@ -39,7 +34,8 @@ def test_a_lone_mapped_store_is_saved_within_seconds(scene: Scene, cluster: Clus
         store(scene, mount.path / name)
         return within(12, lambda: cluster.cli("cat", f"{mount.session}@saved", name) == "new")
 
-    promise(all(is_saved(str(name)) for name in range(TRIES)))
+    # Each try waits for its save, so a hundred would take minutes.
+    promise(all(is_saved(str(name)) for name in range(5)))
 
 
 @known_issue(

@@ -33,11 +33,6 @@ def test_a_save_has_the_stores_that_a_truncation_holds_back() -> None:
     promise(not loses_a_store("a_save_has_the_stores_that_a_truncation_holds_back"))
 
 
-@known_issue(
-    harm="loss",
-    text="On Linux 6.1 and 6.12, a `write` that is refused or killed, followed at once by a `read`,"
-    " undoes the unsaved `mmap` stores in the same page.",
-)
 @pytest.mark.parametrize("ending", ["refused", "killed"])
 def test_a_failed_write_undoes_no_store(ending: str) -> None:
     promise(not loses_a_store(f"a_{ending}_write_undoes_no_store_to_its_page"))

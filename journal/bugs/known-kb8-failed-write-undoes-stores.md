@@ -1,13 +1,19 @@
-# A failed write undoes the stores in its page (open)
+# A failed write undid the stores in its page
 
-**Found by** reading Linux 6.1. It had never been shown.
+**Found by** reading Linux 6.1.
 
-**How it showed.** A program stores to a mapped page, a `write` to that page is refused or killed, and a `read` follows. The store is gone from the mount and from the fork. Linux 6.12 does it too, which we had not known. 7.3 does not.
+**How it showed.** A program stores to a mapped page, a `write` to that page is refused or killed, and a `read` follows. The store was gone from the mount and from the fork. Linux 6.12 does it too, which we had not known. 7.3 does not.
 
 **Cause.** `fuse_send_write_pages` marks the pages of a failed or short write as not up to date, even dirty ones. The `read` fills them from the workspace.
 
-**What failed.** For a refusal, we had the pages written back and dropped before the answer. The write keeps its last page locked if that was unread, and dropping it would deadlock, so the host asked with `mmap` and `mincore`. That froze the whole host in both runs: `munmap` writes back the file with the process's memory locked, and the threads that would answer need that lock. The new test also still failed on both old kernels. It was removed. Asking from a process of its own is left to try.
+**Fix.** The harm is done by our answer to the `READ`, so that is where it is stopped. The file is known to be stale by then, after either ending. If it is also open for writing, the host first writes back the pages that the `READ` names. The `READ` has them locked, so that call waits only if one is dirty, and none can become dirty meanwhile. After a second of waiting the `READ` fails with `EINTR`, the write-back takes the page as it is, and the next `read` has the stores.
 
-**What is left.** A killed write cannot be mended from outside the kernel. Its request is taken back unread, so the first that the host hears is the `READ`, which holds the page's lock. The page cannot be written back then, `NOTIFY_RETRIEVE` skips it, and failing the `READ` would fail honest readers after every kill.
+**What failed.** For a refusal, we first had the pages written back and dropped before the answer. The write keeps its last page locked if that was unread, and dropping it would deadlock, so the host asked with `mmap` and `mincore`. That froze the whole host in both runs: `munmap` writes back the file with the process's memory locked, and the threads that would answer need that lock. The new test also still failed on both old kernels.
 
-**Test.** `test_a_failed_write_undoes_no_store` in `scenarios/test_old_kernels.py` is the expected failure, for both endings.
+We then wrote that a killed write could not be mended, since failing the `READ` would fail honest readers after every kill. We had missed that the page's lock itself tells the two apart.
+
+**What is left.** A host that is not root cannot open a file by its number, and is as it was. The error cannot be spared: the kernel has no answer that makes it repeat a read.
+
+**Test.** `test_a_failed_write_undoes_no_store` in `scenarios/test_old_kernels.py`, for both endings. Both failed on 6.1 and 6.12, and now pass on both.
+
+**Cost.** Before Linux 6.18, each read of a file that is stale and open for writing makes a call into the mount, or waits for an upgrade that is under way. It was not timed.

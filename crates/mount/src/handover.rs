@@ -143,6 +143,7 @@ impl Mount {
         *connection.lookups.lock() = lookups;
         *connection.cookies.lock() = cookies;
         connection.stale.inherit(stale);
+        let _ = connection.has_pages.set(());
         connection.git_hook.inherit(git_hook.unwrap_or_default(), &workspace);
         let dir = LeaseDir::published(&context.dir, context.next_number(), lease);
         // These go first, since the kernel would repeat an interrupt for one until it was served.

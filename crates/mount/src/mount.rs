@@ -16,7 +16,7 @@ use crate::attach::{Doorbell, LeaseDir, LoopDevice};
 use crate::connection::{Connection, Reader};
 use crate::context::{Kind, MountContext};
 use crate::fuse::Device;
-use crate::pages::evict_stale_files;
+use crate::pages::{evict_stale_files, look_for_lone_stores};
 use crate::self_calls::PrivateFd;
 
 /// New mounts leave a quarter of the host's descriptors free, or this many if that is less.
@@ -30,7 +30,7 @@ pub struct Mount {
     /// The directory through which self-calls reach stale files.
     pub aliases: OnceLock<PrivateFd>,
     pub doorbell: OnceLock<Doorbell>,
-    evicting: OnceLock<AbortOnDropHandle<()>>,
+    tasks: OnceLock<[AbortOnDropHandle<()>; 2]>,
     /// `None` once unmounted.
     dir: Mutex<Option<LeaseDir>>,
 }
@@ -79,11 +79,18 @@ impl Mount {
             root,
             aliases: OnceLock::new(),
             doorbell: OnceLock::new(),
-            evicting: OnceLock::new(),
+            tasks: OnceLock::new(),
             dir: Mutex::new(Some(dir)),
         });
         let evict = evict_stale_files(mount.connection.stale.clone(), Arc::downgrade(&mount));
-        mount.evicting.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(evict)));
+        let look = look_for_lone_stores(
+            mount.connection.has_pages.clone(),
+            Arc::downgrade(&mount.connection),
+        );
+        let _ = mount.connection.mount.set(Arc::downgrade(&mount));
+        mount
+            .tasks
+            .get_or_init(|| [tokio::spawn(evict), tokio::spawn(look)].map(AbortOnDropHandle::new));
         Ok(mount)
     }
 

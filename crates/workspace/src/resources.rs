@@ -12,6 +12,8 @@ use crate::budget::Budget;
 const UNSAVED_ALLOWANCE_BYTES: u64 = 64 << 10;
 const ORPHAN_ALLOWANCE_BYTES: u64 = 1 << 20;
 const REQUEST_ALLOWANCE_BYTES: u64 = 64 << 20;
+/// Stores to mapped pages may double the quota, by this much at most.
+const OVERDRAFT_BYTES_MAX: u64 = 1 << 30;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -22,11 +24,26 @@ pub struct Limits {
     pub quota_bytes: u64,
     /// How much the number of its inodes may grow under one lease.
     pub quota_inodes: u64,
+    /// How far past the overdraft stores are still kept. Programs may have made them long before
+    /// they are written back, so this must be more than the kernel lets one mount have dirty.
+    pub late_store_bytes: u64,
+}
+
+impl Limits {
+    /// How much file data may grow before programs are kept from storing to mapped holes.
+    pub(crate) fn overdraft_end(&self) -> u64 {
+        self.quota_bytes + self.quota_bytes.min(OVERDRAFT_BYTES_MAX)
+    }
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { memory_bytes: 512 << 20, quota_bytes: 64 << 30, quota_inodes: 8 << 20 }
+        Self {
+            memory_bytes: 512 << 20,
+            quota_bytes: 64 << 30,
+            quota_inodes: 8 << 20,
+            late_store_bytes: 4 << 30,
+        }
     }
 }
 

@@ -10,16 +10,13 @@ use crate::fault::{Outcome, ensure};
 use crate::view::{Step, View};
 use crate::{Errno, FsResult, Limits};
 
-/// A store to a mapped page cannot be refused, so it may double the quota, by this much at most.
-const OVERDRAFT_BYTES_MAX: u64 = 1 << 30;
-
 /// Its reads see `view`, and not its own steps.
 pub struct Txn<'a> {
     pub view: Arc<View>,
     pub now: Timestamp,
     upload: UploadId,
     limits: &'a Limits,
-    overdraft_bytes: u64,
+    growth_bytes_max: u64,
     steps: Vec<Step<'a>>,
 }
 
@@ -31,11 +28,13 @@ pub struct Plan<'a, T> {
 
 impl<'a> Txn<'a> {
     pub fn new(view: Arc<View>, now: Timestamp, upload: UploadId, limits: &'a Limits) -> Self {
-        Self { view, now, upload, limits, overdraft_bytes: 0, steps: Vec::with_capacity(6) }
+        let growth_bytes_max = limits.quota_bytes;
+        Self { view, now, upload, limits, growth_bytes_max, steps: Vec::with_capacity(6) }
     }
 
+    /// For stores to mapped pages, which have been made already and so cannot be refused.
     pub fn allow_overdraft(&mut self) {
-        self.overdraft_bytes = self.limits.quota_bytes.min(OVERDRAFT_BYTES_MAX);
+        self.growth_bytes_max = self.limits.overdraft_end() + self.limits.late_store_bytes;
     }
 
     pub fn done<T>(self, answer: T) -> Outcome<Plan<'a, T>> {
@@ -91,8 +90,7 @@ impl<'a> Txn<'a> {
 
     /// Counts a change in the size of an inode's data or xattrs against the quota.
     pub fn grow(&mut self, ino: Ino, bytes: i64) -> FsResult<()> {
-        let bytes_max = self.limits.quota_bytes + self.overdraft_bytes;
-        let fits = self.view.growth.bytes + bytes <= bytes_max as i64;
+        let fits = self.view.growth.bytes + bytes <= self.growth_bytes_max as i64;
         self.push(Step::Grew(ino, bytes));
         ensure(fits || bytes <= 0, Errno::DQUOT)
     }

@@ -229,6 +229,7 @@ impl HostArgs {
                 memory_bytes: mebibytes(self.unsaved_memory_mib),
                 quota_bytes: mebibytes(self.quota_mib),
                 quota_inodes: self.quota_inodes,
+                ..Limits::default()
             },
             power: Some(meter.power()),
             offer: runtime.as_ref().map(|runtime| runtime.offer.clone()),

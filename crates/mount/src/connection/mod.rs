@@ -16,13 +16,14 @@ mod polling;
 mod reader;
 mod waiting;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 
 use forklog_workspace::Workspace;
 use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
+use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
 use self::life::State;
@@ -32,6 +33,7 @@ use self::waiting::Waiting;
 use crate::fuse::abi::{self, Args, InHeader, WriteKind, opcode};
 use crate::fuse::{Answer, Device, answer_with, ino_of};
 use crate::git_hook::GitHook;
+use crate::mount::Mount;
 use crate::pages::{BackgroundRequests, OpenFiles, StalePages, WriteOrder};
 use crate::self_calls::SelfCalls;
 
@@ -48,6 +50,8 @@ const REQUESTS_BEFORE_PREFETCH: u64 = 256;
 
 pub struct Connection {
     pub device: Device,
+    /// An adopted connection is served before its mount is there.
+    pub mount: SetOnce<Weak<Mount>>,
     self_calls: SelfCalls,
     state: RwLock<State>,
     pub lookups: Mutex<Lookups>,
@@ -65,6 +69,8 @@ pub struct Connection {
     pub evicting: Arc<tokio::sync::Mutex<()>>,
     /// Whether self-calls can reach any file without the lock of a real directory.
     pub has_aliases: AtomicBool,
+    /// Set once the kernel may have cached a page of a file.
+    pub has_pages: Arc<SetOnce<()>>,
     /// Cancelled when the lease ends. Reads and writes then fail, but write-backs do not.
     pub takes_no_pages: CancellationToken,
     pub waiting: Waiting,
@@ -76,6 +82,8 @@ impl Connection {
     pub fn new(device: Device, self_calls: SelfCalls) -> Arc<Self> {
         Arc::new(Self {
             device,
+            mount: SetOnce::new(),
+            has_pages: Arc::default(),
             self_calls,
             state: RwLock::new(State::Blank),
             lookups: Mutex::default(),
@@ -116,6 +124,9 @@ impl Connection {
 
     fn note_arrival(&self, header: InHeader, args: Args<'_>) {
         self.background.begin(header, args);
+        if matches!(header.opcode, opcode::READ | opcode::WRITE) {
+            let _ = self.has_pages.set(());
+        }
         if let Some(write) = abi::write_of_kind(header, args, WriteKind::Cached) {
             self.write_order.begin(header, write.range());
             self.stale.note_writable(ino_of(header.node));

@@ -85,11 +85,7 @@ impl Operation<'_> {
             opcode::RMDIR => files.rmdir(ino, self.args.name()?).await.and(DONE),
             opcode::RENAME | opcode::RENAME2 => self.rename().await,
 
-            opcode::READ => {
-                let abi::TransferIn { offset, size, .. } = self.args.take()?;
-                let read = files.read(ino, offset, size);
-                self.connection.takes_no_pages.run_until_cancelled(read).await.ok_or(Errno::IO)?
-            }
+            opcode::READ => self.connection.read(self.header, self.args, files).await,
             opcode::WRITE => self.connection.write(self.header, self.args, files).await,
             opcode::FALLOCATE => self.connection.allocate(self.header, self.args, files).await,
             opcode::LSEEK => {

@@ -3,7 +3,8 @@
 //! Programs read the pages and forks read the workspace, so after a save the two must not differ.
 //! `writes` and `write_order` take bytes in the kernel's order. `flush` fetches what was written through
 //! `mmap` before each save. `stale` finds the pages whose bytes never reached us, and `eviction` has the
-//! kernel drop them. `ending` takes all pages away when a lease ends.
+//! kernel drop them. `ending` takes all pages away when a lease ends. `reads` refuses the pages that would
+//! do harm, and `lone_stores` finds the stores that no other change brings to a save.
 
 mod background;
 mod ending;
@@ -11,13 +12,16 @@ mod eviction;
 mod flush;
 mod held_pages;
 mod invalidator;
+mod lone_stores;
 mod open_files;
+mod reads;
 mod stale;
 mod write_order;
 mod writes;
 
 pub use background::{BackgroundRequests, queue_limit};
 pub use eviction::evict_stale_files;
+pub use lone_stores::look_for_lone_stores;
 pub use open_files::{OpenFiles, write_back};
 pub use stale::{FrozenStalePages, StalePages};
 pub use write_order::WriteOrder;

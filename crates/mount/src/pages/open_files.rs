@@ -26,6 +26,14 @@ impl OpenFiles {
     pub fn nodes(&self) -> Vec<u64> {
         self.0.keys().copied().collect()
     }
+
+    pub fn contains(&self, node: u64) -> bool {
+        self.0.contains_key(&node)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 impl Connection {
@@ -59,7 +67,8 @@ impl Connection {
     }
 }
 
-fn may_be_mapped(flags: u32) -> bool {
+/// Whether a file that was opened with `flags` can be mapped for stores.
+pub fn may_be_mapped(flags: u32) -> bool {
     flags as i32 & libc::O_ACCMODE == libc::O_RDWR
 }
 
@@ -91,15 +100,19 @@ pub fn open_node(root: BorrowedFd<'_>, node: u64) -> io::Result<Option<OwnedFd>>
 
 /// Has the kernel write back the dirty pages of one node of the mount that `root` is in.
 pub fn write_back(root: BorrowedFd<'_>, node: u64) -> io::Result<()> {
-    let Some(file) = open_node(root, node)? else { return Ok(()) };
+    open_node(root, node)?.inspect(|file| write_back_range(file, 0, 0));
+    Ok(())
+}
+
+/// A `len` of 0 reaches the end of the file.
+pub fn write_back_range(file: &OwnedFd, offset: i64, len: i64) {
     // SAFETY: the call takes no pointer.
-    let write = || unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, WRITE_AND_WAIT) };
+    let write = || unsafe { libc::sync_file_range(file.as_raw_fd(), offset, len, WRITE_AND_WAIT) };
     // An earlier error is reported once, before anything is written. The workspace knows of any
     // page that it refuses.
     if write() != 0 {
         write();
     }
-    Ok(())
 }
 
 const WRITE_AND_WAIT: u32 = libc::SYNC_FILE_RANGE_WAIT_BEFORE

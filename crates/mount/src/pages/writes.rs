@@ -47,6 +47,10 @@ impl Connection {
             WriteKind::WriteBack => {
                 self.write_order.wait_for_earlier(header, range.clone()).await;
                 files.write_back(ino, range.start, data).await?;
+                if files.is_overdrawn() {
+                    // A program needs no read to store to the holes that are cached already.
+                    self.stale.mark(ino);
+                }
                 if !range.end.is_multiple_of(rustix::param::page_size() as u64) {
                     self.stale.note_cropped(ino, range.end);
                     self.stale.note_size(ino, files.getattr(ino).await?.size);

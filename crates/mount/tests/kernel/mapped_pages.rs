@@ -215,7 +215,7 @@ fn a_store_into_a_hole_is_found_by_a_seek() {
 fn no_save_succeeds_without_a_store_that_was_over_quota() {
     const QUOTA: usize = 64 * PAGE;
     let mut rig = Rig::new(&[]);
-    rig.limits.quota_bytes = QUOTA as u64;
+    (rig.limits.quota_bytes, rig.limits.late_store_bytes) = (QUOTA as u64, 0);
     let session = rig.mount_base();
     let file = File::create_new(session.path.join("file")).unwrap();
     file.set_len(4 * QUOTA as u64).unwrap();
@@ -232,4 +232,35 @@ fn no_save_succeeds_without_a_store_that_was_over_quota() {
     let failure = rig.runtime.block_on(session.workspace.save()).unwrap_err();
     assert!(failure.message.contains("quota"), "{failure}");
     assert_eq!(session.saved_file("file").unwrap()[0], 1);
+}
+
+#[test]
+fn stores_past_the_overdraft_are_kept_and_later_ones_fail_until_there_is_room() {
+    const QUOTA: usize = 16 * PAGE;
+    let mut rig = Rig::new(&[]);
+    rig.limits.quota_bytes = QUOTA as u64;
+    let session = rig.mount_base();
+    let [path, other] = ["file", "other"].map(|name| session.path.join(name));
+    let resize =
+        |path, len| Program::run(|| open(path, libc::O_CREAT).set_len(len as u64).unwrap());
+    resize(&path, 8 * QUOTA);
+    resize(&other, PAGE);
+    let (mapping, untouched) = (Mapping::new(&path), Mapping::new(&other));
+    // The kernel would let a program store to these holes without asking.
+    mapping.load(0..8 * QUOTA);
+    mapping.store(0, &[1; 4 * QUOTA]);
+    session.save();
+    let expected = [[1; 4 * QUOTA], [0; 4 * QUOTA]].concat();
+    assert!(session.saved_file("file").unwrap() == expected);
+
+    assert!(mapping.try_store(4 * QUOTA, &[2]).is_err() && untouched.try_store(0, &[2]).is_err());
+    mapping.store(0, &[2]);
+    Program::run(|| assert!(fs::read(&path).unwrap()[1..] == expected[1..]));
+    session.save();
+    assert_eq!(session.saved_file("file").unwrap()[0], 2);
+
+    resize(&path, 0);
+    untouched.store(0, &[3]);
+    session.save();
+    assert_eq!(session.saved_file("other").unwrap()[0], 3);
 }

@@ -33,12 +33,17 @@ fn a_refused_write_undoes_no_store_to_its_page() {
     mapping.store(0, b"stored");
     // This keeps evictions waiting, so the read is sure to come first.
     rig.runtime.block_on(session.mounted.quiesce()).unwrap();
-    Program::run(|| {
-        let file = open(&path, 0);
+    let program = Program::start(|report| {
+        let (file, mut bytes) = (open(&path, 0), [0; 6]);
         let _ = file.write_at(b"refused", 100);
-        file.read_exact_at(&mut [0], 0).unwrap();
+        report.store(1, SeqCst);
+        file.read_exact_at(&mut bytes, 0).unwrap();
+        report.store(2 + u64::from(&bytes != b"stored"), SeqCst);
     });
+    wait_until("it reads", || program.report() > 1 || program.is_blocked_in(libc::SYS_pread64));
     rig.runtime.block_on(async { session.mounted.thaw() });
+    wait_until("it has read", || program.report() > 1);
+    assert_eq!(program.report(), 2, "a store was lost");
     session.save();
     assert_eq!(&session.saved_file("file").unwrap()[..6], b"stored", "a store was lost");
 }

@@ -63,6 +63,28 @@ impl Workspace {
         written
     }
 
+    /// Whether stores to mapped pages have taken it so far past its quota that they must stop.
+    pub fn is_overdrawn(&self) -> bool {
+        self.leased().is_ok_and(|saver| {
+            self.shared.view().growth.bytes > saver.resources.limits.overdraft_end() as i64
+        })
+    }
+
+    /// Fails if a store to `range` could take room while it is [overdrawn](Self::is_overdrawn).
+    pub async fn check_room_for_stores(&self, ino: u64, range: Range<u64>) -> FsResult<()> {
+        if !self.is_overdrawn() {
+            return Ok(());
+        }
+        let (ino, Range { start, end }) = (Ino(ino), range);
+        self.query(|view| async move {
+            let files = view.files_of(ino);
+            let inode = files.inode(ino).await?;
+            let len = end.min(inode.size).saturating_sub(start);
+            Ok(ensure(files.allocated(ino, &inode, start..end).await? == len, Errno::DQUOT)?)
+        })
+        .await
+    }
+
     /// As [`write`](Self::write). One that a write-back of the same pages is waiting for touches
     /// [`Touches::MappedPages`], since the cut that it would wait for needs that write-back.
     pub async fn write_as(

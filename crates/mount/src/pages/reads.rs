@@ -1,0 +1,78 @@
+//! Fills the kernel's pages, except where that would lose stores.
+//!
+//! A store cannot be refused, but the read that brings its page can. So a workspace that stores have
+//! overdrawn gives no hole to a file that can be mapped for them, and the program gets `SIGBUS` as it
+//! would on a full disk.
+//!
+//! Linux 6.1 and 6.12 take the pages of a write that failed for unread, even dirty ones. Our answer
+//! to a read of such a page would overwrite its stores, and an error leaves it as it is.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use forklog_workspace::Workspace;
+use rustix::io::Errno;
+
+use super::open_files::{may_be_mapped, open_node, write_back_range};
+use crate::connection::Connection;
+use crate::fuse::abi::{Args, InHeader, TransferIn};
+use crate::fuse::{Answer, ino_of};
+use crate::mount::blocking;
+
+/// A write-back that is seen under way this often in a row is taken to be waiting for its page.
+/// Counting looks, and not time, keeps a pause of the whole host from passing for that.
+const LOOKS_AT_A_WAIT: u32 = 100;
+const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+
+impl Connection {
+    pub async fn read(&self, header: InHeader, mut args: Args<'_>, files: &Workspace) -> Answer {
+        let (ino, request) = (ino_of(header.node), args.take::<TransferIn>()?);
+        let read = async {
+            if may_be_mapped(request.open_flags) {
+                files.check_room_for_stores(ino, request.range()).await?;
+            }
+            let is_open =
+                self.open_files.lock().as_ref().is_some_and(|it| it.contains(header.node));
+            if is_open && self.stale.contains(ino) {
+                Box::pin(self.check_is_clean(header.node, request)).await?;
+            }
+            files.read(ino, request.offset, request.size).await
+        };
+        self.takes_no_pages.run_until_cancelled(read).await.ok_or(Errno::IO)?
+    }
+
+    /// Writes back the pages of `read`, which has them locked. That waits only for one that is dirty,
+    /// and none can become so meanwhile. After a failure it goes ahead, so the next read succeeds.
+    async fn check_is_clean(&self, node: u64, read: TransferIn) -> Result<(), Errno> {
+        let mount = self.mount.wait().await.upgrade().ok_or(Errno::IO)?;
+        let running = self.evictions.clone().read_owned().await;
+        let is_writing = Arc::new(AtomicBool::default());
+        let shown = is_writing.clone();
+        let write_back = blocking(move || {
+            let _running = running;
+            mount.root.call(move |root| {
+                if let Some(file) = open_node(root, node)? {
+                    shown.store(true, SeqCst);
+                    write_back_range(&file, read.offset as i64, read.size.into());
+                    shown.store(false, SeqCst);
+                }
+                Ok(())
+            })
+        });
+        let wait = async {
+            let mut looks = 0;
+            while looks < LOOKS_AT_A_WAIT {
+                tokio::time::sleep(LOOK_INTERVAL).await;
+                looks += u32::from(is_writing.load(SeqCst));
+            }
+        };
+        tokio::select! {
+            biased;
+            written = write_back => written.or(Err(Errno::IO)),
+            // Of all errors, this is the one after which programs try again.
+            () = wait => Err(Errno::INTR),
+        }
+    }
+}
