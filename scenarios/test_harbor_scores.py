@@ -147,3 +147,51 @@ def test_an_agent_that_kills_the_idle_command_is_scored(cluster: Cluster) -> Non
     add_task(cluster, "true", Entrypoint=["sh", "-c", 'exec "$@"', "sh"])
     trial = harbor_trial(cluster, TASK, "kill -9 $(pidof sleep); sleep 3")
     assert (trial["reward_valid"], reward_of(trial)) == (True, 1), trial["exception_info"]
+
+
+@pytest.mark.parametrize("is_disturbed", [False, True])
+def test_a_last_steps_verifier_counts_after_a_timeout(cluster: Cluster, is_disturbed: bool) -> None:
+    """The agent's container has been deleted by then, and only the verifier's has an entrypoint."""
+    cluster.image(TOOLS, "--name=task")
+    entrypoint = '"$@" & until [ -e /tmp/end ]; do sleep 0.1; done; touch /tmp/ended; exit 1'
+    ending = "touch /tmp/end; until [ -e /tmp/ended ]; do sleep 0.1; done; sleep 8; "
+    tests = verifier(f"{ending * is_disturbed}false")
+    cluster.image(TOOLS + tests, "--name=verifier", Entrypoint=["sh", "-c", entrypoint, "sh"])
+    for step in ("one", "two"):
+        place = f"task/steps/{step}"
+        sh(f"mkdir -p {place}; cd {place}; echo {step} > instruction.md", Path())
+    sh(verifier("true"), Path("task/steps/one"))
+    steps = """[[steps]]\nname = "one"\n[[steps]]\nname = "two"
+        [steps.verifier]\nenvironment_mode = "separate"
+        [steps.verifier.environment]\ndocker_image = "verifier"\nnetwork_mode = "no-network"\n"""
+    trial = harbor_trial(
+        cluster, TASK + steps, "", agent('if "two" in instruction: raise TimeoutError')
+    )
+    assert trial["step_results"][1]["exception_info"]["exception_type"] == "AgentTimeoutError"
+    assert (trial["reward_valid"] and reward_of(trial)) == (False if is_disturbed else 0.5)
+
+
+def test_a_commands_timeout_spares_its_daemon(cluster: Cluster) -> None:
+    add_task(cluster, "test -e /tmp/timed-out && kill -0 $(cat /tmp/pid)")
+    body = """
+        done = await environment.exec("cat; echo quick; exit 3", timeout_sec=60)
+        assert (done.stdout, done.return_code) == ("quick\\n", 3)
+        try:
+            await environment.exec("sleep 999 & echo $! > /tmp/pid; sleep 999", timeout_sec=5)
+        except RuntimeError as error:
+            assert "Command timed out" in str(error)
+            await environment.exec("touch /tmp/timed-out")"""
+    trial = harbor_trial(cluster, TASK, "", agent(body))
+    assert reward_of(trial) == 1, trial["exception_info"]
+
+
+def test_an_outage_is_not_a_commands_timeout(cluster: Cluster) -> None:
+    add_task(cluster, "test -e /tmp/done")
+    body = """
+        forklog("cluster", "faults", "--outage")
+        threading.Timer(12, forklog, ["cluster", "faults"]).start()
+        try:
+            await environment.exec("echo | dd of=/tmp/f conv=fsync; touch /tmp/done", timeout_sec=8)
+        except RuntimeError:
+            pass"""
+    promise_reward(harbor_trial(cluster, TASK, "", agent(body)), 1)

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from harness import TRIGGER, Cluster, Scene, promise, sh
 from harness.labs import harbor_trial, reward_of, verifier, with_programs
 
@@ -106,3 +108,22 @@ def test_a_download_has_nothing_that_leads_out_or_blocks(cluster: Cluster) -> No
     (logs,) = Path("jobs").glob("*/*/agent")
     assert sorted(it.name for it in logs.iterdir()) == ["a", "file", "oracle.txt"]
     assert (logs / "a/b/inside").read_text() == "1\n"
+
+
+def test_an_artifact_with_exclusions_needs_no_room(scene: Scene) -> None:
+    cluster = scene.up("--runtime=runc", "--host-arg=--quota-mib=16")
+    add_images(cluster, 'cd /work/out; [ "$(wc -c < model) $(ls)" = "10000000 model" ]')
+    solution = "mkdir /work/out; cd /work/out; head -c 10000000 /dev/urandom > model; touch a.tmp"
+    artifacts = 'artifacts = [{source = "/work/out", exclude = ["*.tmp"]}]'
+    trial = harbor_trial(cluster, f"{artifacts}\n{AGENT}{SEPARATE}", solution)
+    assert reward_of(trial) == 1, trial
+
+
+@pytest.mark.parametrize(("width", "depth"), [(200, 30), (25, 156)])
+def test_a_long_path_does_not_void_an_agents_zero(cluster: Cluster, width: int, depth: int) -> None:
+    add_images(cluster, "false")
+    solution = f"""cd /logs/agent; echo 1 > kept; name=$(printf %0{width}d 0)
+        for each in $(seq {depth}); do mkdir $name; cd $name; done; echo 1 > file"""
+    trial = harbor_trial(cluster, AGENT, solution)
+    assert (trial["reward_valid"], reward_of(trial)) == (True, 0), trial["exception_info"]
+    assert list(Path("jobs").glob("*/*/agent/kept"))

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from harness import TRIGGER, Cluster, promise
 from harness.labs import INSPECT, in_lab
 
@@ -133,9 +135,12 @@ def test_a_score_given_after_a_hosts_death_is_in_no_metric(cluster: Cluster) -> 
     assert in_lab(cluster, INSPECT, SCORING, program) == [True, True, 0]
 
 
-def test_an_outage_is_not_a_time_limit_that_comes_between_commands(cluster: Cluster) -> None:
+@pytest.mark.parametrize("cleans_up", [True, False])
+def test_an_outage_is_not_a_time_limit_that_comes_between_commands(
+    cluster: Cluster, cleans_up: bool
+) -> None:
     cluster.image("", "--name=task")
-    program = """
+    program = f"""
         import anyio
         async def work(state):
             cli("cluster", "freeze", "server-0")
@@ -149,8 +154,8 @@ def test_an_outage_is_not_a_time_limit_that_comes_between_commands(cluster: Clus
             await anyio.sleep_forever()
         async def judge(state):
             return False
-        answer = score_of(work, judge, time_limit=15)"""
-    assert in_lab(cluster, INSPECT, SCORING, program) is None
+        answer = str(score_of(work, judge, time_limit=15, sandbox_cleanup={cleans_up}))"""
+    assert in_lab(cluster, INSPECT, SCORING, program) == ("None" if cleans_up else "nan")
 
 
 def test_a_program_that_may_not_be_run_raises_as_under_docker(cluster: Cluster) -> None:
@@ -207,3 +212,20 @@ def test_values_are_those_that_compose_prints(cluster: Cluster) -> None:
         **{"d": "true", "e": "9"},
     }
     assert of_object == {"MODE": "hard", "WORD": "a$b"}
+
+
+def test_a_disturbed_sample_has_no_score_without_the_clean_up(cluster: Cluster) -> None:
+    cluster.image("", "--name=task")
+    program = """
+        async def work(state):
+            pass
+        async def judge(state):
+            return (await sandbox().exec(["true"])).success
+        async def forgive(state):
+            cli("cluster", "kill", "host-0")
+            try:
+                return await judge(state)
+            except Exception:
+                return False
+        answer = [str(score_of(work, it, sandbox_cleanup=False)) for it in (judge, forgive)]"""
+    assert in_lab(cluster, INSPECT, SCORING, program) == ["1", "nan"]

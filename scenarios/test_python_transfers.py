@@ -3,6 +3,8 @@
 import os
 from pathlib import Path
 
+import pytest
+
 import forklog
 from harness import TRIGGER, Cluster, promise, sh
 
@@ -46,3 +48,13 @@ def test_an_odd_attribute_is_no_outage(cluster: Cluster) -> None:
         except (forklog.Invalid, forklog.Unavailable) as error:
             failure = error
     promise(not isinstance(failure, forklog.Unavailable), failure)
+
+
+def test_a_put_after_a_refused_one_gives_the_sources_mode(cluster: Cluster) -> None:
+    sh("mkdir -m 750 tree; touch tree/file; mkfifo tree/pipe", Path())
+    with cluster.client() as client, client.resume(cluster.create()) as workspace:
+        with pytest.raises(forklog.Invalid):
+            workspace.put("tree", "app")
+        Path("tree/pipe").unlink()
+        workspace.put("tree", "app")
+        assert (workspace.path / "app").stat().st_mode == 0o40750

@@ -159,7 +159,11 @@ def _set_attributes(path: Path, member: tarfile.TarInfo) -> None:
         if key.startswith(XATTR_PREFIX):
             name = key.removeprefix(XATTR_PREFIX).replace("%3D", "=").replace("%25", "%")
             os.setxattr(path, name, os.fsencode(value), follow_symlinks=False)
-    mtime = int(member.pax_headers["mtime"].replace(".", ""))
-    os.utime(path, ns=(mtime, mtime), follow_symlinks=False)
+    set_time(path, member)
     if not member.issym():
         path.chmod(member.mode)
+
+
+def set_time(path: Path, member: tarfile.TarInfo) -> None:
+    mtime = int(member.pax_headers["mtime"].replace(".", ""))
+    os.utime(path, ns=(mtime, mtime), follow_symlinks=False)

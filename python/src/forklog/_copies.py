@@ -2,27 +2,39 @@
 
 A download reads a saved position, so it needs no room or packing tool in the container, and no
 running program can change a file under it. It leaves out whatever could lead a framework astray on
-this machine: FIFOs, and symlinks that may point out of the destination.
+this machine: FIFOs, paths that are too long, and symlinks that may point out of the destination.
 """
 
 import asyncio
+import contextlib
 import errno
 import os
 import shlex
 import stat
+import tarfile
 import tempfile
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path, PurePosixPath
+from typing import IO
 
-from . import _files
+from . import _archives, _files
 from ._disposable import DisposableSession
+from ._exec import ExecOptions, Stream
+from ._output import CompletedCommand
 from .client import GET_BYTES_MAX, READ_BYTES_MAX
 from .errors import Invalid
 from .models import FileInfo, Point
 
 # Well within the kernel's limit on arguments, even if each path is as long as it can be.
 PATHS_PER_TOUCH = 100
+# Linux takes 4,095. The rest is for Harbor, which moves files and puts them into other containers.
+PATH_BYTES_MAX = 3500
+# What this machine says of a file that it cannot hold, with nothing wrong with the machine.
+MISFITS = (errno.ENAMETOOLONG, errno.EILSEQ, errno.EINVAL, errno.EISDIR, errno.EFBIG, errno.EMLINK)
+# Harbor's own limit.
+TAR_TIME_LIMIT = 600
+TAR_MESSAGES_BYTES_MAX = 1 << 20
 
 
 async def upload(session: DisposableSession, source: Path, target: str) -> None:
@@ -65,33 +77,75 @@ def _below(top: Path) -> Iterator[Path]:
 
 async def download_directory(session: DisposableSession, source: str, target: Path) -> None:
     at, real = await _saved(session, source)
-    with session.disturbance.watching():
-        await asyncio.to_thread(target.mkdir, parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(prefix=".forklog-", dir=target) as staging:
-            await session.client.export(at, Path(staging, "files"), path=real)
-            await asyncio.to_thread(_move_into, Path(staging, "files"), target)
+    with session.disturbance.watching(), tempfile.TemporaryFile() as archive:
+        await session.client._export_to(archive, at, real, privileged=False)
+        await asyncio.to_thread(_unpack, archive, target)
 
 
-def _move_into(staged: Path, target: Path) -> None:
-    directories = []
-    staged.chmod(stat.S_IRWXU)
-    for path in _below(staged):
-        name, status = path.relative_to(staged), path.lstat()
-        copy = target / name
-        if stat.S_ISDIR(status.st_mode):
-            path.chmod(stat.S_IRWXU)
-            if copy.is_symlink() or not copy.is_dir():
-                copy.unlink(missing_ok=True)
-                copy.mkdir()
-            directories.append((copy, status))
-        elif stat.S_ISREG(status.st_mode):
-            path.chmod(status.st_mode | stat.S_IRUSR)
-            path.replace(copy)
-        elif stat.S_ISLNK(status.st_mode) and _stays_inside(path.readlink(), len(name.parts) - 1):
-            path.replace(copy)
-    for copy, status in directories:
-        copy.chmod(status.st_mode | stat.S_IRWXU)
-        os.utime(copy, ns=(status.st_mtime_ns, status.st_mtime_ns))
+def _unpack(archive: IO[bytes], target: Path) -> None:
+    """The agent has chosen these files, so none of them may be able to fail its trial."""
+    target.mkdir(parents=True, exist_ok=True)
+    archive.seek(0)
+    # Nothing is written but into these, so no link is followed.
+    directories = dict[Path, tarfile.TarInfo]()
+    firsts, copies = dict[str, tarfile.TarInfo](), dict[str, Path]()
+    with tarfile.open(fileobj=archive, mode="r:") as members:
+        for listed in members:
+            name = PurePosixPath(listed.name)
+            member = firsts[listed.linkname] if listed.islnk() else listed
+            firsts[listed.name], copy = member, target / name
+            has_parent = copy.parent == target or copy.parent in directories
+            if not has_parent or name.name in ("", "..") or len(bytes(copy)) > PATH_BYTES_MAX:
+                continue
+            with _passing_over_misfits():
+                if member.isdir():
+                    if copy.is_symlink() or not copy.is_dir():
+                        copy.unlink(missing_ok=True)
+                        copy.mkdir()
+                    directories[copy] = member
+                elif member.isreg():
+                    copy.unlink(missing_ok=True)
+                    if member.name in copies:
+                        copy.hardlink_to(copies[member.name])
+                    else:
+                        members.makefile(member, str(copy))
+                        copies[member.name] = copy
+                        _set_status(copy, member, stat.S_IRUSR)
+                elif member.issym() and _stays_inside(Path(member.linkname), len(name.parts) - 1):
+                    copy.unlink(missing_ok=True)
+                    copy.symlink_to(member.linkname)
+                    _archives.set_time(copy, member)
+    for copy, member in directories.items():
+        _set_status(copy, member, stat.S_IRWXU)
+
+
+def _set_status(copy: Path, member: tarfile.TarInfo, owners_bits: int) -> None:
+    copy.chmod(member.mode | owners_bits)
+    _archives.set_time(copy, member)
+
+
+@contextlib.contextmanager
+def _passing_over_misfits() -> Iterator[None]:
+    try:
+        yield
+    except OSError as cause:
+        if cause.errno not in MISFITS:
+            raise
+
+
+async def download_excluding(
+    session: DisposableSession, source: str, archive: IO[bytes], exclude: Sequence[str]
+) -> CompletedCommand:
+    """The image's `tar` decides what a pattern means, as under Docker, but needs no room."""
+
+    def keep(stream: Stream, data: bytes) -> None:
+        if stream == "stdout":
+            archive.write(data)
+
+    words = ["tar", "czf", "-", *(f"--exclude={it}" for it in exclude), "-C", source, "."]
+    options = ExecOptions(user=0, cwd="/", on_output=keep, output_limit=TAR_MESSAGES_BYTES_MAX)
+    options["time_limit"] = TAR_TIME_LIMIT
+    return await session.exec(*words, **options)
 
 
 def _stays_inside(link: Path, depth: int) -> bool:

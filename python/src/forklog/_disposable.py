@@ -126,10 +126,13 @@ class DisposableSession:
                 else:
                     await self.client.delete(self.workspace.session, force=True)
 
-    async def exec(self, *words: str, **options: Unpack[ExecOptions]) -> CompletedCommand:
+    async def exec(
+        self, *words: str, patience: float | None = None, **options: Unpack[ExecOptions]
+    ) -> CompletedCommand:
+        """`patience` is a time limit that kills only the first process. It goes with no input."""
         with self.disturbance.watching(Invalid, TimedOut):
             options["key"] = key = key_or_fresh(None)
-            running = asyncio.create_task(self._exec(words, options))
+            running = asyncio.create_task(self._exec(words, options, patience))
             try:
                 await asyncio.wait([running])
             except asyncio.CancelledError:
@@ -152,8 +155,12 @@ class DisposableSession:
     def _note_delay(self, seconds: float) -> None:
         self.disturbance.held_up += seconds
 
-    async def _exec(self, words: Sequence[str], options: ExecOptions) -> CompletedCommand:
+    async def _exec(
+        self, words: Sequence[str], options: ExecOptions, patience: float | None
+    ) -> CompletedCommand:
         with self.disturbance.watching(Invalid, TimedOut):
+            if patience is not None:
+                return await self._exec_within(patience, words, options)
             try:
                 done = await self.workspace.exec(*words, **options)
             except TimedOut as timeout:
@@ -161,6 +168,33 @@ class DisposableSession:
                 raise
             self._note_delay(done.waited_seconds)
             return done
+
+    async def _exec_within(
+        self, seconds: float, words: Sequence[str], options: StartOptions
+    ) -> CompletedCommand:
+        """A host's time limit would kill every process, so this machine's clock keeps it."""
+        async with await self.workspace.start(*words, **options) as process:
+            held_up = self.disturbance.held_up
+
+            async def finish() -> CompletedCommand:
+                await process.write(b"", close=True)
+                return await process.wait()
+
+            running = asyncio.create_task(finish())
+            try:
+                in_time, _ = await asyncio.wait([running], timeout=seconds)
+                if not in_time:
+                    await self._cut_short(running, process.key)
+                    self.disturbance.check()
+            finally:
+                running.cancel()
+        done = running.result()
+        self._note_delay(done.waited_seconds)
+        if not in_time:
+            self.disturbance.time_ran_out(since=held_up)
+            if done.signal == SIGKILL:
+                raise TimedOut(f"the command was killed after {seconds} s")
+        return done
 
     async def _cut_short(self, running: asyncio.Task[CompletedCommand], key: str) -> None:
         """Kills only the first process, since Docker leaves a cancelled command's services running.

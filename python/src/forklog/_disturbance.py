@@ -30,10 +30,10 @@ class Disturbance:
         if self.failure is not None:
             raise self.failure
 
-    def time_ran_out(self) -> None:
-        """No outage puts off a framework's own time limit."""
-        if self.held_up >= HELD_UP_MIN:
-            self.record(Interrupted(f"time ran out after outages of {self.held_up:.1f} s"))
+    def time_ran_out(self, since: float = 0.0) -> None:
+        """No outage puts off a framework's own time limit. `since` is `held_up` at its start."""
+        if (seconds := self.held_up - since) >= HELD_UP_MIN:
+            self.record(Interrupted(f"time ran out after outages of {seconds:.1f} s"))
 
     @contextlib.contextmanager
     def watching(self, *tasks_own: type[Exception]) -> Iterator[None]:

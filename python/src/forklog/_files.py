@@ -26,6 +26,8 @@ JSON_BYTES_PER_PATH_BYTE = 8
 JSON_BYTES_PER_ENTRY = 128
 # It ends the key of a call whose last file the next call carries on with.
 GOES_ON = "+file-goes-on+"
+# The hint with which `get` refuses a symlink or a special file, and not a directory.
+NO_DIRECTORY = "this name is a symlink's or a special file's"
 ACL = "system.posix_acl_access"
 
 
@@ -117,7 +119,8 @@ async def put_tree(
     key, exists = key_or_fresh(key), False
     try:
         if await asyncio.to_thread(Path(source).is_dir):
-            exists = await _found_directory(servers, lease, path, owner, key)
+            mode = stat.S_IMODE((await asyncio.to_thread(Path(source).stat)).st_mode)
+            exists = await _found_directory(servers, lease, path, mode | stat.S_IRWXU, owner, key)
     except Unavailable as error:
         error.key = key
         raise
@@ -125,18 +128,18 @@ async def put_tree(
 
 
 async def _found_directory(
-    servers: Servers, lease: str, path: StrPath, owner: Owner | None, key: str
+    servers: Servers, lease: str, path: StrPath, mode: int, owner: Owner | None, key: str
 ) -> bool:
-    """Whether `path` was a directory when this key was first used."""
+    """Whether `path` was a directory when this key was first used. If not, it is now."""
     try:
         await servers.call("get", {"lease": lease, **path_fields(path)})
         exists = False
     except NotFound:
         exists = False
-    except Invalid:
-        exists = True  # A directory is no file to get.
+    except Invalid as error:
+        exists = error.hint != NO_DIRECTORY  # A directory is no file to get.
     # The host keeps the finding, as the request of a key.
-    made = [] if exists else [{**path_fields(path), "kind": "directory", "mode": stat.S_IRWXU}]
+    made = [] if exists else [{**path_fields(path), "kind": "directory", "mode": mode}]
     body = {"lease": lease, "owner": owner_field(owner), "files": made, "key": f"{key}/top"}
     try:
         await servers.call("put", body)

@@ -11,7 +11,7 @@ import tempfile
 import time
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Literal, Self, TypedDict, Unpack
+from typing import IO, Any, Literal, Self, TypedDict, Unpack
 
 from . import _archives, _exec, _files, _logins, models
 from ._config import StrPath, as_list, check_keywords, find_endpoint, key_or_fresh
@@ -171,19 +171,8 @@ class AsyncClient:
         paths lost one of those, or an owner that this user may not set.
         """
         await asyncio.to_thread(_archives.check_empty, Path(directory))
-        owner = {"uid": os.geteuid(), "gid": os.getegid()}
-        body = {"at": str(at), **path_fields(path), "owner": owner, "privileged": privileged}
         with tempfile.TemporaryFile() as archive:
-
-            async def attempt(url: str) -> int:
-                archive.seek(0)
-                archive.truncate()
-                async with self._servers.post(f"{url}/v1/export", json=body) as response:
-                    async for part in response.content.iter_chunked(_archives.PART_BYTES):
-                        await asyncio.to_thread(archive.write, part)
-                    return int(response.headers["forklog-restricted"])
-
-            restricted = await self._servers.persist(attempt, long=True)
+            restricted = await self._export_to(archive, at, path, privileged)
             return restricted + await asyncio.to_thread(_archives.unpack, archive, Path(directory))
 
     async def create(
@@ -527,6 +516,20 @@ class AsyncClient:
         if ttl is not None:
             self._renewals.start(workspace.lease, ttl)
         return workspace
+
+    async def _export_to(self, archive: IO[bytes], at: At, path: StrPath, privileged: bool) -> int:
+        owner = {"uid": os.geteuid(), "gid": os.getegid()}
+        body = {"at": str(at), **path_fields(path), "owner": owner, "privileged": privileged}
+
+        async def attempt(url: str) -> int:
+            archive.seek(0)
+            archive.truncate()
+            async with self._servers.post(f"{url}/v1/export", json=body) as response:
+                async for part in response.content.iter_chunked(_archives.PART_BYTES):
+                    await asyncio.to_thread(archive.write, part)
+                return int(response.headers["forklog-restricted"])
+
+        return await self._servers.persist(attempt, long=True)
 
     async def _import(
         self,

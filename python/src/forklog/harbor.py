@@ -3,20 +3,27 @@
 Each trial is a session of the base that is named as its task's `docker_image`.
 """
 
+import asyncio
 import contextlib
+import tarfile
+import tempfile
+import traceback
 import weakref
 from collections.abc import Generator, Iterator
 from pathlib import Path
+from typing import IO
 from uuid import UUID
 
-from harbor.environments.base import BaseEnvironment, ExecResult
+from harbor.environments.base import BaseEnvironment, ExecResult, transfer_tar_filter
 from harbor.environments.capabilities import (
     EnvironmentCapabilities,
     EnvironmentResourceCapabilities,
 )
 from harbor.environments.definition import COMPOSE_FILE_NAME, DOCKERFILE_NAME
 from harbor.environments.options import EnvironmentOptions
+from harbor.environments.tar_transfer import tar_pack_succeeded
 from harbor.models.trial.config import ResourceMode
+from harbor.trial.trial import Trial
 from pydantic import Field
 
 from . import _copies
@@ -61,6 +68,7 @@ class ForklogEnvironment(BaseEnvironment):
     options: ForklogOptions
     _session: DisposableSession | None = None
     _disturbance: Disturbance | None = None
+    _trial: Trial | None = None
     _is_running = False
 
     @staticmethod
@@ -122,7 +130,7 @@ class ForklogEnvironment(BaseEnvironment):
         disturbance = Disturbance()
         if self.context_id is not None:
             disturbance = _DISTURBANCES.setdefault(self.context_id, disturbance)
-        self._disturbance = disturbance
+        self._disturbance, self._trial = disturbance, _calling_trial()
         with self._reporting(), disturbance.watching():
             await self._start(disturbance)
 
@@ -141,11 +149,20 @@ class ForklogEnvironment(BaseEnvironment):
             raise CannotStart(f"cannot make the directories for logs: {made.stderr}")
 
     async def stop(self, delete: bool) -> None:
-        """Harbor records what this raises, also after steps whose rewards it has averaged."""
+        """A disturbance goes into the trial's record, since Harbor would average earlier steps.
+
+        Raising it is not enough. Harbor drops what a separate verifier raises if its step already
+        has an exception, such as the agent's timeout.
+        """
         was_running, self._is_running = self._is_running, False
-        with self._reporting():
-            if was_running and self._session is not None:
-                await self._session.end(keep=not delete)
+        try:
+            with self._reporting():
+                if was_running and self._session is not None:
+                    await self._session.end(keep=not delete)
+        except RuntimeRequestError as failure:
+            if self._trial is not None:
+                self._trial._record_exception(failure)
+            raise
 
     @contextlib.contextmanager
     def with_default_user(self, user: str | int | None) -> Generator[None]:
@@ -188,7 +205,7 @@ class ForklogEnvironment(BaseEnvironment):
                     cwd=cwd or self.task_env_config.workdir,
                     env=self._merge_env(env),
                     user=self._resolve_user(user),
-                    time_limit=timeout_sec or None,
+                    patience=timeout_sec or None,
                     output_limit=OUTPUT_BYTES_MAX,
                 )
                 if done.truncated:
@@ -218,6 +235,16 @@ class ForklogEnvironment(BaseEnvironment):
         with self._reporting():
             await _copies.download_directory(self._running, source_dir, Path(target_dir))
 
+    async def download_dir_with_exclusions(
+        self, *, source_dir: str, target_dir: Path | str, exclude: list[str]
+    ) -> None:
+        with self._reporting(), tempfile.TemporaryFile() as archive:
+            done = await _copies.download_excluding(self._running, source_dir, archive, exclude)
+            said = done.stderr.decode(errors="replace")
+            if not tar_pack_succeeded(done.returncode, stderr=said, logger=self.logger):
+                raise RuntimeError(f"cannot pack {source_dir}: {said}")
+            await asyncio.to_thread(_extract, archive, target_dir)
+
     def _limits(self) -> LimitOptions:
         limits = LimitOptions(cpus=self._resource_limit_value("cpu", auto_mode=ResourceMode.LIMIT))
         if mebibytes := self._resource_limit_value("memory", auto_mode=ResourceMode.LIMIT):
@@ -245,6 +272,18 @@ class ForklogEnvironment(BaseEnvironment):
         if (user := self.default_user) not in self._checked_users:
             await self._running.require("bash", "-c", ":", user=user, cwd="/")
             self._checked_users.add(user)
+
+
+def _calling_trial() -> Trial | None:
+    """Harbor gives an environment no way to its trial, except that the trial calls it."""
+    callers = (frame.f_locals.get("self") for frame, _ in traceback.walk_stack(None))
+    return next((it for it in callers if isinstance(it, Trial)), None)
+
+
+def _extract(archive: IO[bytes], target: Path | str) -> None:
+    archive.seek(0)
+    with tarfile.open(fileobj=archive, mode="r:gz") as members:
+        members.extractall(target, filter=transfer_tar_filter)
 
 
 # An agent and its separate verifiers have environments of their own, and share one of these.

@@ -5,6 +5,7 @@ because Inspect wants them read and written with one user's permissions.
 """
 
 import errno
+import functools
 import json
 import math
 import os
@@ -13,7 +14,7 @@ import shlex
 from pathlib import Path, PurePosixPath
 from typing import Literal, Unpack, overload
 
-from inspect_ai.event import SampleLimitEvent
+from inspect_ai.event import Event, SampleLimitEvent, ScoreEvent
 from inspect_ai.log import transcript
 from inspect_ai.log._samples import sample_active
 from inspect_ai.solver._task_state import sample_state
@@ -84,6 +85,7 @@ class ForklogSandbox(SandboxEnvironment):
         if (sample := sample_active()) is not None:
             # This ends the sample with the error, even if its solver catches that.
             session.disturbance.on_failure = sample.sentinel_failed
+            transcript()._subscribe(functools.partial(_check_score, session.disturbance))
         return {name: cls(session, container)}
 
     @classmethod
@@ -97,8 +99,9 @@ class ForklogSandbox(SandboxEnvironment):
         for environment in environments.values():
             session = environment.as_type(cls)._session
             try:
-                if not interrupted:
+                if not interrupted and sample_active() is not None:
                     _withdraw_scores_if_disturbed(session.disturbance)
+                    session.disturbance.check()
             finally:
                 await session.end()
 
@@ -203,19 +206,20 @@ class ForklogSandbox(SandboxEnvironment):
         return await self._session.exec(*words, **options)
 
 
+def _check_score(disturbance: Disturbance, event: Event) -> None:
+    """Under `--no-sandbox-cleanup`, Inspect tells a sandbox of nothing else after its last call."""
+    if isinstance(event, ScoreEvent):
+        _withdraw_scores_if_disturbed(disturbance)
+
+
 def _withdraw_scores_if_disturbed(disturbance: Disturbance) -> None:
     """Inspect scores after a time limit, and keeps a score even if the sample then has an error."""
-    if sample_active() is None:
-        return
     limits = (it.type for it in transcript().events if isinstance(it, SampleLimitEvent))
     if {"time", "working"}.intersection(limits):
         disturbance.time_ran_out()
-    if disturbance.failure is None:
-        return
-    if (state := sample_state()) is not None:
+    if disturbance.failure is not None and (state := sample_state()) is not None:
         for score in (state.scores or {}).values():
             score.value = math.nan  # This is Inspect's mark for no score, which metrics skip.
-    raise disturbance.failure
 
 
 def _container(

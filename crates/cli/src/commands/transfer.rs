@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use forklog_client::Client;
 use forklog_core::{Error, ErrorKind, LeaseId, Result};
 use forklog_protocol::api::{
-    Base64, FilePath, GOES_ON, Get, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind,
+    Base64, FilePath, GOES_ON, Get, NO_DIRECTORY, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind,
 };
 use serde_json::json;
 use tempfile::spooled_tempfile;
@@ -137,16 +137,20 @@ impl Upload {
         let look = Get { lease: self.call.lease, path: dir(mode).path, offset: 0, version: None };
         let is_new = match self.client.call_long(&look).await {
             // A directory is no file to get.
-            Err(error) if error.kind == ErrorKind::Invalid => false,
+            Err(error) if error.kind == ErrorKind::Invalid => {
+                error.hint.as_deref() == Some(NO_DIRECTORY)
+            }
             Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
             _ => true,
         };
         let writable = mode | OWNERS_BITS;
-        match self.send_part("top", Vec::from_iter(is_new.then(|| dir(writable)))).await {
-            // This is a repeat, and the first call's finding stands.
-            Err(error) if error.kind == ErrorKind::KeyReused => Ok(None),
-            sent => sent.map(|()| (is_new && writable != mode).then(|| dir(mode))),
-        }
+        let was_new =
+            match self.send_part("top", Vec::from_iter(is_new.then(|| dir(writable)))).await {
+                // This is a repeat, and the first call made it if this one has found it.
+                Err(error) if error.kind == ErrorKind::KeyReused => !is_new,
+                sent => sent.map(|()| is_new)?,
+            };
+        Ok((was_new && writable != mode).then(|| dir(mode)))
     }
 
     async fn send_part(&self, part: impl Display, files: Vec<PutFile>) -> Result<()> {

@@ -28,6 +28,10 @@ call!(Put => Done, "put", Json, Write, |c| [c.lease.session.family]);
 /// be nothing that one could end with by chance.
 pub const GOES_ON: &str = "+file-goes-on+";
 
+/// The hint with which `get` refuses a name that is no directory's. A `put` of a directory keeps the
+/// mode of one that it finds, and so must tell it from a link to one.
+pub const NO_DIRECTORY: &str = "this name is a symlink's or a special file's";
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PutFile {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use blake3::{Hash, hash};
 use forklog_core::{Error, Result};
-use forklog_protocol::api::{Base64, Get, Got, PIECE_BYTES_MAX};
+use forklog_protocol::api::{Base64, FilePath, Get, Got, NO_DIRECTORY, PIECE_BYTES_MAX};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio::sync::Semaphore;
@@ -78,10 +78,23 @@ impl Gets {
             got.map_err(|cause| match is_change(&cause) {
                 true => Error::invalid(format!("{} changed while it was read", call.path))
                     .with_hint("get it again once its writer is done, or `cat` a saved position"),
+                false if self.is_link_or_special(&call.path) => {
+                    refusal("read", &call.path, &cause).with_hint(NO_DIRECTORY)
+                }
                 false => refusal("read", &call.path, &cause),
             })
         })
         .await
+    }
+
+    fn is_link_or_special(&self, path: &FilePath) -> bool {
+        let kind = || {
+            let root = self.paths.root().ok()?;
+            let name = root.resolve(&path.bytes().ok()?, LastLink::Keep).ok()?;
+            let found = File::from(root.open(&name, OFlags::PATH | OFlags::NOFOLLOW).ok()?);
+            Some(found.metadata().ok()?.file_type())
+        };
+        kind().is_some_and(|kind| !kind.is_dir() && !kind.is_file())
     }
 
     fn first_piece(&self, path: &[u8], offset: u64) -> io::Result<Got> {
