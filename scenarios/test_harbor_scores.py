@@ -195,3 +195,17 @@ def test_an_outage_is_not_a_commands_timeout(cluster: Cluster) -> None:
         except RuntimeError:
             pass"""
     promise_reward(harbor_trial(cluster, TASK, "", agent(body)), 1)
+
+
+def test_an_outage_that_fails_no_call_is_not_the_agents_timeout(cluster: Cluster) -> None:
+    """Only a background job feels it."""
+    add_task(cluster, "true")
+    body = """
+        await environment.exec("(sleep 2; echo | dd of=/tmp/f conv=fsync) > /dev/null 2>&1 &")
+        forklog("cluster", "faults", "--outage")
+        await asyncio.sleep(8)
+        forklog("cluster", "faults")
+        raise TimeoutError"""
+    trial = harbor_trial(cluster, TASK, "", agent(body))
+    assert "time ran out after outages" in trial["exception_info"]["exception_message"]
+    assert not trial["reward_valid"]

@@ -127,3 +127,19 @@ def test_a_long_path_does_not_void_an_agents_zero(cluster: Cluster, width: int, 
     trial = harbor_trial(cluster, AGENT, solution)
     assert (trial["reward_valid"], reward_of(trial)) == (True, 0), trial["exception_info"]
     assert list(Path("jobs").glob("*/*/agent/kept"))
+
+
+def test_a_file_goes_into_a_directory_and_the_containers_own_come_out(cluster: Cluster) -> None:
+    add_images(cluster, "test -f /work/answer -a -f /new/answer")
+    Path("answer").write_text("42")
+    Path("mover.py").write_text("""from harbor.agents.nop import NopAgent
+class Mover(NopAgent):
+    async def run(self, instruction, environment, context):
+        await environment.exec("echo 10.0.0.1 service >> /etc/hosts")
+        await environment.download_file("/etc/hosts", "hosts")
+        await environment.download_dir("/etc", "etc")
+        for target in ("/work", "/new/"):
+            await environment.upload_file("answer", target)""")
+    trial = harbor_trial(cluster, AGENT, "", "mover:Mover")
+    assert all("service" in Path(it).read_text() for it in ("hosts", "etc/hosts"))
+    assert reward_of(trial) == 1, trial["exception_info"]

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import TRIGGER, Cluster, Scene, promise, within
-from harness.loads import Storm, import_over_http2, tar_of
+from harness.loads import Storm, has_killed, import_over_http2, tar_of
 
 pytestmark = pytest.mark.heavy
 ROUNDS = 5
@@ -27,11 +27,6 @@ def cluster(scene: Scene) -> Cluster:
 @pytest.fixture
 def group(scene: Scene, cluster: Cluster) -> Path:
     return scene.cap_memory(64 + 256 + 1024, cluster.pid("server-0"))
-
-
-def has_killed(group: Path) -> bool:
-    (events,) = (it for name in ("oom_control", "events") for it in group.glob(f"memory.{name}"))
-    return "oom_kill 0" not in events.read_text().splitlines()
 
 
 def survives(cluster: Cluster, group: Path, name: str, body: dict, count: int) -> bool:

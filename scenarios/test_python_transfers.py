@@ -1,12 +1,15 @@
 """The Python client moves files as the command line does."""
 
+import io
 import os
+import struct
+import tarfile
 from pathlib import Path
 
 import pytest
 
 import forklog
-from harness import TRIGGER, Cluster, promise, sh
+from harness import TRIGGER, Cluster, Reply, Request, Scene, promise, sh
 
 
 def test_put_keeps_the_mode_of_an_existing_directory(cluster: Cluster) -> None:
@@ -58,3 +61,49 @@ def test_a_put_after_a_refused_one_gives_the_sources_mode(cluster: Cluster) -> N
         Path("tree/pipe").unlink()
         workspace.put("tree", "app")
         assert (workspace.path / "app").stat().st_mode == 0o40750
+
+
+def test_an_export_that_is_cut_short_is_made_again(scene: Scene, cluster: Cluster) -> None:
+    base, balancer, cuts = cluster.base("echo 1 | tee a b c"), scene.proxy(cluster.url), []
+
+    def cut(request: Request) -> Reply:
+        reply = request.forward()
+        if request.path == "/v1/export" and len(cuts) < 3:
+            with tarfile.open(fileobj=io.BytesIO(reply.body)) as archive:
+                last = archive.getmembers()[-1]
+            cuts.append([last.offset, last.offset + 100, last.offset_data][len(cuts)])
+            reply.body = reply.body[: cuts[-1]]
+        return reply
+
+    balancer.rule = cut
+    with forklog.Client(balancer.url, token=cluster.admin_token) as client:
+        client.export(base, "out")
+    assert [it.read_text() for it in Path("out").iterdir()] == ["1\n"] * 3
+
+
+def test_an_import_does_not_miss_a_file_that_moves(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    sh("mkdir -p tree/{a,z}; touch tree/middle tree/z/moved", Path())
+    real_open = os.open
+
+    def move_and_open(path: str, *more: int, **options: int) -> int:
+        if Path(path).name == "middle":
+            Path("tree/z/moved").rename("tree/a/moved")
+        return real_open(path, *more, **options)
+
+    with cluster.client() as client, monkeypatch.context() as patch:
+        patch.setattr(os, "open", move_and_open)
+        with pytest.raises(forklog.Invalid, match="its names changed"):
+            client.import_dir("tree")
+
+
+def test_an_export_inherits_no_acl(cluster: Cluster) -> None:
+    base = cluster.base("mkdir inner; touch inner/file")
+    Path("shared").mkdir()
+    entries = [(1, 7, -1), (2, 7, 1234), (4, 5, -1), (16, 7, -1), (32, 0, -1)]
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *it) for it in entries)
+    os.setxattr("shared", "system.posix_acl_default", acl)
+    with cluster.client() as client:
+        client.export(base, "shared/out")
+    assert [os.listxattr(f"shared/out/{it}") for it in ("", "inner", "inner/file")] == [[]] * 3

@@ -2,8 +2,10 @@
 
 import asyncio
 import socket
+import threading
 import time
 from contextlib import ExitStack
+from pathlib import Path
 
 import forklog
 from harness import TRIGGER, Cluster, Request, Scene, promise, within
@@ -63,3 +65,37 @@ def test_renewals_pass_over_dead_servers(cluster: Cluster) -> None:
             return not all(cluster.call("show", child)["holder"] for child in children)
 
         promise(not within(25, has_lost_one))
+
+
+def test_long_calls_outlast_a_silent_server_behind_a_balancer(
+    scene: Scene, cluster: Cluster
+) -> None:
+    base, balancer, held = cluster.base(), scene.proxy(cluster.url), set()
+    Path("tree").mkdir()
+    names, is_over = ["pull", "import", "export", "gc", "du", "check"], threading.Event()
+    scene.cleanup.callback(is_over.set)
+
+    def silence_the_first_of_each(request: Request) -> None:
+        name = request.path.partition("?")[0].removeprefix("/v1/")
+        if name in names and name not in held:
+            held.add(name)
+            is_over.wait()
+
+    async def still_waiting() -> list[str]:
+        timeout = 3
+        options = {"token": cluster.admin_token, "timeout": timeout}
+        async with forklog.AsyncClient(balancer.url, **options) as client:
+            # The server allows no registry, so it refuses this pull as soon as it hears of it.
+            calls = [client.pull("127.0.0.1:1/task"), client.import_dir("tree")]
+            calls += [client.export(base, "out"), client.gc(), client.du(), client.check()]
+            tasks = [asyncio.create_task(call) for call in calls]
+            await asyncio.wait(tasks, timeout=120)
+            waiting = [name for name, task in zip(names, tasks, strict=True) if task.cancel()]
+            await asyncio.gather(*tasks, return_exceptions=True)
+            return waiting
+
+    balancer.rule = silence_the_first_of_each
+    waiting = asyncio.run(still_waiting())
+    assert held == set(names)
+    assert not waiting
+    assert Path("out/file").exists()

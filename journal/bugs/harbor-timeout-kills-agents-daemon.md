@@ -6,7 +6,7 @@
 
 **Cause.** Cancelling an `exec` kills all of its processes. Harbor's Docker provider ends only its own client.
 
-**Fix.** The adapters kill only the first process. Leaving that too would be closer to Docker, but only its outcome tells for how long an outage held it up. A command's own `timeout_sec` still kills all of its processes.
+**Fix.** The adapters kill only the first process. Leaving that too would be closer to Docker, but only its outcome tells for how long an outage held it up. A command's own `timeout_sec` [came later](harbor-command-timeout-kills-daemons.md).
 
 **Cost.** A cancellation waits for the outcome: 2 s if a process still has the output open, and up to 30 s in an outage.
 

@@ -1,9 +1,13 @@
-# One host's `get` calls hold up those of every other (open)
+# `get` calls that waited for one host held up all others
 
-**Found by** the independent review of the [bound on `get` calls](get-storm-kills-host.md), which caused it.
+**Found by** the independent review of the bounds on a server's memory, which caused it.
 
-**How it showed.** With 200 reads waiting for a host that had lost its store, a read of 5 bytes from a healthy host took 29 s, where 9e01e68 takes 0.01 s.
+**How it showed.** With 200 calls waiting for a host that had no store, a read of 5 bytes from a healthy host took 29 s.
 
-**Cause.** A server has 64 turns for `get`, first come, first served, and a call keeps its turn while its host does not answer.
+**Cause.** A server had 64 turns for all of its `get` calls, first come, first served.
 
-**What is left.** No fix has been tried, and there is no test yet. The lead is to give each host only a share of the turns. The older bug, a host's death for memory, was worse, so its fix stays.
+**Fix.** The turns are now where the host is known. Each host has one of its own, and may take 32 of the 64 that are shared.
+
+**Test.** `test_gets_from_one_host_hold_up_none_from_another` in `scenarios/test_shared_turns.py`, and the tests in `crates/server/src/host_calls/replies.rs`.
+
+**Cost.** One host gets 33 calls at once from a server, and not 64. Each further host can add one reply to a server's memory.

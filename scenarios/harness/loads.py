@@ -6,6 +6,7 @@ import resource
 import select
 import socket
 import tarfile
+import time
 from collections import Counter
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -31,6 +32,11 @@ def tar_of(files: dict[str, bytes]) -> bytes:
 
 def is_alive(cluster: Cluster, node: str) -> bool:
     return Path(f"/proc/{cluster.pid(node)}/cwd").exists()
+
+
+def has_killed(group: Path) -> bool:
+    (events,) = (it for name in ("oom_control", "events") for it in group.glob(f"memory.{name}"))
+    return "oom_kill 0" not in events.read_text().splitlines()
 
 
 def connect(cluster: Cluster, timeout: float = PATIENCE) -> socket.socket:
@@ -67,6 +73,12 @@ class Storm(ExitStack):
         for caller in self._ready:
             with suppress(OSError):
                 caller.sendall(self._last)
+
+    def wait(self, seconds: float) -> None:
+        """Returns once every caller has an answer, or after this long. It reads none."""
+        deadline = time.monotonic() + seconds
+        for caller in self._ready:
+            _is_readable(caller, max(deadline - time.monotonic(), 0))
 
     def statuses(self) -> Counter[int]:
         """Counts the answers by their status, which is 0 for a broken connection."""
@@ -120,7 +132,7 @@ def import_over_http2(cluster: Cluster, archive: bytes, count: int) -> list[byte
     return list(answers.values())
 
 
-def _is_readable(caller: socket.socket) -> bool:
+def _is_readable(caller: socket.socket, seconds: float = 0) -> bool:
     poller = select.poll()
     poller.register(caller, select.POLLIN)
-    return bool(poller.poll(0))
+    return bool(poller.poll(1000 * seconds))

@@ -32,7 +32,7 @@ impl fmt::Display for Reference {
 #[derive(Clone, Debug)]
 pub struct Allowed {
     pub(crate) is_plain_http: bool,
-    registry: String,
+    pub registry: String,
     /// It is empty, or ends with a slash.
     prefix: String,
 }

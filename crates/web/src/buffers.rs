@@ -32,8 +32,6 @@ const FOR_HOSTS_BYTES_MAX: usize = 64 << 20;
 const REQUEST_BYTES_MAX: usize = 128 << 20;
 /// Renewals have room of their own, for those of over a million leases.
 const RENEWAL_BYTES_MAX: usize = 32 << 20;
-/// A host makes each reply whole before a server can count it.
-const GETS_AT_ONCE: usize = 64;
 /// No JSON request is larger.
 const JSON_BYTES_MAX: u32 = 1 << 20;
 /// A request that is no larger is bounded by the number of calls, so commands start beside any `put`.
@@ -65,7 +63,7 @@ const OF_NODES: [&str; 4] = ["host/", "server/", "cluster/", "cache/"];
 /// Of the other calls, only these can be larger than JSON may be.
 const BINARY: [&str; 3] = ["import/", "pack/", "files/"];
 
-/// There is one turn for each byte, and for each `get`.
+/// There is one turn for each byte.
 #[derive(Clone)]
 struct Buffers {
     replies: Turns,
@@ -73,7 +71,6 @@ struct Buffers {
     for_hosts: Turns,
     renewals: Turns,
     requests: Turns,
-    gets: Turns,
 }
 
 /// `calls` are the routes of a server's calls.
@@ -85,7 +82,6 @@ pub fn bound_buffers(calls: axum::Router) -> axum::Router {
         for_hosts: turns(FOR_HOSTS_BYTES_MAX),
         renewals: turns(RENEWAL_BYTES_MAX),
         requests: turns(REQUEST_BYTES_MAX),
-        gets: turns(GETS_AT_ONCE),
     };
     calls.layer(from_fn_with_state(buffers, count))
 }
@@ -98,8 +94,7 @@ async fn count(
     let versioned = request.uri().path().strip_prefix("/v").and_then(|it| it.split_once('/'));
     let name = versioned.map_or("", |(_, name)| name);
     let is_among = |starts: &[&str]| starts.iter().any(|start| name.starts_with(start));
-    let [is_read, is_pack, is_get] =
-        [READS.contains(&name), name == WritePack::NAME, name == Get::NAME];
+    let [is_read, is_pack] = [READS.contains(&name), name == WritePack::NAME];
     let limit = if is_among(&BINARY) { MESSAGE_BYTES_MAX as u32 } else { JSON_BYTES_MAX };
     let turns = match name {
         _ if is_pack || is_among(&OF_NODES) => None,
@@ -112,7 +107,6 @@ async fn count(
         None => (request, None),
     };
     if is_read {
-        let _get = if is_get { Some(buffers.gets.wait().await?) } else { None };
         return Ok(hold_reply(&buffers.replies, next.run(request).await).await?);
     }
     // A request that says that it is too large is refused unread.
@@ -228,11 +222,6 @@ mod tests {
         let flood = (0..300).map(|n| [(ReadPack::NAME, 2 << 20), ("fork", 1 << 20)][n / 250]);
         let spared = [("host/append", 1 << 20), (RenewMany::NAME, 1 << 20)];
         assert_eq!(bytes_let_in(flood.chain(spared)).await, REQUEST_BYTES_MAX + (2 << 20));
-    }
-
-    #[tokio::test]
-    async fn few_gets_reach_the_hosts_at_once() {
-        assert_eq!(bytes_let_in((0..2000).map(|_| (Get::NAME, 1))).await, GETS_AT_ONCE);
     }
 
     #[tokio::test(start_paused = true)]

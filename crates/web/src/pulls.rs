@@ -26,8 +26,9 @@ use tokio::time::Instant;
 
 use crate::Transfers;
 use crate::flights::Flights;
+use crate::turns::Turns;
 
-/// How many pulls fetch their manifests at once. Their layers wait for a turn among the transfers.
+/// How many pulls fetch manifests from one registry at once. Their layers wait for a turn among the transfers.
 const LOOKUPS_AT_ONCE: usize = 8;
 
 pub struct Pulls {
@@ -35,12 +36,19 @@ pub struct Pulls {
     allowed: Vec<Allowed>,
     waiting: Flights<(Namespace, Pull), Arc<Resolved>>,
     under_way: Flights<(Namespace, Pull, String), PulledImage>,
-    lookups: Semaphore,
+    registries: HashMap<String, Arc<Registry>>,
     layers: Locks<(Namespace, Digest)>,
+}
+
+/// What the pulls from one registry wait for, so that a slow one holds up no other's.
+struct Registry {
+    lookups: Semaphore,
+    turn: Turns,
 }
 
 /// What a reference stood for.
 struct Resolved {
+    registry: Arc<Registry>,
     connection: Connection,
     /// Its manifest or index, and the digest of that.
     top: (Bytes, String),
@@ -50,8 +58,9 @@ struct Resolved {
 impl Pulls {
     pub fn new(transfers: Transfers, allowed: Vec<Allowed>) -> Arc<Self> {
         let (waiting, under_way, layers) = Default::default();
-        let lookups = Semaphore::new(LOOKUPS_AT_ONCE);
-        Arc::new(Self { transfers, allowed, waiting, under_way, lookups, layers })
+        let new = || Registry { lookups: Semaphore::new(LOOKUPS_AT_ONCE), turn: Turns::new(1, 1) };
+        let registries = allowed.iter().map(|it| (it.registry.clone(), new().into())).collect();
+        Arc::new(Self { transfers, allowed, waiting, under_way, registries, layers })
     }
 
     /// It leaves the base unnamed. A pull goes on if its callers go away, for their retries to join.
@@ -61,9 +70,9 @@ impl Pulls {
         call.platform.as_deref().map(str::parse::<Platform>).transpose()?;
         let call = Pull { reference: reference.to_string(), name: None, ..call };
 
-        let (pulls, login) = (self.clone(), call.login.clone());
+        let (registry, login) = (self.registries[&allowed.registry].clone(), call.login.clone());
         let resolve = async move |boarding| {
-            let _lookup = pulls.lookups.acquire().await.expect("it is never closed");
+            let _lookup = registry.lookups.acquire().await.expect("it is never closed");
             let login = match login {
                 Some(login) => Some(login),
                 None => docker_login(&reference).await?,
@@ -71,7 +80,7 @@ impl Pulls {
             let connection = Connection::new(&allowed, reference, login)?;
             drop(boarding);
             let (asked_at, top) = (Instant::now(), connection.resolve().await?);
-            Ok(Arc::new(Resolved { connection, top, asked_at }))
+            Ok(Arc::new(Resolved { registry: registry.clone(), connection, top, asked_at }))
         };
         let resolved = self.waiting.join((namespace, call.clone()), resolve).await?;
 
@@ -83,7 +92,7 @@ impl Pulls {
 
     async fn import(&self, namespace: Namespace, call: Pull, of: &Resolved) -> Result<PulledImage> {
         let platform = call.platform.as_deref().map(str::parse).transpose()?;
-        let lookup = self.lookups.acquire().await.expect("it is never closed");
+        let lookup = of.registry.lookups.acquire().await.expect("it is never closed");
         let image = RemoteImage::choose(&of.connection, of.top.clone(), platform).await?;
         drop(lookup);
 
@@ -102,8 +111,8 @@ impl Pulls {
         let build = |writer, options| async move {
             let options = ImportOptions { no_share: call.no_share, refresh_git_index, ..options };
             loop {
-                let (turn, job) =
-                    (transfers.turn_for_pull().await?, transfers.reserve_for_import().await?);
+                let turn = transfers.turn_for_pull(&of.registry.turn).await?;
+                let job = transfers.reserve_for_import().await?;
                 match image.import(held, &writer, options.clone(), &job).await? {
                     ControlFlow::Break(root) => return Ok(root),
                     ControlFlow::Continue(layers) => {

@@ -23,6 +23,7 @@ pub struct Transfers {
     pub(crate) work: WorkBudget,
     pub(crate) turns: Turns,
     /// A pull has no caller to drop for being slow, so pulls leave one of the turns to the others.
+    /// Each registry also has a turn of its own, and that takes the place of one more.
     pulls: Turns,
     /// One for each byte that HTTP/2 lets the callers of waiting imports send unasked.
     unread: Turns,
@@ -33,13 +34,19 @@ impl Transfers {
         // A transfer lasts as long as its other end likes, so together they leave room for merges.
         let count = (work.job_bytes_max() / 2 / IMPORT_BUFFER_BYTES).max(1);
         let turns = Turns::new(count as usize, BYTES_PER_SECOND_MIN).drawing_on(work.clone());
-        let pulls = Turns::new((count as usize - 1).max(1), BYTES_PER_SECOND_MIN);
+        let pulls = Turns::new((count as usize).saturating_sub(2), BYTES_PER_SECOND_MIN);
         let unread = Turns::new(UNREAD_BYTES_MAX as usize, BYTES_PER_SECOND_MIN);
         Self { calls, work, turns, pulls, unread }
     }
 
-    pub(crate) async fn turn_for_pull(&self) -> Result<[Turn; 2]> {
-        Ok([self.pulls.wait().await?, self.turns.wait().await?])
+    /// `own` has its registry's one turn, which no slow pull from another can take.
+    pub(crate) async fn turn_for_pull(&self, own: &Turns) -> Result<Vec<Turn>> {
+        let shared = async { Ok(vec![self.pulls.wait().await?, self.turns.wait().await?]) };
+        tokio::select! {
+            biased;
+            own = own.wait() => Ok(vec![own?]),
+            shared = shared => shared,
+        }
     }
 
     /// Counts what the server holds of a body until its import has a turn.

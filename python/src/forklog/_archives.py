@@ -13,6 +13,8 @@ from .errors import Invalid, NotFound
 
 PART_BYTES = 1 << 20
 XATTR_PREFIX = "SCHILY.xattr."
+ACLS = ("system.posix_acl_access", "system.posix_acl_default")
+END = bytes(2 * tarfile.BLOCKSIZE)
 
 
 def pack(top: Path) -> Iterator[bytes]:
@@ -24,7 +26,7 @@ def pack(top: Path) -> Iterator[bytes]:
             if len(pending) >= PART_BYTES:
                 yield bytes(pending)
                 pending.clear()
-    yield bytes(pending) + bytes(2 * tarfile.BLOCKSIZE)
+    yield bytes(pending) + END
 
 
 def pack_image(image: Path) -> Iterator[bytes]:
@@ -53,6 +55,7 @@ def _members(describer: tarfile.TarFile, top: Path) -> Iterator[bytes]:
     if not top.is_dir():
         raise Invalid(f"cannot import {top}: it is not a directory")
     paths, first_names = [top], dict[tuple[int, int], str]()
+    listings = dict[Path, int]()
     while paths:
         path = paths.pop()
         info = describer.gettarinfo(path, str(path.relative_to(top)))
@@ -69,18 +72,32 @@ def _members(describer: tarfile.TarFile, top: Path) -> Iterator[bytes]:
         info.pax_headers = {"mtime": f"{sign}{seconds}.{nanos:09}", **_xattrs(path)}
         yield info.tobuf(tarfile.PAX_FORMAT)
         if info.isdir():
-            paths += sorted(path.iterdir(), reverse=True)
+            children = _listing(path)
+            paths += children
+            listings[path] = hash(children)
         elif info.isfile():
             yield from _contents(path, info.size, before)
+    # A file that has moved to a directory that was already listed is in no listing.
+    for path, listed in listings.items():
+        if hash(_listing(path)) != listed:
+            raise Invalid(f"cannot import {path}: its names changed while the tree was read")
 
 
-def _xattrs(path: Path) -> dict[str, str]:
+def _listing(directory: Path) -> tuple[Path, ...]:
+    return tuple(sorted(directory.iterdir(), reverse=True))
+
+
+def _xattr_names(path: Path) -> list[str]:
     try:
-        names = os.listxattr(path, follow_symlinks=False)
+        return os.listxattr(path, follow_symlinks=False) if hasattr(os, "listxattr") else []
     except OSError as cause:
         if cause.errno != errno.ENOTSUP:
             raise
-        return {}
+        return []
+
+
+def _xattrs(path: Path) -> dict[str, str]:
+    names = _xattr_names(path)
     for name in names:
         if os.fsencode(name).decode(errors="replace") != name:
             raise Invalid(f"cannot import {path}: the name of its attribute {name!a} is not UTF-8")
@@ -111,8 +128,24 @@ def check_empty(directory: Path) -> None:
         raise Invalid(f"{directory} is not an empty directory", "an export overwrites nothing")
 
 
+def is_whole(archive: IO[bytes]) -> bool:
+    """tarfile takes an archive that stops between two members, or in a header, for a whole one."""
+    archive.seek(0)
+    try:
+        with tarfile.open(fileobj=archive, mode="r:") as members:
+            members.getmembers()
+            archive.seek(members.offset)
+    except (tarfile.TarError, ValueError):
+        return False
+    return archive.read(len(END)) == END
+
+
 def unpack(archive: IO[bytes], directory: Path) -> int:
     """Returns the number of paths whose owner this user may not set."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    # Whatever is made in it would inherit these, as it may have.
+    for name in set(ACLS).intersection(_xattr_names(directory.resolve())):
+        os.removexattr(directory, name)
     archive.seek(0)
     with tarfile.open(fileobj=archive, mode="r:", errorlevel=2) as members:
         for member in members:
@@ -155,7 +188,8 @@ def _confined(member: tarfile.TarInfo, directory: str) -> tarfile.TarInfo:
 
 
 def _set_attributes(path: Path, member: tarfile.TarInfo) -> None:
-    for key, value in member.pax_headers.items():
+    # An ACL may take away this user's right to set the others.
+    for key, value in sorted(member.pax_headers.items(), key=lambda it: it[0].endswith(ACLS)):
         if key.startswith(XATTR_PREFIX):
             name = key.removeprefix(XATTR_PREFIX).replace("%3D", "=").replace("%25", "%")
             os.setxattr(path, name, os.fsencode(value), follow_symlinks=False)

@@ -12,7 +12,6 @@ import os
 import shlex
 import stat
 import tarfile
-import tempfile
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path, PurePosixPath
@@ -32,17 +31,20 @@ PATHS_PER_TOUCH = 100
 PATH_BYTES_MAX = 3500
 # What this machine says of a file that it cannot hold, with nothing wrong with the machine.
 MISFITS = (errno.ENAMETOOLONG, errno.EILSEQ, errno.EINVAL, errno.EISDIR, errno.EFBIG, errno.EMLINK)
+CONTAINERS_OWN = ("etc/hosts", "etc/hostname", "etc/resolv.conf")
 # Harbor's own limit.
 TAR_TIME_LIMIT = 600
 TAR_MESSAGES_BYTES_MAX = 1 << 20
 
 
 async def upload(session: DisposableSession, source: Path, target: str) -> None:
-    """A directory's files go into `target`, whose own mode and time stay as they are."""
-    source = await asyncio.to_thread(source.resolve, strict=True)
+    """A directory `target` takes in a file, or a directory's files, and keeps its mode and time."""
+    name, source = source.name, await asyncio.to_thread(source.resolve, strict=True)
     place, is_directory = PurePosixPath("/", target), await asyncio.to_thread(source.is_dir)
     if is_directory:
         await session.require("mkdir", "-p", "--", str(place), user=0, cwd="/")
+    elif target.endswith("/") or await _real_directory(session, str(place)) is not None:
+        place /= name
     # The agent may have put something in the way, which would stop Docker too.
     with session.disturbance.watching(Invalid):
         await session.workspace.put(source, f"{place}/" if is_directory else place)
@@ -77,13 +79,16 @@ def _below(top: Path) -> Iterator[Path]:
 
 async def download_directory(session: DisposableSession, source: str, target: Path) -> None:
     at, real = await _saved(session, source)
-    with session.disturbance.watching(), tempfile.TemporaryFile() as archive:
-        await session.client._export_to(archive, at, real, privileged=False)
-        await asyncio.to_thread(_unpack, archive, target)
+    with session.disturbance.watching():
+        async with session.client._exported(at, real, privileged=False) as (archive, _):
+            copies = await asyncio.to_thread(_unpack, archive, target)
+    for path in map(PurePosixPath, CONTAINERS_OWN):
+        if path.is_relative_to(real) and (copy := target / path.relative_to(real)) in copies:
+            await _fetch_own(session, str(path), copy)
 
 
-def _unpack(archive: IO[bytes], target: Path) -> None:
-    """The agent has chosen these files, so none of them may be able to fail its trial."""
+def _unpack(archive: IO[bytes], target: Path) -> list[Path]:
+    """Returns the regular files. The agent has chosen them, so none may fail its trial."""
     target.mkdir(parents=True, exist_ok=True)
     archive.seek(0)
     # Nothing is written but into these, so no link is followed.
@@ -117,6 +122,7 @@ def _unpack(archive: IO[bytes], target: Path) -> None:
                     _archives.set_time(copy, member)
     for copy, member in directories.items():
         _set_status(copy, member, stat.S_IRWXU)
+    return list(copies.values())
 
 
 def _set_status(copy: Path, member: tarfile.TarInfo, owners_bits: int) -> None:
@@ -158,10 +164,11 @@ async def download_file(session: DisposableSession, source: str, target: Path) -
     """A symlink is not followed, since root could read through it what the agent cannot."""
     wanted = PurePosixPath("/", source)
     at, parent = await _saved(session, str(wanted.parent))
+    if (path := str(PurePosixPath(parent, wanted.name))) in CONTAINERS_OWN:
+        return await _fetch_own(session, path, target)
     with session.disturbance.watching():
         async for info in session.client.ls(at, parent):
             if PurePosixPath(info.path).name == wanted.name and info.kind == "file":
-                path = str(PurePosixPath(parent, wanted.name))
                 return await _fetch(session, at, path, info, target)
     raise FileNotFoundError(errno.ENOENT, "No such regular file", source)
 
@@ -181,12 +188,27 @@ async def _fetch(
         os.utime(file.fileno(), (info.mtime.seconds, info.mtime.seconds))
 
 
+async def _fetch_own(session: DisposableSession, path: str, target: Path) -> None:
+    """The workspace has only the empty file on which this one is mounted."""
+    done = await session.exec("cat", f"/{path}", user=0, cwd="/")
+    if done.returncode != 0 or done.truncated:
+        raise OSError(f"cannot read /{path} whole: {done.stderr.decode(errors='replace')}")
+    with session.disturbance.watching():
+        await asyncio.to_thread(target.parent.mkdir, parents=True, exist_ok=True)
+        with _files.replacing(target) as file:
+            file.write(done.stdout)
+
+
 async def _saved(session: DisposableSession, directory: str) -> tuple[Point, str]:
     """Saves the workspace, and finds where in it a directory of the container is."""
-    script = 'cd -P "$1" && pwd -P'
-    words = ("/bin/sh", "-c", script, "sh", str(PurePosixPath("/", directory)))
-    found = await session.exec(*words, user=0, cwd="/")
-    if found.returncode != 0:
+    if (real := await _real_directory(session, directory)) is None:
         raise FileNotFoundError(errno.ENOENT, "No such directory", directory)
     with session.disturbance.watching():
-        return await session.workspace.sync(), os.fsdecode(found.stdout[:-1]).lstrip("/")
+        return await session.workspace.sync(), real
+
+
+async def _real_directory(session: DisposableSession, path: str) -> str | None:
+    script = 'cd -P "$1" && pwd -P'
+    words = ("/bin/sh", "-c", script, "sh", str(PurePosixPath("/", path)))
+    found = await session.exec(*words, user=0, cwd="/")
+    return os.fsdecode(found.stdout[:-1]).lstrip("/") if found.returncode == 0 else None

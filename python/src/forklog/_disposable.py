@@ -19,7 +19,7 @@ from ._disturbance import Disturbance
 from ._exec import ExecOptions, StartOptions
 from ._output import CompletedCommand
 from .client import AsyncClient, LimitOptions
-from .errors import Interrupted, Invalid, NotFound, TimedOut
+from .errors import Fenced, Interrupted, Invalid, NotFound, TimedOut
 from .models import BaseInfo, Healthcheck, ImageInfo
 from .workspace import AsyncWorkspace
 
@@ -40,6 +40,9 @@ MESSAGE_BYTES_MAX = 4096
 # A command that takes longer than this to die is held by an outage.
 DEATH_WAIT = 30.0
 SIGNAL_INTERVAL = 1.0
+# As on a host, an answer that takes longer than this has met an outage and not mere latency.
+SILENCE_MAX = 2.0
+PROBE_INTERVAL, TICK = 1.0, 0.25
 
 
 class CannotStart(RuntimeError):
@@ -74,6 +77,7 @@ class DisposableSession:
         self.client, self.workspace, self.image = client, workspace, image
         self.disturbance = disturbance
         self._main: asyncio.Task[None] | None = None
+        self._probing: asyncio.Task[None] | None = None
 
     @classmethod
     async def start(
@@ -108,11 +112,12 @@ class DisposableSession:
             with anyio.CancelScope(shield=True):
                 async with client:
                     if started is not None:
-                        await started._stop_main()
+                        await started._stop_tasks()
                     if session is not None:
                         await client.delete(session, force=True)
             raise
         client._servers.on_delay = started._note_delay
+        started._probing = asyncio.create_task(started._probe_for_outages())
         return started
 
     async def end(self, *, keep: bool = False) -> None:
@@ -120,7 +125,7 @@ class DisposableSession:
         self.client._servers.on_delay = None
         with anyio.CancelScope(shield=True):
             async with self.client:
-                await self._stop_main()
+                await self._stop_tasks()
                 if keep:
                     await self.workspace.pause()
                 else:
@@ -154,6 +159,27 @@ class DisposableSession:
 
     def _note_delay(self, seconds: float) -> None:
         self.disturbance.held_up += seconds
+
+    async def _probe_for_outages(self) -> None:
+        """Counts those that no call fails for, and those that hold up only a background process.
+
+        The answer takes a server, the store and the host, and nothing that the task can slow down.
+        """
+        body: dict[str, object] = {"lease": self.workspace.lease, "key": key_or_fresh(None)}
+        body |= {"stdout_offset": 0, "stderr_offset": 0}
+        while self.disturbance.failure is None:
+            await asyncio.sleep(PROBE_INTERVAL)
+            probe, silence = asyncio.create_task(self.client._call("exec/read", body)), 0.0
+            try:
+                # Ticks are counted, since a framework may block this loop for a while.
+                while not (await asyncio.wait([probe], timeout=TICK))[0]:
+                    silence += TICK
+                    if silence >= SILENCE_MAX:
+                        self._note_delay(silence if silence == SILENCE_MAX else TICK)
+            finally:
+                probe.cancel()
+            if isinstance(probe.exception(), Fenced):
+                return
 
     async def _exec(
         self, words: Sequence[str], options: ExecOptions, patience: float | None
@@ -268,10 +294,10 @@ class DisposableSession:
         except Exception as failure:
             self.disturbance.record(failure)
 
-    async def _stop_main(self) -> None:
-        if self._main is not None:
-            self._main.cancel()
-            await asyncio.gather(self._main, return_exceptions=True)
+    async def _stop_tasks(self) -> None:
+        for task in filter(None, (self._probing, self._main)):
+            task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
 
     async def _wait_until_healthy(self, check: Healthcheck, options: ExecOptions) -> None:
         """It asks more often than Docker does, and gives up no sooner."""

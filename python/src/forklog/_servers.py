@@ -38,6 +38,9 @@ WAITING_CALLS_APART = 448
 # A host answers each call about a command within 15 s. Behind a load balancer only this shows that
 # a server has gone silent, since a probe may reach another.
 COMMAND_CALL_MAX = 25.0
+# These may take any time, so they are sent again after ever longer silences.
+OPEN_ENDED = ("pull", "gc", "du", "check")
+FIRST_SILENCE_MIN, SILENCE_GROWTH = 5.0, 4
 # The most bytes that one call carries of a stream or a file.
 PIECE_BYTES_MAX = 512 << 10
 # Well short of the 90 s after which a server closes an idle connection.
@@ -126,6 +129,8 @@ class Servers:
                         raise
             return await self._ask(url, name, body)
 
+        if name in OPEN_ENDED:
+            return await self.persist_open_ended(lambda url, _: attempt(url))
         return await self.persist(attempt, key=body.get("key"), long=long)
 
     async def ask(self, server: int, name: str, body: Mapping[str, Any]) -> Any:
@@ -209,6 +214,36 @@ class Servers:
                     raise
             await asyncio.sleep(pause)
             backoff = min(2 * backoff, BACKOFF_MAX)
+
+    async def persist_open_ended(
+        self, attempt: Callable[[str, Callable[[], None]], Awaitable[T]], *, key: str | None = None
+    ) -> T:
+        """As `persist`, for work of any length. `attempt` gets a function to call as bytes move.
+
+        Behind a load balancer a silent server looks like a busy one, so an attempt that has been
+        silent for long is made again. Each gets more time than the last, and so one has enough.
+        """
+        silence = max(2 * self.timeout, FIRST_SILENCE_MIN)
+        limit: asyncio.Timeout | None = None
+
+        def note_progress() -> None:
+            if limit is not None and not limit.expired():
+                limit.reschedule(asyncio.get_running_loop().time() + silence)
+
+        async def until_answered(url: str) -> T:
+            nonlocal limit, silence
+            while True:
+                try:
+                    async with asyncio.timeout(silence) as limit:
+                        return await attempt(url, note_progress)
+                except TimeoutError:
+                    if limit is None or not limit.expired():
+                        raise
+                finally:
+                    limit = None
+                silence *= SILENCE_GROWTH
+
+        return await self.persist(until_answered, key=key, long=True)
 
     async def _while_alive(self, url: str, attempt: Awaitable[T], deadline: float | None) -> T:
         patience = None if deadline is None else deadline - time.monotonic()

@@ -155,7 +155,7 @@ class AsyncClient:
         body: dict[str, Any] = {"reference": reference, "name": name, "platform": platform}
         body |= {"refresh_git_index": refresh_git_index, "no_share": not share}
         body["login"] = login and {"username": login[0], "password": login[1]}
-        return models.Pulled(**await self._servers.call("pull", body, long=True))
+        return models.Pulled(**await self._servers.call("pull", body))
 
     async def commit(self, at: At, *, name: str, key: str | None = None) -> str:
         """Makes a base of a position, copying no data. With no position, the holder saves first."""
@@ -171,8 +171,7 @@ class AsyncClient:
         paths lost one of those, or an owner that this user may not set.
         """
         await asyncio.to_thread(_archives.check_empty, Path(directory))
-        with tempfile.TemporaryFile() as archive:
-            restricted = await self._export_to(archive, at, path, privileged)
+        async with self._exported(at, path, privileged=privileged) as (archive, restricted):
             return restricted + await asyncio.to_thread(_archives.unpack, archive, Path(directory))
 
     async def create(
@@ -484,15 +483,15 @@ class AsyncClient:
 
     async def check(self, session: str | None = None) -> models.Checked:
         """Verifies everything that is stored, or one session's family."""
-        return models.Checked(**await self._call("check", {"session": session}, long=True))
+        return models.Checked(**await self._call("check", {"session": session}))
 
     async def gc(self) -> models.Collected:
         """Compacts and collects now, and returns when the space is free."""
-        return models.Collected(**await self._call("gc", {}, long=True))
+        return models.Collected(**await self._call("gc", {}))
 
     async def du(self, by: str = "base") -> models.Usage:
         """What the stored bytes belong to, by `"base"`, by `"family"` or by a label's values."""
-        return models.Usage(**await self._call("du", {"by": by}, long=True))
+        return models.Usage(**await self._call("du", {"by": by}))
 
     async def status(self) -> models.ClusterState:
         return models.ClusterState(**await self._call("cluster/status", {}))
@@ -517,19 +516,31 @@ class AsyncClient:
             self._renewals.start(workspace.lease, ttl)
         return workspace
 
-    async def _export_to(self, archive: IO[bytes], at: At, path: StrPath, privileged: bool) -> int:
+    @contextlib.asynccontextmanager
+    async def _exported(
+        self, at: At, path: StrPath, *, privileged: bool
+    ) -> AsyncIterator[tuple[IO[bytes], int]]:
+        """Gives the whole archive, and the number of paths that the server has restricted."""
         owner = {"uid": os.geteuid(), "gid": os.getegid()}
         body = {"at": str(at), **path_fields(path), "owner": owner, "privileged": privileged}
 
-        async def attempt(url: str) -> int:
-            archive.seek(0)
-            archive.truncate()
-            async with self._servers.post(f"{url}/v1/export", json=body) as response:
-                async for part in response.content.iter_chunked(_archives.PART_BYTES):
-                    await asyncio.to_thread(archive.write, part)
-                return int(response.headers["forklog-restricted"])
+        async def attempt(url: str, note_progress: Callable[[], None]) -> tuple[IO[bytes], int]:
+            # Each has a file of its own, since a thread that writes can outlive its attempt.
+            with contextlib.ExitStack() as on_failure:
+                archive = on_failure.enter_context(tempfile.TemporaryFile())
+                async with self._servers.post(f"{url}/v1/export", json=body) as response:
+                    async for part in response.content.iter_chunked(_archives.PART_BYTES):
+                        await asyncio.to_thread(archive.write, part)
+                        note_progress()
+                # A proxy that speaks HTTP/1.0 to its server passes a broken reply on as whole.
+                if not await asyncio.to_thread(_archives.is_whole, archive):
+                    raise Unavailable(f"the archive from {url} is cut short")
+                on_failure.pop_all()
+                return archive, int(response.headers["forklog-restricted"])
 
-        return await self._servers.persist(attempt, long=True)
+        archive, restricted = await self._servers.persist_open_ended(attempt)
+        with archive:
+            yield archive, restricted
 
     async def _import(
         self,
@@ -542,17 +553,19 @@ class AsyncClient:
         given = {field: value for field, value in query.items() if value is not None}
         given |= {"key": key, "source": ascii(str(source))}
 
-        async def archive() -> AsyncIterator[bytes]:
+        async def archive(note_progress: Callable[[], None]) -> AsyncIterator[bytes]:
             parts = pack(source)
             while part := await asyncio.to_thread(next, parts, b""):
                 yield part
+                note_progress()
 
-        async def attempt(url: str) -> str:
-            request = self._servers.post(f"{url}/v1/import", params=given, data=archive())
+        async def attempt(url: str, note_progress: Callable[[], None]) -> str:
+            data = archive(note_progress)
+            request = self._servers.post(f"{url}/v1/import", params=given, data=data)
             async with request as response:
                 return str(json.loads(await response.read())["base"])
 
-        return await self._servers.persist(attempt, key=key, long=True)
+        return await self._servers.persist_open_ended(attempt, key=key)
 
     async def _call_merging(self, body: dict[str, Any], source: At, into: str) -> Any:
         """Also goes on for as long as the merges ahead of this one keep moving the target."""

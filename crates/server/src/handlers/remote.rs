@@ -122,9 +122,18 @@ async fn pass_on_with<C: Call>(
             () = led.lapse_of(lease, &holder.host) => Err(leases::fenced(lease)),
         }
     };
+    let replies = &led.node.host_links.replies;
     let answer = while_wanted(async {
-        let timed = async { ask().await.map(|reply| (reply, Instant::now())) };
-        let (reply, answered) = led.confirming(timed).await?;
+        let turn = match C::NAME == Get::NAME {
+            true => Some(replies.turn_to_get(&holder.host.address).await),
+            false => None,
+        };
+        let timed = async {
+            let reply = ask().await?;
+            let held = turn.map_or_else(|| replies.count_output(&reply), Ok)?;
+            Ok((reply, held, Instant::now()))
+        };
+        let (reply, _held, answered) = led.confirming(timed).await?;
         // A command that printed as it started has often ended by now. Asking again costs a call to the
         // host, and saves the caller one that would have to be confirmed in its turn.
         if answered.elapsed() > STALE_AFTER && is_start_of_output(&call, &reply) {

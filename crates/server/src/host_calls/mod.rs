@@ -9,6 +9,7 @@
 
 mod check;
 mod patience;
+mod replies;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -67,6 +68,7 @@ pub struct HostLinks {
     links: Mutex<BTreeMap<Address, Arc<Link>>>,
     tidied: Mutex<Option<Instant>>,
     patience: Arc<Patience>,
+    pub replies: replies::Replies,
 }
 
 impl HostLinks {
