@@ -1,6 +1,7 @@
 """System calls on a mount, or on a plain directory."""
 
 import ctypes
+import errno
 import mmap
 import os
 import stat
@@ -175,15 +176,12 @@ class Directory:
             source.write(code.encode(step.value, step.offset, step.length))
             # The kernel does the copy, so that a dead mount gives EFAULT and not SIGBUS.
             with memoryview(mapping) as whole, whole[start:end] as part:
-                os.preadv(source.fileno(), [part], 0)
+                if os.preadv(source.fileno(), [part], 0) < len(part):
+                    raise OSError(errno.EFAULT, "the mount ended in the middle of a store")
             if saving == "msync":
                 mapping.flush()
             elif saving:
                 self.save("fsync", ".")
-        if not saving:
-            # Nothing can refuse a store, even in a mount that is being paused. It has finished
-            # only if the mount still took changes once the page was written back.
-            self.touch()
 
     def save(self, how: str, path: str) -> None:
         """Calls `fsync`, `fdatasync` or `syncfs` on a file or a directory."""

@@ -69,9 +69,13 @@ class MergeRaces:
         for position, number in applied:
             files |= changes[number]
             times = self._read(f"{target}@{position}", files, what)
-            # The first merge is a fast-forward, which keeps the times of its source.
             if position > 1:
                 self._check_times(f"{target}@{position}", files, times)
+            else:
+                # The first merge is a fast-forward, which keeps the times of its source.
+                views = (self._read(sources[number], files, what), times)
+                kept = ({name: [time] for name, time in view.items()} for view in views)
+                sessions.record(Compared(OUTPUTS_FIRST, f"{target}@1, after {what}", *kept))
 
     def _change(self, number: int) -> Files:
         names = [f"input-{number}", f"output-{number}", *([_SHARED] if number in _RIVALS else [])]

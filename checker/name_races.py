@@ -47,13 +47,12 @@ class NameRaces:
             self._replace(name, winners[0], second)
 
     def _replace(self, name: str, old: str, points: list[tuple[str, str]]) -> None:
-        """A try whose answer was lost can still take the name, so no rival has to win here."""
+        """A rival has to win only if the name was free before any of them asked."""
         sessions = self._sessions
         create = ("create", name, *sessions.labelled(sessions.private))
         with ThreadPoolExecutor(_RIVALS + 2) as pool:
             deleting = pool.submit(self._settle, "delete", old)
-            if self._random.random() < 0.5:
-                deleting.result()
+            was_free = self._random.random() < 0.5 and not deleting.result().error
             committing = [pool.submit(self._commit, name, point) for point in points]
             created = pool.submit(self._settle, *create, key=fresh_key()).result()
         winners = [base for commit in committing if (base := commit.result())]
@@ -66,6 +65,7 @@ class NameRaces:
                 self._expect(name, f"a session of {used}", {_MARK: self._marks[used]}, found)
         faults = {
             "two winners": len(winners) > 1,
+            "no winner of a free name": was_free and not winners,
             "taken from a living base": bool(winners) and not is_gone,
             "deleted and still there": not deleting.result().error and not is_gone,
             "deleted under a session": used == old and is_gone,

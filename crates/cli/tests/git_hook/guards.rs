@@ -44,7 +44,7 @@ fn a_program_that_is_not_the_hooks_command_is_told_nothing() {
 
 #[test]
 fn a_flood_of_questions_leaves_other_mounts_their_hook_and_the_host_its_threads_and_memory() {
-    const QUESTIONS: u64 = 3000;
+    const QUESTIONS: u64 = 20_000;
     let repository = Repository::new();
     let cluster = &repository.cluster;
     let flooded = cluster.resume(&repository.fork(), "");
@@ -80,6 +80,6 @@ print(flush=True); sys.stdin.read(); os._exit(0)'"#,
     await_flood();
     let after = memory_kib();
     assert!(after < 192 << 10, "the host has {after} KiB");
-    assert!(after < before + (12 << 10), "the host went from {before} to {after} KiB");
+    assert!(after < before + QUESTIONS / 2, "the host went from {before} to {after} KiB");
     assert!(flood.wait().unwrap().success());
 }

@@ -91,15 +91,18 @@ fn the_hook_answers_in_a_container_and_in_place_unless_it_is_turned_off() {
 /// again before it reads the answer.
 #[test]
 fn a_git_keeps_the_hook_through_upgrades_of_its_host() {
-    let repository = Repository::new();
+    let mut repository = Repository::new();
+    repository.import(&format!("git init -q; {FILES}"), "--at ~/repo");
     let mount = repository.cluster.resume(&repository.fork(), "");
+    // Git works at the fixed path, since anywhere else it lists the directories and writes the index.
     let script = r##"upgrade="(cd /; $(command -v forklog) cluster restart host-0 --keep-mounts >/dev/null)"
         echo "#!/bin/sh
             $upgrade && exec 3<\"\$1\" && $upgrade && echo >~/upgraded && exec dd <&3" >~/cat
-        git status >/dev/null; chmod +x ~/cat; export -f looks
-        unshare -m bash -ec 'mount --bind ~/cat /bin/cat; looks'; test -e ~/upgraded"##;
-    let seen = repository.output(&format!("cd {};", mount.path.display()), script);
-    assert_eq!(seen, "0 files, 0 directories");
+        chmod +x ~/cat; export -f looks
+        unshare -m bash -ec 'mount --bind ~/cat /bin/cat; mount --bind . ~/repo; cd ~/repo; looks'
+        test -e ~/upgraded"##;
+    assert_eq!(repository.output(&format!("cd {};", mount.path.display()), script), NOTHING);
+    assert_eq!(repository.cluster.sync(&mount), 0, "a git that only looked saved something");
 }
 
 #[test]

@@ -21,6 +21,10 @@ fn a_command_reaches_no_credential_no_other_lease_and_no_network() {
         "mount -t tmpfs none /tmp".into(),
         on_linux("unshare --user true").into(),
         on_linux("{ mknod /tmp/null c 1 3 && echo > /tmp/null; } || { mknod /dev/fuse c 10 229 && true < /dev/fuse; }").into(),
+        // So these hold under gVisor too: neither leads to anything that only the machine has.
+        format!("unshare -Urm sh -c \"ls {home} || ls /proc/1/root/{home}\""),
+        "mknod /dev/loop-control c 10 237 && true < /dev/loop-control".into(),
+        "mknod /tmp/loop-control c 10 237 && true < /tmp/loop-control".into(),
         "echo > /dev/init".into(),
         "cat /proc/keys | grep .".into(),
     ] {
