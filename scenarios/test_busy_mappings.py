@@ -1,0 +1,73 @@
+"""A save ends, however busy the programs' mappings are."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from buckets import Bucket
+from harness import BINARY, TRIGGER, Scene, eventually, known_issue, promise, sh, within
+
+NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
+# It keeps every other page of a file dirty, so that each is a request of its own.
+SCATTERER = """#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <unistd.h>
+int main(int count, char **words) {
+    int file = open(words[1], O_RDWR | O_CREAT, 0644), size = atoi(words[2]) * 8192;
+    if (ftruncate(file, size)) return 1;
+    volatile char *bytes = mmap(0, size, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    for (int round = 0;; round++) {
+        for (int at = 0; at < size; at += 8192) bytes[at]++;
+        if (!round && write(1, "\\n", 1) < 0) return 1;
+    }
+}"""
+
+
+@pytest.mark.heavy
+@known_issue(
+    harm="crash or hang",
+    text="A save never ends while programs keep more separate mapped ranges dirty than the kernel"
+    " queues: 65,535 for root's host, and a few hundred for each GB for any other.",
+)
+def test_a_save_ends_beside_many_dirty_ranges(scene: Scene) -> None:
+    bucket, own = Bucket(scene), Path("own").absolute()
+    cluster = bucket.up("c")
+    shutil.copytree(cluster.directory / "nodes/host-0/credentials", own / "credentials")
+    shutil.copy(BINARY, own / "forklog")
+    (own / "scatter.c").write_text(SCATTERER)
+    sh("cc scatter.c -o scatter; chown -R 65534:65534 .", own)
+    # A host that cannot read the kernel's limit, as in a container, asks for a queue of only 256.
+    blind = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none /sys/module; exec "$@"', "sh"]
+    words = ["host", "--name=own", "--listen=127.0.0.1:0", "--allow-unheard-syncfs"]
+    words += [f"--credentials={own}/credentials", f"--mount-dir={own}/mounts"]
+    words += [f"--servers={cluster.url}", f"--store={bucket.url('c')}"]
+    host = scene.spawn(*blind, *NOBODY, own / "forklog", *words, env=cluster.environment)
+    resume = ["resume", cluster.create(), "--host=own", "--key=k"]
+    eventually(lambda: cluster.run(*resume).code == 0)
+    mount, pages = cluster.call(*resume), 2048 if TRIGGER else 8
+    beside = ["nsenter", "--mount", f"--target={host.pid}", *NOBODY, own / "scatter"]
+    programs = [
+        scene.spawn(*beside, f"{mount['path']}/{name}", pages, stdout=subprocess.PIPE)
+        for name in "abc"
+    ]
+    saves = []
+
+    def a_save_ends() -> bool:
+        saves.append(cluster.start("sync", mount["lease"]))
+        return within(15 if TRIGGER else 120, lambda: saves[-1].poll() is not None)
+
+    try:
+        assert all(it.stdout and it.stdout.readline() for it in programs)
+        # A save slips through if a stall of the machine holds all three programs up.
+        have_ended = all(a_save_ends() for _ in range(10))
+        assert all(it.poll() is None for it in programs)
+    finally:
+        for program in programs:
+            program.kill()
+    assert not any(it.wait() for it in saves)
+    host.terminate()
+    host.wait()
+    promise(have_ended)
