@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, promise
+from harness import TRIGGER, Cluster, known_issue, promise
 from harness.labs import INSPECT, in_lab
 
 SERVICE = "services:\n default:\n  image: task\n  network_mode: none\n"
@@ -229,3 +229,24 @@ def test_a_disturbed_sample_has_no_score_without_the_clean_up(cluster: Cluster) 
                 return False
         answer = [str(score_of(work, it, sandbox_cleanup=False)) for it in (judge, forgive)]"""
     assert in_lab(cluster, INSPECT, SCORING, program) == ["1", "nan"]
+
+
+@known_issue(
+    harm="wrong answer",
+    text="An Inspect command's `timeout` kills the daemons that it started, which Docker leaves.",
+)
+def test_a_commands_timeout_spares_a_daemon_of_another_group(cluster: Cluster) -> None:
+    cluster.image("", "--name=task")
+    program = f"""
+        async def work(state):
+            daemon = "(setsid sh -c 'echo $$ > /tmp/pid; exec sleep 999' > /dev/null 2>&1 &)"
+            try:
+                await sandbox().exec(["sh", "-c", daemon + "; sleep 999" * {TRIGGER}], timeout=5)
+            except TimeoutError:
+                pass
+        async def judge(state):
+            return (await sandbox().exec(["sh", "-c", "sleep 1; kill -0 $(cat /tmp/pid)"])).success
+        answer = score_of(work, judge)"""
+    score = in_lab(cluster, INSPECT, SCORING, program)
+    assert score is not None
+    promise(score == 1)

@@ -107,3 +107,20 @@ def test_an_export_inherits_no_acl(cluster: Cluster) -> None:
     with cluster.client() as client:
         client.export(base, "shared/out")
     assert [os.listxattr(f"shared/out/{it}") for it in ("", "inner", "inner/file")] == [[]] * 3
+
+
+def test_a_get_of_damaged_data_is_corrupt(scene: Scene) -> None:
+    (cluster, proxy), mark = scene.up_behind_proxy(), os.urandom(64)
+    Path("data").write_bytes(os.urandom(4 << 20) + mark + os.urandom(4 << 20))
+    base = cluster.base(f"cp {scene.directory}/data .")
+
+    def damage(request: Request) -> Reply:
+        reply = request.forward()
+        if request.method == "GET":
+            reply.body = reply.body.replace(mark, bytes(len(mark)))
+        return reply
+
+    proxy.rule = damage
+    mount = cluster.resume(cluster.create(base))
+    with cluster.client() as client, pytest.raises(forklog.Corrupt):
+        client.read_file(mount.lease, "data")

@@ -10,7 +10,18 @@ from collections.abc import Callable
 import pytest
 
 import forklog
-from harness import TRIGGER, Cluster, Result, Scene, eventually, known_issue, promise, within
+from harness import (
+    TRIGGER,
+    Cluster,
+    Reply,
+    Request,
+    Result,
+    Scene,
+    eventually,
+    known_issue,
+    promise,
+    within,
+)
 from harness.processes import Marked
 
 
@@ -134,3 +145,31 @@ def test_a_diff_has_the_steps_before_a_roll_back(cluster: Cluster) -> None:
         forks[0].sync()
         paths = sorted(str(change.path) for change in client.diff(forks[0].session))
     promise(paths == ["one", "three", "two"], paths)
+
+
+@pytest.mark.parametrize("has_steps", [False, True])
+def test_a_repeated_roll_back_leaves_nothing_mounted(
+    scene: Scene, cluster: Cluster, has_steps: bool
+) -> None:
+    balancer, session = scene.proxy(cluster.url), cluster.create()
+
+    def lose_the_answer(request: Request) -> Reply:
+        reply = request.forward()
+        if request.path in ("/v1/resume", "/v1/spawn") and reply.status == 200:
+            reply.status, reply.body = 502, b""
+            lost.append(request.path)
+        return reply
+
+    lost: list[str] = []
+    with forklog.Client(balancer.url, token=cluster.admin_token, timeout=10) as client:
+        with client.spawn(session, 1) as children:
+            if has_steps:
+                children[0].write_file("step", "1")
+            checkpoint, passing = children[0].sync(), balancer.rule
+            balancer.rule = lose_the_answer
+            while not lost:
+                with pytest.raises(forklog.Unavailable):
+                    children.roll_back(0, checkpoint)
+            balancer.rule = passing
+            children.roll_back(0, checkpoint)
+        assert [it.holder for it in client.sessions()] == [None] * 3

@@ -331,7 +331,11 @@ def test_a_separate_verifier_scores_no_agent_that_was_cut_short(lab):
         harbor = pool.submit(run_harbor, lab, "cut", "--ek", "base=task:1")
         eventually(lambda: harbor.done() or waiting(lab, HOSTS))
         session = ask(lab, "next(client.sessions({'framework': 'harbor'})).session")
-        ask(lab, f"client.resume({session!r}, host='any', takeover=True).pause().position")
+        # Harbor deletes the session as soon as it is fenced, which may end the new lease too.
+        script = f"""import contextlib, forklog
+with forklog.Client() as client, contextlib.suppress(forklog.Fenced, forklog.NotFound):
+    client.resume({session!r}, host='any', takeover=True).pause()"""
+        lab.output_of(TOOLS / "python", "-c", script)
     assert_fenced(*harbor.result())
 
 

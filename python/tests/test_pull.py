@@ -365,3 +365,18 @@ def test_a_rate_limit_is_known_by_its_status(client, proxy, push):
     proxy.trouble = lambda path: next(turns, None) if "/manifests/" in path else None
     client.pull(reference)
     assert next(turns, None) is None
+
+
+def test_no_import_has_a_say_in_what_a_pull_gives(cluster, client, proxy, push, tmp_path):
+    reference = push("1", "a")
+    (layout,) = (it.parent for it in tmp_path.glob("*/index.json"))
+    client.import_image(layout)
+    for blob in layout.glob("blobs/sha256/*"):
+        with (
+            forklog.Client(cluster.url, token=cluster.token()) as other,
+            pytest.raises(forklog.Denied, match="are for pulls"),
+        ):
+            other.import_dir(tmp_path / "docker", key=f"pull sha256:{blob.name}")
+    proxy.reset()
+    client.pull(reference)
+    assert layers_sent(proxy) > 1

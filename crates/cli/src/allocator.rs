@@ -6,9 +6,10 @@ use std::ptr::null_mut;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// Its threads would be a large part of the cost of `enter`, and of a sandbox's init.
+/// Its threads would be a large part of the cost of `enter`, and of a sandbox's init. No budget
+/// counts what is freed and not yet given back, and the default 10 s of a storm doubled a node.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static SETTINGS: &[u8; 24] = b"background_thread:false\0";
+static SETTINGS: &[u8; 44] = b"background_thread:false,dirty_decay_ms:1000\0";
 
 /// Has the allocator give memory back while the process is idle too.
 pub fn start_background_threads() {

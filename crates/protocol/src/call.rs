@@ -27,13 +27,18 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     fn shard(&self) -> Option<ShardId> {
         self.families().first().map(|family| family.shard)
     }
+
+    /// The key of the import that it is a step of.
+    fn import_key(&self) -> Option<&str> {
+        None
+    }
 }
 
 /// Declares a [`Call`]: `call!(Trim => Trimmed, "trim", Json, Write, |c| [c.session.family]);`
 #[macro_export]
 macro_rules! call {
     ($call:ty => $reply:ty, $name:literal, $wire:ident, $access:ident
-        $(, |$this:ident| $families:expr)?) => {
+        $(, |$this:ident| $families:expr)? $(; import by $key:ident)?) => {
         impl $crate::Call for $call {
             type Reply = $reply;
             const NAME: &'static str = $name;
@@ -42,6 +47,9 @@ macro_rules! call {
             $(fn families(&self) -> Vec<forklog_core::FamilyId> {
                 let $this = self;
                 $families.into_iter().collect()
+            })?
+            $(fn import_key(&self) -> Option<&str> {
+                Some(&self.$key)
             })?
         }
     };

@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
+use crate::api::PULL_KEY_PREFIX;
 use crate::namespaces::confine;
 use crate::{Access, Call, Caller, FamilyToken, Wire, in_namespace, namespace};
 
@@ -89,6 +90,13 @@ impl Router {
                 Caller::Team { .. } if caller.has(C::ACCESS) => confine(&call, namespace)?,
                 _ if caller.may(C::ACCESS, &call.families()) => {}
                 _ => return Err(not_allowed(C::NAME)),
+            }
+            if caller != Caller::Admin
+                && call.import_key().is_some_and(|it| it.starts_with(PULL_KEY_PREFIX))
+            {
+                return Err(Error::denied(format!(
+                    "keys that start with {PULL_KEY_PREFIX:?} are for pulls"
+                )));
             }
             Ok(handler(call))
         });

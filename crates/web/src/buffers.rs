@@ -18,11 +18,14 @@ use forklog_protocol::api::{
     DiffFiles, Exec, Get, Graph, ListBases, ListFiles, ListSessions, Log, Put, ReadChunks,
     ReadFile, ReadOutput, ReadPack, RenewMany, WriteInput, WritePack,
 };
+use forklog_protocol::node::ToShim;
 use futures::{StreamExt, stream};
 
 use crate::turns::{Turn, Turns};
 
 const REPLY_BYTES_MAX: usize = 256 << 20;
+/// On a host, for files and commands' output that servers have yet to take.
+const SHIMS_REPLY_BYTES_MAX: usize = 64 << 20;
 /// What two imports have in flight when the store is slower than they are.
 const PACK_BYTES_MAX: usize = 512 << 20;
 /// A server holds some four copies of a request that it passes to a host. This is about a hundred
@@ -86,13 +89,27 @@ pub fn bound_buffers(calls: axum::Router) -> axum::Router {
     calls.layer(from_fn_with_state(buffers, count))
 }
 
+/// `calls` are the routes of a host's calls.
+pub fn bound_replies_of_shims(calls: axum::Router) -> axum::Router {
+    let count = async |State(replies): State<Turns>, request: Request, next: Next| {
+        let is_for_shim = name_of(&request) == ToShim::NAME;
+        let reply = next.run(request).await;
+        Ok::<_, Refusal>(if is_for_shim { hold_reply(&replies, reply).await? } else { reply })
+    };
+    calls.layer(from_fn_with_state(Turns::new(SHIMS_REPLY_BYTES_MAX, BYTES_PER_SECOND_MIN), count))
+}
+
+fn name_of(request: &Request) -> &str {
+    let versioned = request.uri().path().strip_prefix("/v").and_then(|it| it.split_once('/'));
+    versioned.map_or("", |(_, name)| name)
+}
+
 async fn count(
     State(buffers): State<Buffers>,
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    let versioned = request.uri().path().strip_prefix("/v").and_then(|it| it.split_once('/'));
-    let name = versioned.map_or("", |(_, name)| name);
+    let name = name_of(&request);
     let is_among = |starts: &[&str]| starts.iter().any(|start| name.starts_with(start));
     let [is_read, is_pack] = [READS.contains(&name), name == WritePack::NAME];
     let limit = if is_among(&BINARY) { MESSAGE_BYTES_MAX as u32 } else { JSON_BYTES_MAX };

@@ -13,7 +13,7 @@ mod turns;
 use forklog_net::Credentials;
 use forklog_tree::Chunks;
 
-pub use crate::buffers::bound_buffers;
+pub use crate::buffers::{bound_buffers, bound_replies_of_shims};
 pub use crate::pulls::Pulls;
 pub use crate::transfers::Transfers;
 

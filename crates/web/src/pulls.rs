@@ -1,4 +1,4 @@
-//! Makes bases of images in registries, with the caller's rights and no disk in between.
+//! Makes bases of images in registries, in the caller's namespace and with no disk in between.
 //!
 //! Every pull goes to the leader of the bases' shard, so its tables of work under way are enough for
 //! callers to share them. Nothing rests on that: a pull is an import whose key is the image's id,
@@ -101,7 +101,10 @@ impl Pulls {
             false => format!("pull {}", image.id()),
         };
         let usual = BeginImport { source: "pull".into(), name: None, from: None, key };
-        let key = if call.no_share { forklog_client::fresh_key() } else { usual.key.clone() };
+        let key = match call.no_share {
+            true => format!("{} {}", usual.key, forklog_client::fresh_key()),
+            false => usual.key.clone(),
+        };
         let begin = BeginImport { key, ..usual.clone() };
         // An image keeps its own owners, so any ids will do.
         let refresh_git_index = call.refresh_git_index.then_some(GitOwner { uid: 0, gid: 0 });
@@ -122,7 +125,7 @@ impl Pulls {
                 }
             }
         };
-        let client = transfers.client(Caller::Client, Some(namespace));
+        let client = transfers.client(Caller::Admin, Some(namespace));
         let base = client.import_with(begin, None, build).await?;
         let pulled = Pulled { base, digest: of.top.1.clone() };
         Ok(PulledImage { pulled, import: usual, asked_at: of.asked_at })

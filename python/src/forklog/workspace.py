@@ -12,11 +12,11 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Literal, Self, TypedDict, Unpack
 
 from . import _commands
-from ._config import StrPath, as_list, check_keywords, secret_paths
+from ._config import StrPath, as_list, check_keywords, key_or_fresh, secret_paths
 from ._exec import AsyncProcess, ExecOptions, StartOptions
 from ._files import Owner
 from ._output import OUTPUT_BYTES_MAX, CompletedCommand
-from .errors import ForklogError, Invalid, NotFound, Trimmed
+from .errors import ForklogError, Invalid, NotFound, Trimmed, Unavailable
 from .models import Point, Resumed
 
 if TYPE_CHECKING:
@@ -225,6 +225,8 @@ class AsyncWorkspaces(_Pausing):
         self._abandoned: list[AsyncWorkspace] = []
         # Where each checkpoint's files are in the session that last carried on from it.
         self._copies: dict[Point, Point] = {}
+        # The key of each `roll_back` whose outcome is unknown, so that a repeat finds its mount.
+        self._keys: dict[tuple[str, Point, str | None], str] = {}
 
     def __len__(self) -> int:
         return len(self._children)
@@ -241,7 +243,8 @@ class AsyncWorkspaces(_Pausing):
         """Replaces a preempted child with a new session at `checkpoint`, as its `sync` returned it.
 
         The new session starts where the child did, so its `diff` has the earlier steps too. The
-        child's old session is left for the caller to delete.
+        child's old session is left for the caller to delete. After `Unavailable`, make the same
+        call again.
         """
         lost = self._children[index]
         try:
@@ -258,9 +261,25 @@ class AsyncWorkspaces(_Pausing):
     async def _carry_on(
         self, lost: AsyncWorkspace, checkpoint: Point, host: str | None
     ) -> AsyncWorkspace:
-        if session := await self._replay(checkpoint):
+        request = (lost.lease, checkpoint, host)
+        key = key_or_fresh(self._keys.pop(request, None))
+        try:
+            return await self._mount_copy(lost, checkpoint, host, key)
+        except (Unavailable, asyncio.CancelledError):
+            self._keys[request] = key
+            raise
+
+    async def _mount_copy(
+        self, lost: AsyncWorkspace, checkpoint: Point, host: str | None, key: str
+    ) -> AsyncWorkspace:
+        if session := await self._replay(checkpoint, key):
             return await self._client.resume(
-                session, host=host or "any", owner=lost.owner, fsync=lost.fsync, ttl=lost.ttl
+                session,
+                host=host or "any",
+                owner=lost.owner,
+                fsync=lost.fsync,
+                ttl=lost.ttl,
+                key=f"{key}/resume",
             )
         (fork,) = await self._client.spawn(
             checkpoint,
@@ -270,11 +289,12 @@ class AsyncWorkspaces(_Pausing):
             fsync=lost.fsync,
             ttl=lost.ttl,
             labels=self._labels,
+            key=key,
             **self._limits,
         )
         return fork
 
-    async def _replay(self, checkpoint: Point) -> str | None:
+    async def _replay(self, checkpoint: Point, key: str) -> str | None:
         """Forks a child's start and fast-forwards that to `checkpoint`, if there are steps between.
 
         A fast-forward keeps every time and inode number, so the files are those of a plain fork.
@@ -286,21 +306,22 @@ class AsyncWorkspaces(_Pausing):
             return None
         start = Point(session=checkpoint.session, position=parent.position)
         try:
-            return await self._fast_forward(start, checkpoint)
+            return await self._fast_forward(start, checkpoint, f"{key}/start")
         except Trimmed:
             pass
         # The session that the child was forked from may still have the files of its start.
         with contextlib.suppress(NotFound, Trimmed):
-            session = await self._fast_forward(self.parent, checkpoint)
+            session = await self._fast_forward(self.parent, checkpoint, f"{key}/parent")
             if await anext(self._client.diff(session, since=checkpoint), None) is None:
                 return session
             await self._client.delete(session)
         message = f"the start of {checkpoint.session} is gone, so its diff would lack steps"
         raise Trimmed(message, f"`spawn` {checkpoint} instead")
 
-    async def _fast_forward(self, start: Point, checkpoint: Point) -> str:
-        (session,) = (await self._client.fork(start, labels=self._labels, **self._limits)).children
-        if not (await self._client.merge(checkpoint, session)).applied:
+    async def _fast_forward(self, start: Point, checkpoint: Point, key: str) -> str:
+        forked = await self._client.fork(start, labels=self._labels, key=key, **self._limits)
+        (session,) = forked.children
+        if not (await self._client.merge(checkpoint, session, key=f"{key}/merge")).applied:
             raise Invalid(f"{checkpoint} conflicts with its own start", "`spawn` it instead")
         return session
 

@@ -249,6 +249,7 @@ impl HostArgs {
         cache.serve(&mut router);
         same_store.register(&mut router);
         let routes = same_store.guard(forklog_net::routes(router.into(), &credentials, &throttle));
+        let routes = forklog_web::bound_replies_of_shims(routes);
         let vitals = Arc::new(HostVitals { host: host.clone(), cache, containers });
         tokio::spawn(listener.serve(monitored(routes, vitals, metrics, credentials)));
         signals.unless_stopped(upgrade.serve(&host, &servers, socket.as_fd(), patience)).await;

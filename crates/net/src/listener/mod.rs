@@ -34,6 +34,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Frees the connections of machines that vanished without closing them.
 const IDLE_PING_INTERVAL: Duration = Duration::from_secs(60);
 const CALLS_PER_CONNECTION_MAX: u32 = 16_384;
+/// A connection keeps its buffer for as long as it is open, and no budget counts that. The library's
+/// 408 KiB would be most of a server's memory with a few thousand. It also bounds a request's head.
+const HTTP1_BUFFER_BYTES: usize = 32 << 10;
 /// Room for every host of the largest cluster, and for its clients.
 const CONNECTIONS_MAX: u64 = 100_000;
 /// How often a node that is out of connections closes the idle ones.
@@ -196,6 +199,7 @@ async fn converse(
     full: &Notify,
 ) {
     let mut http = auto::Builder::new(TokioExecutor::new());
+    http.http1().max_buf_size(HTTP1_BUFFER_BYTES);
     http.http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(IDLE_PING_INTERVAL)

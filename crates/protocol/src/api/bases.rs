@@ -12,6 +12,9 @@ use crate::call;
 /// The shard that has every base, so that a name can be taken or moved in one commit.
 pub const BASES_SHARD: ShardId = ShardId(0);
 
+/// It starts the key of a pull's import, which anyone could guess. Only a server may use such a key.
+pub const PULL_KEY_PREFIX: &str = "pull sha256:";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginImport {
     /// What the caller is importing, as typed. It only tells one request from another.
@@ -21,7 +24,7 @@ pub struct BeginImport {
     pub from: Option<String>,
     pub key: String,
 }
-call!(BeginImport => ImportBegun, "import/begin", Binary, Write);
+call!(BeginImport => ImportBegun, "import/begin", Binary, Write; import by key);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ImportBegun {
@@ -38,7 +41,7 @@ pub struct WritePack {
     pub bytes: Bytes,
     pub key: String,
 }
-call!(WritePack => (), "import/write", Binary, Write, |c| [c.pack.upload.family]);
+call!(WritePack => (), "import/write", Binary, Write, |c| [c.pack.upload.family]; import by key);
 
 /// Shows that an import is still at work. One that is silent for a minute is given up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,7 +49,7 @@ pub struct TouchImport {
     pub upload: UploadId,
     pub key: String,
 }
-call!(TouchImport => (), "import/touch", Binary, Write, |c| [c.upload.family]);
+call!(TouchImport => (), "import/touch", Binary, Write, |c| [c.upload.family]; import by key);
 
 /// Bounds the hints of one base, and the reads of one search.
 pub const DIGESTS_MAX: usize = 1024;
@@ -59,7 +62,7 @@ pub struct ShareImport {
     pub digests: Vec<[u8; 32]>,
     pub bases_max: u32,
 }
-call!(ShareImport => Vec<ChunkRef>, "import/share", Binary, Write, |c| [c.upload.family]);
+call!(ShareImport => Vec<ChunkRef>, "import/share", Binary, Write, |c| [c.upload.family]; import by key);
 
 /// Lets later imports find a base by digests of its layers and its data.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,7 +72,7 @@ pub struct IndexImport {
     pub key: String,
     pub digests: Vec<[u8; 32]>,
 }
-call!(IndexImport => (), "import/index", Binary, Write, |c| [c.base.0]);
+call!(IndexImport => (), "import/index", Binary, Write, |c| [c.base.0]; import by key);
 
 /// Reads stored bytes, for a client that has no keys to the store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,7 +89,7 @@ pub struct FinishImport {
     pub root: ChunkRef,
     pub key: String,
 }
-call!(FinishImport => Imported, "import/finish", Binary, Write, |c| [c.upload.family]);
+call!(FinishImport => Imported, "import/finish", Binary, Write, |c| [c.upload.family]; import by key);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Imported {

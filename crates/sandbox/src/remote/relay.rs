@@ -20,7 +20,7 @@ use rustix::process::geteuid;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::process::Command;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::timeout;
 
 use super::bundle::COVERED_PATHS;
@@ -31,6 +31,10 @@ use super::runtime::{Runtime, no_runtime};
 use super::{WAIT_MAX, shim};
 use crate::registry::{address, greeted};
 use crate::{LeaseMount, clock};
+
+const SMALL_REPLY_BYTES: u64 = 16 << 10;
+/// A reply is counted only once it is whole, so few are read at once.
+static LARGE_REPLIES: Semaphore = Semaphore::const_new(16);
 
 pub struct Relay {
     host: Host,
@@ -234,7 +238,13 @@ pub async fn ask_running_shim(
     };
     socket.write_all(&body).await?;
     socket.shutdown().await?;
-    socket.read_to_end(&mut reply).await?;
+    // Most replies are small, and need no turn.
+    if (&mut socket).take(SMALL_REPLY_BYTES).read_to_end(&mut reply).await? as u64
+        == SMALL_REPLY_BYTES
+    {
+        let _turn = LARGE_REPLIES.acquire().await.expect("it is never closed");
+        timeout(WAIT_MAX, socket.read_to_end(&mut reply)).await??;
+    }
     postcard::from_bytes(&reply).map_err(io::Error::other)
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_core::{FamilyId, Result, ShardId};
 use forklog_gc::Effort;
 use forklog_protocol::api::{BASES_SHARD, Collected, Gc};
-use forklog_protocol::call;
+use forklog_protocol::{call, while_wanted};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -47,7 +47,7 @@ pub fn register(routes: &mut Routes) {
 
 /// One leader runs every copy of the call, in turn, so that the first to answer has freed it all.
 async fn gc(led: Arc<ShardLeader>, Gc {}: Gc) -> Result<Collected> {
-    let _alone = led.passes.acquire(WHOLE_CLUSTER).await?;
+    let _alone = while_wanted(led.passes.acquire(WHOLE_CLUSTER)).await?;
     let mut total = Collected::default();
     let mut swept = Ok(());
     for _ in 0..ROUNDS_MAX {

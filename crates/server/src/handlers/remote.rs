@@ -29,7 +29,7 @@ pub fn register(routes: &mut Routes) {
         exec,
     );
     routes.on_leader_marking(|_, it: &Attempted<Put>| Ok(it.call.lease.session.shard()), mark, put);
-    routes.on_leader(|led, call: ReadOutput| pass_on(led, call.lease, call));
+    routes.on_leader(read_output);
     routes.on_leader(|led, call: WriteInput| pass_on(led, call.lease, call));
     routes.on_leader(|led, call: ControlCommand| pass_on(led, call.lease, call));
     routes.on_leader(|led, call: KillCommand| pass_on(led, call.lease, call));
@@ -42,6 +42,7 @@ async fn exec(led: Arc<ShardLeader>, copy: Attempted<Exec>) -> Result<ExecProgre
         // With an image the call names no family, so nothing has checked this yet.
         namespace()?.check(lease.session.family)?;
     }
+    let _reader = led.node.host_links.replies.count_reader(*lease, key)?;
     // The host is asked first, since a container outlives the base that it was made from.
     let answer = match (pass_on_with(&led, *lease, &copy, None).await, image) {
         (Err(error), Some(name)) if error.kind == ErrorKind::NotFound => {
@@ -51,6 +52,11 @@ async fn exec(led: Arc<ShardLeader>, copy: Attempted<Exec>) -> Result<ExecProgre
         (answer, _) => answer,
     };
     make_final(&led, (*lease, key), &copy, answer, RefuseExec).await
+}
+
+async fn read_output(led: Arc<ShardLeader>, call: ReadOutput) -> Result<ExecProgress> {
+    let _reader = led.node.host_links.replies.count_reader(call.lease, &call.key)?;
+    pass_on_with(&led, call.lease, &call, None).await
 }
 
 async fn put(led: Arc<ShardLeader>, copy: Attempted<Put>) -> Result<Done> {

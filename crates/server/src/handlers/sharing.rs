@@ -1,4 +1,7 @@
 //! Lets an import use the data of the bases that hints lead to.
+//!
+//! An import takes a base's word for what its layers hold, and a client can say anything. So a pull
+//! follows only marked hints, which only other pulls can leave.
 
 use std::sync::Arc;
 
@@ -6,7 +9,7 @@ use forklog_core::{BaseId, ChunkRef, Error, Result, UploadId};
 use forklog_ledger::bases::{self, Base};
 use forklog_ledger::pins::{self, Use};
 use forklog_ledger::{Reader, Writer, contents, finish};
-use forklog_protocol::api::{DIGESTS_MAX, IndexImport, ShareImport};
+use forklog_protocol::api::{DIGESTS_MAX, IndexImport, PULL_KEY_PREFIX, ShareImport};
 use futures::future::try_join_all;
 
 use super::imports::own_import;
@@ -14,6 +17,8 @@ use crate::{Routes, ShardLeader};
 
 /// The import, and then the server that checks it, reads the whole tree of each.
 const SHARED_BASES_MAX: usize = 16;
+/// It takes the place of the start of a digest.
+const PULLED_MARK: &[u8] = b"\0pulled\0";
 
 pub fn register(routes: &mut Routes) {
     routes.on_leader(share_import).on_leader(index_import);
@@ -21,10 +26,13 @@ pub fn register(routes: &mut Routes) {
 
 /// Finding nothing needs no commit, since the import then only stores more.
 async fn share_import(led: Arc<ShardLeader>, call: ShareImport) -> Result<Vec<ChunkRef>> {
-    let ShareImport { upload, key, digests, bases_max } = call;
+    let ShareImport { upload, key, mut digests, bases_max } = call;
     check_count(&digests)?;
     if let Err(refusal) = own_import(&led, upload, &key).await {
         return led.confirmed(Err(refusal)).await;
+    }
+    if key.starts_with(PULL_KEY_PREFIX) {
+        digests = digests.into_iter().map(marked).collect();
     }
     let room =
         SHARED_BASES_MAX.saturating_sub(pins::owners(&led.shard, upload.family).await?.len());
@@ -51,9 +59,13 @@ async fn pin(led: &ShardLeader, id: BaseId, upload: UploadId) -> Result<Option<C
 
 async fn index_import(
     led: Arc<ShardLeader>,
-    IndexImport { base, key, digests }: IndexImport,
+    IndexImport { base, key, mut digests }: IndexImport,
 ) -> Result<()> {
     check_count(&digests)?;
+    digests.retain(|digest| !digest.starts_with(PULLED_MARK));
+    if key.starts_with(PULL_KEY_PREFIX) {
+        digests.extend(digests.clone().into_iter().map(marked));
+    }
     let mut txn = led.begin(base.0).await?;
     let outcome = match txn.row::<Base>(base).await? {
         Some(found) if found.import.keyed.has_key(base.0.namespace(), &key) => {
@@ -62,6 +74,11 @@ async fn index_import(
         _ => Err(Error::not_found(format!("no base {base} was imported with that key"))),
     };
     finish(txn, outcome).await
+}
+
+fn marked(mut digest: contents::Digest) -> contents::Digest {
+    digest[..PULLED_MARK.len()].copy_from_slice(PULLED_MARK);
+    digest
 }
 
 fn check_count(digests: &[contents::Digest]) -> Result<()> {

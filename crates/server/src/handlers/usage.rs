@@ -19,12 +19,15 @@ use forklog_protocol::api::{BASES_SHARD, DiskUsage, Labels, Usage, UsageGroup};
 use forklog_protocol::{call, namespace, while_wanted};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 use crate::{Node, Routes, ShardLeader};
 
 const GROUPS_MAX: usize = 1000;
 /// A group may span shards, so each reports more than are listed in the end.
 const GROUPS_PER_SHARD_MAX: usize = 16 * GROUPS_MAX;
+/// The work that one starts on its shards takes memory even while it waits for the budget.
+const CALLS_AT_ONCE: usize = 8;
 const SHARDS_AT_ONCE: usize = 8;
 const PAGE_SESSIONS: usize = 1024;
 const FIRST_RESERVATION_BYTES: u64 = 8 << 20;
@@ -43,10 +46,18 @@ struct ShardUsage(ShardId, Namespace, By);
 call!(ShardUsage => Usage, "server/usage", Binary, Admin);
 
 pub fn register(routes: &mut Routes) {
-    routes.on_any(usage).on_leader_of(|_, call: &ShardUsage| Ok(call.0), shard_usage);
+    let turns = Arc::new(Semaphore::new(CALLS_AT_ONCE));
+    routes.on_any(move |node, call| usage(node, turns.clone(), call));
+    routes.on_leader_of(|_, call: &ShardUsage| Ok(call.0), shard_usage);
 }
 
-async fn usage(node: Arc<Node>, DiskUsage { by }: DiskUsage) -> Result<Usage> {
+async fn usage(
+    node: Arc<Node>,
+    turns: Arc<Semaphore>,
+    DiskUsage { by }: DiskUsage,
+) -> Result<Usage> {
+    let _turn =
+        while_wanted(async { Ok(turns.acquire().await.expect("it is never closed")) }).await?;
     let by = match by.as_deref() {
         None | Some("base") => By::Base,
         Some("family") => By::Family,

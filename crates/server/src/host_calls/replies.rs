@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use forklog_core::{Error, Result};
+use forklog_core::{Error, LeaseId, Result};
 use forklog_protocol::Address;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -13,6 +13,8 @@ const SHARED_TURNS: usize = 64;
 const SHARED_TURNS_OF_HOST: usize = 32;
 /// A call that waits for output can hold no turn, so its reply is counted as it comes.
 const OUTPUT_BYTES_MAX: usize = 64 << 20;
+/// A shim makes a copy of a command's output for each.
+const READERS_OF_COMMAND_MAX: usize = 32;
 /// A reply that is no larger is bounded by the number of calls.
 const SMALL_REPLY_BYTES: usize = 4 << 10;
 
@@ -20,6 +22,21 @@ pub struct Replies {
     shared: Arc<Semaphore>,
     by_host: Mutex<BTreeMap<Address, Weak<HostTurns>>>,
     output: Arc<Semaphore>,
+    readers: Mutex<BTreeMap<(LeaseId, String), usize>>,
+}
+
+/// Counts among those who wait for a command's output, until it is dropped.
+pub struct Reader<'a>(&'a Replies, (LeaseId, String));
+
+impl Drop for Reader<'_> {
+    fn drop(&mut self) {
+        let readers = &mut *self.0.readers.lock();
+        let count = readers.get_mut(&self.1).expect("it was counted");
+        *count -= 1;
+        if *count == 0 {
+            readers.remove(&self.1);
+        }
+    }
 }
 
 struct HostTurns {
@@ -38,7 +55,7 @@ pub struct Held {
 impl Default for Replies {
     fn default() -> Self {
         let [shared, output] = [SHARED_TURNS, OUTPUT_BYTES_MAX].map(semaphore);
-        Self { shared, by_host: Mutex::default(), output }
+        Self { shared, by_host: Mutex::default(), output, readers: Mutex::default() }
     }
 }
 
@@ -54,6 +71,16 @@ impl Replies {
             shared = async { vec![take(&host.share).await, take(&self.shared).await] } => shared,
         };
         Held { _permits: permits, _host: Some(host) }
+    }
+
+    pub fn count_reader(&self, lease: LeaseId, key: &str) -> Result<Reader<'_>> {
+        let (command, readers) = ((lease, key.to_owned()), &mut *self.readers.lock());
+        let count = readers.entry(command.clone()).or_default();
+        if *count == READERS_OF_COMMAND_MAX {
+            return Err(Error::unavailable("too many calls wait for the output of one command"));
+        }
+        *count += 1;
+        Ok(Reader(self, command))
     }
 
     /// The host keeps a command's output until a later call says that it has arrived.

@@ -210,3 +210,24 @@ async fn a_base_that_a_hint_led_to_is_kept_for_as_long_as_the_import_needs_it() 
         assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_pull_finds_only_bases_that_were_pulled() {
+    let rig = Rig::start().await;
+    let begin = |key: &str| BeginImport { key: key.into(), ..rig.begin_import(None, None) };
+    let (layer, mut forged) = ([7; 32], [7; 32]);
+    forged[..8].copy_from_slice(b"\0pulled\0");
+    let mut roots = Vec::new();
+    for (key, size) in [("pull sha256:1", 1), ("client", 2)] {
+        let finish = rig.upload_base(begin(key), &[("file", size)]).await;
+        roots.push(finish.root);
+        let base = rig.ok(finish).await.base;
+        rig.ok(IndexImport { base, key: key.into(), digests: vec![layer, forged] }).await;
+    }
+    // The newest base that has a digest is the one that is chosen.
+    for (key, root) in ["pull sha256:2", "another client"].into_iter().zip(roots) {
+        let upload = rig.upload_base(begin(key), &[]).await.upload;
+        let search = ShareImport { upload, key: key.into(), digests: vec![layer], bases_max: 4 };
+        assert_eq!(rig.ok(search).await, [root]);
+    }
+}

@@ -11,7 +11,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use blake3::{Hash, hash};
 use forklog_core::{Error, Result};
@@ -22,6 +22,7 @@ use tokio::sync::Semaphore;
 
 use super::paths::{LastLink, Paths};
 use super::{blocking, refusal};
+use crate::mount::check_undamaged;
 
 const PIECE_BYTES: u64 = PIECE_BYTES_MAX as u64;
 /// Twice the calls that a Python client makes at once. The one that was used least recently goes.
@@ -70,7 +71,7 @@ impl Gets {
     pub async fn get(self: Arc<Self>, call: Get) -> Result<Got> {
         let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
         blocking(move || {
-            let _turn = turn;
+            let (_turn, started) = (turn, Instant::now());
             let got = match &call.version {
                 Some(version) => self.next_piece(version, call.offset),
                 None => self.first_piece(&call.path.bytes()?, call.offset),
@@ -78,6 +79,13 @@ impl Gets {
             got.map_err(|cause| match is_change(&cause) {
                 true => Error::invalid(format!("{} changed while it was read", call.path))
                     .with_hint("get it again once its writer is done, or `cat` a saved position"),
+                false
+                    if cause.raw_os_error() == Some(libc::EIO)
+                        && check_undamaged(&self.paths.workspace, started).is_err() =>
+                {
+                    Error::corrupt(format!("cannot read {}: its stored data is damaged", call.path))
+                        .with_hint("`forklog check` finds the damage")
+                }
                 false if self.is_link_or_special(&call.path) => {
                     refusal("read", &call.path, &cause).with_hint(NO_DIRECTORY)
                 }
