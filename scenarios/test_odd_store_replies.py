@@ -4,7 +4,7 @@ import hashlib
 import os
 import re
 
-from harness import TRIGGER, Reply, Request, Scene, eventually, known_issue, promise, within
+from harness import TRIGGER, Reply, Request, Scene, eventually, promise, within
 from harness.loads import is_alive
 
 
@@ -29,11 +29,6 @@ def test_a_bulk_deletes_error_may_name_no_key(scene: Scene) -> None:
     promise(is_alive(cluster, "server-0") and not has_panicked)
 
 
-@known_issue(
-    harm="loss",
-    text="A store that does not check a body against its signature, such as SeaweedFS, is accepted,"
-    " and then keeps a save that was damaged on its way.",
-)
 def test_a_store_that_keeps_damaged_bodies_loses_no_save(scene: Scene) -> None:
     store, kept, mark = scene.store(), {}, os.urandom(64)
     proxy = scene.proxy(store.url)

@@ -28,6 +28,8 @@ pub use outages::{Outages, Service};
 pub use packs::{ChunkHash, ChunkRef, Freshness, Packs};
 pub use rereads::Rereads;
 pub use state::{Change, Edits, Snapshot};
-pub use store::{Condition, Listed, Object, PutOutcome, Store, TRIAL_PREFIX, Version};
+pub use store::{
+    Condition, DAMAGE_TRIAL_SUFFIX, Listed, Object, PutOutcome, Store, TRIAL_PREFIX, Version,
+};
 pub use store_packs::{StorePacks, overdue_after, thin_key};
 pub use work::{Reservation, WorkBudget, offload};

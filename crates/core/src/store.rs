@@ -10,6 +10,9 @@ use crate::Result;
 /// A starting server tries its store on keys under this. A store refuses to write one if it would
 /// then expire by a rule of the bucket, as the cluster's other objects would.
 pub const TRIAL_PREFIX: &str = "cluster/checks/";
+/// A trial write to a key that ends so is first sent with a damaged body, and is `Invalid` if the
+/// store takes that.
+pub const DAMAGE_TRIAL_SUFFIX: &str = "-damaged";
 
 /// An object's entity tag.
 #[derive(Clone, Debug, PartialEq, Eq)]

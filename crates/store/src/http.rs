@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use forklog_core::flow::Progress;
-use forklog_core::{Error, Result, TRIAL_PREFIX};
+use forklog_core::{DAMAGE_TRIAL_SUFFIX, Error, Result, TRIAL_PREFIX};
 use futures::{TryStreamExt, stream};
 use http_body_util::BodyExt;
 use object_store::ClientOptions;
@@ -30,6 +30,9 @@ const PIECE_BYTES: usize = 128 << 10;
 
 /// The code of a [`Refusal`] that stands for a trial write which the store says that it will expire.
 pub const WOULD_EXPIRE: &str = "with an expiry date";
+
+/// The code of one that stands for a damaged trial write which the store took.
+pub const KEEPS_DAMAGE: &str = "for a body that was damaged on purpose";
 
 #[derive(Debug, thiserror::Error)]
 #[error("status {status} {code}")]
@@ -127,6 +130,19 @@ impl HttpService for Http {
             request.method() == reqwest::Method::PUT && request.uri().path().contains(TRIAL_PREFIX);
         let is_delete = request.uri().query().is_some_and(|query| query.starts_with("delete"));
         let is_stale = |kind| matches!(kind, HttpErrorKind::Request | HttpErrorKind::Interrupted);
+        if is_trial && request.uri().path().ends_with(DAMAGE_TRIAL_SUFFIX) {
+            let damaged = request.clone().map(|body| vec![0; body.content_length()].into());
+            let response = self.send(damaged).await?;
+            let status = response.status().as_u16();
+            if response.status().is_success() {
+                let refusal = Refusal { status, code: KEEPS_DAMAGE.into() };
+                return Err(HttpError::new(HttpErrorKind::Unknown, refusal));
+            }
+            // Any other failure says nothing of whether the store looked at the body.
+            if status != 400 {
+                return Err(refusal_in(response).await);
+            }
+        }
         let response = match (self.send(request).await, again) {
             (Err(error), Some(again)) if is_stale(error.kind()) => self.send(again).await?,
             (outcome, _) => outcome?,
@@ -136,16 +152,22 @@ impl HttpService for Http {
             return Err(HttpError::new(HttpErrorKind::Unknown, refusal));
         }
         match response.status().is_success() {
-            true if is_listing => return whole_page(response).await,
-            true if is_delete => return whole_delete(response).await,
-            true => return Ok(response),
-            false => {}
+            true if is_listing => whole_page(response).await,
+            true if is_delete => whole_delete(response).await,
+            true => Ok(response),
+            false => Err(refusal_in(response).await),
         }
-        let status = response.status().as_u16();
-        let body = response.into_body().bytes().await?;
-        let body = String::from_utf8_lossy(&body);
-        let code = element(&body, "Code").to_owned();
-        Err(HttpError::new(HttpErrorKind::Unknown, Refusal { status, code }))
+    }
+}
+
+async fn refusal_in(response: HttpResponse) -> HttpError {
+    let status = response.status().as_u16();
+    match response.into_body().bytes().await {
+        Ok(body) => {
+            let code = element(&String::from_utf8_lossy(&body), "Code").to_owned();
+            HttpError::new(HttpErrorKind::Unknown, Refusal { status, code })
+        }
+        Err(error) => error,
     }
 }
 

@@ -6,17 +6,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use forklog_core::flow::Progress;
 use forklog_core::{Condition, Error, Listed, Object, PutOutcome, Result, Store, Version};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3;
+use md5::{Digest, Md5};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion};
+use object_store::{ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion};
 use parking_lot::Mutex;
 
-use crate::http::{Http, Refusal, WOULD_EXPIRE, causes};
+use crate::http::{Http, KEEPS_DAMAGE, Refusal, WOULD_EXPIRE, causes};
 use crate::{Location, StoreArgs, identity};
 
 /// Fifty times the p99 of a small request.
@@ -40,6 +42,8 @@ const DENIAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct S3Store {
     client: AmazonS3,
+    /// Makes more clients with the same connections and keys.
+    builder: AmazonS3Builder,
     location: Location,
     denial_logged: Mutex<Option<Instant>>,
     /// What the uploads in flight may have in buffers.
@@ -50,7 +54,7 @@ impl S3Store {
     pub fn new(location: Location, args: &StoreArgs) -> Result<Self> {
         let region = args.region()?;
         let bucket = location.bucket_url(region, args.store_virtual_hosted)?;
-        let client = identity::builder(args, |name| std::env::var(name).ok())?
+        let builder = identity::builder(args, |name| std::env::var(name).ok())?
             .with_region(region)
             .with_bucket_name(&location.bucket)
             // With this setting the library takes the endpoint for the bucket's whole URL.
@@ -61,11 +65,29 @@ impl S3Store {
             // A retried create would find its own first copy, and report that it had lost.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             // The signature then covers the body's SHA-256, so the store refuses a damaged body.
-            .with_unsigned_payload(false)
-            .build()
-            .map_err(|error| Error::invalid(format!("cannot use the store: {error}")))?;
+            .with_unsigned_payload(false);
+        let client = build(builder.clone())?;
+        let builder = builder.with_credentials(client.credentials().clone());
         tracing::info!(%bucket, prefix = location.prefix, "using the store");
-        Ok(Self { client, location, denial_logged: Mutex::default(), buffered_bytes: 0.into() })
+        Ok(Self {
+            client,
+            builder,
+            location,
+            denial_logged: Mutex::default(),
+            buffered_bytes: 0.into(),
+        })
+    }
+
+    /// A client that signs and sends the MD5 of this body, which is all that SeaweedFS checks. The
+    /// library takes headers only for a whole client. S3 Express does not support this one.
+    fn client_for(&self, body: &[u8]) -> Result<AmazonS3> {
+        if self.location.express_zone().is_some() {
+            return Ok(self.client.clone());
+        }
+        let digest = BASE64_STANDARD.encode(Md5::digest(body)).parse().expect("base64 is ASCII");
+        let headers = [(http::HeaderName::from_static("content-md5"), digest)];
+        let options = ClientOptions::new().with_default_headers(headers.into_iter().collect());
+        build(self.builder.clone().with_client_options(options))
     }
 
     fn path(&self, key: &str) -> Result<Path> {
@@ -157,6 +179,10 @@ impl S3Store {
             Some((_, WOULD_EXPIRE)) => Error::invalid(message).with_hint(
                 "a lifecycle rule would delete the cluster's data; keep it off this prefix",
             ),
+            Some((_, KEEPS_DAMAGE)) => Error::invalid(message).with_hint(
+                "this store would keep a save that was damaged on its way; use one that checks a \
+                 body against its signature or its Content-MD5",
+            ),
             // A machine that wakes from a pause has an old clock, but only for a moment.
             Some((_, "RequestTimeTooSkewed")) => {
                 Error::unavailable(message).with_hint("check this machine's clock")
@@ -216,7 +242,8 @@ impl Store for S3Store {
         // Connections share a link equally, so a small upload does not wait for large ones to end.
         let buffered = own + earlier.min(own * UPLOADS_SHARING_MAX);
         let limit = TIMEOUT + Duration::from_secs_f64(buffered as f64 / SLOWEST_BYTES_PER_SECOND);
-        match bounded(limit, self.client.put_opts(&path, bytes.into(), mode.into())).await? {
+        let client = self.client_for(&bytes)?;
+        match bounded(limit, client.put_opts(&path, bytes.into(), mode.into())).await? {
             Ok(stored) => Ok(PutOutcome::Stored(version(stored.e_tag)?)),
             Err(error) => match Refusal::behind(&error).map(|no| (no.status, no.code.as_str())) {
                 Some((304 | 409 | 412, _) | (404, "NoSuchKey")) if is_conditional => {
@@ -261,6 +288,10 @@ impl Store for S3Store {
         }
         Ok(())
     }
+}
+
+fn build(builder: AmazonS3Builder) -> Result<AmazonS3> {
+    builder.build().map_err(|error| Error::invalid(format!("cannot use the store: {error}")))
 }
 
 /// The time starts afresh whenever the connection takes more of the request's body.

@@ -14,8 +14,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::retry::{hedge, retry};
-use forklog_core::{Condition, Env, Error, PutOutcome, Result, Store, TRIAL_PREFIX, Version};
-use futures::future::{join, try_join3, try_join4};
+use forklog_core::{
+    Condition, DAMAGE_TRIAL_SUFFIX, Env, Error, PutOutcome, Result, Store, TRIAL_PREFIX, Version,
+};
+use futures::future::{join, try_join4};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -37,14 +39,15 @@ const CLEANUP_TIMEOUT: Duration = Duration::from_secs(1);
 const RIVALS: [&[u8]; 2] = [b"left", b"right"];
 const ORIGINAL: &[u8] = b"0123456789";
 
-/// Tries conditional writes, ranges, listings and deletes, on keys of its own.
+/// Tries conditional writes, ranges, listings, deletes and a damaged body, on keys of its own.
 pub async fn require_sound_store(store: &dyn Store, env: &Env) -> Result<()> {
     let prefix = format!("{TRIAL_PREFIX}{:016x}/", env.random());
     let check = Check { store, prefix, keys: Mutex::default() };
-    let outcome = try_join3(
+    let outcome = try_join4(
         repeat(CREATE_RACES, || check.race_creates()),
         repeat(SWAP_RACES, || hedge(START_TIMEOUT, HEDGE_AFTER, || check.race_swaps())),
         hedge(START_TIMEOUT, HEDGE_AFTER, || check.read_list_and_delete()),
+        hedge(START_TIMEOUT, HEDGE_AFTER, || check.damage_a_write()),
     )
     .await;
     // At worst a few hundred bytes are left behind.
@@ -67,8 +70,12 @@ struct Check<'a> {
 
 impl Check<'_> {
     fn fresh_key(&self) -> String {
+        self.fresh_key_with("")
+    }
+
+    fn fresh_key_with(&self, suffix: &str) -> String {
         let mut keys = self.keys.lock();
-        let key = format!("{}{}", self.prefix, keys.len());
+        let key = format!("{}{}{suffix}", self.prefix, keys.len());
         keys.push(key.clone());
         key
     }
@@ -94,6 +101,10 @@ impl Check<'_> {
         let version = self.create(&key).await?;
         let outcomes = self.race(&key, Condition::Matches(version), true).await;
         self.judge(&key, outcomes).await
+    }
+
+    async fn damage_a_write(&self) -> Result<()> {
+        self.create(&self.fresh_key_with(DAMAGE_TRIAL_SUFFIX)).await.map(drop)
     }
 
     async fn create(&self, key: &str) -> Result<Version> {
