@@ -265,8 +265,13 @@ pub async fn offload<T: Send + 'static>(job: impl Future<Output = T> + Send + 's
     }
     // The tasks that the job starts stay with the caller's runtime. One may be a connection to the
     // store, which a commit will use next.
-    let mut job = Box::pin(job);
+    // So do those that its parts start when they are dropped.
+    let mut job = scopeguard::guard((Box::pin(job), home), |(job, home)| {
+        let _home = home.enter();
+        drop(job);
+    });
     let job = poll_fn(move |context| {
+        let (job, home) = &mut *job;
         let _home = home.enter();
         job.as_mut().poll(context)
     });

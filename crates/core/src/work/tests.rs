@@ -76,6 +76,23 @@ async fn an_offloaded_job_leaves_the_runtime_free_and_stops_when_dropped() {
     assert!(ended.await.is_err());
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_part_of_a_dropped_job_may_start_a_timer() {
+    let (slept, has_slept) = tokio::sync::oneshot::channel();
+    let part = scopeguard::guard(slept, |slept| {
+        tokio::spawn(async { sleep(Duration::from_millis(1)).map(|()| slept.send(())).await });
+    });
+    let (started, has_started) = tokio::sync::oneshot::channel();
+    let caller = tokio::spawn(offload(async move {
+        let _part = part;
+        started.send(()).unwrap();
+        std::future::pending::<()>().await;
+    }));
+    has_started.await.unwrap();
+    caller.abort();
+    has_slept.await.unwrap();
+}
+
 #[tokio::test]
 async fn shared_jobs_leave_the_small_pool_alone() {
     let (budget, bytes) = (WorkBudget::new(128 << 20), 1 << 20);
