@@ -19,6 +19,7 @@ use bytes::{Buf, BufMut};
 use forklog_core::{Error, Position, Reservation, Result};
 use forklog_protocol::Wire;
 use forklog_protocol::api::*;
+use forklog_tree::Tree;
 use futures::future::{try_join, try_join_all};
 use tokio::sync::Semaphore;
 
@@ -84,6 +85,13 @@ async fn diff_files(node: Arc<Node>, diffs: Arc<Diffs>, call: DiffFiles) -> Resu
     let compare = async {
         job.charge(FIXED_COST_BYTES).await?;
         let trees = [&old.tree, &new.tree];
+        if let Some(fixed) = fixed_path_to_strip(trees, &call.paths).await? {
+            only = call
+                .paths
+                .iter()
+                .map(|path| within_workspace(path, &fixed))
+                .collect::<Result<_>>()?;
+        }
         if call.patch {
             job.charge(bytes_of_ancestors(&only)).await?;
         }
@@ -102,6 +110,26 @@ async fn diff_files(node: Arc<Node>, diffs: Arc<Diffs>, call: DiffFiles) -> Resu
         Ok(ChangePage { from, to, changes, next })
     };
     old.explain(&node, new.explain(&node, compare.await).await).await
+}
+
+/// The fixed path, if callers may name files below it as programs do. They may not if it is the
+/// workspace's root anyway, or if the files have such a directory of their own.
+async fn fixed_path_to_strip(trees: [&Tree; 2], paths: &[FilePath]) -> Result<Option<Vec<u8>>> {
+    if paths.is_empty() || trees[1].image().await?.is_some() {
+        return Ok(None);
+    }
+    let fixed = trees[1].fixed_path().await?.as_str().as_bytes()[1..].to_vec();
+    let (old, new) = try_join(trees[0].resolve(&fixed), trees[1].resolve(&fixed)).await?;
+    Ok(old.or(new).is_none().then_some(fixed))
+}
+
+fn within_workspace(path: &FilePath, fixed: &[u8]) -> Result<Vec<u8>> {
+    let normal = normalize(path)?;
+    Ok(match normal.strip_prefix(fixed).filter(|_| path.path.starts_with('/')) {
+        Some([]) => Vec::new(),
+        Some([b'/', rest @ ..]) => rest.to_vec(),
+        _ => normal,
+    })
 }
 
 /// What a [`GitView`] takes for the named paths, each of whose ancestors it keeps for both trees.
