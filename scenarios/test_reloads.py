@@ -64,17 +64,26 @@ def test_a_reload_follows_a_symlink_that_was_moved(scene: Scene) -> None:
     promise(running == newer, running)
 
 
-def test_a_reload_starts_nothing_that_it_has_not_tried(scene: Scene) -> None:
+@pytest.mark.parametrize("edited", ["configuration", "keys", "credentials"])
+def test_a_reload_starts_nothing_that_it_has_not_tried(scene: Scene, edited: str) -> None:
     bucket, program = Bucket(scene), Path("forklog").absolute()
     cluster, config = bucket.up("c"), Path("host.toml").absolute()
-    config.write_text(f'[host]\nstore = "{bucket.url("c")}"\n')
+    keys = Path("keys").absolute()
+    lines = [f"{name.lower()} = {value}" for name, value in bucket.store.keys.items()]
+    keys.write_text("\n".join(["[default]", *lines]))
+    config.write_text(f'[host]\nstore = "{bucket.url("c")}"\nstore-credentials = "{keys}"\n')
     shutil.copy(BINARY, program)
     host = Node.host(cluster, "extra", f"--config={config}", program=program)
     eventually(host.is_ready)
     mount = cluster.resume(host="extra")
     program.unlink()
     # This puts the operator's edit between the trial and the start.
-    edit = f"echo 'capacty = 1' >> {config}" if TRIGGER else ":"
+    edits = {
+        "configuration": f"echo 'capacty = 1' >> {config}",
+        "keys": f"echo > {keys}",
+        "credentials": f"rm {cluster.directory}/nodes/host-0/credentials/token",
+    }
+    edit = edits[edited] if TRIGGER else ":"
     script = f'case "$*" in *--check) {BINARY} "$@" && {edit};; *) exec {BINARY} "$@";; esac'
     program.write_text(f"#!/bin/sh\n{script}\n")
     program.chmod(0o755)

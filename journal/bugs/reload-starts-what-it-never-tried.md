@@ -6,9 +6,9 @@
 
 **Cause.** The trial came before the wait, which can last as long as `--timeout`.
 
-**Fix.** Just before the `exec`, the program's file and the configuration are compared with what they were before the trial. If either has changed, the old program carries on.
+**Fix.** Just before the `exec`, the program's file, the configuration and every file that the settings name are compared with what they were before the trial. If either has changed, the old program carries on.
 
-**What is left.** An edit between that comparison and the new program's reading of the file is not seen, nor one to a file that the settings name. A second trial was rejected, since every mount would be frozen for it.
+**What is left.** An edit between that comparison and the new program's reading of the file is not seen. A second trial was rejected, since every mount would be frozen for it.
 
 **Test.** `test_a_reload_starts_nothing_that_it_has_not_tried` in `scenarios/test_reloads.py`.
 

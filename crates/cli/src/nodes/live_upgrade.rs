@@ -3,6 +3,7 @@
 //! It keeps its listening socket too. Servers take a port that refuses connections for a dead host,
 //! so callers must wait in the socket's backlog however long the new program takes to start.
 
+use std::collections::BTreeSet;
 use std::ffi::{CStr, OsStr};
 use std::fmt::Display;
 use std::fs::File;
@@ -199,13 +200,35 @@ impl LiveUpgrade {
         command
     }
 
-    /// Something that changes whenever the program or its configuration is written or replaced.
+    /// Something that changes whenever the program or a file of its settings is written or replaced.
     fn versions_of_files(&self) -> impl PartialEq + use<> {
-        let config = crate::config::find(&Vec::from_iter(std::env::args_os()));
+        let settings = files_of_settings().into_iter().map(|it| (std::fs::read(&it).ok(), it));
         let program = self.program.metadata().ok();
         let program = program.map(|it| (it.dev(), it.ino(), it.len(), it.modified().ok()));
-        (program, config.and_then(|path| std::fs::read(path).ok()))
+        (program, Vec::from_iter(settings))
     }
+}
+
+/// The configuration, and the files that a host which started now would be told to read.
+fn files_of_settings() -> BTreeSet<PathBuf> {
+    let words = Vec::from_iter(std::env::args_os());
+    let mut files = BTreeSet::from_iter(crate::config::find(&words));
+    let Ok(mut root) = crate::definition(&words) else { return files };
+    let Ok(matches) = root.try_get_matches_from_mut(&words) else { return files };
+    let Some((name, given)) = matches.subcommand() else { return files };
+    for flag in root.find_subcommand(name).into_iter().flat_map(|it| it.get_arguments()) {
+        let values = given.try_get_raw(flag.get_id().as_str()).ok().flatten();
+        let paths = values.into_iter().flatten().map(PathBuf::from);
+        if flag.get_long() == Some("credentials") {
+            let entries = paths.flat_map(std::fs::read_dir).flatten().flatten();
+            files.extend(entries.map(|entry| entry.path()));
+        } else if flag.get_value_names().is_some_and(|names| names == ["FILE"]) {
+            files.extend(paths);
+        }
+    }
+    // Reading a pipe could wait for ever.
+    files.retain(|path| path.is_file());
+    files
 }
 
 /// The path that was executed, with its symlinks, since an upgrade may move one of those.
