@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from buckets import Bucket
-from harness import TRIGGER, Cluster, Mount, Reply, Request, Scene, known_issue, promise, sh
+from harness import TRIGGER, Cluster, Mount, Reply, Request, Scene, promise, sh
 
 
 def save(cluster: Cluster, session: str, text: str) -> Mount:
@@ -85,11 +85,11 @@ def test_a_log_that_lost_its_newest_slots_is_refused(scene: Scene) -> None:
     bucket = Bucket(scene)
     cluster = bucket.up("c")
     mount = save(cluster, cluster.create(), "older")
-    earlier = set(bucket.keys("c/log/0/slots/"))
+    earlier = set(bucket.keys("c/log/0/"))
     sh("echo newer > file; sync file", mount.path)
     cluster.call("cluster", "down")
-    for slot in set(bucket.keys("c/log/0/slots/")) - earlier if TRIGGER else []:
-        bucket.delete(slot)
+    for slot_or_spare in set(bucket.keys("c/log/0/")) - earlier if TRIGGER else []:
+        bucket.delete(slot_or_spare)
     opened = cluster.run("cluster", "up")
     promise(("gone back in time" in opened.err) == TRIGGER, opened)
 
@@ -99,12 +99,7 @@ def test_a_log_that_lost_its_newest_slots_is_refused(scene: Scene) -> None:
     assert cluster.cli("cat", f"{mount.session}@saved", "file") == ("older" if TRIGGER else "newer")
 
 
-@known_issue(
-    harm="loss",
-    text="If a server dies within a second of a commit and the store then loses that commit's "
-    "slot, the shard opens without it. A leader records the end of its log only afterwards.",
-)
-def test_a_slot_that_is_lost_just_after_a_crash_is_missed(scene: Scene) -> None:
+def test_a_slot_that_is_lost_just_after_a_crash_loses_no_commit(scene: Scene) -> None:
     bucket = Bucket(scene)
     proxy = scene.proxy(bucket.store.url)
     cluster = scene.up(f"--store={proxy.url}/forklog/c", env=bucket.store.keys)
@@ -117,8 +112,8 @@ def test_a_slot_that_is_lost_just_after_a_crash_is_missed(scene: Scene) -> None:
         cluster.call("cluster", "kill", node)
     for slot in set(bucket.keys("c/log/0/slots/")) - earlier if TRIGGER else []:
         bucket.delete(slot)
-    is_refused = cluster.run("cluster", "up").code != 0
-    promise(is_refused or cluster.cli("cat", f"{mount.session}@saved", "file") == "newer")
+    cluster.call("cluster", "up")
+    promise(cluster.cli("cat", f"{mount.session}@saved", "file") == "newer")
 
 
 @pytest.mark.parametrize("lost", ["slot", "newest slot", "head", "node", "segment"])

@@ -8,8 +8,12 @@
 
 Both tests run before anything is written. My first plan ran them just after the takeover, where the counters are at hand. But each retry adds a fence, which takes the place of a slot that the operator is about to restore, and soon carries the log past the recorded end.
 
-**What is left.** If a server crashes within a second of a commit, and the store then loses that slot, and the slot gave out no pack's name, the loss is not seen. `test_a_slot_that_is_lost_just_after_a_crash_is_missed` is the expected failure. Waiting for a second write in each commit has not been tried. Sent after the slot it would double a commit's time. A copy of the slot that is sent beside it would not, and a successor could safely store that copy in the missing slot's place, as if the first write had arrived late. A whole store that goes back to one instant cannot be told from inside by any means.
+**The last second.** That left a server which crashes within a second of a commit, and a store which then loses that slot. Now each slot has a *spare* under `log/SHARD/spares/`, with the same bytes. It is sent beside the slot, and the commit waits for both. Before a takeover, a slot that only its spare has is stored again, which the protocol takes for a write that came late. Only a spare of the head's leader counts, since a deposed leader's last one lies where its successor's fence does.
 
-**Tests.** `a_log_that_has_lost_its_newest_slot_stays_closed_until_that_is_back` in `crates/server/tests/damage.rs`, and `test_a_log_that_lost_its_newest_slots_is_refused` in `scenarios/test_restores.py`.
+A second write after the slot would have doubled a commit's time. A small mark beside it cannot tell a lost slot from one that never arrived, and would close sound shards. My first version hedged the spare like the slot, and on a slow link the simulation counted 8 copies in 1.5 s where one takes 0.3 s. It now waits until the slot has shown how long those bytes take. That version also stored slots into a log that had lost its fences, which is to be left as it is.
 
-**Cost.** Up to one PUT a second for each shard that commits, and none for an idle one. No commit waits for it. A takeover makes one or two more round trips. Older releases ignore the object.
+**What cannot be fixed.** A store that loses a slot, its spare and the record of it is, byte for byte, a store to which they were never written. So is a whole store that goes back to one instant. No reader can tell the two apart.
+
+**Tests.** `a_log_that_has_lost_its_newest_slot_stays_closed_until_that_is_back` in `crates/server/tests/damage.rs`, and `slots_that_nothing_else_records_come_back_from_their_spares` beside it, with `test_a_log_that_lost_its_newest_slots_is_refused` and `test_a_slot_that_is_lost_just_after_a_crash_loses_no_commit` in `scenarios/test_restores.py`.
+
+**Cost.** Each slot is stored twice until the next checkpoint, and a commit waits for the slower of two PUTs: 46 ms in the simulation, where one PUT averages 33. A takeover first reads the head and makes two listings. Four tests of cost now allow for the spare. The record of the end takes up to one PUT a second for each shard that commits, and none for an idle one. No commit waits for it. A takeover makes one or two more round trips. Older releases ignore the object.

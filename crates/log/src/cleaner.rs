@@ -18,6 +18,7 @@ use forklog_core::retry::{retry, retry_slow};
 use forklog_core::{ErrorKind, Listed, PackId, Result, ShardId};
 use forklog_tree::Map;
 use forklog_tree::pack::INDEX_ROW_BYTES;
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::checkpoints::family;
@@ -115,7 +116,9 @@ impl Cleaner {
             self.survey(head, current).await?;
             self.cleaned = Slot::default();
         }
-        let mut unused = self.spent_slots(head).await?;
+        let (mut unused, spares) =
+            try_join(self.spent_slots(head), self.spent_spares(head)).await?;
+        unused.extend(spares);
         let is_unread = |maps: &[Weak<Map>]| maps.iter().all(|map| map.strong_count() == 0);
         for (packs, _) in self.dead.extract_if(.., |(_, maps)| is_unread(maps)) {
             unused.extend(packs.iter().map(|pack| pack.key()));
@@ -150,9 +153,19 @@ impl Cleaner {
         keys.try_filter_map(|key| async { Ok(key) }).try_collect().await
     }
 
-    /// The size of the shard's slots and of its checkpoints' packs.
+    async fn spent_spares(&self, head: &Head) -> Result<Vec<String>> {
+        let prefix = format::spare_prefix(self.shard);
+        let after = format::spare_key(self.shard, self.cleaned);
+        let listed = retry_slow(STORE_TIMEOUT, || self.backend.store.list_after(&prefix, &after));
+        let slots = listed.await?.into_iter().filter_map(|object| format::slot_of_key(&object.key));
+        let spent = slots.filter(|slot| *slot <= head.floor);
+        Ok(spent.map(|slot| format::spare_key(self.shard, slot)).collect())
+    }
+
+    /// The size of the shard's slots, of their spares and of its checkpoints' packs.
     pub async fn stored_bytes(&self) -> Result<u64> {
-        let slots = self.list(&format::slot_prefix(self.shard)).await?;
+        let mut slots = self.list(&format::slot_prefix(self.shard)).await?;
+        slots.extend(self.list(&format::spare_prefix(self.shard)).await?);
         let packs = self.packs().await?.into_iter().map(|(_, size)| size);
         Ok(slots.iter().map(|slot| slot.size).chain(packs).sum())
     }

@@ -80,7 +80,7 @@ impl Driver {
         }
     }
 
-    /// `Unavailable` if another leader has the slot.
+    /// Stores a slot and its [spare](crate::spares). `Unavailable` if another leader has the slot.
     #[tracing::instrument(name = "slot", skip_all, fields(shard = self.objects.shard.0))]
     pub async fn append(&mut self, slot: Slot, nonce: Nonce, batch: Batch) -> Result<()> {
         let body = SlotBody::new(slot, nonce, Some(batch.edits));
@@ -88,7 +88,24 @@ impl Driver {
         self.sends_twin = batch.transactions >= TWIN_TRANSACTIONS_MIN
             && self.outgoing.len() <= TWIN_BYTES_MAX
             && self.pace.overdue_after(0) <= TWIN_OVERDUE_MAX;
-        self.write(Write::slot(slot, body.stamp())).await
+        // Only the leader that won the slot before writes this key, so it needs no condition.
+        let (key, bytes) = (format::spare_key(self.objects.shard, slot), self.outgoing.clone());
+        let (spare, started) =
+            (self.send(key.clone(), bytes.clone(), Condition::Always), Instant::now());
+        self.write(Write::slot(slot, body.stamp())).await?;
+
+        // The slot has shown how long these bytes take, and earlier copies would only slow both.
+        let overdue = self.pace.overdue_after(bytes.len() as u64).max(started.elapsed() * 5 / 4);
+        let (mut copies, mut backoff) = (Copies::from_iter([spare]), Backoff::default());
+        if let Ok(Some(Ok(Ok(PutOutcome::Stored(_))))) =
+            timeout_at(started + overdue, copies.next()).await
+        {
+            return Ok(());
+        }
+        while self.put(key.clone(), bytes.clone(), Condition::Always, &mut copies).await.is_none() {
+            sleep(backoff.next_pause(None)).await;
+        }
+        Ok(())
     }
 
     /// `Unavailable` if another leader has swapped it.

@@ -65,6 +65,15 @@ pub fn slot_key(shard: ShardId, slot: Slot) -> String {
     format!("{}{:016x}", slot_prefix(shard), slot.0)
 }
 
+pub fn spare_prefix(shard: ShardId) -> String {
+    format!("log/{:x}/spares/", shard.0)
+}
+
+pub fn spare_key(shard: ShardId, slot: Slot) -> String {
+    format!("{}{:016x}", spare_prefix(shard), slot.0)
+}
+
+/// The number in the key of a slot or of its spare.
 pub fn slot_of_key(key: &str) -> Option<Slot> {
     u64::from_str_radix(key.rsplit('/').next()?, 16).ok().map(Slot)
 }

@@ -186,9 +186,34 @@ async fn a_log_that_has_lost_its_newest_slot_stays_closed_until_that_is_back() {
     let newest = store.list("log/0/slots/").await.unwrap().pop().unwrap().key;
     let bytes = store.get(&newest).await.unwrap().unwrap().bytes;
     store.delete(std::slice::from_ref(&newest)).await.unwrap();
+    lose(&store, &["log/0/spares/"]).await;
     assert_refused(&store).await;
     store.put(&newest, bytes, Condition::Absent).await.unwrap();
     assert_eq!(run(&store).await, Ok(vec![0, 1]));
+}
+
+async fn copy_all(from: &MemoryStore, to: &MemoryStore) {
+    for Listed { key, .. } in from.list("").await.unwrap() {
+        let bytes = from.get(&key).await.unwrap().unwrap().bytes;
+        to.put(&key, bytes, Condition::Absent).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_with_the_originals_name_cannot_take_its_log() {
+    let [main, log, main_copy, log_copy] = [(); 4].map(|()| Arc::<MemoryStore>::default());
+    let bucket = |store: &Arc<MemoryStore>| {
+        Some(LogBucket { name: "fast".into(), owner: "main".into(), store: store.clone() })
+    };
+    assert_eq!(run_with(&main, bucket(&log)).await, Ok(vec![0, 1]));
+    copy_all(&main, &main_copy).await;
+    copy_all(&log, &log_copy).await;
+    assert_eq!(run_with(&main, bucket(&log)).await, Ok(vec![0, 1]));
+    let before = log.list("").await.unwrap();
+    assert_eq!(run_with(&main_copy, bucket(&log)).await.unwrap_err().kind, ErrorKind::Invalid);
+    assert_eq!(log.list("").await.unwrap(), before);
+    assert_eq!(run_with(&main_copy, bucket(&log_copy)).await, Ok(vec![0, 1]));
+    assert_eq!(run_with(&main, bucket(&log)).await, Ok(vec![0, 1]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -198,10 +223,7 @@ async fn an_older_copy_of_a_log_in_its_own_bucket_stays_closed() {
         Some(LogBucket { name: "fast".into(), owner: "main".into(), store: store.clone() })
     };
     assert_eq!(run_with(&main, bucket(&log)).await, Ok(vec![0, 1]));
-    for Listed { key, .. } in log.list("").await.unwrap() {
-        let bytes = log.get(&key).await.unwrap().unwrap().bytes;
-        copy.put(&key, bytes, Condition::Absent).await.unwrap();
-    }
+    copy_all(&log, &copy).await;
     assert_eq!(run_with(&main, bucket(&log)).await, Ok(vec![0, 1]));
     assert_eq!(run_with(&main, bucket(&copy)).await, Ok(vec![]));
     assert_eq!(run_with(&main, bucket(&log)).await, Ok(vec![0, 1]));
@@ -225,4 +247,49 @@ async fn a_copy_of_the_main_bucket_cannot_take_the_originals_log() {
     assert_eq!(start("live").await, Ok(()));
     assert_eq!(start("copy").await, Err(ErrorKind::Invalid));
     assert_eq!(start("live").await, Ok(()));
+}
+
+/// Commits these rows one by one, and ends with no record of how far the log came.
+async fn commit_and_crash(store: &Arc<MemoryStore>, rows: &[&'static str]) {
+    let backend = Backend::new(Env::real(), store.clone(), 1 << 20);
+    let shard = Shard::take_over(&backend, ShardId(0)).await.unwrap();
+    for row in rows {
+        let mut txn = shard.begin(0).await.unwrap();
+        txn.put(*row, "");
+        txn.commit().await.unwrap();
+    }
+    shard.resign();
+}
+
+#[tokio::test(start_paused = true)]
+async fn slots_that_nothing_else_records_come_back_from_their_spares() {
+    let (store, rows) = (used_store(2).await, ["~first", "~second"]);
+    commit_and_crash(&store, &rows).await;
+    let slots = store.list("log/0/slots/").await.unwrap();
+    let newest = Vec::from_iter(slots.into_iter().rev().take(rows.len()).map(|it| it.key));
+    store.delete(&newest).await.unwrap();
+    assert_eq!(run(&store).await, Ok(vec![0, 1]));
+
+    let backend = Backend::new(Env::real(), store.clone(), 1 << 20);
+    let shard = Shard::take_over(&backend, ShardId(0)).await.unwrap();
+    for row in rows {
+        assert!(shard.get(row.as_bytes()).await.unwrap().is_some(), "{row}");
+    }
+    shard.checkpoint().await.unwrap();
+    assert_eq!(store.list("log/0/spares/").await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_spare_of_a_deposed_leaders_write_does_not_replace_a_lost_fence() {
+    let store = used_store(2).await;
+    let backend = Backend::new(Env::real(), store.clone(), 1 << 20);
+    let deposed = Shard::take_over(&backend, ShardId(0)).await.unwrap();
+    commit_and_crash(&store, &["~committed"]).await;
+    let mut txn = deposed.begin(0).await.unwrap();
+    txn.put("~refused", "");
+    txn.commit().await.unwrap_err();
+    let fence = store.list("log/0/slots/").await.unwrap().into_iter().nth_back(1).unwrap().key;
+    assert!(store.get(&fence.replace("slots", "spares")).await.unwrap().is_some());
+    store.delete(&[fence]).await.unwrap();
+    assert_refused(&store).await;
 }

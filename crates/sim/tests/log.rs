@@ -39,7 +39,7 @@ fn concurrent_commits_share_puts_and_an_idle_shard_is_silent() {
         let before = world.store_counts.lock().writes;
         let commits = join_all((0..5000).map(|lock| write(&shard, lock, 100))).await;
         assert!(commits.iter().all(Result::is_ok));
-        assert!(world.store_counts.lock().writes - before <= 4);
+        assert!(world.store_counts.lock().writes - before <= 4 + 1, "with one spare");
 
         sleep(SECOND).await;
         let settled = *world.store_counts.lock();
@@ -61,7 +61,8 @@ fn only_a_small_slot_that_many_wait_for_is_sent_twice_and_that_costs_hardly_a_re
                 sleep(SECOND).await;
             }
             let after = *world.store_counts.lock();
-            (after.writes - before.writes, after.reads - before.reads)
+            // Each slot also has its spare.
+            (after.writes - before.writes - 100, after.reads - before.reads)
         };
         let (writes, reads) = cost_of_100_slots(10, 100).await;
         assert!((190..=210).contains(&writes) && reads < 15, "{writes} writes, {reads} reads");
@@ -82,7 +83,7 @@ fn a_caller_in_a_loop_gets_into_each_slot_of_a_busy_shard() {
                 sleep(Duration::from_millis(15)).await;
             }
         };
-        let in_a_loop = async {
+        let in_a_loop = async || {
             let started = Instant::now();
             for _ in 0..200 {
                 write(&shard, 0, 100).await.unwrap();
@@ -90,13 +91,14 @@ fn a_caller_in_a_loop_gets_into_each_slot_of_a_busy_shard() {
             }
             started.elapsed() / 200
         };
+        let alone = in_a_loop().await;
         let each = tokio::select! {
             biased;
-            each = in_a_loop => each,
+            each = in_a_loop() => each,
             () = others => unreachable!("they never stop"),
         };
-        // A PUT takes 33 ms on average.
-        assert!(each < Duration::from_millis(45), "{each:?}");
+        // A caller that missed every other slot would take twice as long.
+        assert!(each < alone * 5 / 4, "{each:?} against {alone:?}");
     });
 }
 
@@ -181,8 +183,8 @@ fn copies_of_a_slot_do_not_pile_up_on_a_slow_link() {
         let took = started.elapsed();
         sleep(10 * SECOND).await;
         let copies = world.store_counts.lock().writes - before;
-        // One copy alone takes 0.3 s.
-        assert!(copies <= 3 && took < SECOND, "{copies} copies in {took:?}");
+        // One copy alone takes 0.3 s, and the slot's spare is one more.
+        assert!(copies <= 3 + 1 && took < SECOND + SECOND * 3 / 10, "{copies} copies in {took:?}");
     });
 }
 

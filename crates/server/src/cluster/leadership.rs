@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Result, ShardId};
-use forklog_log::{Backend, Shard, require_head, require_recorded_end};
+use forklog_log::{Backend, Shard, require_head, require_recorded_end, restore_slots};
 use futures::future::join3;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -96,6 +96,7 @@ impl Term<'_> {
         let turn = takeovers.acquire().await.expect("it is never closed");
         let Node { env, store, chunks, cluster, .. } = &**self.node;
         let backend = Backend { env: env.clone(), store: store.clone(), chunks: chunks.clone() };
+        restore_slots(store.clone(), self.id).await?;
         require_whole_log(self.node, self.id).await?;
         let shard = Shard::take_over(&backend, self.id).await?;
         self.shard = Some(shard.clone());

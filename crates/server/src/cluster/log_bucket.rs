@@ -22,6 +22,9 @@ pub const LOG_PREFIX: &str = "log/";
 /// Names the main bucket that the log belongs to.
 const OWNER_KEY: &str = "log/owner";
 const OWNER: Envelope = Envelope { noun: "owner of the log", magic: *b"FLow", version: 1 };
+/// Names an object that the last server to start had just made in the main bucket.
+const MARK_KEY: &str = "log/mark";
+const MARK: Envelope = Envelope { noun: "mark of the log", magic: *b"FLmk", version: 1 };
 
 #[derive(Clone)]
 pub struct LogBucket {
@@ -55,6 +58,35 @@ impl LogBucket {
         let put = || self.store.put(OWNER_KEY, OWNER.seal(&self.owner), Condition::Absent);
         retry(START_TIMEOUT, put).await.map(drop)
     }
+
+    /// A copy on another service can have the original's name. But it was made while the servers
+    /// were stopped, so it lacks the mark of their next start.
+    pub(super) async fn require_mark(&self, main: &dyn Store) -> Result<()> {
+        let read = read_object(&*self.store, MARK_KEY, START_TIMEOUT, |it| MARK.open(it));
+        let Some((mark, _)) = read.await? else { return Ok(()) };
+        let key = marked_key(mark);
+        if retry(START_TIMEOUT, || main.get(&key)).await?.is_some() {
+            return Ok(());
+        }
+        let Self { name, owner, .. } = self;
+        Err(Error::invalid(format!("the log in {name} has been used with another copy of {owner}"))
+            .with_hint(format!(
+                "give --store and --log-store as they were at one stop; or, if {key} was lost \
+                 from the right bucket, delete {MARK_KEY}"
+            )))
+    }
+
+    /// No marked object is ever deleted, so a write that arrives late names one that is there.
+    pub(super) async fn record_mark(&self, main: &dyn Store, mark: u64) -> Result<()> {
+        let key = marked_key(mark);
+        retry(START_TIMEOUT, || main.put(&key, Bytes::new(), Condition::Always)).await?;
+        let put = || self.store.put(MARK_KEY, MARK.seal(&mark), Condition::Always);
+        retry(START_TIMEOUT, put).await.map(drop)
+    }
+}
+
+fn marked_key(mark: u64) -> String {
+    format!("cluster/marks/{mark:016x}")
 }
 
 impl fmt::Debug for LogBucket {

@@ -96,6 +96,7 @@ impl Cluster {
         if let Some(bucket) = &config.log_bucket {
             store_check::require_sound_store(&*bucket.store, env).await?;
             bucket.require_owner().await?;
+            bucket.require_mark(&*cluster.store).await?;
         }
         let arrive = |roster: &mut Roster| {
             let is_earlier_run = |name: &String, member: &mut Member| {
@@ -110,6 +111,7 @@ impl Cluster {
         // A log with no roster is taken for damage, so this has to wait for the roster.
         if let Some(bucket) = &config.log_bucket {
             bucket.record_owner().await?;
+            bucket.record_mark(&*cluster.store, env.random()).await?;
         }
         Ok(cluster)
     }

@@ -1,7 +1,7 @@
 //! Calls that are sent more than once, and calls that are refused outright.
 
 use forklog_core::ErrorKind::*;
-use forklog_core::{Position, SessionId};
+use forklog_core::{Position, SessionId, Store};
 use forklog_protocol::api::*;
 
 use crate::rig::{Health, Rig, SHARDS};
@@ -148,8 +148,13 @@ async fn the_largest_fork_stores_little_for_each_child() {
     let rig = Rig::start().await;
     let session = rig.session().await;
     rig.write(session, &[("file", 2000); 20]).await;
-    let before = rig.store.inner.bytes_stored();
+    // A slot's spare repeats its bytes until the next checkpoint.
+    let stored = async || {
+        let objects = rig.store.inner.list("").await.unwrap().into_iter();
+        objects.filter(|it| !it.key.contains("/spares/")).map(|it| it.size).sum::<u64>()
+    };
+    let before = stored().await;
     assert_eq!(rig.ok(rig.fork(session, 10_000)).await.children.len(), 10_000);
-    let each = (rig.store.inner.bytes_stored() - before) / 10_000;
+    let each = (stored().await - before) / 10_000;
     assert!(each < 300, "{each} bytes");
 }
