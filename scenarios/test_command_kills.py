@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -88,11 +89,6 @@ def test_an_interrupted_key_stays_interrupted(cluster: Cluster) -> None:
     promise(repeat.kind == first.kind, repeat)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A command that fails by itself is marked `out_of_memory` if an earlier command's daemon"
-    " is killed for memory meanwhile.",
-)
 def test_a_daemons_memory_kill_marks_no_other_command(cluster: Cluster) -> None:
     mount = cluster.container("", "--memory=128m")
     daemon = f"{until('go')}; {HOG if TRIGGER else 'true'}; touch done"
@@ -102,11 +98,6 @@ def test_a_daemons_memory_kill_marks_no_other_command(cluster: Cluster) -> None:
     promise(not outcome.get("out_of_memory"), outcome)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A command whose child is killed for memory is not marked `out_of_memory` if another"
-    " command overlaps it.",
-)
 def test_a_memory_kill_is_marked_beside_another_command(cluster: Cluster) -> None:
     mount = cluster.container("", "--memory=128m")
     if TRIGGER:
@@ -117,16 +108,57 @@ def test_a_memory_kill_is_marked_beside_another_command(cluster: Cluster) -> Non
     promise(outcome.get("out_of_memory"), outcome)
 
 
-@pytest.mark.heavy
-def test_an_overfull_host_is_not_the_commands_doing(scene: Scene, cluster: Cluster) -> None:
-    image = cluster.image()
+def test_a_memory_kill_marks_no_command_that_was_killed_otherwise(cluster: Cluster) -> None:
+    mount = cluster.container("", "--memory=128m")
+    script = f"echo; {until('done')}; kill -9 $$"
+    other = cluster.start("--json", "exec", mount.lease, "--", "sh", "-c", script)
+    assert other.stderr and other.stderr.readline()
+    assert cluster.exec(mount, HOG, "--json").json["out_of_memory"]
+    cluster.exec(mount, "touch done").ok()
+    outcome = Result.of(other).json
+    assert outcome["exit"] == 137
+    promise(not outcome.get("out_of_memory"), outcome)
+
+
+def cap_host(scene: Scene, cluster: Cluster, mib: int) -> Path:
     # Containers lie below or beside the host's cgroup, so the cap is one level above that.
-    group = scene.cap_memory(1000 if TRIGGER else 3000) / "host"
+    group = scene.cap_memory(mib) / "host"
     group.mkdir()
     cluster.call("cluster", "kill", "host-0")
     cluster.inside = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', str(group)]
     cluster.call("cluster", "restart", "host-0")
     cluster.inside = []
+    return group.parent
+
+
+@pytest.mark.heavy
+def test_cached_files_earn_no_blame_for_the_hosts_kill(scene: Scene, cluster: Cluster) -> None:
+    cap = cap_host(scene, cluster, 1200)
+    mount = cluster.container("head -c 450M /dev/zero > large", "--memory=400m")
+    hold = "dd if=/dev/zero bs=300M count=1 | (head -c 1; read line <&3; cat > /dev/null)"
+    script = f"{'cat /large > /dev/null' if TRIGGER else ':'}; set -o pipefail; exec 3<&0; {hold}"
+    command = Marked(script)
+    caller = cluster.start("--json", "exec", mount.lease, *command.words, stdin=subprocess.PIPE)
+    assert caller.stderr and caller.stderr.read(1)
+    # The neighbour grows in pieces that are smaller than the command, until that has been killed.
+    neighbours = ["pgrep", f"--ns={command.pids()[0]}", "--nslist=pid", "-x", "dd"]
+    victim = int(subprocess.check_output(neighbours))
+    piece = 'echo $$ > "$0/host/cgroup.procs"; exec "$1" -c "$2"'
+    fill = "data = b'x' * (50 << 20); print(flush=True); input()"
+    for _ in range(30):
+        if not Path(f"/proc/{victim}/cwd").exists():
+            break
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        scene.spawn("sh", "-c", piece, cap, sys.executable, fill, **pipes).stdout.readline()
+    done = Result.of(caller)
+    assert done.code, done
+    promise(done.kind == "interrupted", done)
+
+
+@pytest.mark.heavy
+def test_an_overfull_host_is_not_the_commands_doing(scene: Scene, cluster: Cluster) -> None:
+    image = cluster.image()
+    cap_host(scene, cluster, 1000 if TRIGGER else 3000)
     # It prints once `dd` has filled its buffer, which stays until the input ends.
     hold = "dd if=/dev/zero bs=600M count=1 | (head -c 1; read line <&3; cat > /dev/null)"
     callers = []

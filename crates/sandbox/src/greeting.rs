@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const MESSAGE_BYTES_MAX: usize = forklog_init::GREETING_BYTES_MAX;
-const DESCRIPTORS_MAX: usize = 4;
+const DESCRIPTORS_MAX: usize = 5;
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTORS_MAX));
 
 pub fn own_pidfd() -> io::Result<OwnedFd> {

@@ -123,8 +123,9 @@ impl Init {
             let mut text = [0; 8];
             match sys::receive(CHANNEL, &mut text) {
                 Ok((0, _)) => return Ok(false),
-                Ok((len, [caller, input, output, errors, ..])) => {
-                    self.start(caller, [input, output, errors], text[..len] == *b"true");
+                Ok((len, [caller, input, output, errors, cell, ..])) => {
+                    self.start(caller, [input, output, errors], cell, text[..len] == *b"true");
+                    sys::close(cell);
                 }
                 Err(sys::EAGAIN) => {}
                 Err(errno) => return Err(errno),
@@ -141,7 +142,8 @@ impl Init {
         self.relay_of[index].map(|relay| self.relays.0[relay].terminal)
     }
 
-    fn start(&mut self, caller: Fd, mut streams: [Fd; 3], wants_terminal: bool) {
+    /// Writing to `cell`, if there is one, moves a process to the command's cgroup.
+    fn start(&mut self, caller: Fd, mut streams: [Fd; 3], cell: Fd, wants_terminal: bool) {
         let mut start = || {
             let index = self.slots.iter().position(|it| *it == Slot::Free).ok_or(sys::EAGAIN)?;
             if streams[2] < 0 {
@@ -156,7 +158,11 @@ impl Init {
                 self.relays_used = self.relays_used.max(free + 1);
             }
             match sys::fork(&AtomicI32::new(0)).inspect_err(|_| self.free(index, None))? {
-                0 => self.become_supervisor(index, caller, streams),
+                0 => {
+                    let _ = sys::write(cell, b"0");
+                    sys::close(cell);
+                    self.become_supervisor(index, caller, streams)
+                }
                 supervisor => self.slots[index] = Slot::Supervised { caller, supervisor },
             }
             Ok(())

@@ -16,6 +16,8 @@ use async_trait::async_trait;
 use forklog_core::{LeaseId, Result};
 use forklog_host::Sandboxes;
 
+use super::cells::remove_with_cells;
+
 const MOUNT_POINT: &str = "/sys/fs/cgroup";
 /// The processes of a shim that has just been killed may take this many pauses to finish dying.
 const PAUSES_MAX: u32 = 500;
@@ -41,7 +43,7 @@ pub fn container_id(mount_dir: &Path, lease: LeaseId) -> String {
 
 /// Returns whether the container had cgroups, and all of them have gone.
 pub fn remove_those_of(id: &str) -> bool {
-    let outcomes = parents().into_iter().map(|parent| fs::remove_dir(parent.join(id)));
+    let outcomes = parents().into_iter().map(|parent| remove_with_cells(&parent.join(id)));
     // A cgroup that is in use is busy, so a directory that is not empty is none.
     let is_no_cgroup = |cause: &io::Error| {
         matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::DirectoryNotEmpty)
@@ -109,7 +111,7 @@ impl Places {
 fn remove(mut cgroups: Vec<PathBuf>) {
     let is_busy = |cause: io::Error| cause.kind() == io::ErrorKind::ResourceBusy;
     for _ in 0..PAUSES_MAX {
-        cgroups.retain(|cgroup| fs::remove_dir(cgroup).is_err_and(is_busy));
+        cgroups.retain(|cgroup| remove_with_cells(cgroup).is_err_and(is_busy));
         if cgroups.is_empty() {
             return;
         }

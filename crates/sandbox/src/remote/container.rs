@@ -272,7 +272,8 @@ impl Containers {
             run.arg("run").stdin(inits_end).stdout(log.stream()?).stderr(log.stream()?);
             let started = self.detach(run, id).await?.ok_or_else(|| log.error())?;
             channel.greeted().await.map_err(|_| log.error())?;
-            let container = Arc::new(Container::new(id, started, channel, network));
+            let container =
+                Arc::new(Container::new(id, started, channel, network, runtime.is_gvisor()));
             container.depend_on_network().map(|()| container)
         };
         create.await.map_err(failed)

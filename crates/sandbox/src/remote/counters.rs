@@ -1,23 +1,32 @@
 //! What the kernel says of a container's memory and processes, in either version of control groups.
 
 use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::Mutex;
+use rustix::event::{EventfdFlags, eventfd};
 use rustix::process::Pid;
 
+use super::cells::{Cell, Cells};
+
 const HIERARCHY: &str = "/sys/fs/cgroup";
-const VERSION_1_FILES: [&str; 3] =
-    ["memory.oom_control", "memory.max_usage_in_bytes", "memory.usage_in_bytes"];
-const VERSION_2_FILES: [&str; 3] = ["memory.events", "memory.peak", "memory.current"];
+const VERSION_1_FILES: [&str; 2] = ["memory.max_usage_in_bytes", "memory.usage_in_bytes"];
+const VERSION_2_FILES: [&str; 2] = ["memory.peak", "memory.current"];
+const VERSION_1_EVENTS: &str = "memory.oom_control";
+const VERSION_2_EVENTS: &str = "memory.events.local";
 
 pub struct Counters {
     refused_forks: Counter,
+    /// Those outside its cells.
     kills: Counter,
-    /// They grow when the container's own limit refuses it memory.
-    refusals: Vec<Counter>,
+    cells: Option<Cells>,
+    shortages: Option<Shortages>,
     peak: Counter,
     current: PathBuf,
 }
@@ -27,49 +36,77 @@ pub struct Counters {
 pub struct Counts {
     /// How many of its processes have been killed for lack of memory, its own or the machine's.
     pub kills: u64,
-    /// `None` if the machine does not count them.
-    refusals: Option<u64>,
+    /// How many of those were in no cell.
+    pub stray_kills: u64,
+    /// How often it has run out of its own memory. `None` if the machine does not count that.
+    shortages: Option<u64>,
     pub refused_forks: u64,
 }
 
 impl Counts {
     /// Whether a process has been killed since `earlier`, although the container was within its limit.
     pub fn has_foreign_kill(self, earlier: Self) -> bool {
-        self.kills > earlier.kills && self.refusals.is_some() && self.refusals == earlier.refusals
+        self.kills > earlier.kills
+            && self.shortages.is_some()
+            && self.shortages == earlier.shortages
+    }
+}
+
+/// A cgroup that counts memory.
+#[derive(Clone)]
+pub struct Group {
+    pub dir: PathBuf,
+    pub is_version_1: bool,
+}
+
+impl Group {
+    pub fn below(&self, name: &str) -> Self {
+        Self { dir: self.dir.join(name), ..*self }
+    }
+
+    /// It leaves out the groups below this one.
+    pub fn kills(&self) -> Counter {
+        let name = if self.is_version_1 { VERSION_1_EVENTS } else { VERSION_2_EVENTS };
+        Counter::open(&self.dir.join(name), "oom_kill ")
     }
 }
 
 impl Counters {
-    /// The control group of `member`. What the machine does not count reads as 0.
-    pub fn of(member: Pid) -> Self {
-        let groups = fs::read_to_string(format!("/proc/{}/cgroup", member.as_raw_pid()));
+    /// The control group of a container's `init`. What the machine does not count reads as 0.
+    ///
+    /// `may_have_cells` needs commands that are processes of this kernel.
+    pub fn of(init: Pid, id: &str, may_have_cells: bool) -> Self {
+        let groups = fs::read_to_string(format!("/proc/{}/cgroup", init.as_raw_pid()));
         let groups = groups.unwrap_or_default();
         let find = |mark: &str| groups.lines().find_map(|line| Some(line.split_once(mark)?.1));
         let dir_of = |controller| match find(&format!(":{controller}:")) {
             Some(group) => PathBuf::from(format!("{HIERARCHY}/{controller}{group}")),
             None => PathBuf::from(format!("{HIERARCHY}{}", find("0::").unwrap_or_default())),
         };
-        let dir = dir_of("memory");
-        let [kills, peak, current] = find(":memory:").map_or(VERSION_2_FILES, |_| VERSION_1_FILES);
-        let refusals: &[_] = match find(":memory:") {
-            Some(_) => &[("memory.failcnt", ""), ("memory.memsw.failcnt", "")],
-            None => &[("memory.events", "oom ")],
-        };
-        let refusals = refusals.iter().map(|(name, label)| Counter::open(&dir.join(name), label));
+        let group = Group { dir: dir_of("memory"), is_version_1: find(":memory:").is_some() };
+        let [peak, current] = if group.is_version_1 { VERSION_1_FILES } else { VERSION_2_FILES };
+        // A runtime may have been told to leave its containers in the host's own cgroup.
+        let is_own = may_have_cells && group.dir.ends_with(id);
         Self {
-            refusals: refusals.filter(|it| it.file.is_some()).collect(),
             refused_forks: Counter::open(&dir_of("pids").join("pids.events"), "max "),
-            kills: Counter::open(&dir.join(kills), "oom_kill "),
-            peak: Counter::open(&dir.join(peak), ""),
-            current: dir.join(current),
+            kills: group.kills(),
+            cells: is_own.then(|| Cells::open(&group, init).ok()).flatten(),
+            shortages: Shortages::of(&group),
+            peak: Counter::open(&group.dir.join(peak), ""),
+            current: group.dir.join(current),
         }
     }
 
+    pub fn take_cell(&self) -> Option<Arc<Cell>> {
+        self.cells.as_ref()?.take()
+    }
+
     pub fn counts(&self) -> Counts {
-        // A refusal comes before the kill that it causes, so it is read after.
-        let kills = self.kills.read();
-        let refusals = self.refusals.iter().map(Counter::read).reduce(|sum, it| sum + it);
-        Counts { kills, refusals, refused_forks: self.refused_forks.read() }
+        // A shortage comes before the kill that it causes, so it is read after.
+        let stray_kills = self.kills.read();
+        let kills = stray_kills + self.cells.as_ref().map_or(0, Cells::kills);
+        let shortages = self.shortages.as_ref().map(Shortages::read);
+        Counts { kills, stray_kills, shortages, refused_forks: self.refused_forks.read() }
     }
 
     pub fn current_bytes(&self) -> u64 {
@@ -81,8 +118,55 @@ impl Counters {
     }
 }
 
+/// How often a cgroup's own limit has left it with nothing to reclaim.
+enum Shortages {
+    Counted(Counter),
+    /// Version 1 only gives notices, and gives a cgroup those of its ancestors too.
+    Noticed {
+        own: OwnedFd,
+        parents: OwnedFd,
+        totals: Mutex<[u64; 3]>,
+    },
+}
+
+impl Shortages {
+    fn of(group: &Group) -> Option<Self> {
+        if !group.is_version_1 {
+            let counter = Counter::open(&group.dir.join(VERSION_2_EVENTS), "oom ");
+            return counter.file.is_some().then_some(Self::Counted(counter));
+        }
+        let subscribe = |dir: &Path| {
+            let notices = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+            let subject = File::open(dir.join(VERSION_1_EVENTS))?;
+            let pair = format!("{} {}", notices.as_raw_fd(), subject.as_raw_fd());
+            fs::write(dir.join("cgroup.event_control"), pair)?;
+            io::Result::Ok(notices)
+        };
+        let (own, parents) = (subscribe(&group.dir).ok()?, subscribe(group.dir.parent()?).ok()?);
+        Some(Self::Noticed { own, parents, totals: Mutex::default() })
+    }
+
+    fn read(&self) -> u64 {
+        let take = |notices: &OwnedFd| {
+            let mut count = [0; 8];
+            rustix::io::read(notices, &mut count).map_or(0, |_| u64::from_ne_bytes(count))
+        };
+        match self {
+            Self::Counted(counter) => counter.read(),
+            Self::Noticed { own, parents, totals } => {
+                let [all, inherited, highest] = &mut *totals.lock();
+                // A parent is told first, so in this order the difference is never too high.
+                *all += take(own);
+                *inherited += take(parents);
+                *highest = all.saturating_sub(*inherited).max(*highest);
+                *highest
+            }
+        }
+    }
+}
+
 /// A number that only grows. It keeps its last value once the group is gone.
-struct Counter {
+pub struct Counter {
     file: Option<File>,
     label: &'static str,
     last: AtomicU64,
@@ -93,7 +177,7 @@ impl Counter {
         Self { file: File::open(path).ok(), label, last: AtomicU64::new(0) }
     }
 
-    fn read(&self) -> u64 {
+    pub fn read(&self) -> u64 {
         let mut text = [0; 256];
         let len = self.file.as_ref().and_then(|file| file.read_at(&mut text, 0).ok());
         let text = String::from_utf8_lossy(&text[..len.unwrap_or(0)]);

@@ -9,6 +9,7 @@
 
 mod accounts;
 mod bundle;
+mod cells;
 mod cgroups;
 mod children;
 mod commands;

@@ -17,6 +17,7 @@ use rustix::process::{Pid, Signal, WaitStatus, kill_process};
 use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
 
+use super::cells::Cell;
 use super::counters::{Counters, Counts};
 use super::streams::has_writer;
 use crate::greeting;
@@ -76,8 +77,9 @@ impl Container {
         (process, exit): (Pid, Exit),
         channel: Channel,
         network: Option<ContainerNetwork>,
+        is_gvisor: bool,
     ) -> Self {
-        let counters = Counters::of(process);
+        let counters = Counters::of(process, id, !is_gvisor);
         Self {
             judged: Mutex::new(counters.counts()),
             is_mourned: AtomicBool::new(false),
@@ -171,11 +173,13 @@ impl Container {
         streams: [OwnedFd; 3],
         has_terminal: bool,
     ) -> io::Result<Tenancy> {
-        let ([input, output, errors], counts) =
-            (streams.each_ref().map(AsFd::as_fd), self.counters.counts());
-        greeting::send(&self.channel.0, &has_terminal, &[socket.as_fd(), input, output, errors])?;
+        let cell = self.counters.take_cell().map(|cell| (cell.kills.read(), cell));
+        let (mut fds, counts) = (vec![socket.as_fd()], self.counters.counts());
+        fds.extend(streams.iter().map(AsFd::as_fd));
+        fds.extend(cell.as_ref().map(|(_, cell)| cell.door.as_fd()));
+        greeting::send(&self.channel.0, &has_terminal, &fds)?;
         self.started.fetch_add(1, Relaxed);
-        Ok(Tenancy { container: self.clone(), counts, ended: self.ended.load(Relaxed) })
+        Ok(Tenancy { container: self.clone(), counts, cell, ended: self.ended.load(Relaxed) })
     }
 }
 
@@ -183,6 +187,8 @@ impl Container {
 pub struct Tenancy {
     container: Arc<Container>,
     counts: Counts,
+    /// With its own count of kills.
+    cell: Option<(u64, Arc<Cell>)>,
     ended: u64,
 }
 
@@ -208,13 +214,14 @@ impl Tenancy {
             _ if container.is_cut_off() => return Err(container.death("under the command")),
             Ending::Killed(outcome) | Ending::NotStarted(outcome, _) => *outcome,
             Ending::Unconfirmed(verdict) => verdict.clone()?,
-            // The kernel does not say whom it killed. A shell passes a child's kill on as 137, and
-            // `make` as any failure, which can be told from another command's only if there was none.
+            Ending::Exited(outcome) if outcome.exit == Some(0) => *outcome,
             Ending::Exited(outcome) => {
-                let is_suspect =
-                    outcome.exit == Some(128 + KILLED) || was_alone && outcome.exit != Some(0);
-                let has_killed = now.kills > self.counts.kills;
-                ExecOutcome { out_of_memory: is_suspect && has_killed, ..*outcome }
+                let is_own = self.cell.is_some_and(|(before, cell)| cell.kills.read() > before);
+                // Without a cell it is a guess. A shell passes a child's kill on as 137, and `make` as
+                // any failure, which can be told from another command's only if there was none.
+                let is_suspect = outcome.exit == Some(128 + KILLED) || was_alone;
+                let may_be_own = is_suspect && now.stray_kills > self.counts.stray_kills;
+                ExecOutcome { out_of_memory: is_own || may_be_own, ..*outcome }
             }
             Ending::Unknown => (container.own_death(self.counts).await)
                 .ok_or_else(|| container.death("under the command"))?,
