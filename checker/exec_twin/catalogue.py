@@ -147,13 +147,20 @@ def _machine() -> list[Command]:
     }
     points = ("/proc", "/dev", "/dev/pts", "/dev/shm", "/dev/mqueue", "/sys", "/sys/fs/cgroup")
     sysctls = "net.ipv4.ping_group_range net.ipv4.ip_unprivileged_port_start net.core.somaxconn"
+
     # The JVM and Go find their limits so: by the path of their cgroup, below the mount's own root.
-    own = "cut -d: -f3 /proc/self/cgroup | sort -u"
-    rooted = f"findmnt -nt cgroup,cgroup2 -o FSROOT -T /sys/fs/cgroup/{files['memory']}"
+    def by_own_path(file: str) -> str:
+        controller, _, name = file.rpartition("/")
+        top = f"/sys/fs/cgroup/{controller}"
+        own = f"grep -E '^[0-9]+:(.*,)?{controller}(,.*)?:' /proc/self/cgroup | cut -d: -f3"
+        rooted = f"findmnt -nt cgroup,cgroup2 -o FSROOT -T {top}/"
+        return f"own=$({own}) root=$({rooted}); cat {top}/${{own#$root}}/{name}"
+
+    found = ("memory", "swap", "cores")
     listen = "use IO::Socket; $s = IO::Socket::INET->new(LocalAddr => '127.0.0.1:80', Listen => 1)"
     return [
         *(_bash(f"the limit on {it}", f"cat /sys/fs/cgroup/{file}") for it, file in files.items()),
-        _bash("its cgroup is the mounted one", f'{own} | grep -cx "$({rooted})"'),
+        *(_bash(f"its own cgroup's limit on {it}", by_own_path(files[it])) for it in found),
         _bash("limits are read-only", f"echo 1000 >/sys/fs/cgroup/{files['processes']}"),
         *(_bash(f"the mount {it}", f"findmnt -no FSTYPE,OPTIONS {it}") for it in points),
         _bash("masks", "findmnt -rno TARGET | grep '^/proc/\\|^/sys/[^f]\\|^/sys/fi' | sort"),
