@@ -55,6 +55,19 @@ def test_an_outage_that_holds_input_stops_the_clock(cluster: Cluster) -> None:
     promise(not any(times_out() for _ in range(TRIES)))
 
 
+def test_input_that_never_comes_extends_no_time_limit(cluster: Cluster) -> None:
+    mount, given = cluster.container(), subprocess.PIPE if TRIGGER else subprocess.DEVNULL
+    # The programs are in the cache afterwards, so the command needs nothing of the store.
+    cluster.exec(mount, "sleep 0").ok()
+    command = Marked("echo; (sleep 999; :) & sleep 14")
+    caller = start(cluster, mount, 5, *command.words, stdin=given)
+    with cluster.frozen("store"):
+        time.sleep(15)
+    caller.wait(120)
+    done = Result.of(caller)
+    promise(is_timed_out(done) and within(10, lambda: not command.pids()), done)
+
+
 @pytest.mark.heavy
 def test_unread_input_holds_up_no_other_lease(cluster: Cluster) -> None:
     image = cluster.image()

@@ -6,6 +6,9 @@
 //! or a loop of `fsync`s would escape its limit. So does an outage that the lease does not feel, or the
 //! same program would get more time in one rollout than in another.
 //!
+//! Nothing shows whether a command is waiting for its input. So the time that is excused only for an
+//! input that is open and empty is on credit, and is kept only if some input then arrives.
+//!
 //! The clock asks its host about both a few times a second, so a quick command asks nothing. A host
 //! that does not answer stands still, and so has a machine on which the clock itself wakes late.
 
@@ -49,6 +52,38 @@ struct Answer {
     /// For how long this host program has been failed, or has stood still, in all.
     outages: Duration,
     is_waiting: bool,
+    /// Whether it waits for nothing but, perhaps, its streams.
+    #[serde(default)]
+    is_mount_idle: bool,
+}
+
+/// What a command's streams need of its caller, who can reach them only through the servers.
+#[derive(Clone, Copy, Default)]
+pub struct Streams {
+    pub is_output_full: bool,
+    pub is_input_awaited: bool,
+    /// It grows with each piece of input that arrives, and with its end.
+    pub arrivals: u64,
+}
+
+/// The time that outages have taken from a command.
+#[derive(Clone, Copy, Default)]
+struct Account {
+    waited: Duration,
+    /// How much of the present wait has been charged to the command.
+    charged: Duration,
+    was_waiting: bool,
+}
+
+impl Account {
+    /// An outage is recognised late, and then counted from its start.
+    fn note(&mut self, interval: Duration, is_waiting: bool, outage: Duration) {
+        let has_waited = std::mem::replace(&mut self.was_waiting, is_waiting) || is_waiting;
+        self.charged = if has_waited { self.charged + interval } else { Duration::ZERO };
+        let refund = self.charged.min(outage);
+        self.charged -= refund;
+        self.waited += refund;
+    }
 }
 
 /// How long a command may run, and how long it may be kept waiting besides.
@@ -67,60 +102,80 @@ pub struct Clock {
     /// could not be told anything sooner.
     outwaits_host: bool,
     started: Instant,
-    waited: Duration,
-    last: Option<Answer>,
+    /// For how long the host or the machine has stood still, as far as that is over.
+    stood: Duration,
+    granted: Account,
+    /// The same, without what is on credit.
+    earned: Account,
+    arrivals: u64,
+    /// The host's last count of outages, and whether that had grown.
+    last: Option<(Duration, bool)>,
     answered: Instant,
     asked: Option<Instant>,
-    /// How much of the lease's present wait has been charged to the command.
-    charged: Duration,
 }
 
 impl Clock {
     pub fn start(registry: Arc<File>, lease: LeaseId, limits: Limits, outwaits_host: bool) -> Self {
-        let (started, zero) = (Instant::now(), Duration::ZERO);
+        let started = Instant::now();
         Self {
             registry,
             lease,
             limits,
             outwaits_host,
             started,
-            waited: zero,
+            stood: Duration::ZERO,
+            granted: Account::default(),
+            earned: Account::default(),
+            arrivals: 0,
             last: None,
             answered: started,
             asked: None,
-            charged: zero,
         }
     }
 
     /// For how long it has been stopped.
     pub fn waited(&self) -> Duration {
-        let silence = self.asked.map(|asked| asked.elapsed()).filter(|it| *it > SILENCE_MAX);
-        self.waited + silence.unwrap_or_default()
+        self.stood + self.silence() + self.granted.waited
+    }
+
+    fn silence(&self) -> Duration {
+        self.asked.map(|asked| asked.elapsed()).filter(|it| *it > SILENCE_MAX).unwrap_or_default()
     }
 
     pub fn elapsed(&self) -> Duration {
-        self.started.elapsed().saturating_sub(self.waited)
+        self.started.elapsed().saturating_sub(self.stood + self.granted.waited)
+    }
+
+    /// Takes back the credit of a command that has ended. Returns whether it has then passed its limit.
+    pub fn settle_credit(&mut self, streams: Streams) -> bool {
+        self.note_input(streams);
+        let had_credit = self.granted.waited > self.earned.waited;
+        self.granted.waited = self.earned.waited;
+        let used = self.started.elapsed().saturating_sub(self.waited());
+        had_credit && self.limits.time_limit.is_some_and(|limit| used >= limit)
+    }
+
+    fn note_input(&mut self, streams: Streams) {
+        if std::mem::replace(&mut self.arrivals, streams.arrivals) != streams.arrivals {
+            self.earned = self.granted;
+        }
     }
 
     /// Returns at the time limit, or fails as `interrupted`.
-    pub async fn run_out(&mut self, is_backed_up: impl Fn() -> bool) -> Result<()> {
-        self.run_until(self.limits.time_limit.unwrap_or(FOREVER), is_backed_up).await
+    pub async fn run_out(&mut self, streams: impl Fn() -> Streams) -> Result<()> {
+        self.run_until(self.limits.time_limit.unwrap_or(FOREVER), streams).await
     }
 
     /// Returns once it shows `end`, or fails as `interrupted`. It may be dropped and called again.
-    pub async fn run_until(
-        &mut self,
-        end: Duration,
-        is_backed_up: impl Fn() -> bool,
-    ) -> Result<()> {
-        (self.waited, self.asked) = (self.waited(), None);
+    pub async fn run_until(&mut self, end: Duration, streams: impl Fn() -> Streams) -> Result<()> {
+        (self.stood, self.asked) = (self.stood + self.silence(), None);
         loop {
             self.sleep(TICK.min(end.saturating_sub(self.elapsed()))).await;
-            let is_waiting = self.ask(end, is_backed_up(), false).await?;
+            let is_waiting = self.ask(end, streams(), false).await?;
             if self.elapsed() >= end && is_waiting {
                 // The wait may be for an outage that is too young to have been recognised.
                 self.sleep(COUNT_INTERVAL).await;
-                self.ask(end, is_backed_up(), true).await?;
+                self.ask(end, streams(), true).await?;
             }
             if self.elapsed() >= end {
                 return Ok(());
@@ -137,22 +192,22 @@ impl Clock {
         if due.elapsed() > SILENCE_MAX {
             // It must not be charged, and then refunded as well.
             let lateness = due.elapsed();
-            (self.waited, self.answered) = (self.waited + lateness, self.answered + lateness);
+            (self.stood, self.answered) = (self.stood + lateness, self.answered + lateness);
         }
-    }
-
-    pub fn has_limit(&self) -> bool {
-        self.limits.time_limit.is_some()
     }
 
     /// For how much longer it may be stopped.
     fn patience(&self) -> Duration {
         let Limits { time_limit, timeout } = self.limits;
-        time_limit.map_or(FOREVER, |_| timeout.max(TICK).saturating_sub(self.waited))
+        let waited = self.stood + self.granted.waited;
+        time_limit.map_or(FOREVER, |_| timeout.max(TICK).saturating_sub(waited))
     }
 
     /// Returns whether the lease is waiting.
-    async fn ask(&mut self, end: Duration, is_backed_up: bool, settles: bool) -> Result<bool> {
+    async fn ask(&mut self, end: Duration, streams: Streams, settles: bool) -> Result<bool> {
+        // To say so has the host ask a server, which an idle shell should not keep doing.
+        let is_backed_up =
+            streams.is_output_full || streams.is_input_awaited && self.limits.time_limit.is_some();
         let question = Question { lease: self.lease, is_backed_up, settles };
         let usual = SILENCE_MAX * (1 + u32::from(settles));
         let left = if self.outwaits_host { FOREVER } else { end.saturating_sub(self.elapsed()) };
@@ -161,23 +216,23 @@ impl Clock {
         let answer = answer.await.map_err(|_| self.interrupted("its host did not answer"))?;
         self.asked = None;
         let silence = Some(asked.elapsed()).filter(|it| *it > usual).unwrap_or_default();
-        self.note(answer, silence);
+        self.note(answer, streams, silence);
         Ok(answer.is_waiting)
     }
 
-    fn note(&mut self, answer: Answer, silence: Duration) {
+    fn note(&mut self, answer: Answer, streams: Streams, silence: Duration) {
         let interval = std::mem::replace(&mut self.answered, Instant::now()).elapsed();
-        let last = self.last.replace(answer).unwrap_or(answer);
-        self.charged = match last.is_waiting || answer.is_waiting {
-            true => self.charged + interval.saturating_sub(silence),
-            false => Duration::ZERO,
-        };
-        // An outage is recognised late, and then counted from its start. The count lags by up to a
-        // tick, and starts again with each host program.
-        let outage = answer.outages.saturating_sub(last.outages);
-        let refund = if outage.is_zero() { outage } else { self.charged.min(outage + TICK) };
-        self.charged -= refund;
-        self.waited += refund + silence;
+        let interval = interval.saturating_sub(silence);
+        // The count lags by up to a tick, and starts again with each host program.
+        let (count, was_growing) = self.last.unwrap_or((answer.outages, false));
+        let growth = answer.outages.saturating_sub(count);
+        self.last = Some((answer.outages, !growth.is_zero()));
+        let outage = if growth.is_zero() || was_growing { growth } else { growth + TICK };
+        let is_sure = answer.is_waiting && (streams.is_output_full || !answer.is_mount_idle);
+        self.granted.note(interval, answer.is_waiting, outage);
+        self.earned.note(interval, is_sure, outage);
+        self.note_input(streams);
+        self.stood += silence;
     }
 
     fn interrupted(&self, cause: &str) -> Error {
@@ -226,7 +281,9 @@ async fn answer(host: Host, mut caller: UnixStream) -> io::Result<()> {
     let outages = if settles { host.outages().settled().await } else { host.outages().total() };
     let (standstills, stands_still) = host.standstills();
     let (outages, is_waiting) = (outages + standstills, is_waiting || stands_still);
-    send(&mut caller, &Answer { outages, is_waiting: is_waiting || is_backed_up }).await
+    let answer =
+        Answer { outages, is_waiting: is_waiting || is_backed_up, is_mount_idle: !is_waiting };
+    send(&mut caller, &answer).await
 }
 
 async fn send(socket: &mut UnixStream, message: &impl Serialize) -> io::Result<()> {
@@ -246,15 +303,37 @@ mod tests {
 
     /// What a clock makes of one answer each second: the host's count, and whether the lease waits.
     async fn waited(answers: &[(u64, bool)]) -> f64 {
-        let limits = Limits { time_limit: None, timeout: FOREVER };
+        clock_after(answers, false).await.waited().as_secs_f64()
+    }
+
+    async fn clock_after(answers: &[(u64, bool)], is_mount_idle: bool) -> Clock {
+        let limits = Limits { time_limit: Some(Duration::from_secs(3)), timeout: FOREVER };
         let (registry, lease) = (File::open("/").unwrap().into(), "l-0-0-1-1".parse().unwrap());
         let mut clock = Clock::start(registry, lease, limits, true);
         for &(seconds, is_waiting) in answers {
             sleep(Duration::from_secs(1)).await;
-            clock
-                .note(Answer { outages: Duration::from_secs(seconds), is_waiting }, Duration::ZERO);
+            let answer =
+                Answer { outages: Duration::from_secs(seconds), is_waiting, is_mount_idle };
+            clock.note(answer, Streams::default(), Duration::ZERO);
         }
-        clock.waited().as_secs_f64()
+        clock
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_that_was_excused_for_input_is_kept_only_if_some_arrives() {
+        let outage = [(0, true), (1, true), (2, true), (3, true)];
+        for (is_mount_idle, arrivals, is_overdue) in
+            [(true, 0, true), (true, 1, false), (false, 0, false)]
+        {
+            let mut clock = clock_after(&outage, is_mount_idle).await;
+            assert_eq!(clock.settle_credit(Streams { arrivals, ..Streams::default() }), is_overdue);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_outage_gives_back_no_time_of_a_wait_that_began_before_it() {
+        let counts = [0, 0, 0, 0, 1, 2, 3, 4].map(|count| (count, true));
+        assert_eq!(waited(&counts).await, 4.0 + TICK.as_secs_f64());
     }
 
     #[tokio::test(start_paused = true)]

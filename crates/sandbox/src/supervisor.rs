@@ -16,7 +16,7 @@ use tokio::sync::SetOnce;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::clock::Clock;
+use crate::clock::{Clock, Streams};
 
 /// A container's supervisor shares its cores with the command, and may get next to none of them.
 const HELP_AFTER: Duration = Duration::from_secs(1);
@@ -75,15 +75,22 @@ impl Supervisor {
     pub async fn wait(
         &self,
         clock: &mut Clock,
-        is_backed_up: impl Fn() -> bool,
+        streams: impl Fn() -> Streams,
         stop: impl Future<Output = ()>,
     ) -> Result<Ending> {
         let mut report = std::pin::pin!(self.report());
         let verdict = tokio::select! {
             biased;
-            report = &mut report => return self.interpret(report),
+            report = &mut report => return match self.interpret(report)? {
+                Ending::Exited(ExecOutcome { cpu_seconds, .. }) if clock.settle_credit(streams()) => {
+                    let outcome = ExecOutcome { cpu_seconds, ..ExecOutcome::at_time_limit() };
+                    let killed = timeout(KILL_TIMEOUT, self.kill_from_outside()).await;
+                    Ok(killed.map_or(Ending::Unconfirmed(Ok(outcome)), |_| Ending::Killed(outcome)))
+                }
+                ending => Ok(ending),
+            },
             () = stop => Ok(ExecOutcome::of_kill()),
-            limit = clock.run_out(is_backed_up) => limit.map(|()| ExecOutcome::at_time_limit()),
+            limit = clock.run_out(&streams) => limit.map(|()| ExecOutcome::at_time_limit()),
         };
         let _ = shutdown(&self.socket, Shutdown::Write);
         let confirmed = async {

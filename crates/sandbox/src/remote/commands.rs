@@ -29,7 +29,7 @@ use super::refusals::Refusals;
 use super::running::{Command, Launched};
 use super::streams::Input;
 use super::tenancy::Container;
-use crate::clock::Limits;
+use crate::clock::{Limits, Streams};
 
 /// With the size of a piece, this bounds the output of commands that have not finished.
 const RUNNING_MAX: usize = 64;
@@ -130,7 +130,7 @@ impl Commands {
         let mut clock = self.containers.clock(limits);
         tokio::select! {
             prepared = preparing => prepared.map_err(|panic| Error::internal(panic.to_string()))?,
-            _ = clock.run_until(START_TIME_MAX, || false) => {
+            _ = clock.run_until(START_TIME_MAX, Streams::default) => {
                 Err(Error::interrupted("the lease's container did not start in time")
                     .with_hint("do not score it; it has not run"))
             }

@@ -28,7 +28,7 @@ use super::WAIT_MAX;
 use super::container::Containers;
 use super::streams::{Input, Output, drain, has_writer};
 use super::tenancy::{Container, Tenancy};
-use crate::clock::Clock;
+use crate::clock::{Clock, Streams};
 use crate::supervisor::{Ending, Supervisor};
 
 /// Output waits this long for more, or for the end, so that a quick command takes one call.
@@ -230,12 +230,15 @@ impl Command {
         let ending = {
             let pumps =
                 async { tokio::join!(self.pump(0, &mut stdout), self.pump(1, &mut stderr)) };
-            // To say so has the host ask a server, which an idle shell should not keep doing.
-            let has_limit = clock.has_limit();
-            let is_backed_up = || {
-                self.state.borrow().is_backed_up() || has_limit && self.input.borrow().is_awaited()
+            let streams = || {
+                let input = self.input.borrow();
+                Streams {
+                    is_output_full: self.state.borrow().is_backed_up(),
+                    is_input_awaited: input.is_awaited(),
+                    arrivals: input.offset + u64::from(input.is_closed),
+                }
             };
-            let waiting = supervisor.wait(&mut clock, is_backed_up, self.killed.cancelled());
+            let waiting = supervisor.wait(&mut clock, streams, self.killed.cancelled());
             let mut waiting = std::pin::pin!(waiting);
             tokio::select! {
                 biased;
@@ -297,7 +300,7 @@ impl Command {
                 tokio::select! {
                     biased;
                     () = self.until(is_excused) => {}
-                    done = clock.run_until(end, || false) => return done,
+                    done = clock.run_until(end, Streams::default) => return done,
                 }
                 left = end.saturating_sub(clock.elapsed());
                 self.until(|state| !is_excused(state)).await;
