@@ -75,6 +75,26 @@ def test_a_dead_network_helper_is_not_the_commands_doing(scene: Scene, apart: Cl
     promise(within(8, lambda: apart.exec(mount, fetch).code in (0, 125)))
 
 
+def test_a_sandboxs_dead_helper_is_not_the_commands_doing(scene: Scene, apart: Cluster) -> None:
+    Path("page").write_text("text")
+    scene.spawn(*apart.inside, "busybox", "httpd", "-f", "-p", f"{NEAR}:8000")
+    mount, fetch = apart.resume(), f"timeout 5 busybox wget -qO- http://{NEAR}:8000/page"
+    usual = [*apart.inside]
+    apart.inside += ["prlimit", "--nofile=256:"]
+    eventually(lambda: apart.enter(mount, fetch).out == "text")
+    apart.inside = usual
+    ours = ["pgrep", f"--ns={apart.pid('host-0')}", "--nslist=net", "-x", "slirp4netns"]
+    helper = int(subprocess.check_output(ours))
+    # It takes a descriptor for each connection, so it must not keep its caller's soft limit.
+    limits = Path(f"/proc/{helper}/limits").read_text().partition("Max open files")[2].split()
+    if TRIGGER:
+        os.kill(helper, signal.SIGKILL)
+        eventually(lambda: not Path(f"/proc/{helper}/cwd").exists())
+    promise(apart.enter(mount, fetch).code == (125 if TRIGGER else 0))
+    promise(within(30, lambda: apart.enter(mount, fetch).out == "text"))
+    promise(limits[0] == limits[1], limits[:2])
+
+
 def test_only_listed_addresses_reach_a_udp_socket(scene: Scene, apart: Cluster) -> None:
     Path("ask.c").write_text(ASKER)
     build = f"gcc -static -o bin/ask {scene.directory}/ask.c"

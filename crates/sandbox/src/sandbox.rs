@@ -96,8 +96,10 @@ impl Sandbox {
         if !sandbox.is_new {
             sandbox.check_view()?;
         } else if File::create_new(sandbox.trace()).is_err_and(|it| it.kind() == AlreadyExists) {
-            return Err(Error::interrupted("the sandbox was killed since its last command")
-                .with_hint("do not score the command; the lease's next one gets a new sandbox"));
+            return Err(Error::interrupted(
+                "the sandbox or its network was killed since its last command",
+            )
+            .with_hint("do not score the command; the lease's next one gets a new sandbox"));
         }
         let shows = |path: &Path| Inside::of(&sandbox.init).is_ok_and(|it| it.has_machines(path));
         sandbox.description.sharing.check_gives(sharing, mount.lease, shows).map(|()| sandbox)
@@ -115,7 +117,7 @@ impl Sandbox {
             return Ok(());
         }
         let _ = fs::remove_file(self.trace());
-        Err(Error::interrupted("the sandbox was killed under the command")
+        Err(Error::interrupted("the sandbox or its network was killed under the command")
             .with_hint("do not score it; the lease's next command makes a new one"))
     }
 
@@ -310,9 +312,11 @@ impl Starter<'_> {
             let connected = Link(link).connect(helper, wanted.is_roots, lifeline);
             connected.map_err(|cause| format!("its helper cannot start: {cause}"))
         };
-        let offline = helper.and_then(|helper| connect(helper).err());
+        let connected = helper.map(connect);
         let (watch, []) = greeting::receive(&to_init)?;
-        let fds = [listener.as_fd(), host, registry.as_fd(), held.as_fd()];
+        let mut fds = vec![listener.as_fd(), host, registry.as_fd()];
+        fds.extend(matches!(connected, Some(Ok(()))).then(|| held.as_fd()));
+        let offline = connected.and_then(Result::err);
         greeting::send(to_init, &Description { offline, watch, ..(*wanted).clone() }, &fds)
     }
 

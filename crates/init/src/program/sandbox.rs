@@ -2,7 +2,8 @@
 //! kernel kill every process in them.
 //!
 //! One message on its standard input brings the greeting for its callers, and descriptors: its
-//! listener, its host's pidfd, the registry, and any others that should close when it ends.
+//! listener, its host's pidfd, the registry, and a pipe to its network's helper if it has one. Neither
+//! outlives the other, since a command would take a dead network for its own failure.
 
 use core::ffi::CStr;
 
@@ -13,12 +14,12 @@ pub const NAME: &CStr = c"forklog-init";
 /// The kernel delivers this much from one `sendmsg` in one piece.
 pub const GREETING_BYTES_MAX: usize = 32 << 10;
 
-/// Returns when the host has died, or `lease` has left the registry.
+/// Returns when the host or the helper has died, or `lease` has left the registry.
 pub fn serve(lease: &CStr, as_root: bool) -> Result {
     sys::prctl(sys::PR_SET_NAME, NAME.as_ptr() as usize)?;
     // SAFETY: zeroes are valid bytes.
     let greeting = unsafe { Pages::new(GREETING_BYTES_MAX, false) }?;
-    let (len @ 1.., [listener, host, registry, ..]) = sys::receive(0, greeting.0)? else {
+    let (len @ 1.., [listener, host, registry, helper, ..]) = sys::receive(0, greeting.0)? else {
         return Err(sys::EINVAL);
     };
     // Root's init moves into its user namespace, which locks its mounts together. That must follow
@@ -31,9 +32,9 @@ pub fn serve(lease: &CStr, as_root: bool) -> Result {
     sys::prctl(sys::PR_SET_DUMPABLE, 0)?;
     let (own, signals) = (sys::own_pidfd()?, ChildSignals::new()?);
     while sys::exists(registry, lease) {
-        let mut polled = [host, listener, signals.0].map(Polled::readable);
+        let mut polled = [host, listener, signals.0, helper].map(Polled::readable);
         sys::poll(&mut polled, None);
-        if polled[0].is_ready() {
+        if polled[0].is_ready() || polled[3].is_ready() {
             break;
         }
         signals.clear();

@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::PathBuf;
 
 use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::routes::Routes;
 use super::{GATEWAY, HELPER, MTU, OWN_ADDRESS, SANDBOX_INTERFACE, SUBNET, helper_arguments};
@@ -46,6 +47,9 @@ impl Link {
         for fd in self.0.iter().map(AsFd::as_fd).chain([lifeline.as_fd()]) {
             fcntl_setfd(fd, FdFlags::empty())?;
         }
+        // The helper takes a descriptor for each of the sandbox's connections.
+        let most = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
         let (mut standby, _program) = init::command("standby")?;
         standby.args([interface.as_raw_fd(), lifeline.as_raw_fd()].map(|fd| fd.to_string()));
         standby.arg(helper).args(helper_arguments(&lifeline));
