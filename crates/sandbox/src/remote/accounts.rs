@@ -1,6 +1,6 @@
 //! Finds a user in an image's own `/etc/passwd` and `/etc/group`.
 
-use std::io::Read;
+use std::io::{self, Read};
 use std::path::Path;
 
 use forklog_core::{Error, Result};
@@ -25,10 +25,14 @@ impl Account {
         let table = |path: &str| {
             let mut bytes = Vec::new();
             let file = root.open_file(Path::new(path), OFlags::RDONLY, Mode::empty());
-            let _ = file.and_then(|file| file.take(TABLE_BYTES_MAX).read_to_end(&mut bytes));
-            String::from_utf8_lossy(&bytes).into_owned()
+            match file.and_then(|file| file.take(TABLE_BYTES_MAX).read_to_end(&mut bytes)) {
+                Err(cause) if !is_no_file(&cause) => {
+                    Err(Error::unavailable(format!("cannot read the image's /{path}: {cause}")))
+                }
+                _ => Ok(String::from_utf8_lossy(&bytes).into_owned()),
+            }
         };
-        Self::parse(&table("etc/passwd"), &table("etc/group"), who)
+        Self::parse(&table("etc/passwd")?, &table("etc/group")?, who)
     }
 
     fn parse(passwd: &str, group: &str, who: &str) -> Result<Self> {
@@ -58,6 +62,15 @@ impl Account {
     }
 }
 
+/// Whether the workspace has nothing at that name, or something else than a file.
+fn is_no_file(cause: &io::Error) -> bool {
+    use libc::{EACCES, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, ENXIO};
+    matches!(
+        cause.raw_os_error(),
+        None | Some(ENOENT | ENOTDIR | ELOOP | ENAMETOOLONG | ENXIO | EACCES)
+    )
+}
+
 /// The first `N` fields of each line that has that many.
 fn rows<const N: usize>(table: &str) -> impl Iterator<Item = [&str; N]> {
     table.lines().filter_map(|line| Vec::from_iter(line.split(':').take(N)).try_into().ok())
@@ -66,6 +79,24 @@ fn rows<const N: usize>(table: &str) -> impl Iterator<Item = [&str; N]> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_table_that_cannot_be_read_is_not_taken_for_an_empty_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let root = Root(std::fs::File::open(&dir).unwrap());
+        assert_eq!(Account::find(&root, "").unwrap().home, "/");
+        std::fs::create_dir(dir.path().join("etc")).unwrap();
+        let passwd = std::fs::File::create(dir.path().join("etc/passwd")).unwrap();
+        // A lease makes others' opens fail, and tells its holder with a signal that is ignored.
+        let fd = std::os::fd::AsRawFd::as_raw_fd(&passwd);
+        const F_SETSIG: libc::c_int = 10;
+        // SAFETY: the calls take no pointer.
+        unsafe {
+            assert_eq!(libc::fcntl(fd, F_SETSIG, libc::SIGURG), 0);
+            assert_eq!(libc::fcntl(fd, libc::F_SETLEASE, libc::F_WRLCK), 0);
+        }
+        assert!(Account::find(&root, "").unwrap_err().is_retryable());
+    }
 
     #[test]
     fn users_and_groups_are_found_by_name_or_number() {

@@ -10,6 +10,8 @@ use forklog_protocol::Attempt;
 const BYTES_MAX: usize = 32 << 20;
 /// About what one takes besides its text.
 const OVERHEAD_BYTES: usize = 192;
+/// A message may quote a path of any length, and only a late copy gets the one that is kept here.
+const MESSAGE_BYTES_MAX: usize = 512;
 
 #[derive(Default)]
 pub struct Refusals {
@@ -19,8 +21,10 @@ pub struct Refusals {
 
 impl Refusals {
     /// Once there is no room, [`Self::check`] stops every copy of any call.
-    pub fn record(&mut self, attempt: Option<Attempt>, error: Error) {
+    pub fn record(&mut self, attempt: Option<Attempt>, mut error: Error) {
         if let Some(Attempt { series, .. }) = attempt.filter(|_| self.check(attempt).is_ok()) {
+            error.message =
+                error.message[..error.message.floor_char_boundary(MESSAGE_BYTES_MAX)].into();
             self.bytes += OVERHEAD_BYTES + error.message.len();
             self.by_series.insert(series, error);
         }
@@ -47,7 +51,14 @@ mod tests {
         for series in 0..64 {
             refusals.record(copy(series), Error::not_found("x".repeat(1 << 20)));
         }
-        assert_eq!(refusals.by_series.len(), 32);
-        assert!((0..64).all(|series| refusals.check(copy(series)).is_err()));
+        assert!(refusals.check(copy(64)).is_ok(), "long messages have used up the room");
+        for series in 64..60_000 {
+            refusals.record(copy(series), Error::not_found("x".repeat(MESSAGE_BYTES_MAX)));
+        }
+        assert_eq!(
+            refusals.by_series.len(),
+            BYTES_MAX.div_ceil(OVERHEAD_BYTES + MESSAGE_BYTES_MAX)
+        );
+        assert!((0..60_000).all(|series| refusals.check(copy(series)).is_err()));
     }
 }
