@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use forklog_core::{Error, Result};
 use rustix::process::Signal;
@@ -59,6 +60,19 @@ impl Signals {
         let _ = self.0.changed().await;
         self.caught().unwrap_or(Signal::TERM)
     }
+}
+
+/// Has the process exit with `code` soon after a signal, even while it waits to write to a full pipe.
+pub fn exit_once_signalled(code: u8) {
+    const PATIENCE: Duration = Duration::from_secs(2);
+    let _ = std::thread::Builder::new().spawn(move || {
+        while LATEST.load(SeqCst) == 0 {
+            std::thread::sleep(PATIENCE / 8);
+        }
+        std::thread::sleep(PATIENCE);
+        // SAFETY: it only ends the process.
+        unsafe { libc::_exit(code.into()) }
+    });
 }
 
 /// Calls `exec` unless a signal has come. One that comes meanwhile stays pending, for the new program

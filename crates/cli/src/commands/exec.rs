@@ -20,8 +20,8 @@ use tokio::sync::mpsc;
 use super::flags::{Key, pair};
 use crate::context::{Context, seconds};
 use crate::launch::{NO_GIT_HOOK, Reporter};
-use crate::report::Report;
-use crate::signals::Signals;
+use crate::report::{Report, exit_code};
+use crate::signals::{Signals, exit_once_signalled};
 use crate::terminal::{self, RawMode};
 
 #[derive(clap::Args)]
@@ -85,6 +85,8 @@ impl ExecArgs {
                 .await
         };
         let (outcome, mut reporter) = (key.with(exec).await, Reporter::remote(cx.json));
+        // Its own last words may go to a pipe that the command's output has filled.
+        exit_once_signalled(exit_code(ErrorKind::Interrupted));
         if is_truncated.into_inner() {
             reporter
                 .warn("this key has run before, and not all of its output is still kept".into());
