@@ -34,7 +34,7 @@ mod view;
 pub use clock::Limits;
 pub use command::{Invocation, Running};
 pub use init::is_inside;
-pub use mount::{LeaseMount, check_undamaged, save};
+pub use mount::{LeaseMount, save};
 pub use registry::Registry;
 pub use remote::{CgroupSweeper, ContainerMetrics, Relay, Runtime, RuntimeArgs, serve_if_shim};
 pub use sandbox::{Sandbox, to_cover, try_out};

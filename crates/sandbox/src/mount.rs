@@ -1,12 +1,14 @@
 //! Finds a lease's mount on this machine, and asks it about the lease. None of that needs a token.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use forklog_core::{Error, LeaseId, Position, Result};
 use forklog_mount::{MOUNT_POINT, mount_dir_of, mount_table};
 use forklog_tree::FixedPath;
 use rustix::io::Errno;
+use rustix::process::geteuid;
 
 use crate::registry::registry_of;
 
@@ -101,9 +103,29 @@ impl LeaseMount {
 pub fn check_undamaged(path: &Path, started: Instant) -> Result<()> {
     let since = attribute(path, LIVE_XATTR).ok().and_then(|text| text.parse().ok());
     match since.is_some_and(|it| Duration::from_millis(it) <= started.elapsed()) {
-        true => Err(Error::interrupted("the workspace met damaged data under the command")
-            .with_hint("do not score it; `forklog check` finds the damage")),
+        true => Err(Error::interrupted(
+            "the workspace met damaged data under the command, or since the last",
+        )
+        .with_hint("do not score it; `forklog check` finds the damage")),
         false => Ok(()),
+    }
+}
+
+impl LeaseMount {
+    /// As [`check_undamaged`]. Damage that a background process has met since this user's last command
+    /// counts too.
+    pub fn check_undamaged(&self, started: Instant) -> Result<()> {
+        let note = self.registration().join(format!("{}.undamaged", geteuid().as_raw()));
+        let last = note.symlink_metadata().and_then(|it| it.modified()).ok();
+        let last = last.and_then(|at| Instant::now().checked_sub(at.elapsed().ok()?));
+        let now = SystemTime::now();
+        let checked = check_undamaged(&self.path(), last.map_or(started, |at| at.min(started)));
+        // Other users can make names there, so none is ever opened.
+        let _ = std::fs::remove_file(&note);
+        if checked.is_ok() {
+            let _ = File::create_new(&note).and_then(|file| file.set_modified(now));
+        }
+        checked
     }
 }
 

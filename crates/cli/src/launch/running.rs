@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_protocol::api::ExecOutcome;
-use forklog_sandbox::{Ending, Invocation, LeaseMount, Limits, Running, Sandbox, check_undamaged};
+use forklog_sandbox::{Ending, Invocation, LeaseMount, Limits, Running, Sandbox};
 use futures::future::OptionFuture;
 use rustix::process::{Signal, getpgrp};
 use rustix::termios::tcgetpgrp;
@@ -41,10 +41,9 @@ impl Launcher<'_> {
             (Err(silent), Ok(ExecOutcome { exit: Some(_), .. })) => {
                 Err(silent.with_hint("the command has ended, but its lease may have ended first"))
             }
-            (Ok(()), Ok(outcome)) => self
-                .ask(move |mount| check_undamaged(&mount.path(), started))
-                .await
-                .map(|()| outcome),
+            (Ok(()), Ok(outcome)) => {
+                self.ask(move |mount| mount.check_undamaged(started)).await.map(|()| outcome)
+            }
             (_, outcome) => outcome,
         }
     }

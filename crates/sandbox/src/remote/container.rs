@@ -70,6 +70,8 @@ pub struct Containers {
     /// The latest names that were found to stand for it.
     image_names: parking_lot::Mutex<VecDeque<String>>,
     current: Mutex<Option<Arc<Container>>>,
+    /// When a command's end last found that the workspace had met no damage.
+    undamaged_at: parking_lot::Mutex<Option<Instant>>,
     /// What the next command must be told.
     loss: parking_lot::Mutex<Option<Error>>,
 }
@@ -85,6 +87,7 @@ impl Containers {
             image,
             image_names,
             current,
+            undamaged_at: None.into(),
             loss,
         }))
     }
@@ -194,10 +197,14 @@ impl Containers {
         }
     }
 
-    /// Fails if forklog has failed the files of a command since it `started`.
+    /// Fails if forklog has failed the files of a command since it `started`. Damage that a background
+    /// process has met since the last command counts too.
     pub async fn check_files(&self, started: Instant) -> Result<()> {
-        let check = move || check_undamaged(WORKSPACE.as_ref(), started);
-        tokio::task::spawn_blocking(check).await.map_err(|panic| failed(panic.into()))??;
+        let now = Instant::now();
+        let since = self.undamaged_at.lock().replace(now).map_or(started, |at| at.min(started));
+        let check = move || check_undamaged(WORKSPACE.as_ref(), since);
+        let checked = tokio::task::spawn_blocking(check).await.map_err(|it| failed(it.into()))?;
+        checked.inspect_err(|_| *self.undamaged_at.lock() = None)?;
         self.check_image()
     }
 
