@@ -68,6 +68,22 @@ def test_input_that_never_comes_extends_no_time_limit(cluster: Cluster) -> None:
     promise(is_timed_out(done) and within(10, lambda: not command.pids()), done)
 
 
+def test_a_cut_from_servers_to_the_host_stops_the_clock(scene: Scene, cluster: Cluster) -> None:
+    link = scene.link(cluster.address("host-0"))
+    cluster.call("cluster", "down")
+    cluster.call("cluster", "up", "--runtime=runc", f"--host-arg=--advertise={link.url}")
+    mount = cluster.container()
+    script = "echo; until [ -e go ]; do sleep 0.1; done; head -c 2000000 /dev/zero"
+    caller = start(cluster, mount, 12, "--", "sh", "-c", script)
+    if TRIGGER:
+        link.to_server.clear()
+    (mount.path / "work/go").touch()
+    time.sleep(15 * TRIGGER)
+    link.to_server.set()
+    done = Result.of(caller)
+    promise(done.code == 0, done.out)
+
+
 @pytest.mark.heavy
 def test_unread_input_holds_up_no_other_lease(cluster: Cluster) -> None:
     image = cluster.image()

@@ -32,6 +32,8 @@ pub enum Service {
     StoreWrites,
     /// The leader of a shard, or any server.
     Leader(Option<ShardId>),
+    /// The calls from that leader to this host.
+    CallsFrom(ShardId),
 }
 
 #[derive(Clone)]

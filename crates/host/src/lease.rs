@@ -10,8 +10,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry_while};
-use forklog_core::{Error, ErrorKind, LeaseId, Position, Result};
-use forklog_protocol::node::{AfterFlush, ConfirmLease, Grant, MountReport, Release, Ticket};
+use forklog_core::{Error, ErrorKind, LeaseId, Outages, Position, Result, Service};
+use forklog_protocol::node::{
+    AfterFlush, CallBack, ConfirmLease, Grant, MountReport, Release, Ticket,
+};
 use forklog_workspace::{Mounted, Workspace};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -122,14 +124,27 @@ impl Lease {
         self.until(Life::ending).await
     }
 
-    /// Asks the leader whether the lease is still current, unless that is being asked already.
+    /// Asks the leader whether the lease is still current, and whether it can call this host, unless
+    /// that is being asked already.
     pub async fn confirm(self: Arc<Self>, host: Arc<Shared>) {
         let Ok(_only) = self.confirming.try_lock() else { return };
-        let call = ConfirmLease { lease: self.id };
-        let answer = host.resources.servers().call(&call, CONFIRM_TIMEOUT).await;
-        if answer.is_err_and(|error| error.kind == ErrorKind::Fenced) {
-            let _ = host.revoke(self.id);
-        }
+        let (servers, lease) = (host.resources.servers(), self.id);
+        let confirm = async {
+            let answer = servers.call(&ConfirmLease { lease }, CONFIRM_TIMEOUT).await;
+            if answer.is_err_and(|error| error.kind == ErrorKind::Fenced) {
+                let _ = host.revoke(lease);
+            }
+        };
+        let call_back = async {
+            // A server of a release that lacks the call is not failing.
+            let unwatched = servers.clone().with_outages(Outages::default());
+            match unwatched.call_if_served(&CallBack { lease }, CONFIRM_TIMEOUT).await? {
+                Some(false) => Err(Error::unavailable("the leader cannot call this host")),
+                Some(true) | None => Ok(()),
+            }
+        };
+        let service = Service::CallsFrom(lease.session.shard());
+        let _ = tokio::join!(confirm, servers.outages().watch(service, call_back));
     }
 
     pub async fn flush(&self, then: AfterFlush, ticket: Option<Ticket>) -> Result<Position> {

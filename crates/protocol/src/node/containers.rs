@@ -14,6 +14,13 @@ pub struct StartContainers {
 }
 call!(StartContainers => (), "mount/start-containers", Binary, Host);
 
+/// Asks whether the leader of a lease can call its host, as it must to move a command's streams.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallBack {
+    pub lease: LeaseId,
+}
+call!(CallBack => bool, "host/call-back", Binary, Host, |c| [c.lease.session.family]);
+
 /// Has a lease's shim stop every copy of a call that its caller is about to be refused. It travels in a
 /// [`ToShim`](super::ToShim).
 #[derive(Clone, Debug, Serialize, Deserialize)]

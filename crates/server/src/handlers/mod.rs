@@ -3,6 +3,7 @@
 mod appends;
 mod attempts;
 mod bases;
+mod call_backs;
 mod commits;
 mod creates;
 mod defaults;
@@ -55,6 +56,7 @@ pub fn register(routes: &mut Routes) {
     family_tokens::register(routes);
     own_mounts::register(routes);
     remote::register(routes);
+    call_backs::register(routes);
     routes.on_any(mounting::grants::receive);
     repairs::register(routes);
     resumes::register(routes);
