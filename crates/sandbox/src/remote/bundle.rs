@@ -62,7 +62,7 @@ pub async fn prepare(
         Some(_) => mount_remount(layout.root, MountFlags::BIND | MountFlags::NODEV, "")?,
         None => binds.push(spec::bind(WORKSPACE, layout.seen_at, "rw")),
     }
-    let (id, root, processes) = (id.to_owned(), layout.root, runtime.processes);
+    let (cgroup, root, processes) = (runtime.cgroup_for(id), layout.root, runtime.processes);
     let working_dir = Path::new("/").join(&layout.image.working_dir);
     let filter = settings.filter.clone();
     let must_keep_tmp = runtime.is_gvisor() && settings.image.is_some();
@@ -78,7 +78,7 @@ pub async fn prepare(
         }
         let network = ContainerNetwork::open(&limits.network, NETWORK.as_ref())?;
         let plan = Plan {
-            id: &id,
+            cgroup,
             root,
             args: &args,
             cwd: Path::new("/"),

@@ -41,6 +41,12 @@ pub fn container_id(mount_dir: &Path, lease: LeaseId) -> String {
     format!("forklog-{lease}-{}{:08x}", tag_of(mount_dir), rand::random::<u32>())
 }
 
+/// The absolute path of a sibling of the cgroup that `table` gives for version 2.
+pub fn beside(table: &str, id: &str) -> PathBuf {
+    let own = table.lines().find_map(|line| line.strip_prefix("0::"));
+    own.and_then(|own| Path::new(own).parent()).unwrap_or("/".as_ref()).join(id)
+}
+
 /// Returns whether the container had cgroups, and all of them have gone.
 pub fn remove_those_of(id: &str) -> bool {
     let outcomes = parents().into_iter().map(|parent| remove_with_cells(&parent.join(id)));
@@ -135,4 +141,15 @@ fn parents() -> BTreeSet<PathBuf> {
     let starts = own.flat_map(|path| Path::new(path).ancestors());
     let all = starts.flat_map(|start| roots.iter().map(move |root| root.join(start)));
     all.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_beside_the_hosts_starts_at_the_root() {
+        assert_eq!(beside("0::/system.slice/host.service\n", "id"), Path::new("/system.slice/id"));
+        assert_eq!(beside("0::/\n", "id"), Path::new("/id"));
+    }
 }

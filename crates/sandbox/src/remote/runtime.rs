@@ -136,7 +136,7 @@ impl Runtime {
         fs::create_dir(&root)?;
         let system = SYSTEM_DIRECTORIES.into_iter().filter(|dir| Path::new(dir).exists());
         let plan = Plan {
-            id: &id,
+            cgroup: self.cgroup_for(&id),
             root: &root,
             args: &["/bin/sh", "-c", "echo > /trial"],
             cwd: Path::new("/"),
@@ -191,6 +191,16 @@ impl Runtime {
         // The operator's come last, and so have the last word.
         command.args(&self.arguments);
         command
+    }
+
+    /// In version 2, gVisor switches controllers on from the root down only if the path is absolute.
+    pub(crate) fn cgroup_for(&self, id: &str) -> PathBuf {
+        match self.is_gvisor() && cgroups::are_version_2() {
+            true => {
+                cgroups::beside(&fs::read_to_string("/proc/self/cgroup").unwrap_or_default(), id)
+            }
+            false => id.into(),
+        }
     }
 
     pub(crate) fn is_gvisor(&self) -> bool {

@@ -76,8 +76,7 @@ const COMPILED_FILTER: &str = "run.oci.seccomp_bpf_data";
 const CPU_PERIOD_MICROS: u32 = 100_000;
 
 pub struct Plan<'a> {
-    /// It names the container's cgroup too.
-    pub id: &'a str,
+    pub cgroup: PathBuf,
     pub root: &'a Path,
     /// The first process, which runs as root.
     pub args: &'a [&'a str],
@@ -163,7 +162,7 @@ impl Plan<'_> {
         let sysctls = SYSCTLS.map(|(name, value)| (name.to_owned(), value.to_owned()));
         LinuxBuilder::default()
             .namespaces(Vec::from_iter(namespaces))
-            .cgroups_path(self.id)
+            .cgroups_path(&self.cgroup)
             .resources(self.resources()?)
             .sysctl(HashMap::from(sysctls))
             .seccomp(seccomp::profile()?)
