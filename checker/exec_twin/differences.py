@@ -29,10 +29,12 @@ def _prints(words: str, text: str) -> Listed:
 _NO_MARKS = b"ls: cannot access '/.dockerenv': No such file or directory\n"
 _NO_PROGRAMS = ("no-shebang", "damaged", "empty", "loop")
 _VARIABLES = "FORKLOG_LEASE\nFORKLOG_SESSION\nFORKLOG_WORKSPACE\n"
+# Version 1 of cgroups limits memory and swap together.
+_NO_SWAP = _prints("no swap", f"{0 if IS_CGROUP_V2 else LIMITS.memory_bytes}\n")
 
 LISTED = {
-    # Version 1 of cgroups limits memory and swap together.
-    "the limit on swap": _prints("no swap", f"{0 if IS_CGROUP_V2 else LIMITS.memory_bytes}\n"),
+    "the limit on swap": _NO_SWAP,
+    "its own cgroup's limit on swap": _NO_SWAP,
     "Docker's marks": Listed("only if the image has them", Result(exited(1), b"", _NO_MARKS)),
     "forklog's variables": _prints("also `FORKLOG_LEASE`, `FORKLOG_SESSION` and", _VARIABLES),
     "the priority for the memory killer": _prints("the priority for the memory killer", "500\n"),

@@ -73,14 +73,15 @@ fn a_container_has_what_programs_expect_of_dockers() {
 #[test]
 fn no_cgroup_outlasts_its_lease_whatever_is_killed() {
     let cluster = cluster("");
-    let kill_shim = "kill -9 $(ps -o ppid= $(cat $cgroup/cgroup.procs))";
+    // In version 2 the init has a cgroup below its container's.
+    let kill_shim = "kill -9 $(ps -o ppid= $(grep -hs . $cgroup/{,cell-init/}cgroup.procs))";
     for ending in [
         "forklog pause $lease".to_owned(),
         format!("{kill_shim}; forklog pause $lease"),
         "forklog cluster kill host-0; forklog cluster restart host-0".to_owned(),
         format!(
             "forklog cluster freeze host-0; {kill_shim}; forklog cluster kill host-0
-            while grep -q . $cgroup/cgroup.procs; do sleep 0.05; done
+            while grep -rq --include=cgroup.procs . $cgroup; do sleep 0.05; done
             forklog cluster restart host-0"
         ),
     ] {
@@ -90,7 +91,7 @@ fn no_cgroup_outlasts_its_lease_whatever_is_killed() {
         let mount = cluster.resume(&session, "--host host-0");
         cluster.ok(&exec(&mount, "", "true"));
         let cgroup = cluster.sh(&format!(
-            "dirname $(find /sys/fs/cgroup -path '*/forklog-*' -regex '.*/memory.\\(max\\|limit_in_bytes\\)' |
+            "dirname $(find /sys/fs/cgroup -regex '.*/forklog-[^/]*/memory.\\(max\\|limit_in_bytes\\)' |
             xargs grep -slx {bytes})"
         ));
         let (cgroup, lease) = (cgroup.trim(), &mount.lease);
