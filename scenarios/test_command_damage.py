@@ -7,7 +7,6 @@ import pytest
 
 from harness import TRIGGER, Cluster, Mount, Reply, Request, Scene, eventually, promise
 
-
 each_way = pytest.mark.parametrize("run", [Cluster.exec, Cluster.enter], ids=["exec", "enter"])
 
 
