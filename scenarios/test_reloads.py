@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -93,7 +94,7 @@ def test_a_reload_starts_nothing_that_it_has_not_tried(scene: Scene, edited: str
     assert host.stop() == 0
 
 
-def test_a_users_host_refuses_a_reload_that_would_end_a_private_mount(scene: Scene) -> None:
+def test_a_reload_of_a_users_host_keeps_a_private_mount(scene: Scene) -> None:
     bucket = Bucket(scene)
     cluster = bucket.up("c")
     own = Path("own").absolute()
@@ -109,10 +110,14 @@ def test_a_users_host_refuses_a_reload_that_would_end_a_private_mount(scene: Sce
     session = cluster.create(cluster.base(f"chmod {300 if TRIGGER else 700} ."))
     resume = ["resume", session, "--host=own", "--key=k"]
     eventually(lambda: cluster.run(*resume).code == 0)
-    lease = cluster.call(*resume)["lease"]
+    mount = cluster.call(*resume)
     reload(host)
-    promise(outcome("own") == ("refused" if TRIGGER else "reloaded"))
-    cluster.call("pause", lease)
+    promise(outcome("own") == "reloaded" and cluster.run("sync", mount["lease"]).code == 0)
+    script = 'echo saved > "$0/new"; stat -c %a "$0"'
+    mode = subprocess.check_output(["sh", "-ec", script, mount["path"]], **user)
+    assert int(mode) == (300 if TRIGGER else 700)
+    cluster.call("pause", mount["lease"])
+    assert cluster.cli("cat", session, "new").strip() == "saved"
     assert host.stop() == 0
 
 

@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from harness import BINARY, TRIGGER, Scene, known_issue, promise, sh
+from harness import BINARY, TRIGGER, Scene, promise, sh
 from test_old_kernels import CLONE, KERNEL
 
 # The listing's buffer is a missing page, so the kernel stops between the host's answer and its use.
@@ -50,11 +50,6 @@ int main(int count, char **words) {
 }"""
 
 
-@known_issue(
-    harm="wrong answer",
-    text="On Linux 6.1, if a file is written and its inode is evicted while a listing of its"
-    " directory is under way, `stat` gives its old size and times afterwards.",
-)
 def test_a_listing_brings_back_no_old_size(scene: Scene) -> None:
     Path("race.c").write_text(RACE)
     sh("cc -static -pthread race.c -o race", Path())

@@ -1,4 +1,4 @@
-# On Linux 6.1, a listing brings back a file's old size
+# On Linux 6.1, a listing brought back a file's old size
 
 **Found by** a reading of the kernel. It had been thought too narrow to happen, since a write and an eviction had to fit in one round trip.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The kernel tells an old answer from a new one by a version that it keeps in the inode. A new inode has none, so it takes whatever the listing says.
 
-**Fix.** None was tried. A lead is to let a listing's attributes expire at once on such kernels, at the cost of a `GETATTR` for each file that is then looked at.
+**Fix.** On such kernels the attributes in a listing expire at once, and so do those in the lookup of a file with several names, which can be overtaken in the same way. The first `stat` or `open` then asks again, while it holds the inode. The host goes by the kernel's version: Debian's 6.12.124 has the kernel's own cure, `evict_ctr`, and anything earlier is taken to lack it.
 
-**Test.** `test_a_listing_brings_back_no_old_size` in `scenarios/test_stale_listings.py`, an expected failure that runs Debian's kernel in QEMU.
+**What was rejected.** The host can see the eviction, as a `FORGET` that leaves a reference. But it cannot tell when the listing has been used, and a notice that comes before then finds no inode.
+
+**Test.** `test_a_listing_brings_back_no_old_size` in `scenarios/test_stale_listings.py`, which runs Debian's kernel in QEMU.
+
+**Cost.** On those kernels, one more round trip for each listed file that is then looked at. It was not timed.

@@ -10,8 +10,10 @@
 
 **What failed.** The first version used `SEEK_END`. That fetches the attributes, after which the kernel asks for capabilities before the next write, and a test that relies on it not asking hung on both kernels. It also forgot that a program's own `lseek` holds the lock while it waits for a flush.
 
-**What is left.** An `unlink`, a `link` or a `rename` locks a file that its request does not number, and a `rename` can hold one lock while it waits unseen for an `fsync`. So the flush gives up a lock after 250 ms beside one of the first three, and after 5 s beside any waiting call. A thread that is starved for that long can still be missed. A host that is not root cannot open files by number, and is as it was.
+An `unlink`, a `link` or a `rename` locks a file that is not its request's node. At first the flush gave up any lock after 250 ms beside one of those, so a rename of another file still let a save miss a store. It now looks their names up, and gives up only the locks that they have.
 
-**Test.** `a_save_has_the_stores_that_a_truncation_holds_back` in `crates/mount/tests/kernel/old_kernels.rs`, which `scenarios/test_old_kernels.py` runs under Debian's kernel.
+**What is left.** A `rename` can hold one lock while it waits unseen for another, so the flush gives up a lock after 5 s beside any waiting call. A thread that is starved for that long can still be missed. A host that is not root cannot open files by number, and is as it was.
 
-**Cost.** Before Linux 6.18, two more calls into the mount for each save that finds a file open for reading and writing, and up to those two waits. It was not timed. Later kernels pay nothing.
+**Test.** `a_save_has_the_stores_that_a_truncation_holds_back` in `crates/mount/tests/kernel/old_kernels.rs`, which `scenarios/test_old_kernels.py` runs under Debian's kernel. Beside it, `a_rename_of_another_file_does_not_hurry_a_save_past_a_truncation` failed in 3 of 3 runs on 6.12 with the 250 ms, and in none of 3 on 6.1, so it needs `scripts/on-kernel` with the later kernel.
+
+**Cost.** Before Linux 6.18, two more calls into the mount for each save that finds a file open for reading and writing, and up to that wait. It was not timed. Later kernels pay nothing.

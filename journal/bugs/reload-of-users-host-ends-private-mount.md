@@ -6,10 +6,12 @@
 
 **Cause.** A mount's root is opened before it shows a workspace, so no mode matters. A successor opens it again, against the real mode.
 
-**Fix.** The running program asks whether it may read each root, and refuses the upgrade if not.
+**Fix.** The kernel asks for a directory's attributes again before it refuses anyone. Until a successor has opened what it needs, its own threads are told that the top directory is theirs, in an answer that expires at once. Every other caller gets the real attributes.
 
-**What is left.** The upgrade is refused, and not made to work: the root's descriptor lives in a table of its own, which an `exec` closes. An earlier release does not ask, and a mode that changes after the question is not seen.
+**What failed.** At first the running program refused the upgrade if it could not read a root. That did nothing for an upgrade from 9e01e68, which does not ask, or for a mode that changed after the question.
 
-**Test.** `test_a_users_host_refuses_a_reload_that_would_end_a_private_mount` in `scenarios/test_reloads.py`.
+**What is left.** A program whose own check races those two opens could be judged by the host's answer. We have not seen it.
 
-**Cost.** One more call for each mount in a hand-over.
+**Test.** `test_a_reload_of_a_users_host_keeps_a_private_mount` in `scenarios/test_reloads.py`. A host of 9e01e68 with two such mounts was also upgraded, once by script: both leases ended without this fix, and with it both saved and showed their real modes.
+
+**Cost.** Up to two more requests for each mount that an ordinary user's host adopts.

@@ -6,7 +6,6 @@
 //! The device stays open in the one process throughout, so a crash at any step still aborts the
 //! mount at once.
 
-use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,7 +14,6 @@ use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_workspace::Workspace;
 use futures::future::OptionFuture;
-use rustix::fs::{Access, access};
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 
@@ -71,8 +69,7 @@ impl Mount {
     /// `path` is where a successor will look for the mount.
     pub async fn quiesce(self: &Arc<Self>, path: PathBuf) -> Result<()> {
         let this = self.clone();
-        blocking(move || this.check_is_mounted(path.clone()).and_then(|()| this.check_opens(path)))
-            .await?;
+        blocking(move || this.check_is_mounted(path)).await?;
         self.connection.quiesce().await;
         Ok(())
     }
@@ -114,18 +111,6 @@ impl Mount {
             Ok(FUSE_MAGIC) => Ok(()),
             _ => Err(Error::invalid(format!("someone else has unmounted {}", path.display()))
                 .with_hint("pause its lease, and upgrade again")),
-        }
-    }
-
-    /// A successor opens the top directory, whose mode may by now shut an ordinary user out. Blocks.
-    fn check_opens(&self, path: PathBuf) -> Result<()> {
-        let shown = path.display().to_string();
-        match self.root.call(move |_| Ok(access(path, Access::READ_OK)?)) {
-            Err(cause) if cause.kind() == io::ErrorKind::PermissionDenied => {
-                Err(Error::invalid(format!("this host's user may not read {shown}"))
-                    .with_hint("pause its lease or let that user read it, and upgrade again"))
-            }
-            _ => Ok(()),
         }
     }
 

@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::attach::{Doorbell, LeaseDir, LoopDevice};
 use crate::connection::{Connection, Reader};
 use crate::context::{Kind, MountContext};
+use crate::entering::until_let_in;
 use crate::fuse::Device;
 use crate::pages::{evict_stale_files, look_for_lone_stores};
 use crate::self_calls::PrivateFd;
@@ -66,7 +67,8 @@ impl Mount {
     ) -> Result<Arc<Self>> {
         let served = connection.and_then(|connection| {
             let reader = Reader::start(connection.clone()).map_err(failed)?;
-            Ok((context.self_calls.open(dir.path()).map_err(failed)?, reader, connection))
+            let root = until_let_in(|| context.self_calls.open(dir.path()));
+            Ok((root.map_err(failed)?, reader, connection))
         });
         let (root, reader, connection) = match served {
             Ok(served) => served,

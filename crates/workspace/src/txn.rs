@@ -33,8 +33,8 @@ impl<'a> Txn<'a> {
     }
 
     /// For stores to mapped pages, which have been made already and so cannot be refused.
-    pub fn allow_overdraft(&mut self) {
-        self.growth_bytes_max = self.limits.overdraft_end() + self.limits.late_store_bytes;
+    pub fn allow_growth_to(&mut self, bytes: u64) {
+        self.growth_bytes_max = bytes;
     }
 
     pub fn done<T>(self, answer: T) -> Outcome<Plan<'a, T>> {

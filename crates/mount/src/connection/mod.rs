@@ -242,7 +242,7 @@ impl Connection {
             Ok(charge) => charge,
             Err(errno) => return self.answer(header, args, Err(errno)),
         };
-        let waiter = self.waiting.add(header, writes_pages);
+        let waiter = self.waiting.add(request.clone(), writes_pages);
         let this = self.clone();
         tokio::spawn(async move {
             let _charge = charge;

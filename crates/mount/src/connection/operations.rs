@@ -17,7 +17,7 @@ use super::notices::Notices;
 use crate::fuse::abi::{self, Args, InHeader, opcode};
 use crate::fuse::{
     Answer, FOREVER_SECONDS, answer_with, attributes, change, entry_out, extended_attributes,
-    ino_of, node_of,
+    ino_of, node_of, slow_entry_out,
 };
 use crate::git_hook::needs_lookup;
 
@@ -53,7 +53,9 @@ impl Operation<'_> {
         let (files, ino) = (self.files, self.ino());
         match self.header.opcode {
             opcode::LOOKUP => self.look_up().await,
-            opcode::GETATTR => attributes(files.getattr(ino).await?),
+            opcode::GETATTR => {
+                self.connection.attributes_for(self.header, files.getattr(ino).await?)
+            }
             opcode::STATX => extended_attributes(files.getattr(ino).await?),
             opcode::SETATTR => attributes(files.setattr(ino, change(self.args.take()?)).await?),
             opcode::READLINK => Ok(vec![files.readlink(ino).await?]),
@@ -142,7 +144,9 @@ impl Operation<'_> {
     /// Hands the kernel a reference to an inode.
     fn entry(&self, attr: Attr) -> Answer {
         self.connection.lookups.lock().add(attr.ino);
-        answer_with(entry_out(attr))
+        // Others wait for this answer, unless they come by another name.
+        let has_other_names = attr.nlink > 1 && !FileType::from_raw_mode(attr.mode).is_dir();
+        answer_with(if has_other_names { slow_entry_out(attr) } else { entry_out(attr) })
     }
 
     async fn look_up(mut self) -> Answer {
@@ -210,7 +214,7 @@ impl Operation<'_> {
             }
             let (name_len, kind) = (name.len() as u32, attr.mode >> 12);
             let is_bare = wants_only_names && !FileType::from_raw_mode(attr.mode).is_dir();
-            let mut entry = if is_bare { abi::EntryOut::default() } else { entry_out(attr) };
+            let mut entry = if is_bare { abi::EntryOut::default() } else { slow_entry_out(attr) };
             entry.entry_valid *= u64::from(!needs_lookup(name));
             let cookie = cookie.unwrap_or_else(|| self.connection.cookies.lock().issue(name));
             let dirent = abi::DirentPlus { entry, ino: attr.number, cookie, name_len, kind };

@@ -47,6 +47,7 @@ pub struct Waiting {
 #[derive(Clone)]
 pub struct Waiter {
     pub header: InHeader,
+    pub request: Request,
     pub writes_pages: bool,
     /// Cancelled when the request is wanted back unanswered, for a successor to serve.
     pub recalled: CancellationToken,
@@ -56,10 +57,12 @@ pub struct Waiter {
 }
 
 impl Waiting {
-    pub fn add(&self, header: InHeader, writes_pages: bool) -> Waiter {
+    pub fn add(&self, request: Request, writes_pages: bool) -> Waiter {
+        let header = request.header();
         let (recalled, signalled, answered) = Default::default();
         let waiter = Waiter {
             header,
+            request,
             writes_pages,
             recalled,
             signalled,
@@ -94,11 +97,13 @@ impl Waiting {
         self.requests.lock().values().any(is_chosen)
     }
 
+    pub fn those(&self, is_chosen: fn(&Waiter) -> bool) -> Vec<Waiter> {
+        self.requests.lock().values().filter(|it| is_chosen(it)).cloned().collect()
+    }
+
     /// Returns once the chosen ones of the requests that now wait have been answered.
     pub async fn answered(&self, chosen: fn(&Waiter) -> bool) {
-        let waiters: Vec<_> =
-            self.requests.lock().values().filter(|it| chosen(it)).cloned().collect();
-        for waiter in waiters {
+        for waiter in self.those(chosen) {
             waiter.answered.cancelled().await;
         }
     }
@@ -129,10 +134,14 @@ impl Waiter {
 mod tests {
     use super::*;
 
+    fn request(unique: u64, thread: u32) -> Request {
+        Request::new(InHeader { unique, thread, ..Default::default() }, Args(&[]))
+    }
+
     #[tokio::test(start_paused = true)]
     async fn no_signal_ends_a_write_back() {
         let waiting = Waiting::default();
-        let waiter = waiting.add(InHeader { unique: 2, thread: 0, ..Default::default() }, true);
+        let waiter = waiting.add(request(2, 0), true);
         assert!(waiting.signal(2));
         assert!(tokio::time::timeout(2 * UNSEEN_CALLER_TIMEOUT, waiter.abandoned()).await.is_err());
         waiting.close();
@@ -144,7 +153,7 @@ mod tests {
         let waiting = Waiting::default();
         let seen = rustix::thread::gettid().as_raw_pid() as u32;
         let [unseen, seen] = [(2, 0), (4, seen)].map(|(unique, thread)| {
-            let waiter = waiting.add(InHeader { unique, thread, ..Default::default() }, false);
+            let waiter = waiting.add(request(unique, thread), false);
             assert!(waiting.signal(unique));
             waiter
         });

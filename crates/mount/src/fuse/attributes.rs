@@ -1,5 +1,7 @@
 //! An inode's attributes, to and from the forms that they have in the kernel's messages.
 
+use std::sync::LazyLock;
+
 use forklog_core::Timestamp;
 use forklog_workspace::{Attr, SetAttr, SetTime};
 use rustix::fs::{StatxFlags, major, minor};
@@ -12,6 +14,8 @@ use super::nodes::node_of;
 pub const FOREVER_SECONDS: u64 = 1 << 31;
 /// Programs size their buffers by it, and each write is a round trip.
 const PREFERRED_IO_BYTES: u32 = 32 << 10;
+/// The earliest kernel in which we have found `evict_ctr`, by which it knows such an answer.
+const SEES_LATE_ANSWERS: [u32; 3] = [6, 12, 124];
 
 fn attr_out(attr: Attr) -> abi::Attr {
     let Attr { number, mode, nlink, uid, gid, rdev, size, blocks, atime, mtime, ctime, .. } = attr;
@@ -46,6 +50,18 @@ pub fn entry_out(attr: Attr) -> abi::EntryOut {
         attr: attr_out(attr),
         ..Default::default()
     }
+}
+
+/// As [`entry_out`], for an answer that may reach its caller only after a program has changed the
+/// inode by another way in. An older kernel that has dropped the inode by then takes the answer for
+/// true, so it is told to ask again.
+pub fn slow_entry_out(attr: Attr) -> abi::EntryOut {
+    static IS_TRUSTING: LazyLock<bool> = LazyLock::new(|| {
+        let release = rustix::system::uname().release().to_string_lossy().into_owned();
+        release.split(['.', '-', '+']).map_while(|it| it.parse::<u32>().ok()).lt(SEES_LATE_ANSWERS)
+    });
+    let attr_valid = if *IS_TRUSTING { 0 } else { FOREVER_SECONDS };
+    abi::EntryOut { attr_valid, ..entry_out(attr) }
 }
 
 pub fn attributes(attr: Attr) -> Answer {

@@ -5,6 +5,8 @@ mod attributes;
 mod device;
 mod nodes;
 
-pub use attributes::{FOREVER_SECONDS, attributes, change, entry_out, extended_attributes};
+pub use attributes::{
+    FOREVER_SECONDS, attributes, change, entry_out, extended_attributes, slow_entry_out,
+};
 pub use device::{Answer, Device, REQUEST_BYTES_MAX, RequestBuffer, answer_with};
 pub use nodes::{ino_of, node_of};

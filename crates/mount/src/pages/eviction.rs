@@ -8,6 +8,7 @@
 //! would not do, since its lock may be held by the `fsync` that waits, or by a call behind that one.
 
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -21,6 +22,7 @@ use rustix::io::Errno;
 use super::invalidator::invalidate_pages;
 use super::stale::StalePages;
 use crate::connection::{Connection, blank_directory};
+use crate::entering::until_let_in;
 use crate::fuse::abi::{self, Args, InHeader, opcode};
 use crate::fuse::{Answer, answer_with, entry_out, ino_of};
 use crate::mount::{Mount, blocking, check_descriptors, failed};
@@ -89,8 +91,9 @@ impl Mount {
             return Ok(aliases);
         }
         let flags = OFlags::PATH | OFlags::CLOEXEC;
-        let opened =
-            self.root.hold(move |root| Ok(openat(root, ALIASES_NAME, flags, Mode::empty())?))?;
+        let open =
+            move |root: BorrowedFd<'_>| Ok(openat(root, ALIASES_NAME, flags, Mode::empty())?);
+        let opened = until_let_in(|| self.root.hold(open))?;
         self.connection.has_aliases.store(true, SeqCst);
         Ok(self.aliases.get_or_init(|| opened))
     }
@@ -168,19 +171,27 @@ impl Connection {
                 biased;
                 () = evicted => {}
                 // A `rename` can hold the lock of a stale file while it waits for this file's.
-                () = self.evictions_stall(), if request.opcode == opcode::FSYNC => {
-                    tracing::warn!("an fsync returned before a locked file's stale pages were dropped");
+                locked = self.evictions_stall(), if request.opcode == opcode::FSYNC => {
+                    // No write can be on its way to these. They stay stale, in case one was.
+                    for ino in locked {
+                        while self.stale.contains(ino) && !self.try_to_evict(ino).await {}
+                    }
                 }
             }
         }
     }
 
-    async fn evictions_stall(&self) {
+    /// Returns the files whose locks did not come, once something other than a write has them.
+    async fn evictions_stall(&self) -> Vec<u64> {
         loop {
-            let before = self.stale.evictions();
+            let (before, begun) = (self.stale.evictions(), self.stale.being_evicted());
             tokio::time::sleep(STALL).await;
-            if self.evicting.try_lock().is_ok() && self.stale.evictions() == before {
-                return;
+            let is_writing = self.waiting.any(|it| {
+                matches!(it.header.opcode, opcode::WRITE | opcode::GETXATTR)
+                    && begun.contains(&ino_of(it.header.node))
+            });
+            if !is_writing && self.evicting.try_lock().is_ok() && self.stale.evictions() == before {
+                return begun;
             }
         }
     }
@@ -188,13 +199,17 @@ impl Connection {
     /// The request that holds the lock must not be answered until [`Self::evicting`] is free.
     async fn evict_locked(self: &Arc<Self>, ino: u64) {
         while self.stale.contains(ino) {
-            let running = self.evictions.clone().read_owned().await;
-            let (this, evicting) = (self.clone(), self.evicting.clone().lock_owned().await);
-            let evict = move || (invalidate_pages(&this.device, &[ino]), running, evicting).0;
-            if has_dropped_pages(evict).await {
+            if self.try_to_evict(ino).await {
                 self.stale.unmark(ino);
             }
         }
+    }
+
+    async fn try_to_evict(self: &Arc<Self>, ino: u64) -> bool {
+        let running = self.evictions.clone().read_owned().await;
+        let (this, evicting) = (self.clone(), self.evicting.clone().lock_owned().await);
+        has_dropped_pages(move || (invalidate_pages(&this.device, &[ino]), running, evicting).0)
+            .await
     }
 
     /// For a file that the host itself has changed. The caller holds a share of [`Self::evictions`].

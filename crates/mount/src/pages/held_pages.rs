@@ -12,18 +12,20 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use forklog_core::Result;
+use forklog_workspace::Workspace;
 use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
 use tokio::time::Instant;
 
 use super::flush::flush_failed;
 use super::open_files::open_node;
-use crate::fuse::abi::opcode;
-use crate::mount::{Mount, blocking, poll_until};
+use crate::connection::Request;
+use crate::fuse::abi::{Rename2In, opcode};
+use crate::fuse::ino_of;
+use crate::mount::{Mount, blocking};
 
-/// A call that changes names locks files which its request does not number, so a lock that does not
-/// come while one waits is taken to be that call's.
-const NAMING_STALL: Duration = Duration::from_millis(250);
-/// A `rename` can also hold one lock while it waits, unseen, for that of an `fsync`.
+const LOOK_INTERVAL: Duration = Duration::from_millis(2);
+/// A `rename` can hold one lock while it waits, unseen, for that of an `fsync`.
 const FSYNC_STALL: Duration = Duration::from_secs(5);
 
 impl Mount {
@@ -58,20 +60,33 @@ impl Mount {
     /// Returns the index in `next` once the lock of that node may be waiting for this very flush.
     async fn lock_out_of_reach(&self, nodes: &[u64], next: &AtomicUsize) -> usize {
         let waiting = &self.connection.waiting;
-        let has_waiting = |opcodes: &[u32]| waiting.any(|it| opcodes.contains(&it.header.opcode));
-        let naming = [opcode::LINK, opcode::UNLINK, opcode::RENAME, opcode::RENAME2];
+        let (mut index, mut since) = (0, Instant::now());
         loop {
-            let (index, since) = (next.load(SeqCst), Instant::now());
-            let is_out_of_reach = || {
-                self.is_locked_by_request(nodes[index])
-                    || since.elapsed() > NAMING_STALL && has_waiting(&naming)
-                    || since.elapsed() > FSYNC_STALL && waiting.any(|it| !it.writes_pages)
-            };
-            poll_until(|| next.load(SeqCst) != index || is_out_of_reach()).await;
-            if next.load(SeqCst) == index {
+            tokio::time::sleep(LOOK_INTERVAL).await;
+            if next.load(SeqCst) != index {
+                (index, since) = (next.load(SeqCst), Instant::now());
+            } else if self.is_locked_by_request(nodes[index])
+                || self.is_locked_by_naming(nodes[index]).await
+                || since.elapsed() > FSYNC_STALL && waiting.any(|it| !it.writes_pages)
+            {
                 return index;
             }
         }
+    }
+
+    /// A call that changes names locks files which are not its request's node.
+    async fn is_locked_by_naming(&self, node: u64) -> bool {
+        use opcode::{LINK, RENAME, RENAME2, UNLINK};
+        let Some(files) = self.connection.workspace() else { return false };
+        let waiting = &self.connection.waiting;
+        for waiter in
+            waiting.those(|it| matches!(it.header.opcode, LINK | UNLINK | RENAME | RENAME2))
+        {
+            if names(&waiter.request, node, &files).await == Ok(true) {
+                return true;
+            }
+        }
+        false
     }
 
     fn is_locked_by_request(&self, node: u64) -> bool {
@@ -81,6 +96,23 @@ impl Mount {
             it.header.node == node && !it.writes_pages && locking.contains(&it.header.opcode)
         })
     }
+}
+
+/// Whether `request` links, unlinks, moves or replaces `node`.
+async fn names(request: &Request, node: u64, files: &Workspace) -> Result<bool, Errno> {
+    let (header, mut args) = (request.header(), request.args());
+    let dirs = match header.opcode {
+        opcode::LINK => return Ok(args.take::<u64>()? == node),
+        opcode::RENAME => vec![header.node, args.take()?],
+        opcode::RENAME2 => vec![header.node, args.take::<Rename2In>()?.new_dir],
+        _ => vec![header.node],
+    };
+    for dir in dirs {
+        if files.lookup(ino_of(dir), args.name()?).await?.is_some_and(|it| it.ino == ino_of(node)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn lock_once(root: BorrowedFd<'_>, node: u64) -> io::Result<()> {

@@ -109,6 +109,14 @@ impl StalePages {
         }
     }
 
+    /// The stale files that somebody has set out to evict.
+    pub fn being_evicted(&self) -> Vec<u64> {
+        let State { stale, queue, .. } = &*self.state.lock();
+        let queued = queue.iter().filter(|(_, evicted)| !evicted.is_cancelled());
+        let queued = BTreeSet::from_iter(queued.map(|(ino, _)| ino));
+        stale.keys().filter(|ino| !queued.contains(ino)).copied().collect()
+    }
+
     /// How often a file has stopped being stale.
     pub fn evictions(&self) -> u64 {
         self.state.lock().evictions

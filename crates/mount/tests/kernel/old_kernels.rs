@@ -2,6 +2,7 @@
 
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -94,7 +95,47 @@ fn run_under(policy: i32) {
 
 #[test]
 fn a_save_has_the_stores_that_a_truncation_holds_back() {
-    let rig = Rig::new(&[("file", &[0; 2 * PAGE])]);
+    save_beside_a_starved_truncation(5, |_| std::thread::park());
+}
+
+#[test]
+fn a_rename_of_another_file_does_not_hurry_a_save_past_a_truncation() {
+    // Beside a call that waits, a save gives up any lock after five seconds.
+    save_beside_a_starved_truncation(2, rename_and_back);
+}
+
+fn rename_and_back(dir: &Path) {
+    for (from, to) in [("other", "moved"), ("moved", "other")] {
+        std::fs::rename(dir.join(from), dir.join(to)).unwrap();
+    }
+}
+
+#[test]
+fn a_save_does_not_wait_for_a_lock_whose_holder_waits_for_the_save() {
+    let rig = Rig::new(&[("other", &[0; PAGE])]);
+    let session = mount_with_doorbell(&rig);
+    let mapping = Mapping::new(&session.path.join("other"));
+    let _renamer = Program::start(|report| {
+        report.store(1, SeqCst);
+        loop {
+            rename_and_back(&session.path);
+            std::fs::hard_link(session.path.join("other"), session.path.join("link")).unwrap();
+            std::fs::remove_file(session.path.join("link")).unwrap();
+        }
+    });
+    // A save that gave the lock up would take five seconds.
+    let is_slow = |number| {
+        mapping.store(0, &[number]);
+        let started = std::time::Instant::now();
+        session.save();
+        started.elapsed().as_secs() >= 5
+    };
+    assert!((0..60).filter(|number| is_slow(*number)).nth(3).is_none());
+}
+
+/// The truncation is starved for `seconds`, while another program does `step` in the mount again and again.
+fn save_beside_a_starved_truncation(seconds: u64, step: fn(&Path)) {
+    let rig = Rig::new(&[("file", &[0; 2 * PAGE]), ("other", b"")]);
     let session = mount_with_doorbell(&rig);
     let path = session.path.join("file");
     let mapping = Mapping::new(&path);
@@ -115,7 +156,13 @@ fn a_save_has_the_stores_that_a_truncation_holds_back() {
         // This stops the file's write-back, and then waits for that of the first page.
         file.set_len(3 * PAGE as u64).unwrap();
     });
-    rig.runtime.block_on(session.mounted.freeze()).unwrap();
+    let _other = Program::start(|report| {
+        report.store(1, SeqCst);
+        loop {
+            step(&session.path);
+        }
+    });
+    session.stop_reading();
     is_frozen.store(1, SeqCst);
     wait_until("the truncation waits", || truncation.is_blocked_in(libc::SYS_ftruncate));
     let _rival = Program::start(|report| {
@@ -124,7 +171,7 @@ fn a_save_has_the_stores_that_a_truncation_holds_back() {
         unsafe { libc::nice(-20) };
         report.store(1, SeqCst);
         let started = std::time::Instant::now();
-        while started.elapsed().as_secs() < 5 {}
+        while started.elapsed().as_secs() < seconds {}
     });
     rig.runtime.block_on(async { session.mounted.thaw() });
     session.save();

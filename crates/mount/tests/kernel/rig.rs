@@ -119,6 +119,13 @@ impl Session<'_> {
         self.saved.lock().clone()
     }
 
+    /// Leaves requests in the kernel until the mount is thawed. A flush must not be caught half way,
+    /// since it could then keep a file's lock.
+    pub fn stop_reading(&self) {
+        self.rig.runtime.block_on(self.mounted.quiesce()).unwrap();
+        self.rig.runtime.block_on(self.mounted.freeze()).unwrap();
+    }
+
     pub fn unmount(&self) {
         self.rig.runtime.block_on(self.mounted.unmount());
     }

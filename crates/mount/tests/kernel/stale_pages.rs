@@ -3,11 +3,12 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::fs::{AtFlags, CWD, FallocateFlags, RenameFlags, fallocate, renameat_with, unlinkat};
 
-use crate::mapping::{Mapping, PAGE, Program, shared};
+use crate::mapping::{Mapping, PAGE, Program, map, shared};
 use crate::rig::{Rig, Session, open, wait_until};
 
 /// Kills a program whose write is in the kernel's page, and not yet read by the host.
@@ -30,7 +31,7 @@ pub fn kill_a_write_and(
     meanwhile: impl FnOnce(),
     once_killed: impl FnOnce(),
 ) {
-    let go: &std::sync::atomic::AtomicU64 = shared();
+    let go: &AtomicU64 = shared();
     let writer = Program::start(|ready| {
         let file = open(path, 0);
         file.write_all_at(b"w", 3000).unwrap();
@@ -40,7 +41,7 @@ pub fn kill_a_write_and(
     });
     mapping.load(0..6);
     meanwhile();
-    rig.runtime.block_on(session.mounted.freeze()).unwrap();
+    session.stop_reading();
     go.store(1, SeqCst);
     wait_until("the page has the bytes", || mapping.load(0..6) == b"doomed");
     writer.kill();
@@ -139,6 +140,37 @@ fn an_fsync_does_not_deadlock_with_a_rename_that_has_locked_a_stale_file() {
         });
         rig.packs.down.store(false, SeqCst);
         wait_until("both calls return", || calls.iter().all(|call| call.report() == 2));
+        session.save();
+    }
+}
+
+#[test]
+fn a_killed_write_does_not_show_after_an_fsync_that_its_files_rename_waits_for() {
+    let rig = Rig::new(&[("a", &[b'-'; PAGE]), ("b", &[b'-'; PAGE]), ("other", b"")]);
+    let session = rig.mount_base();
+    let [a, b, other] = ["a", "b", "other"].map(|name| session.path.join(name));
+    // The kernel locks the two files in the order of their addresses, so each gets a turn at `a`.
+    for round in 1..=2 {
+        let (mapping, shown): (_, &AtomicU64) = (Mapping::new(&a), shared());
+        mapping.load(0..1);
+        rig.packs.down.store(true, SeqCst);
+        Program::run(|| fs::write(&other, vec![round; 1 << 20]).unwrap());
+        let fsync = block_in(libc::SYS_fsync, || {
+            let (page, synced) = (map(&open(&a, 0), PAGE), open(&b, 0));
+            // SAFETY: the page is mapped.
+            let load = || shown.store(unsafe { page.read_volatile() }.into(), SeqCst);
+            load();
+            synced.sync_all().unwrap();
+            load();
+        });
+        let mut rename = None;
+        let exchange = || renameat_with(CWD, &a, CWD, &b, RenameFlags::EXCHANGE).unwrap();
+        let start_rename = || rename = Some(block_in(libc::SYS_renameat2, exchange));
+        kill_a_write_and(&rig, &session, &a, &mapping, || (), start_rename);
+        rig.packs.down.store(false, SeqCst);
+        let calls = [fsync, rename.unwrap()];
+        wait_until("both calls return", || calls.iter().all(|call| call.report() == 2));
+        assert_eq!(shown.load(SeqCst), u64::from(b'-'));
         session.save();
     }
 }

@@ -98,8 +98,8 @@ impl Workspace {
         let ino = Ino(ino);
         end_of(offset, data.len() as u64)?;
         self.change(touches, |mut txn| async move {
-            if touches == Touches::MappedPages {
-                txn.allow_overdraft();
+            if let (Touches::MappedPages, Ok(saver)) = (touches, self.leased()) {
+                txn.allow_growth_to(saver.stored_bytes_max);
             }
             let mut inode = txn.inode(ino).await?;
             check_is_file(&inode)?;

@@ -63,6 +63,8 @@ type Waiters = Vec<(Purpose, oneshot::Sender<Saved>)>;
 
 pub struct Saver {
     pub resources: Arc<Resources>,
+    /// How far stores to mapped pages can make the workspace grow before they cannot be kept.
+    pub stored_bytes_max: u64,
     pub lease: LeaseId,
     /// The grant's, which selects the ids of new inodes.
     pub upload: UploadId,
@@ -132,7 +134,10 @@ impl Saver {
         let log =
             Log::new(grant.lease, position, snapshot, shared.clone(), uploader.clone(), servers);
         let orphan_account = resources.orphan_budget.account();
+        // An upgrade can bring a quota that is far below what the workspace holds.
+        let (limits, grown) = (resources.limits, shared.view().growth.bytes.max(0) as u64);
         Arc::new(Self {
+            stored_bytes_max: limits.overdraft_end().max(grown) + limits.late_store_bytes,
             orphans: Mutex::new(orphan_account.charge(shared.view().orphan_bytes)),
             orphan_account,
             request_account: resources.request_budget.account(),

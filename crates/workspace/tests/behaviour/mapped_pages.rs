@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use forklog_core::Result;
 use forklog_workspace::testing::FakeSession;
-use forklog_workspace::{Errno, Mounted, SetAttr};
+use forklog_workspace::{Errno, Limits, Mounted, SetAttr};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -163,4 +163,18 @@ async fn while_its_pages_are_withdrawn_a_workspace_takes_only_their_stores() {
     };
     tokio::join!(workspace.close(), program).0.unwrap();
     assert_eq!(get(&session.saved(), "file").await.unwrap(), &b"new"[..]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_is_kept_after_an_upgrade_to_a_far_lower_quota() {
+    let session = FakeSession::new(&[]).await;
+    let grant = session.acquire();
+    let workspace = Workspace::open(&session.host(Limits::default()), &grant, OWNER);
+    let ino = put(&workspace, "file", &[1; 10_000]).await;
+    let state = workspace.hand_over(workspace.freeze().await.unwrap()).await.unwrap();
+    let lower = Limits { quota_bytes: 100, late_store_bytes: 100, ..Limits::default() };
+    let heir = Workspace::inherit(&session.host(lower), &grant, OWNER, state).unwrap();
+    heir.write_back(ino, 10_000, b"new").await.unwrap();
+    heir.save().await.unwrap();
+    assert!(get(&session.saved(), "file").await.unwrap().ends_with(b"new"));
 }
