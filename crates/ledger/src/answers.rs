@@ -2,22 +2,24 @@
 //!
 //! Such a call has no key, or one that goes with its base. By the time that a late copy arrives, its
 //! name may be free or stand for another base. So the first copy stores its answer under the series,
-//! and the others only repeat it.
+//! and the others only repeat it. The key of a `create` is kept in the same way once its session has gone.
 
-use forklog_core::{Namespace, Result, Timestamp};
+use forklog_core::{Namespace, Result, SessionId, Timestamp};
 use forklog_log::Txn;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::keys::{Digest, IdempotencyKey, Outcome, Scope};
 use crate::layout::{Key, SHARD_KEYS};
-use crate::{Reader, Row};
+use crate::{Reader, Row, families, sessions};
 
 /// These rows lie among the shard's keys, where every release expects rows of their kind. This start
 /// of their digests keeps them together.
 const PREFIX: &[u8; 6] = b"answer";
 /// No connection, proxy or client keeps a request for anything like this long.
 const KEPT_SECONDS: i64 = 7 * 24 * 3600;
+/// A trainer may make and delete a hundred families a second, so their keys go sooner.
+const CREATE_KEPT_SECONDS: i64 = 24 * 3600;
 const ROWS_AT_ONCE: usize = 1024;
 
 pub struct Answer(IdempotencyKey);
@@ -27,7 +29,15 @@ impl Answer {
     pub fn of(namespace: Namespace, series: u64, request: &[&str]) -> Self {
         let numbers = [namespace.0.to_le_bytes(), series.to_le_bytes()];
         let parts = numbers.iter().map(|it| &it[..]).chain(request.iter().map(|it| it.as_bytes()));
-        let mut key = Digest::of(&Vec::from_iter(parts));
+        Self::under(Digest::of(&Vec::from_iter(parts)))
+    }
+
+    /// The session that a `create` made, if that has lately been deleted.
+    pub fn of_create(keyed: &IdempotencyKey) -> Self {
+        Self::under(Digest::of(&[b"create", &keyed.key.0, &keyed.request.0]))
+    }
+
+    fn under(mut key: Digest) -> Self {
         key.0[..PREFIX.len()].copy_from_slice(PREFIX);
         Self(IdempotencyKey { scope: Scope::Shard, key, request: key })
     }
@@ -39,6 +49,19 @@ impl Answer {
     pub fn record(&self, txn: &mut Txn, answer: &impl Serialize, now: Timestamp) {
         self.0.record(txn, &(now.seconds, answer));
     }
+}
+
+/// Has the key of the `create` that made `session`, if one did, outlast it. Call it before the delete.
+pub async fn keep_create(txn: &mut Txn, session: SessionId, now: Timestamp) -> Result<()> {
+    if session.number != sessions::FIRST {
+        return Ok(());
+    }
+    let key = families::get(txn.shard(), session.family).await?.key;
+    if let Some(keyed) = IdempotencyKey::first_use(txn, Scope::Shard, key).await? {
+        let seconds = now.seconds - (KEPT_SECONDS - CREATE_KEPT_SECONDS);
+        Answer::of_create(&keyed).record(txn, &session, Timestamp { seconds, ..now });
+    }
+    Ok(())
 }
 
 /// Drops the old answers among a page of them, and gives what the next page comes `after`.

@@ -102,6 +102,16 @@ impl IdempotencyKey {
         }
     }
 
+    /// The key with the request that it was first used with, if it has been.
+    pub(crate) async fn first_use(
+        from: &impl Reader,
+        scope: Scope,
+        key: Digest,
+    ) -> Result<Option<Self>> {
+        let first = from.row::<Outcome>((scope, key)).await?;
+        Ok(first.map(|Outcome { request, .. }| Self { scope, key, request }))
+    }
+
     pub async fn is_used(&self, from: &impl Reader) -> Result<bool> {
         Ok(from.row::<Outcome>((self.scope, self.key)).await?.is_some())
     }

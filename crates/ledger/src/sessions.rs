@@ -19,7 +19,7 @@ use crate::uploads::{self, Hold};
 use crate::{Reader, Row, Writer};
 
 /// The number of the session that `create` makes.
-const FIRST: u64 = 1;
+pub(crate) const FIRST: u64 = 1;
 /// The label that every session has.
 const EVERY: Digest = Digest([0; 16]);
 

@@ -170,7 +170,7 @@ async fn expire(led: &ShardLeader, retention: Duration) -> Result<()> {
             let Some(mut session) = txn.row::<Session>(id).await?.filter(is_due) else { continue };
             match &session.holder {
                 None => {
-                    sessions::delete(&mut txn, &session).await?;
+                    led.delete(&mut txn, session).await?;
                     tracing::info!(session = %id, "deleting a session past its retention");
                 }
                 Some(holder) if !led.has_lapsed(session.lease(), &holder.host).await => {

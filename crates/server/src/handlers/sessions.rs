@@ -5,7 +5,7 @@ use std::sync::Arc;
 use forklog_core::{Position, Result, SessionId, Snapshot};
 use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::sessions::{self, Session};
-use forklog_ledger::{Reader, finish, history};
+use forklog_ledger::{Reader, answers, finish, history};
 use forklog_log::Txn;
 use forklog_protocol::api::{At, Delete, Deleted, Fork, Forked};
 use forklog_protocol::api::{Labels, Limits, Point, Trim, Trimmed};
@@ -117,6 +117,7 @@ impl ShardLeader {
 
     pub(crate) async fn delete(&self, txn: &mut Txn, mut session: Session) -> Result<()> {
         self.vacate(txn, &mut session).await?;
+        answers::keep_create(txn, session.id, self.node.env.now()).await?;
         sessions::delete(txn, &session).await
     }
 }

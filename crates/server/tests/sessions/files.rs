@@ -216,6 +216,10 @@ impl Rig {
     /// The rows that stop late copies of calls. They go after a week, and not with what they name.
     pub async fn answers(&self) -> usize {
         let range = Bytes::from_static(b"kanswer")..Bytes::from_static(b"kanswes");
-        self.shard(BASES_SHARD).scan(range, usize::MAX).await.unwrap().len()
+        let mut answers = 0;
+        for led in self.node().led() {
+            answers += led.shard.scan(range.clone(), usize::MAX).await.unwrap().len();
+        }
+        answers
     }
 }

@@ -28,6 +28,11 @@ fn create(rig: &Rig, base: impl ToString) -> Create {
     }
 }
 
+/// Another request with the same key, which therefore goes to the same shard.
+fn beside(call: &Create) -> Create {
+    Create { labels: Labels::from([("earlier".into(), "yes".into())]), ..call.clone() }
+}
+
 fn spelled(base: BaseId) -> bases::Spelling {
     bases::Spelling::new(Namespace::ROOT, &base.to_string()).unwrap()
 }
@@ -62,7 +67,7 @@ async fn a_delete_is_refused_for_a_session_that_is_made_while_it_runs() {
     let rig = Rig::start().await;
     let base = rig.import(None, &[]).await;
     let call = create(&rig, base);
-    rig.delete(&[rig.ok(call.clone()).await.session]).await;
+    rig.delete(&[rig.ok(beside(&call)).await.session]).await;
 
     // The delete finds the base unused, and then waits for this lock.
     let locked = begin(&rig.shard(BASES_SHARD), base.0).await.unwrap();
@@ -92,7 +97,7 @@ async fn a_key_may_be_any_spelling_of_its_base() {
 async fn orphaned(rig: &Rig) -> (BaseId, SessionId, Create) {
     let base = rig.import(None, &[("file", LARGE)]).await;
     let call = create(rig, base);
-    let first = rig.ok(call.clone()).await.session;
+    let first = rig.ok(beside(&call)).await.session;
     rig.delete(&[first]).await;
     let shard = rig.shard(first.shard());
     let spelling = mirrors::digest(&spelled(base));

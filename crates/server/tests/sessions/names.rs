@@ -137,3 +137,19 @@ async fn an_answer_is_kept_for_a_week() {
         assert_eq!((rig.rows().await, rig.answers().await), (0, answers));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_key_of_a_create_outlasts_its_session_by_a_day() {
+    let rig = Rig::collecting(Collection::default()).await;
+    let base = rig.import(None, &[]).await.to_string();
+    let call = Create { base, labels: Labels::new(), limits: Default::default(), key: rig.key() };
+    let first = rig.ok(call.clone()).await.session;
+    rig.delete(&[first]).await;
+    for is_kept in [true, false] {
+        tokio::time::advance(DAY * 3 / 4).await;
+        // The hourly survey drops old answers.
+        sleep(3700 * SECOND).await;
+        assert_eq!(rig.ok(call.clone()).await.session == first, is_kept);
+        assert_eq!(rig.ok(ListSessions::default()).await.sessions.is_empty(), is_kept);
+    }
+}
