@@ -63,11 +63,6 @@ def test_a_lease_outlasts_a_stall_of_its_host(cluster: Cluster) -> None:
     promise(sync.returncode == 0)
 
 
-@known_issue(
-    harm="loss",
-    text="A `resume --takeover` that fails has still ended the old holder's lease, and dropped its"
-    " unsaved writes.",
-)
 def test_a_failed_takeover_leaves_the_old_lease(scene: Scene) -> None:
     cluster = scene.up(hosts=2)
     mount = cluster.resume()

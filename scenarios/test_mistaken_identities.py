@@ -4,7 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
-from harness import BINARY, TRIGGER, Cluster, Scene, eventually, known_issue, promise, sh
+from harness import BINARY, TRIGGER, Cluster, Scene, eventually, promise, sh
 
 
 def test_a_path_is_never_taken_for_another_clusters_lease(scene: Scene) -> None:
@@ -84,11 +84,6 @@ def test_a_drain_reaches_only_the_named_host(scene: Scene, cluster: Cluster) -> 
     promise(holder, done)
 
 
-@known_issue(
-    harm="other",
-    text="A `resume --owner` that is refused still records its owner, so each later"
-    " `fork --resume` of an image's session is refused.",
-)
 def test_a_refused_resume_changes_no_owner(cluster: Cluster) -> None:
     mount = cluster.resume(cluster.create(cluster.image()))
     cluster.call("pause", mount.lease)

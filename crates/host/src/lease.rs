@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use forklog_core::retry::{FOREVER, retry_while};
 use forklog_core::{Error, ErrorKind, LeaseId, Outages, Position, Result, Service};
+use forklog_protocol::api::Owner;
 use forklog_protocol::node::{
     AfterFlush, CallBack, ConfirmLease, Grant, MountReport, Release, Ticket,
 };
@@ -344,8 +345,7 @@ impl Lease {
             host.hints.mounting(self.id.session.family, files);
             let workspace = Workspace::open(&host.resources, grant, owner);
             if files.owner.is_some() && workspace.tree().image().await?.is_some() {
-                return Err(Error::invalid("an image's files keep their own owners")
-                    .with_hint("leave out --owner, and give `exec` a --user"));
+                return Err(Owner::refusal_for_an_image());
             }
             (workspace.clone(), host.mounter.mount(self.id, workspace).await?)
         };

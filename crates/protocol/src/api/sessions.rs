@@ -39,6 +39,13 @@ pub struct Owner {
     pub gid: u32,
 }
 
+impl Owner {
+    pub fn refusal_for_an_image() -> forklog_core::Error {
+        forklog_core::Error::invalid("an image's files keep their own owners")
+            .with_hint("leave out --owner, and give `exec` a --user")
+    }
+}
+
 /// What a program's `fsync` does. `syncfs`, `sync`, `pause` and `fork` wait for a save either way.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

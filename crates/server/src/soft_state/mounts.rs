@@ -75,6 +75,15 @@ impl Mounts {
         }
     }
 
+    /// Succeeds if this run of the host takes calls to mount.
+    pub async fn try_host(&self, node: &Node, host: &HostRun) -> Result<()> {
+        tokio::select! {
+            biased;
+            answer = self.time(ping(node, host)) => answer,
+            () = self.falls_silent(node, host) => Err(Error::unavailable("it does not answer")),
+        }
+    }
+
     /// Learns how slow healthy hosts are from a `call` to one.
     pub async fn time<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
         let started = Instant::now();

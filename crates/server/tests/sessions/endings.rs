@@ -106,3 +106,47 @@ async fn retention_counts_from_when_a_sessions_host_was_last_heard() {
     sleep(80 * MINUTE).await;
     assert_eq!(rig.ok(ListSessions::default()).await.sessions.len(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_for_a_host_that_does_not_answer_ends_no_lease() {
+    for health in [Health::Frozen, Health::Killed, Health::Refusing] {
+        let rig = Rig::start().await;
+        let session = rig.session().await;
+        let lease = rig.mount(session).await.lease;
+        rig.set_health("b", health);
+        let takeover = Resume { takeover: true, ..rig.resume(session, Some("b")) };
+        assert_eq!(rig.refused(takeover.clone()).await, Unavailable);
+        rig.ok(Save { lease }).await;
+
+        rig.set_health("b", Health::Well);
+        rig.wires.beat().await;
+        rig.ok(takeover).await;
+        assert_eq!(rig.refused(Save { lease }).await, Fenced);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_passes_over_a_dead_host_in_one_call() {
+    for (dead, other) in [("a", "b"), ("b", "a")] {
+        let rig = Rig::start().await;
+        let session = rig.session().await;
+        rig.mount(session).await.write("file", 10).await;
+        rig.set_health(dead, Health::Frozen);
+        let takeover = Resume { takeover: true, ..rig.resume(session, None) };
+        assert_eq!(rig.ok(takeover).await.host, other);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resume_that_mounts_nothing_leaves_the_owner_that_forks_inherit() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let [first, refused] = [7, 8].map(|uid| Some(Owner { uid, gid: uid }));
+    let lease = rig.ok(Resume { owner: first, ..rig.resume(session, Some("a")) }).await.lease;
+    rig.ok(Pause { lease }).await;
+    rig.set_health("a", Health::Broken);
+    rig.set_health("b", Health::Broken);
+    assert_eq!(rig.refused(Resume { owner: refused, ..rig.resume(session, None) }).await, Internal);
+    rig.set_health("a", Health::Well);
+    assert_eq!(rig.ok(rig.spawn(session, 1, &["a"])).await.owner, first);
+}

@@ -71,6 +71,8 @@ pub struct Wires {
     pub hosts: Mutex<BTreeMap<String, FakeHost>>,
     /// What shims will answer, from the last to the first.
     pub shim_replies: Mutex<Vec<Bytes>>,
+    /// What the next call to the server gets in place of an answer.
+    pub next_refusal: Mutex<Option<Error>>,
 }
 
 pub struct Rig {
@@ -158,6 +160,10 @@ impl Rig {
 
     pub fn node(&self) -> Arc<forklog_server::Node> {
         self.server.lock().as_ref().unwrap().node().clone()
+    }
+
+    pub fn router(&self) -> Arc<Router> {
+        self.server.lock().as_ref().unwrap().router()
     }
 
     pub fn shard(&self, id: ShardId) -> Shard {
@@ -299,16 +305,18 @@ impl Wires {
     }
 
     async fn mount(&self, name: &str, call: Mount) -> Result<Vec<String>> {
-        let mount_time = self.hosts.lock()[name].mount_time;
+        // A call with no grants only asks whether the host is there.
+        let is_ping = call.grants.is_empty();
+        let mount_time = self.hosts.lock()[name].mount_time * u32::from(!is_ping);
         take(mount_time).await;
         let mut hosts = self.hosts.lock();
         let host = hosts.get_mut(name).unwrap();
-        if host.health == Health::Broken {
+        if host.health == Health::Broken && !is_ping {
             return Err(Error::internal("there is no /dev/fuse"));
         } else if host.run != call.host.run {
             return Err(Error::fenced("that was another run"));
         }
-        host.mount_calls += usize::from(!call.grants.is_empty());
+        host.mount_calls += usize::from(!is_ping);
         let paths = call.grants.iter().map(|grant| format!("/{name}/{}", grant.lease)).collect();
         for grant in call.grants {
             host.grants.entry(grant.lease).or_insert(grant);
@@ -367,6 +375,7 @@ impl Transport for Wires {
         }
         match (health, name) {
             (None, _) => {
+                self.next_refusal.lock().take().map_or(Ok(()), Err)?;
                 let router = self.server.lock().clone().ok_or(Error::unavailable("no server"))?;
                 tokio::select! {
                     answer = router.answer(Incoming { caller: Caller::Admin, name, body: &body }) => answer,

@@ -2,7 +2,7 @@
 
 use forklog_core::limits::MESSAGE_BYTES_MAX;
 use forklog_core::{Error, LeaseId, Result};
-use forklog_ledger::leases::Holder;
+use forklog_ledger::leases::{Holder, Terms};
 use forklog_protocol::api::Resumed;
 use forklog_protocol::node::{Files, Grant, HostRun, Mount};
 
@@ -15,11 +15,14 @@ pub struct Assignment {
     pub grant: Grant,
     /// The hosts that it has been given to in this call.
     pub tries: u32,
+    /// What the session had before the lease, if this copy of the call acquired it.
+    pub former_terms: Option<Terms>,
 }
 
 impl Assignment {
     pub fn new(lease: LeaseId, Holder { host, upload, acquired }: Holder, files: Files) -> Self {
-        Self { host, grant: Grant { lease, upload, position: acquired, files }, tries: 1 }
+        let grant = Grant { lease, upload, position: acquired, files };
+        Self { host, grant, tries: 1, former_terms: None }
     }
 
     pub fn mounted(self, path: String) -> Resumed {

@@ -15,12 +15,10 @@ use tokio::time::timeout;
 
 use super::assignments::{Assignment, by_host, mount};
 use super::placement::{DisclosedTo, Moving, Place, Placement};
-use super::{Plan, Request, session_of};
+use super::{Plan, Request, TRIES_MAX, session_of};
 use crate::handlers::liveness::revoke;
 use crate::soft_state::Wanted;
 
-/// A session that this many hosts have failed to mount probably fails on all of them.
-const TRIES_MAX: u32 = 3;
 /// A late hint is of no use, and hints would otherwise pile up behind a slow link.
 const HINT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -165,6 +163,10 @@ impl Request<'_> {
             };
             self.led.holders.forget(session.lease());
             leases::withdraw(&mut txn, &mut session).await?;
+            // Forks inherit the owner of the session's last mount, and this was none.
+            if let Some(terms) = assignment.former_terms {
+                leases::set_terms(&mut txn, session.id, terms).await?;
+            }
             if let Some(hosts) = &hosts {
                 let moved = self.reassign(&mut txn, &mut session, hosts[number].clone()).await?;
                 assignments.push(Assignment { tries: assignment.tries + 1, ..moved });

@@ -18,15 +18,19 @@ use forklog_ledger::leases::Terms;
 use forklog_ledger::sessions::Session;
 use forklog_ledger::{Reader, families, leases, limits, uploads};
 use forklog_log::Txn;
-use forklog_protocol::api::{Fsync, Point};
+use forklog_protocol::api::{Fsync, Owner, Point};
 use forklog_protocol::node::{BaseHint, Files, HostRun};
 use forklog_protocol::{Address, Attempt};
+use forklog_tree::Tree;
 
 use super::heartbeats::may_exist;
 use crate::ShardLeader;
 use crate::soft_state::{Demand, Need, Wanted};
 use assignments::Assignment;
 use placement::{DisclosedTo, Moving, Place, Placement};
+
+/// A session that this many hosts have failed to mount probably fails on all of them.
+const TRIES_MAX: u32 = 3;
 
 /// One `resume` or `spawn`.
 pub struct Request<'a> {
@@ -70,13 +74,13 @@ impl<'a> Request<'a> {
         let recipe = history::record(txn, from).await?.recipe;
         let files = self.files(txn, &all[0], &recipe).await?;
         let demand = self.led.settle_limits(txn, all[0].id).await?;
-        let hosts = self.choose(
-            &demand,
-            &files.base,
-            files.written_on.as_ref(),
-            &Vec::from_iter(0..all.len()),
-            &[],
-        )?;
+        let hosts = match &all[..] {
+            [held] if held.holder.is_some() => vec![self.choose_successor(&demand, &files).await?],
+            _ => {
+                let (writer, indexes) = (files.written_on.as_ref(), Vec::from_iter(0..all.len()));
+                self.choose(&demand, &files.base, writer, &indexes, &[])?
+            }
+        };
         // Recorded with the leases, so that answering takes no second commit.
         let disclosed_to = DisclosedTo::Nobody.with(self.attempt);
         let placement =
@@ -156,6 +160,29 @@ impl<'a> Request<'a> {
         })
     }
 
+    /// A host for a session that has a holder. The commit drops that one's unsaved writes for good, so
+    /// whatever can be known to stop the new mount is found out first.
+    async fn choose_successor(&self, demand: &Demand, files: &Files) -> Result<HostRun> {
+        let node = &self.led.node;
+        let tree = Tree::open(node.chunks.clone(), &files.snapshot);
+        if files.owner.is_some() && tree.image().await?.is_some() {
+            return Err(Owner::refusal_for_an_image());
+        }
+        let choose = |failed: &[HostRun]| {
+            let hosts = self.choose(demand, &files.base, files.written_on.as_ref(), &[0], failed);
+            hosts.map(|mut hosts| hosts.remove(0))
+        };
+        let (mut host, mut failed) = (choose(&[])?, Vec::new());
+        while let Err(cause) = node.mounts.try_host(node, &host).await {
+            node.hosts.suspect(&host);
+            let message = format!("{} cannot take the session: {cause}", host.name);
+            failed.push(host);
+            let next = (failed.len() < TRIES_MAX as usize).then(|| choose(&failed).ok());
+            host = next.flatten().ok_or(Error::unavailable(message))?;
+        }
+        Ok(host)
+    }
+
     async fn reassign(
         &self,
         txn: &mut Txn,
@@ -176,9 +203,10 @@ impl<'a> Request<'a> {
         host: HostRun,
     ) -> Result<Assignment> {
         let holder = leases::acquire(txn, session, recipe, host, self.led.node.env.now()).await?;
+        let former_terms = Some(leases::terms(txn, session.id).await?);
         leases::set_terms(txn, session.id, self.terms).await?;
         self.led.holders.granted(session.lease(), self.terms.ttl_ms);
-        Ok(Assignment::new(session.lease(), holder, files))
+        Ok(Assignment { former_terms, ..Assignment::new(session.lease(), holder, files) })
     }
 
     async fn files(&self, txn: &Txn, session: &Session, recipe: &SnapshotRef) -> Result<Files> {
