@@ -33,7 +33,7 @@ pub fn register(routes: &mut Routes) {
 }
 
 async fn vet(node: Arc<Node>, known: Known, token: FamilyToken) -> Result<()> {
-    let FamilyToken { family, issued_ms: Some(issued_ms) } = token else { return Ok(()) };
+    let FamilyToken { family, issued_ms } = token;
     let era_ms = match known.get(&family) {
         Some(era_ms) => era_ms,
         None => {
@@ -46,9 +46,10 @@ async fn vet(node: Arc<Node>, known: Known, token: FamilyToken) -> Result<()> {
             era_ms
         }
     };
-    if era_ms > Some(issued_ms) {
+    // A token that an earlier release signed has no time, and so counts as older than every era.
+    if era_ms > issued_ms {
         return Err(Error::denied(format!("the token is older than family {family}")).with_hint(
-            "it is from before a restore, or from a machine whose clock is behind; ask for a new one",
+            "it is from before a restore, an earlier release or a clock that is behind; ask for a new one",
         ));
     }
     Ok(())

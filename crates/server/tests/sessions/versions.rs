@@ -3,7 +3,7 @@
 use forklog_core::{Change, Condition, ErrorKind, Store};
 use forklog_log::envelope::Envelope;
 use forklog_protocol::api::*;
-use forklog_protocol::{Address, Net};
+use forklog_protocol::{Address, Call, Caller, FamilyToken, Incoming, Net};
 use forklog_server::{Config, Server};
 use forklog_tree::PackWriter;
 
@@ -47,4 +47,18 @@ async fn the_first_commit_shuts_older_releases_out() {
     assert_eq!(version().await, 2);
     rig.ok(rig.commit(session, "prepared")).await;
     assert_eq!(version().await, 3);
+}
+
+/// It may have been signed for an earlier family of that id, which a restore gave up.
+#[tokio::test(start_paused = true)]
+async fn a_token_without_a_time_fits_no_family_that_has_one() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let (router, body) = (rig.router(), Show::WIRE.encode(&Show { session }));
+    let now = rig.node().env.now().millis();
+    for (issued_ms, refusal) in [(Some(now), None), (None, Some(ErrorKind::Denied))] {
+        let caller = Caller::Family(FamilyToken { family: session.family, issued_ms });
+        let answer = router.answer(Incoming { caller, name: Show::NAME, body: &body }).await;
+        assert_eq!(answer.err().map(|error| error.kind), refusal);
+    }
 }
