@@ -13,7 +13,7 @@
 
 **What was rejected.** Having the dropped servers pass heartbeats on through the store would be exact, but needs a new kind of object and a listing before each lapse.
 
-**What is left.** If two servers can both reach each other and neither reaches a host, that host counts as cut off, even if two other servers hear it. With two servers, the wrong one can still win if the lost host is not among the three that it asks. That host's saves then wait until the partition ends.
+**What is left.** Larger splits needed [another fix](split-servers-end-healthy-leases.md). With two servers, the wrong one can still win if the lost host is not among the three that it asks. That host's saves then wait until the partition ends.
 
 **Test.** `a_server_that_is_cut_off_from_its_peers_and_one_host_ends_no_lease_of_that_host` in `crates/sim/tests/lost_hosts.rs`, with two to four servers.
 

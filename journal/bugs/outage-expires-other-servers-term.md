@@ -8,7 +8,7 @@
 
 **Fix.** It also stops the clock while its own reads of the roster fail or are silent. It makes two a second anyway.
 
-**What is left.** If the store serves reads and holds up only writes, a server with no renewal waiting does not notice.
+A store that holds up only writes needed [another fix](held-writes-expire-other-servers-term.md).
 
 **Test.** `terms_stand_still_in_an_outage_in_which_no_renewal_arrives` in `crates/server/tests/sessions/lifetimes.rs`.
 

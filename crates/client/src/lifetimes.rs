@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use forklog_core::{Error, LeaseId, Result, SessionId};
+use forklog_core::{Error, ErrorKind, LeaseId, Result, SessionId};
 use forklog_protocol::api::{Delete, Labels, ListSessions, Renew, Renewed, SessionInfo};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -25,7 +25,9 @@ impl Client {
             let (renewed, ()) =
                 tokio::join!(biased; self.renew(lease), tokio::time::sleep(ttl / RENEWALS_PER_TTL));
             match renewed {
-                Err(error) if !error.is_retryable() => return error,
+                Err(error) if matches!(error.kind, ErrorKind::Fenced | ErrorKind::NotFound) => {
+                    return error;
+                }
                 _ => {}
             }
         }

@@ -91,6 +91,18 @@ impl Outages {
         self.total()
     }
 
+    /// Whether any of the chosen services counts as failing now.
+    pub fn is_failing(&self, is_chosen: impl Fn(Service) -> bool) -> bool {
+        let is_in_use = |it: &Health| it.requests > 0 || it.last_ended.elapsed() < RETRY_GAP_MAX;
+        let services = &self.0.state.lock().services;
+        services.iter().any(|(service, it)| is_chosen(*service) && it.is_failing && is_in_use(it))
+    }
+
+    /// Counts a failure that somebody else has met.
+    pub fn note_failure(&self, service: Service) {
+        Request::begin(&self.0, service).note(Event::Failed);
+    }
+
     /// Runs one attempt at a request. A definite refusal is an answer like any other.
     pub async fn watch<T>(
         &self,

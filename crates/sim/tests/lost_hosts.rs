@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_client::Client;
 use forklog_core::{ErrorKind, LeaseId, Result};
-use forklog_protocol::api::{KillCommand, Resume, Resumed, Save, Spawn};
+use forklog_protocol::api::{KillCommand, Resume, Resumed, Save, Show, Spawn};
 use forklog_protocol::{Address, Call};
 use forklog_sim::fleet::{Fleet, OWNER, Shape};
 use forklog_sim::world::{Life, Process, World};
@@ -172,6 +172,71 @@ fn a_server_that_is_cut_off_from_its_peers_and_one_host_ends_no_lease_of_that_ho
         rig.client.call(&Save { lease: rig.mount.lease }).await.unwrap();
         started.elapsed()
     });
+}
+
+/// Either side may win the roster, so each has a turn at being the only one that reaches the host.
+#[test]
+fn servers_that_split_in_two_end_no_lease_of_a_host_that_one_side_reaches() {
+    for (seed, count) in (0..12).zip([3, 4, 5].into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, count).await;
+            let servers = addresses(rig.fleet.server_names());
+            let (few, rest) = servers.split_at(count / 2);
+            for (near, far) in [(few, rest), (rest, few)] {
+                for it in near.iter().cloned().chain([Address(rig.mount.host.as_str().into())]) {
+                    rig.cut(far.iter().map(|other| (other.clone(), it.clone())));
+                    rig.cut(far.iter().map(|other| (it.clone(), other.clone())));
+                }
+                for _ in 0..10 {
+                    sleep(3 * SECOND).await;
+                    let resumed = rig.client.resume(rig.mount.session, Some("any")).await;
+                    assert_eq!(resumed.map_err(|it| it.kind), Err(ErrorKind::Held), "seed {seed}");
+                }
+                *world.net_weather.lock() = Default::default();
+                sleep(10 * SECOND).await;
+            }
+            rig.fleet.kill(&rig.mount.host);
+            assert!(recover(&rig).await < 4 * SECOND, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_renewal_that_waits_for_a_write_on_one_server_uses_up_no_term_on_another() {
+    for seed in 0..6 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 2).await;
+            let busy = rig.mount.lease;
+            let base = rig.client.call(&Show { session: busy.session }).await.unwrap().base;
+            let leader = rig.fleet.servers().into_iter().find(|it| *it.address() == rig.leader);
+            let led = leader.unwrap().led();
+            let mut session = busy.session;
+            while led.iter().any(|it| it.shard.id() == session.shard()) {
+                session = rig.client.create(base).await.unwrap();
+            }
+            let resume = format!(r#"{{"session": "{session}", "ttl_ms": 4000, "key": "k"}}"#);
+            let resume: Resume = Resume::WIRE.decode(resume.as_bytes()).unwrap();
+            let lease = rig.client.call(&resume).await.unwrap().lease;
+
+            world.store_weather.lock().swallows_writes = true;
+            let (client, from) = (rig.client.clone(), format!("{}@saved", busy.session));
+            tokio::spawn(async move { client.fork(from.parse().unwrap(), 1).await });
+            let outage = async {
+                sleep(15 * SECOND).await;
+                world.store_weather.lock().swallows_writes = false;
+            };
+            let renewals = async {
+                sleep(SECOND).await;
+                let started = Instant::now();
+                rig.client.renew(busy).await.unwrap();
+                assert!(started.elapsed() > 10 * SECOND, "seed {seed}");
+                rig.client.renew(lease).await.unwrap();
+            };
+            tokio::join!(outage, renewals);
+            sleep(10 * SECOND).await;
+            assert_eq!(rig.client.renew(lease).await.unwrap_err().kind, ErrorKind::Fenced);
+        });
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use forklog_core::ShardId;
 use forklog_protocol::Address;
+use forklog_protocol::node::Trailing;
 use serde::{Deserialize, Serialize};
 
 use super::roster::{Member, Roster, Suspicion};
@@ -38,6 +39,8 @@ pub struct Report {
     pub is_unfit: bool,
     /// The shards that it should lead and finds damaged, each with the cause.
     pub damaged: BTreeMap<ShardId, String>,
+    /// The store is holding up a renewal there.
+    pub holds_renewals: Trailing<bool>,
 }
 
 /// A change to the roster that a verdict was reached on.
@@ -84,8 +87,10 @@ pub struct FailureDetector {
     store: PeerState,
     /// The hosts that were last asked.
     hosts: BTreeMap<Address, PeerState>,
-    /// Ticks since the last sign of another server: an answer, or the doubt of one that reaches hosts.
+    /// Ticks since another server last answered.
     alone_for: u32,
+    /// Ticks since the last doubt of an outsider that reaches hosts, or other outsiders.
+    whole_for: u32,
     /// The revision with a doubt in it, and for how long it has stood.
     doubted: (u64, u32),
     was_member: bool,
@@ -96,8 +101,19 @@ impl FailureDetector {
     pub fn new(name: String, me: Member) -> Self {
         let (peers, mut store, hosts, doubted) = <(_, PeerState, _, _)>::default();
         store.heard();
-        let (alone_for, was_member, is_leaving) = (u32::MAX, false, false);
-        Self { name, me, peers, store, hosts, alone_for, doubted, was_member, is_leaving }
+        let (alone_for, whole_for, was_member, is_leaving) = (u32::MAX, u32::MAX, false, false);
+        Self {
+            name,
+            me,
+            peers,
+            store,
+            hosts,
+            alone_for,
+            whole_for,
+            doubted,
+            was_member,
+            is_leaving,
+        }
     }
 
     pub fn heard_peer(&mut self, name: &str, report: Report) {
@@ -135,11 +151,18 @@ impl FailureDetector {
         self.has_lost_store() || (reaches_no_peer && !self.is_trusted())
     }
 
-    /// Whether it reaches no other server, although one has lately been alive. A host's silence
-    /// then shows nothing.
+    /// Whether servers that this one cannot reach have lately been alive, and may hear hosts. A host's
+    /// silence then shows nothing.
     pub fn may_be_cut_off(&self) -> bool {
-        self.peers.values().all(|peer| peer.link.silent >= WORRYING)
-            && self.alone_for <= COMPANY_LASTS
+        let is_alone = self.peers.values().all(|peer| peer.link.silent >= WORRYING);
+        self.whole_for <= COMPANY_LASTS || (is_alone && self.alone_for <= COMPANY_LASTS)
+    }
+
+    /// Takes every revision, since another member may clear a doubt before the next tick.
+    pub fn saw(&mut self, roster: &Roster) {
+        if self.is_member(roster) && roster.doubt.is_some_and(|doubt| doubt.is_in_touch) {
+            self.whole_for = 0;
+        }
     }
 
     /// Whether a peer that is answering said that it leads `shard`.
@@ -168,11 +191,11 @@ impl FailureDetector {
         }
         self.store.tick();
         self.hosts.values_mut().for_each(PeerState::tick);
-        if self.is_member(roster) && roster.doubt.is_some_and(|doubt| doubt.is_in_touch) {
-            self.alone_for = 0;
-        } else if self.store.sound > 0 {
+        if self.store.sound > 0 {
             self.alone_for = self.alone_for.saturating_add(1);
+            self.whole_for = self.whole_for.saturating_add(1);
         }
+        self.saw(roster);
         // A doubt ages only while the store answers, or a member could not have cleared it.
         let has_stood = self.doubted.0 == roster.revision && self.store.sound > 0;
         self.doubted =

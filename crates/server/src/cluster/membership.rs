@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use forklog_core::retry::retry;
 use forklog_core::{Result, Service, ShardId};
-use forklog_protocol::node::HostStatus;
+use forklog_protocol::node::{HostStatus, Trailing};
 use forklog_protocol::{Address, call};
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
@@ -43,7 +43,9 @@ pub async fn answer_ping(node: Arc<Node>, ping: Ping) -> Result<Report> {
     let leads = node.led().iter().map(|led| led.shard.id()).collect();
     let is_unfit = node.cluster.detector.lock().is_unfit();
     let damaged = node.cluster.damaged();
-    Ok(Report { run: node.cluster.me.run, revision, leads, is_unfit, damaged })
+    let is_own_leader = |service| matches!(service, Service::Leader(Some(_)));
+    let holds_renewals = Trailing(Some(node.stalled_renewals.is_failing(is_own_leader)));
+    Ok(Report { run: node.cluster.me.run, revision, leads, is_unfit, damaged, holds_renewals })
 }
 
 /// The loop never waits for anything but its tick, since ticks are how silence is measured.
@@ -53,8 +55,18 @@ pub async fn keep_membership(node: Arc<Node>) {
     let (mut probes, mut amending) = (JoinSet::new(), JoinSet::new());
     // Kept when the hosts fall silent, which is just when they are needed.
     let mut witnesses = Vec::new();
+    let mut rosters = node.cluster.roster.subscribe();
     for tick in 0u64.. {
-        ticks.tick().await;
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => break,
+                _ = rosters.changed() => {
+                    let roster = node.cluster.roster();
+                    node.cluster.detector.lock().saw(&roster);
+                }
+            }
+        }
         while probes.try_join_next().or_else(|| amending.try_join_next()).is_some() {}
         let roster = node.cluster.roster();
         let mut detector = node.cluster.detector.lock();
@@ -101,6 +113,10 @@ async fn ping_members(node: Arc<Node>) {
     {
         Ok(Ok(report)) => {
             let revision = report.revision;
+            // The client that is waiting there may send no renewal to this server.
+            if report.holds_renewals.0 == Some(true) {
+                node.stalled_renewals.note_failure(Service::Leader(None));
+            }
             cluster.seen_led.lock().extend(&report.leads);
             cluster.detector.lock().heard_peer(name, report);
             cluster.catch_up(revision).await;

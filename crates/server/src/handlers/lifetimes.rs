@@ -7,7 +7,8 @@
 //! being paused.
 //!
 //! A client that is waiting for the answer to one renewal may send no other. So the terms of all
-//! leases stand still for as long as the store holds up their server's renewals, or its own reads.
+//! leases stand still for as long as the store holds up a renewal on any server, or their own
+//! server's reads.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,7 +24,9 @@ use forklog_protocol::call;
 use forklog_protocol::node::AfterFlush;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -56,11 +59,11 @@ enum Standing {
 }
 
 impl Standing {
-    fn of<T>(answer: Result<T>) -> Self {
+    fn of(answer: Result<Option<Renewed>>) -> Self {
         match answer.map_err(|error| error.kind) {
-            Ok(_) => Self::Renewed,
+            Ok(Some(_)) => Self::Renewed,
             Err(ErrorKind::Fenced | ErrorKind::NotFound) => Self::Ended,
-            Err(_) => Self::Unknown,
+            Ok(None) | Err(_) => Self::Unknown,
         }
     }
 }
@@ -98,22 +101,24 @@ async fn renew_many(node: Arc<Node>, RenewMany { leases }: RenewMany) -> Result<
 }
 
 async fn ask_leader(node: &Node, call: &RenewInShard) -> Vec<Standing> {
-    let renew =
-        async |&lease: &LeaseId| Standing::of(node.call(call.shard, &Renew { lease }).await);
+    let renew = async |&lease: &LeaseId| {
+        Standing::of(node.call(call.shard, &Renew { lease }).await.map(Some))
+    };
     match node.call(call.shard, call).await {
         Ok(standings) => standings,
         // Leases must outlast an upgrade in which their leader is the last to be replaced.
         Err(error) if error.hint == Error::too_old("").hint => {
             join_all(call.leases.iter().map(renew)).await
         }
-        failure => vec![Standing::of(failure); call.leases.len()],
+        Err(error) => vec![Standing::of(Err(error)); call.leases.len()],
     }
 }
 
 /// It counts from its arrival, so that a slow store cannot make a living client lose its mount.
 async fn renew(led: Arc<ShardLeader>, Renew { lease }: Renew) -> Result<Renewed> {
     let (is_in_time, view) = (led.holders.restart_ttl(lease), led.shard.view());
-    confirm_renewal(&led, read_terms(&view, lease, is_in_time)).await
+    let renewed = confirm_renewal(&led, read_terms(&view, lease, is_in_time)).await?;
+    renewed.ok_or_else(|| Error::unavailable(format!("lease {lease} expired, and is being paused")))
 }
 
 async fn renew_in_shard(led: Arc<ShardLeader>, call: RenewInShard) -> Result<Vec<Standing>> {
@@ -131,39 +136,53 @@ async fn confirm_renewal<T>(led: &ShardLeader, read: impl Future<Output = Result
     led.node.stalled_renewals.watch(service, async { led.confirmed(read.await).await }).await
 }
 
-async fn read_terms(view: &View, lease: LeaseId, is_in_time: bool) -> Result<Renewed> {
+/// `None` if the lease has expired. An error would count as the store's failure, and stop all terms.
+async fn read_terms(view: &View, lease: LeaseId, is_in_time: bool) -> Result<Option<Renewed>> {
     if let Err(error) = leases::current(view, lease).await {
         let is_over = error.kind == ErrorKind::Fenced;
         return Err(if is_over { leases::fenced_at(view, lease).await? } else { error });
     }
     let ttl_ms = leases::terms(view, lease.session).await?.ttl_ms;
-    if !is_in_time || ttl_ms == EXPIRED {
-        return Err(Error::unavailable(format!("lease {lease} expired, and is being paused")));
+    Ok((is_in_time && ttl_ms != EXPIRED).then_some(Renewed { lease, ttl_ms }))
+}
+
+/// A pause waits for as long as its host cannot save, so each host has turns of its own.
+struct Turns {
+    to_commit: Semaphore,
+    by_host: Mutex<BTreeMap<String, Arc<Semaphore>>>,
+}
+
+impl Turns {
+    fn of(&self, host: String) -> Arc<Semaphore> {
+        let new = || Arc::new(Semaphore::new(PAUSES_AT_ONCE));
+        self.by_host.lock().entry(host).or_insert_with(new).clone()
     }
-    Ok(Renewed { lease, ttl_ms })
 }
 
 pub async fn pause_expired(led: Arc<ShardLeader>) {
-    let mut pauses = JoinSet::new();
+    let turns = Turns { to_commit: Semaphore::new(PAUSES_AT_ONCE), by_host: Mutex::default() };
+    let (mut pauses, turns) = (JoinSet::new(), Arc::new(turns));
     loop {
         sleep(LOOK_INTERVAL).await;
         led.node.stalled_renewals.settled().await;
         while pauses.try_join_next().is_some() {}
+        turns.by_host.lock().retain(|_, turns| Arc::strong_count(turns) > 1);
         for lease in led.holders.take_expired() {
-            if pauses.len() >= PAUSES_AT_ONCE {
-                pauses.join_next().await;
-            }
-            pauses.spawn(pause(led.clone(), lease));
+            pauses.spawn(pause(led.clone(), turns.clone(), lease));
         }
     }
 }
 
-async fn pause(led: Arc<ShardLeader>, lease: LeaseId) {
+async fn pause(led: Arc<ShardLeader>, turns: Arc<Turns>, lease: LeaseId) {
     let attempt = || async {
+        let turn = turns.to_commit.acquire().await;
         let mut txn = led.begin_on(lease.session).await?;
         let marked = mark_expired(&mut txn, lease).await;
-        finish(txn, marked).await?;
-        saves::flush(led.clone(), lease, AfterFlush::Pause).await
+        let of_host = turns.of(finish(txn, marked).await?);
+        drop(turn);
+        let _turn = of_host.acquire().await;
+        // Boxed, so that a pause which waits for its turn takes little memory.
+        Box::pin(saves::flush(led.clone(), lease, AfterFlush::Pause)).await
     };
     // Nothing else would try again, and an expired token or key passes once it is replaced.
     let is_passing = |error: &Error| error.is_retryable() || error.kind == ErrorKind::Denied;
@@ -176,8 +195,9 @@ async fn pause(led: Arc<ShardLeader>, lease: LeaseId) {
     }
 }
 
-async fn mark_expired(txn: &mut Txn, lease: LeaseId) -> Result<()> {
-    leases::current(txn, lease).await?;
+/// Gives the name of the lease's host.
+async fn mark_expired(txn: &mut Txn, lease: LeaseId) -> Result<String> {
+    let (_, holder) = leases::current(txn, lease).await?;
     let terms = Terms { ttl_ms: EXPIRED, ..leases::terms(txn, lease.session).await? };
-    leases::set_terms(txn, lease.session, terms).await
+    leases::set_terms(txn, lease.session, terms).await.map(|()| holder.host.name)
 }

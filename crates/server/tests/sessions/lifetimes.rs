@@ -258,3 +258,40 @@ async fn du_counts_each_byte_once_for_whoever_wrote_it() {
     assert_eq!(du("family").await, families);
     assert_eq!(du("run").await, [(None, 15, 2), (name(&"b"), 2, 2), (name(&"a"), 1, 2)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_host_that_cannot_save_holds_up_no_other_hosts_expiry() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.ok(Spawn { ttl_ms: TTL_MS, ..rig.spawn(session, 300, &["a"]) }).await;
+    rig.host("a", |host| host.flush_time = 1000 * TTL);
+    sleep(TTL / 2).await;
+    rig.ok(Resume { ttl_ms: TTL_MS, ..rig.resume(session, Some("b")) }).await;
+    sleep(2 * TTL).await;
+    assert!(!is_held(&rig, session).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_goes_on_renewing_after_a_refusal_that_passes() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    let lease = rig.ok(Resume { ttl_ms: TTL_MS, ..rig.resume(session, None) }).await.lease;
+    *rig.wires.next_refusal.lock() = Some(forklog_core::Error::denied("the token has expired"));
+    assert!(timeout(3 * TTL, rig.client().keep_alive(lease, TTL)).await.is_err());
+    assert!(rig.wires.next_refusal.lock().is_none() && is_held(&rig, session).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renewal_that_waits_for_its_own_pause_stops_no_other_term() {
+    let rig = Rig::start().await;
+    let (stuck, other) = (rig.session().await, rig.session().await);
+    let lease = rig.ok(Resume { ttl_ms: TTL_MS, ..rig.resume(stuck, Some("a")) }).await.lease;
+    rig.host("a", |host| host.flush_time = 1000 * TTL);
+    sleep(2 * TTL).await;
+    rig.ok(Resume { ttl_ms: TTL_MS, ..rig.resume(other, Some("b")) }).await;
+    for _ in 0..200 {
+        assert_eq!(rig.refused(Renew { lease }).await, Unavailable);
+        sleep(TTL / 100).await;
+    }
+    assert!(!is_held(&rig, other).await);
+}

@@ -27,6 +27,8 @@ pub struct StoreWeather {
     /// The share of reads whose bytes are damaged on the way.
     pub damage_rate: f64,
     pub is_down: bool,
+    /// Reads work, and no write is answered.
+    pub swallows_writes: bool,
     /// Processes whose requests go nowhere.
     pub cut_off: BTreeSet<Address>,
     /// All requests share it. Without one the store's bandwidth has no limit.
@@ -65,6 +67,8 @@ impl Process {
         let weather = world.store_weather.lock();
         let (fault, name) = if weather.cut_off.contains(&self.address) {
             (Fault::Swallowed, "store: unreachable")
+        } else if weather.swallows_writes && is_write {
+            (Fault::Swallowed, "store: no answer")
         } else if weather.is_down {
             (if world.odds(0.5) { Fault::Refused } else { Fault::Swallowed }, "store: outage")
         } else if world.odds(weather.fault_rate) {
