@@ -22,6 +22,7 @@ from .faults import Faults
 from .files import UMASK
 from .history import History
 from .lapsing import Lapsing
+from .late_copies import LateCopies
 from .lifetimes import Lifetimes
 from .likeness import Likeness, odd_host
 from .merge_races import MergeRaces
@@ -111,6 +112,7 @@ def _start_local_workers(
         _start(options, own[1], "siblings", _repeating(options, siblings, options.rest)),
         _start(options, "any", "bases", _repeating(options, bases, options.rest)),
         _start(options, "any", "names", _repeating(options, NameRaces, options.rest)),
+        _start(options, "any", "late", _repeating(options, LateCopies, options.rest)),
         _start(options, "any", "merges", _repeating(options, MergeRaces, options.rest)),
         _start(options, "any", "remote", _repeating(options, Remote, options.rest)),
         _start(options, "any", "lifetimes", _repeating(options, Lifetimes, options.rest)),

@@ -15,6 +15,7 @@ from .commands import GIT_HOOKED, GIT_STATUS, OWN_WORKSPACE
 from .contents import GARBAGE
 from .history import History, Tenure
 from .holder import SAVES
+from .late_copies import LATE_COPIES
 from .lease_checks import (
     CUT_SHORT,
     EXPIRY_SAVES,
@@ -110,6 +111,7 @@ UNDER_OWN_FAULTS = (
     SHARED_LAYERS,
     PULLED,
     ONE_BASE,
+    LATE_COPIES,
     IN_TURN,
     OUTPUTS_FIRST,
     OWN_RESULT,

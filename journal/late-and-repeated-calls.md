@@ -22,7 +22,7 @@ Five things stop a copy:
 
 | call | guard | a second copy | a late copy |
 |---|---|---|---|
-| `create` | key, series | gives the same session | The same, wherever the base's name has moved. **After that session's delete it makes another, which nobody is told of.** |
+| `create` | key, series | gives the same session | The same, wherever the base's name has moved. [Also for a day after that session's delete](bugs/key-goes-with-its-session.md). |
 | `fork`, `merge` | key, series | gives the first answer | The same, and `not_found` once the parent or the target is deleted. |
 | `resume`, `spawn` | key, series, epoch | gives the same mounts, and [restarts no term](bugs/repeated-resume-restarts-term.md) | `fenced` once a lease has ended, and [that end is committed first](bugs/repeated-resume-overwrites-packs.md). It moves no mount whose path a caller may have. A late takeover finds its key used, and ends no later lease. |
 | `commit` | key, series, answer | gives the same base | [The same, even after its delete](bugs/late-commit-makes-deleted-base-again.md). |
@@ -92,8 +92,10 @@ A copy that its caller did not number has only the guards that need no series. A
 
 ## How it is tested
 
-The simulation's network loses calls and answers, and delivers calls up to a minute late. Its workload
+The simulation's network loses calls and answers, delivers calls up to a minute late, and
+sends answered ones again. Its workload
 deletes bases only by id, and gives each commit a new name, so it could not meet the bugs with names.
 `crates/sim/tests/late_copies.rs` now uses one name twenty times on such a network. `late_requests.rs`,
 `names.rs` and `attempts.rs` in `crates/server/tests/sessions` each force one order of the copies. The
-history checker repeats keys and races copies, and was not extended.
+history checker repeats keys and races copies. Its `late_copies.py` plays a story of creates, deletes, takeovers
+and a name that moves, and then sends each of its requests again, in a random order and under faults.

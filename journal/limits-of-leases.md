@@ -12,13 +12,23 @@ Each call still takes effect at one moment between its start and its answer.
 anybody to stop its copies. Repeating its key gives the outcome. Likewise a copy that its caller did not number
 cannot be told from a new try.
 
-**A takeover that fails has ended the old lease.** The new mount must start from the last position that the old
-holder can ever save, so the fence comes first, and the new host can fail after any check that is made before it.
-Asking that host first would make this rarer, and was not built. `pause` and then `resume` loses nothing.
+**A takeover can fail after it has ended the old lease.** The new mount must start from the last position that the
+old holder can ever save, so the fence comes first, and the new host can fail after
+[the check that is made before it](bugs/failed-takeover-ends-old-lease.md). `pause` and then `resume` loses nothing.
 
 **A node that is starved looks like one that is dead.** No message tells the two apart. A server loses its
 shards after 1.5 s, which costs a takeover and no data. A host's lease lapses after 7 s, and even then ends only
 if somebody calls on it. Any other limit only moves the line, and slows every real recovery by as much.
+
+The one rule without a line is that silence never ends a lease, so that `sync`, `pause` and `exec` wait until
+somebody takes over. But a preempted machine is silent too, and the manual promises its callers `fenced` within
+10 s, on which trainers roll back. For those 10 s a host that will wake and one that will not send the same
+messages, so no server can keep that promise and spare the first. Nor can it take the woken host's writes
+afterwards, since `fenced` has named the last saved position. What is lost is a suffix that no save had confirmed.
+
+**A server on an empty prefix cannot know that it is not meant to start a cluster,** until
+[a host tells it](bugs/server-on-wrong-prefix-ends-leases.md). Its settings and its store are those of a first
+start. Only a new argument for first starts could tell them apart.
 
 **A machine-wide `sync` waits for a host that is frozen or has no store.** The kernel sends it to each mount as
 it does `syncfs`, and an early answer would say that writes are saved which are not.
@@ -31,7 +41,7 @@ alternative is a program that cannot be killed for the length of an outage.
 
 | limit | why |
 |---|---|
-| A `create` that is repeated after its session's delete makes another. | [Storing its answer](bugs/repeated-delete-base-takes-new-base.md) would stop the late copies of one series, for one more row for each new family. It loses no data. |
+| A repeated `spawn` key is `fenced` once one child's lease has ended. | Its answer has a host and a path for each child, and an ended lease has neither. Leaving one out would shift the others for clients that go by index, so it needs a new form of answer in every client. The error names the children. |
 | Before Linux 6.18, a program that waits in `syncfs` cannot be killed. | The kernel is waiting for a write to the loop device, which is the only way to hear the call there. |
 | A save waits while programs keep more mapped ranges dirty than the kernel queues. | Root's host already asks for the longest queue that the protocol allows. |
 | On Linux 6.1, a listing that races a write and an eviction may leave stale attributes. | It was found by reading, and has never been shown. |

@@ -8,7 +8,7 @@ fn every_seed_keeps_the_promises() {
     let (tally, failed) = run_many(0..320, threads, 5);
     assert_eq!(failed, [0u64; 0], "RUST_LOG=debug cargo run -p forklog-sim -- --seed N shows why");
     // Every kind of fault struck, and every kind of check had something to look at.
-    assert_eq!(tally.counts.len(), 37, "{:#?}", tally.counts);
+    assert_eq!(tally.counts.len(), 38, "{:#?}", tally.counts);
     assert!(tally.counts.values().all(|count| *count > 17), "{:#?}", tally.counts);
 }
 

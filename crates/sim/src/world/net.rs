@@ -142,7 +142,16 @@ impl Transport for Process {
         let abandon = delivery.abort_handle();
         tokio::select! {
             biased;
-            reply = delivery => reply.expect("the world goes on"),
+            reply = delivery => {
+                let reply = reply.expect("the world goes on");
+                // A proxy may send a request again. No refusal can stop a copy that nobody numbered.
+                let rate = world.net_weather.lock().fault_rate;
+                if reply.is_ok() && rate > 0.0 && world.odds(rate / 3.0) {
+                    world.strike("network: answered call arrives again");
+                    drop(launch(world.while_up_to(LATENESS_MAX)));
+                }
+                reply
+            }
             () = self.lose_touch_with(&listener.process) => {
                 // What is still in the kernel's buffers may yet arrive.
                 if listener.process.life() == Life::Dead || world.odds(0.5) {
