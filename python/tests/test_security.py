@@ -31,7 +31,7 @@ def name_in(path):
 def version_of(name):
     if not name.startswith(BETWEEN_NODES):
         return 1
-    if name in ("host/rotate-upload", "mount/shim"):
+    if name in ("host/rotate-upload", "mount/shim", "server/forward"):
         return 4
     return 2 if name in STILL_VERSION_2.split() else 5
 
