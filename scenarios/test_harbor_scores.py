@@ -209,3 +209,24 @@ def test_an_outage_that_fails_no_call_is_not_the_agents_timeout(cluster: Cluster
     trial = harbor_trial(cluster, TASK, "", agent(body))
     assert "time ran out after outages" in trial["exception_info"]["exception_message"]
     assert not trial["reward_valid"]
+
+
+def test_an_agent_that_blocks_the_event_loop_is_not_held_up(cluster: Cluster) -> None:
+    """The block begins while a probe waits, and outlasts the limit on that call."""
+    add_task(cluster, "true")
+    body = """
+        import time
+        servers, is_probing = environment._session.client._servers, asyncio.Event()
+        send = servers._send
+        async def note_and_send(url, name, body):
+            is_probing.set()
+            await asyncio.sleep(0.01)
+            return await send(url, name, body)
+        servers._send = note_and_send
+        await is_probing.wait()
+        before = environment._disturbance.held_up
+        time.sleep(27)
+        await asyncio.sleep(1)
+        open("held-up", "w").write(str(environment._disturbance.held_up - before))"""
+    harbor_trial(cluster, TASK, "", agent(body))
+    assert float(Path("held-up").read_text()) < 10

@@ -143,3 +143,10 @@ class Mover(NopAgent):
     trial = harbor_trial(cluster, AGENT, "", "mover:Mover")
     assert all("service" in Path(it).read_text() for it in ("hosts", "etc/hosts"))
     assert reward_of(trial) == 1, trial["exception_info"]
+
+
+def test_an_odd_time_does_not_void_an_agents_zero(cluster: Cluster) -> None:
+    add_images(cluster, "false", "cp $(type -P touch) gnu-touch")
+    trial = harbor_trial(cluster, AGENT, "/gnu-touch -d @-1 /logs/agent/log")
+    assert [it.stat().st_mtime for it in Path("jobs").glob("*/*/agent/log")] == [-1]
+    assert (trial["reward_valid"], reward_of(trial)) == (True, 0), trial["exception_info"]

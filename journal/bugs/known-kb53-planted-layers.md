@@ -8,6 +8,8 @@
 
 **Fix.** Only an admin's token, which servers have, may use a key that starts with `pull sha256:`. A pull leaves its hints twice, plain and marked, and follows only marked ones. No other import can leave those.
 
+The review of this fix found that `commit` could still take a pull's key, and so fail every pull of that image. It and `create` now refuse such keys.
+
 **What is left.** `import --oci` still trusts every list of its namespace. Closing that means unpacking each layer every time, which was not tried. A key that a caller chose still belongs to the namespace, since a repeat must work with a renewed token. Any token there can also give an image's name to a base of its own, so only namespaces keep callers apart.
 
 **Test.** `test_no_import_has_a_say_in_what_a_pull_gives` in `python/tests/test_pull.py`, and `a_pull_finds_only_bases_that_were_pulled` in `crates/server/tests/sessions/bases.rs`.

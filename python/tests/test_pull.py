@@ -10,6 +10,7 @@ import subprocess
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import httpx
 import pytest
@@ -370,7 +371,10 @@ def test_a_rate_limit_is_known_by_its_status(client, proxy, push):
 def test_no_import_has_a_say_in_what_a_pull_gives(cluster, client, proxy, push, tmp_path):
     reference = push("1", "a")
     (layout,) = (it.parent for it in tmp_path.glob("*/index.json"))
-    client.import_image(layout)
+    session = client.create(base := client.import_image(layout))
+    for call in (partial(client.create, base), partial(client.commit, session, name="mine")):
+        with pytest.raises(forklog.Denied, match="are for pulls"):
+            call(key="pull sha256:0")
     for blob in layout.glob("blobs/sha256/*"):
         with (
             forklog.Client(cluster.url, token=cluster.token()) as other,

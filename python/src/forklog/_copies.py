@@ -27,6 +27,8 @@ from .models import FileInfo, Point
 
 # Well within the kernel's limit on arguments, even if each path is as long as it can be.
 PATHS_PER_TOUCH = 100
+# An agent chooses its files' times, and not every `touch` takes one before 1970 or after this.
+SECONDS_MAX = (1 << 32) - 1
 # Linux takes 4,095. The rest is for Harbor, which moves files and puts them into other containers.
 PATH_BYTES_MAX = 3500
 # What this machine says of a file that it cannot hold, with nothing wrong with the machine.
@@ -57,7 +59,7 @@ def _touching(source: Path, target: PurePosixPath) -> bytes:
     by_time = defaultdict[int, list[str]](list)
     for path in _below(source) if source.is_dir() else [source]:
         copy = target / path.relative_to(source)
-        by_time[int(path.lstat().st_mtime)].append(shlex.quote(str(copy)))
+        by_time[min(max(int(path.lstat().st_mtime), 0), SECONDS_MAX)].append(shlex.quote(str(copy)))
     lines = [
         f"touch -c -h -d @{seconds} {' '.join(paths[at : at + PATHS_PER_TOUCH])}\n"
         for seconds, paths in by_time.items()

@@ -169,10 +169,16 @@ class DisposableSession:
         body |= {"stdout_offset": 0, "stderr_offset": 0}
         while self.disturbance.failure is None:
             await asyncio.sleep(PROBE_INTERVAL)
-            probe, silence = asyncio.create_task(self.client._call("exec/read", body)), 0.0
+            probe = asyncio.create_task(self.client._servers.call_unnoticed("exec/read", body))
+            silence = 0.0
             try:
-                # Ticks are counted, since a framework may block this loop for a while.
-                while not (await asyncio.wait([probe], timeout=TICK))[0]:
+                while True:
+                    began = time.monotonic()
+                    if (await asyncio.wait([probe], timeout=TICK))[0]:
+                        break
+                    # A framework that blocks this loop has held the probe up by itself.
+                    if time.monotonic() - began > 2 * TICK:
+                        continue
                     silence += TICK
                     if silence >= SILENCE_MAX:
                         self._note_delay(silence if silence == SILENCE_MAX else TICK)

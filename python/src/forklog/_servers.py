@@ -133,6 +133,10 @@ class Servers:
             return await self.persist_open_ended(lambda url, _: attempt(url))
         return await self.persist(attempt, key=body.get("key"), long=long)
 
+    async def call_unnoticed(self, name: str, body: Mapping[str, Any]) -> Any:
+        """As `call`, for one that nobody waits for, so that `on_delay` is not told of it."""
+        return await self.persist(lambda url: self._ask(url, name, body), is_awaited=False)
+
     async def ask(self, server: int, name: str, body: Mapping[str, Any]) -> Any:
         """Makes one attempt, on the server with this number."""
         return await self._ask(self._endpoint.urls[server], name, body)
@@ -188,7 +192,12 @@ class Servers:
             raise Unavailable(f"cannot reach {url}: {failure}") from None
 
     async def persist(
-        self, attempt: Callable[[str], Awaitable[T]], *, key: str | None = None, long: bool = False
+        self,
+        attempt: Callable[[str], Awaitable[T]],
+        *,
+        key: str | None = None,
+        long: bool = False,
+        is_awaited: bool = True,
     ) -> T:
         """Tries the servers in turn until one gives a definite answer or the timeout passes.
 
@@ -207,7 +216,7 @@ class Servers:
                     self._urls.append(self._urls.pop(0))
                 deadline = deadline or time.monotonic() + self.timeout
                 pause = backoff * _chance.uniform(0.5, 1)
-                if self.on_delay is not None:
+                if self.on_delay is not None and is_awaited:
                     self.on_delay(time.monotonic() - began + pause)
                 if time.monotonic() + pause >= deadline:
                     error.key = key

@@ -26,6 +26,7 @@ async fn commit(led: Arc<ShardLeader>, call: Commit, attempt: Attempt) -> Result
     namespace.check(source)?;
     limits::check_base_name(&call.name)?;
     led.node.cluster.raise_format().await?;
+    limits::check_is_no_pulls_key(&call.key)?;
     let keyed = IdempotencyKey::new(Scope::Shard, &call.key, &call)?.within(namespace);
     let _flight = led.in_flight.enter(&keyed).await?;
     // The key goes with its base, and a late copy would then give the name to newer files.

@@ -45,6 +45,7 @@ async fn create_passed_on(
 
 async fn create(led: Arc<ShardLeader>, call: Create, attempt: Attempt) -> Result<Created> {
     limits::check_labels(&call.labels)?;
+    limits::check_is_no_pulls_key(&call.key)?;
     let keyed = IdempotencyKey::new(Scope::Shard, &call.key, &call)?.within(namespace()?);
     let _flight = led.in_flight.enter(&keyed).await?;
     if let Some(first) = keyed.lookup(&led.shard).await.transpose() {

@@ -49,6 +49,15 @@ pub fn check_fork(count: u32, labels: &Labels) -> Result<()> {
     Ok(())
 }
 
+/// A `create` or a `commit` keeps its key where a pull does, and could so stop every pull of an image.
+pub fn check_is_no_pulls_key(key: &str) -> Result<()> {
+    let prefix = forklog_protocol::api::PULL_KEY_PREFIX;
+    match key.starts_with(prefix) {
+        true => Err(Error::denied(format!("keys that start with {prefix:?} are for pulls"))),
+        false => Ok(()),
+    }
+}
+
 pub fn check_base_name(name: &str) -> Result<()> {
     let is_plain = !name.contains(|c: char| c.is_control() || c.is_whitespace());
     if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !is_plain {
