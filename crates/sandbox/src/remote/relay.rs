@@ -142,7 +142,8 @@ impl Relay {
             };
         };
         let (config, (dir, _in_use)) = unpacked?;
-        let call = UseImage::WIRE.encode(&UseImage { name: name.unwrap_or_default(), dir, config });
+        let (name, stamp) = (name.unwrap_or_default(), images.stamp_of(&dir));
+        let call = UseImage::WIRE.encode(&UseImage { name, dir, config, stamp });
         self.send(lease, workspace, limits, UseImage::NAME, &call).await.map(|_| true)
     }
 
