@@ -32,7 +32,7 @@ use crate::commands::flags::{own_user, owner};
 use crate::config;
 use crate::launch::named_secrets;
 use crate::nameplate::Nameplate;
-use crate::signals::Signals;
+use crate::signals::{Signals, is_signalled};
 
 /// A program that the last host was just starting may share its lock for a moment.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
@@ -263,8 +263,8 @@ impl HostArgs {
 
         let mut router = Router::default();
         host.register(&mut router);
-        let containers =
-            Relay::new(host.clone(), mount_dir, runtime, chunks).register(&mut router)?;
+        let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, is_signalled)
+            .register(&mut router)?;
         cache.serve(&mut router);
         same_store.register(&mut router);
         let routes = same_store.guard(forklog_net::routes(router.into(), &credentials, &throttle));
