@@ -35,6 +35,6 @@ def test_an_id_reaches_no_other_clusters_mount(scene: Scene) -> None:
     lease = cluster.resume().lease
     assert enter(cluster, lease, f"--url={cluster.url}").out == "first\n"
     other.call("cluster", "freeze", "server-0")
-    for flags in [other.through(other.url), [f"--url={other.url}"]]:
+    for flags in [[f"--url={other.url}"], other.through(other.url)]:
         done = enter(cluster, lease, *flags)
         promise(done.code and "by its path" in done.err, done)
