@@ -28,14 +28,15 @@ def store(scene: Scene, path: Path) -> None:
 
 
 def test_a_lone_mapped_store_is_saved_within_seconds(scene: Scene, cluster: Cluster) -> None:
-    mount = cluster.resume(cluster.create(cluster.base(FILES)))
+    base = cluster.base(FILES)
 
-    def is_saved(name: str) -> bool:
-        store(scene, mount.path / name)
-        return within(12, lambda: cluster.cli("cat", f"{mount.session}@saved", name) == "new")
+    def is_saved() -> bool:
+        # A mount that has just saved a store looks for more by itself, so each try has a new one.
+        mount = cluster.resume(cluster.create(base))
+        store(scene, mount.path / "0")
+        return within(12, lambda: cluster.cli("cat", f"{mount.session}@saved", "0") == "new")
 
-    # Each try waits for its save, so a hundred would take minutes.
-    promise(all(is_saved(str(name)) for name in range(5)))
+    promise(all(is_saved() for _ in range(min(TRIES, 20))))
 
 
 @known_issue(

@@ -1,4 +1,4 @@
-# Three small differences from ext4 (two are open)
+# Three small differences from ext4
 
 **Found by** the independent test of mounts.
 
@@ -6,8 +6,12 @@
 
 **Cause.** The kernel leaves all three to the file system.
 
-**Fix.** Only root is shown `trusted.` names.
+**Fix.** Only root is shown `trusted.` names. The other two both arrive as a `SETATTR` with no field. From the owner or root that now drops the bits, unless it is root's and follows the removal of the file's capabilities, as its write does. A set-group-id bit that the group cannot execute also goes if `/proc` shows that the caller is outside the group.
 
-**What is left.** `chown(-1, -1)` arrives as a `SETATTR` with no field. So does root's write to a file with capabilities, which must keep the bits, and the kernel does not check that the caller owns the file. The third needs the caller's groups, which a request does not carry.
+**What failed.** We first gave both up, since a request carries neither its cause nor its caller's groups. The first version of the fix then took anyone's removal of capabilities for root's write, which the comparison with the local disk caught.
 
-**Test.** `scenarios/test_set_id_bits.py` has all three, the last two as expected failures.
+**What is left.** A stranger's `chown(-1, -1)` succeeds, where ext4 refuses it, and drops only a set-group-id bit that a write of theirs would. Root's keeps the bits of a file that has capabilities. A caller that the host cannot see is taken to be in the group. An outsider's `fallocate` was not compared.
+
+**Test.** `scenarios/test_set_id_bits.py` has all three, and compares `chown`, `truncate` and `write` by five kinds of caller with the local disk.
+
+**Cost.** One more look at the inode, in memory, for a `chown` or an ordinary user's truncation. It was not timed.

@@ -6,7 +6,11 @@
 
 **Cause.** The host hears of a store only after it was made, and so could only keep it or give up saving.
 
-**Fix.** The stores that were made are kept, and the next ones are prevented. A store to a hole needs the page first. So once the overdraft is used up, a file that is open for reading and writing is given no hole, and the program gets `SIGBUS` as on a full disk. A file that is written back in that state also loses its cached pages, which could be stored to without a read.
+**Fix.** The stores that were made are kept, and the next ones are prevented. A store to a hole needs the page first. So once the overdraft is used up, a file that is open for reading and writing is given no hole, and the program gets `SIGBUS` as on a full disk. Cached holes could be stored to without a read, so every file that has one loses its pages at that moment, and so does any that is written back afterwards.
+
+**What failed.** An independent review of the first version found two faults. It dropped only the pages of files that were written back, so 280 files that had been mapped with `MAP_POPULATE` still ended the lease. And it refused any page with a byte of hole in it, such as a short header in a file that had been extended. Now only a page with no data at all is refused.
+
+Dropping every sparse file's pages in the order of their numbers still lost the lease in 5 of 5 runs. The program filled them in that order too, and dropping dirty pages is slower than making them. In a random order it got `SIGBUS` after 304 to 528 MiB, in 5 of 5. No test of the project's own covers the order, since showing it takes 4 GiB.
 
 | Option | Why not |
 |---|---|

@@ -45,6 +45,14 @@ pub fn is_dying(thread: u32) -> Option<bool> {
     Some(pending & (bit(libc::SIGKILL) | dumping) != 0)
 }
 
+/// Whether `group` is among the supplementary groups of `thread`, or `None` if we cannot see it.
+pub fn is_in_group(thread: u32, group: u32) -> Option<bool> {
+    let status = read_of_thread(thread, "status")?;
+    let status = String::from_utf8_lossy(&status);
+    let groups = status.lines().find_map(|line| line.strip_prefix("Groups:"))?;
+    Some(groups.split_whitespace().any(|it| it.parse() == Ok(group)))
+}
+
 fn read_of_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
     fs::read(path_of_thread(thread, file)?).ok()
 }

@@ -14,6 +14,7 @@ mod notices;
 mod operations;
 mod polling;
 mod reader;
+mod set_ids;
 mod waiting;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -29,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 use self::life::State;
 use self::notices::Notices;
 use self::operations::Operation;
+use self::set_ids::SetIds;
 use self::waiting::Waiting;
 use crate::fuse::abi::{self, Args, InHeader, WriteKind, opcode};
 use crate::fuse::{Answer, Device, answer_with, ino_of};
@@ -60,6 +62,7 @@ pub struct Connection {
     /// Counted only in a mount that has a doorbell.
     pub open_files: Mutex<Option<OpenFiles>>,
     notices: Notices,
+    set_ids: SetIds,
     pub git_hook: GitHook,
     pub write_order: WriteOrder,
     pub stale: Arc<StalePages>,
@@ -98,6 +101,7 @@ impl Connection {
             hears_syncfs: AtomicBool::default(),
             takes_no_pages: CancellationToken::new(),
             notices: Notices::default(),
+            set_ids: SetIds::default(),
             git_hook: GitHook::default(),
             waiting: Waiting::default(),
             background: BackgroundRequests::default(),

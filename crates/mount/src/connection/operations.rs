@@ -57,7 +57,11 @@ impl Operation<'_> {
                 self.connection.attributes_for(self.header, files.getattr(ino).await?)
             }
             opcode::STATX => extended_attributes(files.getattr(ino).await?),
-            opcode::SETATTR => attributes(files.setattr(ino, change(self.args.take()?)).await?),
+            opcode::SETATTR => {
+                let change =
+                    self.connection.set_ids.complete(self.header, change(self.args.take()?), files);
+                attributes(files.setattr(ino, change.await?).await?)
+            }
             opcode::READLINK => Ok(vec![files.readlink(ino).await?]),
             opcode::READDIRPLUS => self.list().await,
 
@@ -121,7 +125,12 @@ impl Operation<'_> {
                 fit(self.args.take()?, list.collect())
             }
             opcode::SETXATTR => self.set_xattr().await,
-            opcode::REMOVEXATTR => files.remove_xattr(ino, self.args.name()?).await.and(DONE),
+            opcode::REMOVEXATTR => {
+                let name = self.args.name()?;
+                files.remove_xattr(ino, name).await?;
+                self.connection.set_ids.note_removal(self.header, name);
+                DONE
+            }
             opcode::IOCTL => Err(Errno::NOTTY),
             // The kernel then stops asking, and does without or falls back on reads and writes.
             _ => Err(Errno::NOSYS),

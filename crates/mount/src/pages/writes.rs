@@ -7,6 +7,8 @@
 //! therefore sent round through the cache, and a hole is refused. Where a page has bytes that never
 //! reached us, it is dropped (`stale`).
 
+use std::collections::HashSet;
+
 use forklog_workspace::{Touches, Workspace};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
@@ -46,9 +48,13 @@ impl Connection {
             }
             WriteKind::WriteBack => {
                 self.write_order.wait_for_earlier(header, range.clone()).await;
+                let was_overdrawn = files.is_overdrawn();
                 files.write_back(ino, range.start, data).await?;
                 if files.is_overdrawn() {
                     // A program needs no read to store to the holes that are cached already.
+                    if !was_overdrawn {
+                        Box::pin(self.mark_sparse_files(files)).await;
+                    }
                     self.stale.mark(ino);
                 }
                 if !range.end.is_multiple_of(rustix::param::page_size() as u64) {
@@ -58,6 +64,21 @@ impl Connection {
             }
         }
         answer_with(abi::Size { size: request.size, padding: 0 })
+    }
+
+    async fn mark_sparse_files(&self, files: &Workspace) {
+        // Dropping a dirty page is slower than dirtying one, so evictions that took the files in a
+        // program's own order would never overtake it. This order is random.
+        let known: HashSet<u64> = self.lookups.lock().inodes().collect();
+        for ino in known {
+            if let Ok(attr) = files.getattr(ino).await
+                && attr.mode & libc::S_IFMT == libc::S_IFREG
+                && attr.blocks * 512 < attr.size
+            {
+                self.stale.mark(ino);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
     }
 
     pub async fn allocate(

@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
 
 use forklog_core::Snapshot;
 use forklog_mount::MountArgs;
@@ -177,21 +176,25 @@ fn a_store_is_in_the_last_save_or_fails() {
     let path = session.path.join("mapped");
     let mapping = Mapping::new(&path);
     mapping.load(0..2 * PAGE);
-    let stored = std::thread::scope(|scope| {
-        let (storing, has_begun) = std::sync::mpsc::channel();
-        let (mapping, deadline) = (&mapping, Instant::now() + Duration::from_secs(20));
-        let program = scope.spawn(move || {
-            let stores = |number: &u64| {
-                let _ = (*number == 100).then(|| storing.send(()));
-                Instant::now() < deadline && mapping.try_store(0, &number.to_ne_bytes()).is_ok()
-            };
-            (1..).take_while(stores).last().unwrap()
-        });
-        has_begun.recv().unwrap();
-        rig.runtime.block_on(session.workspace.close()).unwrap();
-        program.join().unwrap()
+    // A store from another process pins its page first, and can so land in one that was dropped.
+    let storer = Program::start(|stored| {
+        extern "C" fn exit(_: libc::c_int) {
+            // SAFETY: a handler may call it.
+            unsafe { libc::_exit(0) }
+        }
+        let page = map(&open(&path, 0), PAGE).cast::<u64>();
+        // SAFETY: the handler does not return, and the page is mapped and aligned.
+        unsafe {
+            libc::signal(libc::SIGBUS, exit as extern "C" fn(libc::c_int) as usize);
+            for number in 1.. {
+                page.write_volatile(number);
+                stored.store(number, Ordering::SeqCst);
+            }
+        }
     });
-    assert_eq!(number_in(&session.saved_file("mapped").unwrap()), stored);
+    rig.runtime.block_on(session.workspace.close()).unwrap();
+    wait_until("a store fails", || storer.is_exiting());
+    assert_eq!(number_in(&session.saved_file("mapped").unwrap()), storer.report());
     // Nor can a page that was only read be stored to now.
     assert!(mapping.try_store(PAGE, &[1]).is_err());
 }
@@ -244,23 +247,28 @@ fn stores_past_the_overdraft_are_kept_and_later_ones_fail_until_there_is_room() 
     let resize =
         |path, len| Program::run(|| open(path, libc::O_CREAT).set_len(len as u64).unwrap());
     resize(&path, 8 * QUOTA);
-    resize(&other, PAGE);
+    Program::run(|| fs::write(&other, "header").unwrap());
+    resize(&other, 2 * PAGE);
     let (mapping, untouched) = (Mapping::new(&path), Mapping::new(&other));
     // The kernel would let a program store to these holes without asking.
     mapping.load(0..8 * QUOTA);
+    untouched.load(0..2 * PAGE);
     mapping.store(0, &[1; 4 * QUOTA]);
     session.save();
     let expected = [[1; 4 * QUOTA], [0; 4 * QUOTA]].concat();
     assert!(session.saved_file("file").unwrap() == expected);
 
-    assert!(mapping.try_store(4 * QUOTA, &[2]).is_err() && untouched.try_store(0, &[2]).is_err());
+    assert!(
+        mapping.try_store(4 * QUOTA, &[2]).is_err() && untouched.try_store(PAGE, &[2]).is_err()
+    );
+    assert_eq!(untouched.load(0..6), b"header");
     mapping.store(0, &[2]);
     Program::run(|| assert!(fs::read(&path).unwrap()[1..] == expected[1..]));
     session.save();
     assert_eq!(session.saved_file("file").unwrap()[0], 2);
 
     resize(&path, 0);
-    untouched.store(0, &[3]);
+    untouched.store(PAGE, &[3]);
     session.save();
-    assert_eq!(session.saved_file("other").unwrap()[0], 3);
+    assert_eq!(session.saved_file("other").unwrap()[PAGE], 3);
 }

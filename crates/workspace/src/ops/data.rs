@@ -7,8 +7,8 @@ use forklog_core::{ChunkRef, Error, Result};
 use forklog_tree::{Ino, Inode, Kind, Tree};
 use futures::future::join_all;
 
-use super::FILE_BYTES_MAX;
 use super::attrs::drop_privileges;
+use super::{BLOCK_BYTES, FILE_BYTES_MAX};
 use crate::fault::ensure;
 use crate::files::{Files, Run};
 use crate::read_ahead::{Ahead, RUN_BYTES_MIN};
@@ -70,7 +70,7 @@ impl Workspace {
         })
     }
 
-    /// Fails if a store to `range` could take room while it is [overdrawn](Self::is_overdrawn).
+    /// Fails if it is [overdrawn](Self::is_overdrawn) and a block of `range` has no data at all.
     pub async fn check_room_for_stores(&self, ino: u64, range: Range<u64>) -> FsResult<()> {
         if !self.is_overdrawn() {
             return Ok(());
@@ -79,8 +79,11 @@ impl Workspace {
         self.query(|view| async move {
             let files = view.files_of(ino);
             let inode = files.inode(ino).await?;
-            let len = end.min(inode.size).saturating_sub(start);
-            Ok(ensure(files.allocated(ino, &inode, start..end).await? == len, Errno::DQUOT)?)
+            for block in (start..end.min(inode.size)).step_by(BLOCK_BYTES as usize) {
+                let data = files.allocated(ino, &inode, block..block + BLOCK_BYTES).await?;
+                ensure(data > 0, Errno::DQUOT)?;
+            }
+            Ok(())
         })
         .await
     }
