@@ -30,6 +30,11 @@ def work(cluster: Cluster, session: str, script: str) -> str:
     return output
 
 
+@known_issue(
+    harm="wrong answer",
+    text="If a base has a stale output that git tracks, and a source writes an untracked file and"
+    " then restores that output, a merge dates it after its input and `make` keeps it.",
+)
 def test_a_restored_output_stays_older_than_an_input_of_the_base(cluster: Cluster) -> None:
     project = r"""printf 'out: in\n\tcp in out\n' > Makefile; echo old > out; echo new > in
         touch -d @1000 out; git init -q; git add .

@@ -12,14 +12,20 @@ from an edit that was undone. It kept the order only among the files that it dat
 ## Fix
 
 A file that the source last touched before it wrote any of the untracked files keeps its time, since those have
-all seen it as it is. One that must rise takes along the tracked files that are newer in the target: all those
-of its work tree, and any others that have changed since the base.
-
-The first fix took along only files that had changed since the base, to spare a rebuild. That left the case in
-which the stale output and its input are both as in the base. Dating the untracked file earlier instead does not
-work, since it may also be an input of the target's ignored outputs.
+all seen it as it is. One that must rise takes along the tracked files that are newer in the target and have
+changed since the base.
 
 ## What is left
+
+The case stays open where the stale output and its input are both as in the base, and the source restored the
+output after it wrote an untracked file. Taking along the base's files too would close it. But a checkout is
+dated in the order of its paths, so one reverted edit would then date half of the tree again and rebuild it, and
+a tree of over 500,000 such paths could not be merged. That was built, and undone. It passed the
+expected failure, but the review of it showed three new stale builds, each set off by restoring any file, such as a
+README: the lifted outputs passed a new untracked input, an ignored one, and one in the repository around them. Those
+inputs cannot all be lifted too, since an ignored file may as well be an output. Dating the untracked file earlier
+instead does not work either, since it may be an input of the target's ignored outputs.
+`scenarios/test_merge_limits.py` has the expected failure.
 
 The manual's other cases need to know which file is built from which, and times cannot say it:
 
@@ -34,11 +40,9 @@ untracked file is an input of a tracked output, and git's side of the comparison
 ## Test
 
 `a_tracked_output_that_the_source_restored_stays_older_than_its_input` in
-`crates/cli/tests/merge_code/builds.rs`, and `test_a_restored_output_stays_older_than_an_input_of_the_base` in
-`scenarios/test_merge_limits.py`.
+`crates/cli/tests/merge_code/builds.rs`.
 
 ## Cost
 
-Such a merge reads the whole work tree, within the limit on paths, and the next build redoes what depends on the
-files that were taken along. A checkout is dated in the order of its paths, so one reverted edit can date half of
-the tree again.
+Such a merge compares the target with its base, and the next build redoes what depends on the files that were
+taken along.

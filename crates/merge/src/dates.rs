@@ -20,7 +20,7 @@ use futures::FutureExt;
 use crate::files::Files;
 use crate::git::{Git, Status};
 use crate::ignored::Origins;
-use crate::path::{Path, check_count, parents};
+use crate::path::{Path, parents};
 use crate::row::{Outcome, Row, Side};
 use crate::stamp::{Rank, with_room};
 use crate::table::Table;
@@ -113,7 +113,7 @@ impl Dates {
 
     /// A tracked file that only the source touched may be an output that the target has yet to make
     /// again. So it must not rise above an input that neither side touched. These are the tracked
-    /// files that it would pass: those of its own work tree, and any that have changed since the base.
+    /// files that it would pass, of those that have changed since the base.
     async fn overtaken(
         &self,
         table: &mut Table<'_, impl Ancestry>,
@@ -125,7 +125,7 @@ impl Dates {
     ) -> Result<Vec<Touched>> {
         let own = BTreeSet::from_iter(in_target.iter().map(|it| &it.path));
         let rising = in_source.iter().filter(|it| !it.is_dir() && !own.contains(&it.path));
-        let (mut oldest, mut tops) = (None, BTreeSet::new());
+        let mut oldest = None;
         for Touched { path, target, .. } in rising {
             let Some((inode, date)) = target.and_then(|(ino, _)| self.unchanged.get(&ino)) else {
                 continue;
@@ -134,15 +134,11 @@ impl Dates {
                 && origins.side(git, path).await? == Side::Target
             {
                 oldest = oldest.into_iter().chain([inode.mtime]).min();
-                tops.extend(git.repository_at(path, false).await?);
             }
         }
         let Some(oldest) = oldest else { return Ok(Vec::new()) };
         let mut overtaken = Vec::new();
-        let mut passed =
-            touched_in_target(table, git, origins, false, std::slice::from_ref(base)).await?;
-        passed.extend(tracked_below(&table.sides.target, git, tops).await?);
-        for it in passed {
+        for it in touched_in_target(table, git, origins, false, std::slice::from_ref(base)).await? {
             if it.time > oldest
                 && it.target.is_some_and(|(ino, _)| !self.unchanged.contains_key(&ino))
                 && git.status(&it.path, it.is_dir()).await? == Status::Tracked
@@ -427,35 +423,6 @@ async fn touched_in_target(
         Touched { path, target, time }
     };
     Ok(paths.into_iter().zip(inodes).map(touched).collect())
-}
-
-/// All that git tracks in these work trees.
-async fn tracked_below(target: &Files, git: &Git, tops: BTreeSet<Path>) -> Result<Vec<Touched>> {
-    let (mut found, mut paths) = (BTreeMap::new(), Vec::from_iter(tops));
-    while !paths.is_empty() {
-        target.job().charge(paths.len() as u64 * TOUCHED_BYTES).await?;
-        let inodes = in_batches(&paths, |path| target.inode_at(path)).await?;
-        let mut dirs = Vec::new();
-        for (path, file) in paths.drain(..).zip(inodes) {
-            let Some((ino, inode)) = file else { continue };
-            if found.insert(path.clone(), (ino, inode)).is_none() && inode.kind == Kind::Directory {
-                dirs.push((path, ino));
-            }
-        }
-        let listings = in_batches(&dirs, |(path, ino)| target.children(path, *ino)).await?;
-        for (path, entry) in listings.into_iter().flatten() {
-            if git.status(&path, entry.kind == Kind::Directory).await? == Status::Tracked {
-                paths.push(path);
-            }
-        }
-        check_count(found.len() + paths.len())?;
-    }
-    let touched = |(path, file): (Path, (Ino, Inode))| Touched {
-        path,
-        target: Some(file),
-        time: file.1.mtime,
-    };
-    Ok(found.into_iter().map(touched).collect())
 }
 
 /// Only those that stay as the target has them. A tracked file that the source last touched before
