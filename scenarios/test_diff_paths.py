@@ -17,3 +17,4 @@ def test_a_diff_takes_paths_as_programs_see_them(cluster: Cluster) -> None:
 
     sh("mkdir workspace; touch workspace/src", mount.path)
     assert changed("/workspace/src") == ["workspace/src"]
+    assert changed("/workspace/b") == ["b"]

@@ -85,12 +85,8 @@ async fn diff_files(node: Arc<Node>, diffs: Arc<Diffs>, call: DiffFiles) -> Resu
     let compare = async {
         job.charge(FIXED_COST_BYTES).await?;
         let trees = [&old.tree, &new.tree];
-        if let Some(fixed) = fixed_path_to_strip(trees, &call.paths).await? {
-            only = call
-                .paths
-                .iter()
-                .map(|path| within_workspace(path, &fixed))
-                .collect::<Result<_>>()?;
+        if !call.paths.is_empty() {
+            only = within_workspace(trees, &call.paths).await?;
         }
         if call.patch {
             job.charge(bytes_of_ancestors(&only)).await?;
@@ -112,24 +108,23 @@ async fn diff_files(node: Arc<Node>, diffs: Arc<Diffs>, call: DiffFiles) -> Resu
     old.explain(&node, new.explain(&node, compare.await).await).await
 }
 
-/// The fixed path, if callers may name files below it as programs do. They may not if it is the
-/// workspace's root anyway, or if the files have such a directory of their own.
-async fn fixed_path_to_strip(trees: [&Tree; 2], paths: &[FilePath]) -> Result<Option<Vec<u8>>> {
-    if paths.is_empty() || trees[1].image().await?.is_some() {
-        return Ok(None);
+/// Takes the fixed path off each absolute path that names nothing as it stands, since programs see
+/// the files there. An image's programs see them at the root.
+async fn within_workspace([old, new]: [&Tree; 2], paths: &[FilePath]) -> Result<BTreeSet<Vec<u8>>> {
+    let (fixed, is_image) = (new.fixed_path().await?, new.image().await?.is_some());
+    let mut meant = BTreeSet::new();
+    for path in paths {
+        let (normal, may_be_fixed) = (normalize(path)?, path.path.starts_with('/') && !is_image);
+        let inner = match normal.strip_prefix(&fixed.as_str().as_bytes()[1..]) {
+            Some(rest @ ([] | [b'/', ..])) if may_be_fixed => {
+                let (was, is) = try_join(old.resolve(&normal), new.resolve(&normal)).await?;
+                was.or(is).is_none().then(|| rest.get(1..).unwrap_or_default().to_vec())
+            }
+            _ => None,
+        };
+        meant.insert(inner.unwrap_or(normal));
     }
-    let fixed = trees[1].fixed_path().await?.as_str().as_bytes()[1..].to_vec();
-    let (old, new) = try_join(trees[0].resolve(&fixed), trees[1].resolve(&fixed)).await?;
-    Ok(old.or(new).is_none().then_some(fixed))
-}
-
-fn within_workspace(path: &FilePath, fixed: &[u8]) -> Result<Vec<u8>> {
-    let normal = normalize(path)?;
-    Ok(match normal.strip_prefix(fixed).filter(|_| path.path.starts_with('/')) {
-        Some([]) => Vec::new(),
-        Some([b'/', rest @ ..]) => rest.to_vec(),
-        _ => normal,
-    })
+    Ok(meant)
 }
 
 /// What a [`GitView`] takes for the named paths, each of whose ancestors it keeps for both trees.
