@@ -10,7 +10,7 @@ Both tests run before anything is written. My first plan ran them just after the
 
 **The last second.** That left a server which crashes within a second of a commit, and a store which then loses that slot. Now each slot has a *spare* under `log/SHARD/spares/`, with the same bytes. It is sent beside the slot, and the commit waits for both. Before a takeover, a slot that only its spare has is stored again, which the protocol takes for a write that came late. Only a spare of the head's leader counts, since a deposed leader's last one lies where its successor's fence does.
 
-A second write after the slot would have doubled a commit's time. A small mark beside it cannot tell a lost slot from one that never arrived, and would close sound shards. My first version hedged the spare like the slot, and on a slow link the simulation counted 8 copies in 1.5 s where one takes 0.3 s. It now waits until the slot has shown how long those bytes take. That version also stored slots into a log that had lost its fences, which is to be left as it is.
+A second write after the slot would have doubled a commit's time. A small mark beside it cannot tell a lost slot from one that never arrived, and would close sound shards. My first version hedged the spare like the slot, and on a slow link the simulation counted 8 copies in 1.5 s where one takes 0.3 s. It now waits until the slot has shown how long those bytes take. That version also stored slots into a log that had lost its fences, which is to be left as it is. I then passed over spares beyond a gap, and the review showed that such a shard opened without their commits, for instance when the lost slots began with a fence, which has no spare. A spare that follows a gap, or a damaged one whose slot is missing, now keeps the shard closed.
 
 **What cannot be fixed.** A store that loses a slot, its spare and the record of it is, byte for byte, a store to which they were never written. So is a whole store that goes back to one instant. No reader can tell the two apart.
 

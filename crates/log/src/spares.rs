@@ -6,6 +6,7 @@
 //! which the protocol allows at any time.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,8 +19,8 @@ use tokio::time::sleep;
 
 use crate::fencing::Slot;
 use crate::format::{self, SlotBody};
-use crate::read_object;
 use crate::reading::Objects;
+use crate::{gone_back, read_object};
 
 /// Stores each slot of the last leader's that only its spare has. It must precede a takeover, whose
 /// fence would take the place of such a slot.
@@ -39,8 +40,7 @@ pub async fn restore_slots(store: Arc<dyn Store>, shard: ShardId) -> Result<()> 
     .await?;
     slots.insert(head.floor);
     for slot in spares {
-        // A log with a gap stays closed, and is left as it is.
-        if slots.contains(&slot) || !slots.contains(&Slot(slot.0 - 1)) {
+        if slots.contains(&slot) {
             continue;
         }
         let decode = |bytes: &[u8]| {
@@ -50,9 +50,18 @@ pub async fn restore_slots(store: Arc<dyn Store>, shard: ShardId) -> Result<()> 
         {
             // An earlier leader's spare may be of the write that its successor's fence stopped.
             Ok(Some(((nonce, bytes), _))) if nonce == head.leader => bytes,
-            Err(error) if error.kind != ErrorKind::Corrupt => return Err(error),
-            _ => continue,
+            Ok(_) => continue,
+            Err(damage) if damage.kind == ErrorKind::Corrupt => {
+                require_slot(&objects, slot, damage).await?;
+                continue;
+            }
+            Err(error) => return Err(error),
         };
+        let before = Slot(slot.0 - 1);
+        if !slots.contains(&before) {
+            let evidence = format!("{} follows it", format::spare_key(shard, slot));
+            require_slot(&objects, before, evidence).await?;
+        }
         let (key, overdue) = (format::slot_key(shard, slot), overdue_after(bytes.len()));
         // A refusal does not say that anything is there.
         while objects.slot(slot).await?.is_none() {
@@ -66,4 +75,18 @@ pub async fn restore_slots(store: Arc<dyn Store>, shard: ShardId) -> Result<()> 
         slots.insert(slot);
     }
     Ok(())
+}
+
+/// `Corrupt` if a slot for which there is this evidence is missing, since it may have been committed.
+async fn require_slot(objects: &Objects, slot: Slot, evidence: impl Display) -> Result<()> {
+    // The floor rises before a slot is deleted, so the head has to be read second.
+    if objects.slot(slot).await?.is_some()
+        || objects.head().await?.is_some_and(|(head, _)| head.floor >= slot)
+    {
+        return Ok(());
+    }
+    let (key, spares) =
+        (format::slot_key(objects.shard, slot), format::spare_prefix(objects.shard));
+    let evidence = format_args!("{key} is missing, and {evidence}");
+    Err(gone_back(objects.shard, evidence, &format!("delete {spares}")))
 }

@@ -293,3 +293,36 @@ async fn the_spare_of_a_deposed_leaders_write_does_not_replace_a_lost_fence() {
     store.delete(&[fence]).await.unwrap();
     assert_refused(&store).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn spares_that_cannot_mend_a_log_keep_it_closed_until_they_are_given_up() {
+    for case in ["the fence is lost", "a spare is lost", "the last spare is damaged"] {
+        let store = used_store(2).await;
+        commit_and_crash(&store, &["~first", "~second"]).await;
+        let slots = store.list("log/0/slots/").await.unwrap();
+        let newest = Vec::from_iter(slots.into_iter().rev().map(|it| it.key));
+        let spare = |index: usize| newest[index].replace("slots", "spares");
+        match case {
+            "the fence is lost" => {
+                // The floor then lies above the first slot, so nothing counts the fences.
+                let backend = Backend::new(Env::real(), store.clone(), 1 << 20);
+                let shard = Shard::take_over(&backend, ShardId(0)).await.unwrap();
+                shard.checkpoint().await.unwrap();
+                shard.resign();
+                commit_and_crash(&store, &["~third"]).await;
+                let slots = store.list("log/0/slots/").await.unwrap().into_iter();
+                store.delete(&Vec::from_iter(slots.rev().take(2).map(|it| it.key))).await.unwrap();
+            }
+            "a spare is lost" => {
+                store.delete(&[newest[0].clone(), newest[1].clone(), spare(1)]).await.unwrap();
+            }
+            _ => {
+                store.delete(&newest[..1]).await.unwrap();
+                store.put(&spare(0), "damaged".into(), Condition::Always).await.unwrap();
+            }
+        }
+        assert_refused(&store).await;
+        lose(&store, &["log/0/spares/"]).await;
+        assert_eq!(run(&store).await, Ok(vec![0, 1]), "{case}");
+    }
+}

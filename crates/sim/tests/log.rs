@@ -98,7 +98,8 @@ fn a_caller_in_a_loop_gets_into_each_slot_of_a_busy_shard() {
             () = others => unreachable!("they never stop"),
         };
         // A caller that missed every other slot would take twice as long.
-        assert!(each < alone * 5 / 4, "{each:?} against {alone:?}");
+        // The slower of two PUTs takes 46 ms on average.
+        assert!(each < Duration::from_millis(58).min(alone * 5 / 4), "{each:?} against {alone:?}");
     });
 }
 
