@@ -10,7 +10,7 @@
 
 **What failed.** At first the running program refused the upgrade if it could not read a root. That did nothing for an upgrade from 9e01e68, which does not ask, or for a mode that changed after the question.
 
-**What is left.** A program whose own check races those two opens could be judged by the host's answer. We have not seen it.
+**What is left.** A program whose own check races those two opens is judged by the host's answer. An independent review showed it in most reloads: programs that polled `access` on a top directory of mode 000, 300 or 600 were told 4 to 8 times in 8 reloads that they might read or enter it. That is milder than a lost lease, so the fix stays. The race cannot be forced from outside, and has no expected failure.
 
 **Test.** `test_a_reload_of_a_users_host_keeps_a_private_mount` in `scenarios/test_reloads.py`. A host of 9e01e68 with two such mounts was also upgraded, once by script: both leases ended without this fix, and with it both saved and showed their real modes.
 
