@@ -43,6 +43,21 @@ def test_a_container_survives_an_emptied_cache(cluster: Cluster) -> None:
     promise(done.code == 125 or done.out == "sound\n", done)
 
 
+def test_a_damaged_file_of_an_image_is_not_the_commands_doing(cluster: Cluster) -> None:
+    mount, flag = cluster.resume(), f"--image={cluster.image('echo sound > etc/data')}"
+    assert cluster.exec(mount, "echo own >> /etc/passwd; exit 3", flag).code == 3
+    (data,) = (cluster.directory / "nodes/host-0/disk/images").glob("*/root/etc/data")
+    # This changes its stamp, and nothing that a command can use.
+    data.chmod(data.stat().st_mode)
+    assert cluster.exec(mount, "exit 3").code == 3
+    if TRIGGER:
+        data.write_text("wrong\n")
+    done = cluster.exec(mount, "grep -q sound /etc/data", "--json")
+    promise(done.kind == ("interrupted" if TRIGGER else "ok"), done)
+    cluster.call("pause", mount.lease)
+    cluster.exec(cluster.resume(mount.session), "grep -q sound /etc/data", flag).ok()
+
+
 @known_issue(
     harm="wrong answer",
     text="A container's limit on processes is its host's and not its session's, so a command can"

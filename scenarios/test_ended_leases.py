@@ -17,11 +17,6 @@ def replace_token(cluster: Cluster, path: str, life: str) -> None:
     new.replace(token)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="On a host that has not heard that a lease has ended, an `fsync` with nothing to save"
-    " succeeds after `fenced`.",
-)
 def test_an_empty_fsync_does_not_succeed_after_fenced(scene: Scene) -> None:
     cluster = scene.up()
     link = scene.link(cluster.address("host-0"))

@@ -46,11 +46,6 @@ def signed_again(cluster: Cluster, token: str, *left_out: str) -> str:
     return f"{signed}.{encode(signature)}"
 
 
-@known_issue(
-    harm="security",
-    text="After a restore, a family token that an earlier release signed fits the next family that"
-    " gets its id, in any namespace.",
-)
 def test_a_restore_gives_an_old_family_token_no_other_family(scene: Scene) -> None:
     cluster = scene.up()
     bucket = cluster.directory / "nodes/store/disk"
@@ -61,7 +56,7 @@ def test_a_restore_gives_an_old_family_token_no_other_family(scene: Scene) -> No
     token = signed_again(cluster, cluster.token(f"--family={first}"), *["issued_ms"] * TRIGGER)
     holding = {"env": cluster.environment | {"FORKLOG_TOKEN": token}}
     before = cluster.run("cat", first, "file", **holding)
-    assert before.out == "first\n", before
+    assert "older than family" in before.err if TRIGGER else before.out == "first\n", before
     cluster.call("cluster", "down")
     shutil.rmtree(bucket)
     Path("backup").rename(bucket)

@@ -1,14 +1,32 @@
 """Nodes that are given another store than the rest of their cluster."""
 
+import json
 import os
+import shutil
 import signal
+import socketserver
+import threading
 from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from h2.config import H2Configuration
+from h2.connection import H2Connection
+from h2.events import StreamEnded
 
 from buckets import Bucket, Node
-from harness import PATIENCE, TRIGGER, Reply, Request, Scene, eventually, promise, sh, within
+from harness import (
+    BINARY,
+    PATIENCE,
+    TRIGGER,
+    Reply,
+    Request,
+    Scene,
+    eventually,
+    promise,
+    sh,
+    within,
+)
 
 SAVE = "head -c 1M /dev/urandom > result; sync result; cksum < result"
 
@@ -68,6 +86,17 @@ def test_a_server_on_the_wrong_prefix_ends_no_lease_and_misleads_no_client(scene
         sh(SAVE, mount.path)
 
 
+def reloads(host: Node, log: Path) -> bool:
+    """Asks a host for its first reload, and says whether the trial passed."""
+
+    def was_reloaded() -> bool:
+        return log.read_text().count("starting a host") == 2
+
+    host.process.send_signal(signal.SIGUSR2)
+    assert within(PATIENCE, lambda: was_reloaded() or "would not start" in log.read_text())
+    return was_reloaded()
+
+
 @pytest.mark.parametrize("typo", [("/forklog/", "/froklog/"), ("/prod", "/prdo"), None])
 def test_a_reload_onto_another_store_is_refused(scene: Scene, typo: tuple[str, str] | None) -> None:
     bucket, config, log = Bucket(scene), Path("host.toml"), Path("extra.log")
@@ -79,13 +108,72 @@ def test_a_reload_onto_another_store_is_refused(scene: Scene, typo: tuple[str, s
     eventually(host.is_ready)
     mount = cluster.resume(host="extra")
     config.write_text(f'[host]\nstore = "{store.replace(*typo) if TRIGGER else store}"\n')
-    host.process.send_signal(signal.SIGUSR2)
+    promise(reloads(host, log) != TRIGGER, log.read_text())
+    sh(SAVE, mount.path)
+    cluster.call("pause", mount.lease)
+    assert host.stop() == 0
+    cluster.call("check")
 
-    def was_reloaded() -> bool:
-        return log.read_text().count("starting a host") == 2
 
-    assert within(PATIENCE, lambda: was_reloaded() or "would not start" in log.read_text())
-    promise(was_reloaded() != TRIGGER, log.read_text())
+@pytest.mark.parametrize("prefix", ["prod", "prdo"])
+def test_a_reload_with_no_server_keeps_its_store(scene: Scene, prefix: str) -> None:
+    bucket, config, log = Bucket(scene), Path("host.toml"), Path("extra.log")
+    cluster = bucket.up("prod")
+    config.write_text(f'[host]\nstore = "{bucket.url("prod")}"\n')
+    host = Node.host(cluster, "extra", f"--config={config.absolute()}")
+    eventually(host.is_ready)
+    cluster.call("cluster", "kill", "server-0")
+    config.write_text(f'[host]\nstore = "{bucket.url(prefix)}"\ncapacity = 7\n')
+    promise(reloads(host, log) == (prefix == "prod"), log.read_text())
+    cluster.call("cluster", "restart", "server-0")
+    eventually(host.is_ready)
+    assert host.stop() == 0
+
+
+class OlderServer(socketserver.BaseRequestHandler):
+    """It lacks every call, and so the one that proves a store."""
+
+    def handle(self) -> None:
+        error = {"error": {"kind": "invalid", "message": "this node has no such call"}}
+        connection = H2Connection(H2Configuration(client_side=False))
+        connection.initiate_connection()
+        while data := self.request.recv(1 << 16):
+            for event in connection.receive_data(data):
+                if isinstance(event, StreamEnded):
+                    connection.send_headers(event.stream_id, [(":status", "400")])
+                    connection.send_data(event.stream_id, json.dumps(error).encode(), True)
+            self.request.sendall(connection.data_to_send())
+
+
+@pytest.mark.parametrize("change", ["none", "typo", "copy", "link"])
+def test_an_upgrade_before_the_servers_keeps_its_store(scene: Scene, change: str) -> None:
+    bucket, program, config = Bucket(scene), Path("forklog").absolute(), Path("host.toml")
+    cluster, log = bucket.up("prod"), Path("extra.log")
+    for prefix in ["prod", "prdo"]:
+        Path(f"{prefix}.toml").write_text(f'[host]\nstore = "{bucket.url(prefix)}"\n')
+    config.symlink_to("prod.toml")
+    shutil.copy(BINARY, program)
+    host = Node.host(cluster, "extra", f"--config={config.absolute()}", program=program)
+    eventually(host.is_ready)
+    mount = cluster.resume(host="extra")
+    older = scene.cleanup.enter_context(socketserver.TCPServer(("127.0.0.1", 0), OlderServer))
+    threading.Thread(target=older.serve_forever, daemon=True).start()
+    scene.cleanup.callback(older.shutdown)
+    # The trial is told as little as an earlier release tells it, and meets only the older server.
+    servers = f"--servers=http://127.0.0.1:{older.server_address[1]}"
+    trial = f'unset FORKLOG_HAND_OVER_{{SERVERS,STORE}}; set -- "${{@/#--servers=*/{servers}}}"'
+    program.unlink()
+    program.write_text(f'#!/bin/bash\n[[ $* == *--check ]] && {{ {trial}; }}\nexec {BINARY} "$@"\n')
+    program.chmod(0o755)
+    if change == "copy":
+        bucket.copy("prod", "prdo")
+    if change != "none":
+        sh(
+            "ln -sf prdo.toml host.toml" if change == "link" else "cp -p prdo.toml prod.toml",
+            Path(),
+        )
+    promise(reloads(host, log) == (change == "none"), log.read_text())
+    promise(change == "none" or "no server can prove it" in log.read_text(), log.read_text())
     sh(SAVE, mount.path)
     cluster.call("pause", mount.lease)
     assert host.stop() == 0

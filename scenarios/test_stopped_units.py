@@ -4,18 +4,13 @@ import os
 import signal
 import subprocess
 
-from harness import TRIGGER, Cluster, eventually, known_issue, promise
+from harness import TRIGGER, Cluster, eventually, promise
 from harness.loads import is_alive
 from harness.processes import Marked
 
 TRIES = 25
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If SIGTERM reaches a host and its containers together, `exec` may report it as the"
-    " command's own exit, 143, instead of 125.",
-)
 def test_a_stop_of_the_hosts_unit_is_not_the_commands_doing(cluster: Cluster) -> None:
     image = cluster.image()
 

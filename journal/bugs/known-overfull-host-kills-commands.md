@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Options that lost, and what is left.** Version 2 counts a container's own shortages exactly, but the test machine has only version 1. That counts every time the limit is met, so a container whose cached files fill its limit is still blamed. Hosts still take more than they can hold.
+**Options that lost, and what is left.** Version 2 counts a container's own shortages exactly, but the test machine has only version 1. That counts every time the limit is met, so a container whose cached files filled its limit was blamed until [a later fix](memory-kill-marks-wrong-command.md). Hosts still take more than they can hold.

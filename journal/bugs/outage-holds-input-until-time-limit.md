@@ -10,4 +10,4 @@
 
 **Test.** `test_an_outage_that_holds_input_stops_the_clock` in `scenarios/test_command_clocks.py`.
 
-**Cost.** A command with a time limit and an open input has its host ask the leader up to four times a second. Nothing tells whether it is reading, so an outage stops its clock even if it is not.
+**Cost.** A command with a time limit and an open input has its host ask the leader up to four times a second. Nothing tells whether it is reading, so an outage stops its clock even if it is not, [on credit](unread-input-extends-time-limit.md).

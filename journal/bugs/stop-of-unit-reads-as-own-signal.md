@@ -8,8 +8,10 @@
 
 **Fix.** The packaged unit has `KillMode=mixed`, so only the host is signalled. That is the case's control, which passed. The unit was not run under systemd.
 
-**What is left.** Another supervisor that signals every process still causes it. Looking at a flag that the signal's handler sets would only narrow the race, since the handler may run after the thread that passes the outcome on. It was not tried.
+For other supervisors, a host that is about to pass an outcome on first looks whether it has been signalled, in the kernel's pending set and then in its handler's flag. If so the caller ends up with `fenced`. An exit of 143 waits half a second before that look, since the command may have been signalled first, or a thread may have taken the signal and not yet run its handler.
 
-**Test.** `scenarios/test_stopped_units.py` sends the signals itself, and remains an expected failure.
+**What is left.** A command that is signalled well before its host, or that handles the signal and exits otherwise before the host has it, is still taken to have ended by itself.
 
-**Cost.** None.
+**Test.** `scenarios/test_stopped_units.py` sends the signals itself.
+
+**Cost.** An exit of 143 is reported half a second later. The host scans each answer of `exec` for an outcome.

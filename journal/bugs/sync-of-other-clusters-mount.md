@@ -10,8 +10,8 @@
 
 **What was rejected.** An id of the cluster would be the same in a copy of its bucket, whose leases collide most often.
 
-**What is left.** Nothing can be compared for a host of an earlier release, for a bind whose host's directory is not visible, as in a container, or for `enter` with an id and no token.
+**What is left.** Nothing can be compared for a host of an earlier release, for a bind whose host's directory is not visible, as in a container, or for `enter` with an id that names no cluster.
 
 **Test.** `test_a_path_is_never_taken_for_another_clusters_lease` and `test_only_the_named_clusters_mount_is_saved_or_entered` in `scenarios/test_mistaken_identities.py`.
 
-**Cost.** One more call if the command and the host know the servers by different addresses. `enter` with an id and a token then needs a server; with a path it needs none.
+**Cost.** One more call if the command and the host know the servers by different addresses. [`enter` need not get an answer](enter-by-id-needs-servers.md).

@@ -7,18 +7,28 @@
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use forklog_client::Client;
-use forklog_core::{Error, LeaseId, Result};
+use forklog_client::{Client, addresses};
+use forklog_core::{Error, ErrorKind, LeaseId, Result};
+use forklog_net::Credentials;
 use forklog_protocol::Address;
 use forklog_protocol::api::IsOwnMount;
 use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+
+/// How long to wait for the servers' word on a host that trusts the caller's token.
+const SECOND_OPINION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 pub struct Nameplate {
     pub host: String,
     pub address: Address,
     pub servers: Vec<Address>,
+    /// They are public.
+    #[serde(default)]
+    pub token_keys: String,
 }
 
 impl Nameplate {
@@ -37,10 +47,34 @@ impl Nameplate {
         serde_json::from_slice(&std::fs::read(path_in(mount_dir)).ok()?).ok()
     }
 
+    /// As [`Self::require_cluster_of`], for a command that must work with no server and no valid token.
+    ///
+    /// A token that the host would trust shows whose it is, unless two clusters have the same keys. So
+    /// the servers are still asked, but need not answer.
+    pub async fn require_named_cluster(self, cx: &Context, lease: LeaseId) -> Result<()> {
+        let client = match (cx.client(), cx.endpoint.urls()) {
+            (Ok(client), _) => client,
+            // The caller has named no cluster, and so can mean any.
+            (Err(_), None) => return Ok(()),
+            (Err(_), Some(urls)) if addresses(urls)?.iter().any(|it| self.servers.contains(it)) => {
+                return Ok(());
+            }
+            (Err(error), Some(_)) => return Err(by_path(error)),
+        };
+        let token = cx.endpoint.token()?.unwrap_or_default();
+        let is_trusted = Credentials::has_signed(&self.token_keys, &token);
+        let patience = if is_trusted { SECOND_OPINION_TIMEOUT } else { cx.timeout };
+        match self.require_cluster_of(&client.with_timeout(patience), lease).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Err(error),
+            Err(error) if !is_trusted => Err(by_path(error)),
+            _ => Ok(()),
+        }
+    }
+
     /// Refuses a mount of this host unless the host is of the client's cluster. It asks the servers
     /// only if the two know them by different addresses.
     pub async fn require_cluster_of(self, client: &Client, lease: LeaseId) -> Result<()> {
-        let Self { host, address, servers } = self;
+        let Self { host, address, servers, .. } = self;
         if client.servers().addresses().iter().any(|server| servers.contains(server)) {
             return Ok(());
         }
@@ -52,6 +86,10 @@ impl Nameplate {
         Err(Error::not_found(format!("this mount of {lease} is another cluster's"))
             .with_hint(format!("its host uses --url {urls}")))
     }
+}
+
+fn by_path(error: Error) -> Error {
+    error.with_hint("another cluster may have a lease of that id; name the mount by its path")
 }
 
 fn path_in(mount_dir: &Path) -> PathBuf {

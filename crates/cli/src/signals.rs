@@ -75,6 +75,14 @@ pub fn exit_once_signalled(code: u8) {
     });
 }
 
+/// Whether a signal has been sent to this process, even if no thread has taken it yet.
+pub fn is_signalled() -> bool {
+    // In this order, one that a thread takes meanwhile is not missed.
+    let pending = status_mask("ShdPnd:");
+    [Signal::TERM, Signal::INT, Signal::HUP].into_iter().any(|stop| has(pending, stop))
+        || LATEST.load(SeqCst) != 0
+}
+
 /// Calls `exec` unless a signal has come. One that comes meanwhile stays pending, for the new program
 /// to take with [`take_held_back`].
 pub fn holding_back(exec: impl FnOnce() -> io::Error) -> io::Error {
@@ -128,8 +136,15 @@ fn stops() -> impl Iterator<Item = Signal> {
 
 /// Catching SIGHUP would undo what `nohup` asked for.
 fn is_under_nohup() -> bool {
+    has(status_mask("SigIgn:"), Signal::HUP)
+}
+
+fn status_mask(label: &str) -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
-    let ignored = ignored.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
-    ignored.is_some_and(|mask| mask & (1 << (Signal::HUP.as_raw() - 1)) != 0)
+    let mask = status.lines().find_map(|line| line.strip_prefix(label));
+    mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok()).unwrap_or(0)
+}
+
+fn has(mask: u64, signal: Signal) -> bool {
+    mask & (1 << (signal.as_raw() - 1)) != 0
 }

@@ -46,11 +46,16 @@ impl Endpoint {
         self.url.as_deref().filter(|urls| !urls.is_empty())
     }
 
+    /// The token that the caller has named.
+    pub fn token(&self) -> Result<Option<String>> {
+        match (variable("FORKLOG_TOKEN"), &self.token_file) {
+            (None, Some(file)) => read(file).map(Some),
+            (token, _) => Ok(token),
+        }
+    }
+
     pub fn connect(&self) -> Result<Client> {
-        let token = match (variable("FORKLOG_TOKEN"), &self.token_file) {
-            (None, Some(file)) => Some(read(file)?),
-            (token, _) => token,
-        };
+        let token = self.token()?;
         let Some(urls) = self.urls() else {
             return self.cluster_dir()?.connect(token.as_deref());
         };

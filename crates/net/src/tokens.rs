@@ -73,7 +73,7 @@ pub fn token_id(token: &str) -> String {
     blake3::hash(token.trim().as_bytes()).to_hex()[..16].to_owned()
 }
 
-struct Verified {
+pub(crate) struct Verified {
     claims: Claims,
     allowance: Option<Allowance>,
     /// Renewals are counted apart, or a client that is past its rate would lose its mounts.
@@ -114,7 +114,7 @@ impl Verifier {
         Ok(verified.claims.scope)
     }
 
-    fn verify(&self, token: &str) -> Result<Arc<Verified>> {
+    pub(crate) fn verify(&self, token: &str) -> Result<Arc<Verified>> {
         let mut signature_only = Validation::new(Algorithm::EdDSA);
         signature_only.validate_exp = false;
         signature_only.required_spec_claims.clear();

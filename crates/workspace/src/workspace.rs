@@ -9,11 +9,12 @@ use forklog_protocol::api::{Fsync, Owner};
 use forklog_protocol::node::{Grant, Ticket};
 use forklog_tree::{Ino, Tree};
 use futures::FutureExt;
+use futures::future::try_join;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
 
-use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing};
+use crate::fault::{Fault, Outcome, RETRY_PAUSE, ensure, is_passing, persist_call};
 use crate::read_ahead::Streams;
 use crate::save::{Purpose, Saver, Touches};
 use crate::txn::{Plan, Txn};
@@ -179,8 +180,21 @@ impl Workspace {
             Some(saver) if saver.fsync == Fsync::Background && !self.shared.view().closed => {
                 self.check_alive().map(|()| saver.cut_within(Duration::ZERO))
             }
+            Some(saver) if !self.shared.view().dirty && !self.shared.view().closed => {
+                try_join(self.syncfs(), Box::pin(self.confirm_lease(saver))).await.map(drop)
+            }
             _ => self.syncfs().await,
         }
+    }
+
+    /// A save that makes no record asks no server, and so would succeed under a lease that is lost.
+    async fn confirm_lease(&self, saver: &Saver) -> FsResult<()> {
+        let confirmed = tokio::select! {
+            biased;
+            cause = self.failed() => Err(cause),
+            confirmed = persist_call(|| saver.confirm_lease()) => confirmed,
+        };
+        confirmed.map_err(|cause| self.fail(cause)).or(Err(Errno::IO))
     }
 
     /// Saves for the last time. Every change is either in that save or fails with `EROFS`. A store

@@ -61,11 +61,8 @@ async fn locate(given: &Path, cx: &Context) -> Result<LeaseMount> {
         dir.canonicalize().ok().map(|mount_dir| LeaseMount { lease, mount_dir })
     } else if given.as_os_str() == lease.to_string().as_str() {
         let found = locate_by_id(lease, cx)?;
-        // Without a token there is no cluster that the caller could mean.
-        if let Some(nameplate) = found.as_ref().and_then(|mount| Nameplate::of(&mount.mount_dir))
-            && let Ok(client) = cx.client()
-        {
-            nameplate.require_cluster_of(&client, lease).await?;
+        if let Some(nameplate) = found.as_ref().and_then(|mount| Nameplate::of(&mount.mount_dir)) {
+            nameplate.require_named_cluster(cx, lease).await?;
         }
         found
     } else {

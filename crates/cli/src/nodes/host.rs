@@ -27,11 +27,12 @@ use super::live_upgrade::LiveUpgrade;
 use super::mebibytes;
 use super::metrics::{Gauges, Metrics};
 use super::monitor::{Vitals, monitored};
-use super::strangers::check_store;
+use super::strangers::{Verdict, check_store};
 use crate::commands::flags::{own_user, owner};
+use crate::config;
 use crate::launch::named_secrets;
 use crate::nameplate::Nameplate;
-use crate::signals::Signals;
+use crate::signals::{Signals, is_signalled};
 
 /// A program that the last host was just starting may share its lock for a moment.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
@@ -114,20 +115,38 @@ impl HostArgs {
             // One on another store could save nothing, and so could never hand over again.
             let same_store = SameStore::of_host(&self.name(), store);
             // A mistyped address looks like an outage, which only proven settings may ride out.
-            if !LiveUpgrade::keeps_store(&self.store_settings()) {
+            let keeps_store = LiveUpgrade::keeps_store(&self.store_settings());
+            if !keeps_store {
                 same_store.try_store(patience / 6).await?;
             }
             let net = forklog_net::connect_node(&same_store, &credentials, &Throttle::default());
             let known = LiveUpgrade::known_servers();
             servers.extend(known.iter().flatten().cloned());
-            let is_answered = check_store(&same_store, &net, &servers, patience).await?;
+            let verdict = check_store(&same_store, &net, &servers, patience).await?;
             // An earlier release passes on no servers, and may be working through others than these.
-            if !is_answered && known.is_none() {
+            if verdict == Verdict::Unanswered && known.is_none() {
                 return Err(Error::unavailable("none of the host's --servers answers")
                     .with_hint("name one that runs, and ask for the upgrade again"));
             }
+            // Any prefix takes a write, so only a server can vouch for settings that may be new.
+            let is_as_before = keeps_store || known.is_none() && self.has_configuration_it_read();
+            if verdict != Verdict::Proved && !is_as_before {
+                let message = "the host's store may have changed, and no server can prove it";
+                return Err(Error::unavailable(message).with_hint(
+                    "ask for the upgrade again once a server of this release is running",
+                ));
+            }
         }
         Ok(())
+    }
+
+    /// In a trial, whether the running program started with the configuration as it is now. Then it
+    /// has the same settings, since a trial gets its flags and variables.
+    fn has_configuration_it_read(&self) -> bool {
+        let Some(path) = config::find(&Vec::from_iter(std::env::args_os())) else { return true };
+        // Each start binds that socket anew, also in releases that tell a trial nothing.
+        let times = config::changed_at(&path).ok().zip(LayerDisks::served_since(&self.mount_dir));
+        times.is_some_and(|(changed, started)| changed <= started)
     }
 
     /// As a hash, since a proxy's URL may hold a password.
@@ -186,8 +205,10 @@ impl HostArgs {
         runtime.as_ref().filter(|_| host_state.is_none()).map(|it| it.check()).transpose()?;
         let mount_dir = self.mount_dir.canonicalize().unwrap_or_else(|_| self.mount_dir.clone());
         let registry = Registry::open(&self.mount_dir, &inherited, &self.secrets())?;
-        let (host, servers) = (name.clone(), seeds.clone());
-        match (Nameplate { host, address: address.clone(), servers }).put_up(&self.mount_dir) {
+        let (host, servers, token_keys) = (name.clone(), seeds.clone(), credentials.token_keys());
+        match (Nameplate { host, address: address.clone(), servers, token_keys })
+            .put_up(&self.mount_dir)
+        {
             // Stopping after an upgrade would end every mount.
             Err(cause) if host_state.is_some() => {
                 tracing::warn!(%cause, "keeping the old nameplate")
@@ -244,8 +265,8 @@ impl HostArgs {
 
         let mut router = Router::default();
         host.register(&mut router);
-        let containers =
-            Relay::new(host.clone(), mount_dir, runtime, chunks).register(&mut router)?;
+        let containers = Relay::new(host.clone(), mount_dir, runtime, chunks, is_signalled)
+            .register(&mut router)?;
         cache.serve(&mut router);
         same_store.register(&mut router);
         let routes = same_store.guard(forklog_net::routes(router.into(), &credentials, &throttle));

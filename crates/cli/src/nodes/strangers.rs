@@ -49,14 +49,22 @@ async fn refuse_while_astray(
     next.run(request).await
 }
 
-/// Refuses a host's settings if they fail the proof, and pass it with no server. An outage, or
-/// servers of an older release, decide nothing. Returns whether any server answered.
+/// The most that any server said of a host's store.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Unanswered,
+    /// Only servers of an older release answered, and those take any store on trust.
+    Unchecked,
+    Proved,
+}
+
+/// Refuses a host's settings if they fail the proof, and pass it with no server.
 pub async fn check_store(
     same_store: &SameStore,
     net: &Net,
     servers: &[Address],
     patience: Duration,
-) -> Result<bool> {
+) -> Result<Verdict> {
     // The running host gives the whole trial its patience.
     let patience = GREETING_TIMEOUT.min(patience / 3);
     let outcome = greet_any(net, servers, patience).await;
@@ -64,14 +72,14 @@ pub async fn check_store(
     outcome
 }
 
-async fn greet_any(net: &Net, servers: &[Address], patience: Duration) -> Result<bool> {
+async fn greet_any(net: &Net, servers: &[Address], patience: Duration) -> Result<Verdict> {
     let greet = |to| timeout(patience, net.call(to, &Greet {}));
     let (mut answers, mut outcome) =
-        (FuturesUnordered::from_iter(servers.iter().map(greet)), Ok(false));
+        (FuturesUnordered::from_iter(servers.iter().map(greet)), Ok(Verdict::Unanswered));
     while let Some(answer) = answers.next().await {
         match answer {
-            Ok(Ok(())) => return Ok(true),
-            Ok(Err(error)) if lacks_call(&error) => outcome = outcome.map(|_| true),
+            Ok(Ok(())) => return Ok(Verdict::Proved),
+            Ok(Err(error)) if lacks_call(&error) => outcome = outcome.map(|_| Verdict::Unchecked),
             Ok(Err(failure)) if SameStore::is_failure(&failure) => {
                 outcome = Err(Error { kind: ErrorKind::Invalid, ..failure });
             }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use forklog_core::{ChunkRef, Env, Epoch, LeaseId, Position, Result, SessionId, Snapshot};
 use forklog_mount::{Fuse, MountArgs, reset_new_thread};
 use forklog_protocol::api::{Fsync, Owner};
-use forklog_protocol::node::{Append, Files, Fold, Grant, RotateUpload};
+use forklog_protocol::node::{Append, ConfirmLease, Files, Fold, Grant, RotateUpload};
 use forklog_protocol::{Address, Caller, Incoming, Net, Router, Servers, Transport};
 use forklog_tree::testing::{MemoryPacks, store_files, upload};
 use forklog_tree::{PackWriter, Tree};
@@ -162,6 +162,7 @@ fn server(saved: &Arc<Mutex<Snapshot>>) -> Servers {
         std::future::ready(Ok(append.after.next()))
     });
     router.on(|_: Fold| std::future::ready(Ok(())));
+    router.on(|_: ConfirmLease| std::future::ready(Ok(())));
     Servers::new(Net(Arc::new(InProcess(router))), vec![Address("server".into())])
 }
 

@@ -8,10 +8,13 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use forklog_core::{Error, Result};
+use forklog_disk::Digest;
 use forklog_init::{Ids, Request};
 use forklog_protocol::api::{Done, Exec, Network};
 use forklog_protocol::call;
@@ -54,6 +57,9 @@ pub struct UseImage {
     pub name: String,
     pub dir: PathBuf,
     pub config: ImageConfig,
+    /// What it had when the host found it sound.
+    #[serde(default)]
+    pub stamp: Option<Digest>,
 }
 call!(UseImage => Done, "use-image", Json, Admin);
 
@@ -67,6 +73,9 @@ pub struct Containers {
     children: Children,
     /// The image that was named, and the lock that keeps it.
     image: OnceLock<(UseImage, File)>,
+    /// Its stamp when this process last found it sound.
+    image_stamp: Mutex<Option<Digest>>,
+    is_image_damaged: AtomicBool,
     /// The latest names that were found to stand for it.
     image_names: parking_lot::Mutex<VecDeque<String>>,
     current: Mutex<Option<Arc<Container>>>,
@@ -79,12 +88,14 @@ pub struct Containers {
 impl Containers {
     pub fn new(settings: Settings, registry: File) -> io::Result<Arc<Self>> {
         let children = Children::watch()?;
-        let (image, image_names, current, loss) = Default::default();
+        let (image, image_stamp, is_image_damaged, image_names, current, loss) = Default::default();
         Ok(Arc::new(Self {
             settings,
             registry: registry.into(),
             children,
             image,
+            image_stamp,
+            is_image_damaged,
             image_names,
             current,
             undamaged_at: None.into(),
@@ -199,12 +210,23 @@ impl Containers {
 
     /// Fails if forklog has failed the files of a command since it `started`. Damage that a background
     /// process has met since the last command counts too.
-    pub async fn check_files(&self, started: Instant) -> Result<()> {
+    pub async fn check_files(&self, started: Instant, has_failed: bool) -> Result<()> {
         let now = Instant::now();
         let since = self.undamaged_at.lock().replace(now).map_or(started, |at| at.min(started));
         let check = move || check_undamaged(WORKSPACE.as_ref(), since);
         let checked = tokio::task::spawn_blocking(check).await.map_err(|it| failed(it.into()))?;
         checked.inspect_err(|_| *self.undamaged_at.lock() = None)?;
+        // To look at every file of the image would slow each command.
+        if let Some((image, dir)) = self.image.get().filter(|_| has_failed) {
+            let stamp = &mut *self.image_stamp.lock().await;
+            self.check_image()?;
+            let dir = PathBuf::from(format!("/proc/self/fd/{}", dir.as_raw_fd()));
+            *stamp = images::sound_stamp(&dir, stamp.or(image.stamp)).await.map_err(|cause| {
+                Error::interrupted(format!("cannot check the lease's image: {cause}"))
+                    .with_hint("do not score the command")
+            })?;
+            self.is_image_damaged.store(stamp.is_none(), Relaxed);
+        }
         self.check_image()
     }
 
@@ -212,9 +234,11 @@ impl Containers {
     pub fn check_image(&self) -> Result<()> {
         let has_gone =
             |(_, dir): &(UseImage, File)| statat(dir, images::ROOT, AtFlags::empty()).is_err();
-        match self.image.get().is_some_and(has_gone) {
-            true => Err(Error::interrupted("the host's copy of the lease's image was removed")
-                .with_hint("do not score the command; pause and resume to run more")),
+        match self.is_image_damaged.load(Relaxed) || self.image.get().is_some_and(has_gone) {
+            true => Err(Error::interrupted(
+                "the host's copy of the lease's image was removed or damaged",
+            )
+            .with_hint("do not score the command; pause and resume to run more")),
             false => Ok(()),
         }
     }

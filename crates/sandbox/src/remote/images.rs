@@ -96,16 +96,19 @@ impl Images {
     }
 
     async fn check(&self, dir: &Path) -> Result<()> {
-        let scanned = Scanned::of(&dir.join(ROOT)).await?;
-        let (stamp, last) = (scanned.stamp().await, self.sound.lock().get(dir).copied());
-        if last.is_some_and(|(at, then)| then == stamp && at.elapsed() < REREAD_AFTER) {
-            return Ok(());
+        let last = self.stamp_of(dir);
+        let stamp =
+            sound_stamp(dir, last).await?.ok_or_else(|| unusable("its copy has changed"))?;
+        if Some(stamp) != last {
+            self.note_sound(dir, stamp);
         }
-        if fs::read(dir.join(DIGEST)).map_err(unusable)? != scanned.digest().await? {
-            return Err(unusable("its copy has changed"));
-        }
-        self.note_sound(dir, stamp);
         Ok(())
+    }
+
+    /// The stamp that a copy had when it was found sound, if that was not long ago.
+    pub fn stamp_of(&self, dir: &Path) -> Option<Digest> {
+        let (at, stamp) = *self.sound.lock().get(dir)?;
+        (at.elapsed() < REREAD_AFTER).then_some(stamp)
     }
 
     async fn unpack(&self, tree: Tree, dir: &Path) -> Result<()> {
@@ -136,6 +139,15 @@ impl Images {
         sound.retain(|_, (at, _)| at.elapsed() < REREAD_AFTER);
         sound.insert(dir.to_owned(), (Instant::now(), stamp));
     }
+}
+
+/// A copy's stamp, or `None` if it is damaged. It is read whole unless it still has the `trusted` one.
+pub async fn sound_stamp(dir: &Path, trusted: Option<Digest>) -> Result<Option<Digest>> {
+    let scanned = Scanned::of(&dir.join(ROOT)).await?;
+    let stamp = scanned.stamp().await;
+    let is_sound = trusted == Some(stamp)
+        || fs::read(dir.join(DIGEST)).map_err(unusable)? == scanned.digest().await?;
+    Ok(is_sound.then_some(stamp))
 }
 
 /// Keeps an image from being removed, and marks it as recently used.

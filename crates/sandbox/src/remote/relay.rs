@@ -6,22 +6,24 @@ use std::io;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, LeaseId, Result, Snapshot};
 use forklog_host::Host;
-use forklog_protocol::api::{Base64, Exec, ExecProgress, Limits};
+use forklog_protocol::api::{Base64, Exec, ExecOutcome, ExecProgress, Limits, ReadOutput};
 use forklog_protocol::node::older_shims::{self, Adapted};
 use forklog_protocol::node::{StartContainers, ToShim};
 use forklog_protocol::{Attempted, Call, Router, Wire, while_wanted};
 use forklog_tree::{Chunks, Kind, Tree};
 use parking_lot::Mutex;
-use rustix::process::geteuid;
+use rustix::process::{Signal, geteuid};
+use serde::Deserialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::process::Command;
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::bundle::COVERED_PATHS;
 use super::container::{StartContainer, UseImage};
@@ -36,8 +38,13 @@ const SMALL_REPLY_BYTES: u64 = 16 << 10;
 /// A reply is counted only once it is whole, so few are read at once.
 static LARGE_REPLIES: Semaphore = Semaphore::const_new(16);
 
+/// A supervisor may signal each of a host's processes in turn, and a command before the host.
+const SIGNAL_SPREAD: Duration = Duration::from_millis(500);
+
 pub struct Relay {
     host: Host,
+    /// Whether the host has been told to stop, though it may not have acted on that yet.
+    is_signalled: fn() -> bool,
     mount_dir: PathBuf,
     runtime: Option<Runtime>,
     images: Option<Arc<Images>>,
@@ -50,10 +57,17 @@ pub struct Relay {
 
 impl Relay {
     /// With no `runtime` it runs no command, and still reads and writes files.
-    pub fn new(host: Host, mount_dir: PathBuf, runtime: Option<Runtime>, chunks: Chunks) -> Self {
+    pub fn new(
+        host: Host,
+        mount_dir: PathBuf,
+        runtime: Option<Runtime>,
+        chunks: Chunks,
+        is_signalled: fn() -> bool,
+    ) -> Self {
         let images = runtime.as_ref().and_then(|it| it.image_dir.clone()).map(Images::new);
         Self {
             host,
+            is_signalled,
             mount_dir,
             runtime,
             images,
@@ -90,9 +104,28 @@ impl Relay {
             }
             self.send(lease, &tree, &limits, &name, &body).await
         });
-        let answer = answer.await;
+        let mut answer = answer.await;
+        if let Ok(reply) = &answer
+            && [Exec::NAME, ReadOutput::NAME].contains(&&*name)
+            && self.may_be_of_a_stop(reply).await
+        {
+            answer = Err(Error::unavailable("the lease's host is stopping"));
+        }
         // The end of a lease can make a command, or the shim, fail in any way at all.
         self.host.live_workspace(lease).await.and(answer)
+    }
+
+    /// Whether `reply` has an outcome that the signal which stops the host may have caused.
+    async fn may_be_of_a_stop(&self, reply: &[u8]) -> bool {
+        #[derive(Deserialize)]
+        struct End {
+            outcome: ExecOutcome,
+        }
+        let Ok(End { outcome }) = serde_json::from_slice(reply) else { return false };
+        if outcome.exit == ExecOutcome::of_signal(Signal::TERM.as_raw() as u8).exit {
+            sleep(SIGNAL_SPREAD).await;
+        }
+        (self.is_signalled)()
     }
 
     /// If this fails, the lease's first command tries again, and is told why.
@@ -142,7 +175,8 @@ impl Relay {
             };
         };
         let (config, (dir, _in_use)) = unpacked?;
-        let call = UseImage::WIRE.encode(&UseImage { name: name.unwrap_or_default(), dir, config });
+        let (name, stamp) = (name.unwrap_or_default(), images.stamp_of(&dir));
+        let call = UseImage::WIRE.encode(&UseImage { name, dir, config, stamp });
         self.send(lease, workspace, limits, UseImage::NAME, &call).await.map(|_| true)
     }
 

@@ -16,6 +16,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use forklog_core::{Error, Result};
 use forklog_mount::LoopDevice;
@@ -82,6 +83,11 @@ impl LayerDisks {
             .map_err(|cause| Error::unavailable(format!("cannot serve sandboxes: {cause}")))?;
         let server = tokio::spawn(async move { answer(listener.await, dir, quota).await });
         Ok(Self { _server: AbortOnDropHandle::new(server) })
+    }
+
+    /// When a host last began to [`Self::serve`] there.
+    pub fn served_since(mount_dir: &Path) -> Option<SystemTime> {
+        registry_of(mount_dir).join(SOCKET).metadata().ok()?.modified().ok()
     }
 }
 

@@ -1,0 +1,11 @@
+# Under gVisor, a FIFO is in no save (open)
+
+**Found by** the developers.
+
+**How it showed.** `mkfifo` succeeds, and no save or fork has the name.
+
+**Cause.** gVisor's file server makes only regular files, and its kernel then keeps the FIFO in its own memory. The mount hears of nothing.
+
+**Options that lost, and what is left.** These were tried with the release of December 2022. With each of `--host-fifo=open`, `--host-uds=all`, `--lisafs=false` and `--file-access-mounts=exclusive`, `mkfifo` still succeeded and nothing reached the directory. Making the FIFO from outside as well broke the running one: the next open failed with `EPERM`, and its reader got nothing. A seccomp rule could refuse `mkfifo`, but only for every path, `/dev/shm` included, which would fail programs that work today. That was not tried.
+
+**Test.** `test_a_fifo_is_saved` in `scenarios/test_gvisor_gaps.py` is expected to fail.

@@ -1,0 +1,40 @@
+"""`enter LEASE` reaches the named cluster's mount and no other, and needs no server for that."""
+
+import subprocess
+
+from harness import TRIGGER, Cluster, Result, Scene, promise
+
+
+def alone(scene: Scene) -> Cluster:
+    """Its commands see no other test's mounts, which may have the same ids."""
+    script = "umount -alci -t fuse.forklog,fuseblk.forklog; echo; exec sleep infinity"
+    words = ["unshare", "--mount", "--propagation=private", "sh", "-c", script]
+    keeper = scene.spawn(*words, is_service=True, stdout=subprocess.PIPE)
+    assert keeper.stdout and keeper.stdout.readline()
+    cluster = scene.cluster(inside=["nsenter", "--mount", f"--target={keeper.pid}"])
+    cluster.call("cluster", "up", "--servers=1", "--hosts=1")
+    return cluster
+
+
+def enter(cluster: Cluster, lease: str, *flags: str) -> Result:
+    words = ["--timeout=10", *flags, "enter", lease, "--", "cat", "file"]
+    return cluster.run(*words, env=cluster.scene.environment)
+
+
+def test_an_id_needs_no_server_behind_a_balancer(scene: Scene) -> None:
+    cluster = alone(scene)
+    lease, flags = cluster.resume().lease, cluster.through(scene.link(cluster.url).url)
+    if TRIGGER:
+        cluster.call("cluster", "freeze", "server-0")
+    done = enter(cluster, lease, *flags)
+    promise(done.out == "first\n", done)
+
+
+def test_an_id_reaches_no_other_clusters_mount(scene: Scene) -> None:
+    cluster, other = alone(scene), scene.up(name="other")
+    lease = cluster.resume().lease
+    assert enter(cluster, lease, f"--url={cluster.url}").out == "first\n"
+    other.call("cluster", "freeze", "server-0")
+    for flags in [[f"--url={other.url}"], other.through(other.url)]:
+        done = enter(cluster, lease, *flags)
+        promise(done.code and "by its path" in done.err, done)

@@ -1,0 +1,36 @@
+"""What a command has sent over the network arrives, although its lease ends."""
+
+import subprocess
+import sys
+
+from harness import TRIGGER, Cluster, Scene, known_issue, promise
+from test_container_helpers import NEAR, apart  # noqa: F401
+
+SIZE = 20_000_000
+# It reads 4 MB a second, and says how much came before a clean end.
+COLLECTOR = f"""import socket, time
+server, total = socket.create_server(("{NEAR}", 9000)), 0
+print(flush=True)
+peer = server.accept()[0]
+while data := peer.recv(1 << 16):
+    total += len(data)
+    time.sleep(len(data) / 4e6)
+print(total)"""
+
+
+@known_issue(
+    harm="other",
+    text="When `run` ends, what its command had yet to deliver over TCP is dropped, and the"
+    " receiver sees a clean end.",
+)
+def test_run_delivers_what_its_command_sent(scene: Scene, apart: Cluster) -> None:  # noqa: F811
+    def is_cut_silently() -> bool:
+        words = [*apart.inside, sys.executable, "-c", COLLECTOR]
+        collector = scene.spawn(*words, stdout=subprocess.PIPE)
+        assert collector.stdout and collector.stdout.readline()
+        send = f"head -c {SIZE} /dev/zero > /dev/tcp/{NEAR}/9000; sleep {0 if TRIGGER else 15}"
+        apart.run("run", apart.create(), "--", "bash", "-ec", send).ok()
+        said = collector.communicate(timeout=120)[0]
+        return bool(said) and int(said) < SIZE
+
+    promise(not any(is_cut_silently() for _ in range(5 if TRIGGER else 1)))
