@@ -29,6 +29,7 @@ its cause, its fix, what failed on the way, its test and its cost. [cost-of-the-
 - [heartbeats](heartbeats.md): why a healthy host lost its leases, relayed heartbeats, and cells
 - [compaction-and-the-tail](compaction-and-the-tail.md): a resume that costs the same at any depth
 - [late-and-repeated-calls](late-and-repeated-calls.md): what each call does if it arrives late or twice
+- [loosened-tests](loosened-tests.md): the checks that were loosened after they failed, and what became of each
 - [limits-of-leases](limits-of-leases.md): the admitted limits of leases and saves, and which can be lifted
 - [keys](keys.md): making a repeated call act once
 - [garbage-collection](garbage-collection.md): freeing space with no clock and no grace period
