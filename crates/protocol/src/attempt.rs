@@ -93,6 +93,10 @@ impl<C: Call> Call for Attempted<C> {
     fn families(&self) -> Vec<FamilyId> {
         self.call.families()
     }
+
+    fn import_key(&self) -> Option<&str> {
+        self.call.import_key()
+    }
 }
 
 /// A client's copies of one call. It ends with the first definite answer.

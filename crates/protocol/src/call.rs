@@ -28,7 +28,7 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
         self.families().first().map(|family| family.shard)
     }
 
-    /// The key of the import that it is a step of.
+    /// The key of the import that it is a step of, or its own if that is kept among those of imports.
     fn import_key(&self) -> Option<&str> {
         None
     }

@@ -159,7 +159,7 @@ pub struct Commit {
     pub key: String,
 }
 // It names no family, so that a token for one may not make bases.
-call!(Commit => Imported, "commit", Json, Write);
+call!(Commit => Imported, "commit", Json, Write; import by key);
 
 /// Deletes a base that no session uses.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -24,7 +24,7 @@ pub struct Create {
     pub limits: Limits,
     pub key: String,
 }
-call!(Create => Created, "create", Json, Write);
+call!(Create => Created, "create", Json, Write; import by key);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Created {

@@ -3,6 +3,7 @@
 use forklog_core::ErrorKind::*;
 use forklog_core::{Position, SessionId, Store};
 use forklog_protocol::api::*;
+use forklog_protocol::{Caller, Incoming};
 
 use crate::rig::{Health, Rig, SHARDS};
 
@@ -157,4 +158,18 @@ async fn the_largest_fork_stores_little_for_each_child() {
     assert_eq!(rig.ok(rig.fork(session, 10_000)).await.children.len(), 10_000);
     let each = (stored().await - before) / 10_000;
     assert!(each < 300, "{each} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_commit_or_create_takes_the_key_of_a_pull() {
+    let rig = Rig::start().await;
+    let (base, router) = (rig.import(None, &[]).await, rig.router());
+    let commit = format!(r#""from": "{}", "name": "mine""#, rig.create(base).await);
+    for (name, members) in [("commit", commit), ("create", format!(r#""base": "{base}""#))] {
+        for (prefix, refusal) in [(PULL_KEY_PREFIX, Some(Denied)), ("", None)] {
+            let body = format!(r#"{{{members}, "key": "{prefix}{name}"}}"#);
+            let call = Incoming { caller: Caller::Client, name, body: body.as_bytes() };
+            assert_eq!(router.answer(call).await.err().map(|error| error.kind), refusal);
+        }
+    }
 }
