@@ -3,6 +3,7 @@
 //! A storm must wait here, in order, rather than in the network. There its queues would delay the
 //! pings, heartbeats and commits that show who is alive, and live nodes would be taken for dead.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::{Error, Result};
@@ -75,12 +76,16 @@ impl Mounts {
         }
     }
 
-    /// Succeeds if this run of the host takes calls to mount.
-    pub async fn try_host(&self, node: &Node, host: &HostRun) -> Result<()> {
+    /// Succeeds if this run of the host takes calls to mount. One that `is_fixed` is waited for.
+    pub async fn try_host(&self, node: &Arc<Node>, host: &HostRun, is_fixed: bool) -> Result<()> {
+        // It runs on if it is given up, so that a slow host is given longer at the next try.
+        let (own, to) = (node.clone(), host.clone());
+        let answer = tokio::spawn(async move { own.mounts.time(ping(&own, &to)).await });
+        let silent = || Err(Error::unavailable("it does not answer"));
         tokio::select! {
             biased;
-            answer = self.time(ping(node, host)) => answer,
-            () = self.falls_silent(node, host) => Err(Error::unavailable("it does not answer")),
+            answer = answer => answer.unwrap_or_else(|_| silent()),
+            () = self.falls_silent(node, host), if !is_fixed => silent(),
         }
     }
 

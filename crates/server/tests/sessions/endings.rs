@@ -150,3 +150,12 @@ async fn a_resume_that_mounts_nothing_leaves_the_owner_that_forks_inherit() {
     rig.set_health("a", Health::Well);
     assert_eq!(rig.ok(rig.spawn(session, 1, &["a"])).await.owner, first);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_waits_for_a_slow_host_that_it_names() {
+    let rig = Rig::start().await;
+    let session = rig.session().await;
+    rig.mount(session).await;
+    rig.set_health("b", Health::Overloaded);
+    rig.ok(Resume { takeover: true, ..rig.resume(session, Some("b")) }).await;
+}

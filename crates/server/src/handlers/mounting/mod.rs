@@ -173,7 +173,8 @@ impl<'a> Request<'a> {
             hosts.map(|mut hosts| hosts.remove(0))
         };
         let (mut host, mut failed) = (choose(&[])?, Vec::new());
-        while let Err(cause) = node.mounts.try_host(node, &host).await {
+        let is_fixed = matches!(self.wanted, Wanted::Named([_]));
+        while let Err(cause) = node.mounts.try_host(node, &host, is_fixed).await {
             node.hosts.suspect(&host);
             let message = format!("{} cannot take the session: {cause}", host.name);
             failed.push(host);
