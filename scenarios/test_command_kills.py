@@ -11,6 +11,7 @@ import pytest
 from harness import TRIGGER, Cluster, Result, Scene, eventually, known_issue, promise, within
 from harness.processes import Marked, shim_of
 
+IS_CGROUP_V1 = not Path("/sys/fs/cgroup/cgroup.controllers").exists()
 HOG = "dd if=/dev/zero of=/dev/null bs=300M count=1"
 # This goes before `kill -9 -1`, so that it can never reach the machine's processes.
 CONFINED = f"""own=$(readlink /proc/self/ns/pid) &&
@@ -89,6 +90,12 @@ def test_an_interrupted_key_stays_interrupted(cluster: Cluster) -> None:
     promise(repeat.kind == first.kind, repeat)
 
 
+@known_issue(
+    harm="wrong answer",
+    text="With cgroup v1, a command that fails by itself is marked `out_of_memory` if an earlier"
+    " command's daemon is killed for memory meanwhile.",
+    applies=IS_CGROUP_V1,
+)
 def test_a_daemons_memory_kill_marks_no_other_command(cluster: Cluster) -> None:
     mount = cluster.container("", "--memory=128m")
     daemon = f"{until('go')}; {HOG if TRIGGER else 'true'}; touch done"
@@ -98,6 +105,12 @@ def test_a_daemons_memory_kill_marks_no_other_command(cluster: Cluster) -> None:
     promise(not outcome.get("out_of_memory"), outcome)
 
 
+@known_issue(
+    harm="wrong answer",
+    text="With cgroup v1, a command whose child is killed for memory is not marked"
+    " `out_of_memory` if another command overlaps it.",
+    applies=IS_CGROUP_V1,
+)
 def test_a_memory_kill_is_marked_beside_another_command(cluster: Cluster) -> None:
     mount = cluster.container("", "--memory=128m")
     if TRIGGER:
@@ -108,12 +121,19 @@ def test_a_memory_kill_is_marked_beside_another_command(cluster: Cluster) -> Non
     promise(outcome.get("out_of_memory"), outcome)
 
 
+@known_issue(
+    harm="wrong answer",
+    text="With cgroup v1, a command that dies of SIGKILL is marked `out_of_memory` if another"
+    " command is killed for memory meanwhile.",
+    applies=IS_CGROUP_V1,
+)
 def test_a_memory_kill_marks_no_command_that_was_killed_otherwise(cluster: Cluster) -> None:
     mount = cluster.container("", "--memory=128m")
     script = f"echo; {until('done')}; kill -9 $$"
     other = cluster.start("--json", "exec", mount.lease, "--", "sh", "-c", script)
     assert other.stderr and other.stderr.readline()
-    assert cluster.exec(mount, HOG, "--json").json["out_of_memory"]
+    if TRIGGER:
+        assert cluster.exec(mount, HOG, "--json").json["out_of_memory"]
     cluster.exec(mount, "touch done").ok()
     outcome = Result.of(other).json
     assert outcome["exit"] == 137

@@ -157,10 +157,15 @@ def _machine() -> list[Command]:
         return f"own=$({own}) root=$({rooted}); cat {top}/${{own#$root}}/{name}"
 
     found = ("memory", "swap", "cores")
+    # Unless the mount's root is `/`, as it is in version 2, the JVM needs the two to be the same.
+    own = "cut -d: -f3 /proc/self/cgroup | sort -u"
+    rooted = f"findmnt -nt cgroup,cgroup2 -o FSROOT -T /sys/fs/cgroup/{files['memory']}"
+    is_mounted = f'root=$({rooted}); [ "$root" = / ] || {own} | grep -cx "$root"'
     listen = "use IO::Socket; $s = IO::Socket::INET->new(LocalAddr => '127.0.0.1:80', Listen => 1)"
     return [
         *(_bash(f"the limit on {it}", f"cat /sys/fs/cgroup/{file}") for it, file in files.items()),
         *(_bash(f"its own cgroup's limit on {it}", by_own_path(files[it])) for it in found),
+        _bash("its cgroup is the mounted one", is_mounted),
         _bash("limits are read-only", f"echo 1000 >/sys/fs/cgroup/{files['processes']}"),
         *(_bash(f"the mount {it}", f"findmnt -no FSTYPE,OPTIONS {it}") for it in points),
         _bash("masks", "findmnt -rno TARGET | grep '^/proc/\\|^/sys/[^f]\\|^/sys/fi' | sort"),

@@ -1,4 +1,5 @@
-//! A cgroup for each command, below its container's, which is called its *cell*.
+//! A cgroup for each command, below its container's, which is called its *cell*. Only version 2
+//! of cgroups has them.
 //!
 //! The kernel does not say whom it has killed for memory, but counts the kill in the victim's cgroup.
 //! A cell limits nothing. It repeats its container's limits, since programs look for those in their
@@ -19,8 +20,7 @@ use super::counters::{Counter, Group};
 const PREFIX: &str = "cell-";
 /// A cell is taken while any process of its command lives. Past this many, commands get none.
 const CELLS_MAX: usize = 256;
-const VERSION_1_LIMITS: &[&str] = &["memory.limit_in_bytes", "memory.memsw.limit_in_bytes"];
-const VERSION_2_LIMITS: &[&str] = &["memory.max", "memory.swap.max", "cpu.max"];
+const LIMITS: &[&str] = &["memory.max", "memory.swap.max", "cpu.max"];
 
 pub struct Cells {
     container: Group,
@@ -29,7 +29,7 @@ pub struct Cells {
 
 pub struct Cell {
     dir: PathBuf,
-    /// A process with one thread joins the cell by writing `0` to this.
+    /// A process joins the cell by writing `0` to this.
     pub door: File,
     pub kills: Counter,
 }
@@ -37,24 +37,21 @@ pub struct Cell {
 impl Cells {
     /// `init` must be the only process of the `container`.
     pub fn open(container: &Group, init: Pid) -> io::Result<Self> {
-        let dir = &container.dir;
-        if !container.is_version_1 {
-            // A cgroup that hands controllers down may have no process of its own.
-            let own = container.below(&format!("{PREFIX}init"));
-            fs::create_dir(&own.dir)?;
-            fs::write(own.dir.join("cgroup.procs"), init.to_string())?;
-            if let Err(cause) = fs::write(dir.join("cgroup.subtree_control"), "+memory +cpu") {
-                return fs::write(dir.join("cgroup.procs"), init.to_string()).and(Err(cause));
-            }
-            // The init never leaves it, so no command is given it.
-            let all = vec![Cell::furnish(container, own)?].into();
-            return Ok(Self { container: container.clone(), all });
+        // Version 1 shows a container the whole path of its cgroup. The JVM then finds no limit unless
+        // that is the very cgroup which is mounted.
+        if container.is_version_1 {
+            return Err(io::ErrorKind::Unsupported.into());
         }
-        // Before Linux 5.11, a cgroup's limit need not hold for those below it.
-        match fs::read(dir.join("memory.use_hierarchy"))?.starts_with(b"1") {
-            true => Ok(Self { container: container.clone(), all: Mutex::default() }),
-            false => Err(io::ErrorKind::Unsupported.into()),
+        // A cgroup that hands controllers down may have no process of its own.
+        let (dir, own) = (&container.dir, container.below(&format!("{PREFIX}init")));
+        fs::create_dir(&own.dir)?;
+        fs::write(own.dir.join("cgroup.procs"), init.to_string())?;
+        if let Err(cause) = fs::write(dir.join("cgroup.subtree_control"), "+memory +cpu") {
+            return fs::write(dir.join("cgroup.procs"), init.to_string()).and(Err(cause));
         }
+        // The init never leaves it, so no command is given it.
+        let all = vec![Cell::furnish(container, own)?].into();
+        Ok(Self { container: container.clone(), all })
     }
 
     /// One that has no process. It is the caller's until it is dropped.
@@ -78,18 +75,13 @@ impl Cells {
 
 impl Cell {
     fn furnish(container: &Group, own: Group) -> io::Result<Arc<Self>> {
-        // To move one thread does not have to wait for every core, as moving a process does.
-        let (limits, door) = match container.is_version_1 {
-            true => (VERSION_1_LIMITS, "tasks"),
-            false => (VERSION_2_LIMITS, "cgroup.procs"),
-        };
-        for name in limits {
+        for name in LIMITS {
             // A kernel may not count swap.
             if let Ok(limit) = fs::read(container.dir.join(name)) {
                 fs::write(own.dir.join(name), limit)?;
             }
         }
-        let door = File::options().write(true).open(own.dir.join(door))?;
+        let door = File::options().write(true).open(own.dir.join("cgroup.procs"))?;
         Ok(Arc::new(Self { door, kills: own.kills(), dir: own.dir }))
     }
 
