@@ -1,0 +1,89 @@
+"""A host that some live server hears keeps its leases, however the servers are split."""
+
+import subprocess
+import time
+from urllib.parse import urlsplit
+
+import pytest
+
+from harness import TRIGGER, Cluster, Scene, eventually, known_issue, promise, within
+
+# A firewall tells the callers on one machine apart by their groups.
+GROUPS = {"server-0": 61000, "server-1": 61001, "server-2": 61002, "host-0": 61003}
+KEPT = {"server-0", "server-1"}
+
+
+def in_own_network(scene: Scene) -> Cluster:
+    script = "ip link set lo up; echo; exec sleep infinity"
+    words = ["unshare", "--net", "sh", "-ec", script]
+    keeper = scene.spawn(*words, is_service=True, stdout=subprocess.PIPE)
+    assert keeper.stdout and keeper.stdout.readline()
+    cluster = scene.cluster(inside=["nsenter", "--net", f"--target={keeper.pid}"])
+    cluster.call("cluster", "up", "--servers=3", "--hosts=2", "--shards=1")
+    for node, group in GROUPS.items():
+        inside = [*cluster.inside, "setpriv", f"--regid={group}", "--clear-groups"]
+        as_group = scene.cluster(inside=inside)
+        as_group.call("cluster", "restart", node)
+    return cluster
+
+
+def cut(cluster: Cluster, pairs: list[tuple[str, str]]) -> None:
+    """Parts the nodes of each pair, and no others."""
+    rules = ["flush ruleset", "add table ip cuts"]
+    rules.append("add chain ip cuts out { type filter hook output priority 0; }")
+    for caller, callee in [*pairs, *(pair[::-1] for pair in pairs)]:
+        port = urlsplit(cluster.address(callee)).port
+        rules.append(f"add rule ip cuts out meta skgid {GROUPS[caller]} tcp dport {port} drop")
+    words = [*cluster.inside, "nft", "--file", "-"]
+    subprocess.run(words, input="\n".join([*rules, ""]), text=True, check=True)
+
+
+def roster(cluster: Cluster) -> tuple[set[str], str | None]:
+    """The members, and which of them leads the only shard."""
+    status = cluster.call(*cluster.through(cluster.address("server-0")), "cluster", "status")
+    return {it["name"] for it in status["servers"]}, status["shards"][0]["leader"]
+
+
+def split(cluster: Cluster) -> str:
+    """Leaves host-0 only server-2, which is dropped and cut from the leader. Returns the leader."""
+    leader = None
+
+    def is_dropped() -> bool:
+        nonlocal leader
+        members, leader = roster(cluster)
+        return members == KEPT and leader in KEPT
+
+    eventually(lambda: len(roster(cluster)[0]) == 3)
+    # Otherwise either of two servers that lose each other could be the one that is dropped.
+    with cluster.frozen("server-2"):
+        eventually(is_dropped)
+        lost = {leader} if TRIGGER else KEPT
+        cut(cluster, [("host-0", it) for it in KEPT] + [("server-2", it) for it in lost])
+    return leader
+
+
+@pytest.mark.heavy
+@known_issue(
+    harm="loss",
+    text="If a host reaches only a server that the cluster has dropped, and that server still"
+    " reaches some of the others, a resume without `--takeover` can end the host's lease.",
+)
+def test_a_partial_split_ends_no_lease_of_a_host_that_is_heard(scene: Scene) -> None:
+    cluster = in_own_network(scene)
+    mount = cluster.resume()
+
+    def is_taken() -> bool:
+        time.sleep(0.5)
+        flags = ["--json", "--timeout=3", *cluster.through(cluster.address(leader))]
+        return cluster.run(*flags, "resume", mount.session, "--host=host-1").kind == "ok"
+
+    # A busy machine can get another server dropped, and then the split must be made anew.
+    for _ in range(5):
+        leader = split(cluster)
+        was_taken = within(40, is_taken)
+        has_stood = roster(cluster) == (KEPT, leader)
+        cut(cluster, [])
+        if was_taken or has_stood:
+            break
+    assert was_taken or has_stood, "the servers never stayed as they were split"
+    promise(not was_taken)
