@@ -22,3 +22,20 @@ Noticing a killed host takes 1.9 s longer, which is the price of [not ending a l
 With no fault the ranges overlap, and the worst warm run is 12% slower at p50. In the first and third runs of `b83897e` the
 machine waited about 90 s for its processors, and in the others 11 to 32 s. So these runs neither show nor rule out a cost of a
 few percent. Storms, merges and imports were not timed by themselves.
+
+## With a spare for each slot
+
+`9e01e68` and `a718eff` then ran in the same way, with `--case warm`.
+
+| seconds, in the order of the runs | `9e01e68` | `a718eff` |
+|---|---|---|
+| cold: ready, p99 | 0.57, 0.43, 0.41 | 0.46, 0.52, 0.44 |
+| warm: ready, p99 | 0.39, 0.35, 0.30 | 0.41, 0.43, 0.39 |
+| warm: a child's syncs, p50 | 0.267, 0.246, 0.272 | 0.289, 0.271, 0.295 |
+| warm: the episode, p50 | 3.57, 3.11, 3.48 | 3.05, 3.90, 3.06 |
+| warm: the episode, p99 | 3.94, 3.74, 3.79 | 3.66, 4.38, 3.68 |
+| the whole run | 75, 69, 66 | 75, 99, 75 |
+| its CPU | 815, 716, 713 | 744, 788, 733 |
+
+Syncs and the whole run are about 8% slower at the median, and being ready takes about 60 ms longer. The episodes' ranges
+overlap. In the second run of `a718eff` the machine waited 78 s for its processors, and in the others 3 to 16 s.
