@@ -4,14 +4,18 @@ Its arguments are the forklog program and the scene's directory. Each line of it
 something more to remove, as JSON.
 """
 
+import fcntl
 import json
 import os
 import signal
+import struct
 import subprocess
 import sys
 import time
 from contextlib import suppress
 from pathlib import Path
+
+F_GETOWN_EX = 16
 
 
 def start_of(pid: int) -> int | None:
@@ -21,11 +25,26 @@ def start_of(pid: int) -> int | None:
     return None
 
 
-def signal_group(leader: int, started: int, number: int) -> None:
-    # A group can outlive its leader, and its id is not given out again meanwhile.
-    if start_of(leader) in (started, None):
-        with suppress(ProcessLookupError):
-            os.killpg(leader, number)
+class Group:
+    """A process group, which can outlive its leader. Once it is empty, another can get its id.
+
+    A file's owner is the group itself and not its id, so the kernel says which of the two it is.
+    """
+
+    def __init__(self, leader: int, started: int) -> None:
+        self._leader, self._owned = leader, open(__file__, "rb")  # noqa: SIM115
+        if start_of(leader) in (started, None):
+            with suppress(ProcessLookupError):
+                fcntl.fcntl(self._owned, fcntl.F_SETOWN, -leader)
+
+    def has_members(self) -> bool:
+        _, owner = struct.unpack("ii", fcntl.fcntl(self._owned, F_GETOWN_EX, bytes(8)))
+        return owner != 0
+
+    def signal(self, number: int) -> None:
+        if self.has_members():
+            with suppress(ProcessLookupError):
+                os.killpg(self._leader, number)
 
 
 def stop_cluster(binary: str, directory: Path, inside: list[str]) -> None:
@@ -63,19 +82,25 @@ def remove(directory: Path) -> bool:
 
 
 def main(binary: str, directory: Path) -> int:
-    notes = [json.loads(line) for line in sys.stdin]
+    notes: list[list] = []
+    groups: dict[str, list[Group]] = {"group": [], "service": []}
+    for kind, *note in map(json.loads, sys.stdin):
+        if kind in groups:
+            groups[kind] = [*filter(Group.has_members, groups[kind]), Group(*note)]
+        else:
+            notes.append([kind, *note])
 
     def noted(kind: str) -> list[list]:
         return [note[1:] for note in notes if note[0] == kind]
 
-    for leader, started in noted("group") + noted("service"):
-        signal_group(leader, started, signal.SIGCONT)
-    for leader, started in noted("group"):
-        signal_group(leader, started, signal.SIGKILL)
+    for group in groups["group"] + groups["service"]:
+        group.signal(signal.SIGCONT)
+    for group in groups["group"]:
+        group.signal(signal.SIGKILL)
     for cluster, inside in reversed(noted("cluster")):
         stop_cluster(binary, Path(cluster), inside)
-    for leader, started in noted("service"):
-        signal_group(leader, started, signal.SIGKILL)
+    for group in groups["service"]:
+        group.signal(signal.SIGKILL)
     deadline = time.monotonic() + 120
     while not all([*(empty_cgroup(Path(it)) for (it,) in noted("cgroup")), remove(directory)]):
         if time.monotonic() > deadline:
