@@ -26,8 +26,8 @@ impl Home {
     }
 
     /// A move keeps the inode, and a restart of the machine keeps the path. A copy keeps neither.
-    fn is(&self, other: &Self) -> bool {
-        self.path == other.path || (self.device, self.inode) == (other.device, other.inode)
+    fn has_inode_of(&self, other: &Self) -> bool {
+        (self.device, self.inode) == (other.device, other.inode)
     }
 }
 
@@ -40,7 +40,17 @@ impl LocalCluster {
             let dir = self.layout.mounts.parent().filter(|dir| dir.join(LAYOUT).exists())?;
             Home::of(dir).ok()
         };
-        self.is_copy = self.layout.home.clone().or_else(by_mounts).is_some_and(|it| !it.is(&here));
+        let Some(home) = self.layout.home.clone().or_else(by_mounts) else { return Ok(self) };
+        if home.path == here.path {
+            return Ok(self);
+        }
+        // Another cluster, or a backup of this one, may have taken its old place. So a directory that
+        // was moved keeps nothing outside itself, but for what its own nodes still use.
+        let is_running = self.layout.nodes().into_iter().any(|node| self.process(node).is_some());
+        self.is_copy = !(home.has_inode_of(&here) && is_running);
+        if self.layout.mounts.ends_with(files::MOUNTS) {
+            self.layout.mounts = self.dir().join(files::MOUNTS);
+        }
         if self.is_copy {
             self.layout.relocate(files::mount_root(self.dir()));
         }

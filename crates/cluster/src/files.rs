@@ -103,6 +103,8 @@ impl Drop for Lock {
     }
 }
 
+pub const MOUNTS: &str = "mounts";
+
 /// Where the mounts of the cluster in `dir` go. Root's mounts are for sandboxes that run as other
 /// users, who cannot pass through root's home or a `mktemp -d`. An ordinary user's stay out of the
 /// home, since that user's sandbox cannot put one layer on a directory with a mount below it.
@@ -113,7 +115,7 @@ pub fn mount_root(dir: &Path) -> PathBuf {
     let shared = match is_writable("/run") {
         true if !dir.ancestors().all(is_open) => Path::new("/run"),
         false if is_in_home && is_writable("/var/tmp") => Path::new("/var/tmp"),
-        _ => return dir.join("mounts"),
+        _ => return dir.join(MOUNTS),
     };
     shared.join(format!("forklog-{:012x}", rand::random::<u64>() >> 16))
 }

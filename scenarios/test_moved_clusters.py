@@ -1,0 +1,38 @@
+"""A local cluster's directory is renamed, and another cluster takes its place."""
+
+from pathlib import Path
+
+import pytest
+
+from harness import TRIGGER, Scene, promise, sh
+
+
+@pytest.mark.parametrize("successor", ["new", "backup"])
+@pytest.mark.parametrize("parent_mode", [0o755, 0o700], ids=["mounts inside", "mounts in /run"])
+def test_a_renamed_cluster_ends_no_mount_of_its_successor(
+    scene: Scene, successor: str, parent_mode: int
+) -> None:
+    scene.directory.chmod(parent_mode)
+    cluster, aside = scene.up(), scene.cluster("aside")
+    session = cluster.create()
+    cluster.call("cluster", "down")
+    sh("cp -a cluster backup; mv cluster aside", Path())
+    if successor == "backup":
+        Path("backup").rename("cluster")
+    cluster.call("cluster", "up", "--servers=1", "--hosts=1")
+    mount = cluster.resume()
+    (mount.path / "file").write_text("unsaved")
+    if TRIGGER:
+        aside.call("cluster", "down")
+    promise(cluster.run("pause", mount.lease).code == 0)
+    promise(cluster.cli("cat", mount.session, "file") == "unsaved")
+    promise(aside.run("cluster", "up").code == 0)
+    promise((aside.resume(session).path / "file").read_text() == "first\n")
+
+
+def test_a_cluster_that_is_renamed_as_it_runs_can_be_stopped(scene: Scene) -> None:
+    cluster, aside = scene.up(), scene.cluster("aside")
+    url = cluster.url
+    cluster.directory.rename(aside.directory)
+    aside.call("cluster", "down")
+    promise(aside.run(*aside.through(url), "--timeout=1", "list").code == 5)
