@@ -1,16 +1,12 @@
-"""Deletes whose bodies are damaged on their way to the store."""
+"""Deletes that are damaged on their way to the store."""
 
+import itertools
 import os
 
 from buckets import Bucket
-from harness import TRIGGER, Reply, Request, Scene, known_issue, promise
+from harness import TRIGGER, Reply, Request, Scene, eventually, promise
 
 
-@known_issue(
-    harm="loss",
-    text="MinIO and SeaweedFS check no bulk delete against its checksum. So one that is damaged"
-    " outside TLS, as in a proxy, can name a pack that is in use, and removes it.",
-)
 def test_a_damaged_delete_removes_no_live_pack(scene: Scene) -> None:
     bucket = Bucket(scene)
     proxy = scene.proxy(bucket.store.url)
@@ -25,14 +21,47 @@ def test_a_damaged_delete_removes_no_live_pack(scene: Scene) -> None:
     kept, deleted = cluster.call("fork", cluster.create(), "-n2")["children"]
     live, dead = min(saved_packs(kept)), min(saved_packs(deleted))
 
+    damaged = []
+
     def take_a_damaged_name(request: Request) -> Reply | None:
-        """It plays a store that checks no such body, on a link that damages one name in it."""
-        if TRIGGER and request.method == "POST" and dead.encode() in request.body:
-            bucket.delete(live)
+        """It plays a store that checks a path and no body, on a link that damages one name."""
+        if request.method == "POST" and dead.encode() in request.body:
+            damaged.append(request)
+            if TRIGGER:
+                bucket.delete(live)
+        elif request.method == "DELETE" and request.path.endswith(dead) and not damaged:
+            damaged.append(request)
+            if TRIGGER:
+                request.path = request.path.replace(dead, live)
         return None
 
     proxy.rule = take_a_damaged_name
     cluster.call("delete", deleted)
-    cluster.call("gc")
-    assert dead not in bucket.keys("c/packs/")
+    eventually(lambda: cluster.run("gc").code == 0)
+    assert damaged and dead not in bucket.keys("c/packs/")
     promise(live in bucket.keys("c/packs/"))
+
+
+def test_a_store_that_limits_requests_lets_a_large_collection_end(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    proxy = scene.proxy(bucket.store.url)
+    cluster = scene.up(f"--store={proxy.url}/forklog/c", env=bucket.store.keys)
+    mount, deletes = cluster.resume(), itertools.count()
+    before = set(bucket.keys("c/packs/"))
+    (mount.path / "file").write_bytes(os.urandom(2 << 20))
+    cluster.call("pause", mount.lease)
+    stem = min(set(bucket.keys("c/packs/")) - before).rpartition("-")[0]
+    # These stand for packs of the same upload that no save came to name.
+    strays = {f"{stem}-{index:x}" for index in range(100, 400)}
+    for key in strays:
+        bucket.put(key, b"unused")
+
+    def refuse_every_other(request: Request) -> Reply | None:
+        if TRIGGER and request.method == "DELETE" and next(deletes) % 2:
+            return Reply(503, b"<Error><Code>SlowDown</Code></Error>")
+        return None
+
+    proxy.rule = refuse_every_other
+    cluster.call("delete", mount.session)
+    done = cluster.run("gc")
+    promise(done.code == 0 and not strays & set(bucket.keys("c/packs/")), done)

@@ -2,22 +2,22 @@
 
 import hashlib
 import os
-import re
 
 from harness import TRIGGER, Reply, Request, Scene, eventually, promise, within
 from harness.loads import is_alive
 
 
-def test_a_bulk_deletes_error_may_name_no_key(scene: Scene) -> None:
+def test_a_deletes_error_may_name_no_key(scene: Scene) -> None:
     cluster, proxy = scene.up_behind_proxy()
     mount, keys = cluster.resume(), []
     (mount.path / "data").write_bytes(os.urandom(1 << 20))
     cluster.call("pause", mount.lease)
 
     def fail_once(request: Request) -> Reply | None:
-        if request.method != "POST" or keys:
+        is_of_pack = b"/packs/" in request.path.encode() + request.body
+        if request.method not in ("POST", "DELETE") or not is_of_pack or keys:
             return None
-        keys.append(b"" if TRIGGER else re.findall(rb"<Key>(.*?)</Key>", request.body)[0])
+        keys.append(b"" if TRIGGER else request.path.encode())
         error = b"<Key>%s</Key><Code>InternalError</Code><Message>again</Message>" % keys[0]
         return Reply(200, b"<DeleteResult><Error>%s</Error></DeleteResult>" % error)
 

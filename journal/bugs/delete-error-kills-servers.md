@@ -9,13 +9,12 @@ The S3 library looks for each error's key among those that it sent, and unwraps 
 
 ## Fix
 
-The HTTP client under the library turns a reply that lists any error into a refusal, so the library never reads
-one. One failed key already failed the whole delete.
+At first the HTTP client under the library turned a reply that listed any error into a refusal. That went when
+[bulk deletes did](damaged-delete-removes-live-pack.md): the reply to a single delete lists no keys.
 
 ## Test
 
-`a_delete_fails_for_an_error_that_names_no_key_of_its_own` in `crates/store/tests/replies.rs`, and the first
-test of `scenarios/test_odd_store_replies.py`.
+The first test of `scenarios/test_odd_store_replies.py`, which gives that reply to either kind of delete.
 
 ## Cost
 

@@ -19,7 +19,7 @@ use crate::marks::{Live, Marks};
 
 /// Rides out a burst of errors.
 const STORE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The most that S3 takes in one request, at two keys a pack.
+/// Bounds what has to be repeated if a delete fails part way.
 const PACKS_PER_DELETE: usize = 500;
 const ROWS_AT_ONCE: usize = 64;
 const THINS_AT_ONCE: usize = 4;

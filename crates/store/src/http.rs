@@ -128,7 +128,6 @@ impl HttpService for Http {
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
         let is_trial =
             request.method() == reqwest::Method::PUT && request.uri().path().contains(TRIAL_PREFIX);
-        let is_delete = request.uri().query().is_some_and(|query| query.starts_with("delete"));
         let is_stale = |kind| matches!(kind, HttpErrorKind::Request | HttpErrorKind::Interrupted);
         if is_trial && request.uri().path().ends_with(DAMAGE_TRIAL_SUFFIX) {
             let damaged = request.clone().map(|body| vec![0; body.content_length()].into());
@@ -153,7 +152,6 @@ impl HttpService for Http {
         }
         match response.status().is_success() {
             true if is_listing => whole_page(response).await,
-            true if is_delete => whole_delete(response).await,
             true => Ok(response),
             false => Err(refusal_in(response).await),
         }
@@ -175,20 +173,6 @@ async fn refusal_in(response: HttpResponse) -> HttpError {
 fn has_expiry_date(response: &HttpResponse) -> bool {
     let expiration = response.headers().get("x-amz-expiration").and_then(|it| it.to_str().ok());
     expiration.is_some_and(|it| it.contains("expiry-date"))
-}
-
-/// Refuses a bulk delete that lists any error. The S3 library panics at one whose key it did not send.
-async fn whole_delete(response: HttpResponse) -> Result<HttpResponse, HttpError> {
-    let (head, body) = response.into_parts();
-    let body = body.bytes().await?;
-    let text = String::from_utf8_lossy(&body);
-    let mut names =
-        text.split('<').filter_map(|tag| tag.split(['>', '/']).next()?.split_whitespace().next());
-    if names.any(|name| name.rsplit(':').next() == Some("Error")) {
-        let (status, code) = (head.status.as_u16(), element(&text, "Code").to_owned());
-        return Err(HttpError::new(HttpErrorKind::Unknown, Refusal { status, code }));
-    }
-    Ok(HttpResponse::from_parts(head, body.into()))
 }
 
 /// Refuses what is no page of a listing, or says that more follow and not how to get them.

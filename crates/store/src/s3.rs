@@ -1,4 +1,4 @@
-//! [`Store`] over the S3 API: one attempt per call, and no failure mistaken for an answer.
+//! [`Store`] over the S3 API: one attempt per read or write, and no failure mistaken for an answer.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
@@ -9,13 +9,16 @@ use async_trait::async_trait;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use forklog_core::flow::Progress;
+use forklog_core::retry::retry_slow;
 use forklog_core::{Condition, Error, Listed, Object, PutOutcome, Result, Store, Version};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion};
+use object_store::{
+    ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
+};
 use parking_lot::Mutex;
 
 use crate::http::{Http, KEEPS_DAMAGE, Refusal, WOULD_EXPIRE, causes};
@@ -35,9 +38,10 @@ const BUFFERED_BYTES_MAX: usize = 4 << 20;
 const SLOWEST_BYTES_PER_SECOND: f64 = 50e3;
 /// The most packs that flow control has in flight at once.
 const UPLOADS_SHARING_MAX: usize = 64;
-/// The most that S3 deletes in one request.
-const DELETE_BATCH: usize = 1000;
-const DELETE_TIME_PER_KEY: Duration = Duration::from_millis(16);
+/// About a thousand a second at S3's latency, which leaves most of a prefix's allowance to writes.
+const DELETES_AT_ONCE: usize = 32;
+/// How long the delete of one key is repeated before its whole batch fails.
+const DELETE_PATIENCE: Duration = Duration::from_secs(10);
 const DENIAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct S3Store {
@@ -65,7 +69,10 @@ impl S3Store {
             // A retried create would find its own first copy, and report that it had lost.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             // The signature then covers the body's SHA-256, so the store refuses a damaged body.
-            .with_unsigned_payload(false);
+            .with_unsigned_payload(false)
+            // A bulk delete has its keys in a body that MinIO and SeaweedFS do not check, so damage
+            // could name a live object. A single one has its key in the signed path.
+            .with_disable_bulk_delete(true);
         let client = build(builder.clone())?;
         let builder = builder.with_credentials(client.credentials().clone());
         tracing::info!(%bucket, prefix = location.prefix, "using the store");
@@ -124,6 +131,16 @@ impl S3Store {
             return Err(Error::unavailable(format!("the store sent only part of {key}")));
         }
         Ok(Some(Object { bytes, version }))
+    }
+
+    async fn delete_one(&self, key: &str) -> Result<()> {
+        if let Err(error) = bounded(TIMEOUT, self.client.delete(&self.path(key)?)).await?
+            && Refusal::behind(&error).is_none_or(|no| no.code != "NoSuchKey")
+        {
+            return Err(self.explain("delete", key, &error));
+        }
+        Progress::report();
+        Ok(())
     }
 
     /// Lists page after page, to the end or until it has enough.
@@ -279,14 +296,10 @@ impl Store for S3Store {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {
-        for batch in keys.chunks(DELETE_BATCH) {
-            let paths = batch.iter().map(|key| self.path(key)).collect::<Result<Vec<_>>>()?;
-            let deleted = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
-            let limit = TIMEOUT + DELETE_TIME_PER_KEY * batch.len() as u32;
-            let outcome = bounded(limit, deleted.try_collect::<Vec<_>>());
-            outcome.await?.map_err(|error| self.explain("delete", &batch[0], &error))?;
-        }
-        Ok(())
+        // A caller repeats the whole batch, which a store that limits requests would never pass.
+        let delete = |key| retry_slow(DELETE_PATIENCE, move || self.delete_one(key));
+        let deletes = stream::iter(keys).map(String::as_str).map(Ok);
+        deletes.try_for_each_concurrent(DELETES_AT_ONCE, delete).boxed().await
     }
 }
 

@@ -46,21 +46,19 @@ async fn a_listing_goes_past_an_empty_page_and_ends_at_an_empty_token() {
 
 #[tokio::test]
 async fn a_delete_that_fails_for_one_key_fails() {
-    let failed = "<Error><Key>b</Key><Code>InternalError</Code><Message>sorry</Message></Error>";
-    let partly = format!("<DeleteResult><Deleted><Key>a</Key></Deleted>{failed}</DeleteResult>");
-    let error = scripted(vec![(200, partly)]).delete(&["a".into(), "b".into()]).await.unwrap_err();
-    assert_eq!(error.kind, ErrorKind::Unavailable);
-    assert!(error.message.contains("InternalError"), "{error}");
+    let failed = "<Error><Code>AccessDenied</Code><Message>sorry</Message></Error>";
+    let store = scripted(vec![(204, String::new()), (403, failed.into())]);
+    let error = store.delete(&["a".into(), "b".into()]).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Denied);
+    assert!(error.message.contains("AccessDenied"), "{error}");
 }
 
 #[tokio::test]
-async fn a_delete_fails_for_an_error_that_names_no_key_of_its_own() {
-    for (tag, key) in [("Error", ""), ("Error", "other"), ("s3:Error", "other")] {
-        let details = format!("<Key>{key}</Key><Code>InternalError</Code><Message>sorry</Message>");
-        let reply = format!("<DeleteResult><{tag}>{details}</{tag}></DeleteResult>");
-        let error = scripted(vec![(200, reply)]).delete(&["a".into()]).await.unwrap_err();
-        assert_eq!(error.kind, ErrorKind::Unavailable);
-    }
+async fn a_delete_repeats_only_the_keys_that_failed() {
+    let error = |status, code| (status, format!("<Error><Code>{code}</Code></Error>"));
+    let done = (204, String::new());
+    let replies = vec![done.clone(), error(503, "SlowDown"), error(404, "NoSuchKey"), done];
+    scripted(replies).delete(&["a".into(), "b".into(), "c".into()]).await.unwrap();
 }
 
 #[tokio::test]
