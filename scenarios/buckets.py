@@ -16,9 +16,9 @@ from harness import BINARY, Cluster, Scene, Store
 class Bucket:
     """The bucket `forklog` of a stand-in store."""
 
-    def __init__(self, scene: Scene) -> None:
+    def __init__(self, scene: Scene, name: str = "store") -> None:
         self.scene = scene
-        self.store: Store = scene.store()
+        self.store: Store = scene.store(name)
 
     def url(self, prefix: str) -> str:
         return f"{self.store.url}/forklog/{prefix}"
@@ -83,8 +83,11 @@ class Node:
     url: str
 
     @classmethod
-    def server(cls, cluster: Cluster, name: str, store: str, url: str | None = None) -> "Node":
-        return cls._start(cluster, "server", name, url or _beside(cluster, 0), f"--store={store}")
+    def server(
+        cls, cluster: Cluster, name: str, store: str, url: str | None = None, log: str | None = None
+    ) -> "Node":
+        flags = [f"--store={store}", *([f"--log-store={log}"] if log else [])]
+        return cls._start(cluster, "server", name, url or _beside(cluster, 0), *flags)
 
     @classmethod
     def host(cls, cluster: Cluster, name: str, *flags: str, program: object = BINARY) -> "Node":

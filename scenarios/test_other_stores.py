@@ -23,6 +23,7 @@ from harness import (
     Request,
     Scene,
     eventually,
+    known_issue,
     promise,
     sh,
     within,
@@ -145,13 +146,25 @@ class OlderServer(socketserver.BaseRequestHandler):
             self.request.sendall(connection.data_to_send())
 
 
-@pytest.mark.parametrize("change", ["none", "typo", "copy", "link"])
+LOOKS_OLDER = known_issue(
+    harm="loss",
+    text="A host of 9e01e68 that is upgraded before any server takes a wrong prefix if the edited "
+    "file looks older than the host's start, as when its whole directory is swapped.",
+)
+
+
+@pytest.mark.parametrize(
+    "change", ["none", "typo", "copy", "link", pytest.param("directory", marks=LOOKS_OLDER)]
+)
 def test_an_upgrade_before_the_servers_keeps_its_store(scene: Scene, change: str) -> None:
     bucket, program, config = Bucket(scene), Path("forklog").absolute(), Path("host.toml")
     cluster, log = bucket.up("prod"), Path("extra.log")
     for prefix in ["prod", "prdo"]:
         Path(f"{prefix}.toml").write_text(f'[host]\nstore = "{bucket.url(prefix)}"\n')
     config.symlink_to("prod.toml")
+    if change == "directory":
+        sh("mkdir used next; cp prod.toml used/host.toml; cp prdo.toml next/host.toml", Path())
+        config = Path("used/host.toml")
     shutil.copy(BINARY, program)
     host = Node.host(cluster, "extra", f"--config={config.absolute()}", program=program)
     eventually(host.is_ready)
@@ -167,7 +180,9 @@ def test_an_upgrade_before_the_servers_keeps_its_store(scene: Scene, change: str
     program.chmod(0o755)
     if change == "copy":
         bucket.copy("prod", "prdo")
-    if change != "none":
+    if change == "directory":
+        sh("mv used last; mv next used" if TRIGGER else "cp next/host.toml used", Path())
+    elif change != "none":
         sh(
             "ln -sf prdo.toml host.toml" if change == "link" else "cp -p prdo.toml prod.toml",
             Path(),

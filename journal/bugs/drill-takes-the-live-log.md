@@ -15,3 +15,5 @@
 **Test.** `a_backup_with_the_originals_name_cannot_take_its_log` in `crates/server/tests/damage.rs`.
 
 **Cost.** With `--log-store`, four more requests at each start, and one empty object that stays.
+
+**What is left** has an expected failure, `test_a_drill_leaves_the_live_log_alone` in `scenarios/test_unseen_mistakes.py`, with two stand-ins. After the drill, the original does not start.

@@ -13,3 +13,5 @@
 **Test.** `test_a_bucket_that_expires_objects_is_refused` in `scenarios/test_other_stores.py`, with a proxy that adds the header. No real store with such a rule was tried.
 
 **Cost.** A cluster whose bucket has such a rule no longer starts until the rule is kept off its prefix.
+
+**What is left** has two expected failures in `scenarios/test_unseen_mistakes.py`. In `test_a_store_that_went_back_whole_serves_no_old_file`, a stopped cluster gets an earlier copy of its prefix, and serves the earlier file. In `test_no_save_is_confirmed_that_the_store_will_expire`, a proxy announces a date for a pack, and its save is confirmed. Refusing such a write was not tried: it would stop a running cluster for a rule of any length, and save nothing that was already stored.

@@ -15,3 +15,5 @@ The review of this fix found that `commit` could still take a pull's key, and so
 **Test.** `test_no_import_has_a_say_in_what_a_pull_gives` in `python/tests/test_pull.py`, and `a_pull_finds_only_bases_that_were_pulled` in `crates/server/tests/sessions/bases.rs`.
 
 **Cost.** A pull shares nothing with imported images, nor with those that earlier releases pulled, so it stores such a layer once more.
+
+**What is left** has three expected failures in `scenarios/test_trusting_tokens.py`, whose controls give each token a namespace of its own. The first forged list was sent there: a tree of one node, which says that a layer holds other bytes, and a later `import --oci` of the true image had those. A second token that sends the key of an import which is still arriving finishes first, and the first caller is given its base. No fix was tried for the three.

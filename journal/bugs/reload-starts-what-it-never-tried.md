@@ -13,3 +13,5 @@
 **Test.** `test_a_reload_starts_nothing_that_it_has_not_tried` in `scenarios/test_reloads.py`.
 
 **Cost.** None.
+
+**What is left** has an expected failure, `test_an_edit_just_before_a_reloads_start_ends_no_mount` in `scenarios/test_late_edits.py`. A script in the place of the program makes the edit. No fix was tried for it.

@@ -22,3 +22,5 @@
 **Tests.** `test_an_upgrade_before_the_servers_keeps_its_store` and `test_a_reload_with_no_server_keeps_its_store` in `scenarios/test_other_stores.py`.
 
 **Cost.** A reload that changes the store's settings is refused while no server answers. A host of 9e01e68 whose configuration file has changed in any way since its start or last reload can be upgraded only after one of its servers.
+
+**What is left** has an expected failure: the case `directory` of the first test, which swaps two directories. Counting the times of the directories in the path was not tried, since any new file in `/etc` moves one.

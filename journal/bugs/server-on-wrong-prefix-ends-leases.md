@@ -15,3 +15,5 @@
 **Test.** `test_a_server_on_the_wrong_prefix_ends_no_lease_and_misleads_no_client` in `scenarios/test_other_stores.py`.
 
 **Cost.** One small call every 2 s from each host to each seed that is no member, such as a load balancer's address.
+
+**What is left** has an expected failure, `test_a_server_on_a_wrong_prefix_denies_no_session` in `scenarios/test_unseen_mistakes.py`, in which no host names the server.

@@ -11,3 +11,5 @@
 **Test.** `test_slow_pulls_hold_up_none_from_another_registry` in `scenarios/test_shared_turns.py`.
 
 **Cost.** Each allowed registry can keep 96 MiB of the work budget. Pulls from one registry still wait for each other, three at a time.
+
+**What is left** has an expected failure, `test_slow_pulls_hold_up_none_from_their_registry` in `scenarios/test_slow_pulls.py`. No fix was tried for it.

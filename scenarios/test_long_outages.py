@@ -1,0 +1,34 @@
+"""An outage only delays a command."""
+
+import threading
+
+from harness import TRIGGER, Request, Result, Scene, eventually, known_issue, promise, within
+
+
+@known_issue(
+    harm="other",
+    text="An outage that outlasts `--timeout` takes the exit code from a command with a time limit,"
+    " as do [other failures](docs/outcomes.md) that end no lease.",
+)
+def test_a_long_outage_takes_no_exit_code_away(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy()
+    mount, is_held, is_over = cluster.resume(), threading.Event(), threading.Event()
+
+    def hold_packs(request: Request) -> None:
+        if request.method == "PUT" and "/packs/" in request.path:
+            is_held.set()
+            is_over.wait()
+
+    proxy.rule = hold_packs
+    flags = ["--json", f"--timeout={5 if TRIGGER else 120}", "--time-limit=300"]
+    script = "head -c 1M /dev/urandom > result; sync result; exit 7"
+    try:
+        caller = cluster.start("enter", mount.path, *flags, "--", "sh", "-c", script)
+        eventually(is_held.is_set)
+        within(60 if TRIGGER else 10, lambda: caller.poll() is not None)
+    finally:
+        is_over.set()
+    done = Result.of(caller)
+    assert done.kind in ("ok", "interrupted"), done
+    cluster.call("sync", mount.lease)
+    promise(done.code == 7, done)

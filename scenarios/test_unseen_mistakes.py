@@ -1,0 +1,112 @@
+"""Mistakes with the store that a node has yet to notice."""
+
+import shutil
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from buckets import Bucket, Node
+from harness import TRIGGER, Reply, Request, Scene, eventually, known_issue, promise, sh
+
+
+@known_issue(
+    harm="wrong answer",
+    text="A server on a wrong prefix answers for an empty cluster until a host calls it.",
+)
+def test_a_server_on_a_wrong_prefix_denies_no_session(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("prod")
+    session = cluster.create()
+    # No host has its address among its `--servers`.
+    server = Node.server(cluster, "added", bucket.url("prdo" if TRIGGER else "prod"))
+    eventually(lambda: server.process.poll() is not None or server.is_ready())
+    shown = cluster.run(*cluster.through(server.url), "--json", "--timeout=10", "show", session)
+    promise(shown.kind != "not_found", shown)
+
+
+@known_issue(
+    harm="loss",
+    text="A restore is not detected if the whole store goes back to one instant, so older files "
+    "are served with no error.",
+)
+def test_a_store_that_went_back_whole_serves_no_old_file(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c")
+    session = cluster.create()
+    cluster.call("cluster", "down")
+    bucket.copy("c", "snapshot")
+    cluster.call("cluster", "up")
+    sh("echo newer > file; sync file", cluster.resume(session).path)
+    cluster.call("cluster", "down")
+    if TRIGGER:
+        for key in bucket.keys("c/"):
+            bucket.delete(key)
+        bucket.copy("snapshot", "c")
+    is_refused = "gone back in time" in cluster.run("cluster", "up").err
+    promise(is_refused or cluster.cli("cat", session, "file") == "newer")
+
+
+@known_issue(
+    harm="loss",
+    text="An expiry rule is not detected if it is added later or covers only part of the prefix, "
+    "so saves are confirmed that the store will delete.",
+)
+@pytest.mark.parametrize("rule", ["late", "partial"])
+def test_no_save_is_confirmed_that_the_store_will_expire(scene: Scene, rule: str) -> None:
+    bucket, doomed = Bucket(scene), set()
+    proxy, cluster = scene.proxy(bucket.store.url), scene.cluster()
+    covered = "c/packs/" if rule == "partial" else "c/"
+
+    def announce(request: Request) -> Reply | None:
+        key = request.path.removeprefix("/forklog/")
+        if not (TRIGGER and key.startswith(covered)):
+            return None
+        reply = request.forward()
+        if request.method == "PUT":
+            doomed.add(key)
+        date = 'expiry-date="Fri, 1 Jan 2100 00:00:00 GMT", rule-id="old"'
+        return replace(reply, headers=reply.headers | {"x-amz-expiration": date})
+
+    def is_confirmed() -> bool:
+        if rule == "partial":
+            proxy.rule = announce
+        flags = ["--servers=1", "--hosts=1", "--shards=1", f"--store={proxy.url}/forklog/c"]
+        if "lifecycle rule" in cluster.run("cluster", "up", *flags).err:
+            return False
+        mount = cluster.resume()
+        proxy.rule = announce
+        doomed.clear()
+        sh("head -c 1M /dev/urandom > result", mount.path)
+        return cluster.run("sync", mount.lease, "--timeout=30").code == 0
+
+    cluster.environment |= bucket.store.keys
+    promise(not (is_confirmed() and any("/packs/" in key for key in list(doomed))))
+
+
+@known_issue(
+    harm="loss",
+    text="A drill on a copy with the original's name can take the live `--log-store` if no server "
+    "has started since the copy.",
+)
+def test_a_drill_leaves_the_live_log_alone(scene: Scene) -> None:
+    bucket = Bucket(scene)
+    cluster = bucket.up("c", f"--server-arg=--log-store={bucket.url('log')}")
+    session = cluster.create()
+    cluster.call("cluster", "down")
+    # A server has one set of keys for both of its buckets.
+    shutil.copy(bucket.store.keys_file, "other.keys")
+    other = Bucket(scene, "other")
+    for key in bucket.keys("c/"):
+        other.put(key, bucket.get(key))
+    if not TRIGGER:
+        cluster.call("cluster", "up")
+        cluster.call("cluster", "down")
+    drill = Node.server(cluster, "drill", other.url("c"), log=bucket.url("log"))
+    eventually(lambda: drill.process.poll() is not None or drill.is_ready())
+    assert drill.is_ready() or "another copy" in Path("drill.log").read_text()
+    if drill.is_ready():
+        cluster.run(*cluster.through(drill.url), "delete", session)
+    drill.stop()
+    up = cluster.run("cluster", "up")
+    promise(up.code == 0 and cluster.run("show", session).code == 0, up)
