@@ -2,7 +2,7 @@
 //!
 //! A store cannot be refused, but the read that brings its page can. So a workspace that stores have
 //! overdrawn gives no hole to a file that can be mapped for them, and the program gets `SIGBUS` as it
-//! would on a full disk.
+//! would on a full disk. If stores go on, to pages that other readers bring, those get none either.
 //!
 //! Linux 6.1 and 6.12 take the pages of a write that failed for unread, even dirty ones. Our answer
 //! to a read of such a page would overwrite its stores, and an error leaves it as it is.
@@ -30,9 +30,8 @@ impl Connection {
     pub async fn read(&self, header: InHeader, mut args: Args<'_>, files: &Workspace) -> Answer {
         let (ino, request) = (ino_of(header.node), args.take::<TransferIn>()?);
         let read = async {
-            if may_be_mapped(request.open_flags) {
-                files.check_room_for_stores(ino, request.range()).await?;
-            }
+            let may_store = may_be_mapped(request.open_flags);
+            files.check_room_for_stores(ino, request.range(), may_store).await?;
             let is_open =
                 self.open_files.lock().as_ref().is_some_and(|it| it.contains(header.node));
             if is_open && self.stale.contains(ino) {

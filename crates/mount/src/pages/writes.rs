@@ -48,11 +48,12 @@ impl Connection {
             }
             WriteKind::WriteBack => {
                 self.write_order.wait_for_earlier(header, range.clone()).await;
-                let was_overdrawn = files.is_overdrawn();
+                let overdraft = || (files.is_overdrawn(), files.is_far_overdrawn());
+                let before = overdraft();
                 files.write_back(ino, range.start, data).await?;
                 if files.is_overdrawn() {
                     // A program needs no read to store to the holes that are cached already.
-                    if !was_overdrawn {
+                    if overdraft() > before {
                         Box::pin(self.mark_sparse_files(files)).await;
                     }
                     self.stale.mark(ino);

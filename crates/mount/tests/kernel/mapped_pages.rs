@@ -272,3 +272,31 @@ fn stores_past_the_overdraft_are_kept_and_later_ones_fail_until_there_is_room() 
     session.save();
     assert_eq!(session.saved_file("other").unwrap()[PAGE], 3);
 }
+
+#[test]
+fn no_way_of_caching_holes_lets_stores_end_the_lease() {
+    const STEP: usize = 16 * PAGE;
+    for has_a_byte_in_each_page in [false, true] {
+        let mut rig = Rig::new(&[]);
+        (rig.limits.quota_bytes, rig.limits.late_store_bytes) = (STEP as u64, 16 * STEP as u64);
+        let session = rig.mount_base();
+        let path = session.path.join("file");
+        Program::run(|| {
+            let file = open(&path, libc::O_CREAT);
+            file.set_len(32 * STEP as u64).unwrap();
+            for at in (0..32 * STEP).step_by(PAGE).filter(|_| has_a_byte_in_each_page) {
+                file.write_all_at(&[1], at as u64).unwrap();
+            }
+        });
+        let mapping = Mapping::new(&path);
+        let stores = |step: &usize| {
+            Program::run(|| _ = File::open(&path).unwrap().read_at(&mut [0; STEP], *step as u64));
+            let stored = mapping.try_store(*step, &[2; STEP]);
+            session.save();
+            stored.is_ok()
+        };
+        let stored = (0..32 * STEP).step_by(STEP).take_while(stores).count() * STEP;
+        assert!((4 * STEP..16 * STEP).contains(&stored), "{stored}");
+        assert!(session.saved_file("file").unwrap()[..stored].iter().all(|byte| *byte == 2));
+    }
+}

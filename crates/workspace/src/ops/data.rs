@@ -70,18 +70,36 @@ impl Workspace {
         })
     }
 
-    /// Fails if it is [overdrawn](Self::is_overdrawn) and a block of `range` has no data at all.
-    pub async fn check_room_for_stores(&self, ino: u64, range: Range<u64>) -> FsResult<()> {
-        if !self.is_overdrawn() {
-            return Ok(());
-        }
+    /// Whether they have gone on nevertheless, as they can to pages that some other reader brought in.
+    pub fn is_far_overdrawn(&self) -> bool {
+        self.leased().is_ok_and(|saver| {
+            // Most of the room for late stores stays for those that are made already.
+            let end = saver.stored_bytes_max - saver.resources.limits.late_store_bytes / 4 * 3;
+            self.shared.view().growth.bytes > end as i64
+        })
+    }
+
+    /// Fails for pages that must not be cached. While it is [overdrawn](Self::is_overdrawn), a reader
+    /// that `may_store` gets no block without data. While it is [far so](Self::is_far_overdrawn),
+    /// nobody gets one that a store would add to.
+    pub async fn check_room_for_stores(
+        &self,
+        ino: u64,
+        range: Range<u64>,
+        may_store: bool,
+    ) -> FsResult<()> {
+        let data_min = match self.is_far_overdrawn() {
+            true => BLOCK_BYTES,
+            false if may_store && self.is_overdrawn() => 1,
+            false => return Ok(()),
+        };
         let (ino, Range { start, end }) = (Ino(ino), range);
         self.query(|view| async move {
             let files = view.files_of(ino);
             let inode = files.inode(ino).await?;
             for block in (start..end.min(inode.size)).step_by(BLOCK_BYTES as usize) {
                 let data = files.allocated(ino, &inode, block..block + BLOCK_BYTES).await?;
-                ensure(data > 0, Errno::DQUOT)?;
+                ensure(data >= data_min.min(inode.size - block), Errno::DQUOT)?;
             }
             Ok(())
         })
