@@ -4,7 +4,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness import BINARY, TRIGGER, Scene, eventually, known_issue, promise, within
+from harness import BINARY, TRIGGER, Cluster, Scene, eventually, known_issue, promise, within
 
 # Python would repeat an interrupted call, so this makes it through libc.
 PROGRAM = """import ctypes, os, signal, sys
@@ -18,13 +18,8 @@ libc = ctypes.CDLL(None, use_errno=True)
 print(libc.fsync(file) and os.strerror(ctypes.get_errno()))"""
 
 
-@known_issue(
-    harm="wrong answer",
-    text="In an outage, a program outside its host's PID namespace gets `EINTR` from a waiting call"
-    " 30 s after a signal that it handled.",
-)
-def test_a_handled_signal_interrupts_no_call(scene: Scene) -> None:
-    cluster = scene.up()
+def start_apart(scene: Scene, cluster: Cluster) -> subprocess.Popen:
+    """Starts the program in a mount whose host has a PID namespace of its own."""
     words = Path(f"/proc/{cluster.pid('host-0')}/cmdline").read_text().split("\0")[1:-1]
     words[words.index("--name") + 1] = "apart"
     cluster.call("cluster", "kill", "host-0")
@@ -37,9 +32,32 @@ def test_a_handled_signal_interrupts_no_call(scene: Scene) -> None:
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     program = scene.spawn(*beside, mount.path / "file", **pipes)
     assert program.stdin and program.stdout and program.stdout.readline()
+    return program
+
+
+def test_a_handled_signal_interrupts_no_call(scene: Scene) -> None:
+    cluster = scene.up()
+    program = start_apart(scene, cluster)
     with cluster.faults("--outage"):
         print(file=program.stdin, flush=True)
         within(50, lambda: program.poll() is not None)
     said = program.communicate()[0].strip()
     assert said in ("0", "Interrupted system call"), said
     promise(said == "0", said)
+
+
+@known_issue(
+    harm="crash or hang",
+    text="A program outside its host's PID namespace cannot be killed while it waits out an outage"
+    " in a mount. It dies when the outage or the lease ends.",
+)
+def test_an_unseen_program_can_be_killed_in_an_outage(scene: Scene) -> None:
+    cluster = scene.up()
+    program = start_apart(scene, cluster)
+    with cluster.faults("--outage"):
+        print(file=program.stdin, flush=True)
+        assert not within(5, lambda: program.poll() is not None)
+        program.kill()
+        has_died = within(10, lambda: program.poll() is not None)
+    eventually(lambda: program.poll() is not None)
+    promise(has_died)

@@ -7,7 +7,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use zerocopy::IntoBytes;
 
@@ -16,9 +15,6 @@ use crate::procfs::is_dying;
 
 /// The kernel tells of a caller's first signal only, so a later `SIGKILL` has to be looked for.
 const KILL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// Of a caller that we cannot see, we never learn whether its signal was fatal. It waits this long,
-/// which only an outage makes a request do, and is then interrupted so that it can be killed.
-const UNSEEN_CALLER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A request as the kernel sent it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -120,9 +116,8 @@ impl Waiter {
                 std::future::pending::<()>().await;
             }
             self.signalled.cancelled().await;
-            let signalled = Instant::now();
-            let has_waited = || signalled.elapsed() >= UNSEEN_CALLER_TIMEOUT;
-            while !is_dying(self.header.thread).unwrap_or_else(has_waited) {
+            // Of a caller that we cannot see, we never learn whether its signal was fatal.
+            while is_dying(self.header.thread) != Some(true) {
                 tokio::time::sleep(KILL_CHECK_INTERVAL).await;
             }
         };
@@ -134,6 +129,8 @@ impl Waiter {
 mod tests {
     use super::*;
 
+    const LONG: Duration = Duration::from_secs(60);
+
     fn request(unique: u64, thread: u32) -> Request {
         Request::new(InHeader { unique, thread, ..Default::default() }, Args(&[]))
     }
@@ -143,23 +140,19 @@ mod tests {
         let waiting = Waiting::default();
         let waiter = waiting.add(request(2, 0), true);
         assert!(waiting.signal(2));
-        assert!(tokio::time::timeout(2 * UNSEEN_CALLER_TIMEOUT, waiter.abandoned()).await.is_err());
+        assert!(tokio::time::timeout(LONG, waiter.abandoned()).await.is_err());
         waiting.close();
         assert_eq!(waiter.abandoned().await, Errno::IO);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_signal_interrupts_only_an_unseen_caller_and_only_after_a_long_wait() {
+    async fn a_signal_interrupts_no_caller_that_may_live_on() {
         let waiting = Waiting::default();
         let seen = rustix::thread::gettid().as_raw_pid() as u32;
-        let [unseen, seen] = [(2, 0), (4, seen)].map(|(unique, thread)| {
+        for (unique, thread) in [(2, 0), (4, seen)] {
             let waiter = waiting.add(request(unique, thread), false);
             assert!(waiting.signal(unique));
-            waiter
-        });
-        let started = Instant::now();
-        assert_eq!(unseen.abandoned().await, Errno::INTR);
-        assert!(started.elapsed() >= UNSEEN_CALLER_TIMEOUT);
-        assert!(tokio::time::timeout(2 * UNSEEN_CALLER_TIMEOUT, seen.abandoned()).await.is_err());
+            assert!(tokio::time::timeout(LONG, waiter.abandoned()).await.is_err());
+        }
     }
 }
