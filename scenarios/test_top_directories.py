@@ -3,14 +3,9 @@
 import subprocess
 import sys
 
-from harness import TRIGGER, Cluster, known_issue, promise
+from harness import TRIGGER, Cluster, promise
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If the first call on a new mount is a `chmod` of its top directory, an owner who is not"
-    " root gets `EPERM`. After a `stat` it succeeds.",
-)
 def test_an_owners_first_call_can_change_the_top_directory(cluster: Cluster) -> None:
     steps = ["import os, sys", "os.setuid(1000)", *["os.stat(sys.argv[1])"] * (not TRIGGER)]
     words = [sys.executable, "-c", "; ".join([*steps, "os.chmod(sys.argv[1], 0o750)"])]

@@ -7,9 +7,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use forklog_core::{Error, LeaseId, Result};
+use forklog_workspace::Workspace;
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
+use rustix::fs::fchown;
 use rustix::process::{Resource, getrlimit};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::attach::{Doorbell, LeaseDir, LoopDevice};
@@ -22,6 +25,8 @@ use crate::self_calls::PrivateFd;
 
 /// New mounts leave a quarter of the host's descriptors free, or this many if that is less.
 const RESERVED_DESCRIPTORS_MAX: u64 = 4096;
+/// The call that locks a new mount's top directory fails to arrive only if the mount was aborted.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Mount {
     pub connection: Arc<Connection>,
@@ -94,6 +99,16 @@ impl Mount {
             .tasks
             .get_or_init(|| [tokio::spawn(evict), tokio::spawn(look)].map(AbortOnDropHandle::new));
         Ok(mount)
+    }
+
+    /// Gives a blank its files. The kernel decides who may change the top directory by the owner that
+    /// it last heard of, which is the blank's. So a `chown` that changes nothing fetches the real
+    /// one, and keeps the directory locked for as long as the store takes.
+    pub async fn show(&self, workspace: Workspace) -> Result<()> {
+        self.connection.show(workspace);
+        self.root.start_call(|root| _ = fchown(root, None, None));
+        let locked = timeout(LOCK_TIMEOUT, self.connection.has_locked_top.wait()).await;
+        locked.map(drop).map_err(|elapsed| failed(elapsed.into()))
     }
 
     /// Moves the mount to its lease's path, unless it is there, and returns that.

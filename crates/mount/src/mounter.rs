@@ -85,11 +85,8 @@ impl Fuse {
 impl Mounter for Fuse {
     async fn mount(&self, lease: LeaseId, workspace: Workspace) -> Result<Arc<dyn Mounted>> {
         let mount = self.blanks.take().await?;
-        self.publish(lease, |_| {
-            mount.connection.show(workspace);
-            Ok(mount)
-        })
-        .await
+        mount.show(workspace).await?;
+        self.publish(lease, |_| Ok(mount)).await
     }
 
     fn expect(&self, mounts: usize) {

@@ -72,6 +72,8 @@ pub struct Connection {
     pub evicting: Arc<tokio::sync::Mutex<()>>,
     /// Whether self-calls can reach any file without the lock of a real directory.
     pub has_aliases: AtomicBool,
+    /// Set once no program can change the top directory before the kernel knows its owner.
+    pub has_locked_top: SetOnce<()>,
     /// Set once the kernel may have cached a page of a file.
     pub has_pages: Arc<SetOnce<()>>,
     /// Cancelled when the lease ends. Reads and writes then fail, but write-backs do not.
@@ -86,6 +88,7 @@ impl Connection {
         Arc::new(Self {
             device,
             mount: SetOnce::new(),
+            has_locked_top: SetOnce::new(),
             has_pages: Arc::default(),
             self_calls,
             state: RwLock::new(State::Blank),

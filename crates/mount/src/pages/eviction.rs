@@ -24,7 +24,7 @@ use super::stale::StalePages;
 use crate::connection::{Connection, blank_directory};
 use crate::entering::until_let_in;
 use crate::fuse::abi::{self, Args, InHeader, opcode};
-use crate::fuse::{Answer, answer_with, entry_out, ino_of};
+use crate::fuse::{Answer, answer_with, attributes, entry_out, ino_of};
 use crate::mount::{Mount, blocking, check_descriptors, failed};
 use crate::self_calls::PrivateFd;
 
@@ -137,6 +137,11 @@ impl Connection {
             // The kernel would remove a file's capabilities for the `chown`.
             _ if abi::asks_for_capabilities(header, args) && self.is_self_call(header) => {
                 Some(Err(Errno::NODATA))
+            }
+            opcode::SETATTR if header.node == abi::ROOT && self.is_self_call(header) => {
+                let _running = self.evictions.try_read();
+                let _ = self.has_locked_top.set(());
+                Some(files.getattr(abi::ROOT).await.and_then(attributes))
             }
             opcode::SETATTR if self.is_self_call(header) => {
                 let ino = ino_of(header.node);
