@@ -19,8 +19,10 @@ Dropping every sparse file's pages in the order of their numbers still lost the 
 
 The independent test of operators' tools found a second way in: a reload that lowers the quota far below what a mount holds, and then one store. The last resort is therefore counted from what an adopted mount holds, if that is more.
 
-**What is left.** Such a program still ends its lease, 4 GiB past the overdraft. That figure is meant to be more than the kernel lets one mount have dirty, which by default is 1% of a fifth of the memory.
+**The way round.** A program that read each hole through a second descriptor still ended its lease, 4 GiB past the overdraft. So could one that first wrote a byte to each page, since the quota counts bytes. Now, 1 GiB past the overdraft, no reader gets a page that a store could add to, and the sparse files lose their pages once more. No page that can make the workspace grow is then cached, however it is asked for. A program with holes in its own file cannot start in that state, which is the price of keeping the lease. With a quota of 8 MiB, a real host stopped such a program with `EDQUOT` after 1,343 MiB.
 
-**Test.** `test_stores_past_the_quota_leave_the_lease` in `scenarios/test_ended_leases.py`, and `stores_past_the_overdraft_are_kept_and_later_ones_fail_until_there_is_room` in `mount/kernel/mapped_pages`. The reload has `a_store_is_kept_after_an_upgrade_to_a_far_lower_quota` in `workspace/behaviour/mapped_pages`.
+The other 3 GiB are for stores that were made already. That is meant to be more than the kernel lets one mount have dirty, which by default is 1% of a fifth of the memory.
+
+**Test.** `test_stores_past_the_quota_leave_the_lease` in `scenarios/test_ended_leases.py`, and `stores_past_the_overdraft_are_kept_and_later_ones_fail_until_there_is_room` in `mount/kernel/mapped_pages`. The way round has `no_way_of_caching_holes_lets_stores_end_the_lease` beside it. The reload has `a_store_is_kept_after_an_upgrade_to_a_far_lower_quota` in `workspace/behaviour/mapped_pages`.
 
 **Cost.** A session can pass its quota by up to 4 GiB more than before. Past the overdraft, a `read` of a hole through a descriptor that can also write fails with `EDQUOT`.
