@@ -1,10 +1,12 @@
 """What a command has left in its image keeps no later one from starting, or from being told why."""
 
+import os
 import shutil
+import subprocess
 
 import pytest
 
-from harness import TRIGGER, Result, Scene, promise, within
+from harness import BINARY, TRIGGER, Result, Scene, promise, within
 
 
 def test_a_working_directory_that_leads_nowhere_harms_only_commands_in_it(scene: Scene) -> None:
@@ -44,3 +46,14 @@ def test_gvisor_is_known_under_any_name(scene: Scene) -> None:
     cluster.call("sync", mount.lease)
     saved = cluster.run("cat", mount.session, "tmp/file")
     promise(saved.out == "result\n", saved)
+
+
+def test_a_shim_that_nobody_waits_for_does_not_panic() -> None:
+    """A cancelled call leaves it half of its settings, and no reader."""
+    reader, writer = os.pipe()
+    if TRIGGER:
+        os.close(reader)
+    streams = {"input": b'{"lease":', "stdout": writer, "stderr": subprocess.PIPE}
+    done = subprocess.run(["forklog-shim"], executable=BINARY, timeout=60, **streams)
+    os.close(writer)
+    promise((done.returncode, done.stderr) == (0, b""), done)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, Mount, Reply, Request, Scene, eventually, known_issue, promise
+from harness import TRIGGER, Cluster, Mount, Reply, Request, Scene, eventually, promise
 
 each_way = pytest.mark.parametrize("run", [Cluster.exec, Cluster.enter], ids=["exec", "enter"])
 
@@ -46,11 +46,6 @@ def meet_damage(mount: Mount, turn: str) -> None:
     time.sleep(3)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="If a background job meets damaged data and its host is then reloaded, the next command"
-    " is not `interrupted`, so the job's failure can be scored.",
-)
 @each_way
 def test_a_reload_forgets_no_damage_that_a_job_met(scene: Scene, run) -> None:
     cluster, mount = with_reader(scene, run)
@@ -62,11 +57,6 @@ def test_a_reload_forgets_no_damage_that_a_job_met(scene: Scene, run) -> None:
     promise(done.kind == "interrupted", done)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="After one command was `interrupted` for damaged data, the next is not told of damage that"
-    " a background job met between the two.",
-)
 @each_way
 def test_a_job_that_meets_damage_again_interrupts_again(scene: Scene, run) -> None:
     cluster, mount = with_reader(scene, run)

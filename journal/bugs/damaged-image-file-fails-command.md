@@ -8,7 +8,7 @@
 
 **Fix.** When a command fails or times out, its shim compares a `stat` of every name with the host's last check, and reads the copy whole if they differ. If it is damaged, that command and all later ones are `interrupted`. A resume unpacks it again.
 
-**Options that lost, and what is left.** A command that succeeds on damaged bytes is not noticed, nor is damage by the disk itself, which changes no `stat`.
+**Options that lost, and what is left.** A command that succeeded on damaged bytes was not noticed until [a later fix](success-on-damaged-image-is-scored.md).
 
 **Test.** `test_a_damaged_file_of_an_image_is_not_the_commands_doing` in `scenarios/test_command_surroundings.py`.
 

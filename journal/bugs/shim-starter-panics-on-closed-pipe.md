@@ -1,9 +1,13 @@
-# A shim's starter panics when its call is cancelled
+# A shim's starter panicked when its call was cancelled
 
 **Found by** the recorded check of promises, with callers that hang up.
 
 **How it showed.** A panic in the host's log. The host and its leases went on.
 
-**Cause.** The starter prints its answer with `println!`, and nobody reads that pipe any more.
+**Cause.** The starter printed its answer with `println!`, and nobody read that pipe any more.
 
-**What is left.** It is open, with no fix tried and no test yet.
+**Fix.** It ignores a failed write. No other code of a node uses that macro.
+
+**Test.** `test_a_shim_that_nobody_waits_for_does_not_panic` in `scenarios/test_command_starts.py`.
+
+**Cost.** None.

@@ -3,14 +3,14 @@
 //! The successor is the same run of the host, so servers notice nothing. Everything is saved first:
 //! if the successor never starts, that is a crash which loses no write.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{Error, ErrorKind, LeaseId, Result};
 use forklog_protocol::node::{Grant, Trailing};
-use forklog_workspace::WorkspaceState;
+use forklog_workspace::{Damage, WorkspaceState};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,7 @@ pub struct HostState {
     pub(crate) held: Vec<(Grant, Frozen)>,
     pub(crate) ended: Vec<(LeaseId, Ending)>,
     pub(crate) drains: Trailing<Drains>,
+    pub(crate) damage: Trailing<BTreeMap<LeaseId, Damage>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -174,11 +175,15 @@ pub async fn prepare(host: &Shared, patience: Duration) -> Result<(HostState, St
         let is_held = |(grant, _): &(Grant, Frozen)| host.table.get(grant.lease).is_some();
         let mut hand_overs = host.hand_overs.lock().clone();
         hand_overs.successors += 1;
+        let held = Vec::from_iter(held.into_iter().flatten().filter(is_held));
+        let damage =
+            held.iter().filter_map(|(grant, it)| Some((grant.lease, it.workspace.damage?)));
         let host_state = HostState {
             run: host.run.run,
             hand_overs,
             draining: *host.draining.borrow(),
-            held: held.into_iter().flatten().filter(is_held).collect(),
+            damage: Trailing(Some(damage.collect())),
+            held,
             ended: host.table.endings(),
             drains: Trailing(Some(host.drains.lock().clone())),
         };

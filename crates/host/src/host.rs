@@ -94,9 +94,10 @@ pub(crate) struct Shared {
 
 impl Host {
     pub fn start(config: Config, parts: Parts) -> Self {
-        let (hand_overs, draining, held, ended) = Default::default();
+        let (hand_overs, draining, held, ended, damage) = Default::default();
         let (run, drains) = (parts.env.random(), Trailing(None));
-        Self::with(config, parts, HostState { run, hand_overs, draining, held, ended, drains })
+        let host_state = HostState { run, hand_overs, draining, held, ended, drains, damage };
+        Self::with(config, parts, host_state)
     }
 
     /// Carries on where [`hand_over`](Self::hand_over) stopped.
@@ -107,7 +108,7 @@ impl Host {
     }
 
     fn with(config: Config, parts: Parts, host_state: HostState) -> Self {
-        let HostState { run, hand_overs, draining, held, ended, drains } = host_state;
+        let HostState { run, hand_overs, draining, held, ended, drains, damage } = host_state;
         let Parts { env, servers, chunks, mounter, sandboxes, peers } = parts;
         let (name, address) = (config.name.clone(), config.address.clone());
         let shared = Arc::new(Shared {
@@ -135,7 +136,9 @@ impl Host {
             let told = if ending.is_ok() { Told::Yes } else { Told::No { was_mounted: true } };
             shared.table.end(id, ending, told);
         }
-        for (grant, frozen) in held {
+        let damage = damage.0.unwrap_or_default();
+        for (grant, mut frozen) in held {
+            frozen.workspace.damage = damage.get(&grant.lease).copied();
             let _ = shared.table.get_or_start(grant, |it| Lease::start(&shared, it, Some(frozen)));
         }
         tokio::spawn(heartbeat::run(shared.clone()));

@@ -1,8 +1,8 @@
 //! Finds a lease's mount on this machine, and asks it about the lease. None of that needs a token.
 
-use std::fs::File;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use forklog_core::{Error, LeaseId, Position, Result};
 use forklog_mount::{MOUNT_POINT, mount_dir_of, mount_table};
@@ -13,8 +13,9 @@ use rustix::process::geteuid;
 use crate::registry::registry_of;
 
 const FIXED_PATH_XATTR: &str = "user.forklog.at";
-/// The kernel checks no permission for these two, so no mode that a command sets can hide them.
+/// The kernel checks no permission for these, so no mode that a command sets can hide them.
 const LIVE_XATTR: &str = "system.forklog.live";
+const DAMAGE_XATTR: &str = "system.forklog.damage";
 const SYNC_XATTR: &str = "system.forklog.sync";
 
 /// Where a lease is or was mounted. Whatever asks the mount blocks while its host is frozen.
@@ -101,8 +102,20 @@ impl LeaseMount {
 /// Fails if the mount that `path` is in has given any program an error for damage in the store, since a
 /// command `started`. Nothing tells whose request that was, and a command may rely on another's server.
 pub fn check_undamaged(path: &Path, started: Instant) -> Result<()> {
-    let since = attribute(path, LIVE_XATTR).ok().and_then(|text| text.parse().ok());
-    match since.is_some_and(|it| Duration::from_millis(it) <= started.elapsed()) {
+    check_all_told(path, started, |_| false)
+}
+
+/// As [`check_undamaged`], and also fails for errors of which no command has been told, such as a
+/// background process met. `is_news` is given their count so far, and must remember it.
+pub(crate) fn check_all_told(
+    path: &Path,
+    started: Instant,
+    is_news: impl FnOnce(u64) -> bool,
+) -> Result<()> {
+    let number = |name| attribute(path, name).ok().and_then(|text| text.parse().ok());
+    let Some(age) = number(LIVE_XATTR).map(Duration::from_millis) else { return Ok(()) };
+    let is_recent = age <= started.elapsed();
+    match number(DAMAGE_XATTR).is_some_and(is_news) || is_recent {
         true => Err(Error::interrupted(
             "the workspace met damaged data under the command, or since the last",
         )
@@ -112,20 +125,20 @@ pub fn check_undamaged(path: &Path, started: Instant) -> Result<()> {
 }
 
 impl LeaseMount {
-    /// As [`check_undamaged`]. Damage that a background process has met since this user's last command
-    /// counts too.
+    /// As [`check_undamaged`]. Damage of which no command of this user has been told counts too.
     pub fn check_undamaged(&self, started: Instant) -> Result<()> {
-        let note = self.registration().join(format!("{}.undamaged", geteuid().as_raw()));
-        let last = note.symlink_metadata().and_then(|it| it.modified()).ok();
-        let last = last.and_then(|at| Instant::now().checked_sub(at.elapsed().ok()?));
-        let now = SystemTime::now();
-        let checked = check_undamaged(&self.path(), last.map_or(started, |at| at.min(started)));
-        // Other users can make names there, so none is ever opened.
-        let _ = std::fs::remove_file(&note);
-        if checked.is_ok() {
-            let _ = File::create_new(&note).and_then(|file| file.set_modified(now));
-        }
-        checked
+        let note = self.registration().join(format!("{}.damage", geteuid().as_raw()));
+        check_all_told(&self.path(), started, |count| {
+            // Other users can make names there, so the note is a link, which is never opened.
+            let count = PathBuf::from(count.to_string());
+            let is_own = note.symlink_metadata().is_ok_and(|it| it.uid() == geteuid().as_raw());
+            if is_own && note.read_link().is_ok_and(|told| told == count) {
+                return false;
+            }
+            let _ = std::fs::remove_file(&note);
+            let _ = symlink(count, &note);
+            true
+        })
     }
 }
 

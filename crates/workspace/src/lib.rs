@@ -31,6 +31,6 @@ pub use mounter::{Mounted, Mounter};
 pub use ops::COOKIES_END;
 pub use resources::{Limits, Resources};
 pub use save::Touches;
-pub use state::{LastSave, WorkspaceState};
+pub use state::{Damage, LastSave, WorkspaceState};
 pub use types::*;
 pub use workspace::Workspace;

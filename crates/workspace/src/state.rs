@@ -1,5 +1,7 @@
 //! What a saved workspace still holds in memory, for the next process to carry on with.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use forklog_core::{Error, Position, Result, Snapshot};
 use forklog_tree::{Chunks, Extent, Ino, Layered, Map, Tree};
@@ -26,6 +28,17 @@ pub struct WorkspaceState {
     last_number: u64,
     growth: Growth,
     orphans: Vec<StoredOrphan>,
+    /// The host hands it over apart, since the bytes of the other fields are fixed.
+    #[serde(skip)]
+    pub damage: Option<Damage>,
+}
+
+/// The operations that have failed for damage in the store.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Damage {
+    pub(crate) count: u64,
+    /// How long ago the last one did.
+    pub(crate) age: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,13 +67,13 @@ impl WorkspaceState {
             orphans.push(StoredOrphan { ino, keys, extents, bytes: *bytes, linkable: *linkable });
         }
         let View { last_number, growth, .. } = *view;
-        Ok(Self { position, snapshot, next_pack, last_number, growth, orphans })
+        Ok(Self { position, snapshot, next_pack, last_number, growth, orphans, damage: None })
     }
 
     /// Those of a workspace that nobody has used yet.
     pub(crate) fn at(position: Position, snapshot: Snapshot) -> Self {
         let (next_pack, last_number, growth, orphans) = Default::default();
-        Self { position, snapshot, next_pack, last_number, growth, orphans }
+        Self { position, snapshot, next_pack, last_number, growth, orphans, damage: None }
     }
 
     pub(crate) fn view(&self, chunks: &Chunks) -> Result<View> {

@@ -19,7 +19,9 @@ use crate::read_ahead::Streams;
 use crate::save::{Purpose, Saver, Touches};
 use crate::txn::{Plan, Txn};
 use crate::view::{Step, View};
-use crate::{Charge, Errno, FsResult, LastSave, Limits, Mounted, Resources, Space, WorkspaceState};
+use crate::{
+    Charge, Damage, Errno, FsResult, LastSave, Limits, Mounted, Resources, Space, WorkspaceState,
+};
 
 /// The files of one lease. Clones share them.
 ///
@@ -40,16 +42,20 @@ pub(crate) struct Shared {
     /// Once set, every operation and every save fails.
     pub failure: SetOnce<Error>,
     pub streams: Mutex<Streams>,
-    /// When an operation last failed for damage in the store.
-    pub last_damage: Mutex<Option<Instant>>,
+    /// How many operations have failed for damage in the store, and when the last did.
+    damage: Mutex<Option<(u64, Instant)>>,
     owner: Owner,
 }
 
 impl Shared {
     fn new(view: View, owner: Owner) -> Arc<Self> {
         let view = RwLock::new(Arc::new(view));
-        let (write_lock, failure, streams, last_damage) = Default::default();
-        Arc::new(Self { view, write_lock, failure, streams, last_damage, owner })
+        let (write_lock, failure, streams, damage) = Default::default();
+        Arc::new(Self { view, write_lock, failure, streams, damage, owner })
+    }
+
+    pub fn damage(&self) -> Option<Damage> {
+        self.damage.lock().map(|(count, last)| Damage { count, age: last.elapsed() })
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -92,6 +98,9 @@ impl Workspace {
         state: WorkspaceState,
     ) -> Result<Self> {
         let shared = Shared::new(state.view(&resources.chunks().for_tenant(grant.upload))?, owner);
+        let now = Instant::now();
+        *shared.damage.lock() =
+            state.damage.map(|it| (it.count, now.checked_sub(it.age).unwrap_or(now)));
         let saver = Saver::new(shared.clone(), resources.clone(), grant, state);
         Ok(Self { shared, saver: Some(saver) })
     }
@@ -228,7 +237,9 @@ impl Workspace {
     /// Stores the data of open but unlinked files. The state is good only as long as nothing
     /// more is asked of this workspace.
     pub async fn hand_over(&self, last: LastSave) -> Result<WorkspaceState> {
-        self.leased()?.hand_over(last).await
+        let mut state = self.leased()?.hand_over(last).await?;
+        state.damage = self.shared.damage();
+        Ok(state)
     }
 
     /// Makes every later operation fail with `EIO`, and every save with `cause`.
@@ -370,7 +381,8 @@ impl Workspace {
             }
             Fault::Store(cause) => {
                 Box::pin(self.explain_damage(cause)).await;
-                *self.shared.last_damage.lock() = Some(Instant::now());
+                let damage = &mut *self.shared.damage.lock();
+                *damage = Some((damage.map_or(0, |(count, _)| count) + 1, Instant::now()));
                 Err(Errno::IO)
             }
         }

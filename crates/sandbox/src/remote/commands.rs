@@ -122,11 +122,7 @@ impl Commands {
     async fn prepare(&self, call: &Exec, limits: Limits) -> Result<(Arc<Container>, Request)> {
         let (containers, call) = (self.containers.clone(), call.clone());
         // A container's start must not be dropped halfway.
-        let preparing = tokio::spawn(async move {
-            containers.check_image()?;
-            let request = containers.describe(&call).await?;
-            Ok((containers.running().await?, request))
-        });
+        let preparing = tokio::spawn(async move { containers.prepare(&call).await });
         let mut clock = self.containers.clock(limits);
         tokio::select! {
             prepared = preparing => prepared.map_err(|panic| Error::internal(panic.to_string()))?,

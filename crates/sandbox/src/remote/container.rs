@@ -8,12 +8,12 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use forklog_core::{Error, Result};
+use forklog_core::{Error, ErrorKind, Result};
 use forklog_disk::Digest;
 use forklog_init::{Ids, Request};
 use forklog_protocol::api::{Done, Exec, Network};
@@ -37,7 +37,7 @@ use super::shim::Settings;
 use super::tenancy::{Channel, Container, Exit};
 use super::{cgroups, images, spec};
 use crate::clock::{Clock, Limits};
-use crate::mount::check_undamaged;
+use crate::mount::{check_all_told, check_undamaged};
 use crate::process::ErrorLog;
 
 const INIT: &str = "/tmp/init";
@@ -73,14 +73,14 @@ pub struct Containers {
     children: Children,
     /// The image that was named, and the lock that keeps it.
     image: OnceLock<(UseImage, File)>,
-    /// Its stamp when this process last found it sound.
-    image_stamp: Mutex<Option<Digest>>,
+    /// When this process last began a check that found it sound, and its stamp then.
+    image_check: Mutex<Option<(Instant, Digest)>>,
     is_image_damaged: AtomicBool,
     /// The latest names that were found to stand for it.
     image_names: parking_lot::Mutex<VecDeque<String>>,
     current: Mutex<Option<Arc<Container>>>,
-    /// When a command's end last found that the workspace had met no damage.
-    undamaged_at: parking_lot::Mutex<Option<Instant>>,
+    /// The workspace's count of errors for damage when a command was last told of them.
+    told_damage: Arc<AtomicU64>,
     /// What the next command must be told.
     loss: parking_lot::Mutex<Option<Error>>,
 }
@@ -88,17 +88,17 @@ pub struct Containers {
 impl Containers {
     pub fn new(settings: Settings, registry: File) -> io::Result<Arc<Self>> {
         let children = Children::watch()?;
-        let (image, image_stamp, is_image_damaged, image_names, current, loss) = Default::default();
+        let (image, image_check, is_image_damaged, image_names, current, loss) = Default::default();
         Ok(Arc::new(Self {
             settings,
             registry: registry.into(),
             children,
             image,
-            image_stamp,
+            image_check,
             is_image_damaged,
             image_names,
             current,
-            undamaged_at: None.into(),
+            told_damage: Arc::default(),
             loss,
         }))
     }
@@ -138,8 +138,7 @@ impl Containers {
         Ok(Done {})
     }
 
-    /// Works out the process that `call` asks for. Nothing has run if this fails.
-    pub async fn describe(&self, call: &Exec) -> Result<Request> {
+    async fn describe(&self, call: &Exec) -> Result<Request> {
         // The server then looks the name up, and sends the call again with its base.
         if let Some(name) = call.image.as_ref().filter(|it| !self.image_names.lock().contains(it)) {
             return Err(Error::not_found(format!("the lease has no image {name:?}")));
@@ -148,8 +147,7 @@ impl Containers {
             (&self.settings, self.layout()?);
         let who = call.user.clone().unwrap_or_else(|| image.user.clone());
         let find = move || Account::find(&Root(File::open(root).map_err(failed)?), &who);
-        let user =
-            tokio::task::spawn_blocking(find).await.map_err(|panic| failed(panic.into()))??;
+        let user = blocking(find).await?;
 
         let mut cwd = seen_at.to_owned();
         cwd.extend(self.settings.image.as_ref().map(|own| &own.working_dir));
@@ -210,28 +208,45 @@ impl Containers {
 
     /// Fails if forklog has failed the files of a command since it `started`. Damage that a background
     /// process has met since the last command counts too.
-    pub async fn check_files(&self, started: Instant, has_failed: bool) -> Result<()> {
-        let now = Instant::now();
-        let since = self.undamaged_at.lock().replace(now).map_or(started, |at| at.min(started));
-        let check = move || check_undamaged(WORKSPACE.as_ref(), since);
-        let checked = tokio::task::spawn_blocking(check).await.map_err(|it| failed(it.into()))?;
-        checked.inspect_err(|_| *self.undamaged_at.lock() = None)?;
-        // To look at every file of the image would slow each command.
-        if let Some((image, dir)) = self.image.get().filter(|_| has_failed) {
-            let stamp = &mut *self.image_stamp.lock().await;
-            self.check_image()?;
+    pub async fn check_files(&self, started: Instant) -> Result<()> {
+        let (ended, told) = (Instant::now(), self.told_damage.clone());
+        let is_news = move |count| told.fetch_max(count, Relaxed) < count;
+        blocking(move || check_all_told(WORKSPACE.as_ref(), started, is_news)).await?;
+        let Some((image, dir)) = self.image.get() else { return Ok(()) };
+        let last = &mut *self.image_check.lock().await;
+        self.check_image()?;
+        // Commands that end together share one look at every file.
+        if last.is_none_or(|(began, _)| began < ended) {
             let dir = PathBuf::from(format!("/proc/self/fd/{}", dir.as_raw_fd()));
-            *stamp = images::sound_stamp(&dir, stamp.or(image.stamp)).await.map_err(|cause| {
+            let (began, trusted) = (Instant::now(), last.map(|(_, stamp)| stamp).or(image.stamp));
+            let stamp = images::sound_stamp(&dir, trusted).await.map_err(|cause| {
                 Error::interrupted(format!("cannot check the lease's image: {cause}"))
                     .with_hint("do not score the command")
             })?;
             self.is_image_damaged.store(stamp.is_none(), Relaxed);
+            *last = stamp.map(|stamp| (began, stamp));
         }
         self.check_image()
     }
 
+    /// The process that `call` asks for, and the container to run it in. Nothing has run if this fails.
+    pub async fn prepare(&self, call: &Exec) -> Result<(Arc<Container>, Request)> {
+        let began = Instant::now();
+        let prepare = async {
+            self.check_image()?;
+            let request = self.describe(call).await?;
+            Ok((self.running().await?, request))
+        };
+        let prepared: Result<_> = prepare.await;
+        // Both this process and the runtime read the workspace, and no repeat would mend its damage.
+        if let Err(Error { kind: ErrorKind::Unavailable | ErrorKind::Internal, .. }) = prepared {
+            blocking(move || check_undamaged(WORKSPACE.as_ref(), began)).await?;
+        }
+        prepared
+    }
+
     /// The host's cache may be emptied at any time, and the kernel then takes the image's files away.
-    pub fn check_image(&self) -> Result<()> {
+    fn check_image(&self) -> Result<()> {
         let has_gone =
             |(_, dir): &(UseImage, File)| statat(dir, images::ROOT, AtFlags::empty()).is_err();
         match self.is_image_damaged.load(Relaxed) || self.image.get().is_some_and(has_gone) {
@@ -290,7 +305,7 @@ impl Containers {
         let limits = self.settings.container_limits()?;
         let has_network = limits.network != Network::None;
         let check = move || bundle::check_root(&Root(File::open(layout.root).map_err(failed)?));
-        tokio::task::spawn_blocking(check).await.map_err(|panic| failed(panic.into()))??;
+        blocking(check).await?;
         let create = async {
             write_init()?;
             let network =
@@ -369,6 +384,12 @@ fn overlay(image: &File, memory_bytes: u64) -> io::Result<()> {
     let options =
         std::ffi::CString::new(format!("lowerdir={lower},upperdir={upper},workdir={work}"))?;
     Ok(mount("overlay", OVERLAY, "overlay", MountFlags::NODEV, options.as_c_str())?)
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(|panic| failed(panic.into()))?
 }
 
 fn failed(cause: io::Error) -> Error {

@@ -260,9 +260,7 @@ impl Command {
             _ => {}
         }
         let outcome = match outcome {
-            Ok(outcome) => {
-                containers.check_files(started, outcome.exit != Some(0)).await.map(|()| outcome)
-            }
+            Ok(outcome) => containers.check_files(started).await.map(|()| outcome),
             Err(error) => Err(error),
         };
         self.state.send_modify(|state| {

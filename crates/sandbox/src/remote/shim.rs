@@ -88,7 +88,8 @@ pub fn serve_if_shim() {
         })
     };
     if let Err(cause) = start() {
-        println!("{cause}");
+        // The host stops listening if the call that wanted the shim is cancelled.
+        let _ = writeln!(io::stdout(), "{cause}");
     }
     std::process::exit(0);
 }

@@ -21,6 +21,8 @@ const FIXED_PATH_XATTR: &[u8] = b"user.forklog.at";
 /// Reading this fails once the lease is known to be lost. If an operation has failed for damage in the
 /// store, it gives the milliseconds since the last did.
 const LIVE_XATTR: &[u8] = b"system.forklog.live";
+/// This gives how many operations have failed in that way.
+const DAMAGE_XATTR: &[u8] = b"system.forklog.damage";
 /// Reading this saves, and gives the position. It serves `forklog sync` where there is no token.
 const SYNC_XATTR: &[u8] = b"system.forklog.sync";
 
@@ -35,8 +37,11 @@ impl Workspace {
         }
         if name == LIVE_XATTR {
             self.query(|_| async { Ok(()) }).await?;
-            let since = self.shared.last_damage.lock().map(|at| at.elapsed().as_millis());
+            let since = self.shared.damage().map(|it| it.age.as_millis());
             return Ok(since.map(|it| it.to_string().into()).unwrap_or_default());
+        }
+        if name == DAMAGE_XATTR {
+            return Ok(self.shared.damage().map_or(0, |it| it.count).to_string().into());
         }
         if name == SYNC_XATTR {
             return Ok(Box::pin(self.save()).await.or(Err(Errno::IO))?.to_string().into());
