@@ -14,7 +14,7 @@ Five things stop a copy:
 |---|---|
 | id | It names its object by an id, and no id is given out twice. |
 | key | The first outcome is stored under the caller's key, for as long as the key's session or base lasts. |
-| series | A refusal of any numbered copy but the first is stored, and stops the others. |
+| series | A refusal of any copy is [stored](bugs/replayed-first-copy-applies.md), and stops the others. |
 | answer | A success is stored under the series for a week, whatever becomes of the base. |
 | epoch | It names a lease, and is `fenced` once that has ended. |
 

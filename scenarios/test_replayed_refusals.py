@@ -1,13 +1,8 @@
 """Requests that something on their way sends again, after they were refused."""
 
-from harness import TRIGGER, Cluster, known_issue, promise
+from harness import TRIGGER, Cluster, promise
 
 
-@known_issue(
-    harm="wrong answer",
-    text="A refusal of a call's first copy is not recorded. So if a proxy sends that copy again"
-    " later, as it could between two servers, the call can still apply.",
-)
 def test_a_replayed_first_copy_is_refused_again(cluster: Cluster) -> None:
     attempt = {"series": 7, "number": 0 if TRIGGER else 1, "oldest_awaited": 0}
     request = {"base": "later", "key": "key", "attempt": attempt}

@@ -6,7 +6,7 @@
 
 **Cause.** The delete removed the key's row.
 
-**Fix.** Its commit moves the outcome among the [answers](repeated-delete-base-takes-new-base.md), for a day. A repeat gets the first session's id, as the repeat of a fork gets children that have gone. With another request the key is free at once.
+**Fix.** Its commit moves the outcome among the [answers](repeated-delete-base-takes-new-base.md), for a day. A repeat gets the first session's id, as the repeat of a fork gets children that have gone. Another request is [`key_reused`](deleted-creates-key-takes-another-request.md).
 
 **What was rejected.** Answers are kept for a week. At 133 families a second that would be 80 million rows, which the hourly survey reads. Keeping keys for ever has no bound.
 

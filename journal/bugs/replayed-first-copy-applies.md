@@ -4,8 +4,14 @@
 
 **How it showed.** A `create` was told that there was no such base. The call between two servers that had carried it arrived again a second later, after the import, and made a session that nobody was given.
 
-**Cause.** A leader records a refusal only for a copy whose number is above 0, since the client then says that there are others. The simulation means to replay only calls that succeeded, but a refusal that is passed on is a success to the transport.
+**Cause.** A leader recorded a refusal only for a copy whose number was above 0, since the client then says that there are others. The simulation means to replay only calls that succeeded, but a refusal that is passed on is a success to the transport.
 
-**What is left.** It is open, and no fix has been tried. Recording every refusal would close it, at a commit for each. The simulation was left as it is. Its 320 seeds pass on later commits only because their timing differs, so any change may bring this failure back.
+**Fix.** Every refusal is recorded under its series, among the [answers](repeated-delete-base-takes-new-base.md), and dropped after a day. Its text is cut at 2 KiB. That place needs no session, so it also covers a call that names a session which is yet to be made. No copy's refusal was recorded for one of those. The refusal of a later copy is still written beside its session too, where a leader of 9e01e68 looks. The shims already recorded every refusal of `exec` and `put`.
 
-**Test.** `test_a_replayed_first_copy_is_refused_again` in `scenarios/test_replayed_refusals.py` is the expected failure.
+**What was rejected.** Keeping first refusals with their session has no bound for one that is never deleted, and those of `create` have no session. A table of fixed size would forget a refusal at once in a collision.
+
+**What is left.** A first copy that is sent again over a day later can apply.
+
+**Tests.** `test_a_replayed_first_copy_is_refused_again` in `scenarios/test_replayed_refusals.py`, and `a_first_copy_that_is_sent_again_is_refused_for_a_day` in `crates/server/tests/sessions/attempts.rs`. A test in `crates/sim/tests/failover.rs` demanded that a first refusal is not recorded, and now demands that it is.
+
+**Cost.** Each numbered call looks up one more row. Each refusal is a write to the store, where it was a read, and leaves a row for a day. A `resume --wait` makes up to ten a second.

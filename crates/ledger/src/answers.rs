@@ -2,15 +2,17 @@
 //!
 //! Such a call has no key, or one that goes with its base. By the time that a late copy arrives, its
 //! name may be free or stand for another base. So the first copy stores its answer under the series,
-//! and the others only repeat it. The key of a `create` is kept in the same way once its session has gone.
+//! and the others only repeat it. The key of a `create` is kept in the same way once its session has gone,
+//! and so is the refusal of any call.
 
-use forklog_core::{Namespace, Result, SessionId, Timestamp};
+use forklog_core::{Error, Namespace, Result, SessionId, Timestamp};
 use forklog_log::Txn;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::keys::{Digest, IdempotencyKey, Outcome, Scope};
+use crate::keys::{self, Digest, IdempotencyKey, Outcome, Scope};
 use crate::layout::{Key, SHARD_KEYS};
+use crate::table::encode;
 use crate::{Reader, Row, families, sessions};
 
 /// These rows lie among the shard's keys, where every release expects rows of their kind. This start
@@ -18,8 +20,10 @@ use crate::{Reader, Row, families, sessions};
 const PREFIX: &[u8; 6] = b"answer";
 /// No connection, proxy or client keeps a request for anything like this long.
 const KEPT_SECONDS: i64 = 7 * 24 * 3600;
-/// A trainer may make and delete a hundred families a second, so their keys go sooner.
-const CREATE_KEPT_SECONDS: i64 = 24 * 3600;
+/// A trainer may delete a hundred families a second, or be refused as often, so those rows go sooner.
+const BRIEFLY_KEPT_SECONDS: i64 = 24 * 3600;
+/// A refusal may quote a request of any length.
+const TEXT_BYTES_MAX: usize = 2048;
 const ROWS_AT_ONCE: usize = 1024;
 
 pub struct Answer(IdempotencyKey);
@@ -32,9 +36,12 @@ impl Answer {
         Self::under(Digest::of(&Vec::from_iter(parts)))
     }
 
-    /// The session that a `create` made, if that has lately been deleted.
-    pub fn of_create(keyed: &IdempotencyKey) -> Self {
-        Self::under(Digest::of(&[b"create", &keyed.key.0, &keyed.request.0]))
+    fn of_create(key: Digest) -> Self {
+        Self::under(Digest::of(&[b"key of a create", &key.0]))
+    }
+
+    fn of_refusal(series: &IdempotencyKey) -> Self {
+        Self::under(Digest::of(&[b"refusal", &encode(series)]))
     }
 
     fn under(mut key: Digest) -> Self {
@@ -49,6 +56,31 @@ impl Answer {
     pub fn record(&self, txn: &mut Txn, answer: &impl Serialize, now: Timestamp) {
         self.0.record(txn, &(now.seconds, answer));
     }
+
+    fn record_briefly(&self, txn: &mut Txn, answer: &impl Serialize, now: Timestamp) {
+        let seconds = now.seconds - (KEPT_SECONDS - BRIEFLY_KEPT_SECONDS);
+        self.record(txn, answer, Timestamp { seconds, ..now });
+    }
+}
+
+/// What a copy in the series was lately refused with.
+pub async fn refusal(from: &impl Reader, series: &IdempotencyKey) -> Result<Option<Error>> {
+    Answer::of_refusal(series).lookup(from).await
+}
+
+pub fn keep_refusal(txn: &mut Txn, series: &IdempotencyKey, refusal: &Error, now: Timestamp) {
+    let cut = |text: &str| text[..text.floor_char_boundary(TEXT_BYTES_MAX)].to_owned();
+    let (message, hint) = (cut(&refusal.message), refusal.hint.as_deref().map(cut));
+    Answer::of_refusal(series).record_briefly(txn, &Error { message, hint, ..*refusal }, now);
+}
+
+/// The session that a `create` made, if that has lately been deleted. `KeyReused` if the key was
+/// that of another request.
+pub async fn created(from: &impl Reader, keyed: &IdempotencyKey) -> Result<Option<SessionId>> {
+    match Answer::of_create(keyed.key).lookup::<(Digest, SessionId)>(from).await? {
+        Some((request, _)) if request != keyed.request => Err(keys::reused()),
+        first => Ok(first.map(|(_, session)| session)),
+    }
 }
 
 /// Has the key of the `create` that made `session`, if one did, outlast it. Call it before the delete.
@@ -58,8 +90,7 @@ pub async fn keep_create(txn: &mut Txn, session: SessionId, now: Timestamp) -> R
     }
     let key = families::get(txn.shard(), session.family).await?.key;
     if let Some(keyed) = IdempotencyKey::first_use(txn, Scope::Shard, key).await? {
-        let seconds = now.seconds - (KEPT_SECONDS - CREATE_KEPT_SECONDS);
-        Answer::of_create(&keyed).record(txn, &session, Timestamp { seconds, ..now });
+        Answer::of_create(key).record_briefly(txn, &(keyed.request, session), now);
     }
     Ok(())
 }

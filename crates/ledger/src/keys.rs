@@ -94,11 +94,7 @@ impl IdempotencyKey {
         match from.row::<Outcome>((self.scope, self.key)).await? {
             None => Ok(None),
             Some(first) if first.request == self.request => decode(&first.outcome).map(Some),
-            Some(_) => Err(Error::new(
-                ErrorKind::KeyReused,
-                "this key was first used with another request",
-            )
-            .with_hint("give each request a key of its own")),
+            Some(_) => Err(reused()),
         }
     }
 
@@ -120,6 +116,11 @@ impl IdempotencyKey {
         let row = Outcome { request: self.request, outcome: encode(outcome) };
         txn.set((self.scope, self.key), &row);
     }
+}
+
+pub(crate) fn reused() -> Error {
+    Error::new(ErrorKind::KeyReused, "this key was first used with another request")
+        .with_hint("give each request a key of its own")
 }
 
 pub fn forget(txn: &mut Txn, scope: Scope, key: Digest) {

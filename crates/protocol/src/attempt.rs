@@ -25,7 +25,7 @@ use crate::{Access, Call, Wire};
 pub struct Attempt {
     /// Random, and shared by all the copies that are sent for one answer.
     pub series: u64,
-    /// From 0. A refusal of any later copy also stops every other copy in the series.
+    /// From 0. A refusal of any copy also stops every other copy in the series.
     pub number: u32,
     /// The caller has taken no answer from the copies below this one, and never will.
     pub oldest_awaited: u32,
@@ -64,7 +64,7 @@ impl Attempt {
 }
 
 /// A call with an optional `attempt` among its own members.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct Attempted<C> {
     #[serde(flatten)]
     pub call: C,
@@ -141,7 +141,7 @@ impl<'a, C: Call> Series<'a, C> {
             reply = send(C::WIRE.encode(self.call)).await;
         }
         match reply {
-            // The first copy's refusal is not recorded, so a rival could still take effect.
+            // An earlier release records no refusal of a first copy, so a rival could still apply.
             Err(error) if !error.is_retryable() && copy.number == 0 && sent.lock().count > 1 => {
                 Err(Error::unavailable(format!("{error}, but another copy of the call may apply")))
             }

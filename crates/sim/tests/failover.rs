@@ -308,7 +308,7 @@ fn a_refusal_is_recorded_if_a_server_sent_the_call_to_two_leaders() {
             let call = Attempted { call: DeleteBase { base: base.into() }, attempt };
             net.call(&other, &call).await.unwrap_err()
         };
-        assert_ne!(refusal(1, "first").await, refusal(1, "second").await);
+        assert_eq!(refusal(1, "first").await, refusal(1, "second").await);
 
         rig.fleet.process(&leader).set_life(Life::Frozen);
         let first = refusal(2, "first").await;

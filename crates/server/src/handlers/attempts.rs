@@ -1,15 +1,16 @@
 //! Makes a refusal mean that nothing changed, although other copies of the call are on their way.
 //!
 //! A passing refusal is not remembered under the caller's key, which must stay free for another
-//! try. So it is remembered under the series of copies, when there was more than one.
+//! try. So it is remembered under the series of copies, for a day. That goes for a first copy too,
+//! since whatever lies between its sender and this server may deliver it twice.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Error, Result, ShardId};
-use forklog_ledger::Reader;
 use forklog_ledger::keys::{IdempotencyKey, Scope};
 use forklog_ledger::sessions::Session;
+use forklog_ledger::{Reader, answers};
 use forklog_protocol::api::BASES_SHARD;
 use forklog_protocol::{Attempt, Attempted, Call, Wire, namespace};
 
@@ -75,29 +76,44 @@ pub(super) async fn unless_refused<T>(
 ) -> Result<T> {
     let series = IdempotencyKey::of_series(scope, attempt.series).within(namespace()?);
     let _flight = led.in_flight.enter(&series).await?;
-    if let Some(refusal) = series.lookup::<Bytes>(&led.shard).await? {
-        return led.confirmed(Err(Wire::Json.decode(&refusal)?)).await;
+    if let Some(refusal) = earlier_refusal(led, &series).await? {
+        return led.confirmed(Err(refusal)).await;
     }
     let refusal = match answer.await {
-        Err(error) if !error.is_retryable() && attempt.number > 0 => error,
+        Err(error) if !error.is_retryable() => error,
         answer => return answer,
     };
-    record(led, &series, &refusal).await?;
+    record(led, &series, attempt, &refusal).await?;
     Err(refusal)
 }
 
-async fn record(led: &ShardLeader, series: &IdempotencyKey, refusal: &Error) -> Result<()> {
-    let mut txn = match series.scope {
-        Scope::Shard => led.shard.begin(NO_FAMILY_LOCK).await?,
+async fn earlier_refusal(led: &ShardLeader, series: &IdempotencyKey) -> Result<Option<Error>> {
+    match series.lookup::<Bytes>(&led.shard).await? {
+        Some(refusal) => Wire::Json.decode(&refusal).map(Some),
+        None => answers::refusal(&led.shard, series).await,
+    }
+}
+
+/// The refusal of a later copy is also kept for as long as its session lasts, where a leader of the
+/// earlier release looks for it.
+async fn record(
+    led: &ShardLeader,
+    series: &IdempotencyKey,
+    attempt: Attempt,
+    refusal: &Error,
+) -> Result<()> {
+    let (mut txn, has_owner) = match series.scope {
+        Scope::Shard => (led.shard.begin(NO_FAMILY_LOCK).await?, true),
         Scope::Session(session) => {
             let txn = led.begin_on(session).await?;
-            // No copy can change a session that is gone, and nothing would collect the row.
-            if txn.row::<Session>(session).await?.is_none() {
-                return txn.commit().await;
-            }
-            txn
+            // Nothing would collect the row of a session that does not exist.
+            let exists = txn.row::<Session>(session).await?.is_some();
+            (txn, exists)
         }
     };
-    series.record(&mut txn, &Wire::Json.encode(refusal));
+    answers::keep_refusal(&mut txn, series, refusal, led.node.env.now());
+    if has_owner && attempt.number > 0 {
+        series.record(&mut txn, &Wire::Json.encode(refusal));
+    }
     txn.commit().await
 }

@@ -8,10 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::{Error, Result, ShardId};
-use forklog_ledger::answers::Answer;
 use forklog_ledger::families::{self, ShardCount};
 use forklog_ledger::keys::{Digest, IdempotencyKey, Scope};
-use forklog_ledger::{Reader, Writer, finish, mirrors, sessions};
+use forklog_ledger::{Reader, Writer, answers, finish, mirrors, sessions};
 use forklog_protocol::api::{Create, Created};
 use forklog_protocol::{Attempt, Call, call, namespace};
 use serde::{Deserialize, Serialize};
@@ -52,8 +51,8 @@ async fn create(led: Arc<ShardLeader>, call: Create, attempt: Attempt) -> Result
         return led.confirmed(first.map(|session| Created { session })).await;
     }
     // The delete's commit moves the outcome there, so this order of reading cannot miss it.
-    if let Some(session) = Answer::of_create(&keyed).lookup(&led.shard).await? {
-        return led.confirmed(Ok(Created { session })).await;
+    if let Some(first) = answers::created(&led.shard, &keyed).await.transpose() {
+        return led.confirmed(first.map(|session| Created { session })).await;
     }
     match next_shard(&led, keyed.key).await? {
         Some(shard) => {

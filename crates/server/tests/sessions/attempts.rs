@@ -8,9 +8,10 @@ use bytes::Bytes;
 use forklog_client::Client;
 use forklog_core::ErrorKind::*;
 use forklog_core::limits::LEASE_TERM;
-use forklog_core::{ErrorKind, Position, Result};
+use forklog_core::{ErrorKind, Position, Result, SessionId};
 use forklog_protocol::api::*;
 use forklog_protocol::{Address, Attempt, Attempted, Call, Net, Servers, Transport};
+use forklog_server::Collection;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -180,4 +181,31 @@ async fn an_import_that_found_its_name_taken_is_not_applied_once_that_is_free() 
     assert_eq!(rig.refused(finish.clone()).await, Invalid);
     rig.ok(DeleteBase { base: "repo".into() }).await;
     assert_eq!(rig.refused(finish).await, Fenced);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_copy_that_is_sent_again_is_refused_for_a_day() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let rig = Rig::collecting(Collection::default()).await;
+    let session = rig.session().await;
+    let lease = rig.ok(rig.resume(session, None)).await.lease;
+    // One session is held, and the other is yet to be made.
+    let sessions = [session, SessionId { number: session.number + 1, ..session }];
+    let copies = sessions.map(|session| copy(&Delete { session, force: false }, 7, 0, 0));
+    let refusals =
+        async || (rig.refused(copies[0].clone()).await, rig.refused(copies[1].clone()).await);
+    assert_eq!(refusals().await, (Held, NotFound));
+
+    rig.ok(Pause { lease }).await;
+    assert_eq!(rig.child(session).await, sessions[1]);
+    rig.restart_server().await;
+    tokio::time::advance(22 * HOUR).await;
+    // The hourly survey drops old answers.
+    sleep(HOUR * 5 / 4).await;
+    assert_eq!(refusals().await, (Held, NotFound));
+
+    sleep(2 * HOUR).await;
+    for copy in copies {
+        rig.ok(copy).await;
+    }
 }

@@ -172,8 +172,8 @@ async fn every_shard_follows_a_name_as_soon_as_it_moves_or_its_base_is_deleted()
     rig.ok(DeleteBase { base: old.to_string() }).await;
     rig.ok(Gc {}).await;
     assert_eq!((rig.store.pack_bytes().await, rig.rows().await), (0, 0));
-    // The delete by name keeps its answer, and so does each `create`.
-    assert_eq!(rig.answers().await, 1 + 24);
+    // The delete by name keeps its answer, and so does each `create` and each refusal.
+    assert_eq!(rig.answers().await, 1 + 24 + 13);
 }
 
 #[tokio::test(start_paused = true)]

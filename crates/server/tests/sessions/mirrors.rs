@@ -28,9 +28,10 @@ fn create(rig: &Rig, base: impl ToString) -> Create {
     }
 }
 
-/// Another request with the same key, which therefore goes to the same shard.
-fn beside(call: &Create) -> Create {
-    Create { labels: Labels::from([("earlier".into(), "yes".into())]), ..call.clone() }
+/// The same request with another key that goes to the same shard.
+fn beside(rig: &Rig, call: &Create) -> Create {
+    let home = |call: &Create| rig.node().home_shard(call.key.as_bytes());
+    std::iter::repeat_with(|| create(rig, &call.base)).find(|it| home(it) == home(call)).unwrap()
 }
 
 fn spelled(base: BaseId) -> bases::Spelling {
@@ -67,7 +68,7 @@ async fn a_delete_is_refused_for_a_session_that_is_made_while_it_runs() {
     let rig = Rig::start().await;
     let base = rig.import(None, &[]).await;
     let call = create(&rig, base);
-    rig.delete(&[rig.ok(beside(&call)).await.session]).await;
+    rig.delete(&[rig.ok(beside(&rig, &call)).await.session]).await;
 
     // The delete finds the base unused, and then waits for this lock.
     let locked = begin(&rig.shard(BASES_SHARD), base.0).await.unwrap();
@@ -97,7 +98,7 @@ async fn a_key_may_be_any_spelling_of_its_base() {
 async fn orphaned(rig: &Rig) -> (BaseId, SessionId, Create) {
     let base = rig.import(None, &[("file", LARGE)]).await;
     let call = create(rig, base);
-    let first = rig.ok(beside(&call)).await.session;
+    let first = rig.ok(beside(rig, &call)).await.session;
     rig.delete(&[first]).await;
     let shard = rig.shard(first.shard());
     let spelling = mirrors::digest(&spelled(base));
