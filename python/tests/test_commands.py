@@ -211,8 +211,8 @@ def test_what_is_hidden_does_not_depend_on_env(client, session, tmp_path, monkey
     monkeypatch.setenv("INHERITED", "inherited")
     look, env = ("/bin/sh", "-c", f"cat {secret} && echo $INHERITED $OWN"), {"OWN": "own"}
     with client.spawn(session, 2) as forks:
-        assert forks[0].run(*look, env=env, share=[tmp_path]).stdout == b"own\n"
-        command = forks[1].command(*look, share=[tmp_path])
+        assert forks[0].run(*look, env=env, private=[tmp_path]).stdout == b"own\n"
+        command = forks[1].command(*look, private=[tmp_path])
         assert subprocess.check_output(command, env=env) == b"own\n"
         assert [fork.run(*look).stdout for fork in forks] == [b"inherited\n"] * 2
         with pytest.raises(forklog.Invalid):

@@ -204,12 +204,17 @@ fn own_address(registration: &File) -> PathBuf {
 
 /// The real names of all that another sandbox for the lease must cover, of the `secrets` and its host's.
 /// Blocks.
-pub fn to_cover(mount: &LeaseMount, sharing: &Sharing, secrets: &Secrets) -> Result<Vec<PathBuf>> {
+pub fn to_cover(
+    mount: &LeaseMount,
+    fixed_path: &Path,
+    sharing: &Sharing,
+    secrets: &Secrets,
+) -> Result<Vec<PathBuf>> {
     let registry = File::open(registry_of(&mount.mount_dir)).map_err(unreachable)?;
     let mut all = ask_host(&registry).map_err(unreachable)?.secrets;
     all.extend(secrets);
     all.resolve();
-    hidden_paths(sharing, &all).map_err(|cause| Error::invalid(cause.to_string()))
+    hidden_paths(fixed_path, sharing, &all).map_err(|cause| Error::invalid(cause.to_string()))
 }
 
 /// Of several first commands, one gets the listener and starts the init. The connections of all

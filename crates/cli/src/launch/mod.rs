@@ -73,7 +73,12 @@ impl<'a> Launcher<'a> {
         let sharing = self.sharing()?;
         let hidden = match sharing.paths.is_empty() && sharing.private.is_empty() {
             true => Vec::new(),
-            false => to_cover(&self.mount, &sharing, &secrets::paths(self.cx, &self.flags.secret))?,
+            false => to_cover(
+                &self.mount,
+                &self.root,
+                &sharing,
+                &secrets::paths(self.cx, &self.flags.secret),
+            )?,
         };
         spec::of(&self.mount.path(), &self.root, &self.cwd(), self.variables(), &sharing, &hidden)
     }

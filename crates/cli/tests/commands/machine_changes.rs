@@ -35,7 +35,7 @@ fn stays_hidden(cluster: &Cluster, (forklog, owner): (&str, &str), secret: &Path
 fn a_fixed_path_that_is_replaced_ends_the_sandbox_and_no_command_runs_in_the_new_directory() {
     let (cluster, dir) = (Cluster::with(SMALL), machine_dir());
     let (top, repo) = (dir.path().display(), dir.path().join("above/repo"));
-    let (repo, share) = (repo.display(), format!("--share {top}"));
+    let repo = repo.display();
     let make = format!("mkdir -p -m 777 {repo}; echo machine > {repo}/file");
     for (forklog, owner) in both_users(&cluster) {
         for change in ["rm -r above/repo", "rm -r above", "mv above/repo above/$RANDOM$RANDOM"] {
@@ -43,8 +43,7 @@ fn a_fixed_path_that_is_replaced_ends_the_sandbox_and_no_command_runs_in_the_new
             let [idle, busy] =
                 [(); 2].map(|()| cluster.resume(&cluster.ok(&format!("create {base}")), owner));
             enter(&cluster, forklog, &idle, "", "echo saved > file");
-            let running =
-                Entered::start(&cluster, forklog, &busy, &share, "touch started; sleep 600");
+            let running = Entered::start(&cluster, forklog, &busy, "", "touch started; sleep 600");
             cluster.sh(&format!("cd {top}; {change}; {make}"));
             running.expect_error("interrupted");
             Entered::spawn(&cluster, forklog, &idle, "", "true").expect_error("interrupted");
@@ -85,18 +84,18 @@ fn a_token_stays_hidden_when_it_is_renewed() {
 }
 
 #[test]
-fn a_token_that_is_renewed_in_a_shared_directory_ends_the_sandbox() {
+fn a_token_whose_directory_is_replaced_ends_the_sandbox() {
     let (cluster, dir) = (Cluster::with(SMALL), machine_dir());
     let dir = dir.path().display();
-    let renew = format!("echo key > {dir}/new; mv {dir}/new {dir}/token");
+    let renew = format!("cd {dir}; rm -rf keys; mkdir keys; echo key > keys/token");
     for (forklog, owner) in both_users(&cluster) {
         cluster.sh(&renew);
-        let caller = format!("env FORKLOG_TOKEN_FILE={dir}/token {forklog}");
-        let (mount, share) = (lease(&cluster, owner), format!("--share {dir}"));
-        let running = Entered::start(&cluster, &caller, &mount, &share, "touch started; sleep 600");
+        let caller = format!("env FORKLOG_TOKEN_FILE={dir}/keys/token {forklog}");
+        let mount = lease(&cluster, owner);
+        let running = Entered::start(&cluster, &caller, &mount, "", "touch started; sleep 600");
         cluster.sh(&renew);
         running.expect_error("interrupted");
-        assert_eq!(enter(&cluster, &caller, &mount, &share, &format!("cat {dir}/token")), "");
+        assert_eq!(enter(&cluster, &caller, &mount, "", &format!("cat {dir}/keys/token")), "");
     }
 }
 

@@ -27,12 +27,12 @@ fn a_path_in_the_workspace_cannot_be_shared_or_private() {
     let cluster = Cluster::with(SMALL);
     let base = cluster.sh("mkdir -p repo/dir; forklog import repo --at ~/repo");
     let lease = cluster.resume(&cluster.ok(&format!("create {base}")), "").lease;
-    for flag in ["--share repo/dir", "--private repo/dir", "--share repo"] {
+    for flag in ["--share repo/dir", "--private repo/dir", "--share repo", "--share ~"] {
         for action in ["-- true", "--spec"] {
             cluster.refused(&format!("enter {lease} {flag} {action}"), "invalid");
         }
     }
-    cluster.ok(&format!("enter {lease} --share ~ -- true"));
+    cluster.ok(&format!("enter {lease} --private ~ -- true"));
 }
 
 #[test]

@@ -108,7 +108,7 @@ impl View {
         // The host makes the disk while the mount table is read.
         let disk = DiskRequest::send(mount);
         let machine = Machine::read(mount)?;
-        let rules = Rules::of_sandbox(sharing, secrets, &machine.hidden)?;
+        let rules = Rules::of_sandbox(at, sharing, secrets, &machine.hidden)?;
         let is_watched = |it: &&PathBuf| {
             let is_covered = rules.secrets.contains(*it) || secrets.named.contains(it);
             // A name such as `/dev/stdin` leads elsewhere in each process.

@@ -15,6 +15,8 @@ use crate::secrets::{Secrets, real_name};
 use crate::sharing::Sharing;
 
 const TEMPORARY: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
+/// No file can be made in it, and `sudo` must be able to give a terminal away.
+const TERMINALS: &str = "/dev/pts";
 /// The C library's modules look up hosts and users through sockets in these. A socket works on a
 /// read-only mount, and not under a layer.
 const NAME_SERVICES: [&str; 7] = [
@@ -50,28 +52,28 @@ pub struct Rules {
     by_path: BTreeMap<PathBuf, Rule>,
     pub secrets: BTreeSet<PathBuf>,
     /// Directories whose names must be the view's own: to gain the fixed path, where this user cannot
-    /// make that, or so that nothing can take the place of a secret.
+    /// make that, or so that nothing can take the place of a secret or the fixed path.
     pub stand_ins: BTreeSet<PathBuf>,
 }
 
 /// What a sandbox hides of the `secrets`, which must have been resolved.
-pub fn hidden_paths(sharing: &Sharing, secrets: &Secrets) -> io::Result<Vec<PathBuf>> {
-    let Rules { by_path, secrets, .. } = Rules::of_sandbox(sharing, secrets, &BTreeSet::new())?;
+pub fn hidden_paths(at: &Path, sharing: &Sharing, secrets: &Secrets) -> io::Result<Vec<PathBuf>> {
+    let Rules { by_path, secrets, .. } = Rules::of_sandbox(at, sharing, secrets, &BTreeSet::new())?;
     let holders = by_path.into_iter().filter(|it| it.1 == Rule::Hidden).map(|it| it.0);
     Ok(secrets.into_iter().chain(holders).filter(|it| it.exists()).collect())
 }
 
 impl Rules {
-    /// The `secrets` must have been resolved.
+    /// The workspace is to be `at` this path. The `secrets` must have been resolved.
     pub fn of_sandbox(
+        at: &Path,
         sharing: &Sharing,
         secrets: &Secrets,
         workspaces: &BTreeSet<PathBuf>,
     ) -> io::Result<Self> {
         let mut rules = Self::over(Rule::ReadOnly);
         let sys = if sharing.net { Rule::ReadOnly } else { Rule::Sys };
-        // No file can be made in /dev/pts, and `sudo` must be able to give a terminal away.
-        let system = [("/sys", sys), ("/dev", Rule::ReadOnly), ("/dev/pts", Rule::Shared)];
+        let system = [("/sys", sys), ("/dev", Rule::ReadOnly), (TERMINALS, Rule::Shared)];
         rules.by_path.extend(system.map(|(path, rule)| (path.into(), rule)));
         rules.by_path.extend(Path::new(RUN).is_dir().then(|| (RUN.into(), Rule::Run)));
 
@@ -113,7 +115,11 @@ impl Rules {
             |it: &PathBuf| matches!(rules.by_path.get(it), Some(Rule::Empty | Rule::Run));
         rules.secrets.retain(|it| !starts_empty(it));
         for path in &secrets.named {
-            rules.keep_name_covered(path);
+            rules.keep_name_covered(path)?;
+        }
+        // Its writes would reach the machine if any directory on the way there were replaced.
+        for dir in at.ancestors().skip(1).chain(real_name(at).ancestors().skip(1)) {
+            rules.require_unshared(dir, "the fixed path", at)?;
         }
         Ok(rules)
     }
@@ -160,17 +166,32 @@ impl Rules {
     }
 
     /// A cover on the machine's own name would go when that is replaced, as a token is at its renewal.
-    /// A layer's names are the view's already, and a shared directory has to stay the real one.
-    fn keep_name_covered(&mut self, secret: &Path) {
-        let Some(dir) = secret.ancestors().skip(1).find(|dir| dir.is_dir()) else { return };
-        if self.nearest(dir).1 == Rule::ReadOnly
-            && real_name(dir) == dir
-            && !is_within(dir, &self.secrets)
-            && can_stand_in(dir)
-        {
+    /// A layer's names are the view's already.
+    fn keep_name_covered(&mut self, secret: &Path) -> io::Result<()> {
+        let dir = secret.ancestors().skip(1).find(|dir| dir.is_dir());
+        let shows = |dir: &&Path| real_name(dir) == *dir && !is_within(dir, &self.secrets);
+        let Some(dir) = dir.filter(shows) else { return Ok(()) };
+        if self.nearest(dir).1 == Rule::ReadOnly && can_stand_in(dir) {
             self.by_path.insert(dir.to_owned(), Rule::ReadOnly);
             self.stand_ins.insert(dir.to_owned());
         }
+        self.require_unshared(dir, "the secret", secret)
+    }
+
+    /// A shared directory has to stay the real one, so no mount in it lasts once the machine replaces
+    /// the name. Programs make no names in the root, which can therefore be a stand-in.
+    fn require_unshared(&mut self, dir: &Path, what: &str, held: &Path) -> io::Result<()> {
+        if self.nearest(dir).1 != Rule::Shared || dir == TERMINALS {
+            return Ok(());
+        }
+        if dir.parent().is_none() {
+            self.stand_ins.insert(dir.to_owned());
+            return Ok(());
+        }
+        let (dir, held) = (dir.display(), held.display());
+        Err(io::Error::other(format!(
+            "{dir} cannot be shared, since it holds {what} {held}; share only its other entries"
+        )))
     }
 
     /// Whether the view shows what the machine has at `path`, were it not covered.
@@ -197,6 +218,11 @@ impl Rules {
     pub fn make_room(&mut self, at: &Path, hidden: &BTreeSet<PathBuf>) -> io::Result<PathBuf> {
         let (existing, missing) = split_at_missing(at, hidden)?;
         let at = existing.join(&missing);
+        if at.parent().is_some_and(|dir| self.stand_ins.contains(dir)) {
+            // A copy of the machine's entry would put the workspace on the machine's name again.
+            self.by_path.insert(at.clone(), Rule::Hidden);
+            return Ok(at);
+        }
         if missing.as_os_str().is_empty() || is_within(&existing, &self.secrets) {
             return Ok(at);
         }
