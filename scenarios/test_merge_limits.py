@@ -1,8 +1,12 @@
 """Merges at the limits of clocks, histories and time."""
 
+import time
 from pathlib import Path
 
-from harness import TRIGGER, Cluster, Scene, known_issue, promise, sh
+import pytest
+
+import forklog
+from harness import TRIGGER, Cluster, Reply, Scene, known_issue, promise, sh
 
 # The kernel dates the files of a mount, so only the server's clock can be set apart.
 SLOW_SERVER = """
@@ -67,21 +71,36 @@ def test_a_file_that_one_side_edits_merges_after_a_crossing(cluster: Cluster) ->
     promise(done.code == 0, done)
 
 
-@known_issue(
-    harm="other",
-    text="A merge that by itself takes longer than `--timeout` is dropped at each try, although it"
-    " was making progress.",
-)
-def test_a_slow_merge_outlasts_the_timeout(cluster: Cluster) -> None:
+@pytest.mark.parametrize("caller", ["command", "python"])
+def test_a_slow_merge_outlasts_the_timeout(cluster: Cluster, caller: str) -> None:
     files = "for it in $(seq 300); do head -c 60000 /dev/urandom | od -An -tx1 > $it; done"
     target = cluster.create(cluster.base(files))
     (source,) = cluster.call("fork", target)["children"]
     work(cluster, target, "sed -i 1s/^/target/ *")
     work(cluster, source, "sed -i '$s/^/source/' *")
+    timeout = 3 if TRIGGER else 600
     with cluster.faults("--latency-ms=600"):
-        timeout = f"--timeout={3 if TRIGGER else 600}"
-        done = cluster.run(timeout, "merge", source, "--into", target, "--lines")
-    promise(done.code == 0, done)
+        if caller == "command":
+            done = cluster.run(f"--timeout={timeout}", "merge", source, "--into", target, "--lines")
+            promise(done.code == 0, done)
+        else:
+            with cluster.client(timeout=timeout) as client:
+                promise(client.merge(source, into=target, lines=True).applied)
+
+
+def test_a_merge_that_cannot_read_ends_soon_after_its_timeout(scene: Scene) -> None:
+    cluster, proxy = scene.up_behind_proxy()
+    target = cluster.create(cluster.base("seq 100000 > file"))
+    (source,) = cluster.call("fork", target)["children"]
+    work(cluster, target, "sed -i 1s/^/target/ file")
+    work(cluster, source, "sed -i '$s/^/source/' file")
+    proxy.rule = lambda it: Reply(503) if it.method == "GET" and "/packs/" in it.path else None
+    started = time.monotonic()
+    done = cluster.run("--timeout=2", "merge", source, "--into", target, "--lines")
+    promise(done.code == 5 and time.monotonic() - started < 15, done)
+    with cluster.client(timeout=2) as client, pytest.raises(forklog.Unavailable):
+        client.merge(source, into=target, lines=True)
+    promise(time.monotonic() - started < 30)
 
 
 def test_an_edit_comes_after_an_output_from_a_clock_that_is_ahead(scene: Scene) -> None:

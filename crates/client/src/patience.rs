@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use forklog_core::retry::retry_while;
+use forklog_core::retry::{FOREVER, retry_while};
 use forklog_core::{Error, ErrorKind, Result, SessionId};
 use forklog_protocol::api::{ListBases, Merge, Merged, Show, ShowUnsaved};
 use forklog_protocol::{Call, Series};
@@ -15,6 +15,8 @@ use crate::Client;
 const POLL: Duration = Duration::from_millis(100);
 /// A call that takes its usual time is over before the first look.
 const LOOKS_PER_TIMEOUT: u32 = 5;
+/// A merge that keeps failing reads the same things again, which is no progress.
+const MERGE_RESTARTS_MAX: u32 = 2;
 
 impl Client {
     /// For work of any length. An attempt gets no rival, and lasts for as long as the cluster can
@@ -93,17 +95,22 @@ impl Client {
         self.call_advancing(call, session, &AtomicBool::new(false)).await
     }
 
-    /// As [`Self::call_saving`]. Merges into one target take turns, so it also gets the timeout
-    /// afresh for as long as those ahead of it keep moving the target.
+    /// As [`Self::call_saving`]. It also gets the timeout afresh for as long as it goes on reading,
+    /// or the merges whose turns come first do, or they keep moving the target.
     pub async fn call_merging(&self, call: &Merge) -> Result<Merged> {
-        let has_advanced = AtomicBool::new(false);
+        let (has_advanced, session) = (AtomicBool::new(false), call.into);
         let watch = async {
-            let mut last = None;
+            let (mut last, mut reads, mut restarts) = (None, 0, 0);
             loop {
                 sleep(self.timeout / LOOKS_PER_TIMEOUT).await;
-                if let Ok(now) = self.call(&Show { session: call.into }).await {
+                let (show, unsaved) = (Show { session }, ShowUnsaved { session });
+                if let Ok((now, work)) = tokio::try_join!(self.call(&show), self.call(&unsaved)) {
                     let has_moved = last.replace(now.position).is_some_and(|it| it < now.position);
-                    has_advanced.fetch_or(has_moved && now.holder.is_none(), Ordering::Relaxed);
+                    restarts += u32::from(work.merge_reads < reads);
+                    let has_read = work.merge_reads > reads && restarts <= MERGE_RESTARTS_MAX;
+                    reads = work.merge_reads;
+                    let is_merging = (has_moved || has_read) && now.holder.is_none();
+                    has_advanced.fetch_or(is_merging, Ordering::Relaxed);
                 }
             }
         };
@@ -121,12 +128,20 @@ impl Client {
     ) -> Result<C::Reply> {
         let series = self.servers.series(call);
         let answer = async {
-            loop {
-                match self.servers.pursue(&series, self.timeout).await {
-                    Err(error)
-                        if error.is_retryable() && has_advanced.swap(false, Ordering::Relaxed) => {}
-                    answer => return answer,
+            let failure = match self.servers.pursue(&series, self.timeout).await {
+                Err(error) if error.is_retryable() => error,
+                answer => return answer,
+            };
+            let standstill = async {
+                while has_advanced.swap(false, Ordering::Relaxed) {
+                    sleep(self.timeout).await;
                 }
+            };
+            // A server drops the work of a caller that leaves, so this try has no deadline of its own.
+            tokio::select! {
+                biased;
+                () = standstill => Err(failure),
+                answer = self.servers.pursue(&series, FOREVER) => answer,
             }
         };
         let watch = async {

@@ -11,7 +11,9 @@ use forklog_log::{Locks, Shard, Txn};
 use futures::future::try_join;
 
 use crate::handlers::{lifetimes, liveness};
-use crate::soft_state::{Holders, InFlightCalls, PulledNames, WaitingForks, Work, Workers};
+use crate::soft_state::{
+    Holders, InFlightCalls, MergeReads, PulledNames, WaitingForks, Work, Workers,
+};
 use crate::{Node, collector};
 
 /// A shard that this server leads. It is dropped when the term ends.
@@ -24,6 +26,7 @@ pub struct ShardLeader {
     pub(crate) in_flight: InFlightCalls,
     /// One lock for each session that is being merged into.
     pub(crate) merge_turns: Locks,
+    pub(crate) merge_reads: MergeReads,
     pub(crate) pulled_names: PulledNames,
     pub(crate) collector: Collector,
     /// Keeps passes over one family apart.
@@ -46,6 +49,7 @@ impl ShardLeader {
             workers: Workers::new(),
             in_flight: InFlightCalls::default(),
             merge_turns: Locks::default(),
+            merge_reads: MergeReads::default(),
             pulled_names: PulledNames::default(),
         });
         led.shard.spawn(collector::run(led.clone(), led.node.collection));

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -27,7 +28,7 @@ const ITEMS_SCANNED_PER_PACK: usize = 256;
 
 /// A cheap handle. One cache serves every mount of a host.
 #[derive(Clone)]
-pub struct Chunks(Arc<Shared>, Option<UploadId>);
+pub struct Chunks(Arc<Shared>, Option<UploadId>, Option<Arc<AtomicU64>>);
 
 struct Shared {
     packs: Arc<dyn Packs>,
@@ -55,12 +56,24 @@ impl Chunks {
     pub fn with_sizes(packs: Arc<dyn Packs>, node_bytes: u64, data_bytes: u64) -> Self {
         let (nodes, data) = (cache(node_bytes), cache(data_bytes));
         let (forgotten, writers) = Default::default();
-        Self(Arc::new(Shared { packs, nodes, data, forgotten, writers }), None)
+        Self(Arc::new(Shared { packs, nodes, data, forgotten, writers }), None, None)
     }
 
     /// The same cache, for the lease that writes `upload`. Leases share a full link equally.
     pub fn for_tenant(&self, upload: UploadId) -> Self {
-        Self(self.0.clone(), Some(upload))
+        Self(self.0.clone(), Some(upload), self.2.clone())
+    }
+
+    /// The same cache, which adds one to `reads` for each chunk that it gives.
+    pub fn counting(&self, reads: Arc<AtomicU64>) -> Self {
+        Self(self.0.clone(), self.1, Some(reads))
+    }
+
+    fn counted<T>(&self, read: T) -> T {
+        if let Some(reads) = &self.2 {
+            reads.fetch_add(1, Ordering::Relaxed);
+        }
+        read
     }
 
     pub fn packs(&self) -> &Arc<dyn Packs> {
@@ -70,10 +83,11 @@ impl Chunks {
     /// The plain bytes of a chunk, even one that a live `PackWriter` has yet to store.
     pub async fn read(&self, chunk: &ChunkRef) -> Result<Bytes> {
         if let Some(plain) = self.0.data.get(&Key::of(chunk)) {
-            return Ok(plain);
+            return Ok(self.counted(plain));
         }
         self.join_read(chunk);
-        Box::pin(self.0.data.get_or_insert_async(&Key::of(chunk), self.load(chunk))).await
+        let key = Key::of(chunk);
+        Ok(self.counted(Box::pin(self.0.data.get_or_insert_async(&key, self.load(chunk))).await?))
     }
 
     /// Frees what is cached of packs that were deleted or rewritten. Otherwise a process that
@@ -107,12 +121,12 @@ impl Chunks {
 
     pub(crate) async fn node(&self, chunk: &ChunkRef) -> Result<Arc<Node>> {
         if let Some(node) = self.0.nodes.get(&Key::of(chunk)) {
-            return Ok(node);
+            return Ok(self.counted(node));
         }
         self.join_read(chunk);
         // Boxed, to keep the futures of cached reads small.
         let load = async { Node::decode(self.load(chunk).await?).map(Arc::new) };
-        Box::pin(self.0.nodes.get_or_insert_async(&Key::of(chunk), load)).await
+        Ok(self.counted(Box::pin(self.0.nodes.get_or_insert_async(&Key::of(chunk), load)).await?))
     }
 
     /// Caches a chunk that was just written, so that reading it back takes no request.

@@ -31,6 +31,8 @@ HELD_POLL = 0.1
 # Enough for many deletions to share each commit.
 DELETES_AT_ONCE = 384
 # Long enough for a slow link to finish a pack.
+MERGE_RESTARTS_MAX = 2
+"""A merge that keeps failing reads the same things again, which is no progress."""
 PROGRESS_LOOK = 5.0
 LOOKS_PER_TIMEOUT = 5
 READ_BYTES_MAX = 8 << 20
@@ -568,26 +570,41 @@ class AsyncClient:
         return await self._servers.persist_open_ended(attempt, key=key)
 
     async def _call_merging(self, body: dict[str, Any], source: At, into: str) -> Any:
-        """Also goes on for as long as the merges ahead of this one keep moving the target."""
-        series, positions = new_series(), set[int]()
+        """Also goes on for as long as it, or the merges ahead of it, read or move the target."""
+        series, advanced = new_series(), asyncio.Event()
 
         async def watch() -> None:
+            last, reads, restarts = None, 0, 0
             while True:
                 await asyncio.sleep(self._servers.timeout / LOOKS_PER_TIMEOUT)
                 with contextlib.suppress(ForklogError):
-                    positions.add((await self.show(into)).position)
+                    now = (await self.show(into)).position
+                    work = (await self.unsaved(into)).merge_reads
+                    restarts += work < reads
+                    if last not in (None, now) or (work > reads and restarts <= MERGE_RESTARTS_MAX):
+                        advanced.set()
+                    last, reads = now, work
 
-        watching = asyncio.create_task(watch())
-        try:
+        async def go_on() -> Any:
             while True:
-                seen = max(len(positions), 1)
-                try:
-                    return await self._call_saving("merge", body, source, series)
-                except Unavailable:
-                    if len(positions) <= seen:
-                        raise
+                with contextlib.suppress(Unavailable):
+                    return await self._call("merge", body, long=True, series=series)
+
+        tasks = [asyncio.create_task(watch())]
+        try:
+            return await self._call_saving("merge", body, source, series)
+        except Unavailable:
+            if advanced.is_set():
+                # A server drops the work of a caller that leaves, so this try has no deadline.
+                tasks.append(answer := asyncio.create_task(go_on()))
+            while advanced.is_set():
+                advanced.clear()
+                if (await asyncio.wait([answer], timeout=self._servers.timeout))[0]:
+                    return answer.result()
+            raise
         finally:
-            watching.cancel()
+            for task in tasks:
+                task.cancel()
 
     async def _call_saving(
         self, name: str, body: dict[str, Any], at: At, series: Series | None = None

@@ -53,6 +53,7 @@ class Resumed(Model):
 class Unsaved(Model):
     bytes: int
     uploaded_bytes: int
+    merge_reads: int = 0
 
 
 class Forked(Model):

@@ -38,6 +38,9 @@ pub struct Unsaved {
     pub bytes: u64,
     /// What the holder has uploaded since it resumed the session.
     pub uploaded_bytes: u64,
+    /// How many chunks the merges into it that are under way have read.
+    #[serde(default)]
+    pub merge_reads: u64,
 }
 
 /// Asks whether a mount of `lease` by this host can be one of this cluster's. Every cluster counts

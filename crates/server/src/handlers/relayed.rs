@@ -50,11 +50,10 @@ async fn show_unsaved(
     ShowUnsaved { session }: ShowUnsaved,
 ) -> Result<Unsaved> {
     let session = led.confirmed(sessions::get(&led.shard, session).await).await?;
-    let Some(holder) = &session.holder else { return Ok(Unsaved::default()) };
+    let idle = Unsaved { merge_reads: led.merge_reads.of(session.id), ..Unsaved::default() };
+    let Some(holder) = &session.holder else { return Ok(idle) };
     let mounts = led.node.call_host(&holder.host.address, &HostStatus {}).await?.mounts;
     let own = mounts.iter().find(|mount| mount.lease == session.lease());
-    Ok(own.map_or_else(Unsaved::default, |mount| Unsaved {
-        bytes: mount.unsaved_bytes,
-        uploaded_bytes: mount.uploaded_bytes,
-    }))
+    let (bytes, uploaded_bytes) = own.map_or((0, 0), |it| (it.unsaved_bytes, it.uploaded_bytes));
+    Ok(Unsaved { bytes, uploaded_bytes, ..idle })
 }

@@ -3,6 +3,7 @@
 mod holders;
 mod hosts;
 mod in_flight;
+mod merge_reads;
 mod mounts;
 mod pages;
 mod pulled_names;
@@ -12,6 +13,7 @@ mod workers;
 pub use holders::Holders;
 pub use hosts::{ANY_HOST, Demand, GRANT_IN_TRANSIT, Hosts, Need, Wanted};
 pub use in_flight::{InFlightCalls, InFlightKey};
+pub use merge_reads::MergeReads;
 pub use mounts::Mounts;
 pub use pages::Pages;
 pub use pulled_names::{LastNamed, PulledNames};

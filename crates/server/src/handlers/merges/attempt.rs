@@ -13,7 +13,7 @@ use forklog_ledger::{Writer, uploads};
 use forklog_log::Staged;
 use forklog_merge::{Exclusion, Policy, State};
 use forklog_protocol::api::{Merge, Merged, Point};
-use forklog_tree::{PackWriter, Tree};
+use forklog_tree::{Chunks, PackWriter, Tree};
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ pub struct Shared {
     pub led: Arc<ShardLeader>,
     pub call: Merge,
     pub policy: Policy,
+    /// Counts what it reads, which tells its caller that it is not stuck.
+    pub chunks: Chunks,
     /// Holds both sides and their ancestors. Its opening is staged, but may not be durable yet.
     pub work: Work,
     pub source: Held,
@@ -75,11 +77,13 @@ impl Attempt {
             )));
         }
         let idle_since = Instant::now();
-        let base = Tree::open(led.node.chunks.clone(), &Snapshot::of_root(target.base_root));
+        let chunks = led.node.chunks.counting(led.merge_reads.counter(call.into));
+        let base = Tree::open(chunks.clone(), &Snapshot::of_root(target.base_root));
         let policy = policy.for_base(&base).await?;
-        let writer = PackWriter::new(led.node.chunks.clone(), work.id);
+        let writer = PackWriter::new(chunks.clone(), work.id);
         let (ancestors, doubted) = Default::default();
-        let shared = Shared { led, call, policy, work, source, ancestors, doubted, writer, opened };
+        let shared =
+            Shared { led, call, policy, chunks, work, source, ancestors, doubted, writer, opened };
         Ok(Self { shared: Arc::new(shared), target, epoch: session.epoch, idle_since })
     }
 

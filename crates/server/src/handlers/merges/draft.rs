@@ -122,9 +122,9 @@ impl Draft {
     }
 
     async fn plan(&self, job: Arc<Reservation>, may_fast_forward: bool) -> Result<Planned> {
-        let (Shared { led, policy, source, .. }, started) = (&*self.shared, Instant::now());
+        let (Shared { chunks, policy, source, .. }, started) = (&*self.shared, Instant::now());
         let plan = forklog_merge::plan(Inputs {
-            chunks: &led.node.chunks,
+            chunks,
             job: &job,
             source: &state(source),
             target: &state(&self.target),
@@ -232,7 +232,7 @@ impl Draft {
     }
 
     fn tree(&self, snapshot: &Snapshot) -> Tree {
-        Tree::open(self.shared.led.node.chunks.clone(), snapshot)
+        Tree::open(self.shared.chunks.clone(), snapshot)
     }
 }
 
