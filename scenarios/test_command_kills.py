@@ -11,7 +11,6 @@ import pytest
 from harness import TRIGGER, Cluster, Result, Scene, eventually, known_issue, promise, within
 from harness.processes import Marked, shim_of
 
-IS_CGROUP_V1 = not Path("/sys/fs/cgroup/cgroup.controllers").exists()
 HOG = "dd if=/dev/zero of=/dev/null bs=300M count=1"
 # This goes before `kill -9 -1`, so that it can never reach the machine's processes.
 CONFINED = f"""own=$(readlink /proc/self/ns/pid) &&
@@ -90,12 +89,6 @@ def test_an_interrupted_key_stays_interrupted(cluster: Cluster) -> None:
     promise(repeat.kind == first.kind, repeat)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="With cgroup v1, a command that fails by itself is marked `out_of_memory` if an earlier"
-    " command's daemon is killed for memory meanwhile.",
-    applies=IS_CGROUP_V1,
-)
 def test_a_daemons_memory_kill_marks_no_other_command(cluster: Cluster) -> None:
     mount = cluster.container("", "--memory=128m")
     daemon = f"{until('go')}; {HOG if TRIGGER else 'true'}; touch done"
@@ -105,12 +98,6 @@ def test_a_daemons_memory_kill_marks_no_other_command(cluster: Cluster) -> None:
     promise(not outcome.get("out_of_memory"), outcome)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="With cgroup v1, a command whose child is killed for memory is not marked"
-    " `out_of_memory` if another command overlaps it.",
-    applies=IS_CGROUP_V1,
-)
 def test_a_memory_kill_is_marked_beside_another_command(cluster: Cluster) -> None:
     mount = cluster.container("", "--memory=128m")
     if TRIGGER:
@@ -121,12 +108,6 @@ def test_a_memory_kill_is_marked_beside_another_command(cluster: Cluster) -> Non
     promise(outcome.get("out_of_memory"), outcome)
 
 
-@known_issue(
-    harm="wrong answer",
-    text="With cgroup v1, a command that dies of SIGKILL is marked `out_of_memory` if another"
-    " command is killed for memory meanwhile.",
-    applies=IS_CGROUP_V1,
-)
 def test_a_memory_kill_marks_no_command_that_was_killed_otherwise(cluster: Cluster) -> None:
     mount = cluster.container("", "--memory=128m")
     script = f"echo; {until('done')}; kill -9 $$"
@@ -138,6 +119,29 @@ def test_a_memory_kill_marks_no_command_that_was_killed_otherwise(cluster: Clust
     outcome = Result.of(other).json
     assert outcome["exit"] == 137
     promise(not outcome.get("out_of_memory"), outcome)
+
+
+def test_a_job_that_is_handed_to_an_earlier_shell_keeps_its_mark(cluster: Cluster) -> None:
+    mount = cluster.container("", "--memory=128m")
+    shell = f"{until('go')}; {HOG}; echo $? > part; mv part status"
+    cluster.exec(mount, f"({shell}) > /dev/null 2>&1 &").ok()
+    script = f"touch go; {until('status')}; exit $(cat status)" if TRIGGER else HOG
+    outcome = cluster.exec(mount, script, "--json").json
+    assert outcome["exit"] == 137
+    promise(outcome.get("out_of_memory"), outcome)
+
+
+@pytest.mark.parametrize("runtime", ["runc", "crun"])
+def test_a_command_finds_its_memory_limit_as_the_jvm_does(scene: Scene, runtime: str) -> None:
+    cluster = scene.up(f"--runtime={runtime}")
+    # The JVM follows the path of its cgroup only if the mount's root is `/`.
+    script = """own=$(grep :memory: /proc/self/cgroup || grep ^0:: /proc/self/cgroup)
+        set -- $(grep ' - cgroup .*memory' /proc/self/mountinfo ||
+            grep ' - cgroup2 ' /proc/self/mountinfo)
+        case $4 in /) cd $5${own##*:};; ${own##*:}) cd $5;; *) exit 9;; esac
+        cat memory.limit_in_bytes || cat memory.max"""
+    done = cluster.exec(cluster.container("", "--memory=128m"), script)
+    promise(done.out == f"{128 << 20}\n", done)
 
 
 def cap_host(scene: Scene, cluster: Cluster, mib: int) -> Path:

@@ -160,7 +160,7 @@ def _machine() -> list[Command]:
     # Unless the mount's root is `/`, as it is in version 2, the JVM needs the two to be the same.
     own = "cut -d: -f3 /proc/self/cgroup | sort -u"
     rooted = f"findmnt -nt cgroup,cgroup2 -o FSROOT -T /sys/fs/cgroup/{files['memory']}"
-    is_mounted = f'root=$({rooted}); [ "$root" = / ] || {own} | grep -cx "$root"'
+    is_mounted = f'root=$({rooted}); [ "$root" = / ] || {own} | grep -qx "$root"'
     listen = "use IO::Socket; $s = IO::Socket::INET->new(LocalAddr => '127.0.0.1:80', Listen => 1)"
     return [
         *(_bash(f"the limit on {it}", f"cat /sys/fs/cgroup/{file}") for it, file in files.items()),

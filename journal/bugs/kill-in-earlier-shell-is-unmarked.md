@@ -1,4 +1,4 @@
-# A memory kill in an earlier command's shell is not marked (open with cgroup v2)
+# A memory kill in an earlier command's shell was not marked
 
 **Found by** an independent review of [the fix that gave each command a cgroup](memory-kill-marks-wrong-command.md), which caused it.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The kill is counted in the earlier command's cgroup.
 
-**What is left.** It was seen with cgroup v1, where commands have since lost their own cgroups for another reason. With version 2 they keep them, so by reading the bug remains there. It was not run there.
+**Fix.** A cgroup tells the kills that came while its command ran from later ones. A command that exits with the status 137, and not by a signal, is also marked if there was such a later kill meanwhile.
 
-**Test.** None, since an expected failure would need a machine with version 2.
+**What is left.** Nothing shows who handed a job over. So a command that turns the job's 137 into another failure is not marked, and one that passes on some other SIGKILL just as a daemon is killed for memory is.
+
+**Test.** `test_a_job_that_is_handed_to_an_earlier_shell_keeps_its_mark` in `scenarios/test_command_kills.py`.
+
+**Cost.** Each cgroup's count is read twice at a command's start and end.

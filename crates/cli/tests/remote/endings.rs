@@ -11,14 +11,12 @@ fn every_end_of_a_lease_is_fenced_and_leaves_no_process_and_no_cgroup() {
     for way in 0..4 {
         let mount = cluster.resume(&cluster.session(""), "--host host-0");
         let (sleep, count) = unique_sleep();
-        let script = format!(
-            "grep -om1 \"forklog-l-[^/]*\" /proc/self/cgroup > id; (setsid {sleep} &); touch started; {sleep}"
-        );
+        let script = format!("(setsid {sleep} &); touch started; {sleep}");
         let running = start(&cluster, &mount, "", &script);
-        let cgroups = format!(
-            "find /sys/fs/cgroup -name {} 2>/dev/null | wc -l || true",
-            cluster.within(&mount, "cat id")
-        );
+        eventually("it sleeps", || (cluster.sh(&count) == "2").then_some(()));
+        let id = format!("grep -om1 'forklog-l-[^/]*' /proc/$(pgrep -oxf '{sleep}')/cgroup");
+        let cgroups =
+            format!("find /sys/fs/cgroup -name {} 2>/dev/null | wc -l || true", cluster.sh(&id));
         assert_ne!(cluster.sh(&cgroups), "0");
         cluster.sh(&lease_endings(&mount)[way]);
         let (code, outcome) = outcome(running);

@@ -21,7 +21,9 @@ fn a_copy_that_was_damaged_or_removed_is_made_again() {
         cluster.sh(&format!("it={COPIES}; {damage}"));
         read();
     }
-    cluster.ok(&exec(&sibling, "", "ls /bin"));
+    // The sibling keeps the copy that was damaged, and so gets no outcome on it.
+    cluster.sh("ls cluster/nodes/host-0/disk/images/*.damaged-*/root/bin");
+    assert_eq!(failure(&cluster, &exec(&sibling, "", "ls /bin")), "interrupted");
     cluster.sh(&format!("forklog cluster kill host-0; it={COPIES}; {overwrite}"));
     cluster.ok("cluster restart host-0");
     read();

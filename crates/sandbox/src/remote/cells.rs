@@ -1,5 +1,4 @@
-//! A cgroup for each command, below its container's, which is called its *cell*. Only version 2
-//! of cgroups has them.
+//! A cgroup for each command, below its container's, which is called its *cell*.
 //!
 //! The kernel does not say whom it has killed for memory, but counts the kill in the victim's cgroup.
 //! A cell limits nothing. It repeats its container's limits, since programs look for those in their
@@ -9,6 +8,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -20,7 +20,8 @@ use super::counters::{Counter, Group};
 const PREFIX: &str = "cell-";
 /// A cell is taken while any process of its command lives. Past this many, commands get none.
 const CELLS_MAX: usize = 256;
-const LIMITS: &[&str] = &["memory.max", "memory.swap.max", "cpu.max"];
+const VERSION_1_LIMITS: &[&str] = &["memory.limit_in_bytes", "memory.memsw.limit_in_bytes"];
+const VERSION_2_LIMITS: &[&str] = &["memory.max", "memory.swap.max", "cpu.max"];
 
 pub struct Cells {
     container: Group,
@@ -29,33 +30,73 @@ pub struct Cells {
 
 pub struct Cell {
     dir: PathBuf,
-    /// A process joins the cell by writing `0` to this.
-    pub door: File,
-    pub kills: Counter,
+    door: File,
+    kills: Counter,
+    tally: Mutex<Tally>,
+}
+
+/// Which of a cell's kills came while a command was running in it.
+#[derive(Default)]
+struct Tally {
+    /// Those under commands that have ended.
+    past: u64,
+    /// The cell's count at the start of the command that is running.
+    at_start: Option<u64>,
+}
+
+/// A running command's hold on its cell.
+pub struct Tenant(Arc<Cell>);
+
+impl Tenant {
+    /// A process with one thread joins the cell by writing `0` to this.
+    pub fn door(&self) -> BorrowedFd<'_> {
+        self.0.door.as_fd()
+    }
+
+    /// How many of the command's processes have been killed for memory.
+    pub fn kills(&self) -> u64 {
+        self.0.tally.lock().at_start.map_or(0, |before| self.0.kills.read() - before)
+    }
+}
+
+impl Drop for Tenant {
+    fn drop(&mut self) {
+        let (kills, tally) = (self.kills(), &mut *self.0.tally.lock());
+        *tally = Tally { past: tally.past + kills, at_start: None };
+    }
 }
 
 impl Cells {
     /// `init` must be the only process of the `container`.
     pub fn open(container: &Group, init: Pid) -> io::Result<Self> {
-        // Version 1 shows a container the whole path of its cgroup. The JVM then finds no limit unless
-        // that is the very cgroup which is mounted.
-        if container.is_version_1 {
-            return Err(io::ErrorKind::Unsupported.into());
+        let dir = &container.dir;
+        if !container.is_version_1 {
+            // A cgroup that hands controllers down may have no process of its own.
+            let own = container.below(&format!("{PREFIX}init"));
+            fs::create_dir(&own.dir)?;
+            fs::write(own.dir.join("cgroup.procs"), init.to_string())?;
+            if let Err(cause) = fs::write(dir.join("cgroup.subtree_control"), "+memory +cpu") {
+                return fs::write(dir.join("cgroup.procs"), init.to_string()).and(Err(cause));
+            }
+            // The init never leaves it, so no command is given it.
+            let all = vec![Cell::furnish(container, own)?].into();
+            return Ok(Self { container: container.clone(), all });
         }
-        // A cgroup that hands controllers down may have no process of its own.
-        let (dir, own) = (&container.dir, container.below(&format!("{PREFIX}init")));
-        fs::create_dir(&own.dir)?;
-        fs::write(own.dir.join("cgroup.procs"), init.to_string())?;
-        if let Err(cause) = fs::write(dir.join("cgroup.subtree_control"), "+memory +cpu") {
-            return fs::write(dir.join("cgroup.procs"), init.to_string()).and(Err(cause));
+        // Before Linux 5.11, a cgroup's limit need not hold for those below it.
+        match fs::read(dir.join("memory.use_hierarchy"))?.starts_with(b"1") {
+            true => Ok(Self { container: container.clone(), all: Mutex::default() }),
+            false => Err(io::ErrorKind::Unsupported.into()),
         }
-        // The init never leaves it, so no command is given it.
-        let all = vec![Cell::furnish(container, own)?].into();
-        Ok(Self { container: container.clone(), all })
     }
 
     /// One that has no process. It is the caller's until it is dropped.
-    pub fn take(&self) -> Option<Arc<Cell>> {
+    pub fn take(&self) -> Option<Tenant> {
+        let cell = self.find_empty()?;
+        cell.tally.lock().at_start = Some(cell.kills.read());
+        Some(Tenant(cell))
+    }
+
+    fn find_empty(&self) -> Option<Arc<Cell>> {
         let all = &mut *self.all.lock();
         if let Some(free) = all.iter().find(|it| Arc::strong_count(it) == 1 && it.is_empty()) {
             return Some(free.clone());
@@ -71,18 +112,32 @@ impl Cells {
     pub fn kills(&self) -> u64 {
         self.all.lock().iter().map(|cell| cell.kills.read()).sum()
     }
+
+    /// How many of those had been left by commands that had ended.
+    pub fn background_kills(&self) -> u64 {
+        let of = |cell: &Arc<Cell>| {
+            let tally = cell.tally.lock();
+            tally.at_start.unwrap_or_else(|| cell.kills.read()) - tally.past
+        };
+        self.all.lock().iter().map(of).sum()
+    }
 }
 
 impl Cell {
     fn furnish(container: &Group, own: Group) -> io::Result<Arc<Self>> {
-        for name in LIMITS {
+        // To move one thread does not have to wait for every core, as moving a process does.
+        let (limits, door) = match container.is_version_1 {
+            true => (VERSION_1_LIMITS, "tasks"),
+            false => (VERSION_2_LIMITS, "cgroup.procs"),
+        };
+        for name in limits {
             // A kernel may not count swap.
             if let Ok(limit) = fs::read(container.dir.join(name)) {
                 fs::write(own.dir.join(name), limit)?;
             }
         }
-        let door = File::options().write(true).open(own.dir.join("cgroup.procs"))?;
-        Ok(Arc::new(Self { door, kills: own.kills(), dir: own.dir }))
+        let door = File::options().write(true).open(own.dir.join(door))?;
+        Ok(Arc::new(Self { door, kills: own.kills(), tally: Mutex::default(), dir: own.dir }))
     }
 
     fn is_empty(&self) -> bool {

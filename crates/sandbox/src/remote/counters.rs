@@ -8,18 +8,22 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::process::Pid;
+use tokio::time::{Instant, sleep};
 
-use super::cells::{Cell, Cells};
+use super::cells::{Cells, Tenant};
 
 const HIERARCHY: &str = "/sys/fs/cgroup";
 const VERSION_1_FILES: [&str; 2] = ["memory.max_usage_in_bytes", "memory.usage_in_bytes"];
 const VERSION_2_FILES: [&str; 2] = ["memory.peak", "memory.current"];
 const VERSION_1_EVENTS: &str = "memory.oom_control";
 const VERSION_2_EVENTS: &str = "memory.events.local";
+/// The kernel counts a shortage, writes a long report, and only then kills.
+const KILL_DELAY_MAX: Duration = Duration::from_secs(2);
 
 pub struct Counters {
     refused_forks: Counter,
@@ -27,6 +31,7 @@ pub struct Counters {
     kills: Counter,
     cells: Option<Cells>,
     shortages: Option<Shortages>,
+    blame: Mutex<Blame>,
     peak: Counter,
     current: PathBuf,
 }
@@ -38,6 +43,10 @@ pub struct Counts {
     pub kills: u64,
     /// How many of those were in no cell.
     pub stray_kills: u64,
+    /// How many were in the cells of commands that had ended.
+    pub background_kills: u64,
+    /// How many followed no shortage of its own.
+    foreign_kills: u64,
     /// How often it has run out of its own memory. `None` if the machine does not count that.
     shortages: Option<u64>,
     pub refused_forks: u64,
@@ -46,9 +55,35 @@ pub struct Counts {
 impl Counts {
     /// Whether a process has been killed since `earlier`, although the container was within its limit.
     pub fn has_foreign_kill(self, earlier: Self) -> bool {
-        self.kills > earlier.kills
+        self.foreign_kills > earlier.foreign_kills
             && self.shortages.is_some()
             && self.shortages == earlier.shortages
+    }
+}
+
+/// Pairs kills with the shortages that cause them, although a reading may come between the two.
+#[derive(Default)]
+struct Blame {
+    kills: u64,
+    shortages: u64,
+    foreign_kills: u64,
+    /// When a shortage was seen that may have kills still to come.
+    pending: Option<Instant>,
+}
+
+impl Blame {
+    /// Returns how many kills have followed no shortage, and whether a shortage has become pending.
+    fn note(&mut self, kills: u64, shortages: u64) -> (u64, bool) {
+        let (now, was_pending) = (Instant::now(), self.pending.is_some());
+        if shortages > self.shortages {
+            self.pending = Some(now);
+        }
+        if self.pending.is_none() {
+            self.foreign_kills += kills.saturating_sub(self.kills);
+        }
+        (self.kills, self.shortages) = (kills.max(self.kills), shortages.max(self.shortages));
+        self.pending = self.pending.filter(|seen| now - *seen < KILL_DELAY_MAX);
+        (self.foreign_kills, self.pending.is_some() && !was_pending)
     }
 }
 
@@ -92,21 +127,37 @@ impl Counters {
             kills: group.kills(),
             cells: is_own.then(|| Cells::open(&group, init).ok()).flatten(),
             shortages: Shortages::of(&group),
+            blame: Mutex::default(),
             peak: Counter::open(&group.dir.join(peak), ""),
             current: group.dir.join(current),
         }
     }
 
-    pub fn take_cell(&self) -> Option<Arc<Cell>> {
+    pub fn take_cell(&self) -> Option<Tenant> {
         self.cells.as_ref()?.take()
     }
 
-    pub fn counts(&self) -> Counts {
+    pub fn counts(self: &Arc<Self>) -> Counts {
         // A shortage comes before the kill that it causes, so it is read after.
+        let background_kills = self.cells.as_ref().map_or(0, Cells::background_kills);
         let stray_kills = self.kills.read();
         let kills = stray_kills + self.cells.as_ref().map_or(0, Cells::kills);
         let shortages = self.shortages.as_ref().map(Shortages::read);
-        Counts { kills, stray_kills, shortages, refused_forks: self.refused_forks.read() }
+        let (foreign_kills, has_become_pending) =
+            self.blame.lock().note(kills, shortages.unwrap_or(0));
+        if has_become_pending {
+            tokio::spawn(self.clone().settle());
+        }
+        let refused_forks = self.refused_forks.read();
+        Counts { kills, stray_kills, background_kills, foreign_kills, shortages, refused_forks }
+    }
+
+    /// Only a reading ends a shortage, which must not answer for a kill that comes much later.
+    async fn settle(self: Arc<Self>) {
+        while self.blame.lock().pending.is_some() {
+            sleep(KILL_DELAY_MAX).await;
+            self.counts();
+        }
     }
 
     pub fn current_bytes(&self) -> u64 {
@@ -183,5 +234,37 @@ impl Counter {
         let text = String::from_utf8_lossy(&text[..len.unwrap_or(0)]);
         let now = text.lines().find_map(|line| line.strip_prefix(self.label)?.parse().ok());
         self.last.fetch_max(now.unwrap_or(0), Relaxed).max(now.unwrap_or(0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_shortage_answers_for_a_kill_that_follows_a_reading_but_not_for_a_late_one() {
+        let events = tempfile::NamedTempFile::new().unwrap();
+        let counter = |label| Counter::open(events.path(), label);
+        let counters = Arc::new(Counters {
+            refused_forks: counter("max "),
+            kills: counter("oom_kill "),
+            cells: None,
+            shortages: Some(Shortages::Counted(counter("oom "))),
+            blame: Mutex::default(),
+            peak: counter(""),
+            current: PathBuf::new(),
+        });
+        let read = |shortages: u64, kills: u64| {
+            fs::write(&events, format!("oom {shortages}\noom_kill {kills}\n")).unwrap();
+            counters.counts()
+        };
+        let at_start = read(1, 0);
+        fs::write(&events, "oom 1\noom_kill 1\n").unwrap();
+        sleep(10 * KILL_DELAY_MAX).await;
+        assert!(!read(1, 1).has_foreign_kill(at_start));
+
+        let at_start = read(2, 1);
+        sleep(10 * KILL_DELAY_MAX).await;
+        assert!(read(2, 2).has_foreign_kill(at_start));
     }
 }

@@ -154,8 +154,9 @@ impl Plan<'_> {
 
     fn linux(&self) -> Result<Linux> {
         use LinuxNamespaceType::{Cgroup, Ipc, Mount, Network, Pid, Uts};
-        let cgroup = cgroups::are_version_2().then_some(Cgroup);
-        let namespaces = [Mount, Network, Uts, Pid, Ipc].into_iter().chain(cgroup).map(|kind| {
+        // Docker has no namespace for cgroups in version 1. Without one, the JVM finds no limit from a
+        // cgroup that is below the container's, as each command's is.
+        let namespaces = [Mount, Network, Uts, Pid, Ipc, Cgroup].map(|kind| {
             let path = self.network.filter(|_| kind == Network).map(PathBuf::from);
             LinuxNamespace::default().set_typ(kind).set_path(path).clone()
         });

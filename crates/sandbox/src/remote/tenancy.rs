@@ -17,7 +17,7 @@ use rustix::process::{Pid, Signal, WaitStatus, kill_process};
 use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
 
-use super::cells::Cell;
+use super::cells::Tenant;
 use super::counters::{Counters, Counts};
 use super::streams::has_writer;
 use crate::greeting;
@@ -59,7 +59,7 @@ pub struct Container {
     /// Under gVisor it only stands for the init, which is a process of another kernel.
     pub process: Pid,
     pub exit: Exit,
-    pub counters: Counters,
+    pub counters: Arc<Counters>,
     channel: Channel,
     /// How many commands have started, and how many have ended.
     started: AtomicU64,
@@ -79,7 +79,7 @@ impl Container {
         network: Option<ContainerNetwork>,
         is_gvisor: bool,
     ) -> Self {
-        let counters = Counters::of(process, id, !is_gvisor);
+        let counters = Arc::new(Counters::of(process, id, !is_gvisor));
         Self {
             judged: Mutex::new(counters.counts()),
             is_mourned: AtomicBool::new(false),
@@ -173,10 +173,10 @@ impl Container {
         streams: [OwnedFd; 3],
         has_terminal: bool,
     ) -> io::Result<Tenancy> {
-        let cell = self.counters.take_cell().map(|cell| (cell.kills.read(), cell));
+        let cell = self.counters.take_cell();
         let (mut fds, counts) = (vec![socket.as_fd()], self.counters.counts());
         fds.extend(streams.iter().map(AsFd::as_fd));
-        fds.extend(cell.as_ref().map(|(_, cell)| cell.door.as_fd()));
+        fds.extend(cell.as_ref().map(Tenant::door));
         greeting::send(&self.channel.0, &has_terminal, &fds)?;
         self.started.fetch_add(1, Relaxed);
         Ok(Tenancy { container: self.clone(), counts, cell, ended: self.ended.load(Relaxed) })
@@ -187,8 +187,7 @@ impl Container {
 pub struct Tenancy {
     container: Arc<Container>,
     counts: Counts,
-    /// With its own count of kills.
-    cell: Option<(u64, Arc<Cell>)>,
+    cell: Option<Tenant>,
     ended: u64,
 }
 
@@ -216,12 +215,16 @@ impl Tenancy {
             Ending::Unconfirmed(verdict) => verdict.clone()?,
             Ending::Exited(outcome) if outcome.exit == Some(0) => *outcome,
             Ending::Exited(outcome) => {
-                let is_own = self.cell.is_some_and(|(before, cell)| cell.kills.read() > before);
+                let is_own = self.cell.is_some_and(|cell| cell.kills() > 0);
+                // It may have handed a job to an earlier command's shell, and passed on its status.
+                let passes_kill_on = outcome.exit == Some(128 + KILLED) && outcome.signal.is_none();
+                let is_handed =
+                    passes_kill_on && now.background_kills > self.counts.background_kills;
                 // Without a cell it is a guess. A shell passes a child's kill on as 137, and `make` as
                 // any failure, which can be told from another command's only if there was none.
                 let is_suspect = outcome.exit == Some(128 + KILLED) || was_alone;
                 let may_be_own = is_suspect && now.stray_kills > self.counts.stray_kills;
-                ExecOutcome { out_of_memory: is_own || may_be_own, ..*outcome }
+                ExecOutcome { out_of_memory: is_own || is_handed || may_be_own, ..*outcome }
             }
             Ending::Unknown => (container.own_death(self.counts).await)
                 .ok_or_else(|| container.death("under the command"))?,
