@@ -124,3 +124,9 @@ def test_a_get_of_damaged_data_is_corrupt(scene: Scene) -> None:
     mount = cluster.resume(cluster.create(base))
     with cluster.client() as client, pytest.raises(forklog.Corrupt):
         client.read_file(mount.lease, "data")
+
+
+def test_get_writes_to_a_descriptor_in_place(cluster: Cluster) -> None:
+    with cluster.client() as client, Path("log").open("w+") as log:
+        client.get(cluster.resume().lease, "file", f"/dev/fd/{log.fileno()}")
+        promise(log.read() == "first\n")

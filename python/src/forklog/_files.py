@@ -26,6 +26,10 @@ JSON_BYTES_PER_PATH_BYTE = 8
 JSON_BYTES_PER_ENTRY = 128
 # It ends the key of a call whose last file the next call carries on with.
 GOES_ON = "+file-goes-on+"
+# It ends the last key, so that neither of two requests can pass for the start of the other.
+LAST_CALL = "+last-call+"
+# The kernel follows no more.
+LINKS_MAX = 40
 # The hint with which `get` refuses a symlink or a special file, and not a directory.
 NO_DIRECTORY = "this name is a symlink's or a special file's"
 ACL = "system.posix_acl_access"
@@ -92,19 +96,19 @@ def _walk(top: Path, top_path: str) -> Iterator[Entry]:
     yield from reversed(read_only)
 
 
-def _batches(entries: Iterable[Entry]) -> Iterator[tuple[list[Entry], bool]]:
-    """With each comes whether the next carries on with its last file."""
+def _batches(entries: Iterable[Entry]) -> Iterator[tuple[list[Entry], str]]:
+    """With each comes the mark for its key."""
     batch: list[Entry] = []
     total = 0
     for entry in entries:
         size = JSON_BYTES_PER_ENTRY + len(entry.get("data_base64", ""))
         size += JSON_BYTES_PER_PATH_BYTE * len(entry["path_base64"])
         if batch and total + size > BATCH_BYTES_MAX:
-            yield batch, entry.get("offset", 0) > 0
+            yield batch, GOES_ON if entry.get("offset") else ""
             batch, total = [], 0
         batch.append(entry)
         total += size
-    yield batch, False
+    yield batch, LAST_CALL
 
 
 async def put_tree(
@@ -155,12 +159,12 @@ async def put(
 ) -> None:
     batches, key = _batches(entries), key_or_fresh(key)
     for number in itertools.count():
-        files, goes_on = await asyncio.to_thread(lambda: next(batches, ([], False)))
+        files, mark = await asyncio.to_thread(lambda: next(batches, ([], "")))
         if not files:
             return
         body = {"lease": lease, "owner": owner_field(owner), "files": files}
         try:
-            await servers.call("put", {**body, "key": f"{key}/{number}{GOES_ON * goes_on}"})
+            await servers.call("put", {**body, "key": f"{key}/{number}{mark}"})
         except Unavailable as error:
             error.key = key
             raise
@@ -202,8 +206,8 @@ def overwriting(destination: Path) -> Iterator[IO[bytes]]:
         old = destination.stat()
     except FileNotFoundError:
         old = None
-    if old is not None and not stat.S_ISREG(old.st_mode):
-        # A pipe or a device has no name that could be taken over.
+    if old is not None and (not stat.S_ISREG(old.st_mode) or _is_descriptor(destination)):
+        # A pipe, a device or a descriptor has no name that could be taken over.
         with destination.open("wb") as stream:
             yield stream
         return
@@ -214,6 +218,17 @@ def overwriting(destination: Path) -> Iterator[IO[bytes]]:
         if old is not None:
             _give_rights(file.fileno(), real, old)
         yield file
+
+
+def _is_descriptor(name: Path) -> bool:
+    """Whether its links lead through `/proc`, whose links stand for open files."""
+    for _ in range(LINKS_MAX):
+        if not name.is_symlink():
+            break
+        if name.parent.resolve().is_relative_to("/proc"):
+            return True
+        name = name.parent / name.readlink()
+    return False
 
 
 def _give_rights(new: int, path: Path, old: os.stat_result) -> None:

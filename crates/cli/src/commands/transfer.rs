@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use forklog_client::Client;
 use forklog_core::{Error, ErrorKind, LeaseId, Result};
 use forklog_protocol::api::{
-    Base64, FilePath, GOES_ON, Get, NO_DIRECTORY, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind,
+    Base64, FilePath, GOES_ON, Get, LAST_CALL, NO_DIRECTORY, Owner, PIECE_BYTES_MAX, Put, PutFile,
+    PutKind, TOP_PART,
 };
 use serde_json::json;
 use tempfile::spooled_tempfile;
@@ -122,7 +123,7 @@ impl Upload {
         for dir in dirs.into_iter().rev().filter(|dir| dir.mode.is_some()) {
             self.add(dir).await?;
         }
-        self.send(false).await?;
+        self.send(LAST_CALL).await?;
         if !last.is_empty() {
             self.send_part("top-mode", last).await?;
         }
@@ -145,7 +146,7 @@ impl Upload {
         };
         let writable = mode | OWNERS_BITS;
         let was_new =
-            match self.send_part("top", Vec::from_iter(is_new.then(|| dir(writable)))).await {
+            match self.send_part(TOP_PART, Vec::from_iter(is_new.then(|| dir(writable)))).await {
                 // This is a repeat, and the first call made it if this one has found it.
                 Err(error) if error.kind == ErrorKind::KeyReused => !is_new,
                 sent => sent.map(|()| is_new)?,
@@ -185,17 +186,17 @@ impl Upload {
     async fn add(&mut self, file: PutFile) -> Result<()> {
         let bytes = json!(file).to_string().len() + 1;
         if self.batch_bytes + bytes > BATCH_BYTES_MAX {
-            self.send(file.offset > 0).await?;
+            self.send(if file.offset > 0 { GOES_ON } else { "" }).await?;
         }
         self.batch_bytes += bytes;
         self.call.files.push(file);
         Ok(())
     }
 
-    async fn send(&mut self, goes_on: bool) -> Result<()> {
+    async fn send(&mut self, mark: &str) -> Result<()> {
         let (number, files) = (self.batches, std::mem::take(&mut self.call.files));
         (self.batches, self.batch_bytes) = (number + 1, 0);
-        self.send_part(format!("{number}{}", if goes_on { GOES_ON } else { "" }), files).await
+        self.send_part(format!("{number}{mark}"), files).await
     }
 }
 

@@ -28,6 +28,13 @@ call!(Put => Done, "put", Json, Write, |c| [c.lease.session.family]);
 /// be nothing that one could end with by chance.
 pub const GOES_ON: &str = "+file-goes-on+";
 
+/// Ends the key of the last call of a `put`, so that neither of two requests can pass for the start of
+/// the other.
+pub const LAST_CALL: &str = "+last-call+";
+
+/// The part of a key for the call that makes a `put`'s top directory, which comes before `K/0`.
+pub const TOP_PART: &str = "top";
+
 /// The hint with which `get` refuses a name that is no directory's. A `put` of a directory keeps the
 /// mode of one that it finds, and so must tell it from a link to one.
 pub const NO_DIRECTORY: &str = "this name is a symlink's or a special file's";

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use blake3::Hash;
 use forklog_core::{Error, ErrorKind, Result};
 use forklog_protocol::api::{
-    Done, FilePath, GOES_ON, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind,
+    Done, FilePath, GOES_ON, LAST_CALL, Owner, PIECE_BYTES_MAX, Put, PutFile, PutKind, TOP_PART,
 };
 use forklog_protocol::node::Refusal;
 use forklog_protocol::{Attempt, Attempted, Call};
@@ -94,9 +94,10 @@ impl Puts {
 impl DonePuts {
     /// Returns whether a call has taken the key.
     fn refuse(&mut self, key: &str, attempt: Option<Attempt>, error: Error) -> bool {
-        let is_taken = self.requests.contains_key(&shorten(blake3::hash(key.as_bytes())));
+        let is_taken = self.requests.contains_key(&id_of(key));
         if let Some(series) = series_of(key)
             && !is_taken
+            && !self.is_out_of_turn(key)
             && self.refusals.check(attempt).is_ok()
         {
             *self.breaks.entry(series).or_default() += 1;
@@ -112,9 +113,8 @@ impl DonePuts {
         attempt: Option<Attempt>,
         keys_max: usize,
     ) -> Result<()> {
-        let (key, goes_on) = (&call.key, call.key.ends_with(GOES_ON));
-        let (series, (key, request)) = (series_of(key), fingerprints(key, call)?);
-        let (key, request) = (shorten(key), shorten(request));
+        let (series, goes_on) = (series_of(&call.key), call.key.ends_with(GOES_ON));
+        let (key, request) = (id_of(&call.key), shorten(fingerprints(&call.key, call)?.1));
         let breaks = series.and_then(|it| self.breaks.get(&it).copied()).unwrap_or(0);
         match self.requests.get(&key) {
             Some((first, _)) if *first != request => return Err(key_reused(&call.key)),
@@ -123,6 +123,7 @@ impl DonePuts {
                 return Err(Error::new(ErrorKind::KeyReused, message).with_hint("use a new key"));
             }
             Some(_) => return Ok(()),
+            None if self.is_out_of_turn(&call.key) => return Err(key_reused(&call.key)),
             None => {}
         }
         self.refusals.check(attempt)?;
@@ -153,6 +154,19 @@ impl DonePuts {
         self.requests.insert(key, (request, breaks));
         Ok(())
     }
+
+    /// Whether it would make the top directory of a `put` that has begun without one.
+    fn is_out_of_turn(&self, key: &str) -> bool {
+        key.rsplit_once('/').is_some_and(|(series, part)| {
+            part == TOP_PART && self.requests.contains_key(&id_of(&format!("{series}/0")))
+        })
+    }
+}
+
+/// A mark belongs to the request, so the same key with another mark is a key that is reused.
+fn id_of(key: &str) -> ShortHash {
+    let bare = [GOES_ON, LAST_CALL].iter().find_map(|mark| key.strip_suffix(mark));
+    shorten(blake3::hash(bare.unwrap_or(key).as_bytes()))
 }
 
 fn series_of(key: &str) -> Option<ShortHash> {
