@@ -4,6 +4,9 @@
 //! name changes nothing. Times cannot tell whether it was written in place: they move for an append,
 //! which does no harm, and not at once for a write to a mapped page. So the last piece is given only
 //! after the whole has been read again, and found to be what was given.
+//!
+//! A file that is written anew, and longer, must not pass for one that was appended to. So its end is
+//! read first, and the read that meets the end of the file is what gives its size.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -31,6 +34,8 @@ const READINGS_MAX: usize = 1024;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often a file that is changing is read, for one call.
 const ATTEMPTS_MAX: usize = 4;
+/// How many of the last pieces are read at the start. More would hold up the first answer.
+const END_PIECES: u64 = 32;
 /// Each takes a thread, and several copies of its piece.
 const READS_AT_ONCE: usize = 16;
 
@@ -56,6 +61,8 @@ struct Reading {
     start: u64,
     /// The hashes of the pieces that were given, from `start` on.
     given: Vec<Hash>,
+    /// The hashes of the last pieces when the size was taken, by their offsets.
+    end: HashMap<u64, Hash>,
     is_verified: bool,
 }
 
@@ -165,10 +172,14 @@ impl Reading {
         let root = paths.root()?;
         let path = root.resolve(path, LastLink::Follow)?;
         let file = root.open_file(&path, OFlags::RDONLY)?;
+        let status = file.metadata()?;
         // What is appended from now on is left out, or a busy log would never end.
-        let (status, file) = (file.metadata()?, Some(Arc::new(file)));
-        let (ino, size) = (status.ino(), status.len());
-        Ok(Self { path, file, ino, size, start, given: Vec::new(), is_verified: false })
+        let (size, end) = match start {
+            0 => read_end(&file, status.len())?,
+            _ => (status.len(), HashMap::new()),
+        };
+        let (ino, file) = (status.ino(), Some(Arc::new(file)));
+        Ok(Self { path, file, ino, size, start, given: Vec::new(), end, is_verified: false })
     }
 
     fn piece(&mut self, paths: &Paths, offset: u64) -> io::Result<Got> {
@@ -179,11 +190,11 @@ impl Reading {
         }
         let file = self.file.clone().map_or_else(|| self.reopen(paths), Ok)?;
         let data = self.read(&file, index)?;
-        match self.given.get(index) {
-            Some(given) if *given != hash(&data) => return Err(change()),
-            Some(_) => {}
-            None => self.given.push(hash(&data)),
+        let found = hash(&data);
+        if self.given.get(index).or(self.end.get(&offset)).is_some_and(|known| *known != found) {
+            return Err(change());
         }
+        self.given.extend(is_next.then_some(found));
         if offset.saturating_add(PIECE_BYTES) >= self.size && !self.is_verified {
             self.file = None;
             self.verify(&file)?;
@@ -224,6 +235,27 @@ impl Reading {
     fn offset_of(&self, index: usize) -> u64 {
         self.start + index as u64 * PIECE_BYTES
     }
+}
+
+/// Gives the size, and the hashes of the last pieces, of a file that has just had `least` bytes.
+fn read_end(file: &File, least: u64) -> io::Result<(u64, HashMap<u64, Hash>)> {
+    let mut size = (least / PIECE_BYTES).saturating_sub(END_PIECES) * PIECE_BYTES;
+    let (mut hashes, mut data) = (HashMap::new(), vec![0; PIECE_BYTES_MAX]);
+    // A file that grows faster than it is read is cut at the end of a piece.
+    for _ in 0..2 * END_PIECES {
+        let len = file.read_at(&mut data, size)?;
+        hashes.insert(size, hash(&data[..len]));
+        size += len as u64;
+        if len < PIECE_BYTES_MAX {
+            break;
+        }
+    }
+    if size < least {
+        // A read is also short if a later page cannot be read, which this one reports.
+        file.read_at(&mut data, size)?;
+        return Err(change());
+    }
+    Ok((size, hashes))
 }
 
 /// This is also how a read fails if the file has shrunk.
