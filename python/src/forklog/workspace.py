@@ -100,12 +100,21 @@ class _Pausing:
         return self
 
     async def __aexit__(self, kind: object, error: BaseException | None, trace: object) -> None:
+        # Under anyio every `await` is cancelled until its scope is left, so one shield is too few.
+        pausing, cancelled = asyncio.create_task(self.pause()), None
+        while not pausing.done():
+            try:
+                await asyncio.wait([pausing])
+            except asyncio.CancelledError as again:
+                cancelled = again
         try:
-            await self.pause()
+            pausing.result()
         except ForklogError as failure:
-            if error is None:
+            if (first := cancelled or error) is None:
                 raise
-            error.add_note(f"pausing failed too: {failure}")
+            first.add_note(f"pausing failed too: {failure}")
+        if cancelled:
+            raise cancelled
 
 
 class AsyncWorkspace(Mount, _Pausing):
