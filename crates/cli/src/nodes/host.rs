@@ -115,8 +115,8 @@ impl HostArgs {
             // One on another store could save nothing, and so could never hand over again.
             let same_store = SameStore::of_host(&self.name(), store);
             // A mistyped address looks like an outage, which only proven settings may ride out.
-            let keeps_store = LiveUpgrade::keeps_store(&self.store_settings());
-            if !keeps_store {
+            let keeps_settings = LiveUpgrade::keeps_settings(&self.saving_settings());
+            if !keeps_settings {
                 same_store.try_store(patience / 6).await?;
             }
             let net = forklog_net::connect_node(&same_store, &credentials, &Throttle::default());
@@ -129,11 +129,12 @@ impl HostArgs {
                     .with_hint("name one that runs, and ask for the upgrade again"));
             }
             // Any prefix takes a write, so only a server can vouch for settings that may be new.
-            let is_as_before = keeps_store || known.is_none() && self.has_configuration_it_read();
+            let is_as_before =
+                keeps_settings || known.is_none() && self.has_configuration_it_read();
             if verdict != Verdict::Proved && !is_as_before {
-                let message = "the host's store may have changed, and no server can prove it";
+                let message = "the host's store or --credentials may have changed, and no server can prove it";
                 return Err(Error::unavailable(message).with_hint(
-                    "ask for the upgrade again once a server of this release is running",
+                    "check those settings, and ask again once a server of this release is running",
                 ));
             }
         }
@@ -149,9 +150,10 @@ impl HostArgs {
         times.is_some_and(|(changed, started)| changed <= started)
     }
 
-    /// As a hash, since a proxy's URL may hold a password.
-    fn store_settings(&self) -> String {
-        forklog_net::token_id(&format!("{:?}", self.store))
+    /// The settings with which a mistake would stop every save. They are hashed, since a proxy's URL
+    /// may hold a password.
+    fn saving_settings(&self) -> String {
+        forklog_net::token_id(&format!("{:?} {:?}", self.store, self.listen.credentials))
     }
 
     fn name(&self) -> String {
@@ -179,7 +181,7 @@ impl HostArgs {
 
     pub async fn run(self, signals: &mut Signals, patience: Duration) -> Result<()> {
         let (upgrade, host_state, socket) = (
-            LiveUpgrade::listen(self.identity(), self.store_settings())?,
+            LiveUpgrade::listen(self.identity(), self.saving_settings())?,
             LiveUpgrade::host_state()?,
             LiveUpgrade::socket()?,
         );

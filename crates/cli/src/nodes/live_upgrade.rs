@@ -91,9 +91,9 @@ impl LiveUpgrade {
         Ok(Some(socket))
     }
 
-    /// In a trial, whether the running program is known to have the same settings for its store.
-    pub fn keeps_store(store: &str) -> bool {
-        std::env::var(OFFERED_STORE).is_ok_and(|running| running == store)
+    /// In a trial, whether the running program is known to have the same settings for saving.
+    pub fn keeps_settings(settings: &str) -> bool {
+        std::env::var(OFFERED_STORE).is_ok_and(|running| running == settings)
     }
 
     /// The servers that the last program knew. `None` if there was none, or of an earlier release.
