@@ -1,9 +1,10 @@
-"""A local cluster's directory is renamed, and another cluster takes its place."""
+"""A local cluster's directory is renamed or copied, and another cluster takes its place."""
 
 from pathlib import Path
 
 import pytest
 
+from buckets import Bucket
 from harness import TRIGGER, Scene, promise, sh
 
 
@@ -36,3 +37,18 @@ def test_a_cluster_that_is_renamed_as_it_runs_can_be_stopped(scene: Scene) -> No
     cluster.directory.rename(aside.directory)
     aside.call("cluster", "down")
     promise(aside.run(*aside.through(url), "--timeout=1", "list").code == 5)
+
+
+def test_a_copy_does_not_join_its_original_on_the_users_bucket(scene: Scene) -> None:
+    cluster, copy = Bucket(scene).up("live"), scene.cluster("copy")
+    session = cluster.create()
+    cluster.call("cluster", "down")
+    sh(f"cp -a {cluster.directory} copy", Path())
+    cluster.call("cluster", "up")
+    started = copy.run("cluster", "up")
+    promise(started.code == 2 and "also keeps its data" in started.err, started)
+    promise(copy.run("--timeout=1", "delete", session).code == 5)
+    # With the original gone, the copy is a backup that is being restored.
+    cluster.call("cluster", "down", "--purge")
+    copy.call("cluster", "up")
+    promise(copy.run("show", session).code == 0)

@@ -5,9 +5,10 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use forklog_core::Result;
+use forklog_core::{Error, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::layout::Layout;
 use crate::{LAYOUT, LocalCluster, files};
 
 /// The directory that a layout was saved in.
@@ -52,6 +53,7 @@ impl LocalCluster {
             self.layout.mounts = self.dir().join(files::MOUNTS);
         }
         if self.is_copy {
+            self.layout.home = Some(home);
             self.layout.relocate(files::mount_root(self.dir()));
         }
         Ok(self)
@@ -60,8 +62,29 @@ impl LocalCluster {
     /// Makes a copy a cluster of its own for good.
     pub(crate) fn stop_being_a_copy(&mut self) -> Result<()> {
         if std::mem::take(&mut self.is_copy) {
+            // Even if it is refused, no later command for the copy may reach the original.
+            forklog_net::write_private(&self.dir.url_file(), self.layout.server_urls())?;
+            self.check_own_store()?;
             self.layout.nodes().into_iter().try_for_each(|node| self.forget_process(node))?;
             self.save()?;
+        }
+        Ok(())
+    }
+
+    /// A bucket of the user's is not copied with the directory, and nodes on one bucket are one cluster.
+    fn check_own_store(&self) -> Result<()> {
+        let (Some(store), Some(home)) = (&self.layout.store, &self.layout.home) else {
+            return Ok(());
+        };
+        let original = files::read(&home.path.join(LAYOUT))?;
+        if original
+            .is_some_and(|json| Layout::decode(&json).is_ok_and(|it| it.store == self.layout.store))
+        {
+            let message =
+                format!("the cluster in {} also keeps its data in {store}", home.path.display());
+            return Err(Error::invalid(message).with_hint(
+                "copy the bucket too, and start a cluster in a new directory with that as its --store",
+            ));
         }
         Ok(())
     }
