@@ -10,7 +10,7 @@
 
 **What failed.** With all but the allocator's setting, the server still reached 1,614 MiB after a series of storms. With it, the twelve calls that were measured again peaked at 765.
 
-**What is left.** Git indexes, links between families and large imports still take more than they are charged. Nothing was tried for those.
+**What is left.** [Links between shards](links-of-another-shard-are-uncharged.md) and [imports](zstd-windows-are-uncharged.md) still take more than they are charged. [Git indexes](git-index-paths-are-uncharged.md) were fixed later.
 
 **Test.** `scenarios/test_storm_of_every_call.py`, which fails if a call is added to the API and not to it. Each storm repeats one key, and `spawn` asks for 20 children.
 

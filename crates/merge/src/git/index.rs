@@ -124,14 +124,16 @@ impl Index {
         } else if let Some(known) = PARSED.get(&key) {
             return Ok(known);
         }
-        // The charge comes first, since others wait for whichever merge parses the file.
         let bytes = INDEX_COPIES * file.inode.size;
         files.job().charge(bytes).await?;
-        let read = async {
-            let bytes = file.read(files.chunks(), file.inode.size).await?;
-            Ok(compute(move || build(stored::Index::parse(bytes, INDEX_BYTES_MAX)?)).await)
-        };
-        let index = PARSED.get_or_insert_async(&key, read).await;
+        let read = file.read(files.chunks(), file.inode.size).await?;
+        let checked = compute(move || stored::Index::parse(read, INDEX_BYTES_MAX)).await;
+        // In version 4, a small file can stand for far longer paths. Every charge comes before the
+        // entries are copied, since others wait for whichever merge does that.
+        let path_bytes = checked.as_ref().map_or(0, |it| it.path_bytes() as u64);
+        files.job().charge(path_bytes.saturating_sub(file.inode.size)).await?;
+        let copy = async { Ok(compute(move || build(checked?)).await) };
+        let index = PARSED.get_or_insert_async(&key, copy).await;
         files.job().refund(bytes - file.inode.size);
         index
     }
