@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-from harness import TRIGGER, Cluster, Scene, known_issue, promise
+from harness import TRIGGER, Cluster, Scene, promise
 from test_container_helpers import NEAR, apart  # noqa: F401
 
 SIZE = 20_000_000
@@ -18,11 +18,6 @@ while data := peer.recv(1 << 16):
 print(total)"""
 
 
-@known_issue(
-    harm="other",
-    text="When `run` ends, what its command had yet to deliver over TCP is dropped, and the"
-    " receiver sees a clean end.",
-)
 def test_run_delivers_what_its_command_sent(scene: Scene, apart: Cluster) -> None:  # noqa: F811
     def is_cut_silently() -> bool:
         words = [*apart.inside, sys.executable, "-c", COLLECTOR]

@@ -21,7 +21,7 @@ use core::ffi::CStr;
 /// [container DIRECTORY]                    a container's first process
 /// sandbox LEASE [root]                     a sandbox's
 /// join CALLER [INIT NAMESPACES]            the parent of a command of `enter`
-/// standby INTERFACE LIFELINE HELPER ...    a sandbox's network helper, until it is needed
+/// standby INTERFACE LIFELINE HELPER ...    the parent of a sandbox's network helper
 /// ```
 ///
 /// # Safety

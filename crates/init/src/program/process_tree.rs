@@ -101,20 +101,22 @@ impl Ids {
 
 fn each_process(mut visit: impl FnMut(Process)) -> Result {
     let proc = sys::open(sys::AT_FDCWD, c"/proc", sys::O_RDONLY)?;
+    each_name(proc, |name| read(proc, name).into_iter().for_each(&mut visit));
+    sys::close(proc);
+    Ok(())
+}
+
+pub(super) fn each_name(dir: Fd, mut visit: impl FnMut(&[u8])) {
     let mut buffer = [0; 4096];
-    while let Ok(len @ 1..) = sys::read_directory(proc, &mut buffer) {
+    while let Ok(len @ 1..) = sys::read_directory(dir, &mut buffer) {
         let mut records = &buffer[..len];
         while !records.is_empty() {
             let len = u16::from_ne_bytes([records[RECORD_LEN_AT], records[RECORD_LEN_AT + 1]]);
             let name = records[RECORD_NAME_AT..].split(|byte| *byte == 0).next();
-            if let Some(process) = name.and_then(|name| read(proc, name)) {
-                visit(process);
-            }
+            name.into_iter().for_each(&mut visit);
             records = &records[len.into()..];
         }
     }
-    sys::close(proc);
-    Ok(())
 }
 
 fn read(proc: Fd, name: &[u8]) -> Option<Process> {

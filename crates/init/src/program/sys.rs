@@ -72,6 +72,8 @@ numbers! {
     SYS_sendto = 44, 206;
     SYS_sendmsg = 46, 211;
     SYS_recvmsg = 47, 212;
+    SYS_setsockopt = 54, 208;
+    SYS_getsockopt = 55, 209;
     SYS_clone = 56, 220;
     SYS_execve = 59, 221;
     SYS_kill = 62, 129;
@@ -101,11 +103,13 @@ numbers! {
     SYS_accept4 = 288, 242;
     SYS_signalfd4 = 289, 74;
     SYS_dup3 = 292, 24;
+    SYS_pipe2 = 293, 59;
     SYS_prlimit64 = 302, 261;
     SYS_setns = 308, 268;
     SYS_seccomp = 317, 277;
     SYS_pidfd_open = 434, 434;
     SYS_close_range = 436, 436;
+    SYS_pidfd_getfd = 438, 438;
 }
 
 /// # Safety
@@ -348,7 +352,40 @@ pub fn accept(listener: Fd) -> Result<Fd> {
 }
 
 pub fn own_pidfd() -> Result<Fd> {
-    syscall!(SYS_pidfd_open, getpid()).map(|fd| fd as Fd)
+    pidfd_of(getpid())
+}
+
+pub fn pidfd_of(process: Pid) -> Result<Fd> {
+    syscall!(SYS_pidfd_open, process).map(|fd| fd as Fd)
+}
+
+pub fn copy_descriptor(pidfd: Fd, theirs: Fd) -> Result<Fd> {
+    syscall!(SYS_pidfd_getfd, pidfd, theirs).map(|fd| fd as Fd)
+}
+
+/// The end to read comes first.
+pub fn pipe() -> Result<[Fd; 2]> {
+    let mut ends = [0; 2];
+    syscall!(SYS_pipe2, &raw mut ends, O_CLOEXEC).map(|_| ends)
+}
+
+/// Whether it is a TCP connection whose own side has not been ended.
+pub fn is_sending(socket: Fd) -> bool {
+    const TCP: usize = 6;
+    const TCP_INFO: usize = 11;
+    const ESTABLISHED: u8 = 1;
+    const CLOSE_WAIT: u8 = 8;
+    let (mut state, mut len) = (0u8, 1u32);
+    let _ = syscall!(SYS_getsockopt, socket, TCP, TCP_INFO, &raw mut state, &raw mut len);
+    matches!(state, ESTABLISHED | CLOSE_WAIT)
+}
+
+/// Has a connection end with a reset, in place of a clean end.
+pub fn reset_on_close(socket: Fd) {
+    const SOL_SOCKET: usize = 1;
+    const SO_LINGER: usize = 13;
+    let linger = [1i32, 0];
+    let _ = syscall!(SYS_setsockopt, socket, SOL_SOCKET, SO_LINGER, &raw const linger, 8);
 }
 
 pub fn setns(process: Fd, namespaces: usize) -> Result {
