@@ -1,10 +1,11 @@
 """What a container may not reach sends it nothing, however it listens."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
 
-from harness import Cluster, Scene, known_issue, promise
+from harness import Cluster, Scene, promise
 from test_container_helpers import ANSWERER, NEAR, apart  # noqa: F401
 
 # It asks once, and then prints the first datagram that a packet socket sees arrive.
@@ -24,11 +25,6 @@ int main(void) {{
 }}"""
 
 
-@known_issue(
-    harm="security",
-    text="Through a packet socket, a container's root can see datagrams from addresses that its"
-    " `--network` does not list.",
-)
 def test_only_listed_addresses_reach_a_packet_socket(scene: Scene, apart: Cluster) -> None:  # noqa: F811
     Path("listen.c").write_text(LISTENER)
     build = f"gcc -static -o bin/listen {scene.directory}/listen.c"
@@ -38,3 +34,13 @@ def test_only_listed_addresses_reach_a_packet_socket(scene: Scene, apart: Cluste
     heard = apart.exec(mount, "listen").ok().out.rstrip("\0")
     assert heard in ("answer", "stranger")
     promise(heard == "answer")
+
+
+def test_a_listed_address_can_send_much(scene: Scene, apart: Cluster) -> None:  # noqa: F811
+    """The filter sees the largest packets that the helper makes."""
+    Path("large").write_bytes(os.urandom(32 << 20))
+    scene.spawn(*apart.inside, "busybox", "httpd", "-f", "-p", f"{NEAR}:8000")
+    mount = apart.container("", f"--network={NEAR}/32")
+    fetch = f"until wget -qO large http://{NEAR}:8000/large; do sleep 0.1; done"
+    apart.exec(mount, fetch, "--time-limit=100").ok()
+    assert (mount.path / "work/large").read_bytes() == Path("large").read_bytes()

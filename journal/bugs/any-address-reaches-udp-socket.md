@@ -12,4 +12,14 @@
 
 **Cost.** None.
 
-**Options that lost, and what is left.** A packet socket of the container's root still sees such a datagram, and so would gVisor's own network. The filter on the helper's end applies to one direction only.
+## A packet socket still saw them
+
+**Cause.** It gets a packet before the routes do, and the filter on the helper's end applies to one direction only.
+
+**Fix.** Under a list of networks, an XDP program on the container's interface drops IPv4 packets from other addresses. It runs before packet sockets, and the container has no right to remove it.
+
+**Options that lost.** A filter of `tc` runs after packet sockets. Taking those or raw sockets away would break `tcpdump` and `ping`.
+
+**Test.** `scenarios/test_packet_sockets.py`.
+
+**Cost.** The kernel copies each large packet once more. A host that may not load XDP programs starts no container that has a list.

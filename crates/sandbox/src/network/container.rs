@@ -1,9 +1,11 @@
 //! A container's network. It is whole before the runtime starts, so no process of the container sees
 //! it unfiltered, and gVisor, which copies it once, finds it.
 
+use std::ffi::{CStr, OsStr};
 use std::fs::{self, File};
 use std::io::{self, PipeWriter};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use forklog_protocol::api::{LINK_LOCAL, Network};
@@ -11,20 +13,21 @@ use ipnet::Ipv4Net;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
 use rustix::process::{PidfdFlags, pidfd_open};
-use rustix::thread::{UnshareFlags, unshare_unsafe};
+use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use super::routes::Routes;
-use super::{GATEWAY, RESOLVER, RESOLVER_SETTINGS, filter};
+use super::{GATEWAY, RESOLVER, RESOLVER_SETTINGS, SUBNET, arrivals, filter};
 use super::{name_server_in, prepare_namespace, resolver_settings, start_helper, through_helper};
 use crate::process::exited;
 
-const INTERFACE: &str = "eth0";
+const INTERFACE: &CStr = c"eth0";
 
 /// The way out lasts until this is dropped.
 pub struct ContainerNetwork {
     _lifeline: PipeWriter,
     /// A pidfd.
     helper: OwnedFd,
+    _filter_of_arrivals: Option<OwnedFd>,
 }
 
 impl ContainerNetwork {
@@ -38,15 +41,19 @@ impl ContainerNetwork {
         };
         let routes = make_namespace(path)?;
         let (lifeline, held) = io::pipe()?;
-        let target = ["--netns-type=path".as_ref(), path.as_os_str(), INTERFACE.as_ref()];
+        let interface = OsStr::from_bytes(INTERFACE.to_bytes());
+        let target = ["--netns-type=path".as_ref(), path.as_os_str(), interface];
         let helper = start_helper(&target, lifeline).map_err(io::Error::other)?;
         filter::attach(helper, &allowed)?;
+        let is_listed = matches!(network, Network::Only(_));
+        let arrivals = is_listed.then(|| filter_arrivals(path, &allowed)).transpose()?;
         // With these a refused connection fails at once, where the filter would let it time out.
         routes.remove_default(GATEWAY)?;
         for network in allowed.into_iter().filter(|it| !LINK_LOCAL.contains(it)) {
             routes.add(network, GATEWAY)?;
         }
-        Ok(Some(Self { _lifeline: held, helper: pidfd_open(helper, PidfdFlags::empty())? }))
+        let helper = pidfd_open(helper, PidfdFlags::empty())?;
+        Ok(Some(Self { _lifeline: held, helper, _filter_of_arrivals: arrivals }))
     }
 
     pub fn is_alive(&self) -> bool {
@@ -75,7 +82,7 @@ impl ContainerNetwork {
 fn make_namespace(path: &Path) -> io::Result<Routes> {
     let _ = unmount(path, UnmountFlags::DETACH);
     File::create(path)?;
-    let make = || {
+    in_new_thread(|| {
         // SAFETY: the flag does not take the thread's descriptors away.
         unsafe { unshare_unsafe(UnshareFlags::NEWNET) }?;
         mount_bind("/proc/thread-self/ns/net", path)?;
@@ -83,10 +90,22 @@ fn make_namespace(path: &Path) -> io::Result<Routes> {
         // The helper lets any address answer a datagram. This drops what comes from one with no route.
         fs::write("/proc/sys/net/ipv4/conf/all/rp_filter", "1")?;
         Routes::of_this_thread()
-    };
-    // The thread cannot come back from the namespace, so it must be a new one.
+    })
+}
+
+fn filter_arrivals(namespace: &Path, allowed: &[Ipv4Net]) -> io::Result<OwnedFd> {
+    in_new_thread(|| {
+        move_into_link_name_space(File::open(namespace)?.as_fd(), None)?;
+        // The helper reports errors from an address of its own.
+        arrivals::attach(INTERFACE, &[allowed, &[SUBNET]].concat())
+    })
+    .map_err(|cause| io::Error::other(format!("a list of networks needs XDP: {cause}")))
+}
+
+/// For work that enters a namespace, from which a thread cannot come back.
+fn in_new_thread<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
     std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new().spawn_scoped(scope, make)?;
+        let thread = std::thread::Builder::new().spawn_scoped(scope, work)?;
         thread.join().map_err(|_| io::Error::other("making a network panicked"))?
     })
 }

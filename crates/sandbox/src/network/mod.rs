@@ -3,6 +3,7 @@
 //! Routes say where a command may connect, and no command has the capability to change them. A
 //! container's root has raw sockets, which ignore routes, so its packets also pass a [`filter`].
 
+mod arrivals;
 mod container;
 mod filter;
 mod routes;
