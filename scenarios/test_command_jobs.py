@@ -46,6 +46,17 @@ def test_a_signal_to_its_callers_group_reaches_all_its_processes(cluster: Cluste
     assert Result.of(caller).ok().out == "heard\n"
 
 
+@pytest.mark.parametrize("name", ["USR1", "QUIT", "ALRM"])
+def test_run_outlasts_a_signal_that_its_command_handles(cluster: Cluster, name: str) -> None:
+    session = cluster.create()
+    script = f"ulimit -c 0; trap 'echo saved > checkpoint; exit 0' {name}; echo; {WAIT}"
+    caller = cluster.start("run", session, "--", "sh", "-c", script)
+    assert caller.stdout and caller.stdout.readline()
+    os.killpg(caller.pid, signal.Signals[f"SIG{name}"])
+    Result.of(caller).ok()
+    assert cluster.cli("cat", session, "checkpoint") == "saved"
+
+
 class Shell:
     """An interactive shell on a terminal of the test's own."""
 

@@ -21,10 +21,9 @@ pub struct Signals(watch::Receiver<Option<Signal>>);
 impl Signals {
     pub fn catch() -> Result<Self> {
         let (tell, told) = watch::channel(None);
-        let failed = |cause| Error::internal(format!("cannot catch signals: {cause}"));
-        note_arrivals().map_err(failed)?;
+        note_arrivals().map_err(cannot_catch)?;
         for stop in stops() {
-            let mut arrivals = signal(SignalKind::from_raw(stop.as_raw())).map_err(failed)?;
+            let mut arrivals = signal(SignalKind::from_raw(stop.as_raw())).map_err(cannot_catch)?;
             let tell = tell.clone();
             tokio::spawn(async move {
                 while arrivals.recv().await.is_some() {
@@ -36,6 +35,21 @@ impl Signals {
             tell.send_replace(Some(earlier));
         }
         Ok(Self(told))
+    }
+
+    /// As [`Self::catch`], for a process that stands for a command. The command gets whatever else is
+    /// sent to their job, such as SIGQUIT or a scheduler's SIGUSR1, and decides what that means.
+    pub fn catch_for_command() -> Result<Self> {
+        use libc::{SIGALRM, SIGIO, SIGPROF, SIGPWR, SIGQUIT, SIGUSR1, SIGUSR2, SIGVTALRM};
+        let named = [SIGALRM, SIGIO, SIGPROF, SIGPWR, SIGQUIT, SIGUSR1, SIGUSR2, SIGVTALRM];
+        let (all, ignored) =
+            (named.into_iter().chain(libc::SIGRTMIN()..=libc::SIGRTMAX()), status_mask("SigIgn:"));
+        // A command inherits what is ignored, and no handler.
+        for other in all.filter(|it| ignored & (1 << (it - 1)) == 0) {
+            // SAFETY: the handler does nothing.
+            unsafe { signal_hook_registry::register(other, || {}) }.map_err(cannot_catch)?;
+        }
+        Self::catch()
     }
 
     /// The latest signal so far.
@@ -102,6 +116,10 @@ pub fn take_held_back() {
     // `Signals::catch` meets any failure again, and reports it.
     let _ = note_arrivals();
     set_mask(libc::SIG_UNBLOCK);
+}
+
+fn cannot_catch(cause: io::Error) -> Error {
+    Error::internal(format!("cannot catch signals: {cause}"))
 }
 
 fn note_arrivals() -> io::Result<()> {

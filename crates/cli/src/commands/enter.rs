@@ -43,7 +43,14 @@ impl EnterArgs {
         let mut reporter = Reporter::new(self.flags.outcome_fd, cx.json)?;
         let run = async {
             let launcher = launcher.await?;
-            launcher.run(&self.command, Purpose::Enter, &mut Signals::catch()?, &mut reporter).await
+            launcher
+                .run(
+                    &self.command,
+                    Purpose::Enter,
+                    &mut Signals::catch_for_command()?,
+                    &mut reporter,
+                )
+                .await
         };
         let outcome = run.await;
         Ok(reporter.finish(outcome))

@@ -36,7 +36,7 @@ impl RunArgs {
         refuse_in_sandbox("run")?;
         let client = cx.client()?;
         // From here on a signal must not end this process, which would leave the session held.
-        let mut signals = Signals::catch()?;
+        let mut signals = Signals::catch_for_command()?;
         let mount = self.resume.resume(&client, fresh_key(), || signals.caught().is_some()).await?;
         let run = async {
             let launcher = Launcher::new(locate(&mount)?, &self.flags, cx).await?;
