@@ -119,7 +119,7 @@ def test_an_artifact_with_exclusions_needs_no_room(scene: Scene) -> None:
     assert reward_of(trial) == 1, trial
 
 
-@pytest.mark.parametrize(("width", "depth"), [(200, 30), (25, 156)])
+@pytest.mark.parametrize(("width", "depth"), [(200, 30), (200, 45), (25, 156)])
 def test_a_long_path_does_not_void_an_agents_zero(cluster: Cluster, width: int, depth: int) -> None:
     add_images(cluster, "false")
     solution = f"""cd /logs/agent; echo 1 > kept; name=$(printf %0{width}d 0)
@@ -150,3 +150,51 @@ def test_an_odd_time_does_not_void_an_agents_zero(cluster: Cluster) -> None:
     trial = harbor_trial(cluster, AGENT, "/gnu-touch -d @-1 /logs/agent/log")
     assert [it.stat().st_mtime for it in Path("jobs").glob("*/*/agent/log")] == [-1]
     assert (trial["reward_valid"], reward_of(trial)) == (True, 0), trial["exception_info"]
+
+
+def test_endless_output_does_not_void_an_agents_zero(cluster: Cluster) -> None:
+    add_images(cluster, "false")
+    Path("loud.py").write_text("""from harbor.agents.nop import NopAgent
+class Loud(NopAgent):
+    async def run(self, instruction, environment, context):
+        done = await environment.exec("head -c 270000000 /dev/zero")
+        assert "[forklog left out 1564544 bytes]" in done.stdout""")
+    trial = harbor_trial(cluster, AGENT, "", "loud:Loud")
+    assert (trial["reward_valid"], reward_of(trial)) == (True, 0), trial["exception_info"]
+
+
+@pytest.mark.parametrize(
+    ("artifact", "grow"),
+    [
+        ('"/work/big"', "truncate -s 5G /work/big"),
+        ('"/work/none"', "yes | head -c 320000000 > /logs/verifier/big"),
+        ('{source = "/work", exclude = ["*.tmp"]}', "truncate -s 400M /work/big"),
+    ],
+    ids=["file", "beside the reward", "packed"],
+)
+def test_a_file_that_would_fill_the_disk_does_not_void_an_agents_zero(
+    scene: Scene, cluster: Cluster, artifact: str, grow: str
+) -> None:
+    """The verifier runs the agent's program, as most do."""
+    add_images(cluster, "sh /work/program; false")
+    sh("mkdir jobs; mount -t tmpfs -o size=300m jobs jobs", scene.directory)
+    others = "cd /logs/verifier; mkdir -p a/b; echo 1 > a/b/kept; ln -s a/b/kept link"
+    solution = f"{grow}; echo '{grow}; {others}' > /work/program"
+    trial = harbor_trial(cluster, f"artifacts = [{artifact}]\n{AGENT}", solution)
+    assert (trial["reward_valid"], reward_of(trial)) == (True, 0), trial["exception_info"]
+    assert [it.read_text() for it in Path("jobs").glob("*/*/verifier/link")] == ["1\n"]
+
+
+@pytest.mark.parametrize(
+    "harm", ["rm -r /logs/agent; touch /logs/agent", "rm /bin/{touch,mkdir,sh}"]
+)
+def test_a_spoilt_container_does_not_void_an_agents_zero(cluster: Cluster, harm: str) -> None:
+    add_images(cluster, "false")
+    trial = harbor_trial(cluster, AGENT, harm)
+    assert (trial["reward_valid"], reward_of(trial)) == (True, 0), trial["exception_info"]
+
+
+def test_an_image_that_cannot_take_an_upload_is_not_scored(cluster: Cluster) -> None:
+    # The shell of busybox has a `touch` of its own.
+    add_images(cluster, "false", "ln -sf bash bin/sh; rm bin/touch")
+    assert not harbor_trial(cluster, AGENT, "")["reward_valid"]

@@ -2,7 +2,8 @@
 
 A download reads a saved position, so it needs no room or packing tool in the container, and no
 running program can change a file under it. It leaves out whatever could lead a framework astray on
-this machine: FIFOs, paths that are too long, and symlinks that may point out of the destination.
+this machine: FIFOs, paths that are too long, and symlinks that may point out of the destination. It
+also leaves out files that would fill the disk, which would take the agent's score away.
 """
 
 import asyncio
@@ -10,19 +11,22 @@ import contextlib
 import errno
 import os
 import shlex
+import shutil
 import stat
 import tarfile
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
+import tempfile
+from collections import defaultdict, deque
+from collections.abc import AsyncIterator, Iterator, Sequence
+from decimal import Decimal
 from pathlib import Path, PurePosixPath
-from typing import IO
+from typing import IO, cast
 
 from . import _archives, _files
 from ._disposable import DisposableSession
 from ._exec import ExecOptions, Stream
 from ._output import CompletedCommand
-from .client import GET_BYTES_MAX, READ_BYTES_MAX
-from .errors import Invalid
+from .client import READ_BYTES_MAX
+from .errors import Invalid, NotFound
 from .models import FileInfo, Point
 
 # Well within the kernel's limit on arguments, even if each path is as long as it can be.
@@ -37,21 +41,54 @@ CONTAINERS_OWN = ("etc/hosts", "etc/hostname", "etc/resolv.conf")
 # Harbor's own limit.
 TAR_TIME_LIMIT = 600
 TAR_MESSAGES_BYTES_MAX = 1 << 20
+# If there is no room for a download of this size, the fault is the machine's and not the agent's.
+SMALL_BYTES = 64 << 20
+BLOCK_BYTES = 4096
+MEMBER_TYPES = {"file": tarfile.REGTYPE, "directory": tarfile.DIRTYPE, "symlink": tarfile.SYMTYPE}
+
+
+class TooLarge(OSError):
+    """As under Docker, a download that does not fit fails, and its trial goes on."""
+
+
+class Room:
+    """A download may take a quarter of the free space as an archive, and as much again unpacked."""
+
+    def __init__(self, target: Path) -> None:
+        existing = next(it for it in (target.absolute(), *target.absolute().parents) if it.exists())
+        free = min(shutil.disk_usage(it).free for it in (existing, tempfile.gettempdir()))
+        self.size = max(free // 4, SMALL_BYTES)
+
+    def require(self, size: int) -> None:
+        if size > self.size:
+            raise TooLarge(errno.EFBIG, f"there is room for a download of {self.size} bytes")
+
+    def require_to_unpack(self, archive: IO[bytes]) -> None:
+        archive.seek(0)
+        with tarfile.open(fileobj=archive) as members:
+            size = 0
+            for member in members:
+                parts = cast("list[tuple[int, int]] | None", member.sparse)
+                size += BLOCK_BYTES + (member.size if parts is None else sum(n for _, n in parts))
+                self.require(size)
 
 
 async def upload(session: DisposableSession, source: Path, target: str) -> None:
-    """A directory `target` takes in a file, or a directory's files, and keeps its mode and time."""
+    """A directory `target` takes in a file, or a directory's files, and keeps its mode and time.
+
+    The image had the programs for that at its start, so only the agent can have made them fail.
+    """
     name, source = source.name, await asyncio.to_thread(source.resolve, strict=True)
     place, is_directory = PurePosixPath("/", target), await asyncio.to_thread(source.is_dir)
     if is_directory:
-        await session.require("mkdir", "-p", "--", str(place), user=0, cwd="/")
+        await session.exec("mkdir", "-p", "--", str(place), user=0, cwd="/")
     elif target.endswith("/") or await _real_directory(session, str(place)) is not None:
         place /= name
     # The agent may have put something in the way, which would stop Docker too.
     with session.disturbance.watching(Invalid):
         await session.workspace.put(source, f"{place}/" if is_directory else place)
     if script := await asyncio.to_thread(_touching, source, place):
-        await session.require("/bin/sh", "-e", stdin=script, user=0, cwd="/")
+        await session.exec("/bin/sh", stdin=script, user=0, cwd="/")
 
 
 def _touching(source: Path, target: PurePosixPath) -> bytes:
@@ -81,12 +118,64 @@ def _below(top: Path) -> Iterator[Path]:
 
 async def download_directory(session: DisposableSession, source: str, target: Path) -> None:
     at, real = await _saved(session, source)
-    with session.disturbance.watching():
-        async with session.client._exported(at, real, privileged=False) as (archive, _):
-            copies = await asyncio.to_thread(_unpack, archive, target)
+    with session.disturbance.watching(Invalid):
+        room = Room(target)
+        try:
+            exported = session.client._exported(at, real, privileged=False, on_size=room.require)
+            async with exported as (archive, _):
+                await asyncio.to_thread(room.require_to_unpack, archive)
+                copies = await asyncio.to_thread(_unpack, archive, target)
+        except (TooLarge, Invalid):
+            # A server refuses a whole export for one long path. The directory may hold the reward,
+            # so the rest of it must still come.
+            with tempfile.TemporaryFile() as smaller:
+                async for part in _smallest_as_archive(session, at, real, room.size):
+                    await asyncio.to_thread(smaller.write, part)
+                copies = await asyncio.to_thread(_unpack, smaller, target)
     for path in map(PurePosixPath, CONTAINERS_OWN):
         if path.is_relative_to(real) and (copy := target / path.relative_to(real)) in copies:
             await _fetch_own(session, str(path), copy)
+
+
+async def _smallest_as_archive(
+    session: DisposableSession, at: Point, top: str, room: int
+) -> AsyncIterator[bytes]:
+    """As many of the files below `top` as fit. The nearest come first among those of one size."""
+    found, waiting = list[tuple[PurePosixPath, FileInfo]](), deque([PurePosixPath()])
+    while waiting and len(found) * BLOCK_BYTES < room:
+        directory = waiting.popleft()
+        async for info in session.client.ls(at, PurePosixPath(top, directory)):
+            name = directory / PurePosixPath(info.path).name
+            if info.kind in MEMBER_TYPES and len(bytes(name)) <= PATH_BYTES_MAX:
+                found.append((name, info))
+                if info.kind == "directory":
+                    waiting.append(name)
+    for name, info in sorted(found, key=lambda it: _content_size(it[1]) // BLOCK_BYTES):
+        member = tarfile.TarInfo(str(name))
+        member.type, member.size = MEMBER_TYPES[info.kind], _content_size(info)
+        member.mode = info.mode & 0o777
+        mtime = Decimal(info.mtime.seconds) + Decimal(info.mtime.nanos).scaleb(-9)
+        member.pax_headers = {"mtime": f"{mtime:.9f}"}
+        member.linkname = info.target.path if info.target else ""
+        room -= member.size + BLOCK_BYTES
+        if room < 0:
+            break
+        yield member.tobuf()
+        async for piece in _pieces(session, at, str(top / name), member.size):
+            yield piece
+        yield bytes(-member.size % tarfile.BLOCKSIZE)
+    yield bytes(2 * tarfile.BLOCKSIZE)
+
+
+def _content_size(info: FileInfo) -> int:
+    return info.size if info.kind == "file" else 0
+
+
+async def _pieces(
+    session: DisposableSession, at: Point, path: str, size: int
+) -> AsyncIterator[bytes]:
+    for offset in range(0, size, READ_BYTES_MAX):
+        yield await session.client.read(at, path, offset=offset, length=READ_BYTES_MAX)
 
 
 def _unpack(archive: IO[bytes], target: Path) -> list[Path]:
@@ -142,18 +231,20 @@ def _passing_over_misfits() -> Iterator[None]:
 
 
 async def download_excluding(
-    session: DisposableSession, source: str, archive: IO[bytes], exclude: Sequence[str]
+    session: DisposableSession, source: str, archive: IO[bytes], exclude: Sequence[str], room: Room
 ) -> CompletedCommand:
     """The image's `tar` decides what a pattern means, as under Docker, but needs no room."""
 
     def keep(stream: Stream, data: bytes) -> None:
-        if stream == "stdout":
+        if stream == "stdout" and archive.tell() <= room.size:
             archive.write(data)
 
     words = ["tar", "czf", "-", *(f"--exclude={it}" for it in exclude), "-C", source, "."]
     options = ExecOptions(user=0, cwd="/", on_output=keep, output_limit=TAR_MESSAGES_BYTES_MAX)
     options["time_limit"] = TAR_TIME_LIMIT
-    return await session.exec(*words, **options)
+    done = await session.exec(*words, **options)
+    room.require(archive.tell())
+    return done
 
 
 def _stays_inside(link: Path, depth: int) -> bool:
@@ -168,7 +259,7 @@ async def download_file(session: DisposableSession, source: str, target: Path) -
     at, parent = await _saved(session, str(wanted.parent))
     if (path := str(PurePosixPath(parent, wanted.name))) in CONTAINERS_OWN:
         return await _fetch_own(session, path, target)
-    with session.disturbance.watching():
+    with session.disturbance.watching(TooLarge, Invalid):
         async for info in session.client.ls(at, parent):
             if PurePosixPath(info.path).name == wanted.name and info.kind == "file":
                 return await _fetch(session, at, path, info, target)
@@ -178,12 +269,10 @@ async def download_file(session: DisposableSession, source: str, target: Path) -
 async def _fetch(
     session: DisposableSession, at: Point, path: str, info: FileInfo, target: Path
 ) -> None:
-    if info.size > GET_BYTES_MAX:
-        raise Invalid(f"/{path} has {info.size} bytes, and a download at most {GET_BYTES_MAX}")
+    Room(target).require(info.size)
     await asyncio.to_thread(target.parent.mkdir, parents=True, exist_ok=True)
     with _files.replacing(target) as file:
-        for offset in range(0, info.size, READ_BYTES_MAX):
-            piece = await session.client.read(at, path, offset=offset, length=READ_BYTES_MAX)
+        async for piece in _pieces(session, at, path, info.size):
             await asyncio.to_thread(file.write, piece)
         file.flush()
         os.fchmod(file.fileno(), info.mode & 0o777 | stat.S_IRUSR)
@@ -203,10 +292,18 @@ async def _fetch_own(session: DisposableSession, path: str, target: Path) -> Non
 
 async def _saved(session: DisposableSession, directory: str) -> tuple[Point, str]:
     """Saves the workspace, and finds where in it a directory of the container is."""
-    if (real := await _real_directory(session, directory)) is None:
-        raise FileNotFoundError(errno.ENOENT, "No such directory", directory)
-    with session.disturbance.watching():
-        return await session.workspace.sync(), real
+    real = await _real_directory(session, directory)
+    if real is not None:
+        with session.disturbance.watching():
+            return await session.workspace.sync(), real
+    if (await session.exec("/bin/sh", "-c", ":", user=0, cwd="/")).returncode != 0:
+        # The agent has broken the shell, which a download under Docker does not need.
+        with session.disturbance.watching():
+            at, real = await session.workspace.sync(), directory.strip("/")
+            with contextlib.suppress(Invalid, NotFound):
+                await anext(session.client.ls(at, real, page_size=1), None)
+                return at, real
+    raise FileNotFoundError(errno.ENOENT, "No such directory", directory)
 
 
 async def _real_directory(session: DisposableSession, path: str) -> str | None:

@@ -520,9 +520,17 @@ class AsyncClient:
 
     @contextlib.asynccontextmanager
     async def _exported(
-        self, at: At, path: StrPath, *, privileged: bool
+        self,
+        at: At,
+        path: StrPath,
+        *,
+        privileged: bool,
+        on_size: Callable[[int], None] | None = None,
     ) -> AsyncIterator[tuple[IO[bytes], int]]:
-        """Gives the whole archive, and the number of paths that the server has restricted."""
+        """Gives the whole archive, and the number of paths that the server has restricted.
+
+        `on_size` gets the size to which it is about to grow, and may raise.
+        """
         owner = {"uid": os.geteuid(), "gid": os.getegid()}
         body = {"at": str(at), **path_fields(path), "owner": owner, "privileged": privileged}
 
@@ -532,6 +540,8 @@ class AsyncClient:
                 archive = on_failure.enter_context(tempfile.TemporaryFile())
                 async with self._servers.post(f"{url}/v1/export", json=body) as response:
                     async for part in response.content.iter_chunked(_archives.PART_BYTES):
+                        if on_size is not None:
+                            on_size(archive.tell() + len(part))
                         await asyncio.to_thread(archive.write, part)
                         note_progress()
                 # A proxy that speaks HTTP/1.0 to its server passes a broken reply on as whole.

@@ -34,7 +34,10 @@ from .errors import Invalid, TimedOut
 from .workspace import AsyncWorkspace
 
 CANNOT_RUN = 126
-# Of each stream. Docker's provider has no limit but its machine's memory.
+# It runs the programs that an upload needs, and changes nothing.
+UPLOAD_TRIAL = "mkdir -p -- / && touch -c -h -d @0 /proc/none"
+# Of each stream, where Docker's provider has no limit but its machine's memory. Past it a line says
+# how much is left out. To fail the trial instead would let an agent void its own 0.
 OUTPUT_BYTES_MAX = 256 << 20
 
 
@@ -140,6 +143,7 @@ class ForklogEnvironment(BaseEnvironment):
         self._session = await DisposableSession.start(wanted, labels, self.options.ttl, disturbance)
         self._is_running, self._checked_users = True, set[str | int | None]()
         await self._check_storage()
+        await self._running.require("/bin/sh", "-c", UPLOAD_TRIAL, user=0, cwd="/")
         if workdir := self.task_env_config.workdir:
             await self._running.require("mkdir", "-p", "--", workdir, user=0, cwd="/")
         await self._check_user()
@@ -208,9 +212,6 @@ class ForklogEnvironment(BaseEnvironment):
                     patience=timeout_sec or None,
                     output_limit=OUTPUT_BYTES_MAX,
                 )
-                if done.truncated:
-                    message = f"output was left out: a stream may have {OUTPUT_BYTES_MAX} bytes"
-                    self._running.disturbance.record(Invalid(message))
         except TimedOut as cause:
             # Harbor would take a TimeoutError for the end of the agent's own time.
             raise RuntimeError(f"Command timed out after {timeout_sec} seconds") from cause
@@ -239,10 +240,12 @@ class ForklogEnvironment(BaseEnvironment):
         self, *, source_dir: str, target_dir: Path | str, exclude: list[str]
     ) -> None:
         with self._reporting(), tempfile.TemporaryFile() as archive:
-            done = await _copies.download_excluding(self._running, source_dir, archive, exclude)
+            session, room = self._running, _copies.Room(Path(target_dir))
+            done = await _copies.download_excluding(session, source_dir, archive, exclude, room)
             said = done.stderr.decode(errors="replace")
             if not tar_pack_succeeded(done.returncode, stderr=said, logger=self.logger):
                 raise RuntimeError(f"cannot pack {source_dir}: {said}")
+            await asyncio.to_thread(room.require_to_unpack, archive)
             await asyncio.to_thread(_extract, archive, target_dir)
 
     def _limits(self) -> LimitOptions:
