@@ -143,8 +143,9 @@ def test_an_outage_before_the_agents_timeout_spoils_only_a_trial_that_times_out(
     assert not trial["reward_valid"]
 
 
-def test_an_agent_that_kills_the_idle_command_is_scored(cluster: Cluster) -> None:
-    add_task(cluster, "true", Entrypoint=["sh", "-c", 'exec "$@"', "sh"])
+@pytest.mark.parametrize("start", ['exec "$@"', 'exec "$@" > /tmp/log', "exec sleep infinity"])
+def test_an_agent_that_kills_the_idle_command_is_scored(cluster: Cluster, start: str) -> None:
+    add_task(cluster, "true", Entrypoint=["sh", "-c", start, "sh"])
     trial = harbor_trial(cluster, TASK, "kill -9 $(pidof sleep); sleep 3")
     assert (trial["reward_valid"], reward_of(trial)) == (True, 1), trial["exception_info"]
 
@@ -205,6 +206,60 @@ def test_an_outage_that_fails_no_call_is_not_the_agents_timeout(cluster: Cluster
         forklog("cluster", "faults", "--outage")
         await asyncio.sleep(8)
         forklog("cluster", "faults")
+        raise TimeoutError"""
+    trial = harbor_trial(cluster, TASK, "", agent(body))
+    assert "time ran out after outages" in trial["exception_info"]["exception_message"]
+    assert not trial["reward_valid"]
+
+
+def test_an_outage_of_the_host_alone_is_not_the_agents_timeout(scene: Scene) -> None:
+    """The store refuses only packs, so the servers answer, and only a background job feels it."""
+    cluster, proxy = scene.up_behind_proxy("--runtime=runc")
+    add_task(cluster, "true")
+    refused = Path("refused").resolve()
+
+    def refuse_packs(request: Request) -> Reply | None:
+        if request.method != "PUT" or len(request.body) < 500_000 or not Path("cut").exists():
+            return None
+        refused.touch()
+        return Reply(503)
+
+    proxy.rule = refuse_packs
+    body = """
+        write = "dd if=/dev/urandom of=/tmp/f bs=1M count=2 conv=fsync"
+        open("cut", "w").close()
+        await environment.exec(f"(sleep 2; {write}) > /dev/null 2>&1 &")
+        while not os.path.exists("refused"):
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(8)
+        os.remove("cut")
+        raise TimeoutError"""
+    trial = harbor_trial(cluster, TASK, "", agent(body))
+    assert "time ran out after outages" in trial["exception_info"]["exception_message"]
+    assert not trial["reward_valid"]
+
+
+def test_an_outage_between_two_probes_is_not_the_agents_timeout(cluster: Cluster) -> None:
+    """It begins as a probe is answered, and lasts for 2.75 s in which the event loop is on time."""
+    add_task(cluster, "true")
+    body = f"""
+        import signal, time
+        servers, is_answered = environment._session.client._servers, asyncio.Event()
+        call = servers.call_unnoticed
+        async def call_and_note(name, body):
+            try:
+                return await call(name, body)
+            finally:
+                is_answered.set()
+        servers.call_unnoticed = call_and_note
+        await is_answered.wait()
+        os.kill({cluster.pid("server-0")}, signal.SIGSTOP)
+        ticks = 0
+        while ticks < 11:
+            began = time.monotonic()
+            await asyncio.sleep(0.25)
+            ticks += time.monotonic() - began < 0.5
+        os.kill({cluster.pid("server-0")}, signal.SIGCONT)
         raise TimeoutError"""
     trial = harbor_trial(cluster, TASK, "", agent(body))
     assert "time ran out after outages" in trial["exception_info"]["exception_message"]

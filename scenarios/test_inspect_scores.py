@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TRIGGER, Cluster, known_issue, promise
+from harness import TRIGGER, Cluster, promise
 from harness.labs import INSPECT, in_lab
 
 SERVICE = "services:\n default:\n  image: task\n  network_mode: none\n"
@@ -231,10 +231,6 @@ def test_a_disturbed_sample_has_no_score_without_the_clean_up(cluster: Cluster) 
     assert in_lab(cluster, INSPECT, SCORING, program) == ["1", "nan"]
 
 
-@known_issue(
-    harm="wrong answer",
-    text="An Inspect command's `timeout` kills the daemons that it started, which Docker leaves.",
-)
 def test_a_commands_timeout_spares_a_daemon_of_another_group(cluster: Cluster) -> None:
     cluster.image("", "--name=task")
     program = f"""
@@ -250,3 +246,20 @@ def test_a_commands_timeout_spares_a_daemon_of_another_group(cluster: Cluster) -
     score = in_lab(cluster, INSPECT, SCORING, program)
     assert score is not None
     promise(score == 1)
+
+
+def test_a_commands_timeout_kills_its_own_group(cluster: Cluster) -> None:
+    cluster.image("", "--name=task")
+    program = """
+        async def work(state):
+            script = "sleep 999 & echo $! > /tmp/pid; echo so far; sleep 999"
+            try:
+                await sandbox().exec(["sh", "-c", script], timeout=5)
+            except TimeoutError as error:
+                state.metadata["said"] = error.truncated_output
+        async def judge(state):
+            gone = "test -s /tmp/pid && while kill -0 $(cat /tmp/pid); do sleep 0.1; done"
+            done = await sandbox().exec(["sh", "-c", gone], timeout=60)
+            return done.success and state.metadata["said"] == "so far\\n"
+        answer = score_of(work, judge)"""
+    assert in_lab(cluster, INSPECT, SCORING, program) == 1

@@ -10,8 +10,6 @@
 
 **Options that lost.** A field that has the host spare the other processes would keep its clock, but older servers and shims refuse unknown fields.
 
-**What is left.** Inspect's `timeout` still kills every process. Its Docker provider kills the process group, and so spares a daemon that has left it.
-
 **Test.** `test_a_commands_timeout_spares_its_daemon` and `test_an_outage_is_not_a_commands_timeout` in `scenarios/test_harbor_scores.py`.
 
 **Cost.** Such a command takes three more calls. An outage that carries it past its `timeout_sec` voids the trial, where the host's clock would have stopped for up to 30 s.

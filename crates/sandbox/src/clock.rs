@@ -21,6 +21,7 @@ use std::time::Duration;
 use forklog_core::retry::FOREVER;
 use forklog_core::{Error, LeaseId, Result};
 use forklog_host::Host;
+use forklog_protocol::api::LeaseOutages;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -92,6 +93,8 @@ pub struct Limits {
     pub time_limit: Option<Duration>,
     /// It matters only with a time limit, which it makes certain to return.
     pub timeout: Duration,
+    /// Whether the time limit kills only the command's process group.
+    pub spares_daemons: bool,
 }
 
 pub struct Clock {
@@ -131,6 +134,10 @@ impl Clock {
             answered: started,
             asked: None,
         }
+    }
+
+    pub fn spares_daemons(&self) -> bool {
+        self.limits.spares_daemons
     }
 
     /// For how long it has been stopped.
@@ -198,7 +205,7 @@ impl Clock {
 
     /// For how much longer it may be stopped.
     fn patience(&self) -> Duration {
-        let Limits { time_limit, timeout } = self.limits;
+        let Limits { time_limit, timeout, .. } = self.limits;
         let waited = self.stood + self.granted.waited;
         time_limit.map_or(FOREVER, |_| timeout.max(TICK).saturating_sub(waited))
     }
@@ -274,16 +281,23 @@ pub fn serve(host: Host, mount_dir: &Path) -> io::Result<()> {
 }
 
 async fn answer(host: Host, mut caller: UnixStream) -> io::Result<()> {
-    let Question { lease, is_backed_up, settles } =
-        timeout(SILENCE_MAX, receive(&mut caller)).await??;
+    let question = timeout(SILENCE_MAX, receive(&mut caller)).await??;
+    send(&mut caller, &look_up(&host, question).await).await
+}
+
+/// What a clock of the lease would be told now.
+pub async fn outages_of(host: &Host, lease: LeaseId) -> LeaseOutages {
+    let answer = look_up(host, Question { lease, is_backed_up: false, settles: false }).await;
+    LeaseOutages { seconds: answer.outages.as_secs_f64(), is_waiting: answer.is_waiting }
+}
+
+async fn look_up(host: &Host, Question { lease, is_backed_up, settles }: Question) -> Answer {
     // The end of a lease kills its commands.
     let (_, is_waiting) = host.outage_of(lease, is_backed_up).unwrap_or_default();
     let outages = if settles { host.outages().settled().await } else { host.outages().total() };
     let (standstills, stands_still) = host.standstills();
     let (outages, is_waiting) = (outages + standstills, is_waiting || stands_still);
-    let answer =
-        Answer { outages, is_waiting: is_waiting || is_backed_up, is_mount_idle: !is_waiting };
-    send(&mut caller, &answer).await
+    Answer { outages, is_waiting: is_waiting || is_backed_up, is_mount_idle: !is_waiting }
 }
 
 async fn send(socket: &mut UnixStream, message: &impl Serialize) -> io::Result<()> {
@@ -307,7 +321,11 @@ mod tests {
     }
 
     async fn clock_after(answers: &[(u64, bool)], is_mount_idle: bool) -> Clock {
-        let limits = Limits { time_limit: Some(Duration::from_secs(3)), timeout: FOREVER };
+        let limits = Limits {
+            time_limit: Some(Duration::from_secs(3)),
+            timeout: FOREVER,
+            spares_daemons: false,
+        };
         let (registry, lease) = (File::open("/").unwrap().into(), "l-0-0-1-1".parse().unwrap());
         let mut clock = Clock::start(registry, lease, limits, true);
         for &(seconds, is_waiting) in answers {

@@ -20,6 +20,7 @@ use crate::clock::{Clock, Streams};
 
 /// A container's supervisor shares its cores with the command, and may get next to none of them.
 const HELP_AFTER: Duration = Duration::from_secs(1);
+const SPARING_TIMEOUT: Duration = Duration::from_secs(10);
 const KILL_TIMEOUT: Duration = Duration::from_secs(15);
 /// More than any request that the kernel would run.
 const UNSENT_BYTES_MAX: usize = 8 << 20;
@@ -39,7 +40,7 @@ pub struct Supervisor {
 pub enum Ending {
     /// Its first process has ended by itself. Others may go on.
     Exited(ExecOutcome),
-    /// All of its processes were killed, at its limit or its caller's word.
+    /// All of its processes were killed, at its limit or its caller's word, but for spared daemons.
     Killed(ExecOutcome),
     /// It was to be killed, with this outcome, but some of its processes may still be running.
     Unconfirmed(Result<ExecOutcome>),
@@ -92,6 +93,19 @@ impl Supervisor {
             () = stop => Ok(ExecOutcome::of_kill()),
             limit = clock.run_out(&streams) => limit.map(|()| ExecOutcome::at_time_limit()),
         };
+        if let Ok(outcome @ ExecOutcome { timed_out: true, .. }) = verdict
+            && clock.spares_daemons()
+        {
+            self.order(Order::KillGroup);
+            match timeout(SPARING_TIMEOUT, &mut report).await {
+                Ok(Some(Report::Signalled { cpu_microseconds, .. })) => {
+                    return Ok(Ending::Killed(with_cpu(outcome, cpu_microseconds)));
+                }
+                Ok(report) => return self.interpret(report),
+                // Only the kill of all its processes can do without the supervisor.
+                Err(_) => {}
+            }
+        }
         let _ = shutdown(&self.socket, Shutdown::Write);
         let confirmed = async {
             match timeout(HELP_AFTER, &mut report).await {

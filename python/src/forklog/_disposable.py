@@ -9,7 +9,7 @@ import contextlib
 import dataclasses
 import time
 from collections.abc import Mapping, Sequence
-from signal import SIGKILL
+from signal import SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGSYS, SIGTRAP
 from typing import Self, Unpack
 
 import anyio
@@ -35,6 +35,8 @@ SHELLS = ("sh", "bash", "/bin/sh", "/bin/bash")
 # Docker waits for no entrypoint, but its own start takes a second or so, and tasks rely on that.
 # One that never runs its command, as a supervisor does not, costs the whole of the first wait.
 ENTRYPOINT_WAIT, COMMAND_WAIT = 10.0, 1.0
+# The signals with which a program crashes, even as process 1.
+FAULTS = (SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP)
 HEALTH_POLL_INTERVAL = 0.5
 MESSAGE_BYTES_MAX = 4096
 # A command that takes longer than this to die is held by an outage.
@@ -42,7 +44,7 @@ DEATH_WAIT = 30.0
 SIGNAL_INTERVAL = 1.0
 # As on a host, an answer that takes longer than this has met an outage and not mere latency.
 SILENCE_MAX = 2.0
-PROBE_INTERVAL, TICK = 1.0, 0.25
+PROBE_INTERVAL, TICK = 0.5, 0.25
 
 
 class CannotStart(RuntimeError):
@@ -164,13 +166,15 @@ class DisposableSession:
         """Counts those that no call fails for, and those that hold up only a background process.
 
         The answer takes a server, the store and the host, and nothing that the task can slow down.
+        It also has the host's own count, for outages that only the host meets.
         """
-        body: dict[str, object] = {"lease": self.workspace.lease, "key": key_or_fresh(None)}
-        body |= {"stdout_offset": 0, "stderr_offset": 0}
+        body = {"lease": self.workspace.lease, "key": "", "stdout_offset": 0, "stderr_offset": 0}
+        last = None
         while self.disturbance.failure is None:
             await asyncio.sleep(PROBE_INTERVAL)
             probe = asyncio.create_task(self.client._servers.call_unnoticed("exec/read", body))
-            silence = 0.0
+            # An outage may have begun as soon as the last answer came.
+            silence = PROBE_INTERVAL
             try:
                 while True:
                     began = time.monotonic()
@@ -186,6 +190,11 @@ class DisposableSession:
                 probe.cancel()
             if isinstance(probe.exception(), Fenced):
                 return
+            # A host or a server of an earlier release tells of none.
+            if probe.exception() is None and (outages := probe.result().get("outages")):
+                if last and (last["is_waiting"] or outages["is_waiting"]):
+                    self._note_delay(max(outages["seconds"] - last["seconds"], 0))
+                last = outages
 
     async def _exec(
         self, words: Sequence[str], options: ExecOptions, patience: float | None
@@ -294,8 +303,10 @@ class DisposableSession:
                     if f"{READY}\n".encode() in seen:
                         ready.set()
                 done = await process.wait()
-            # Docker's process 1 would have ignored the signal, and an idle one is not missed.
-            if not (ready.is_set() and done.signal):
+            # Docker's process 1 would have ignored a signal of the agent's.
+            has_failed = done.out_of_memory or done.signal in FAULTS
+            is_agents_doing = self._probing is not None and not has_failed
+            if not (done.signal and (ready.is_set() or is_agents_doing)):
                 raise CannotStart(f"its first command, {words}, {_describe(done)}")
         except Exception as failure:
             self.disturbance.record(failure)

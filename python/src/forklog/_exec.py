@@ -37,6 +37,8 @@ class StartOptions(TypedDict, total=False):
     image: str | None
     """The base to use as the root, if the workspace is no image. The first command fixes it."""
     time_limit: float | None
+    spares_daemons: bool
+    """Whether the time limit kills only its process group. A host of 9e01e68 kills them all."""
     output_limit: int
     """The bytes to keep of each stream, from its start and its end."""
     tty: bool | tuple[int, int]
@@ -160,8 +162,17 @@ class AsyncProcess:
         if self._time_limit is not None and self._servers.timeout != HOSTS_TIMEOUT:
             request["timeout"] = min(self._servers.timeout, sys.float_info.max)
         series = new_series()
-        while not (progress := await self._call("exec", request, series))["started"]:
-            pass  # The host waits before it answers, and is still fetching the image.
+        while True:
+            try:
+                progress = await self._call("exec", request, series)
+            except Invalid as refusal:
+                is_too_new = "unknown field `spares_daemons`" in str(refusal)
+                if not (is_too_new and request.pop("spares_daemons", False)):
+                    raise
+                continue
+            # The host waits before it answers, and may still be fetching the image.
+            if progress["started"]:
+                break
         self._first = progress
 
     @contextlib.asynccontextmanager
@@ -284,6 +295,8 @@ def _request(
         "stdin_base64": encoded(stdin or b""),
         "stdin_open": stdin is None,
     }
+    if options.get("spares_daemons"):
+        request["spares_daemons"] = True
     if tty := options.get("tty"):
         rows, columns = DEFAULT_TERMINAL if tty is True else tty
         request["terminal"] = {"rows": rows, "columns": columns}

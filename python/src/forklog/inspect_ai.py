@@ -127,6 +127,8 @@ class ForklogSandbox(SandboxEnvironment):
                 env=env,
                 user=user,
                 time_limit=timeout,
+                # Docker's provider runs the command under `timeout`, which kills a process group.
+                spares_daemons=timeout is not None,
                 output_limit=SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE,
             )
         except Invalid as refusal:

@@ -78,6 +78,7 @@ impl ExecArgs {
                 image,
                 stdin_base64: Base64::default(),
                 stdin_open: has_input(),
+                spares_daemons: false,
                 terminal: tty.then(terminal::size),
             };
             Remote { client: cx.client()?, call, as_json: cx.json, is_truncated: &is_truncated }

@@ -72,7 +72,11 @@ impl Launcher<'_> {
             user: self.flags.user.clone(),
             prints_to_stderr: self.cx.json,
         };
-        let limits = Limits { time_limit: self.flags.time_limit, timeout: self.cx.timeout };
+        let limits = Limits {
+            time_limit: self.flags.time_limit,
+            timeout: self.cx.timeout,
+            spares_daemons: false,
+        };
         let running = invocation.start(&self.mount, sandbox.as_deref())?;
         let ending = tokio::select! {
             ending = self.wait(&running, limits, purpose, signals) => ending?,

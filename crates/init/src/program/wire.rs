@@ -56,6 +56,8 @@ pub enum Order {
     /// For the command alone.
     Signal(u8),
     Resize(Size),
+    /// For a command that leads a process group.
+    KillGroup,
 }
 
 impl Order {
@@ -66,6 +68,7 @@ impl Order {
                 let ([a, b], [c, d]) = (rows.to_le_bytes(), columns.to_le_bytes());
                 [1, a, b, c, d]
             }
+            Self::KillGroup => [2, 0, 0, 0, 0],
         }
     }
 
@@ -75,7 +78,11 @@ impl Order {
         sys::read_exact(caller, &mut bytes).ok()?;
         let [kind, a, b, c, d] = bytes;
         let size = Size { rows: u16::from_le_bytes([a, b]), columns: u16::from_le_bytes([c, d]) };
-        Some(if kind == 0 { Self::Signal(a) } else { Self::Resize(size) })
+        Some(match kind {
+            0 => Self::Signal(a),
+            1 => Self::Resize(size),
+            _ => Self::KillGroup,
+        })
     }
 }
 

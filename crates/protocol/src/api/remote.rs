@@ -41,6 +41,9 @@ pub struct Exec {
     /// `interrupted`. By default 30.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timeout: Option<f64>,
+    /// Whether the time limit kills only the command's process group, as `timeout` does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub spares_daemons: bool,
     /// The base to use as the root, if the workspace is not an image. A lease's first command
     /// fixes it.
     pub image: Option<String>,
@@ -73,6 +76,19 @@ pub struct ExecProgress {
     pub stderr: Piece,
     /// It comes with the last of the output.
     pub outcome: Option<ExecOutcome>,
+    /// Only an `exec/read` with an empty key gets it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outages: Option<LeaseOutages>,
+}
+
+/// What a command's clock goes by, for a caller that keeps a time limit of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LeaseOutages {
+    /// For how long the lease's host has been failed, or has stood still, since it started or was
+    /// upgraded.
+    pub seconds: f64,
+    /// Whether any process of the lease is waiting in its mount.
+    pub is_waiting: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -138,7 +154,7 @@ impl ExecOutcome {
 }
 
 /// Lets the host free a command's output before these offsets, and waits up to 10 s for more of it
-/// or for its end.
+/// or for its end. With an empty key, which no command has, it answers at once with `outages`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReadOutput {

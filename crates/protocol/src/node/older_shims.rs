@@ -42,7 +42,11 @@ pub fn adapt(version: Option<u32>, name: &str, body: &[u8]) -> Result<Adapted> {
             Exec { terminal: Some(_), .. } if is_first => Err(too_old()),
             call => {
                 let timeout = call.timeout.filter(|_| !is_first);
-                Ok(Adapted::Call(Wire::Json.encode(&Exec { timeout, ..call })))
+                Ok(Adapted::Call(Wire::Json.encode(&Exec {
+                    timeout,
+                    spares_daemons: false,
+                    ..call
+                })))
             }
         },
         Put::NAME => {

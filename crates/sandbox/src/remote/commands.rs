@@ -345,7 +345,8 @@ fn check(call: &Exec) -> Result<Limits> {
     } else {
         let time = |seconds| Duration::try_from_secs_f64(seconds).unwrap_or(FOREVER).min(FOREVER);
         let timeout = call.timeout.map_or(EXEC_TIMEOUT, time);
-        return Ok(Limits { time_limit: call.time_limit.map(time), timeout });
+        let (time_limit, spares_daemons) = (call.time_limit.map(time), call.spares_daemons);
+        return Ok(Limits { time_limit, timeout, spares_daemons });
     };
     Err(Error::invalid(format!("the command {fault}")))
 }

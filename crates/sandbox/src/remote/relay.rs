@@ -96,6 +96,11 @@ impl Relay {
     async fn answer(self: Arc<Self>, call: ToShim) -> Result<Bytes> {
         let ToShim { lease, name, body, image, limits } = call;
         let tree = self.host.live_workspace(lease).await?.tree();
+        if name == ReadOutput::NAME && ReadOutput::WIRE.decode::<ReadOutput>(&body)?.key.is_empty()
+        {
+            let outages = Some(clock::outages_of(&self.host, lease).await);
+            return Ok(Wire::Json.encode(&ExecProgress { outages, ..ExecProgress::default() }));
+        }
         let answer = while_wanted(async {
             if let Some(image) = image
                 && !self.bring_image(Exec::WIRE.decode(&body)?, &tree, &limits, &image).await?
