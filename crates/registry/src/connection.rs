@@ -36,6 +36,8 @@ struct Download {
     position: u64,
     given: u64,
     size: Option<u64>,
+    /// Where a body that had no length last ended.
+    ended_at: Option<u64>,
 }
 
 impl Connection {
@@ -83,7 +85,16 @@ impl Connection {
                 Some(body) => body,
                 None => self.request(digest, download).await?,
             };
-            let Some(part) = body.chunk().await.map_err(unreachable)? else { break };
+            let Some(part) = body.chunk().await.map_err(unreachable)? else {
+                // With no length, a break looks like the end. So that counts only if it comes twice.
+                match download.ended_at.replace(download.given) == Some(download.given) {
+                    false => continue,
+                    true if download.position == download.given => break,
+                    true => {
+                        return Err(Error::unavailable("the registry sent only part of a blob"));
+                    }
+                }
+            };
             let seen = (download.given - download.position).min(part.len() as u64);
             download.body = Some(body);
             download.position += part.len() as u64;
@@ -97,7 +108,9 @@ impl Connection {
 
     /// It goes by the digest alone, and never to the other URLs that a manifest may list.
     async fn request(&self, digest: &str, download: &mut Download) -> Result<Response> {
-        let given = download.given;
+        // A range that starts at the very end would be refused.
+        let may_be_whole = download.ended_at == Some(download.given);
+        let given = download.given.saturating_sub(may_be_whole.into());
         let rest = |request: RequestBuilder| match given {
             0 => request,
             _ => request.header(RANGE, format!("bytes={given}-")),

@@ -1,0 +1,38 @@
+"""A registry that gives no lengths, so that a broken connection looks like a blob's end."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from harness import TRIGGER, Scene, promise, sh
+from harness.paced_registry import PacedRegistry
+
+
+@pytest.mark.parametrize("takes_ranges", [True, False])
+def test_a_layer_with_no_length_is_taken_up_where_it_broke(
+    scene: Scene, takes_ranges: bool
+) -> None:
+    Path("file").write_bytes(data := os.urandom(1 << 19).hex().encode())
+    sh("tar cf layer file", Path())
+    registry = scene.cleanup.enter_context(PacedRegistry(Path("registry").absolute()))
+    image, breaks = registry.add("task", Path("layer").absolute()), [True] * TRIGGER
+
+    class Unmeasured(registry.RequestHandlerClass):
+        def do_GET(self) -> None:
+            if "/blobs/" not in self.path:
+                return super().do_GET()
+            digest = self.path.rpartition("/")[2].replace(":", "/")
+            blob = (registry.directory / "task/blobs" / digest).read_bytes()
+            start = int(self.headers.get("range", "bytes=0-")[6:-1]) * takes_ranges
+            self.send_response(416 if start >= len(blob) else 206 if start else 200)
+            self.end_headers()
+            is_broken = len(blob) > 1 << 16 and breaks and breaks.pop()
+            self.wfile.write(blob[start : len(blob) // 2 if is_broken else None])
+            return None
+
+    registry.RequestHandlerClass = Unmeasured
+    cluster = scene.up(f"--allow-registry=http://{registry.address}")
+    pulled = cluster.run("pull", image)
+    promise(pulled.code == 0, pulled)
+    promise(not breaks and cluster.cli("cat", image, "file") == data.decode())
