@@ -34,7 +34,7 @@ pub const CHANGE_COUNTER: &[u8] = b"cc";
 pub const NAMESPACE_COUNTER: &[u8] = b"cn";
 
 // The first byte of a key.
-const MIRRORS: u8 = b'a';
+pub const MIRRORS: u8 = b'a';
 pub const BASES: u8 = b'b';
 const COUNTERS: u8 = b'c';
 pub const DIRTY: u8 = b'd';

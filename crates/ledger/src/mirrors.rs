@@ -7,14 +7,16 @@
 //! A mirror is found by the id or name that a caller typed. The bases' shard lists each base's
 //! mirrors, and revokes them before it deletes the base or moves its name.
 
+use bytes::Bytes;
 use forklog_core::{BaseId, ChunkRef, FamilyId, Namespace, Result, UploadId};
 use forklog_log::Txn;
 use serde::{Deserialize, Serialize};
 
 use crate::bases::{self, Base, Spelling};
 use crate::keys::Digest;
-use crate::layout::{Key, PROXY_COUNTER, UPLOAD};
+use crate::layout::{Key, MIRRORS, PROXY_COUNTER, UPLOAD};
 use crate::pins::Use;
+use crate::table::Row;
 use crate::uploads::{self, Open, Purpose, Upload};
 use crate::{Reader, Writer};
 
@@ -53,9 +55,24 @@ pub fn is_proxy(family: FamilyId) -> bool {
 /// Gives a mirror only while its proxy's upload is open, since that is what keeps the base pinned.
 pub async fn find(from: &impl Reader, base: &Spelling) -> Result<Option<Mirror>> {
     let Some(mirror) = from.row::<Mirror>(digest(base)).await? else { return Ok(None) };
+    Ok(is_open(from, &mirror).await?.then_some(mirror))
+}
+
+pub async fn is_open(from: &impl Reader, mirror: &Mirror) -> Result<bool> {
     let uploads = from.rows(Key::of_family(mirror.proxy).tag(UPLOAD).range(), 1).await?;
-    Ok(matches!(uploads[..], [Upload::Open(Open { purpose: Purpose::Mirror, .. })])
-        .then_some(mirror))
+    Ok(matches!(uploads[..], [Upload::Open(Open { purpose: Purpose::Mirror, .. })]))
+}
+
+/// Up to `limit` of a shard's mirrors, open or not, and then where to go on from.
+pub async fn page(
+    from: &impl Reader,
+    after: Option<Bytes>,
+    limit: usize,
+) -> Result<(Vec<Mirror>, Option<Bytes>)> {
+    let last = after.map(|key| Key::new(MIRRORS).bytes(&key[1..]));
+    let rows = from.scan_bytes(Key::new(MIRRORS).range_after(last), limit).await?;
+    let mirrors = rows.iter().map(|(_, row)| Mirror::decode(row)).collect::<Result<_>>()?;
+    Ok((mirrors, rows.last().filter(|_| rows.len() == limit).map(|(key, _)| key.clone())))
 }
 
 /// In the bases' shard: pins the base that `text` stands for, for the upload of a proxy.
