@@ -5,8 +5,10 @@ use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
+use forklog_core::retry::FOREVER;
 use forklog_core::{Error, Result};
 use forklog_protocol::api::ClusterStatus;
+use forklog_protocol::node::HostStatus;
 use forklog_standin::EXPRESS_PREFIX;
 use http_body_util::Empty;
 use hyper::body::Bytes;
@@ -15,6 +17,7 @@ use hyper_util::rt::TokioExecutor;
 use rustix::process::Signal;
 use serde::Deserialize;
 use tokio::process::Command;
+use tokio::time::{sleep, timeout};
 
 use crate::process::{self, Process};
 use crate::secrets::store_variables;
@@ -27,6 +30,7 @@ const DEATH_MAX: Duration = Duration::from_secs(60);
 const IDENTITY: &str = "process.json";
 /// The node's standard output, where it leaves the error that ended it.
 const OUTCOME: &str = "outcome.json";
+const LOOKS_PER_GRACE: u32 = 5;
 
 impl LocalCluster {
     pub(crate) fn home_of(&self, node: Node) -> PathBuf {
@@ -192,13 +196,32 @@ impl LocalCluster {
         last.iter().rfold("its log ends with:".to_owned(), |text, line| text + "\n" + line)
     }
 
-    /// Asks the node to stop, and kills it after `grace`.
+    async fn saves_nothing_for(&self, node: Node, time: Duration) {
+        let (Node::Host(_), Ok(client)) = (node, self.client()) else { return sleep(time).await };
+        let (address, mut last) = (self.layout.address(node), None);
+        let mut advance = async || loop {
+            sleep(time / LOOKS_PER_GRACE).await;
+            if let Ok(report) = client.servers().net().call(&address, &HostStatus {}).await {
+                let uploaded = Vec::from_iter(report.mounts.iter().map(|it| it.uploaded_bytes));
+                let now = (uploaded.len(), uploaded.iter().sum::<u64>());
+                if last.replace(now).is_some_and(|before| before != now) {
+                    return;
+                }
+            }
+        };
+        while timeout(time, advance()).await.is_ok() {}
+    }
+
+    /// Asks the node to stop, and kills it once it has saved nothing for `grace`.
     pub(crate) async fn stop(&self, node: Node, grace: Duration) -> Result<()> {
         let Some(process) = self.process(node) else { return Ok(()) };
         if !grace.is_zero() {
             process.signal(Signal::TERM)?;
             process.signal(Signal::CONT)?;
-            process.ends_within(grace).await;
+            tokio::select! {
+                _ = process.ends_within(FOREVER) => {}
+                () = self.saves_nothing_for(node, grace) => {}
+            }
         }
         process.signal(Signal::KILL)?;
         match process.ends_within(DEATH_MAX).await {

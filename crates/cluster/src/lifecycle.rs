@@ -123,8 +123,9 @@ impl LocalCluster {
         forklog_net::write_private(&self.dir.url_file(), self.layout.server_urls())
     }
 
-    /// Stops the node if it runs, starts it again, and returns when it is ready.
-    pub async fn restart(&self, node: &str, wipe: bool) -> Result<()> {
+    /// Stops the node if it runs, starts it again, and returns when it is ready. It gives the
+    /// [failure](Self::failure_of) of a host that did not stop in good order.
+    pub async fn restart(&self, node: &str, wipe: bool) -> Result<Option<Error>> {
         let node = self.layout.node(node)?;
         if wipe && node == Node::Store {
             return Err(Error::invalid("the store's disk is the only copy of the cluster's data")
@@ -135,14 +136,16 @@ impl LocalCluster {
                 .with_hint("`forklog cluster up` makes it a cluster of its own"));
         }
         let lock = Lock::take(self.dir()).await?;
+        let is_running_host = matches!(node, Node::Host(_)) && self.process(node).is_some();
         self.stop_all(&[node], self.timeout).await?;
+        let failure = self.failure_of(node).filter(|_| is_running_host);
         if wipe {
             files::remove(&self.disk_of(node))?;
         }
         self.start_on_free_port(node)?;
         // It may be waiting for another node, whose restart must be able to go ahead.
         drop(lock);
-        self.ready(node).await
+        self.ready(node).await.map(|()| failure)
     }
 
     /// Has a host start its program afresh, keeping its mounts, and returns when it is ready.

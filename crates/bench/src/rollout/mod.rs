@@ -277,7 +277,7 @@ impl Stage<'_> {
         if let (Some(Killer::Benchmark(cluster)), Some((node, _))) = (killer, victim.get()) {
             match case {
                 Case::HostFrozen => cluster.thaw(node).await?,
-                _ => cluster.restart(node, false).await?,
+                _ => drop(cluster.restart(node, false).await?),
             }
         }
         Ok((spawned, used))

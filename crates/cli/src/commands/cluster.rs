@@ -1,7 +1,7 @@
 //! `cluster`: start, stop, break and inspect a cluster on this machine.
 
-use forklog_cluster::{Faults, LocalCluster, Node, Options, Profile};
-use forklog_core::Result;
+use forklog_cluster::{Faults, LocalCluster, Node, NodeStatus, Options, Profile};
+use forklog_core::{Error, Result};
 use forklog_protocol::api::AddShards;
 use serde_json::json;
 
@@ -122,7 +122,7 @@ impl Command {
                 cx.local_cluster()?.upgrade(&node.node).await?
             }
             Self::Restart { node, wipe, .. } => {
-                cx.local_cluster()?.restart(&node.node, wipe).await?
+                cx.local_cluster()?.restart(&node.node, wipe).await?.into_iter().for_each(warn)
             }
             Self::Faults(faults) => cx.local_cluster()?.set_faults(&faults).await?,
             Self::Stats => {
@@ -158,7 +158,9 @@ impl UpArgs {
             timeout: Some(cx.timeout),
             ..Options::default()
         };
+        let before = cx.local_cluster().map(|it| it.status()).unwrap_or_default();
         let cluster = LocalCluster::up(cx.endpoint.cluster_dir()?.path(), &options).await?;
+        warn_of_stopped_hosts(&cluster, &before);
         if cx.endpoint.urls().is_some() {
             note("FORKLOG_URL is set, so other commands will not use this cluster");
         }
@@ -170,10 +172,21 @@ impl UpArgs {
 async fn down(cluster: &LocalCluster, purge: bool) -> Result<()> {
     let before = cluster.status();
     cluster.down(purge).await?;
-    let hosts =
-        before.iter().filter(|node| matches!(node.name, Node::Host(_)) && node.pid.is_some());
-    for failure in hosts.filter(|_| !purge).filter_map(|host| cluster.failure_of(host.name)) {
-        note(format_args!("warning: {failure}; writes that were not synced may be lost"));
+    if !purge {
+        warn_of_stopped_hosts(cluster, &before);
     }
     Ok(())
+}
+
+fn warn_of_stopped_hosts(cluster: &LocalCluster, before: &[NodeStatus]) {
+    let now = cluster.status();
+    let has_stopped = |node: &&NodeStatus| {
+        node.pid.is_some() && !now.iter().any(|it| it.name == node.name && it.pid.is_some())
+    };
+    let hosts = before.iter().filter(has_stopped).filter(|it| matches!(it.name, Node::Host(_)));
+    hosts.filter_map(|host| cluster.failure_of(host.name)).for_each(warn);
+}
+
+fn warn(failure: Error) {
+    note(format_args!("warning: {failure}; writes that were not synced may be lost"));
 }

@@ -41,7 +41,7 @@ impl DoctorArgs {
             true => cx.local_cluster().ok().as_ref().map(LocalCluster::store_args),
         };
         let (store, servers, hosts) = tokio::join!(
-            OptionFuture::from(store.map(|store| check_store(store, patience))),
+            OptionFuture::from(store.map(|store| check_store(store, patience, cx.timeout))),
             OptionFuture::from(has_cluster.then(|| check_servers(cx, patience))),
             OptionFuture::from(has_cluster.then(|| list_hosts(cx, patience))),
         );
@@ -122,7 +122,7 @@ fn check_open_files() -> Result<String> {
     }
 }
 
-async fn check_store(args: StoreArgs, patience: Duration) -> Result<String> {
+async fn check_store(args: StoreArgs, patience: Duration, timeout: Duration) -> Result<String> {
     let store = args.open()?;
     // A listing tells a missing bucket from a missing object.
     retry(patience, || store.list("doctor/")).await?;
@@ -130,7 +130,8 @@ async fn check_store(args: StoreArgs, patience: Duration) -> Result<String> {
     retry(patience, || store.get("doctor/absent")).await?;
     let round_trip = started.elapsed();
     let env = Env::real();
-    retry(patience, || forklog_server::require_sound_store(&*store, &env)).await?;
+    // These are some hundreds of requests, which a sound store may throttle.
+    retry(timeout, || forklog_server::require_sound_store(&*store, &env)).await?;
     Ok(format!("conditional writes are atomic, and a read takes {round_trip:.0?}"))
 }
 
