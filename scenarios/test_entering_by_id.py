@@ -2,7 +2,7 @@
 
 import subprocess
 
-from harness import TRIGGER, Cluster, Result, Scene, promise
+from harness import TRIGGER, Cluster, Result, Scene, known_issue, promise
 
 
 def alone(scene: Scene) -> Cluster:
@@ -12,7 +12,7 @@ def alone(scene: Scene) -> Cluster:
     keeper = scene.spawn(*words, is_service=True, stdout=subprocess.PIPE)
     assert keeper.stdout and keeper.stdout.readline()
     cluster = scene.cluster(inside=["nsenter", "--mount", f"--target={keeper.pid}"])
-    cluster.call("cluster", "up", "--servers=1", "--hosts=1")
+    cluster.call("cluster", "up", "--servers=1", "--hosts=1", "--shards=1")
     return cluster
 
 
@@ -38,3 +38,30 @@ def test_an_id_reaches_no_other_clusters_mount(scene: Scene) -> None:
     for flags in [[f"--url={other.url}"], other.through(other.url)]:
         done = enter(cluster, lease, *flags)
         promise(done.code and "by its path" in done.err, done)
+
+
+def test_an_id_reaches_no_other_clusters_host_of_an_earlier_release(scene: Scene) -> None:
+    """Such a host has no nameplate."""
+    cluster, other = alone(scene), scene.up(name="other")
+    mount, paused = cluster.resume(), other.resume()
+    other.call("pause", paused.lease)
+    assert mount.lease == paused.lease
+    (mount.path.parents[1] / ".nameplate").unlink()
+    assert enter(cluster, mount.lease, *cluster.through(cluster.url)).out == "first\n"
+    done = enter(cluster, mount.lease, *other.through(other.url))
+    promise(done.code and "by its path" in done.err, done)
+
+
+@known_issue(
+    harm="wrong answer",
+    text="`enter LEASE` can reach another cluster's lease of that id if no cluster is named. So it"
+    " can while the named one is silent, if the two share their keys, and while both leases are"
+    " live, on a host of an earlier release.",
+)
+def test_an_id_with_no_cluster_reaches_no_other_clusters_mount(scene: Scene) -> None:
+    cluster, meant = alone(scene), scene.up(name="meant")
+    lease = meant.resume().lease
+    meant.call("pause", lease)
+    assert cluster.resume().lease == lease
+    done = enter(cluster, lease, *([] if TRIGGER else meant.through(meant.url)))
+    promise(done.code, done)

@@ -10,7 +10,7 @@
 
 **What was rejected.** An id of the cluster would be the same in a copy of its bucket, whose leases collide most often.
 
-**What is left.** Nothing can be compared for a host of an earlier release, for a bind whose host's directory is not visible, as in a container, or for `enter` with an id that names no cluster.
+**What is left.** A host of an earlier release has no note, and in a container it may be out of sight. `enter LEASE` then asks the named cluster whether the lease is live there (`test_an_id_reaches_no_other_clusters_host_of_an_earlier_release`), which does not help if both are. An id with no cluster named cannot be checked at all: the command and the machine are the same whichever cluster its caller has in mind, and to refuse it would break the documented use. The same holds for two clusters with the same keys while the named one is silent. `test_an_id_with_no_cluster_reaches_no_other_clusters_mount` is an expected failure.
 
 **Test.** `test_a_path_is_never_taken_for_another_clusters_lease` and `test_only_the_named_clusters_mount_is_saved_or_entered` in `scenarios/test_mistaken_identities.py`.
 

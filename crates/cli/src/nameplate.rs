@@ -13,7 +13,7 @@ use forklog_client::{Client, addresses};
 use forklog_core::{Error, ErrorKind, LeaseId, Result};
 use forklog_net::Credentials;
 use forklog_protocol::Address;
-use forklog_protocol::api::IsOwnMount;
+use forklog_protocol::api::{IsOwnMount, Show};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -85,6 +85,19 @@ impl Nameplate {
         let urls = Vec::from_iter(servers.iter().map(Address::to_string)).join(",");
         Err(Error::not_found(format!("this mount of {lease} is another cluster's"))
             .with_hint(format!("its host uses --url {urls}")))
+    }
+}
+
+/// All that can be checked of a mount whose host has no nameplate in sight. The servers need not answer.
+pub async fn require_held_in_named_cluster(cx: &Context, lease: LeaseId) -> Result<()> {
+    let Ok(client) = cx.client() else { return Ok(()) };
+    let shown =
+        client.with_timeout(SECOND_OPINION_TIMEOUT).call(&Show { session: lease.session }).await;
+    match shown.map(|it| it.holder.is_some_and(|holder| holder.lease == lease)) {
+        Ok(false) | Err(Error { kind: ErrorKind::NotFound, .. }) => {
+            Err(by_path(Error::not_found(format!("this cluster has no live lease {lease}"))))
+        }
+        _ => Ok(()),
     }
 }
 

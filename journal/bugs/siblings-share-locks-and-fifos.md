@@ -1,0 +1,13 @@
+# Siblings share the locks and FIFOs in the machine's files (open)
+
+**Found by** the developers.
+
+**How it shows.** One sandbox's `flock` of a read-only file blocks another's, and a FIFO carries messages between them.
+
+**Cause.** A read-only bind has the machine's own inodes, and locks and pipes belong to an inode.
+
+**What was tried.** The read-only root was built from layers, as `--private /` is, and each then made read-only. An overlay has inodes of its own, so both cases of the test passed.
+
+**What broke.** A socket of the machine's refused connections, which the manual has always said that it takes. And a sandbox went on showing a file that the machine had replaced, and missing one that it had since made, because an overlay keeps what it has looked up. That is a wrong answer in plain use, and worse than the bug. Neither can be turned off for an overlay.
+
+**Test.** `test_siblings_share_no_lock_or_fifo` in `scenarios/test_command_surroundings.py`, an expected failure.
