@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from harness import TRIGGER, Cluster, Scene, eventually, known_issue, promise, within
+from harness import TRIGGER, Cluster, Scene, eventually, promise, within
 
 # A firewall tells the callers on one machine apart by their groups.
 GROUPS = {"server-0": 61000, "server-1": 61001, "server-2": 61002, "host-0": 61003}
@@ -63,11 +63,6 @@ def split(cluster: Cluster) -> str:
 
 
 @pytest.mark.heavy
-@known_issue(
-    harm="loss",
-    text="If a host reaches only a server that the cluster has dropped, and that server still"
-    " reaches some of the others, a resume without `--takeover` can end the host's lease.",
-)
 def test_a_partial_split_ends_no_lease_of_a_host_that_is_heard(scene: Scene) -> None:
     cluster = in_own_network(scene)
     mount = cluster.resume()

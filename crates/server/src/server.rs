@@ -58,7 +58,7 @@ impl Config {
 pub struct Server {
     node: Arc<Node>,
     router: Arc<Router>,
-    _duties: [AbortOnDropHandle<()>; 4],
+    _duties: [AbortOnDropHandle<()>; 5],
 }
 
 impl Server {
@@ -110,6 +110,7 @@ impl Server {
         let router = Arc::new(router);
         let duties = [
             tokio::spawn(cluster::keep_membership(node.clone())),
+            tokio::spawn(cluster::tell_members(node.clone())),
             tokio::spawn(cluster::lead_assigned_shards(node.clone())),
             tokio::spawn(handlers::relay::run(node.clone())),
             tokio::spawn(handlers::mounting::grants::announce(node.clone())),

@@ -276,3 +276,61 @@ fn a_host_that_cannot_be_called_hears_of_a_lost_lease_in_a_heartbeats_reply() {
         lost.elapsed()
     });
 }
+
+/// Leaves the mount's host only a server that has been dropped, and parts that one from `lost` of
+/// the others, the first of which leads the session's shard.
+async fn leave_the_host_an_outsider(rig: &Rig, lost: usize) -> Address {
+    let mut members = addresses(rig.fleet.server_names());
+    members.sort_by_key(|it| *it != rig.leader);
+    let (outsider, host) = (members.pop().unwrap(), Address(rig.mount.host.as_str().into()));
+    let process = rig.fleet.process(&outsider.0);
+    process.set_life(Life::Frozen);
+    sleep(4 * SECOND).await;
+    for (near, far) in [(&host, &members[..]), (&outsider, &members[..lost])] {
+        rig.cut(far.iter().flat_map(|it| [(near.clone(), it.clone()), (it.clone(), near.clone())]));
+    }
+    process.set_life(Life::Running);
+    outsider
+}
+
+async fn assert_held_for(rig: &Rig, span: Duration) {
+    let (end, session) = (Instant::now() + span, rig.mount.session);
+    while Instant::now() < end {
+        sleep(SECOND).await;
+        let resume = format!(r#"{{"session": "{session}", "key": "k"}}"#);
+        let resume: Resume = Resume::WIRE.decode(resume.as_bytes()).unwrap();
+        let resumed = rig.client.call(&resume).await;
+        assert_eq!(resumed.map_err(|it| it.kind), Err(ErrorKind::Held));
+    }
+}
+
+#[test]
+fn an_outsider_that_reaches_only_some_members_keeps_the_leases_of_a_host_that_it_hears() {
+    for (seed, has_store) in (0..12).zip([true, false].into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 3).await;
+            let outsider = leave_the_host_an_outsider(&rig, 1).await;
+            world.store_weather.lock().cut_off.extend((!has_store).then_some(outsider));
+            assert_held_for(&rig, 90 * SECOND).await;
+        });
+    }
+}
+
+#[test]
+fn a_dead_hosts_leases_lapse_while_an_outsider_speaks_for_a_live_one() {
+    for (seed, lost) in (0..8).zip([1, 2].into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 3).await;
+            let doomed = rig.fleet.host_names().find(|it| *it != rig.mount.host).unwrap();
+            let from = format!("{}@saved", rig.mount.session).parse().unwrap();
+            let child = rig.client.fork(from, 1).await.unwrap().children[0];
+            let lease = rig.client.resume(child, Some(&doomed)).await.unwrap().lease;
+            leave_the_host_an_outsider(&rig, lost).await;
+            rig.fleet.kill(&doomed);
+            assert_held_for(&rig, 45 * SECOND).await;
+            let refusal = rig.client.call(&Save { lease }).await.unwrap_err();
+            assert_eq!(refusal.kind, ErrorKind::Fenced, "seed {seed}");
+            assert_held_for(&rig, 90 * SECOND).await;
+        });
+    }
+}

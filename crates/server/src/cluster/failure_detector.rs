@@ -80,6 +80,12 @@ struct Peer {
     report: Option<Report>,
 }
 
+impl Peer {
+    fn is_useless(&self) -> bool {
+        self.link.silent > WORRYING || self.report.as_ref().is_some_and(|said| said.is_unfit)
+    }
+}
+
 pub struct FailureDetector {
     name: String,
     me: Member,
@@ -91,6 +97,8 @@ pub struct FailureDetector {
     alone_for: u32,
     /// Ticks since the last doubt of an outsider that reaches hosts, or other outsiders.
     whole_for: u32,
+    /// The revision with the first of the doubts that have come since then without a break.
+    first_doubt: u64,
     /// The revision with a doubt in it, and for how long it has stood.
     doubted: (u64, u32),
     was_member: bool,
@@ -110,6 +118,7 @@ impl FailureDetector {
             hosts,
             alone_for,
             whole_for,
+            first_doubt: 0,
             doubted,
             was_member,
             is_leaving,
@@ -151,16 +160,32 @@ impl FailureDetector {
         self.has_lost_store() || (reaches_no_peer && !self.is_trusted())
     }
 
-    /// Whether servers that this one cannot reach have lately been alive, and may hear hosts. A host's
-    /// silence then shows nothing.
-    pub fn may_be_cut_off(&self) -> bool {
+    /// They may be alive and hear hosts, and have had no time to say so.
+    pub fn has_just_lost_its_peers(&self) -> bool {
         let is_alone = self.peers.values().all(|peer| peer.link.silent >= WORRYING);
-        self.whole_for <= COMPANY_LASTS || (is_alone && self.alone_for <= COMPANY_LASTS)
+        is_alone && self.alone_for <= COMPANY_LASTS
+    }
+
+    /// If outsiders that may hear hosts keep showing that they are alive, the revision at which
+    /// they began to.
+    pub fn doubts_since(&self) -> Option<u64> {
+        (self.whole_for <= COMPANY_LASTS).then_some(self.first_doubt)
+    }
+
+    /// Whether some member misses the heartbeats that this server passes on.
+    pub fn is_cut_off_outsider(&self, roster: &Roster) -> bool {
+        !self.is_member(roster) && self.peers.values().any(Peer::is_useless)
+    }
+
+    /// Whether a peer has stopped answering.
+    pub fn misses(&self, name: &str) -> bool {
+        self.peers.get(name).is_some_and(|peer| peer.link.silent > WORRYING)
     }
 
     /// Takes every revision, since another member may clear a doubt before the next tick.
     pub fn saw(&mut self, roster: &Roster) {
         if self.is_member(roster) && roster.doubt.is_some_and(|doubt| doubt.is_in_touch) {
+            self.first_doubt = self.doubts_since().unwrap_or(roster.revision);
             self.whole_for = 0;
         }
     }
@@ -252,10 +277,8 @@ impl FailureDetector {
             // Of two live servers with one name, the later keeps it.
             return (!roster.members.contains_key(&self.name)).then_some(Verdict::Join);
         }
-        let is_useless = |peer: &Peer| {
-            peer.link.silent > WORRYING || peer.report.as_ref().is_some_and(|said| said.is_unfit)
-        };
-        if !knows_everyone || self.peers.is_empty() || !self.peers.values().all(is_useless) {
+        // Even one member that it cannot reach must learn that a host's silence may prove nothing.
+        if !knows_everyone || !self.is_cut_off_outsider(roster) {
             return None;
         }
         match roster.doubt {
@@ -264,7 +287,9 @@ impl FailureDetector {
             }
             Some(_) => {
                 let (revision, ticks) = self.doubted;
-                (revision == roster.revision && ticks >= UNANSWERED).then_some(Verdict::ReplaceAll)
+                let is_unanswered = revision == roster.revision && ticks >= UNANSWERED;
+                let are_all_useless = self.peers.values().all(Peer::is_useless);
+                (is_unanswered && are_all_useless).then_some(Verdict::ReplaceAll)
             }
         }
     }

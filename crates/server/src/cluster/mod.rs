@@ -10,6 +10,7 @@ mod leadership;
 pub(crate) mod log_bucket;
 mod membership;
 mod opening;
+mod outsiders;
 mod roster;
 mod status;
 pub(crate) mod store_check;
@@ -27,11 +28,12 @@ use forklog_core::{Condition, Env, Error, ErrorKind, PutOutcome, Result, ShardId
 use forklog_log::read_object;
 pub use leadership::lead_assigned_shards;
 pub use membership::{keep_membership, leave};
+pub use outsiders::tell_members;
 use parking_lot::Mutex;
 pub(crate) use roster::Member;
 use roster::Roster;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{Config, Routes, ShardLeader};
 
@@ -61,6 +63,8 @@ pub struct Cluster {
     pub terms: watch::Sender<BTreeMap<ShardId, Result<Arc<ShardLeader>>>>,
     detector: Mutex<FailureDetector>,
     departures: Mutex<Departures>,
+    /// What outsiders were last found to have written, and when.
+    outsiders: tokio::sync::Mutex<Option<(Instant, outsiders::Words)>>,
     /// It has lost the store, and the others have changed the roster since, probably to drop it.
     is_left_behind: AtomicBool,
 }
@@ -88,6 +92,7 @@ impl Cluster {
             seen_led: Default::default(),
             terms: Default::default(),
             departures: Default::default(),
+            outsiders: Default::default(),
             is_left_behind: Default::default(),
         };
         // Reading first means that a damaged store, or one in a newer format, is not written to.
@@ -152,9 +157,9 @@ impl Cluster {
         }
     }
 
-    /// Whether hosts that are silent here may be heard by servers that this one cannot reach.
-    pub fn may_be_cut_off(&self) -> bool {
-        self.detector.lock().may_be_cut_off()
+    /// Whether a member has stopped answering this server.
+    pub fn misses(&self, name: &str) -> bool {
+        self.detector.lock().misses(name)
     }
 
     fn set_left_behind(&self, is_so: bool) {

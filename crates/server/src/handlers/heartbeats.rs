@@ -26,7 +26,7 @@ call!(WasHeard => bool, "server/was-heard", Binary, Admin);
 pub fn register(routes: &mut Routes) {
     routes.on_leader_of(|_, _| Ok(BASES_SHARD), was_heard);
     routes.on_any(heartbeat).on_any(relay::receive).on_any(revocations::receive);
-    routes.on_any(list_hosts);
+    routes.on_any(relay::receive_for_another).on_any(list_hosts);
 }
 
 async fn list_hosts(node: Arc<Node>, ListHosts {}: ListHosts) -> Result<HostList> {

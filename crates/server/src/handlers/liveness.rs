@@ -35,9 +35,11 @@ impl ShardLeader {
             node.check_host(&host.address, Duration::ZERO).await;
         }
         // The host may be in good touch with the servers that this one cannot reach.
-        let is_sure = || !node.cluster.may_be_cut_off() || node.is_replaced(host);
+        let is_sure = async || {
+            node.is_replaced(host) || !node.cluster.may_be_heard_elsewhere(&host.name).await
+        };
         if is_gone() {
-            return is_sure();
+            return is_sure().await && is_gone();
         } else if self.holders.is_live(lease) {
             return false;
         }
@@ -51,7 +53,8 @@ impl ShardLeader {
             }
             _ => {}
         }
-        !self.holders.is_live(lease) && is_sure()
+        // A heartbeat may arrive while the store is asked.
+        !self.holders.is_live(lease) && is_sure().await && !self.holders.is_live(lease)
     }
 
     /// As [`Self::has_lapsed`], after a call to the host has failed. If its port refuses

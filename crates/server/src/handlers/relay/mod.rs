@@ -13,8 +13,8 @@ use std::time::Duration;
 use forklog_core::Result;
 use forklog_core::limits::HEARTBEAT_INTERVAL;
 use forklog_protocol::node::{BareHeartbeat, Extras, Heartbeat, Trailing};
-use forklog_protocol::{Address, call};
-use futures::future::join_all;
+use forklog_protocol::{Address, Call, call};
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -37,6 +37,11 @@ const NEWS_TIMEOUT: Duration = Duration::from_millis(700);
 #[derive(Serialize, Deserialize)]
 pub struct Heartbeats(Vec<BareHeartbeat>, Trailing<Vec<Extras>>);
 call!(Heartbeats => (), "server/heartbeats", Binary, Admin);
+
+/// For the named member, which their sender cannot reach. They go no further, so they cannot loop.
+#[derive(Serialize, Deserialize)]
+pub struct HeartbeatsFor(String, Heartbeats);
+call!(HeartbeatsFor => (), "server/heartbeats-for", Binary, Admin);
 
 #[derive(Default)]
 pub struct Relay {
@@ -82,6 +87,13 @@ pub async fn receive(node: Arc<Node>, Heartbeats(beats, extras): Heartbeats) -> 
     Ok(())
 }
 
+pub async fn receive_for_another(node: Arc<Node>, call: HeartbeatsFor) -> Result<()> {
+    if let Some(member) = node.cluster.roster().members.get(&call.0) {
+        send(&node, &member.address, &[call.1]).await;
+    }
+    Ok(())
+}
+
 pub async fn run(node: Arc<Node>) {
     let (mut sends, mut greeted_runs) = (JoinSet::new(), BTreeSet::new());
     loop {
@@ -114,7 +126,7 @@ pub async fn run(node: Arc<Node>) {
 }
 
 async fn broadcast(node: Arc<Node>, servers: Vec<Address>, Batch { beats, sent }: Batch) {
-    let (started, calls) = (Instant::now(), calls(beats));
+    let (started, calls) = (Instant::now(), calls(beats.clone()));
     let reached = join_all(servers.iter().map(|server| async {
         let is_reached = send(&node, server, &calls).await;
         if is_reached {
@@ -122,11 +134,27 @@ async fn broadcast(node: Arc<Node>, servers: Vec<Address>, Batch { beats, sent }
         }
         is_reached
     }));
-    let reached = reached.await;
+    let (reached, ()) = join(reached, send_by_detours(&node, beats)).await;
     let mut failing_since = node.relay.failing_since.lock();
     let has_failed = !servers.is_empty() && !reached.contains(&true);
     *failing_since = has_failed.then(|| failing_since.unwrap_or(started));
     sent.cancel();
+}
+
+/// A server that has lost the store has no other way to speak for the hosts that reach it alone.
+async fn send_by_detours(node: &Node, beats: Vec<Heartbeat>) {
+    let (cluster, roster) = (&node.cluster, node.cluster.roster());
+    let others = roster.members.iter().filter(|(_, member)| **member != cluster.me);
+    let (missed, reached): (Vec<_>, Vec<_>) = others.partition(|(name, _)| cluster.misses(name));
+    if missed.is_empty() || reached.is_empty() {
+        return;
+    }
+    let (_, via) = reached[node.env.random() as usize % reached.len()];
+    let detours = Vec::from_iter(missed.iter().map(|(name, _)| {
+        let calls = calls(beats.clone()).into_iter();
+        Vec::from_iter(calls.map(|beats| HeartbeatsFor(name.to_string(), beats)))
+    }));
+    join_all(detours.iter().map(|calls| send(node, &via.address, calls))).await;
 }
 
 fn calls(beats: Vec<Heartbeat>) -> Vec<Heartbeats> {
@@ -140,7 +168,7 @@ fn calls(beats: Vec<Heartbeat>) -> Vec<Heartbeats> {
 }
 
 /// Gives up when newer heartbeats are due, which bounds what waits for a slow server.
-async fn send(node: &Node, to: &Address, calls: &[Heartbeats]) -> bool {
+async fn send<C: Call>(node: &Node, to: &Address, calls: &[C]) -> bool {
     let all = async {
         for call in calls {
             node.net.call(to, call).await.ok()?;

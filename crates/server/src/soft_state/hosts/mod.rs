@@ -139,6 +139,12 @@ impl Hosts {
         state.by_name.values().filter(is_recent).map(|host| host.beat.clone()).collect()
     }
 
+    pub fn heard_within(&self, span: Duration) -> BTreeSet<String> {
+        let state = self.state.lock();
+        let heard = state.by_name.values().filter(|host| host.heard.elapsed() < span);
+        heard.map(|host| host.beat.host.name.clone()).collect()
+    }
+
     /// When this run's last heartbeat arrived, unless another run has taken its name since.
     pub fn last_heard(&self, host: &HostRun) -> Option<Instant> {
         let state = self.state.lock();
