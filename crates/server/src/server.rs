@@ -9,7 +9,7 @@ use forklog_protocol::{Address, Net, Router};
 use forklog_tree::Chunks;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::cluster::{self, Cluster};
+use crate::cluster::{self, Cluster, WatchedStore};
 use crate::soft_state::Hosts;
 use crate::{Collection, LogBucket, Node, Routes, collector, handlers, host_calls, inspect};
 
@@ -77,7 +77,9 @@ impl Server {
         register: impl FnOnce(&mut Router),
     ) -> Result<Self> {
         let store = config.log_bucket.as_ref().map_or(store.clone(), |log| log.beside(store));
+        let store = WatchedStore::new(store);
         let cluster = Cluster::open(&config, &env, store.clone()).await?;
+        let store: Arc<dyn Store> = store;
         let packs = Arc::new(StorePacks::new(store.clone()));
         let node = Arc::new(Node {
             chunks: tree_cache(&config, &store, &net),

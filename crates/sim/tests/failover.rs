@@ -7,7 +7,7 @@ use std::time::Duration;
 use forklog_core::retry::FOREVER;
 use forklog_core::{ErrorKind, FamilyId, SessionId, ShardId};
 use forklog_log::Shard;
-use forklog_protocol::api::{AddShards, BASES_SHARD, DeleteBase, ListHosts, Show};
+use forklog_protocol::api::{AddShards, BASES_SHARD, Delete, DeleteBase, ListHosts, Show};
 use forklog_protocol::{Address, Attempt, Attempted, Servers};
 use forklog_sim::fleet::{Fleet, Shape};
 use forklog_sim::world::{Life, Process, World};
@@ -200,6 +200,39 @@ fn a_server_cut_off_from_the_store() {
     fails_over("no store", 3 * SECOND, async |rig| {
         rig.fleet.world.store_weather.lock().cut_off.insert(Address(VICTIM.into()));
     });
+}
+
+#[test]
+fn a_server_that_can_only_read_the_store() {
+    fails_over("no writes", 3 * SECOND, async |rig| {
+        rig.fleet.world.store_weather.lock().cannot_write.insert(Address(VICTIM.into()));
+        // A read of the shard may succeed, but only a leader that can write refuses a delete.
+        let (started, shards) = (Instant::now(), rig.terms().into_keys());
+        let delete = async |shard| {
+            let session = SessionId { family: FamilyId { shard, number: 9 }, number: 9 };
+            let refusal = rig.client.call(&Delete { session, force: false }, 20 * SECOND).await;
+            assert_eq!(refusal.unwrap_err().kind, ErrorKind::NotFound);
+        };
+        join_all(shards.map(delete)).await;
+        assert!(started.elapsed() < 3 * SECOND, "{:?}", started.elapsed());
+    });
+}
+
+/// Only one server has anything to write, so the others must find out that they could not either.
+#[test]
+fn no_shard_moves_while_the_store_takes_nobodys_writes() {
+    for seed in 0..10 {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, 3).await;
+            let (terms, led) = (rig.terms(), rig.fleet.servers()[0].led());
+            world.store_weather.lock().swallows_writes = true;
+            tokio::spawn(write_until_deposed(led[0].shard.clone()));
+            sleep(30 * SECOND + world.while_up_to(5 * SECOND)).await;
+            world.store_weather.lock().swallows_writes = false;
+            sleep(10 * SECOND).await;
+            assert_eq!(rig.terms(), terms, "seed {seed}");
+        });
+    }
 }
 
 #[test]

@@ -41,6 +41,8 @@ pub struct Report {
     pub damaged: BTreeMap<ShardId, String>,
     /// The store is holding up a renewal there.
     pub holds_renewals: Trailing<bool>,
+    /// The log's requests are failing there. It is left out if they are not.
+    pub doubts_log: Trailing<bool>,
 }
 
 /// A change to the roster that a verdict was reached on.
@@ -81,6 +83,10 @@ struct Peer {
 }
 
 impl Peer {
+    fn doubts_log(&self) -> bool {
+        self.report.as_ref().is_some_and(|said| said.doubts_log.0 == Some(true))
+    }
+
     fn is_useless(&self) -> bool {
         self.link.silent > WORRYING || self.report.as_ref().is_some_and(|said| said.is_unfit)
     }
@@ -91,6 +97,8 @@ pub struct FailureDetector {
     me: Member,
     peers: BTreeMap<String, Peer>,
     store: PeerState,
+    /// Ticks since a probe showed that the log's bucket takes this server's reads and writes.
+    unprobed_for: u32,
     /// The hosts that were last asked.
     hosts: BTreeMap<Address, PeerState>,
     /// Ticks since another server last answered.
@@ -119,6 +127,7 @@ impl FailureDetector {
             alone_for,
             whole_for,
             first_doubt: 0,
+            unprobed_for: u32::MAX,
             doubted,
             was_member,
             is_leaving,
@@ -136,8 +145,23 @@ impl FailureDetector {
         self.peers.get_mut(name).into_iter().for_each(|peer| peer.refusals += 1);
     }
 
-    pub fn heard_store(&mut self) {
+    pub fn heard_store(&mut self, has_probed: bool) {
         self.store.heard();
+        if has_probed {
+            self.unprobed_for = 0;
+        }
+    }
+
+    /// It takes up to two ticks to notice that, and the roster may have been read meanwhile.
+    pub fn note_failing_log(&mut self) {
+        if self.unprobed_for > FAILED {
+            self.store.silent = self.store.silent.max(2);
+        }
+    }
+
+    /// Whether this server may soon be given shards, and must first show that it could lead them.
+    pub fn needs_probes(&self, roster: &Roster) -> bool {
+        !self.is_member(roster) || self.peers.values().any(Peer::doubts_log)
     }
 
     pub fn asked_hosts(&mut self, hosts: &[Address]) {
@@ -215,6 +239,7 @@ impl FailureDetector {
             self.peers.entry(name.clone()).or_insert(new).link.tick();
         }
         self.store.tick();
+        self.unprobed_for = self.unprobed_for.saturating_add(1);
         self.hosts.values_mut().for_each(PeerState::tick);
         if self.store.sound > 0 {
             self.alone_for = self.alone_for.saturating_add(1);
@@ -255,7 +280,8 @@ impl FailureDetector {
                 // A server that is only starved of CPU never refuses.
                 (true, true) => WORRYING + handicap,
             };
-            peer.link.silent > limit || (is_unfit && self.store.sound > FAILED)
+            let can_do_better = !peer.doubts_log() || self.unprobed_for <= WORRYING;
+            peer.link.silent > limit || (is_unfit && self.store.sound > FAILED && can_do_better)
         };
         let failed = self.peers.iter().filter(|(_, peer)| is_failed(peer));
         let failed: Vec<_> = failed.map(|(name, _)| name.clone()).collect();

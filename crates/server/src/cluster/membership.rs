@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
+use super::STORE_TIMEOUT;
 use super::failure_detector::{Report, TICK, Verdict};
 use super::roster::{Member, Roster};
 use crate::Node;
@@ -45,7 +46,9 @@ pub async fn answer_ping(node: Arc<Node>, ping: Ping) -> Result<Report> {
     let damaged = node.cluster.damaged();
     let is_own_leader = |service| matches!(service, Service::Leader(Some(_)));
     let holds_renewals = Trailing(Some(node.stalled_renewals.is_failing(is_own_leader)));
-    Ok(Report { run: node.cluster.me.run, revision, leads, is_unfit, damaged, holds_renewals })
+    let doubts_log = Trailing(node.cluster.watched.is_log_failing().then_some(true));
+    let run = node.cluster.me.run;
+    Ok(Report { run, revision, leads, is_unfit, damaged, holds_renewals, doubts_log })
 }
 
 /// The loop never waits for anything but its tick, since ticks are how silence is measured.
@@ -70,9 +73,13 @@ pub async fn keep_membership(node: Arc<Node>) {
         while probes.try_join_next().or_else(|| amending.try_join_next()).is_some() {}
         let roster = node.cluster.roster();
         let mut detector = node.cluster.detector.lock();
+        let is_log_failing = node.cluster.watched.is_log_failing();
+        if is_log_failing {
+            detector.note_failing_log();
+        }
         detector.tick(&roster);
         probes.spawn(ping_members(node.clone()));
-        if tick % TICKS_PER_STORE_READ == 0 {
+        if tick % TICKS_PER_STORE_READ == 0 || is_log_failing {
             probes.spawn(read_store(node.clone()));
         }
         let live = node.hosts.some_live(WITNESSES);
@@ -94,9 +101,16 @@ pub async fn keep_membership(node: Arc<Node>) {
 }
 
 async fn read_store(node: Arc<Node>) {
+    let (cluster, roster) = (&node.cluster, node.cluster.roster());
     // A client whose renewal waits for the store on another server may send none to this one.
-    if node.stalled_renewals.watch(Service::StoreReads, node.cluster.refresh()).await.is_ok() {
-        node.cluster.detector.lock().heard_store();
+    let read = node.stalled_renewals.watch(Service::StoreReads, cluster.refresh());
+    let probes = cluster.watched.is_log_failing() || cluster.detector.lock().needs_probes(&roster);
+    let probe = async {
+        let probe = || timeout(STORE_TIMEOUT, cluster.watched.probe_log(node.env.random()));
+        !probes || probe().await == Ok(Ok(()))
+    };
+    if let (Ok(_), true) = join(read, probe).await {
+        cluster.detector.lock().heard_store(probes);
     }
 }
 

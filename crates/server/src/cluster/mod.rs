@@ -8,6 +8,7 @@ mod failure_detector;
 pub(crate) mod later_packs;
 mod leadership;
 pub(crate) mod log_bucket;
+mod log_health;
 mod membership;
 mod opening;
 mod outsiders;
@@ -27,6 +28,7 @@ use forklog_core::retry::{FOREVER, retry};
 use forklog_core::{Condition, Env, Error, ErrorKind, PutOutcome, Result, ShardId, Store, Version};
 use forklog_log::read_object;
 pub use leadership::lead_assigned_shards;
+pub use log_health::WatchedStore;
 pub use membership::{keep_membership, leave};
 pub use outsiders::tell_members;
 use parking_lot::Mutex;
@@ -49,6 +51,8 @@ pub struct Cluster {
     /// When this server started, in milliseconds since 1970.
     pub opened_ms: u64,
     store: Arc<dyn Store>,
+    /// The same store.
+    watched: Arc<WatchedStore>,
     roster: watch::Sender<Arc<Roster>>,
     /// Held by the one read that is fetching a revision that a peer mentioned.
     catching_up: tokio::sync::Mutex<()>,
@@ -75,7 +79,7 @@ pub fn register(routes: &mut Routes) {
 
 impl Cluster {
     /// Reads the roster, or makes one in an empty store, and takes the place of an earlier run.
-    pub async fn open(config: &Config, env: &Env, store: Arc<dyn Store>) -> Result<Self> {
+    pub async fn open(config: &Config, env: &Env, store: Arc<WatchedStore>) -> Result<Self> {
         let me = Member { address: config.address.clone(), run: env.random() };
         let mut first_roster = Roster::new(config.shards)?;
         first_roster.log_bucket = config.log_bucket.as_ref().map(|bucket| bucket.name.clone());
@@ -84,7 +88,8 @@ impl Cluster {
             detector: Mutex::new(FailureDetector::new(config.name.clone(), me.clone())),
             me,
             opened_ms: env.now().millis(),
-            store,
+            store: store.clone(),
+            watched: store,
             roster: watch::Sender::new(Arc::new(first_roster)),
             catching_up: Default::default(),
             started: Default::default(),

@@ -31,6 +31,8 @@ pub struct StoreWeather {
     pub swallows_writes: bool,
     /// Processes whose requests go nowhere.
     pub cut_off: BTreeSet<Address>,
+    /// Processes whose reads work, and whose writes go nowhere.
+    pub cannot_write: BTreeSet<Address>,
     /// All requests share it. Without one the store's bandwidth has no limit.
     pub link: Option<Arc<Link>>,
 }
@@ -67,7 +69,9 @@ impl Process {
         let weather = world.store_weather.lock();
         let (fault, name) = if weather.cut_off.contains(&self.address) {
             (Fault::Swallowed, "store: unreachable")
-        } else if weather.swallows_writes && is_write {
+        } else if is_write
+            && (weather.swallows_writes || weather.cannot_write.contains(&self.address))
+        {
             (Fault::Swallowed, "store: no answer")
         } else if weather.is_down {
             (if world.odds(0.5) { Fault::Refused } else { Fault::Swallowed }, "store: outage")

@@ -1,0 +1,92 @@
+//! Notices when the store fails the log's requests, although it may still give the roster.
+//!
+//! The log may have a bucket of its own, and a proxy or a policy may stop only writes. A calm server
+//! does not probe for that, since an idle cluster should only read.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::{Condition, Listed, Object, Outages, PutOutcome, Result, Service, Store};
+use futures::future::try_join;
+
+use super::failure_detector::TICK;
+use super::log_bucket::LOG_PREFIX;
+
+/// Some stores take only one write a second to a key.
+const PROBE_KEYS: u64 = 64;
+const SILENCE_MAX: Duration = TICK;
+
+pub struct WatchedStore {
+    store: Arc<dyn Store>,
+    log: Outages,
+}
+
+impl WatchedStore {
+    pub fn new(store: Arc<dyn Store>) -> Arc<Self> {
+        Arc::new(Self { store, log: Outages::after_silence(SILENCE_MAX) })
+    }
+
+    /// Whether the log's reads or its writes have gone unanswered since one failed or was overdue.
+    pub fn is_log_failing(&self) -> bool {
+        self.log.is_failing(|_| true)
+    }
+
+    /// Succeeds if the log's bucket takes a read and a write.
+    pub async fn probe_log(&self, random: u64) -> Result<()> {
+        let key = format!("{LOG_PREFIX}probes/{:x}", random % PROBE_KEYS);
+        try_join(self.put(&key, Bytes::new(), Condition::Always), self.get(&key)).await.map(drop)
+    }
+
+    async fn watch<T>(
+        &self,
+        (service, key): (Service, &str),
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        match key.starts_with(LOG_PREFIX) {
+            true => self.log.watch(service, request).await,
+            false => request.await,
+        }
+    }
+}
+
+#[async_trait]
+impl Store for WatchedStore {
+    async fn get(&self, key: &str) -> Result<Option<Object>> {
+        self.watch((Service::StoreReads, key), self.store.get(key)).await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        self.store.get_range(key, range).await
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<PutOutcome> {
+        self.watch((Service::StoreWrites, key), self.store.put(key, bytes, condition)).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+        self.watch((Service::StoreReads, prefix), self.store.list(prefix)).await
+    }
+
+    async fn list_after(&self, prefix: &str, after: &str) -> Result<Vec<Listed>> {
+        self.watch((Service::StoreReads, prefix), self.store.list_after(prefix, after)).await
+    }
+
+    async fn list_page(
+        &self,
+        prefix: &str,
+        token: Option<String>,
+    ) -> Result<(Vec<Listed>, Option<String>)> {
+        self.store.list_page(prefix, token).await
+    }
+
+    async fn has_any(&self, prefix: &str) -> Result<bool> {
+        self.store.has_any(prefix).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        self.store.delete(keys).await
+    }
+}
